@@ -13,6 +13,7 @@
 #include "plumbing/config/config.h"
 #include "questions/client/control_client.h"
 #include "questions/traffic/catalog_history.h"
+#include "questions/traffic/named_flows.h"
 #include "roles/collector/client/flow_lines.h"
 #include "roles/collector/client/flow_query.h"
 
@@ -49,25 +50,6 @@ std::optional<traffic::CatalogHistory> CatalogsFor(const QueryOptions& options, 
   return traffic::CatalogHistory(*ConnectToCluster(options.config), from - kSpanLength);
 }
 
-// A span in which the catalog changed is printed in parts, so that each flow has the names of its own time.
-void Print(const Batch& batch, bool complete, const traffic::CatalogHistory& catalogs,
-           FlowLineOptions lines) {
-  const Catalog* first = catalogs.At(SpanStart(batch.header.piece.span));
-  std::map<const Catalog*, Batch> parts = {{first, batch}};
-  parts[first].flows.clear();
-  for (const FlowRecord& flow : batch.flows) {
-    Batch& part = parts[catalogs.At(flow.start)];
-    part.header = batch.header;
-    part.flows.push_back(flow);
-  }
-  for (const auto& [catalog, part] : parts) {
-    if (catalog == nullptr && lines.service != kNoService)
-      throw Error("--service: the catalog of some of that period is not on record; pass --catalog FILE");
-    lines.catalog = catalog;
-    fmt::print("{}", FlowLines(part, complete, lines));
-  }
-}
-
 void Query(const QueryOptions& options) {
   const Micros now = SystemClock().Now();
   FlowQuery query{.from = ParseInstant("--from", options.from, now),
@@ -84,16 +66,20 @@ void Query(const QueryOptions& options) {
     if (lines.service == kNoService)
       throw Error("--service: the catalog has no service {:?}", options.service);
   }
+  std::optional<traffic::NamedFlows> named;
+  if (catalogs) named.emplace(*catalogs, lines);
   const std::vector<std::string> site_notes = CheckSites(config, options.partial);
-  const FlowQueryReport report = QueryFlows(DialCollectors(config, LoadCredentials(config.tls())), query,
-                                            [&](const Batch& batch, bool complete) {
-                                              catalogs ? Print(batch, complete, *catalogs, lines)
-                                                       : fmt::print("{}", FlowLines(batch, complete, lines));
-                                            });
+  const FlowQueryReport report = QueryFlows(
+      DialCollectors(config, LoadCredentials(config.tls())), query, [&](const Batch& batch, bool complete) {
+        fmt::print("{}", named ? named->Lines(batch, complete) : FlowLines(batch, complete, lines));
+      });
   std::fflush(stdout);
   for (const std::string& note : site_notes) fmt::print(stderr, "{}\n", note);
   for (const std::string& doubt : report.doubts) fmt::print(stderr, "{}\n", doubt);
   for (const std::string& note : report.notes) fmt::print(stderr, "{}\n", note);
+  if (named) {
+    for (const std::string& note : named->Notes()) fmt::print(stderr, "{}\n", note);
+  }
   if (report.pieces == 0 && report.doubts.empty())
     fmt::print(stderr, "Nothing is stored for that host and period.\n");
 }

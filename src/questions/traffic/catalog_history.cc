@@ -50,4 +50,13 @@ const Catalog* CatalogHistory::At(Micros instant) const {
   return &std::prev(next)->second.catalog;
 }
 
+std::vector<const Catalog*> CatalogHistory::After(const Catalog& catalog) const {
+  std::vector<const Catalog*> later;
+  for (const auto& [start, period] : periods_) {
+    later.push_back(&period.catalog);
+    if (&period.catalog == &catalog) later.clear();
+  }
+  return later;
+}
+
 }  // namespace ripplemap::traffic

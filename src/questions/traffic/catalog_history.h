@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "engine/catalog/catalog.h"
 #include "plumbing/base/time.h"
@@ -19,6 +20,8 @@ class CatalogHistory {
   // Null if the catalog of that time is not on record.
   const Catalog* At(Micros instant) const;
   const Catalog& newest() const { return periods_.rbegin()->second.catalog; }
+  // Those that followed one that At gave, oldest first.
+  std::vector<const Catalog*> After(const Catalog& catalog) const;
 
  private:
   struct Period {

@@ -55,7 +55,9 @@ class LineWriter {
     const Catalog* catalog = options_.catalog;
     const Parties parties =
         catalog == nullptr ? Parties{} : ResolveParties(*catalog, reporter_, ends, direction, udp);
-    if (options_.service != kNoService && parties.service != options_.service) return;
+    if (options_.service != kNoService && parties.service != options_.service &&
+        !(options_.inherits && options_.inherits(parties.service, ends, direction, udp)))
+      return;
     Json line = {{"kind", kind},
                  {"host", header_.piece.host},
                  {"direction", NameOf(direction, kDirections)},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "engine/catalog/catalog.h"
@@ -11,6 +12,8 @@ struct FlowLineOptions {
   const Catalog* catalog = nullptr;  // adds names
   ServiceId service = kNoService;    // only connections to it; needs the catalog
   bool everything = false;           // channels, reply trials and the census too
+  // Whether `service` has since taken over a connection that the catalog gives to `then`, or to nobody.
+  std::function<bool(ServiceId then, const Endpoints& ends, Direction direction, bool udp)> inherits;
 };
 
 // A line of JSON for each record, as `ripplemap flows query` prints them.
