@@ -22,3 +22,7 @@ if the first is a well-known port, and the rest are refused. The kept no-break s
 **Tests.** `CatalogFile.TellsTwoPortsFromGroupedThousands`, `AnOpenQuoteSwallowsNothing`, `SkipsAHashColumnWhateverItsTitle`, `ConvertingChangesNothingOrIsRefused`.
 
 **Cost.** Writing CSV also parses it. Two slips that make a valid file together, with one quote opening a cell and another ending a later row, can't be told from a note of several lines.
+
+**A failed formula passed for a comment,** as a later independent tester (a model) found. The case was rebuilt from its summary. Only five English errors were known, so `#N/A` and `#REF!` were refused, but a row that
+began with `#NUM!`, `#SPILL!` or `#BEZUG!` was dropped. An error is now told by its form: capitals without spaces, ending in `!` or `?`. The words for `#N/A` have no such mark and are listed, from memory, so a language
+may be missing. A comment such as `#TODO!` is now refused. Test: `CatalogFile.AFailedFormulaIsNoComment`.

@@ -92,6 +92,15 @@ TEST(CatalogFile, SkipsAHashColumnWhateverItsTitle) {
             Read("service,port,host,address\na,1,h,10.0.0.1\n", kCsv));
 }
 
+TEST(CatalogFile, AFailedFormulaIsNoComment) {
+  const std::string rows = "service,port,host,address\na,1,h,10.0.0.1\n";
+  for (const char* error :
+       {"#REF!", "#NUM!", "#NULL!", "#SPILL!", "#ERROR!", "#NV", "#BEZUG!", "#¡REF!", "#ИМЯ?"})
+    EXPECT_THROW(Read(rows + error + ",2,h\n", kCsv), Error) << error;
+  for (const char* comment : {"#b", "#DNS", "# DO NOT EDIT!", "#gone?", "#!"})
+    EXPECT_EQ(Read(rows + comment + ",2,h\n", kCsv), Read(rows, kCsv));
+}
+
 TEST(CatalogFile, ConvertingChangesNothingOrIsRefused) {
   const std::vector<std::string> words = {"pci", "команда", "s",  "#1",  "'=x", "a;b",  "a=b", "null",
                                           "~",   "<<",      "-1", "\"q", "a,b", "unit", "ip",  "1 000"};

@@ -40,10 +40,17 @@ CsvRow Tidy(CsvRow row) {
   return row;
 }
 
-// What a spreadsheet saves in place of a formula that failed.
+// What a spreadsheet saves in place of a formula that failed. Each program and language has its own words,
+// in capitals, and nearly all end in ! or ?.
 bool IsFormulaError(const std::string& cell) {
-  static const std::set<std::string> kErrors = {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!"};
-  return kErrors.contains(cell);
+  static const std::set<std::string> kUnmarked = {
+      "#N/A",        "#N/B",         "#N/D", "#NV",       "#I/T",
+      "#Н/Д",        "#Δ/Υ",         "#YOK", "#HIÁNYZIK", "#NENÍ_K_DISPOZICI",
+      "#NEDOSTUPNÝ", "#GETTING_DATA"};
+  if (!cell.starts_with('#')) return false;
+  const auto is_prose = [](char letter) { return letter == ' ' || absl::ascii_islower(letter); };
+  const bool marked = cell.size() > 2 && (cell.ends_with('!') || cell.ends_with('?'));
+  return marked ? std::ranges::none_of(cell, is_prose) : kUnmarked.contains(cell);
 }
 
 // Titles that differ only in case or punctuation mean the same, unless they say how the column is to be read.
