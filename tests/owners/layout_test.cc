@@ -250,6 +250,34 @@ TEST_F(OwnersTest, AConnectionKeepsItsDirectionAfterItsListenerHasClosed) {
                                             testing::Pair(7001, Direction::kOutbound)));
 }
 
+TEST_F(OwnersTest, HalfClosedConnectionsAreListed) {
+  const auto open = [&](const char* client, const char* server, uint16_t port, const char* ending) {
+    const char* address = server == std::string(kHost) ? TestNetwork::kServerV4 : TestNetwork::kClientV4;
+    Start(server, fmt::format("accept_once {} {}", port, ending));
+    ShellIn(server, fmt::format("until ss -Hltn | grep -q :{}; do sleep 0.02; done", port));
+    Start(client, fmt::format("connect_once {} {} {}", port, address, ending));
+    ShellIn(kHost,
+            fmt::format("until ss -Htn state fin-wait-2 state close-wait | grep -qw {}; do sleep 0.02; done",
+                        port));
+  };
+  open(kHost, kOtherHost, 4001, "client_shuts_down");
+  open(kHost, kOtherHost, 4002, "server_shuts_down");
+  open(kOtherHost, kHost, 4003, "client_shuts_down");
+  open(kOtherHost, kHost, 4004, "server_shuts_down");
+  open(kHost, kHost, 4005, "client_shuts_down");
+  open(kHost, kHost, 4006, "server_closes");
+  ShellIn(kHost, "while ss -Htn state fin-wait-1 | grep -q .; do sleep 0.02; done");
+  std::map<uint16_t, Direction> servers;
+  ripplemesh::VisitNode(kHost, [&] {
+    for (const auto& [cookie, connection] : ListOpenConnections())
+      servers[connection.ends.server_port] = connection.direction;
+  });
+  using enum Direction;
+  EXPECT_EQ(servers,
+            (std::map<uint16_t, Direction>{
+                {4001, kOutbound}, {4002, kOutbound}, {4003, kInbound}, {4004, kInbound}, {4005, kLocal}}));
+}
+
 TEST_F(OwnersTest, AResolversCallingPortIsNotThatOfAnIdleService) {
   StartAgent();
   pb::HostPlan plan;

@@ -282,6 +282,23 @@ def send_udp(port: str, address: str) -> None:
         client.sendto(b"ping", (address, int(port)))
 
 
+def accept_once(port: str, ending: str) -> None:
+    with listen(port) as listener:
+        connection = listener.accept()[0]
+    if ending == "server_shuts_down":
+        connection.shutdown(socket.SHUT_WR)
+    if ending == "server_closes":
+        connection.close()
+    time.sleep(3600)
+
+
+def connect_once(port: str, address: str, ending: str) -> None:
+    with socket.create_connection((address, int(port))) as connection:
+        if ending == "client_shuts_down":
+            connection.shutdown(socket.SHUT_WR)
+        time.sleep(3600)
+
+
 def hold_port(port: str) -> None:
     """As docker-proxy does, while NAT takes the port's traffic away."""
     with listen(port), udp_socket(port):

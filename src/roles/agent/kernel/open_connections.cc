@@ -1,5 +1,6 @@
 #include "roles/agent/kernel/open_connections.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -9,7 +10,9 @@
 #include <linux/sock_diag.h>
 // clang-format on
 
+#include <algorithm>
 #include <bit>
+#include <cstring>
 #include <filesystem>
 #include <vector>
 
@@ -27,14 +30,23 @@ struct Socket {
   uint64_t cookie = 0;
   uint32_t inode = 0;
   bool listening = false;
-  bool accepted = false;  // surely
+  bool accepted = false;         // surely
+  bool closed = false;           // by its program, though the kernel still has it
+  bool may_have_leaked = false;  // the other end has sent a FIN, and no sign of life for long
 };
 
-bool ShowsAccepted(nlmsghdr& reply, const inet_diag_msg& socket) {
-  const nlattr* info = nlmsg_find_attr(&reply, sizeof socket, INET_DIAG_INFO);
-  return info != nullptr &&
-         WasAccepted({static_cast<const char*>(nla_data(info)), static_cast<size_t>(nla_len(info))},
-                     socket.idiag_wqueue);
+std::string_view InfoIn(nlmsghdr& reply) {
+  const nlattr* info = nlmsg_find_attr(&reply, sizeof(inet_diag_msg), INET_DIAG_INFO);
+  if (info == nullptr) return {};
+  return {static_cast<const char*>(nla_data(info)), static_cast<size_t>(nla_len(info))};
+}
+
+// A FIN doesn't tell whether its sender has gone or is still reading. Only one that reads acknowledges more.
+bool HasHeardLately(std::string_view info) {
+  if (info.empty()) return false;
+  tcp_info times{};
+  std::memcpy(&times, info.data(), std::min(info.size(), sizeof times));
+  return times.tcpi_last_ack_recv * kMillisecond < kMinute;
 }
 
 SocketName NameOf(uint8_t family, const __be32 (&address)[4], __be16 port) {
@@ -46,19 +58,25 @@ std::vector<Socket> ListSockets() {
   std::vector<Socket> sockets;
   Netlink diagnostics(NETLINK_SOCK_DIAG);
   // The first version of the request covers both families in one walk of the kernel's table.
-  const inet_diag_req request{.idiag_ext = 1 << (INET_DIAG_INFO - 1),
-                              .idiag_states = 1 << TCP_ESTABLISHED | 1 << TCP_LISTEN};
-  diagnostics.Dump({TCPDIAG_GETSOCK, NLM_F_DUMP, request}, "listing sockets (needs CONFIG_INET_TCP_DIAG)",
-                   [&](nlmsghdr& reply) {
-                     const auto& socket = *static_cast<const inet_diag_msg*>(nlmsg_data(&reply));
-                     const inet_diag_sockid& id = socket.id;
-                     sockets.push_back({.local = NameOf(socket.idiag_family, id.idiag_src, id.idiag_sport),
-                                        .remote = NameOf(socket.idiag_family, id.idiag_dst, id.idiag_dport),
-                                        .cookie = std::bit_cast<uint64_t>(id.idiag_cookie),
-                                        .inode = socket.idiag_inode,
-                                        .listening = socket.idiag_state == TCP_LISTEN,
-                                        .accepted = ShowsAccepted(reply, socket)});
-                   });
+  const inet_diag_req request{
+      .idiag_ext = 1 << (INET_DIAG_INFO - 1),
+      .idiag_states = 1 << TCP_ESTABLISHED | 1 << TCP_FIN_WAIT2 | 1 << TCP_CLOSE_WAIT | 1 << TCP_LISTEN};
+  diagnostics.Dump(
+      {TCPDIAG_GETSOCK, NLM_F_DUMP, request}, "listing sockets (needs CONFIG_INET_TCP_DIAG)",
+      [&](nlmsghdr& reply) {
+        const auto& socket = *static_cast<const inet_diag_msg*>(nlmsg_data(&reply));
+        const inet_diag_sockid& id = socket.id;
+        const std::string_view info = InfoIn(reply);
+        const bool has_shut_down = socket.idiag_state == TCP_FIN_WAIT2;
+        sockets.push_back({.local = NameOf(socket.idiag_family, id.idiag_src, id.idiag_sport),
+                           .remote = NameOf(socket.idiag_family, id.idiag_dst, id.idiag_dport),
+                           .cookie = std::bit_cast<uint64_t>(id.idiag_cookie),
+                           .inode = socket.idiag_inode,
+                           .listening = socket.idiag_state == TCP_LISTEN,
+                           .accepted = !info.empty() && WasAccepted(info, socket.idiag_wqueue, has_shut_down),
+                           .closed = has_shut_down && socket.idiag_inode == 0,
+                           .may_have_leaked = socket.idiag_state == TCP_CLOSE_WAIT && !HasHeardLately(info)});
+      });
   return sockets;
 }
 
@@ -77,10 +95,10 @@ OpenConnections ListOpenConnections() {
   const std::vector<Socket> sockets = ListSockets();
   const absl::flat_hash_set<uint64_t> own = OwnSocketInodes();
   absl::flat_hash_set<SocketName> listeners;
-  absl::flat_hash_set<std::pair<SocketName, SocketName>> connected;
+  absl::flat_hash_map<std::pair<SocketName, SocketName>, const Socket*> connected;
   for (const Socket& socket : sockets) {
     if (socket.listening) listeners.insert(socket.local);
-    connected.emplace(socket.local, socket.remote);
+    connected.emplace(std::pair(socket.local, socket.remote), &socket);
   }
   const auto accepted = [&](const SocketName& name) {
     return listeners.contains(name) || listeners.contains(SocketName{Address{}, name.second}) ||
@@ -89,8 +107,10 @@ OpenConnections ListOpenConnections() {
 
   OpenConnections open;
   for (const Socket& socket : sockets) {
-    if (socket.listening || own.contains(socket.inode)) continue;
-    const bool local = connected.contains(std::pair(socket.remote, socket.local));
+    if (socket.listening || socket.closed || own.contains(socket.inode)) continue;
+    const auto other_end = connected.find(std::pair(socket.remote, socket.local));
+    const bool local = other_end != connected.end();
+    if (local ? other_end->second->closed : socket.may_have_leaked) continue;
     const bool server = socket.accepted || accepted(socket.local);
     if (local && server) continue;  // its client's socket stands for it
     const SocketName& client_end = server ? socket.remote : socket.local;

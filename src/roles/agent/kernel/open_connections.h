@@ -17,8 +17,8 @@ struct OpenConnection {
 // By socket cookie, which is never reused.
 using OpenConnections = std::map<uint64_t, OpenConnection>;
 
-// Asks the kernel for the namespace's established TCP connections, however old. A same-host one is listed
-// once. Those that this process opened are left out. Owners are left at 0. Throws Error.
+// Asks the kernel for the namespace's open and half-closed TCP connections, however old. A same-host one is
+// listed once. Those that this process opened are left out. Owners are left at 0. Throws Error.
 OpenConnections ListOpenConnections();
 
 }  // namespace ripplemap

@@ -8,12 +8,14 @@
 
 namespace ripplemap {
 
-// A socket that connected counts its SYN as an acknowledged byte, and one that was accepted doesn't.
-bool WasAccepted(std::string_view info, uint32_t queued) {
+// A socket that connected counts its SYN as an acknowledged byte, and one that was accepted doesn't. Both
+// count a FIN.
+bool WasAccepted(std::string_view info, uint32_t queued, bool has_shut_down) {
   tcp_info counts{};
   std::memcpy(&counts, info.data(), std::min(info.size(), sizeof counts));
   const uint64_t in_flight = queued - counts.tcpi_notsent_bytes;
-  return counts.tcpi_bytes_acked + in_flight == counts.tcpi_bytes_sent - counts.tcpi_bytes_retrans;
+  return counts.tcpi_bytes_acked + in_flight ==
+         counts.tcpi_bytes_sent - counts.tcpi_bytes_retrans + (has_shut_down ? 1 : 0);
 }
 
 }  // namespace ripplemap

@@ -5,8 +5,9 @@
 
 namespace ripplemap {
 
-// Whether an established TCP socket was surely accepted, even if its listener has closed. `info` is the
+// Whether a TCP socket was surely accepted, even if its listener has closed. `info` is the
 // kernel's tcp_info for it, and `queued` the bytes that were written and are not yet acknowledged.
-bool WasAccepted(std::string_view info, uint32_t queued);
+// `has_shut_down` says that it has sent a FIN, and that this was acknowledged.
+bool WasAccepted(std::string_view info, uint32_t queued, bool has_shut_down);
 
 }  // namespace ripplemap
