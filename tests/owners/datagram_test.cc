@@ -111,6 +111,39 @@ TEST_F(DatagramTest, AReplyFromAnotherAddressThanWasDialedIsNoCall) {
   EXPECT_EQ(Count(kEventReply, kSideInbound), 1U);
 }
 
+TEST_F(DatagramTest, ASocketOnPort53ThatWasNeverAskedCalls) {
+  Bind(53, kOtherPort);
+  StartAgent();
+  PretendLongAttached();
+  Leave();
+  Arrive();
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:5070"));
+  EXPECT_THAT(Requests(kSideInbound), IsEmpty());
+}
+
+TEST_F(DatagramTest, KnownIssueANameServersCallFromPort53IsTakenForAnAnswer) {
+  Bind(53, kOtherPort);
+  StartAgent();
+  PretendLongAttached();
+  ripplemesh::VisitNode(kOtherHost, [&] { Send(Listen(kHighPort, SOCK_DGRAM), TestNetwork::kServerV4, 53); });
+  ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
+  Leave();
+  Arrive();
+  WatchFor(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Count(kEventRequest, kSideOutbound), 1U), "kSideOutbound");
+}
+
+TEST_F(DatagramTest, KnownIssueAReplyFromANewPortIsTakenForACall) {
+  StartAgent();
+  PretendLongAttached();
+  Arrive();
+  ripplemesh::VisitNode(kHost, [&] { here_ = Connect(TestNetwork::kClientV4, kOtherPort, SOCK_DGRAM); });
+  Leave();
+  WatchFor(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Requests(kSideOutbound), IsEmpty()), "10.9.0.1:5070");
+}
+
 class GroupDatagramTest : public DatagramTest {
  protected:
   GroupDatagramTest() {

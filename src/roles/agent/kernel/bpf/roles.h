@@ -141,8 +141,11 @@ __noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, boo
   // The request was for a port that the host redirects, so it seemed to be for no socket.
   if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
   // A DNS server answers a query that came just before the agent. Until there is a plan, only the ports tell.
-  if (sent->client_port == kDnsPort && sent->server_port != kDnsPort) return kRoleServer;
-  return kRoleEither | Newness(sk);
+  // But a socket that has never had a query has nothing to answer.
+  const int newness = Newness(sk);
+  if (sent->client_port == kDnsPort && sent->server_port != kDnsPort && (!newness || IsUdpServer(sk)))
+    return kRoleServer;
+  return kRoleEither | newness;
 }
 
 // For a packet that comes to this host, or that goes into one of its containers. `sent->server` is the
