@@ -65,6 +65,19 @@ TEST_F(ContainerTest, ARequestForAPublishedPortIsRecordedOnceUnderThatName) {
   EXPECT_EQ(ServerOn(80), nullptr);
 }
 
+TEST_F(ContainerTest, AnUnlistedPublishedPortIsRecordedAsItWasDialed) {
+  AddNatRule("output", "fib daddr type local tcp dport 8080 dnat ip to 172.17.0.2:80");
+  Start("box", "echo 80");
+  ShellIn("box", "until ss -Hltn | grep -q :80; do sleep 0.02; done");
+  StartAgent();
+  EXPECT_EQ(Start(kHost, "ask_times 1 8080 172.17.0.1").Wait(kMinute), 0);
+  WatchFor(0);
+  events_.clear();
+  EXPECT_EQ(Start(kOtherHost, "ask_times 1 8080 10.9.0.2").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8080"));
+}
+
 TEST_F(ContainerTest, AMasqueradedCallToANeighbourHasItsOwnAddressAtBothEnds) {
   AddContainer("caller", "172.17.0.3");
   AddNatRule("postrouting", "ip saddr 172.17.0.0/16 ip daddr 172.17.0.2 masquerade");

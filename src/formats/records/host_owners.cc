@@ -7,6 +7,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 
 namespace ripplemap {
@@ -40,6 +41,7 @@ HostOwners::HostOwners(const Catalog& catalog, HostId host, std::span<const Batc
   if (found_.empty()) return;
   CollectLoopbacks(batches);
   MatchListeners();
+  MatchProxied(batches);
   MatchPrograms();
   Merge(MatchRequests(batches));
 }
@@ -139,6 +141,24 @@ void HostOwners::MatchListeners() {
         ServiceId& service = service_by_listener_[listener];
         service = named.insert(listener).second || service == only->second ? only->second : kNoService;
       }
+    }
+  }
+}
+
+// The agent learns a published port only from NAT, and all of its clients may come through the proxy.
+void HostOwners::MatchProxied(std::span<const Batch> batches) {
+  for (size_t batch = 0; batch < batches.size(); ++batch) {
+    for (const auto& [proxy, socket] : ProxiedSockets(batches[batch])) {
+      if (ServiceAt(socket) != kNoService) continue;
+      const std::vector<ServiceId> services = found_[by_batch_[batch][proxy]].services;
+      std::map<std::string_view, std::vector<Found*>> by_container;
+      for (Found& owner : found_) {
+        if (std::ranges::count(owner.record->listeners, socket) > 0)
+          by_container[owner.record->container].push_back(&owner);
+      }
+      if (by_container.size() != 1) continue;  // the address may have changed hands
+      for (Found* owner : by_container.begin()->second)
+        owner->services.insert(owner->services.end(), services.begin(), services.end());
     }
   }
 }

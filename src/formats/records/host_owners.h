@@ -16,7 +16,8 @@ namespace ripplemap {
 // Joins the owners that an agent found in one span to the catalog's services.
 //
 // An owner has a service if it listens on one of the service's sockets, served one of its requests, or is its
-// program. Records with the same services become one owner, and so do those with none and the same name.
+// program. A container also has the service of the proxy that publishes its port.
+// Records with the same services become one owner, and so do those with none and the same name.
 // While a service takes requests and no owner has it, every owner without a service could be it, and is
 // unknown.
 class HostOwners {
@@ -58,6 +59,7 @@ class HostOwners {
   void CollectLoopbacks(std::span<const Batch> batches);
   std::vector<ServiceId> ServicesBehind(const ListenerRecord& listener) const;
   void MatchListeners();
+  void MatchProxied(std::span<const Batch> batches);
   void MatchPrograms();
   // Returns whether some service took requests, though no owner has it.
   bool MatchRequests(std::span<const Batch> batches);

@@ -373,6 +373,18 @@ TEST(Resolve, AContainerHereIsNotTheOneThatAnotherHostHasAtItsAddress) {
   EXPECT_EQ(span.other.at(0).server_port, 6379);
 }
 
+TEST(Resolve, AContainerHasTheServiceOfTheProxyThatPublishesItsPort) {
+  const auto services_behind = [](const std::string& proxy) {
+    const HostSpan span = Resolve({WithOwners({{.command = proxy, .listeners = {{.port = 8001}}},
+                                               {.container = "box", .listeners = {{At("172.17.0.2"), 80}}}},
+                                              {Request("127.0.0.1", 8001, 1), Call("172.17.0.2", 80, 1),
+                                               Request("172.17.0.2", 80, 2), Call("10.0.0.2", 8002, 2)})});
+    return OwnerOf(span, 0).services;
+  };
+  EXPECT_THAT(services_behind("docker-proxy"), ElementsAre(1));
+  EXPECT_THAT(services_behind("nginx"), IsEmpty());
+}
+
 TEST(Resolve, NorAreItsCallsThatHosts) {
   ChannelRecord call = Call("10.0.0.1", 8000, 0);
   call.client = At("172.17.0.2");

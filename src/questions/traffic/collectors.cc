@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "formats/records/port_proxy.h"
 #include "questions/traffic/sources.h"
 
 namespace ripplemap::traffic {
@@ -33,13 +34,63 @@ void AddMessages(const Batch& batch, Traffic& traffic) {
   }
 }
 
+// `would_show` is as in End::peers, and `caller` may be null.
+template <typename Record>
+void AddEnd(const Record& record, Direction direction, bool would_show, const OwnerRecord* caller,
+            Host& host) {
+  if (direction != Direction::kOutbound) {
+    End& end = host.ends[record.server];
+    end.peers[record.client] |= would_show;
+    end.used_by_host = true;
+  }
+  if (direction == Direction::kInbound) return;
+  End& end = host.ends[record.client];
+  end.peers[record.server] |= would_show;
+  if (caller != nullptr) (caller->container.empty() ? end.used_by_host : end.used_by_container) = true;
+}
+
+// A container's idle call has no record at its own end, and nor has a datagram that nobody took.
+void AddEnds(const Batch& batch, Host& host) {
+  const auto owner = [&](uint32_t number) { return number == 0 ? nullptr : &batch.owners.at(number - 1); };
+  for (const FlowRecord& flow : batch.flows) {
+    if (flow.kind == StartKind::kConnection && !flow.refused)
+      AddEnd(flow.ends, flow.direction, true, nullptr, host);
+  }
+  for (const CensusRecord& census : batch.census) {
+    const bool would_show = census.udp == (census.direction == Direction::kInbound);
+    if (!census.IsGroupRequest()) AddEnd(census, census.direction, would_show, owner(census.owner), host);
+  }
+  for (const ChannelRecord& channel : batch.channels) {
+    const bool would_show = !channel.udp || channel.inbound || !channel.replies.empty();
+    AddEnd(channel, channel.inbound ? Direction::kInbound : Direction::kOutbound, would_show,
+           owner(channel.owner), host);
+  }
+}
+
+void AddOwners(const Batch& batch, Host& host) {
+  for (const OwnerRecord& owner : batch.owners) {
+    if (!host.owners.insert(owner).second) continue;
+    for (const ListenerRecord& listener : owner.listeners) {
+      if (listener.port == 0) host.guests.insert(listener.address);
+    }
+  }
+  for (const auto& [proxy, socket] : ProxiedSockets(batch)) {
+    const std::vector<ListenerRecord>& published = batch.owners[proxy].listeners;
+    for (const OwnerRecord& owner : batch.owners) {
+      if (std::ranges::count(owner.listeners, socket) > 0)
+        host.proxied[{owner.container, socket}].insert(published.begin(), published.end());
+    }
+  }
+}
+
 }  // namespace
 
 void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
   const std::string& name = batch.header.piece.host;
   Host& host = traffic.hosts[name];
   host.site = site;
-  host.owners.insert(batch.owners.begin(), batch.owners.end());
+  AddOwners(batch, host);
+  AddEnds(batch, host);
   for (const FlowRecord& flow : batch.flows) {
     if (flow.kind != StartKind::kConnection || flow.refused) continue;
     ++Note({flow.ends.client, flow.ends.server, flow.ends.server_port},

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "questions/traffic/host_addresses.h"
 #include "questions/traffic/instances.h"
 
 namespace ripplemap::traffic {
@@ -23,25 +24,9 @@ Traffic HostsOfServers(const Traffic& traffic, const Catalog& known) {
     const std::string name = id == kNoHost ? channel.server.ToString() : known.host(id).name();
     named.reporters[channel.server].insert(name);
     named.hosts[name].served.insert(channel.destination());
+    named.hosts[name].ends.try_emplace(channel.server);
   }
   return named;
-}
-
-// Those that a host used only with others of its own, as a bridge's is used with its containers'.
-std::set<Address> InnerAddresses(const Traffic& traffic) {
-  std::set<Address> inner;
-  std::set<Address> outer;
-  for (const auto* channels : {&traffic.connections, &traffic.outbound}) {
-    for (const auto& [channel, count] : *channels) {
-      const auto client = traffic.reporters.find(channel.client);
-      const auto server = traffic.reporters.find(channel.server);
-      const bool within = client != server && client != traffic.reporters.end() &&
-                          server != traffic.reporters.end() && client->second == server->second;
-      (within ? inner : outer).insert({channel.client, channel.server});
-    }
-  }
-  std::erase_if(inner, [&](const Address& address) { return outer.contains(address); });
-  return inner;
 }
 
 // An address that several hosts report is a container's or a floating one, and so no host's.
@@ -50,13 +35,14 @@ void AddHosts(const Traffic& traffic, const Catalog& known, pb::Catalog& draft) 
   for (pb::Catalog::Host& host : *draft.mutable_hosts()) {
     if (!host.retired()) hosts[host.name()] = &host;
   }
-  std::set<Address> no_hosts = InnerAddresses(traffic);
+  std::set<Address> outer;
+  for (const auto& [name, host] : traffic.hosts) outer.merge(OuterAddresses(name, host, known));
   for (const pb::Catalog::Service& service : draft.services()) {
     for (const Listener& listener : service.listeners())
-      no_hosts.insert(Address::Parse(listener.address()).value_or(Address()));
+      outer.erase(Address::Parse(listener.address()).value_or(Address()));
   }
   for (const auto& [address, names] : traffic.reporters) {
-    if (names.size() > 1 || known.FindHost(address) != kNoHost || no_hosts.contains(address)) continue;
+    if (names.size() > 1 || known.FindHost(address) != kNoHost || !outer.contains(address)) continue;
     const std::string& name = *names.begin();
     pb::Catalog::Host*& host = hosts[name];
     if (host == nullptr) {
@@ -135,11 +121,12 @@ bool Extend(const Catalog& known, const std::string& name, const pb::Catalog::Se
 
 void AddServices(const Traffic& traffic, pb::Catalog& draft) {
   const Catalog known(draft);
+  const std::set<Address> routed = RoutedAddresses(traffic);
   std::map<Identity, Instances> found;
   for (const auto& [name, host] : traffic.hosts) {
     const HostId id = known.FindHost(name);
     if (id == kNoHost) continue;
-    for (const Instance& instance : FindInstances(known, id, host))
+    for (const Instance& instance : FindInstances(known, id, host, routed))
       found[IdentityOf(instance)].emplace_back(name, instance);
   }
   std::set<std::string> names;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 
 namespace ripplemap::traffic {
@@ -26,14 +27,22 @@ bool IsContainerId(const std::string& container) {
 
 class Finder {
  public:
-  Finder(const Catalog& known, HostId id, const Host& host) : known_(known), id_(id), host_(host) {}
+  Finder(const Catalog& known, HostId id, const Host& host, const std::set<Address>& routed)
+      : known_(known), id_(id), host_(host), routed_(routed) {}
 
   std::vector<Instance> Find() {
     // An owner's listeners grow as it runs, so its fullest record comes first.
     std::vector<const OwnerRecord*> owners;
-    for (const OwnerRecord& owner : host_.owners) owners.push_back(&owner);
+    for (const OwnerRecord& owner : host_.owners) {
+      owners.push_back(&owner);
+      if (IsPortProxy(owner)) proxy_listeners_.insert(owner.listeners.begin(), owner.listeners.end());
+    }
     std::ranges::stable_sort(owners, std::greater(),
                              [](const OwnerRecord* owner) { return owner->listeners.size(); });
+    // A proxy gets only the ports whose containers are unknown.
+    std::stable_partition(owners.begin(), owners.end(),
+                          [](const OwnerRecord* owner) { return !IsPortProxy(*owner); });
+    for (const OwnerRecord* owner : owners) NotePassing(SocketsOf(*owner));
     for (const OwnerRecord* owner : owners) AddServer(*owner);
     for (const OwnerRecord& owner : host_.callers) AddWorker(owner);
     for (const Destination& socket : host_.served) AddUnowned(socket);
@@ -79,28 +88,58 @@ class Finder {
       const auto listed = [&](const Address& address) {
         return known_.FindService(id_, {address, socket.port, socket.udp}) != kNoService;
       };
-      return std::ranges::any_of(known_.ClientAddresses(id_, id_), listed);
+      return std::ranges::any_of(known_.OwnAddresses(id_), listed);
     }
     return known_.FindService(id_, socket) != kNoService;
+  }
+
+  // The catalog lacks some of the host's addresses, such as its bridge's.
+  bool IsAtHost(const Destination& socket) const {
+    return socket.address == kEveryAddress || IsOnHost(socket.address) ||
+           (host_.served.contains(socket) && !host_.guests.contains(socket.address));
+  }
+
+  // The owner's listeners, and those of the proxies that publish them.
+  std::set<Destination> SocketsOf(const OwnerRecord& owner) const {
+    std::set<Destination> sockets;
+    for (const ListenerRecord& listener : owner.listeners) {
+      const auto proxied = host_.proxied.find({owner.container, listener});
+      if (proxied != host_.proxied.end()) sockets.insert(proxied->second.begin(), proxied->second.end());
+      // NAT shows a published port only at the addresses that were dialed.
+      const Destination everywhere = {kEveryAddress, listener.port, listener.udp};
+      sockets.insert(proxy_listeners_.contains(everywhere) && IsAtHost(listener) ? everywhere : listener);
+    }
+    return sockets;
+  }
+
+  // A container's own address goes to another at its next start, so a published port is the better name.
+  void NotePassing(const std::set<Destination>& sockets) {
+    const auto is_published = [&](const Destination& socket) {
+      return IsAtHost(socket) && WasCalled(socket);
+    };
+    if (std::ranges::none_of(sockets, is_published)) return;
+    for (const Destination& socket : sockets) {
+      if (!IsAtHost(socket) && !routed_.contains(socket.address)) passing_.insert(socket);
+    }
   }
 
   void AddServer(const OwnerRecord& owner) {
     Instance instance = {.name = NameOf(ProgramOf(owner)), .command = owner.command};
     bool serves = false;
     bool listed = false;
-    for (const ListenerRecord& listener : owner.listeners) {
-      const Destination socket = {listener.address, listener.port, listener.udp};
+    for (const Destination& socket : SocketsOf(owner)) {
       const bool wanted = WasCalled(socket) || (!socket.udp && host_.callers.contains(owner));
       listed |= IsListed(socket);
       serves |= wanted;
-      if (socket.port != 0 && wanted && !IsListed(socket) && taken_.insert(socket).second)
+      if (socket.port != 0 && wanted && !IsListed(socket) && !passing_.contains(socket) &&
+          taken_.insert(socket).second)
         instance.sockets.insert(socket);
     }
     if (serves || listed) programs_.insert(instance.name);
     if (instance.sockets.empty() || owner.command == kOwnCommand) return;
     // A container that is listed by its published port also listens at its own address.
     if (listed && !owner.container.empty()) return;
-    if (IsInterpreter(instance.name)) instance.name.clear();
+    if (IsInterpreter(instance.name) || IsPortProxy(owner)) instance.name.clear();
     instances_.push_back(std::move(instance));
   }
 
@@ -142,15 +181,19 @@ class Finder {
   const Catalog& known_;
   const HostId id_;
   const Host& host_;
+  const std::set<Address>& routed_;
   std::vector<Instance> instances_;
   std::set<Destination> taken_;
+  std::set<Destination> passing_;
+  std::set<Destination> proxy_listeners_;
   std::set<std::string> programs_;  // by name: those that are drafted or listed already
 };
 
 }  // namespace
 
-std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host) {
-  return Finder(known, id, host).Find();
+std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host,
+                                    const std::set<Address>& routed) {
+  return Finder(known, id, host, routed).Find();
 }
 
 }  // namespace ripplemap::traffic

@@ -18,6 +18,8 @@ struct Instance {
 };
 
 // Those that `known` lacks, no two with the same socket. `known` must have the host, with its addresses.
-std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host);
+// A container with a published port keeps its own address only if that is in `routed`.
+std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host,
+                                    const std::set<Address>& routed);
 
 }  // namespace ripplemap::traffic

@@ -24,12 +24,24 @@ struct Channel {
   friend auto operator<=>(const Channel&, const Channel&) = default;
 };
 
+// How one of the addresses at a host's end of its records was used.
+struct End {
+  // The other ends, each with whether the host would have recorded that end too, were it a container's there.
+  std::map<Address, bool> peers;
+  bool used_by_host = false;       // it was called, or a program outside any container called from it
+  bool used_by_container = false;  // as the source of a call
+};
+
 // What one host's records say of itself.
 struct Host {
   std::string site;
   std::set<Destination> served;  // where it took a completed connection or a datagram
   std::set<OwnerRecord> owners;
   std::set<OwnerRecord> callers;  // the owners that made calls
+  std::map<Address, End> ends;
+  std::set<Address> guests;  // called there, but not the host's
+  // By a container's name and socket, the listeners of the proxies that publish it.
+  std::map<std::pair<std::string, Destination>, std::set<ListenerRecord>> proxied;
 };
 
 using HostsByAddress = std::map<Address, std::set<std::string>>;

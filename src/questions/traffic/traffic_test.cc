@@ -177,6 +177,111 @@ TEST(Discover, AnAddressThatIsUsedOnlyWithinItsHostIsNotDrafted) {
   EXPECT_THAT(DiscoverCatalog(traffic, {}).hosts(0).addresses(), ElementsAre("10.0.0.2"));
 }
 
+// Host db's records, beside those of a host whose bridge has the same addresses.
+class DockerHosts : public testing::Test {
+ protected:
+  static constexpr uint32_t kProxy = 1;
+  static constexpr uint32_t kBox = 2;
+  static constexpr uint32_t kJob = 3;
+
+  void Call(const char* client, const char* server, uint16_t port, uint32_t owner) {
+    batch_.channels.push_back(
+        {.client = At(client), .server = At(server), .server_port = port, .owner = owner});
+  }
+  void Request(const char* client, const char* server, uint16_t port) {
+    Call(client, server, port, 0);
+    batch_.channels.back().inbound = true;
+    if (At(server) == At("172.17.0.2")) batch_.owners.push_back({.listeners = {{.address = At(server)}}});
+  }
+  void CallWithin(const char* client, const char* server, uint16_t port, uint32_t owner) {
+    Call(client, server, port, owner);
+    Request(client, server, port);
+  }
+  void CallThroughProxy() {
+    CallWithin("127.0.0.1", "127.0.0.1", 8080, 0);
+    CallWithin("172.17.0.1", "172.17.0.2", 80, kProxy);
+  }
+  void CallThroughNat() {
+    batch_.owners[kBox - 1].listeners.push_back({At("10.0.0.2"), 8080});
+    Request("10.9.9.9", "10.0.0.2", 8080);
+    Call("10.0.0.2", "192.0.2.1", 443, kBox);
+  }
+
+  pb::Catalog Draft(const pb::Catalog& known = OneServer("db")) const {
+    Traffic traffic;
+    AddBatch("east", batch_, traffic);
+    AddBatch("east", other_, traffic);
+    pb::Catalog draft = DiscoverCatalog(traffic, known);
+    EXPECT_EQ(DiscoverCatalog(traffic, draft).DebugString(), draft.DebugString());
+    return draft;
+  }
+  // Of db's new services.
+  std::vector<std::string> Sockets() const {
+    const Catalog draft(Draft());
+    std::vector<std::string> sockets;
+    for (const ServiceId id : draft.ServicesOn(0).subspan(1)) {
+      const auto& service = draft.service(id);
+      if (service.port() != 0) sockets.push_back(fmt::format("{} {}", service.name(), service.port()));
+      for (const auto& listener : service.listeners())
+        sockets.push_back(fmt::format("{} {}:{}", service.name(), listener.address(), listener.port()));
+    }
+    return sockets;
+  }
+
+  Batch batch_ = {
+      .header = {.piece = {.host = "db"}},
+      .owners = {{.unit = "docker.service", .command = "docker-proxy", .listeners = {{.port = 8080}}},
+                 {.container = "box", .listeners = {{At("172.17.0.2"), 80}}},
+                 {.container = "job"}}};
+  Batch other_ = {
+      .header = {.piece = {.host = "other"}},
+      .flows = {{.ends = {At("172.17.0.9"), At("172.17.0.2"), 40000, 80}, .direction = Direction::kLocal}}};
+};
+
+TEST_F(DockerHosts, ABridgeIsNoHostsThoughAnotherHostHasItsContainersAddress) {
+  CallThroughProxy();
+  EXPECT_THAT(Draft().hosts(0).addresses(), ElementsAre("10.0.0.2"));
+}
+
+TEST_F(DockerHosts, NorIsItIfAContainersConnectionToItIsIdle) {
+  batch_.census = {{At("172.17.0.3"), At("172.17.0.1"), 50051, Direction::kInbound, false, 1}};
+  EXPECT_THAT(Draft().hosts(0).addresses(), ElementsAre("10.0.0.2"));
+}
+
+TEST_F(DockerHosts, AContainersAddressIsNotItsHosts) {
+  other_.flows.clear();
+  Request("10.9.9.9", "172.17.0.2", 80);
+  Call("172.17.0.3", "192.0.2.1", 443, kJob);
+  Request("10.9.9.9", "10.0.1.2", 50051);
+  EXPECT_THAT(Draft().hosts(0).addresses(), ElementsAre("10.0.0.2", "10.0.1.2"));
+}
+
+TEST_F(DockerHosts, ANewHostMayBeKnownOnlyFromMasqueradedCalls) {
+  Call("10.0.0.2", "192.0.2.1", 443, kJob);
+  CallWithin("172.17.0.3", "172.17.0.2", 80, kJob);
+  EXPECT_THAT(Draft({}).hosts(0).addresses(), ElementsAre("10.0.0.2"));
+}
+
+TEST_F(DockerHosts, APublishedContainerKeepsItsOwnAddressOnlyIfAnotherHostCallsIt) {
+  CallThroughNat();
+  EXPECT_THAT(Sockets(), ElementsAre("box 8080"));
+  other_.flows = {{.ends = {At("10.0.0.3"), At("172.17.0.2"), 40000, 80}}};
+  EXPECT_THAT(Sockets(), ElementsAre("box :8080", "box 172.17.0.2:80"));
+}
+
+TEST_F(DockerHosts, AProxysPortIsItsContainers) {
+  CallThroughProxy();
+  EXPECT_THAT(Sockets(), ElementsAre("box 8080"));
+  CallThroughNat();
+  EXPECT_THAT(Sockets(), ElementsAre("box 8080"));
+}
+
+TEST_F(DockerHosts, AListedContainersPortIsNotTheHosts) {
+  CallThroughNat();
+  const char* known = "host,address,service,port\ndb,10.0.0.2,back,172.17.0.7:8080\n";
+  EXPECT_EQ(Catalog(Draft(ParseCatalog(known, CatalogFormat::kCsv))).FindService("box"), 1U);
+}
+
 TEST(Discover, NamesServicesByContainerUnitOrCommand) {
   const OwnerRecord dns = {.command = "dnsmasq", .listeners = {{.port = 53, .udp = true}}};
   const OwnerRecord cart = {.container = "cart", .command = "node", .listeners = {{At("172.17.0.2"), 80}}};

@@ -167,7 +167,7 @@ void Translations::Deliver(Event event, const std::optional<Translation>& found)
     tuple = event.side == kSideInbound || hairpin ? found->original : found->translated;
     if (!planned_.contains(server) && planned_.contains(dialed) && found->server_link != 0) server = dialed;
   }
-  server = CatalogName(server);
+  server = CatalogName(server, found ? ServerOf(found->original, udp) : server);
   tuple.server = ToWire(server.address);
   tuple.server_port = server.port;
   sink_(event);
@@ -230,14 +230,14 @@ bool Translations::IsPublished(const ListenerRecord& name) const {
   return std::ranges::any_of(published_, [&](const auto& entry) { return entry.first.second == name; });
 }
 
-ListenerRecord Translations::CatalogName(const ListenerRecord& socket) const {
+ListenerRecord Translations::CatalogName(const ListenerRecord& socket, const ListenerRecord& dialed) const {
   if (published_.empty() || planned_.contains(socket)) return socket;
   std::optional<ListenerRecord> name;
   for (auto next = published_.lower_bound({socket, {}}); next != published_.end(); ++next) {
     const auto& [own, alias] = next->first;
     if (own != socket) break;
     if (planned_.contains(alias) && !alias.address.IsLoopback()) return alias;
-    name = alias;
+    if (name != dialed) name = alias;
   }
   return name.value_or(socket);
 }

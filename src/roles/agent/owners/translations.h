@@ -84,7 +84,8 @@ class Translations {
   void ForgetEndedContainers(Micros now);
   void ForgetLostNames(Micros now);
   bool IsOfHost(const Address& address) const;
-  ListenerRecord CatalogName(const ListenerRecord& socket) const;
+  // Of several published names that the catalog lacks, it gives the one that was dialed.
+  ListenerRecord CatalogName(const ListenerRecord& socket, const ListenerRecord& dialed) const;
 
   BpfMap<TranslationKey, TranslationHistory> translations_;
   BpfMap<WireAddress, bool> local_addresses_;
