@@ -23,7 +23,7 @@ An independent tester (a model) applied drafts of Docker-like hosts. Its scripts
 Reading found one more way in: with no catalog entry, the agent named a container's calls by its highest published address, which may be the bridge's. It now keeps the one that was dialed.
 And a host's port passed for listed if a container there was listed with the same number.
 
-On real processes the rebuilt case showed the first and third drafts, and passes now. The false edge itself was not run again, and the second row was shown only by a unit test.
+On real processes the rebuilt case showed the first row with its false edge, and the third, and passes now. The second row was shown only by a unit test.
 
 **Cost.** A published container's other, unpublished ports are not drafted, since records don't say which inner port is the published one. Nor is a host's second address that only masqueraded calls use. Their calls are listed as unexplained. A container with no published port is still drafted by its address.
 
