@@ -10,6 +10,9 @@ State: fixed
 
 **Fix.** The average begins when the later of the flow's two services was listed. Beginning at the flow's first call instead would make every rare call look busy.
 
-**Test.** `Clients.OfARenamedServiceHaveTheirWholeRateAtOnce`.
+At first the time of listing was only in memory, so a restart or takeover before a flow's first report lost it. Another independent tester (a model) found that, and the case was rebuilt from the finder's summary.
+On real processes the edge had 0.024 calls a request, and 0.25 a minute later. The times are now saved, and the same steps give 0.93 and 0.99.
 
-**Cost.** One more number for each flow in the saved state. If a shard restarts between the change of the catalog and a flow's first call, that flow's rate starts low as before.
+**Tests.** `Clients.OfARenamedServiceHaveTheirWholeRateAtOnce` and `OfARenamedServiceHaveTheirWholeRateThoughTheMapperRestartsFirst`.
+
+**Cost.** One more number for each flow in the saved state, and about 12 bytes for each catalog that added a service.

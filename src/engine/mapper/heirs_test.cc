@@ -27,6 +27,25 @@ TEST_F(Clients, OfARenamedServiceHaveTheirWholeRateAtOnce) {
   EXPECT_NEAR(map_.requests_per_s().at("depot"), 10, 1);
 }
 
+TEST_F(Clients, OfARenamedServiceHaveTheirWholeRateThoughTheMapperRestartsFirst) {
+  flows_[kApp].push_back(RequestsTo(kFront));
+  flows_[kData] = {RequestsTo(kStore)};
+  Pass(kHour);
+  const auto depot = static_cast<ServiceId>(edited_.services_size());
+  edited_.mutable_services(kStore)->set_retired(true);
+  AddService("depot", 8003);
+  edited_.mutable_applied()->set_seconds(SpanStart(span_) / kSecond);
+  edited_.set_version(edited_.version() + 1);
+  mapper_->SetCatalog(catalog_ = std::make_shared<const Catalog>(edited_));
+  Restart();
+  flows_[kApp][0].set_service(depot);
+  flows_[kData][0].set_service(depot);
+  Pass(kMinute);
+  Prove(ClaimOf(kFront, ClaimKind::kCalls, depot));
+  EXPECT_NEAR(map_.edges(0).calls_per_request(), 1, 0.1);
+  EXPECT_NEAR(map_.requests_per_s().at("depot"), 10, 1);
+}
+
 TEST_F(Clients, FollowARenamedServiceForADay) {
   SeeOnce(VisitTo(kStore));
   flows_[kApp].clear();

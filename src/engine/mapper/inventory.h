@@ -86,7 +86,7 @@ class Inventory {
 
  private:
   void Note(SectionKey section);
-  // 0 unless the service was added to the catalog while this inventory was in use.
+  // 0 for a service of the first catalog, or one that an earlier release listed.
   SpanId ListedIn(ServiceId service) const;
   HostTraffic::Flow CountsOf(const pb::HostSummary::Flow& flow, const HostTraffic& host, Micros at,
                              bool counted) const;

@@ -50,6 +50,11 @@ void Inventory::Store(pb::MapperState& state) const {
     out.set_host(key.second);
     out.set_last_seen(last_seen);
   }
+  for (const auto& [first_service, span] : listings_) {
+    pb::MapperState::Listing& out = *state.add_listings();
+    out.set_first_service(first_service);
+    out.set_span(span);
+  }
 }
 
 void Inventory::Load(const pb::MapperState& state) {
@@ -108,6 +113,7 @@ void Inventory::Load(const pb::MapperState& state) {
   for (const auto& client : state.silent_clients()) {
     if (shard_.Has(client.service())) silent_clients_[{client.service(), client.host()}] = client.last_seen();
   }
+  for (const auto& listing : state.listings()) listings_.try_emplace(listing.first_service(), listing.span());
   news_.clear();
 }
 
