@@ -18,6 +18,13 @@ Ruleset RulesOf(const Perimeter& perimeter) {
   return ReadNftables(WriteNftables(perimeter, kDefaultRuleName), kDefaultRuleName);
 }
 
+// Whether a service has answered there. A floating address that has just left looks like a container's.
+bool HasServed(const pb::Map& map, const Destination& to) {
+  return std::ranges::any_of(map.unlisted_listeners(), [&](const pb::UnlistedListener& found) {
+    return found.port() == to.port && Address::Parse(found.address()) == to.address;
+  });
+}
+
 }  // namespace
 
 void CheckRuleName(const std::string& name) {
@@ -119,11 +126,19 @@ Leaks Firewall::leaks() const {
   return [this](const Doubt& doubt) { return LetsThrough(doubt); };
 }
 
-std::vector<HostId> Firewall::HostsAt(const Address& address, const traffic::HostsByAddress& known) const {
+std::vector<HostId> Firewall::HostsAt(const Address& address, const traffic::HostsByAddress& known,
+                                      const std::set<std::string>& recorders) const {
   const HostId listed = catalog_.FindHost(address);
+  const bool of_container = catalog_.IsContainers(address);
   const auto reporters = known.find(address);
-  if (listed != kNoHost || reporters == known.end()) return {listed};
+  if ((listed != kNoHost && !of_container) || reporters == known.end()) return {listed};
   std::vector<HostId> hosts;
+  for (const std::string& name : recorders) {
+    if (of_container || reporters->second.contains(name)) hosts.push_back(catalog_.FindHost(name));
+  }
+  std::erase(hosts, kNoHost);  // renamed since
+  if (!hosts.empty()) return hosts;
+  if (listed != kNoHost) return {listed};
   for (const std::string& name : reporters->second) hosts.push_back(catalog_.FindHost(name));
   return hosts;
 }
@@ -131,15 +146,25 @@ std::vector<HostId> Firewall::HostsAt(const Address& address, const traffic::Hos
 std::vector<Firewall::Call> Firewall::CallsOf(const traffic::Channel& channel,
                                               const traffic::Traffic& traffic) const {
   const Destination to = channel.destination();
+  const auto recorded = traffic.recorders.find(channel);
+  const traffic::Recorders ends =
+      recorded == traffic.recorders.end() ? traffic::Recorders() : recorded->second;
   const ServiceId service = catalog_.FindServer(kNoHost, to).service;
-  const bool routed = catalog_.IsContainers(to.address);
+  const bool listed_container = catalog_.IsContainers(to.address);
+  const auto routed = [&](HostId server) {
+    if (listed_container || service != kNoService || server == kNoHost) return listed_container;
+    const auto host = traffic.hosts.find(catalog_.host(server).name());
+    return host != traffic.hosts.end() && host->second.HasContainerAt(to.address) &&
+           !HasServed(perimeter_.graph().map(), to);
+  };
   std::vector<HostId> servers = HostsAt(
-      to.address, traffic.reporters.contains(to.address) ? traffic.reporters : traffic.possible_servers);
-  if (service != kNoService && !routed && catalog_.FindHost(to.address) == kNoHost)
+      to.address, traffic.reporters.contains(to.address) ? traffic.reporters : traffic.possible_servers,
+      ends.servers);
+  if (service != kNoService && !listed_container && catalog_.FindHost(to.address) == kNoHost)
     servers.assign(catalog_.HostsOf(service).begin(), catalog_.HostsOf(service).end());
   std::vector<Call> calls;
-  for (const HostId client : HostsAt(channel.client, traffic.reporters)) {
-    for (const HostId server : servers) calls.push_back({client, server, to, routed});
+  for (const HostId client : HostsAt(channel.client, traffic.reporters, ends.clients)) {
+    for (const HostId server : servers) calls.push_back({client, server, to, routed(server)});
   }
   return calls;
 }

@@ -43,7 +43,10 @@ class Firewall {
   bool CutsIfForwarded(const Call& call, const Address& source) const;
   std::vector<Call> CallsTo(const Doubt& doubt) const;
   bool LetsThrough(const Doubt& doubt) const;
-  std::vector<HostId> HostsAt(const Address& address, const traffic::HostsByAddress& known) const;
+  // Those that may be one end of a channel. Containers on several hosts may have its address, so `recorders`
+  // of that end come first.
+  std::vector<HostId> HostsAt(const Address& address, const traffic::HostsByAddress& known,
+                              const std::set<std::string>& recorders) const;
   // The ways that a recorded channel may have gone.
   std::vector<Call> CallsOf(const traffic::Channel& channel, const traffic::Traffic& traffic) const;
   void Describe(const traffic::Channel& channel, const Call& call, uint64_t connections,

@@ -64,6 +64,52 @@ TEST(Rules, ADryRunCountsACallOnceWhicheverEndsRecordedIt) {
   EXPECT_EQ(firewall.DryRun({.connections = call, .outbound = call}).blocked_connections(), 1);
 }
 
+// Containers on db1, which runs the ledger, and on cron1 have the same address.
+class ContainerDryRun : public testing::Test {
+ protected:
+  void ListTheLedgersContainer() {
+    pb::Catalog::Listener& listener = *map_.mutable_catalog()->mutable_services(2)->add_listeners();
+    listener.set_address(box_.ToString());
+    listener.set_port(5432);
+  }
+
+  bool Blocks(const std::string& recorder, const FlowRecord& call, std::vector<OwnerRecord> owners = {}) {
+    traffic::Traffic traffic;
+    AddBatch("main", {.header = {.piece = {.host = recorder}}, .flows = {call}, .owners = std::move(owners)},
+             traffic);
+    const query::Graph graph = GraphOf(map_);
+    const Perimeter perimeter(graph, {.services = {"ledger"}, .egress = true});
+    return Firewall(perimeter).DryRun(traffic).blocked_connections() > 0;
+  }
+
+  pb::Map map_ = ShopMap();
+  const Address box_ = *Address::Parse("172.17.0.2");
+  const FlowRecord inbound_ = {.ends = {*Address::Parse("10.0.0.1"), box_, 40000, 5432},
+                               .direction = Direction::kInbound};
+  const OwnerRecord container_ = {.listeners = {{box_, 5432}}};
+  const OwnerRecord guests_ = {.listeners = {{.address = box_}}};
+};
+
+TEST_F(ContainerDryRun, AHostsPortIsNotGuardedAtItsUnlistedContainer) {
+  EXPECT_FALSE(Blocks("db1", inbound_, {container_, guests_}));
+  EXPECT_TRUE(Blocks("db1", inbound_, {container_}));  // published at an address of the host's
+  EXPECT_TRUE(Blocks("db1", inbound_, {guests_}));     // a floating address that has just left
+  pb::UnlistedListener& floating = *map_.add_unlisted_listeners();
+  floating.set_service("ledger");
+  floating.set_address(box_.ToString());
+  floating.set_port(5432);
+  EXPECT_TRUE(Blocks("db1", inbound_, {container_, guests_}));
+}
+
+TEST_F(ContainerDryRun, AListedContainersNamesakeIsJudgedByItsOwnHostsRules) {
+  ListTheLedgersContainer();
+  const FlowRecord outbound = {.ends = {box_, *Address::Parse("10.0.0.1"), 40000, 80}};
+  for (const FlowRecord& call : {inbound_, outbound}) {
+    EXPECT_TRUE(Blocks("db1", call));
+    EXPECT_FALSE(Blocks("cron1", call));
+  }
+}
+
 TEST(Rules, NamesStayText) {
   pb::Map map = ShopMap();
   const std::string name = "x\nflush ruleset";

@@ -16,6 +16,8 @@ uint64_t& Note(const Channel& channel, bool outbound, const Batch& batch, Traffi
   const bool sure = outbound || batch.header.source != Source::kExporter;
   if (!own.IsLoopback()) (sure ? traffic.reporters : traffic.possible_servers)[own].insert(host);
   if (!outbound) traffic.hosts[host].served.insert(channel.destination());
+  Recorders& recorders = traffic.recorders[channel];
+  (outbound ? recorders.clients : recorders.servers).insert(host);
   return counts[channel];
 }
 
@@ -84,6 +86,15 @@ void AddOwners(const Batch& batch, Host& host) {
 }
 
 }  // namespace
+
+bool Host::HasContainerAt(const Address& address) const {
+  const auto is_there = [&](const ListenerRecord& socket) {
+    return socket.address == address && socket.port != 0;
+  };
+  return guests.contains(address) && std::ranges::any_of(owners, [&](const OwnerRecord& owner) {
+           return std::ranges::any_of(owner.listeners, is_there);
+         });
+}
 
 void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
   const std::string& name = batch.header.piece.host;

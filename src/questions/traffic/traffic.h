@@ -42,6 +42,15 @@ struct Host {
   std::set<Address> guests;  // called there, but not the host's
   // By a container's name and socket, the listeners of the proxies that publish it.
   std::map<std::pair<std::string, Destination>, std::set<ListenerRecord>> proxied;
+
+  // Whether its agent found a listener for that very address, and that it is not the host's own.
+  bool HasContainerAt(const Address& address) const;
+};
+
+// The hosts that recorded each end of one channel.
+struct Recorders {
+  std::set<std::string> clients;
+  std::set<std::string> servers;
 };
 
 using HostsByAddress = std::map<Address, std::set<std::string>>;
@@ -53,6 +62,7 @@ struct Traffic {
   HostsByAddress reporters;                 // the hosts that reported each address as their own
   // Those whose exporters saw calls arrive for each address, which they may only have forwarded.
   HostsByAddress possible_servers;
+  std::map<Channel, Recorders> recorders;  // if the source tells
   std::map<std::string, Host> hosts;
   std::vector<std::string> gaps;  // what the records lack, for people
 };

@@ -1,0 +1,20 @@
+# A dry run said that calls to an unlisted container would be blocked
+
+State: fixed
+
+**Found by** an independent tester of a fix (a model). The case was rebuilt from the finder's summary.
+
+**How it showed.** The catalog listed `172.17.0.3:8080` on one host, and another had an unlisted container there. The dry run said that calls to the second would be cut, and the real rules let them through.
+It said the same of a caller that the map didn't have yet, at an unlisted container with the port of a service on its host.
+
+**Cause.** The dry run placed each end by its address alone. A listed container's address meant the host that lists it, and any other that a host had recorded was taken for that host's own.
+
+**Fix.** Recorded traffic keeps which hosts recorded each end of a channel. Unless the address is a host's listed one, the call is judged by those hosts' rules. That goes for a container's own calls under `--egress` too.
+An unlisted address counts as routed if the agent found a listener for it, says that it isn't the host's, and has seen no service answer there. Fewer signs also fit a floating address, where a cut must not be missed.
+Without such records, as with `--flows`, the dry run still goes by the address.
+
+**Wrong guess.** We first asked for an owner with a container's name. The unit test passed, but the real case, in a bare network namespace, still failed.
+
+**Tests.** `ContainerDryRun.*`.
+
+**Cost.** A dry run and `catalog discover` keep two more sets of names for each channel.
