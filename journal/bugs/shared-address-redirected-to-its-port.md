@@ -1,6 +1,6 @@
 # A service behind a redirect to the same port had no process
 
-State: partly fixed
+State: open
 
 **Found by** an independent tester of perimeters (a model).
 
@@ -9,8 +9,10 @@ On real processes, a call that followed 5 ms of work was still unresolved after 
 
 **Cause.** A listener on every address stands only for the host's own. Any other name was noticed by its port, since the agent takes a socket's address from the packet.
 
-**Fix.** The address becomes a name of that listener, as a redirected port does, if the process answered under it, the host didn't have it then, and the plan lists it as shared. It is judged again when the plan changes, since an open connection is reported only once.
-The name is withdrawn if it leads to a container or another port, or if that port also answers for an address that is neither the host's nor listed. The same call is now proved in 90 s.
+**A fix that was undone** (22920f04). The address became a name of that listener, if the process answered under it, the host didn't have it, and the plan listed it as shared. The call was then proved in 90 s.
+An independent tester of that fix (a model) redirected the address to a maintenance page for 5 s, and then moved it to another host. The page's server stayed the service, and its own calls were proved as shop's.
+Nothing on a host says that such an address has left. The tester also lost the name in three ways: a published port of the same service, a second shared address that the catalog dropped, and a stand-in container.
+A false edge is worse than an unresolved call, so we undid it.
 
 **Rejected,** by reading. A first draft made a name of every address that the host lacked.
 
@@ -20,9 +22,7 @@ The name is withdrawn if it leads to a container or another port, or if that por
 
 Taking every listed shared address for a listener's, with no answer, is wrong where the host leads it elsewhere. Naming only the owner of each span's requests would leave the calls of quiet spans with no service.
 
-**Still open.** The host's own calls to that address are seen on loopback, after NAT, as calls to 127.0.0.1, whichever port they are led to. If no other host calls, the process never answers under the address, so neither it nor those calls have the service.
+**Another way.** The host's own calls to that address are seen on loopback, after NAT, as calls to 127.0.0.1, whichever port they are led to. If no other host calls, the process never answers under the address, so neither it nor those calls have the service.
 They are listed as unexplained (`KnownIssueOfRedirects.ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsProcess`). A fix needs translations on loopback, which we have not tried. Listing the bare port too avoids it.
 
-**Tests.** `RedirectTest.*`, `ProcessTreeTest.ANameWithTheSamePortGoesToTheServerOfAWorkerUntilItIsTakenBack` and `AndIsLostToAnotherPortForGood`.
-
-**Cost.** One look-up for each report of a server, and a route look-up if the address isn't the host's. A service that also answers at an unlisted redirected address stays unknown, as does one that never answers. A proxy that answers only for listed shared addresses counts as their services.
+**Tests.** `KnownIssueOfRedirects.*` show the bug. `RedirectTest.*` hold what a fix must not break.

@@ -4,7 +4,6 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/links.h"
@@ -58,19 +57,12 @@ void Owners::Poll() {
 
 void Owners::SetPlan(const pb::HostPlan& plan) {
   std::set<uint16_t> udp_ports;
-  PlanSockets shared_sockets;
   for (const pb::InstancePlan& instance : plan.instances()) {
     for (const ListenerRecord& socket : ReadSockets(instance.listeners())) {
       if (socket.udp) udp_ports.insert(socket.port);
     }
-    for (const pb::InstancePlan::Socket& socket : instance.listeners()) {
-      if (socket.shared()) *shared_sockets.Add() = socket;
-    }
   }
-  std::set<ListenerRecord> shared;
-  for (const ListenerRecord& socket : ReadSockets(shared_sockets)) shared.insert(socket);
-  if (udp_ports == udp_ports_ && shared == shared_) return;
-  shared_ = std::move(shared);
+  if (udp_ports == udp_ports_) return;
   udp_ports_ = udp_ports;
   inspector_.set_udp_ports(std::move(udp_ports));
   ResolveAllIfOlderThan(0);
@@ -95,33 +87,7 @@ void Owners::Add(const Sighting& sighting) {
       entries_[sighting.owner] = {.sender = sender,
                                   .process = tree_.Add(sighting.lineage, sender.network, answered, seen),
                                   .place = PlaceIn(sighting)};
-  entry.redirected =
-      answered && sender.in_container == 0 && answered->first == wire && !IsHosts(wire.address);
-  NoteInterception(entry);
-  NameIfRedirected(entry, seen);
   Resolve(entry, seen);
-}
-
-// Whoever answers for an address that is neither the host's nor its services' may be a transparent proxy.
-void Owners::NoteInterception(const Entry& entry) {
-  if (!entry.redirected) return;
-  const ListenerRecord name = FromWire(entry.sender.wire);
-  if (!shared_.contains(name)) intercepted_.emplace(name.port, name.udp);
-}
-
-// A listener on every address stands only for the host's own, so a shared one has to be added to it. That
-// is judged again and again, since the plan may come later and an open connection is reported only once.
-void Owners::NameIfRedirected(Entry& entry, Micros now) {
-  if (!entry.redirected) return;
-  const ListenerRecord name = FromWire(entry.sender.wire);
-  if (shared_.contains(name) && translations_.IsPublished(name)) entry.redirected = false;
-  const bool named = entry.redirected && !intercepted_.contains({name.port, name.udp});
-  if (std::exchange(entry.named, named) == named) return;
-  if (named) {
-    tree_.GiveName(entry.process, name, now);
-  } else {
-    tree_.TakeName(entry.sender.network, name);
-  }
 }
 
 void Owners::Resolve(Entry& entry, Micros now) {
@@ -146,9 +112,6 @@ void Owners::ResolveAllIfOlderThan(Micros age) {
   resolved_at_ = now;
   servers_.clear();
   server_cache_.clear();
-  intercepted_.clear();
-  for (const auto& [id, entry] : entries_) NoteInterception(entry);
-  for (auto& [id, entry] : entries_) NameIfRedirected(entry, now);
   for (auto& [id, entry] : entries_) Resolve(entry, now);
 }
 

@@ -32,7 +32,7 @@ class Owners {
 
   // Learns of new senders. Call it every few milliseconds, so that it sees them before they end.
   void Poll();
-  // Tells which UDP ports are services', and which sockets are shared.
+  // Tells which UDP ports are services'.
   void SetPlan(const pb::HostPlan& plan);
 
   // Null if the owner is unknown.
@@ -53,8 +53,6 @@ class Owners {
     Sender sender{};
     ProcessTree::Handle process;
     Place place;
-    bool redirected = false;  // it answered from its own port, as an address that the host didn't have
-    bool named = false;       // and the tree has been told so
     Micros last_asked = 0;
     Micros resolved_at = 0;
     const OwnerRecord* owner = nullptr;
@@ -66,8 +64,6 @@ class Owners {
   };
 
   void Add(const Sighting& sighting);
-  void NoteInterception(const Entry& entry);
-  void NameIfRedirected(Entry& entry, Micros now);
   void Resolve(Entry& entry, Micros now);
   void ResolveAllIfOlderThan(Micros age);
   void Forget(Micros now);
@@ -85,8 +81,6 @@ class Owners {
   std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
   std::map<uint64_t, Container> containers_;                   // by network
   std::set<uint16_t> udp_ports_;
-  std::set<ListenerRecord> shared_;
-  std::set<std::pair<uint16_t, bool>> intercepted_;  // ports, with whether they are UDP's
   std::map<Endpoints, uint32_t> idle_calls_;
   Micros resolved_at_ = 0;
   Micros pruned_at_ = 0;

@@ -150,24 +150,6 @@ void ProcessTree::NoteAnswer(Process& process, const Alias& answered, Micros now
   }
 }
 
-void ProcessTree::GiveName(const Handle& process, const ListenerRecord& name, Micros now) {
-  const auto last = sockets_by_name_.find({process->network, name});
-  if (last != sockets_by_name_.end() && last->second.port != name.port) return;
-  const ListenerRecord everywhere = {.port = name.port, .udp = name.udp};
-  for (Process* holder = process.get();; holder = holder->parent.get()) {
-    if (const ListenerRecord* held = FindHeld(*holder, name); held != nullptr && *held == everywhere) {
-      holder->listeners.at(everywhere).names[name] = {everywhere, now};
-      sockets_by_name_[{process->network, name}] = everywhere;
-    }
-    if (!holder->parent || !IsCopyOf(*holder, *holder->parent)) return;
-  }
-}
-
-void ProcessTree::TakeName(uint64_t network, const ListenerRecord& name) {
-  const auto last = sockets_by_name_.find({network, name});
-  if (last != sockets_by_name_.end() && last->second.port == name.port) last->second = name;
-}
-
 void ProcessTree::Look(Process& process, Micros now) {
   if (!process.running || now < process.next_look) return;
   std::optional<ProcessView> view = inspect_(process.facts.id, process.network);

@@ -60,11 +60,6 @@ class ProcessTree {
   // its socket and the name under which that left the host.
   Handle Add(std::span<const ProcessFacts> lineage, uint64_t network, const std::optional<Alias>& answered,
              Micros now);
-  // The process has answered as `name`, which the host doesn't have, from a socket with the same port. This
-  // gives the name to its listener on every address, unless another port has answered under it since.
-  void GiveName(const Handle& process, const ListenerRecord& name, Micros now);
-  // Undoes that, for all processes, within kDrainTime.
-  void TakeName(uint64_t network, const ListenerRecord& name);
   // Nothing if it is in doubt. The answer can change as more becomes known.
   std::optional<Owner> OwnerOf(const Handle& process, Micros now) { return Resolve(*process, now); }
   // As in ProcessView, without those that its parent has too.

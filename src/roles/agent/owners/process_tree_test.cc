@@ -97,26 +97,6 @@ TEST_F(ProcessTreeTest, AndIsLostWhenItLeadsElsewhere) {
   EXPECT_EQ(OwnerAfter(kMinute, next), "next:80,8081");
 }
 
-TEST_F(ProcessTreeTest, ANameWithTheSamePortGoesToTheServerOfAWorkerUntilItIsTakenBack) {
-  const uint64_t db = Run({.command = "db", .listeners = {Port(5432)}});
-  const ProcessTree::Handle server = Call(db);
-  tree_.GiveName(Answer(Run({.command = "db"}, db, kFork), 5432), Socket(5432), now_);
-  tree_.Prune();
-  EXPECT_EQ(tree_.OwnerOf(server, now_ + kMinute).value().listeners, (Listeners{Port(5432), Socket(5432)}));
-  tree_.TakeName(kNetwork, Socket(5432));
-  EXPECT_EQ(tree_.OwnerOf(server, now_ + kMinute).value().listeners, Listeners{Port(5432)});
-}
-
-TEST_F(ProcessTreeTest, AndIsLostToAnotherPortForGood) {
-  const ProcessTree::Handle old = Answer(Run({.command = "old", .listeners = {Port(80)}}), 80);
-  tree_.GiveName(old, Socket(80), now_);
-  const ProcessTree::Handle next = Answer(Run({.command = "next", .listeners = {Port(8081)}}), 8081, 80);
-  tree_.TakeName(kNetwork, Socket(80));
-  tree_.GiveName(old, Socket(80), now_);
-  EXPECT_EQ(OwnerAfter(kMinute, next), "next:80,8081");
-  EXPECT_EQ(tree_.OwnerOf(old, now_).value().listeners, Listeners{Port(80)});
-}
-
 TEST_F(ProcessTreeTest, AForkedWorkerKeepsTheNameThatItGaveItself) {
   const uint64_t server = Run({.command = "shop", .listeners = {Port(8001)}});
   EXPECT_EQ(OwnerAfter(kSecond, Call(Run({.command = "mailer"}, server, kFork))), "mailer:8001");

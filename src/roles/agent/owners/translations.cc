@@ -226,10 +226,6 @@ std::set<Alias> Translations::PublishedBy(const std::set<uint32_t>& links) const
   return aliases;
 }
 
-bool Translations::IsPublished(const ListenerRecord& name) const {
-  return std::ranges::any_of(published_, [&](const auto& entry) { return entry.first.second == name; });
-}
-
 ListenerRecord Translations::CatalogName(const ListenerRecord& socket, const ListenerRecord& dialed) const {
   if (published_.empty() || planned_.contains(socket)) return socket;
   std::optional<ListenerRecord> name;

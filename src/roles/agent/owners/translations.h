@@ -45,8 +45,6 @@ class Translations {
   // The sockets behind these interfaces that have been reached through an address of the host, or one in the
   // plan. A container keeps them for a while after its end, for its last records.
   std::set<Alias> PublishedBy(const std::set<uint32_t>& links) const;
-  // Whether the name has led to a container that is still there.
-  bool IsPublished(const ListenerRecord& name) const;
   // Whether, since the last call, an event was read so late that its translation may have been forgotten.
   // `stored` is Counters::translations.
   bool TakeDoubt(uint64_t stored);
