@@ -128,6 +128,10 @@ pb::Config LoadClientConfig(const std::string& file) {
   return config;
 }
 
+std::string ClusterId(const pb::Config& config, const Credentials& credentials) {
+  return config.cluster_id().empty() ? ClusterIdFrom(credentials.authority) : config.cluster_id();
+}
+
 Credentials LoadCredentials(const pb::TlsFiles& files) {
   Credentials credentials{.authority = ReadFile(files.authority(), kMaxFileBytes),
                           .certificate = ReadFile(files.certificate(), kMaxFileBytes),

@@ -23,4 +23,6 @@ inline constexpr const char* kDefaultClusterFolder = "ripplemap-cluster";
 // Throws Error unless the three files fit together and the certificate is valid now.
 Credentials LoadCredentials(const pb::TlsFiles& files);
 
+std::string ClusterId(const pb::Config& config, const Credentials& credentials);
+
 }  // namespace ripplemap

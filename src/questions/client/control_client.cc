@@ -195,9 +195,7 @@ class ControlClient final : public Control {
 };
 
 std::filesystem::path HighestVersionFile(const pb::Config& config, const Credentials& credentials) {
-  const std::string& id = config.client().cluster_id();
-  const std::string name =
-      fmt::format("ripplemap/{}.version", id.empty() ? ClusterIdFrom(credentials.authority) : id);
+  const std::string name = fmt::format("ripplemap/{}.version", ClusterId(config, credentials));
   if (const char* state = secure_getenv("XDG_STATE_HOME")) return std::filesystem::path(state) / name;
   if (const char* home = secure_getenv("HOME")) return std::filesystem::path(home) / ".local/state" / name;
   return {};

@@ -10,6 +10,7 @@
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/packed_addresses.h"
+#include "plumbing/config/config.h"
 #include "roles/agent/health.h"
 #include "roles/agent/hold_governor.h"
 #include "roles/agent/kernel/capture_check.h"
@@ -76,10 +77,9 @@ std::string OutwardAddresses(const Interfaces& interfaces, const Programs& progr
   return PackAddresses(outward);
 }
 
-// A cluster is known by its certificate authority.
 std::filesystem::path LedMark(const Node& node) {
   return std::filesystem::path(node.config.data_dir()) /
-         fmt::format("led-{:016x}", std::hash<std::string>()(node.credentials.authority));
+         fmt::format("led-{}", ClusterId(node.config, node.credentials));
 }
 
 class Agent {

@@ -113,7 +113,7 @@ std::string OpenClusterId(const fs::path& folder, const Authority& authority) {
     const fs::path config = ClientConfigFile(folder, std::string(RoleName(role)));
     const fs::path trusted = config.parent_path() / "authority.pem";
     if (!fs::exists(config) || !fs::exists(trusted)) continue;
-    id = ReadExisting(config).client().cluster_id();
+    id = ReadExisting(config).cluster_id();
     if (id.empty()) id = ClusterIdFrom(ReadFile(trusted));
   }
   WriteFileDurably(file, id);
@@ -254,6 +254,7 @@ class ClusterWriter {
   void WriteAgent(const pb::Catalog::Host& host) {
     pb::Config config = Begin(AgentConfigFile(folder_, host.name()), NewAgentConfig(cluster_, host.name()));
     config.set_site(host.site());
+    KeepClusterId(config);
     SetIfAbsent(Issue(authority_, "", {Role::kAgent, host.name()}, {}), *config.mutable_tls());
     Finish(config);
   }
@@ -264,8 +265,7 @@ class ClusterWriter {
     config.set_name(name);
     const std::string token = PutToken(role);
     if (config.client().token().empty()) config.mutable_client()->set_token(token);
-    if (config.client().cluster_id().empty() && cluster_id_ != ClusterIdFrom(authority_.certificate()))
-      config.mutable_client()->set_cluster_id(cluster_id_);
+    KeepClusterId(config);
     SetIfAbsent(Issue(authority_, "", {role, name}, {}), *config.mutable_tls());
     Finish(config);
   }
@@ -282,6 +282,11 @@ class ClusterWriter {
     if (!fs::exists(file)) return fresh;
     existing_ = ReadExisting(file);
     return existing_;
+  }
+
+  void KeepClusterId(pb::Config& config) const {
+    if (config.cluster_id().empty() && cluster_id_ != ClusterIdFrom(authority_.certificate()))
+      config.set_cluster_id(cluster_id_);
   }
 
   void Finish(pb::Config& config) {

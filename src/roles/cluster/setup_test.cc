@@ -134,22 +134,23 @@ TEST_F(ClusterFolder, RenewsAnAuthoritySoThatOldAndNewNodesTrustEachOther) {
   EXPECT_NO_THROW(CheckCredentials(renewed));
 }
 
-TEST_F(ClusterFolder, ClientsKeepTheClustersIdWhenItsAuthorityIsRenewedOrReplaced) {
+TEST_F(ClusterFolder, AgentsAndClientsKeepTheClustersIdWhenItsAuthorityIsRenewedOrReplaced) {
   const fs::path secrets = folder_.path() / "authority";
   const auto client = [&] { return LoadConfig(ClientConfigFile(folder_.path(), "reader")); };
   Write();
-  EXPECT_EQ(client().client().cluster_id(), "") << "0.3.0's commands refuse the field";
+  EXPECT_EQ(client().cluster_id(), "") << "0.3.0's commands refuse the field";
   const std::string id = ClusterIdFrom(LoadCredentials(client().tls()).authority);
 
   const Authority due("ripplemap", 30);
   WriteFile(secrets / "ripplemap.pem", due.certificate());
   WriteFile(secrets / "ripplemap.key", due.key());
   Write();
-  EXPECT_EQ(client().client().cluster_id(), id);
+  EXPECT_EQ(client().cluster_id(), id);
   for (const fs::path& lost : {secrets, folder_.path() / "clients"}) {
     fs::remove_all(lost);
     Write();
-    EXPECT_EQ(client().client().cluster_id(), id);
+    EXPECT_EQ(client().cluster_id(), id);
+    EXPECT_EQ(LoadConfig(AgentConfigFile(folder_.path(), catalog_.hosts(0).name())).cluster_id(), id);
   }
 }
 

@@ -54,17 +54,26 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
   const Micros time = clock_.Now() + known.correction;
   draft.head.set_term(NextTerm(std::max(term, known.term), time));
   Stamp(time, draft.head);
+  Install(draft.head, before.head, known);
+}
 
-  const Snapshot now = registry_.Read();
-  const bool forked = HaveForked(draft.head.settings(), now.settings.value);
-  *draft.head.mutable_settings() = Join(draft.head.settings(), now.settings.value);
-  if (forked) Renumber(*draft.head.mutable_settings());
-  AdoptSettings(known, draft.head);
-  if (now.early_pause) AddEarlyPause(*draft.head.mutable_settings());
-  head_ = Registered<pb::Head>::Of(draft.head);
-  if (!registry_.Install({claim_.token, before.head, now.settings}, head_)) {
-    throw Unavailable("etcd changed during the takeover");
+// Any controller may change the settings meanwhile, and that is no reason to give up the lead.
+void Publisher::Install(const pb::Head& drafted, const Registered<pb::Head>& replaced,
+                        const Precedent& known) {
+  constexpr int kMostTries = 100;
+  for (int i = 0; i < kMostTries; ++i) {
+    const Snapshot now = registry_.Read();
+    if (now.leader_token != claim_.token || now.head.bytes != replaced.bytes) break;
+    pb::Head head = drafted;
+    const bool forked = HaveForked(head.settings(), now.settings.value);
+    *head.mutable_settings() = Join(head.settings(), now.settings.value);
+    if (forked) Renumber(*head.mutable_settings());
+    AdoptSettings(known, head);
+    if (now.early_pause) AddEarlyPause(*head.mutable_settings());
+    head_ = Registered<pb::Head>::Of(head);
+    if (registry_.Install(now, head_)) return;
   }
+  throw Unavailable("etcd changed during the takeover");
 }
 
 // A change that only etcd's lost disks and the collectors had.

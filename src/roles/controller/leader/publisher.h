@@ -51,6 +51,7 @@ class Publisher {
  private:
   void Inherit(const std::vector<pb::ReplicaRecord>& records, const pb::Head& in_etcd, Draft& draft);
   void Load(const pb::Head& head, bool known_safe, Draft& draft);
+  void Install(const pb::Head& drafted, const Registered<pb::Head>& replaced, const Precedent& known);
   void AdoptSettings(const Precedent& known, pb::Head& head);
   void AssembleMap(Draft& draft);
   void MoveHead(const Registered<pb::Head>& next);

@@ -90,6 +90,27 @@ TEST_F(Succession, ALeaderDeposedBeforeItsTakeoverCannotBegin) {
   EXPECT_THAT([&] { late.TakeOver({}, known_); }, FailsWith("etcd changed"));
 }
 
+TEST_F(Succession, SettingsThatChangeDuringATakeoverAreKeptAndDoNotEndIt) {
+  Elect(0).Publish();
+  etcd_.EndAllLeases();
+  Archive archive(machines_.members, &machines_[1]);
+  Publisher next(registry_, archive, clock_, registry_.Campaign("next").value_or(Claim()));
+  pb::StoredSettings settings = registry_.Read().settings.value;
+  int changes = 0;
+  etcd_.before_commit = [&] {
+    if (++changes > 3) return;
+    settings.mutable_settings()->set_revision(settings.settings().revision() + 1);
+    FakeEtcd::Contents contents = etcd_.contents();
+    for (auto& [key, entry] : contents) {
+      if (key.ends_with("settings")) entry.set_value(settings.SerializeAsString());
+    }
+    etcd_.Restore(contents);
+  };
+  next.TakeOver({}, known_);
+  EXPECT_EQ(changes, 4);
+  EXPECT_GE(next.head().settings().settings().revision(), settings.settings().revision());
+}
+
 TEST_F(Succession, TheHeadDoesNotMoveWithOneCopy) {
   const Term term = Elect(0);
   machines_[1].down = machines_[2].down = true;

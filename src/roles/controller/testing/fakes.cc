@@ -119,6 +119,7 @@ bool FakeEtcd::Apply(const Transaction& transaction) {
 }
 
 bool FakeEtcd::Commit(const Transaction& transaction) {
+  if (before_commit) before_commit();
   CheckUp();
   const std::scoped_lock lock(mutex_);
   if (!Apply(transaction)) return false;

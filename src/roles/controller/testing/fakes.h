@@ -98,6 +98,7 @@ class FakeEtcd final : public KeyStore {
 
   std::atomic<bool> down = false;
   std::atomic<bool> lose_next_answer = false;  // of a transaction, which still takes effect
+  std::function<void()> before_commit;
 
  private:
   void CheckUp() const;
