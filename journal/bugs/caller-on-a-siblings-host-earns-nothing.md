@@ -6,7 +6,7 @@ State: open
 
 **How it showed.** A proxy on one host uses the instance on another, and keeps its own host's as a backup. A monitor checks both. The active one got no hold in 4,600 requests, so its call was listed but never proved. `coverage` names no cause.
 
-**Cause.** Every call from another of the service's hosts may be its own, so the budget is that of the 12 checks a minute. Without the monitor it has [no budget at all](followers-hold-their-leaders-calls.md).
+**Cause.** Every call from another of the service's hosts may be its own, so it is [never held](followers-hold-their-leaders-calls.md).
 
 **Why it stays.** The callee sees the same packets as a follower whose leader calls it many times for each request. Letting them earn would bring back holds on over 2% of such a service's requests.
 Sparing hosts that run another listed service would too, wherever a leader shares its host. We built neither. A sound fix needs the caller's agent to say which program called, before the calls earn.

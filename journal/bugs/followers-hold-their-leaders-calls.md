@@ -9,7 +9,7 @@ State: partly fixed
 **Cause.** An instance that got only own calls took them for its requests (`FewestRequests`). Each follower kept to 2% of the calls that it saw, but one request makes many.
 
 **Fix.** Calls from the service's other hosts have a place of their own in the account, and show no request. Nor do the instance's calls to itself while such calls come, since those may have caused them.
-Both are held only within the budget of its other requests. The saved accounts keep their format.
+The saved accounts keep their format.
 
 On real processes, the leader and its followers made 3, 14 and 14 holds in 729 requests (4.3%). Now they make 6, 0 and 0 in 708, and the leader's call is still proved.
 
@@ -20,6 +20,14 @@ By their files, no instance is like that among the 26 of the real stack, the 23 
 
 **Wrong guess.** Counting a burst of calls as one wouldn't do: each follower would still hold its own 2% of the same requests.
 
-**Tests.** `OwnCallsTest.AnInstanceThatOnlyItsSiblingCallsEarnsNoHolds` and `AlikeTest.ASiblingsCallsAndThoseThatTheyCauseAreHeldOnlyAtOtherRequestsExpense`.
+**Tests.** `OwnCallsTest.AnInstanceThatOnlyItsSiblingCallsEarnsNoHolds` and `AlikeTest.ASiblingsCallsAndThoseThatTheyCauseAreNeverHeld`.
+
+**Heartbeats paid for them,** as an independent tester of that fix (a model) found, with 3.3 to 4.0% of requests held. The case was rebuilt from the finder's summary.
+At first such calls were held within the budget of the instance's other requests, but a follower's may all be heartbeats or health checks. Budgets by size didn't help: the heartbeats filled the port's budget, and the leader's calls filled their own size's.
+
+Now a sibling's calls are never held, nor the instance's calls to itself while those come. The same mistake let any instance's calls to itself multiply their size's budget while heartbeats filled the port's. So own calls add to a size's budget only if the instance gets nothing else.
+Tests: `OwnCallsTest.HealthChecksPayForNoHoldOnASiblingsCalls` and `AlikeTest.HeartbeatsAndOwnCallsTogetherPayForNoHold`.
+
+It costs the proof of calls that only a sibling's host causes, even at an instance with real requests. Beside other requests, own calls are held only if some of those are of their size. Booking an own call takes a pass over the account's eight ports.
 
 **Still open.** A proxy on the follower's host, such as a sidecar, hides where a call came from, so the leader's calls earn as a neighbour's do (`KnownIssue.ASiblingsCallsThroughALocalProxyEarnHolds`).

@@ -92,6 +92,26 @@ TEST(OwnCallsTest, AnInstanceThatOnlyItsSiblingCallsEarnsNoHolds) {
   EXPECT_TRUE(LocalCallsEarn(CallFromAfar, std::nullopt));
 }
 
+TEST(OwnCallsTest, HealthChecksPayForNoHoldOnASiblingsCalls) {
+  const TestNetwork network;
+  std::optional<LoadServer> service;
+  VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
+  BareDatapath path;
+  const auto hold = [&](double share) {
+    pb::HostPlan plan = Rig::Plan(share, 0);
+    plan.mutable_instances(0)->set_sibling_clients(PackAddresses({Address::Parse(kSibling).value()}));
+    path.Plan(plan);
+  };
+  hold(0);
+  CallFromAfar(200);
+  hold(1);
+  MakeClientASibling();
+  CallFromAfar(100);
+  EXPECT_EQ(path.instance().trials, 0U);
+  CallAsNeighbour(Rig::kPort, 100);
+  EXPECT_GT(path.instance().trials, 0U);
+}
+
 TEST(KnownIssue, AnotherProgramOnASiblingsHostEarnsNoHoldsBesideAHealthCheck) {
   const auto call = [](int calls) { CallAsNeighbour(Rig::kPort, calls, kClient, TestNetwork::kServerV4); };
   const bool earn = LocalCallsEarn(call, Rig::kPort, MakeClientASibling);

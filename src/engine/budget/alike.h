@@ -8,10 +8,11 @@
 // Own calls. A proxy may call its application's port many times for one request. So the calls that may be the
 // instance's own have a place apart from their port's other requests, and pay for no more holds than the
 // requests that are known to come from outside. Calls from the service's other hosts are placed apart too.
-// One request to a sibling may make any number of them, so they show no request at all.
+// One request to a sibling may make any number of them, so they show no request at all. Neither they
+// nor the own calls that they may cause are held, since all else that a follower gets may be health checks.
 //
 // Sizes. Each size of request has a budget of its own, so short heartbeats pay for no hold on longer
-// requests.
+// requests. Own calls add to it only if the instance gets nothing else.
 #pragma once
 
 #include "engine/budget/trial.h"
@@ -122,20 +123,36 @@ RIPPLE_INLINE bool AlikeIsAdvanced(const struct Alike* alike, struct BudgetTime 
   return BudgetIsAdvanced(&alike->sizes[kPushClass], now);
 }
 
+// Who calls a port, as a bit.
+enum { kByOthers = 1, kByItself = 2, kBySiblings = 4 };
+
+RIPPLE_INLINE uint32_t CallerAt(const struct Alike* alike, uint64_t place) {
+  return 1U << (alike->port_numbers[place] / kOwnCalls % 4);
+}
+
+RIPPLE_INLINE uint32_t CallersOfPortsInUse(const struct Alike* alike, struct BudgetTime now) {
+  uint32_t callers = 0;
+  RIPPLE_KEEP_LOOP
+  for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
+    if (PortIsInUse(alike, i, now)) callers |= CallerAt(alike, i);
+  }
+  return callers;
+}
+
 RIPPLE_INLINE void AlikeEarn(struct Alike* alike, struct Likeness like, struct BudgetTime now,
                              uint32_t count) {
   if (!IsCounted(like)) return;
   UsePort(alike, PortOf(like), now);
   if (like.size_class != kPushClass) BudgetEarn(&alike->ports[PortOf(like)], now, count);
-  BudgetEarn(&alike->sizes[SizeOf(like)], now, count);
+  if (CallerAt(alike, PortOf(like)) == kByOthers || CallersOfPortsInUse(alike, now) == kByItself)
+    BudgetEarn(&alike->sizes[SizeOf(like)], now, count);
 }
 
 RIPPLE_INLINE const struct BudgetCounts* CountsOf(const struct Budget* budget, bool in_minute) {
   return in_minute ? &budget->in_minute : &budget->in_window;
 }
 
-// The instance has at least as many requests as come from outside to any one port. If no sibling calls it, it
-// also has as many as its quietest port.
+// The instance has at least as many requests as come from outside to any one port, and as its quietest port.
 RIPPLE_INLINE uint32_t FewestRequests(const struct Alike* alike, bool in_minute, struct BudgetTime now) {
   uint32_t outside = 0;
   uint32_t quietest = UINT32_MAX;
@@ -143,7 +160,7 @@ RIPPLE_INLINE uint32_t FewestRequests(const struct Alike* alike, bool in_minute,
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
     if (!PortIsInUse(alike, i, now)) continue;
     const uint32_t seen = CountsOf(&alike->ports[i], in_minute)->seen;
-    quietest = alike->port_numbers[i] < kSiblingsCalls ? Least(quietest, seen) : 0;
+    quietest = Least(quietest, seen);
     if (alike->port_numbers[i] < kOwnCalls && seen > outside) outside = seen;
   }
   return quietest > outside ? quietest : outside;
@@ -168,6 +185,8 @@ RIPPLE_INLINE uint32_t MostHoldsAtLevel(const struct Alike* alike, bool in_minut
 RIPPLE_INLINE uint32_t AlikeMostHolds(const struct Alike* alike, struct Likeness like, bool in_minute,
                                       struct BudgetTime now, uint32_t ppm) {
   if (!IsCounted(like)) return 0;
+  const uint32_t caller = CallerAt(alike, PortOf(like));
+  if (caller != kByOthers && ((caller | CallersOfPortsInUse(alike, now)) & kBySiblings) != 0) return 0;
   const uint32_t requests = FewestRequests(alike, in_minute, now);
   const uint32_t seen = CountsOf(&alike->ports[PortOf(like)], in_minute)->seen;
   uint32_t most = UINT32_MAX;

@@ -165,7 +165,7 @@ TEST(AlikeTest, IfAllCallsMayBeItsOwnTheQuietestPortPays) {
 }
 
 // A leader calls this follower's proxy, which calls its application.
-TEST(AlikeTest, ASiblingsCallsAndThoseThatTheyCauseAreHeldOnlyAtOtherRequestsExpense) {
+TEST(AlikeTest, ASiblingsCallsAndThoseThatTheyCauseAreNeverHeld) {
   Instance instance;
   const Likeness siblings = instance.Like(443 + kSiblingsCalls);
   instance.Earn(siblings, 4000);
@@ -173,8 +173,20 @@ TEST(AlikeTest, ASiblingsCallsAndThoseThatTheyCauseAreHeldOnlyAtOtherRequestsExp
   instance.Earn(instance.OwnCall(8000), 4000);
   EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 0U);
   instance.Earn(instance.Like(443), 100);
-  EXPECT_EQ(instance.Spend(siblings), 2U);
-  EXPECT_EQ(instance.LongestHold(siblings), 0U);
+  EXPECT_EQ(instance.Spend(siblings), 0U);
+  EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 0U);
+  EXPECT_EQ(instance.Spend(instance.Like(443)), 2U);
+}
+
+TEST(AlikeTest, HeartbeatsAndOwnCallsTogetherPayForNoHold) {
+  for (const uint32_t number : {8000 + kOwnCalls, 443 + kSiblingsCalls}) {
+    Instance instance;
+    instance.Earn(instance.Like(443, kPing), 5000);
+    instance.Earn(instance.Like(443), 200);
+    instance.Earn(instance.Like(number), 800);
+    EXPECT_EQ(instance.Spend(instance.Like(443)), 4U);
+    EXPECT_EQ(instance.Spend(instance.Like(number)), 0U);
+  }
 }
 
 TEST(AlikeTest, OwnCallsDoNotRestIfTheInstanceHasNoOtherRequests) {
