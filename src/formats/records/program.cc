@@ -8,6 +8,14 @@ namespace {
 constexpr size_t kCommandBytes = 15;      // the kernel keeps no more of a program's name
 constexpr size_t kContainerIdBytes = 12;  // the short form of an ID
 
+// Empty if the command has arguments, as "node /srv/mailer" does. Its start may be that of any other
+// worker's.
+std::string FileNameOf(const std::string& command) {
+  const bool has_arguments = command.find(' ') < command.find('/');
+  const std::string name = command.substr(command.rfind('/') + 1);
+  return has_arguments || (name.size() > kCommandBytes && name.find(' ') != std::string::npos) ? "" : name;
+}
+
 }  // namespace
 
 bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
@@ -24,13 +32,13 @@ bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
   }
   const auto is_named = [&](const std::string& name) {
     // The kernel's cut may leave a space at the end, and catalogs drop it.
-    return !name.empty() && (owner.command == name || owner.command == name.substr(0, kCommandBytes) ||
-                             absl::StripAsciiWhitespace(owner.command) == name);
+    return !name.empty() && (owner.command == name || absl::StripAsciiWhitespace(owner.command) == name);
   };
-  const std::string& command = program.command();
-  // In "node /srv/mailer", the path is an argument.
-  const bool is_path = command.find('/') < command.find(' ');
-  return is_named(command) || (is_path && is_named(command.substr(command.rfind('/') + 1)));
+  return is_named(program.command()) || is_named(FileNameOf(program.command()).substr(0, kCommandBytes));
+}
+
+bool IsTooLongToMatch(const pb::Catalog::Program& program) {
+  return program.command().size() > kCommandBytes && FileNameOf(program.command()).empty();
 }
 
 }  // namespace ripplemap

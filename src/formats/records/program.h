@@ -13,4 +13,8 @@ inline constexpr std::string_view kServiceUnit = ".service";
 // file.
 bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner);
 
+// Whether its command has arguments beyond what the kernel keeps of a name, so that no owner is known to run
+// it.
+bool IsTooLongToMatch(const pb::Catalog::Program& program);
+
 }  // namespace ripplemap

@@ -1,5 +1,6 @@
 #include "formats/records/program.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ripplemap {
@@ -13,15 +14,30 @@ bool Names(const std::string& listed, const std::string& running) {
 
 TEST(Program, ACommandWithASlashIsMatchedAsPsShowsIt) {
   EXPECT_TRUE(Names("node /srv/maile", "node /srv/maile"));
-  EXPECT_TRUE(Names("node /srv/mailer.js", "node /srv/maile"));
   EXPECT_TRUE(Names("worker/1", "worker/1"));
 }
 
 TEST(Program, SpacesAroundACommandAreIgnoredAsInCatalogs) {
   EXPECT_TRUE(Names("node worker.js", "node worker.js "));
-  EXPECT_TRUE(Names("node worker.js --all", "node worker.js "));
   EXPECT_FALSE(Names("node worker.js", "node worker.jsx"));
   EXPECT_FALSE(Names("/opt/", " "));
+}
+
+TEST(Program, ALongCommandDoesNotNameOthersThatStartAlike) {
+  EXPECT_FALSE(Names("node /srv/apps/mailer.js", "node /srv/apps/"));
+  EXPECT_FALSE(Names("node /srv/worker-mail.js", "node /srv/worke"));
+  EXPECT_FALSE(Names("node worker.js --mail", "node worker.js "));
+  EXPECT_FALSE(Names("/usr/local/bin/mailer", "/usr/local/bin/"));
+}
+
+TEST(Program, ALongFileNameIsCutAsTheKernelCutsIt) {
+  EXPECT_TRUE(Names("notification-sender", "notification-se"));
+  EXPECT_TRUE(Names("/usr/local/bin/notification-sender", "notification-se"));
+}
+
+// The running program is kestrel-worker-billing.
+TEST(KnownIssue, ProgramsWhoseNamesDifferOnlyAfter15BytesAreTakenForOne) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Names("kestrel-worker-mail", "kestrel-worker-")), "");
 }
 
 TEST(Program, OnlyAPathNamesItsFile) {

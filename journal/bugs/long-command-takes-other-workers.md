@@ -1,0 +1,19 @@
+# A worker with a long command got other workers' calls
+
+State: partly fixed
+
+**Found by** an independent tester (a model) of [the fix for commands with a slash](command-with-a-slash.md). The case was rebuilt from the finder's summary.
+
+**How it showed.** mailer was listed as `node /srv/apps/mailer.js`. An unlisted `node /srv/apps/billing.js` called ledger, and after 16 s the map listed that call as mailer's.
+
+**Cause.** The kernel keeps 15 bytes of a process's name, and that fix cut the listed command to as many. What tells two such workers apart comes last.
+
+**Fix.** Only a file's name is cut. A longer command with arguments matches nothing, and `catalog check` and `apply` say so. Its calls are listed under the name that `ps -o comm` shows, which `discover` drafts and which still matches.
+
+**Weighed, and not built.** The agent could record whole command lines. But they may hold secrets, and its unit hides other processes in `/proc`. Cutting only within the last part of a path still confuses `node /srv/worker-a.js` with `node /srv/worker-b.js`.
+
+**Tests.** `Program.ALongCommandDoesNotNameOthersThatStartAlike` and `ALongFileNameIsCutAsTheKernelCutsIt`. Two expectations of the earlier fix asked for the wrong match, and are gone.
+
+**Cost.** A worker that is listed by a long command with arguments must be listed anew, even if no other starts alike. 0.3.0 matched such a command if it had no slash.
+
+**Still open.** File names that differ only after 15 bytes are one command, as in 0.3.0 (`KnownIssue.ProgramsWhoseNamesDifferOnlyAfter15BytesAreTakenForOne`). Their records are the same, and matching none would lose every worker with a long name.
