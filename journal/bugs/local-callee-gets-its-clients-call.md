@@ -1,6 +1,6 @@
 # With connections alone, a local service got its client's next call
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of edges (a model).
 
@@ -33,3 +33,20 @@ On the same processes, audit and db were then unresolved after 420 s, with no ed
 | `meshes/traps.json` | 5 minutes | 52 of 152 | 43 |
 | `meshes/hard-traps.json` | 5 minutes | 10 of 101 | 9 |
 | `generate --services 120 --hosts 45 --rate 30000 --seed 5102 --pooling 0` | 10 and 15 minutes | 4.2 and 4.2% | 3.8 and 4.2% |
+
+## A client in a container
+
+**Found by** an independent tester of that fix (a model). The case was rebuilt from the finder's summary.
+
+**Cause.** A client that the catalog doesn't place on the host was taken to be elsewhere. But an exporter has an unlisted container's connection to its host under the container's address, and its masqueraded calls under the host's.
+
+**Fix.** An exported connection proves something only if it comes from another listed host's own address. Another host's listed container doesn't count, since hosts reuse those addresses.
+An agent records a container's calls under the container's address, so there only clients with such calls are left out.
+
+**Weighed, and not built.** The injector could skip the SYNs of containers that it knows. That misses virtual machines and other unwatched guests, and their connections would still vouch for others.
+
+**Tests.** `HostRacesTest.NorIsThatOfAClientThatMayBeTheHostsContainer`, `Resolve.AnExportedClientMayBeTheHostsContainerUnlessItHasAnotherHostsOwnAddress` and `AnAgentsClientMayBeOnlyIfItsCallsAreRecordedHere`.
+
+**Cost.** With exporters, a service whose clients are all outside the catalog has its calls listed but not proved, until a client's host is listed.
+
+**Still open,** from reading. A guest that is listed as a host of its own, and whose calls its host masquerades, still counts as a remote client (`KnownIssue.AListedHostBehindThisOnesNatIsTakenToBeElsewhere`). The stored records don't say which calls were translated.

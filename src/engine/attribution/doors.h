@@ -39,10 +39,11 @@ class Doors {
   }
   // Whether one of the owner's own programs may have sent the request.
   bool MayBeOwnCall(const Channel& channel, const Message& request) const;
-  // Whether a hold on this request also stops a program on this host. A held SYN keeps its client in
+  // Whether a hold on this request may also stop a program on this host. A held SYN keeps its client in
   // `connect`, and the client's next call has the same records as one that the service makes.
   bool StopsClientToo(const Channel& channel, const Message& message) const {
-    return sensor_ == Sensor::kConnections && IsLocal(channel, message);
+    return sensor_ == Sensor::kConnections &&
+           (IsLocal(channel, message) || channel.peers[message.peer].may_be_guest);
   }
 
   // How many replies, and requests to the owner's other services, come from `first` up to, but not including,

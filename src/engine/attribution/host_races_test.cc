@@ -169,6 +169,18 @@ TEST_F(HostRacesTest, ALocalClientsCallIsListedButNotTakenForTheServices) {
   }
 }
 
+TEST_F(HostRacesTest, NorIsThatOfAClientThatMayBeTheHostsContainer) {
+  const auto change = [](HostSpan& span) {
+    AsLocalConnections(span);
+    ConnectAndCallOn(span, 3000, false);
+    span.channels.pop_back();
+    span.reply_trials.clear();
+    span.channels[0].peers[0].host = kNoHost;
+    span.channels[0].peers[0].may_be_guest = true;
+  };
+  EXPECT_THAT(Run(100, change), IsEmpty());
+}
+
 // Every second connection comes from this host, and the others from another.
 void MixClients(HostSpan& span) {
   span.sensor = Sensor::kConnections;

@@ -66,12 +66,13 @@ struct Draft {
   std::vector<PeerRun<Message>> replies;
   std::vector<PeerRun<Trial>> trials;
 
-  void Add(const ChannelRecord& record, HostId peer) {
+  void Add(const ChannelRecord& record, HostId peer, bool may_be_guest) {
     const auto [entry, added] = peer_places.try_emplace(peer, channel.peers.size());
     if (added) channel.peers.push_back({.host = peer});
     const uint16_t place = entry->second;
     channel.peers[place].requests += record.request_count;
     channel.peers[place].extra_turns += record.extra_turns;
+    channel.peers[place].may_be_guest |= may_be_guest;
     channel.datagrams |= record.udp;
     channel.answered = (channel.answered && !requests.empty()) || !record.udp || !record.replies.empty();
     channel.udp = record.udp && (channel.udp || requests.empty());
@@ -158,6 +159,13 @@ class SpanBuilder {
            (catalog_.IsContainers(path.client) || catalog_.FindHost(path.client) == kNoHost);
   }
 
+  // An agent records a container's calls under the container's address. An exporter has them under the
+  // host's, so nothing in its records tells a container from a client outside the catalog.
+  bool MayBeGuest(const Address& client, Source source) const {
+    return MayBeHere(client, catalog_.FindHost(client, result_.host)) &&
+           (source == Source::kExporter || owners_.IsSource(client));
+  }
+
   static bool IsOutside(const Parties& parties) {
     return parties.service == kNoService || parties.client == kNoHost;
   }
@@ -170,7 +178,8 @@ class SpanBuilder {
   }
 
   // The record must stay where it is until Build returns.
-  void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
+  void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner,
+                  bool may_be_guest = false) {
     if (IsOutside(parties)) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
       OtherTraffic& other = AddOther(kind, path, parties, owner);
@@ -182,7 +191,7 @@ class SpanBuilder {
     if (path.inbound && owner == kUnknownOwner) owner = owners_.ServerOf(parties.service);
     const auto [entry, added] = drafts_.try_emplace({path.inbound, parties.service, owner});
     if (added) entry->second.channel = {.inbound = path.inbound, .service = parties.service, .owner = owner};
-    entry->second.Add(record, path.inbound ? parties.client : parties.server);
+    entry->second.Add(record, path.inbound ? parties.client : parties.server, may_be_guest);
   }
 
   void AddChannels() {
@@ -305,7 +314,7 @@ class SpanBuilder {
         record.trials.push_back({.at = request.at, .name = request.name, .coin = opening.coin});
       }
     }
-    AddChannel(record, path, parties, kUnknownOwner);
+    AddChannel(record, path, parties, kUnknownOwner, inbound && MayBeGuest(path.client, header.source));
   }
 
   // It goes to the service that has the port at the group's address, or else at one of the host's. A
