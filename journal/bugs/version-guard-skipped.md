@@ -12,3 +12,9 @@ the client elsewhere. `diff?since=0` compared the newest version with itself. Wi
 **Fix.** Every answer that names the newest version passes the guard, in the commands, the API and the page. `since=0` is the empty map, as in the command.
 
 **Tests.** `ServerTest.RefusesToGoBack`, `ServerTest.ADiffSinceZeroListsEveryEdge`.
+
+**Two later leads** of a tester (a model) were rebuilt from the finder's summary, as unit tests that fail without their fixes.
+
+- A server that was behind ignored `min_version` for a named version that it had, for `versions?before=`, and for an empty list. The first answer was true, but the lists lacked versions that the client had seen. All now get 503,
+  at the cost of one more call to a controller, so an old version is no longer served from the cache while none answers (`ServerTest.AServerThatIsBehindRefusesEvenToLookBack`).
+- Two commands could each read the file of the highest version and then write it, the lower last. They now hold a lock on its folder, so one that is stopped just then holds up the others (`HighestVersion.CommandsThatEndTogetherLeaveTheHighest`).

@@ -101,14 +101,19 @@ pb::Settings ChangeUnlessLate(Control& control, const Arguments& in, const pb::S
   }
 }
 
-uint32_t NewestVersionOf(Control& control) {
-  const pb::VersionList list = control.ListVersions(kNewestVersion, 1);
+uint32_t NewestIn(const pb::VersionList& list) {
   return list.versions().empty() ? 0 : list.versions(0).version();
 }
 
 void RequireNoOlder(uint32_t newest, const Arguments& in) {
   if (newest >= in.Number("min_version", 0)) return;
   throw Unavailable("this server's newest version is {}, older than one that you have seen", newest);
+}
+
+// For an answer that shows only that the server has got as far as version `shown`.
+void RequireCaughtUp(Control& control, uint32_t shown, const Arguments& in) {
+  if (shown < in.Number("min_version", 0))
+    RequireNoOlder(NewestIn(control.ListVersions(kNewestVersion, 1)), in);
 }
 
 class RouteTable {
@@ -199,10 +204,11 @@ class RouteTable {
          {{"before", "List only lower versions.", kNumber}, kRows, kMinVersion},
          [&control](const Arguments& in) {
            const uint32_t before = in.Number("before", kNewestVersion);
-           pb::VersionList list =
-               control.ListVersions(before, std::min(in.Number("limit", kDefaultRows), kMaxVersionsListed));
-           if (before == kNewestVersion && !list.versions().empty())
-             RequireNoOlder(list.versions(0).version(), in);
+           const uint32_t limit = std::min(in.Number("limit", kDefaultRows), kMaxVersionsListed);
+           const bool names_newest = before == kNewestVersion && limit > 0;
+           if (!names_newest) RequireCaughtUp(control, 0, in);
+           pb::VersionList list = control.ListVersions(before, limit);
+           if (names_newest) RequireNoOlder(NewestIn(list), in);
            return list;
          });
     Read("test", "One stored test.", {Required("experiment", "Its ID.")},
@@ -257,9 +263,10 @@ class RouteTable {
       try {
         const auto graph = graphs->Get(wanted);
         if (wanted == kNewestVersion) RequireNoOlder(graph->map().version(), in);
+        RequireCaughtUp(control, graph->map().version(), in);
         return reply(in, *graph);
       } catch (const NotFound&) {  // which a server that is behind can't tell
-        if (in.Has("min_version")) RequireNoOlder(NewestVersionOf(control), in);
+        RequireCaughtUp(control, 0, in);
         throw;
       }
     };

@@ -221,6 +221,13 @@ TEST_F(ServerTest, RefusesToGoBack) {
   EXPECT_EQ(Ask("/api/v1/map?version=8&min_version=7").status, 404);
 }
 
+TEST_F(ServerTest, AServerThatIsBehindRefusesEvenToLookBack) {
+  for (const std::string path : {"map?version=7", "versions?before=9", "versions?limit=0"}) {
+    EXPECT_EQ(Ask("/api/v1/" + path + "&min_version=7").status, 200) << path;
+    EXPECT_EQ(Ask("/api/v1/" + path + "&min_version=8").status, 503) << path;
+  }
+}
+
 TEST_F(ServerTest, ADiffSinceZeroListsEveryEdge) {
   EXPECT_GT(json::parse(Ask("/api/v1/diff?since=0").body)["change_count"], 0);
 }

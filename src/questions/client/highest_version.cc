@@ -1,5 +1,8 @@
 #include "questions/client/highest_version.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <fstream>
 #include <string>
 #include <utility>
@@ -30,10 +33,13 @@ void HighestVersion::Raise(uint32_t version) {
   const std::scoped_lock lock(mutex_);
   if (version <= version_) return;
   version_ = version;
-  if (file_.empty() || ReadVersion(file_) >= version) return;
+  if (file_.empty()) return;
   try {
     CreateFolderDurably(file_.parent_path());
-    WriteFileDurably(file_, std::to_string(version) + "\n");
+    // Another command may be saving a higher one. Where there are no locks, it is still better saved.
+    const Descriptor folder = OpenFile(file_.parent_path(), O_RDONLY | O_DIRECTORY);
+    flock(folder.get(), LOCK_EX);
+    if (ReadVersion(file_) < version) WriteFileDurably(file_, std::to_string(version) + "\n");
   } catch (const std::exception& error) {
     LogDebug("highest version not saved", {{"error", error.what()}});
   }
