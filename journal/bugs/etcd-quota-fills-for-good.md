@@ -13,3 +13,4 @@ State: fixed
 **Tests.** `EtcdMembers.OldValuesAreSoonForgotten` and `TakeWritesAgainAfterAQuotaWasFull`. Both fail without the fix.
 
 **Cost.** A compaction every 30 s. Only the rate of commands bounds etcd's file: a minute's worth of them. A file that has grown doesn't shrink.
+No quota ends a long run of the largest commands, and etcd keeps at least its last 5,000 entries in memory: a tester (a model) saw a member take 2 to 3 GB. That was before [snapshots came sooner](long-etcd-log-blocks-restart.md), and was not measured again.

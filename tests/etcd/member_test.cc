@@ -531,6 +531,20 @@ TEST_F(EtcdMembers, OldValuesAreSoonForgotten) {
         [&] { return testing::Value([&] { client_->List("settings", revision); }, FailsWith("compacted")); });
 }
 
+TEST_F(EtcdMembers, SoonTakeASnapshotAndRecoverFromIt) {
+  for (int i = 0; i < 1100; ++i)
+    Await("a write",
+          [&] { return client_->Commit(Transaction().Put("settings", std::to_string(i))).has_value(); });
+  Await("a snapshot", [&] {
+    return std::ranges::any_of(fs::directory_iterator(Database(1).parent_path()),
+                               [](const fs::path& file) { return file.extension() == ".snap"; });
+  });
+  Kill({1, 2, 3});
+  Empty(3);
+  Start({1, 2, 3});
+  ExpectOnEveryMember("settings", "1099");
+}
+
 TEST_F(EtcdMembers, TakeWritesAgainAfterAQuotaWasFull) {
   etcdserverpb::AlarmRequest request;
   request.set_action(etcdserverpb::AlarmRequest::ACTIVATE);

@@ -43,7 +43,7 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       // Each command stores all the settings anew, and only a comparison of members reads the past.
       "--auto-compaction-retention=30s",
       "--quota-backend-bytes=-1",  // a full quota would refuse every write, even a pause
-      "--snapshot-count=10000",
+      "--snapshot-count=1000",     // a start reads all entries since the last, and each may have 256 KiB
       "--max-wals=2",
       "--logger=zap",
       "--log-outputs=stderr",

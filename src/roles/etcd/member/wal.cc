@@ -24,6 +24,7 @@ constexpr int kPaddingShift = 56;
 constexpr uint64_t kLengthMask = (uint64_t{1} << kPaddingShift) - 1;
 constexpr uint64_t kMaxRecordBytes = 16 * kMebibyte;
 constexpr uint64_t kRecordAlignment = 8;
+constexpr LogPosition kNowhere;
 
 uint64_t PaddingAfter(uint64_t length) { return -length % kRecordAlignment; }
 
@@ -33,11 +34,12 @@ void RequireMissing(const fs::path& path, int error) {
     throw Error("can't open {}: {}", path.native(), std::generic_category().message(error));
 }
 
-std::set<fs::path> SegmentsIn(const fs::path& wal) {
-  std::set<fs::path> segments;
+// The newest comes first.
+auto SegmentsIn(const fs::path& wal) {
+  std::set<fs::path, std::greater<>> segments;
   std::error_code failure;
-  for (const fs::path& file : fs::directory_iterator(wal, failure)) {
-    if (file.extension() == ".wal") segments.insert(file);
+  for (fs::directory_iterator file(wal, failure); !failure && file != end(file); file.increment(failure)) {
+    if (file->path().extension() == ".wal") segments.insert(file->path());
   }
   if (failure) RequireMissing(wal, failure.value());
   return segments;
@@ -63,33 +65,52 @@ Crc32c ContinuedFrom(uint32_t checksum) {
   return Crc32c(std::bitset<32>(bits).to_ulong());
 }
 
+// Each is zeros if the segment has none.
+struct Landmarks {
+  LogPosition first;
+  LogPosition last;
+  LogPosition last_change;
+  LogPosition last_snapshot;
+};
+
+Landmarks ReadSegment(const fs::path& file) {
+  std::ifstream segment(file, std::ios::binary);
+  if (!segment) RequireMissing(file, errno);
+  Landmarks found;
+  Crc32c crc;
+  while (const std::optional<pb::EtcdWalRecord> record = ReadRecord(segment)) {
+    if (record->type() == kChecksumRecord) crc = ContinuedFrom(record->crc());
+    crc.process_bytes(record->data().data(), record->data().size());
+    if (crc.checksum() != record->crc()) break;
+    pb::EtcdWalRecord::Entry entry;
+    pb::EtcdWalRecord::Snapshot snapshot;
+    if (record->type() == kEntryRecord && entry.ParseFromString(record->data())) {
+      found.last = {entry.term(), entry.index()};
+      if (found.first == kNowhere) found.first = found.last;
+      if (!entry.data().empty() && !absl::StrContains(entry.data(), kReadMarker))
+        found.last_change = found.last;
+    } else if (record->type() == kSnapshotRecord && snapshot.ParseFromString(record->data())) {
+      found.last_snapshot = {snapshot.term(), snapshot.index()};
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 LogEnd ReadLogEnd(const fs::path& wal) {
-  LogEnd end;
-  LogPosition last_snapshot;
+  Landmarks log;
   for (const fs::path& file : SegmentsIn(wal)) {
-    std::ifstream segment(file, std::ios::binary);
-    if (!segment) RequireMissing(file, errno);
-    Crc32c crc;
-    while (const std::optional<pb::EtcdWalRecord> record = ReadRecord(segment)) {
-      if (record->type() == kChecksumRecord) crc = ContinuedFrom(record->crc());
-      crc.process_bytes(record->data().data(), record->data().size());
-      if (crc.checksum() != record->crc()) break;
-      pb::EtcdWalRecord::Entry entry;
-      pb::EtcdWalRecord::Snapshot snapshot;
-      if (record->type() == kEntryRecord && entry.ParseFromString(record->data())) {
-        const bool is_first = end.last == LogPosition();  // it stands for the segments that etcd has deleted
-        end.last = {entry.term(), entry.index()};
-        if (is_first || (!entry.data().empty() && !absl::StrContains(entry.data(), kReadMarker)))
-          end.last_change = end.last;
-      } else if (record->type() == kSnapshotRecord && snapshot.ParseFromString(record->data())) {
-        last_snapshot = {snapshot.term(), snapshot.index()};
-      }
-    }
+    const Landmarks segment = ReadSegment(file);
+    if (segment.first != kNowhere) log.first = segment.first;
+    if (log.last == kNowhere) log.last = segment.last;
+    if (log.last_snapshot == kNowhere) log.last_snapshot = segment.last_snapshot;
+    log.last_change = segment.last_change;
+    if (log.last_change != kNowhere) break;
   }
-  if (last_snapshot > end.last) return {.last = last_snapshot, .last_change = last_snapshot};
-  return end;
+  if (log.last_snapshot > log.last) return {.last = log.last_snapshot, .last_change = log.last_snapshot};
+  // The first entry stands for the segments that etcd has deleted.
+  return {.last = log.last, .last_change = log.last_change == kNowhere ? log.first : log.last_change};
 }
 
 }  // namespace ripplemap

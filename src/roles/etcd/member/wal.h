@@ -20,7 +20,7 @@ struct LogEnd {
 };
 
 // Zeros if there is no log. A damaged segment counts up to the damage. Throws Error if the log can't be
-// opened. May be called while etcd runs.
+// opened. May be called while etcd runs. No segment before that of the last change is read.
 LogEnd ReadLogEnd(const std::filesystem::path& wal);
 
 }  // namespace ripplemap

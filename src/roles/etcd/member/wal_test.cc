@@ -17,13 +17,15 @@ class Segment : public testing::Test {
     crc_.process_bytes("earlier segments", 16);
     Append(4, "");
     uint64_t index = 0;
-    for (const char* data : {"first", "second", kReadMarker, ""}) {
-      pb::EtcdWalRecord::Entry entry;
-      entry.set_term(2);
-      entry.set_index(++index);
-      entry.set_data(data);
-      Append(2, entry.SerializeAsString());
-    }
+    for (const char* data : {"first", "second", kReadMarker, ""}) AppendEntry(++index, data);
+  }
+
+  void AppendEntry(uint64_t index, const std::string& data) {
+    pb::EtcdWalRecord::Entry entry;
+    entry.set_term(2);
+    entry.set_index(index);
+    entry.set_data(data);
+    Append(2, entry.SerializeAsString());
   }
 
   void Append(int type, const std::string& data) {
@@ -55,6 +57,25 @@ TEST_F(Segment, ReadsAndEmptyEntriesAreNoChanges) {
 TEST_F(Segment, ItCountsOnlyUpToDamage) {
   ++bytes_[bytes_.find("second")];
   EXPECT_EQ(Read().last, LogPosition(2, 1));
+}
+
+// The log may have gigabytes, and the other members wait only 2 s for the answer.
+TEST_F(Segment, ThoseBeforeTheLastChangeAreNotRead) {
+  const fs::path unreadable = folder_.path() / "0.wal";
+  fs::create_symlink(unreadable, unreadable);
+  EXPECT_EQ(Read().last, LogPosition(2, 4));
+}
+
+TEST_F(Segment, LaterOnesWithoutAnEntryOrAChangeHideNothing) {
+  WriteFile(folder_.path() / "0.wal", std::exchange(bytes_, ""));
+  Append(4, "");
+  EXPECT_EQ(Read().last, LogPosition(2, 4));
+  AppendEntry(5, kReadMarker);
+  AppendEntry(6, "");
+  EXPECT_EQ(Read().last, LogPosition(2, 6));
+  EXPECT_EQ(Read().last_change, LogPosition(2, 2));
+  fs::remove(folder_.path() / "0.wal");
+  EXPECT_EQ(Read().last_change, LogPosition(2, 5));
 }
 
 // A link to itself can't be opened even by root.
