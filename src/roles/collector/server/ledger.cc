@@ -88,9 +88,13 @@ void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId 
   acknowledged_[host] = {first, end};
 }
 
-void SpanLedger::Save() {
+void SpanLedger::Save() try {
   if (const std::scoped_lock lock(mutex_); !std::exchange(changed_, false)) return;
   SaveDurably(disk_, kLedgerFile, Whole().SerializeAsString());
+} catch (const Error&) {
+  const std::scoped_lock lock(mutex_);
+  changed_ = true;
+  throw;
 }
 
 void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {
