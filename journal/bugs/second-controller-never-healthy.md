@@ -11,3 +11,6 @@ State: fixed
 **Tests.** `ClusterFolder.ListsANewControllerBeforeTheOneThatNeedsItForASecondCopy`, and the tester's script.
 
 **Cost.** None. After an `init` that failed half way, the next one no longer knows which controllers are new, and lists them by name.
+
+**Two at once.** A tester (a model) then added two controllers, and the first waited for the second. That was worked out from the finder's summary, and not run again. A second copy must be in another site, which may have only the other newcomer, so the 503 is true.
+The runbook was wrong, and now says to start all new controllers before waiting.
