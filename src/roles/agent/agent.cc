@@ -290,7 +290,10 @@ class Agent {
     health.set_overruns(datapath_.overruns().total());
     health.set_longest_hold_us(governor_.longest_hold());
     health.set_records(recorder_.totals().records);
-    health.set_dropped_records(recorder_.totals().dropped);
+    if (recorder_.totals().dropped != dropped_) dropped_at_ = MonotonicNow();
+    dropped_ = recorder_.totals().dropped;
+    health.set_dropped_records(dropped_);
+    if (dropped_ > 0) health.set_since_drop_us(MonotonicNow() - dropped_at_);
     health.set_incomplete_spans(recorder_.totals().incomplete_spans);
     health.set_spooled_bytes(spool_.bytes());
     if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(datapath_.interfaces(), programs_));
@@ -320,6 +323,8 @@ class Agent {
   SpanId census_span_ = 0;
   Micros next_probe_ = 0;
   Micros next_health_ = 0;
+  uint64_t dropped_ = 0;  // as last reported
+  Micros dropped_at_ = 0;
 };
 
 }  // namespace

@@ -83,8 +83,10 @@ void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
   Pending& written = pending_[serial - pending_.front().serial];
   written.durable = error.empty();
   written.error = error;
-  for (; !pending_.empty() && pending_.front().durable; pending_.pop_front())
+  for (; !pending_.empty() && pending_.front().durable; pending_.pop_front()) {
     acknowledged_ = pending_.front().serial;
+    agents_.NoteAcknowledgement();
+  }
   if (paused_) ReadIfRoom();
   Update();
 }

@@ -32,6 +32,11 @@ std::string AgentTable::led_host() const {
   return led_host_;
 }
 
+std::optional<Micros> AgentTable::UnacknowledgedFor() const {
+  const Micros last = acknowledged_at_;
+  return last == 0 ? std::nullopt : std::optional(clock_.Steady() - last);
+}
+
 void AgentTable::Count(const BatchSummary& batch, Agent& agent) {
   const SpanId span = batch.header.piece.span;
   const uint64_t records = agent.open_spans[span] += batch.records();

@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "plumbing/base/clock.h"
@@ -21,8 +23,10 @@ class AgentTable {
   // `health` is null if the message had none.
   void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
   void NoteLed(const std::string& host);
-  // As in pb::CollectorState.
+  void NoteAcknowledgement() { acknowledged_at_.store(clock_.Steady(), std::memory_order_relaxed); }
+  // Both are as in pb::CollectorState.
   std::string led_host() const;
+  std::optional<Micros> UnacknowledgedFor() const;
   pb::AgentsReply List();
   // How many have been heard from in the last few seconds.
   int CountReporting() const;
@@ -41,6 +45,7 @@ class AgentTable {
   mutable std::mutex mutex_;
   absl::flat_hash_map<std::string, Agent> agents_;
   std::string led_host_;
+  std::atomic<Micros> acknowledged_at_ = 0;
 };
 
 }  // namespace ripplemap

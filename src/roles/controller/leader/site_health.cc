@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kCopies = 2;
 constexpr Micros kAgentTimeout = 5 * kSecond;
+// Agents send something twice a second. This leaves time to ask, and for the plans to get out, within 2 s.
+constexpr Micros kLongestUnacknowledged = 1100 * kMillisecond;
+constexpr Micros kDropShownFor = 10 * kMinute;  // as long as its alert
 constexpr size_t kHostsNamed = 5;
 
 std::string NameHosts(std::span<const std::string> hosts) {
@@ -24,6 +27,17 @@ bool TakesRecords(const CollectorStatus& collector) {
   return collector.error.empty() && collector.state.refusal().empty();
 }
 
+bool RecordsHaveStopped(std::span<const CollectorStatus> collectors) {
+  bool had_agents = false;
+  for (const CollectorStatus& collector : collectors) {
+    if (!collector.state.exported_hosts().empty()) return false;
+    if (!collector.state.has_unacknowledged_for_us()) continue;
+    if (collector.state.unacknowledged_for_us() <= kLongestUnacknowledged) return false;
+    had_agents = true;
+  }
+  return had_agents;
+}
+
 std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
   std::vector<std::string> problems;
   if (health.refused()) problems.push_back("refused: " + health.why_not_marking());
@@ -31,7 +45,8 @@ std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
     problems.push_back("not marking: " + health.why_not_marking());
   }
   if (health.overruns() > 0) problems.emplace_back("some holds have lasted over 5 ms");
-  if (health.dropped_records() > 0) problems.emplace_back("dropped records; those spans are not tested");
+  if (health.dropped_records() > 0 && health.since_drop_us() < kDropShownFor)
+    problems.emplace_back("dropped records; those spans are not tested");
   return problems;
 }
 
@@ -106,7 +121,8 @@ std::set<std::string> SiteHealth::UnexportedHosts() const {
 
 std::string SiteHealth::WhyPaused() const {
   if (collectors.empty()) return "no collector is known there";
-  if (CountMachines(collectors, TakesRecords) >= std::min(kCopies, collectors.size())) return {};
+  if (CountMachines(collectors, TakesRecords) >= std::min(kCopies, collectors.size()))
+    return RecordsHaveStopped(collectors) ? "none of its agents' records are being stored" : "";
   const size_t working = std::ranges::count_if(collectors, TakesRecords);
   if (working >= kCopies) return "the collectors that take records are all on one machine";
   return fmt::format("{} of its {} collectors take records, too few to keep two copies", working,

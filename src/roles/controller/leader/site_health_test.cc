@@ -14,6 +14,31 @@ TEST(SiteHealth, PausesWithoutTwoCollectorsThatTakeRecords) {
   EXPECT_THAT(health.WhyPaused(), testing::HasSubstr("1 of its 3 collectors"));
 }
 
+TEST(SiteHealth, PausesOnceNeitherAgentsNorExportersGetRecordsStored) {
+  SiteHealth health{.collectors = {{"a"}, {"b"}, {"c"}}};
+  health.collectors[0].state.set_unacknowledged_for_us(kHour);
+  health.collectors[1].state.set_unacknowledged_for_us(1100 * kMillisecond);
+  EXPECT_EQ(health.WhyPaused(), "");
+  health.collectors[1].state.set_unacknowledged_for_us(1101 * kMillisecond);
+  EXPECT_THAT(health.WhyPaused(), testing::HasSubstr("none of its agents"));
+  health.collectors[2].state.add_exported_hosts("h0");
+  EXPECT_EQ(health.WhyPaused(), "");
+}
+
+TEST(SiteHealth, DroppedRecordsAreAProblemForTenMinutes) {
+  SiteHealth health{.agents = std::vector<pb::AgentState>(1)};
+  health.agents[0].set_host("h0");
+  health.agents[0].mutable_health()->set_dropped_records(1);
+  const auto problems_after = [&](Micros time) {
+    health.agents[0].mutable_health()->set_since_drop_us(time);
+    pb::ClusterStatus status;
+    health.Describe("east", Catalog(SmallCatalog(1)), status);
+    return status.problems_size();
+  };
+  EXPECT_EQ(problems_after(10 * kMinute - 1), 1);
+  EXPECT_EQ(problems_after(10 * kMinute), 0);
+}
+
 TEST(SiteHealth, GroupsHostsByTheirProblem) {
   SiteHealth health{.agents = std::vector<pb::AgentState>(2)};
   health.agents[0].set_host("h0");

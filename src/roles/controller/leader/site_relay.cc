@@ -48,7 +48,8 @@ void SiteRelay::Refresh() {
   if (collectors_.PushPlans(*push, made_at) == 0) throw Error("no collector takes its plans");
 }
 
-bool SiteRelay::Push() {
+void SiteRelay::Restrict() {
+  const std::scoped_lock restricting(restricting_);
   Limits limits = limits_();
   const std::shared_ptr<const Catalog> catalog = board_.catalog();
   std::set<std::string> unexported;
@@ -61,6 +62,10 @@ bool SiteRelay::Push() {
   for (const std::string& host : unexported) limits.unread.insert(catalog->FindHost(host));
   board_.SetPaused(site_, limits.paused);
   board_.SetUnread(site_, std::move(limits.unread));
+}
+
+bool SiteRelay::Push() {
+  Restrict();
   std::string failure;
   try {
     Refresh();
@@ -81,10 +86,13 @@ void SiteRelay::AddVotes(ClockVote& clocks) const {
 void SiteRelay::WatchCollectors() {
   const Micros asked_at = clock_.Steady();
   std::vector<CollectorStatus> collectors = SiteHealth::AskCollectors(collectors_);
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   health_.collectors = std::move(collectors);
   asked_at_ = asked_at;
   if (!asked_collectors_.HasBeenNotified()) asked_collectors_.Notify();
+  lock.unlock();
+  // Other sites' plans must not wait for this one's push, which is slowest when its collectors are lost.
+  Restrict();
 }
 
 void SiteRelay::WatchAgents() {

@@ -39,6 +39,8 @@ class SiteRelay {
   std::string WhyPaused() const;
 
  private:
+  // Tells the board what may be held in the site, and for it elsewhere.
+  void Restrict();
   void Refresh();
   // Returns whether a collector took them.
   bool Push();
@@ -50,6 +52,7 @@ class SiteRelay {
   PlanBoard& board_;
   const Clock& clock_;
   const std::function<Limits()> limits_;
+  std::mutex restricting_;  // so that an older view never replaces a newer one
   mutable std::mutex mutex_;
   SiteHealth health_;
   Micros asked_at_ = 0;  // the collectors, by the steady clock
