@@ -42,6 +42,7 @@ On the same processes, audit and db were then unresolved after 420 s, with no ed
 
 **Fix.** An exported connection proves something only if it comes from another listed host's own address. Another host's listed container doesn't count, since hosts reuse those addresses.
 An agent records a container's calls under the container's address, so there only clients with such calls are left out.
+With softflowd and shop in a bridged container, without `br_netfilter`, audit got the call after 93 s. Now the pair is unresolved after 180 s, and a true call on another host is still proved.
 
 **Weighed, and not built.** The injector could skip the SYNs of containers that it knows. That misses virtual machines and other unwatched guests, and their connections would still vouch for others.
 
