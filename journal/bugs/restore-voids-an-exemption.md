@@ -9,6 +9,6 @@ State: fixed
 
 **Fix.** If the last catalog is lost and any budget is lowered, the restore pauses experiments and says so. Pausing only when a budget names an unknown service would miss one that had moved to another port.
 
-**Test.** `Recovery.ExperimentsPauseIfTheCatalogThatABudgetGoesByIsLost`.
+**Test.** `Recovery.ExperimentsPauseIfTheLastCatalogIsLost`.
 
 **Cost.** The operator must `resume` after applying the catalog.

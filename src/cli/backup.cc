@@ -95,8 +95,8 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
   }
   if (!reply.catalog_lost()) return;
   fmt::print(
-      "The last catalog was lost: run `ripplemap catalog apply` with it. If any service has a lower budget, "
-      "experiments are paused until you also run `ripplemap resume`.\n");
+      "The last catalog was lost: run `ripplemap catalog apply` with it. "
+      "Experiments are paused until you also run `ripplemap resume`.\n");
 }
 
 void RunRestore(const BackupOptions& options) {

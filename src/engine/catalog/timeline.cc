@@ -19,6 +19,9 @@ void AddRetired(const Entries& newest, Entries& earlier) {
 }  // namespace
 
 CatalogTimeline::CatalogTimeline(std::vector<pb::Catalog> catalogs, Micros now) {
+  const Micros lost_until = google::protobuf::util::TimeUtil::TimestampToMicroseconds(
+      std::max(catalogs.front().applied(), catalogs.back().recovered()));
+  if (lost_until > 0) first_known_ = SpanOf(std::min(lost_until, now)) + 1;
   for (pb::Catalog& data : catalogs) {
     AddRetired(catalogs.back().hosts(), *data.mutable_hosts());
     AddRetired(catalogs.back().services(), *data.mutable_services());

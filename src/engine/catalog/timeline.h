@@ -20,9 +20,12 @@ class CatalogTimeline {
   // While the catalog changed, it names only what the versions don't dispute. A span that is older than a
   // host's entry gets the first catalog that has the host.
   const std::shared_ptr<const Catalog>& At(SpanId span, HostId host = kNoHost) const;
+  // Whether the catalog of the span's own time is at hand. If not, the names are a guess that proves nothing.
+  bool Knows(SpanId span) const { return span >= first_known_; }
 
  private:
   std::map<SpanId, std::shared_ptr<const Catalog>> by_first_span_;
+  SpanId first_known_ = 0;
 };
 
 }  // namespace ripplemap

@@ -29,6 +29,22 @@ TEST_F(Detecting, ANewMapGetsTheEarlierClientsThoughItsDetectorRestarts) {
   EXPECT_THAT(late_[0], testing::IsSupersetOf(AllThrough(590)));
 }
 
+TEST_F(Detecting, SpansWhoseCatalogIsLostAreNotTested) {
+  for (const SpanId lost_until : {20, 60}) {
+    detectors_.clear();
+    RunThrough(lost_until);
+    pb::Catalog catalog = controller::SmallCatalog(2);
+    catalog.set_version(lost_until);
+    (lost_until == 20 ? catalog.mutable_recovered() : catalog.mutable_applied())
+        ->set_seconds(SpanStart(kStart + lost_until) / kSecond);
+    leader_->SetCatalog(std::make_shared<const Catalog>(catalog));
+    ReplaceDetector("d1");
+    counted_ = {};
+    RunThrough(lost_until + 3);
+    EXPECT_THAT(counted_[0], ElementsAre(lost_until + 1, lost_until + 2, lost_until + 3));
+  }
+}
+
 TEST_F(Detecting, APastThatWasSavedAsReadIsNotReadAgain) {
   site("east").has_visitors = true;
   detectors_.clear();

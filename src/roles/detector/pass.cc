@@ -124,7 +124,7 @@ void Pass::FindWork(Host& host) {
 bool Pass::IsTested(const Host& host, SpanId span) const {
   const std::string& name = catalog_->host(host.cursor.host).name();
   return windows_[host.window].listing->StateOf(span, name) == SpanState::kComplete &&
-         span >= std::min(host.cursor.recorded, newest_) - kLongestBacklog;
+         timeline_->Knows(span) && span >= std::min(host.cursor.recorded, newest_) - kLongestBacklog;
 }
 
 std::vector<SpanId> Pass::SpansWithWork() const {

@@ -105,6 +105,7 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
   JoinEntries(earlier.services(), later.services(), *joined.catalog.mutable_services(), joined);
   joined.catalog = MergeCatalog(saved, joined.catalog);
   if (later.has_applied()) *joined.catalog.mutable_applied() = later.applied();
+  if (present.recovered() > saved.recovered()) *joined.catalog.mutable_recovered() = present.recovered();
   return joined;
 }
 

@@ -46,6 +46,7 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
   const bool later = !Includes(stored, present);
   const bool saved_has_more = !Includes(present, stored);
+  const bool has_that_catalog = stored.catalog() == present.catalog();
   const bool forked = later && saved_has_more;
   const uint64_t revision =
       std::max({stored.settings().revision(), present.settings().revision(), draft.head.term()});
@@ -79,11 +80,13 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
       if (!same_cluster || later) CarryBudgets(in_force, saved, stored);
     }
   } catch (const BlobLost&) {
-    whole = same_cluster && !later;
+    whole = (same_cluster && !later) || has_that_catalog;
   }
-  // Budgets go by name, and an older catalog may have other names for the ports that they are to spare.
-  pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
-  if (!whole && !policy.budget_ppm().empty()) policy.set_paused(true);
+  // Budgets and proofs go by name, and an older catalog may have other names for the ports.
+  if (!whole) {
+    stored.mutable_settings()->mutable_policy()->set_paused(true);
+    *saved.mutable_recovered() = draft.head.written();
+  }
   saved.set_version(version);
   saved.set_applied_as(saved.has_applied() && applied_as != version ? applied_as : 0);
   draft.blobs.push_back(SetCatalog(saved, stored));

@@ -148,6 +148,10 @@ uint64_t TermAfter(uint64_t term, const RestoreParts& parts) {
   return NextTerm(std::max(term, parts.known.term), parts.clock.Now() + parts.known.latest_correction);
 }
 
+google::protobuf::Timestamp AgreedTime(const RestoreParts& parts) {
+  return TimeUtil::MicrosecondsToTimestamp(parts.clock.Now() + parts.known.correction);
+}
+
 Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& remains,
                     const RestoreParts& parts, pb::RestoreReply& reply) {
   Archive& archive = parts.archive;
@@ -157,8 +161,7 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.head.term()), parts));
-  *draft.head.mutable_written() =
-      TimeUtil::MicrosecondsToTimestamp(parts.clock.Now() + parts.known.correction);
+  *draft.head.mutable_written() = AgreedTime(parts);
   RecoverSettings(remains.AllSettings(), archive, ReadCatalog(archive, saved.settings().catalog()), draft,
                   reply);
   // Written again, so that no replica takes them for unused before the head has moved.
@@ -223,6 +226,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& f
   draft.head.set_format(kHeadFormat);
   draft.head.set_term(TermAfter(remains.head.term(), parts));
   draft.head.set_version(std::max({remains.head.version(), parts.known.version, request.after_version()}));
+  *draft.head.mutable_written() = AgreedTime(parts);
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;
   RecoverSettings(remains.AllSettings(), parts.archive, MergeCatalog({}, founding.catalog), draft, reply);

@@ -327,7 +327,7 @@ TEST_F(Recovery, AnIntactBackupBringsBackWhatADamagedOneGaveUp) {
   }
 }
 
-TEST_F(Recovery, ExperimentsPauseIfTheCatalogThatABudgetGoesByIsLost) {
+TEST_F(Recovery, ExperimentsPauseIfTheLastCatalogIsLost) {
   for (const bool exempts : {false, true}) {
     MemoryDisk folder;
     BackUp(folder);
@@ -337,7 +337,12 @@ TEST_F(Recovery, ExperimentsPauseIfTheCatalogThatABudgetGoesByIsLost) {
     });
     for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
     EXPECT_TRUE(Restore(folder).catalog_lost());
-    EXPECT_EQ(Stored().settings().policy().paused(), exempts);
+    EXPECT_TRUE(Stored().settings().policy().paused());
+    const Micros restored_at = clock_.Now();
+    Apply(4);
+    Archive archive(machines_.members, nullptr);
+    EXPECT_EQ(ReadCatalog(archive, Stored().catalog()).recovered().seconds(), restored_at / kSecond);
+    Edit([](pb::Settings& settings) { settings.mutable_policy()->set_paused(false); });
   }
 }
 
