@@ -186,6 +186,14 @@ TEST_F(CaptureTest, LearnsOfAnAddressThatOnlyARouteMakesLocal) {
   EXPECT_EQ(Count(kEventStart, kSideInbound), 1);
 }
 
+TEST_F(CaptureTest, TheFirstConnectionToSuchAnAddressIsRecordedThoughItIsEmpty) {
+  ShellIn(kHost, "ip route add local 10.9.0.64/28 dev lo");
+  Begin();
+  Ask(0, "10.9.0.70");
+  EXPECT_EQ(Count(kEventStart, kSideInbound), 1);
+  EXPECT_EQ(Count(kEventEstablished, kSideInbound), 1);
+}
+
 TEST_F(CaptureTest, AnIgnoredInterfaceLeavesNoDoubt) {
   Begin({.ignored_interfaces = {"wire"}});
   EXPECT_EQ(Ask(400), 0);

@@ -386,6 +386,61 @@ TEST_F(DatagramTest, ARedirectedDatagramIsReportedAtTheDialedPortIfItPassesTheFi
   EXPECT_EQ(events_[0].tuple.server_port, 514);
 }
 
+// The host has a listed address on no interface. The parameter makes it the host's.
+class ListedAddressTest : public DatagramTest, public testing::WithParamInterface<const char*> {
+ protected:
+  static constexpr const char* kShared = "10.96.0.10";
+
+  ListedAddressTest() {
+    ShellIn(kOtherHost, "ip route add 10.96.0.10 via 10.9.0.2");
+    StartAgent();
+    PretendLongAttached();
+    for (const uint16_t port : {port_, kHighPort})
+      programs().listeners().Set(ToWire(ListenerRecord{*Address::Parse(kShared), port, true}), 1);
+  }
+};
+
+TEST_P(ListedAddressTest, OnlyADeliveredDatagramIsReported) {
+  Send(there_, kShared, port_);
+  ShellIn(kHost, GetParam());
+  ShellIn(kHost,
+          "nft 'table inet wall { chain in { type filter hook input priority 0; udp dport 8000 drop; }; }'");
+  Send(there_, kShared, port_);
+  WatchFor(0);
+  EXPECT_THAT(events_, IsEmpty());
+  ShellIn(kHost, "nft delete table inet wall");
+  Send(there_, kShared, port_);
+  ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
+  WatchFor(0);
+  ASSERT_EQ(Count(kEventUdp, kSideInbound), 1);
+  EXPECT_EQ(FromWire(events_[0].tuple.server).ToString(), kShared);
+}
+
+TEST_P(ListedAddressTest, TheFirstAnswerIsNoCall) {
+  ShellIn(kHost, GetParam());
+  Send(there_, kShared, port_);
+  ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
+  Leave();
+  WatchFor(0);
+  EXPECT_EQ(Count(kEventUdp, kSideInbound), 1);
+  EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    ByRouteOrRule, ListedAddressTest,
+    testing::Values("ip route add local 10.96.0.10 dev lo",
+                    "nft 'table ip turn { chain in { type nat hook prerouting priority -100; "
+                    "ip daddr 10.96.0.10 redirect; }; }'"));
+
+using LocalRouteTest = ListedAddressTest;
+
+TEST_F(LocalRouteTest, ADatagramForAClosedPortIsNotReported) {
+  ShellIn(kHost, "ip route add local 10.96.0.10 dev lo");
+  Send(there_, kShared, kHighPort);
+  WatchFor(0);
+  EXPECT_THAT(events_, IsEmpty());
+}
+
 TEST_F(DatagramTest, OnlyWhatPassesTheFirewallIsDelivered) {
   StartAgent();
   PretendLongAttached();

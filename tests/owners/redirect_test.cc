@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <csignal>
+
 #include "mesh/lab/sandbox.h"
 #include "tests/owners/fixture.h"
 
@@ -19,8 +21,7 @@ class RedirectTest : public OwnersTest {
     StartAgent();
   }
 
-  void ListSharedAddress() {
-    pb::HostPlan plan;
+  void ListSharedAddress(pb::HostPlan plan = {}) {
     pb::InstancePlan::Socket& socket = *plan.add_instances()->add_listeners();
     socket.set_address(kShared);
     socket.set_port(80);
@@ -35,8 +36,14 @@ class RedirectTest : public OwnersTest {
   const OwnerRecord* ServerAt(const char* address) {
     return owners().Server(*Address::Parse(address), 80, false);
   }
-  bool CallerHasSharedAddress() {
-    const OwnerRecord* caller = LastCallerOf(7001);
+  // Leads the shared address to port 8080 instead, where a service calls 7002.
+  void LeadToAnotherPort() {
+    ShellIn(kHost, "nft insert rule inet nat prerouting ip daddr 10.96.0.10 tcp dport 80 redirect to :8080");
+    Start(kHost, "service 8080 7002");
+    ShellIn(kHost, "until ss -Hltn | grep -q :8080; do sleep 0.02; done");
+  }
+  bool CallerHasSharedAddress(uint16_t callee = 7001) {
+    const OwnerRecord* caller = LastCallerOf(callee);
     return caller != nullptr &&
            std::ranges::count(caller->listeners, ListenerRecord{*Address::Parse(kShared), 80}) != 0;
   }
@@ -74,7 +81,97 @@ TEST_F(RedirectTest, AStandInDoesNotStayTheServiceOnceTheAddressHasLeft) {
   EXPECT_FALSE(CallerHasSharedAddress());
 }
 
+TEST_F(RedirectTest, NorDoesOneOnAnotherPort) {
+  ListSharedAddress();
+  LeadToAnotherPort();
+  const Process& pool = Start(kOtherHost, "pooled 8001 80 10.96.0.10");
+  ASSERT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(7002); }));
+  pool.Signal(SIGSTOP);
+  Start(kOtherHost, "keep_calling 8080 10.9.0.2");
+  WatchFor(kDrainTime + kSecond);
+  ASSERT_TRUE(WatchUntil([&] { return !CallerHasSharedAddress(7002); }));
+
+  pb::HostPlan neighbour;
+  neighbour.add_instances()->add_listeners()->set_port(8080);
+  ListSharedAddress(neighbour);
+  EXPECT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(7002); })) << "its calls may be either's";
+  ListSharedAddress();
+  ASSERT_TRUE(WatchUntil([&] { return !CallerHasSharedAddress(7002); }));
+
+  pool.Signal(SIGCONT);
+  EXPECT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(7002); })) << "an open connection will do";
+}
+
+TEST_F(RedirectTest, NorDoesOneInAContainer) {
+  AddContainer("box", "172.17.0.2");
+  ListSharedAddress();
+  ShellIn(kHost,
+          "nft insert rule inet nat prerouting ip daddr 10.96.0.10 tcp dport 80 dnat ip to 172.17.0.2");
+  Start("box", "service 80 7002");
+  ShellIn(kOtherHost, "ip route add 172.17.0.0/16 via 10.9.0.2");
+  ShellIn("box", "until ss -Hltn | grep -q :80; do sleep 0.02; done");
+  Call(kShared);
+  ASSERT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(7002); }));
+  WatchFor(kDrainTime - kSecond);
+  EXPECT_TRUE(WatchUntil([&] { return !CallerHasSharedAddress(7002); }));
+
+  // KnownIssue: its own clients still pass for the service's.
+  events_.clear();
+  Call("172.17.0.2");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(Requests(kSideInbound), testing::ElementsAre("10.9.0.1 to 172.17.0.2:80")), kShared);
+}
+
+TEST_F(RedirectTest, AnIdleConnectionIsListedAsItWasDialed) {
+  LeadToAnotherPort();
+  Start(kOtherHost, "subscriber 8001 80 10.96.0.10");
+  Start(kOtherHost, "subscriber 8002 8080 10.9.0.2");
+  ShellIn(kHost, "until [ $(ss -Htn state established sport 8080 | wc -l) = 2 ]; do sleep 0.02; done");
+  StartAgent();
+  ListSharedAddress();
+  for (int census = 0; census < 2; ++census) {
+    std::multiset<std::string> servers;
+    ripplemesh::VisitNode(kHost, [&] {
+      OpenConnections open = ListOpenConnections();
+      translations().Rename(open);
+      for (const auto& [cookie, connection] : open) {
+        if (connection.direction == Direction::kInbound)
+          servers.insert(
+              fmt::format("{}:{}", connection.ends.server.ToString(), connection.ends.server_port));
+      }
+    });
+    EXPECT_THAT(servers, testing::ElementsAre("10.9.0.2:8080", "10.96.0.10:80"));
+  }
+}
+
+TEST_F(RedirectTest, AUdpServerHasThePortThatIsLedToIt) {
+  AddNatRule("prerouting", "udp dport 53 redirect to :5353");
+  Start(kHost, "udp_echo 5353");
+  ShellIn(kHost, "until ss -Hlun | grep -q :5353; do sleep 0.02; done");
+  ASSERT_EQ(Start(kOtherHost, "ask_udp 53 10.9.0.2").Wait(kMinute), 0);
+  WatchFor(kSecond);
+  EXPECT_EQ(Describe(owners().Server(*Address::Parse("10.9.0.2"), 53, true)), "python3:53/udp,5353/udp");
+}
+
+TEST_F(RedirectTest, AUdpClientDoesNotHaveThePortThatItIsTranslatedTo) {
+  AddNatRule("postrouting", "udp sport 5353 snat ip to 10.9.0.2:53");
+  Start(kOtherHost, "udp_echo 7053");
+  ShellIn(kOtherHost, "until ss -Hlun | grep -q :7053; do sleep 0.02; done");
+  ASSERT_EQ(Start(kHost, "ask_udp 7053 10.9.0.1 5353").Wait(kMinute), 0);
+  WatchFor(kSecond);
+  EXPECT_EQ(owners().Server(*Address::Parse("10.9.0.2"), 53, true), nullptr);
+}
+
 using KnownIssueOfRedirects = RedirectTest;
+
+TEST_F(KnownIssueOfRedirects, AFloatingAddressBelongsToItsProcessBetweenRequests) {
+  ListSharedAddress();
+  ShellIn(kHost, "nft flush ruleset && ip address add 10.96.0.10/32 dev wire");
+  ripplemesh::VisitNode(kHost, [&] { interfaces().Poll(); });
+  Call(kShared);
+  WatchFor(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(CallerHasSharedAddress()), "CallerHasSharedAddress");
+}
 
 TEST_F(KnownIssueOfRedirects, ASharedAddressBelongsToTheProcessThatAnswersUnderIt) {
   ListSharedAddress();

@@ -14,6 +14,11 @@ void Check(int result, std::string_view what) {
   if (result < 0) throw Error("{}: {}", what, nl_geterror(result));
 }
 
+int Forward(nl_msg* message, void* visitor) {
+  (*static_cast<std::function<void(nlmsghdr&)>*>(visitor))(*nlmsg_hdr(message));
+  return NL_OK;
+}
+
 }  // namespace
 
 void NetlinkMessage::Nest(int type, const std::function<void()>& fill) {
@@ -36,13 +41,24 @@ void Netlink::Execute(const NetlinkMessage& request, std::string_view what) {
 
 void Netlink::Dump(const NetlinkMessage& request, std::string_view what,
                    std::function<void(nlmsghdr&)> visit) {
-  const auto forward = [](nl_msg* message, void* visitor) -> int {
-    (*static_cast<std::function<void(nlmsghdr&)>*>(visitor))(*nlmsg_hdr(message));
-    return NL_OK;
-  };
-  nl_socket_modify_cb(socket_.get(), NL_CB_VALID, NL_CB_CUSTOM, forward, &visit);
+  nl_socket_modify_cb(socket_.get(), NL_CB_VALID, NL_CB_CUSTOM, Forward, &visit);
   Check(nl_send_auto(socket_.get(), request.get()), what);
   Check(nl_recvmsgs_default(socket_.get()), what);
+}
+
+bool Netlink::Ask(const NetlinkMessage& request, std::function<void(nlmsghdr&)> visit) {
+  const std::unique_ptr<nl_cb, void (*)(nl_cb*)> usual(nl_socket_get_cb(socket_.get()), nl_cb_put);
+  const std::unique_ptr<nl_cb, void (*)(nl_cb*)> handlers(nl_cb_clone(usual.get()), nl_cb_put);
+  bool acknowledged = false;
+  const auto finish = [](nl_msg* /*message*/, void* done) -> int {
+    *static_cast<bool*>(done) = true;
+    return NL_STOP;
+  };
+  nl_cb_set(handlers.get(), NL_CB_VALID, NL_CB_CUSTOM, Forward, &visit);
+  nl_cb_set(handlers.get(), NL_CB_ACK, NL_CB_CUSTOM, finish, &acknowledged);
+  int result = nl_send_auto(socket_.get(), request.get());
+  while (result >= 0 && !acknowledged) result = nl_recvmsgs(socket_.get(), handlers.get());
+  return acknowledged;
 }
 
 uint64_t NamespaceCookie() {

@@ -45,6 +45,8 @@ class Netlink {
   void Execute(const NetlinkMessage& request, std::string_view what);
   // For a request with NLM_F_DUMP. `visit` must not throw.
   void Dump(const NetlinkMessage& request, std::string_view what, std::function<void(nlmsghdr&)> visit);
+  // For a request with one answer. Returns false if the kernel refuses it. `visit` must not throw.
+  bool Ask(const NetlinkMessage& request, std::function<void(nlmsghdr&)> visit);
 
  private:
   std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;

@@ -83,6 +83,8 @@ void Owners::Add(const Sighting& sighting) {
     container.links.insert(sender.link);
   }
   const auto seen = static_cast<Micros>(sighting.time_ns / kNanosPerMicro);
+  if (answered && answered->first != answered->second)
+    names_used_at_[wire] = std::max(names_used_at_[wire], seen);
   Entry& entry =
       entries_[sighting.owner] = {.sender = sender,
                                   .process = tree_.Add(sighting.lineage, sender.network, answered, seen),
@@ -94,16 +96,50 @@ void Owners::Resolve(Entry& entry, Micros now) {
   entry.resolved_at = now;
   entry.owner = nullptr;
   if (const auto owner = tree_.OwnerOf(entry.process, now)) {
+    auto listeners =
+        WithoutQuiet(AsNamedOnHost(owner->listeners, entry.sender), QuietNames(entry, owner->names));
     entry.owner = &*records_
                         .insert({.unit = entry.place.unit,
                                  .container = entry.place.container,
                                  .command = owner->command,
-                                 .listeners = AsNamedOnHost(owner->listeners, entry.sender)})
+                                 .listeners = std::move(listeners)})
                         .first;
     const bool lately = ProcessTree::LastAlive(entry.process) > now - 2 * kSpanLength - kSealGrace;
     if (lately && !entry.owner->listeners.empty() && servers_.insert(entry.owner).second)
       server_cache_.clear();
   }
+}
+
+// Only traffic shows where a rule leads, so the process that last answered may have been a stand-in.
+Listeners Owners::QuietNames(const Entry& entry, const Listeners& names) const {
+  const Micros since = ProcessTree::LastAlive(entry.process) - kDrainTime;
+  if (entry.sender.in_container != 0)
+    return translations_.QuietSharedNames(containers_.at(entry.sender.network).links, since);
+  Listeners quiet;
+  for (const ListenerRecord& name : names) {
+    const auto used = names_used_at_.find(name);
+    if (used == names_used_at_.end() || used->second < since) quiet.insert(name);
+  }
+  return quiet;
+}
+
+// A process that has another service keeps its names, or all of its calls would pass for that one's.
+std::vector<ListenerRecord> Owners::WithoutQuiet(std::vector<ListenerRecord> listeners,
+                                                 const Listeners& quiet) const {
+  const auto is_planned = [&](const ListenerRecord& listener) { return translations_.IsPlanned(listener); };
+  const auto is_sure = [&](const ListenerRecord& listener) {
+    return !quiet.contains(listener) && is_planned(listener);
+  };
+  if (!quiet.empty() && std::ranges::none_of(listeners, is_sure)) std::erase_if(listeners, is_planned);
+  return listeners;
+}
+
+// The kernel reports a server once for each connection, however long that is used.
+void Owners::NoteUseOfName(const Event& event) {
+  if (event.kind != kEventReply && (event.kind != kEventRequest || event.udp != 0)) return;
+  const auto used =
+      names_used_at_.find({FromWire(event.tuple.server), event.tuple.server_port, event.udp != 0});
+  if (used != names_used_at_.end()) used->second = static_cast<Micros>(event.time_ns / kNanosPerMicro);
 }
 
 void Owners::ResolveAllIfOlderThan(Micros age) {
@@ -133,6 +169,8 @@ void Owners::Forget(Micros now) {
   std::erase_if(records_, [&](const OwnerRecord& record) { return !used.contains(&record); });
   std::erase_if(containers_, [&](const auto& entry) { return !networks.contains(entry.first); });
   tree_.Prune();
+  absl::erase_if(names_used_at_,
+                 [names = tree_.Names()](const auto& entry) { return !names.contains(entry.first); });
 }
 
 std::vector<ListenerRecord> Owners::AsNamedOnHost(const Listeners& listeners, const Sender& sender) const {
@@ -218,6 +256,7 @@ void Owners::Attribute(OpenConnections& open) {
 }
 
 void Owners::Attribute(Event& event) {
+  if (!names_used_at_.empty() && event.side == kSideInbound) NoteUseOfName(event);
   if (idle_calls_.empty() || event.side == kSideInbound || event.udp != 0) return;
   if (event.kind == kEventStart) idle_calls_.erase(FromWire(event.tuple));
   if (event.kind != kEventReply || event.detail != 0) return;

@@ -45,7 +45,8 @@ class Owners {
   // Gives IDs to the host's calls that have none, because they have been idle since before the agent. It
   // looks among the processes that have sent anything else.
   void Attribute(OpenConnections& open);
-  // Gives those IDs to the messages that are pushed to such a connection.
+  // Gives those IDs to the messages that are pushed to such a connection. Call it for every event, since they
+  // also show which redirects are in use.
   void Attribute(Event& event);
 
  private:
@@ -65,6 +66,10 @@ class Owners {
 
   void Add(const Sighting& sighting);
   void Resolve(Entry& entry, Micros now);
+  Listeners QuietNames(const Entry& entry, const Listeners& names) const;
+  std::vector<ListenerRecord> WithoutQuiet(std::vector<ListenerRecord> listeners,
+                                           const Listeners& quiet) const;
+  void NoteUseOfName(const Event& event);
   void ResolveAllIfOlderThan(Micros age);
   void Forget(Micros now);
   std::vector<ListenerRecord> AsNamedOnHost(const Listeners& listeners, const Sender& sender) const;
@@ -81,6 +86,7 @@ class Owners {
   std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
   std::map<uint64_t, Container> containers_;                   // by network
   std::set<uint16_t> udp_ports_;
+  absl::flat_hash_map<ListenerRecord, Micros> names_used_at_;  // of those that the host redirects
   std::map<Endpoints, uint32_t> idle_calls_;
   Micros resolved_at_ = 0;
   Micros pruned_at_ = 0;

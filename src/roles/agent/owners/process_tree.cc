@@ -75,9 +75,12 @@ Micros LentFor(const Process& process) {
   return longest;
 }
 
-void AddListener(const ListenerRecord& listener, const Process::Use& use, Listeners& listeners) {
-  listeners.insert(listener);
-  for (const auto& [name, answer] : use.names) listeners.insert(name);
+void AddListener(const ListenerRecord& listener, const Process::Use& use, ProcessTree::Owner& owner) {
+  owner.listeners.insert(listener);
+  for (const auto& [name, answer] : use.names) {
+    owner.listeners.insert(name);
+    owner.names.insert(name);
+  }
 }
 
 const ListenerRecord* FindHeld(const Process& process, const ListenerRecord& socket) {
@@ -241,7 +244,7 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   bool answered = false;
   for (const auto& [listener, use] : process.listeners) {
     if (!use.IsOwn() && (use.answered_by_other || IsOnlyAnsweredByOthers(process, listener))) continue;
-    AddListener(listener, use, owner.listeners);
+    AddListener(listener, use, owner);
     opened |= !use.inherited;
     answered |= use.answered || use.last_served != 0;
   }
@@ -249,7 +252,7 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   // Of a server with several pools of workers, this one's takes its requests on a Unix socket.
   const bool serves_others = process.listens_on_unix && owner.listeners.empty();
   // A listener that it has inherited and never answered from may just have leaked.
-  if (!answered) owner.listeners.clear();
+  if (!answered) owner = {.command = process.command};
 
   Process* starter = Starter(process);
   if (starter == nullptr || serves_others || (starter->supervisor && !answered)) return owner;
@@ -270,7 +273,7 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   for (const auto& [socket, use] : process.listeners) {
     const auto covers = [&own = socket](const ListenerRecord& listener) { return Covers(listener, own); };
     if ((use.answered || use.last_served != 0) && std::ranges::none_of(above->listeners, covers))
-      AddListener(socket, use, above->listeners);
+      AddListener(socket, use, *above);
   }
   return above;
 }
@@ -285,6 +288,12 @@ std::vector<uint32_t> ProcessTree::ConnectionsOf(const Handle& process) {
 
 Micros ProcessTree::LastAlive(const Handle& process) { return process->last_alive; }
 bool ProcessTree::HasEnded(const Handle& process) { return !process->running; }
+
+Listeners ProcessTree::Names() const {
+  Listeners names;
+  for (const auto& [name, socket] : sockets_by_name_) names.insert(name.second);
+  return names;
+}
 
 void ProcessTree::Prune() {
   std::erase_if(processes_, [](const auto& entry) { return entry.second.expired(); });

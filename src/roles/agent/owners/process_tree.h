@@ -52,6 +52,7 @@ class ProcessTree {
   struct Owner {
     std::string command;
     Listeners listeners;
+    Listeners names;  // those of them that are only redirected to it
   };
 
   explicit ProcessTree(Inspect inspect) : inspect_(std::move(inspect)) {}
@@ -67,6 +68,8 @@ class ProcessTree {
   // When it was last known to run.
   static Micros LastAlive(const Handle& process);
   static bool HasEnded(const Handle& process);
+  // All that some process has as an alias.
+  Listeners Names() const;
   // Forgets what has ended.
   void Prune();
 

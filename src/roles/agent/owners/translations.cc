@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/connection_tracker.h"
 #include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
 
@@ -16,6 +17,7 @@ constexpr Micros kFlowMemory = kSealGrace * 3 / 4;
 constexpr Micros kSweepPeriod = kSealGrace / 5;
 static_assert(kFlowMemory + kSweepPeriod < kSealGrace);
 constexpr size_t kMaxPublished = 4096;
+constexpr size_t kMaxQuestions = 1024;  // to the tracker, in one census
 constexpr Micros kEndedMemory = 2 * kDrainTime;
 // A datagram is reported within this long of being translated, and a container's reply of its request.
 constexpr uint64_t kNoteLagNs = 100 * kMillisecond * kNanosPerMicro;
@@ -44,6 +46,14 @@ void Translations::SetPlan(const pb::HostPlan& plan) {
   }
   planned_ = std::move(planned);
   plan_ = plan;
+}
+
+bool Translations::IsPlanned(const ListenerRecord& socket) const {
+  if (socket.address == Address{})
+    return std::ranges::any_of(planned_, [&](const ListenerRecord& listed) {
+      return Covers(socket, listed) && (listed == socket || IsOfHost(listed.address));
+    });
+  return planned_.contains(socket) || planned_.contains({.port = socket.port, .udp = socket.udp});
 }
 
 Translations::Key Translations::KeyOf(const Tuple& tuple, bool udp) {
@@ -152,6 +162,29 @@ void Translations::Rename(OpenConnections& open) {
       connection.ends = open_[cookie] = FromWire(found->translated);
     }
   }
+  RenameInbound(open);
+}
+
+// A socket has its address after NAT, and every other record the one before. An idle one sends no packet to
+// tell.
+void Translations::RenameInbound(OpenConnections& open) {
+  std::erase_if(dialed_, [&](const auto& entry) { return !open.contains(entry.first); });
+  std::optional<ConnectionTracker> tracker;
+  size_t questions = 0;
+  for (auto& [cookie, connection] : open) {
+    Endpoints& ends = connection.ends;
+    const ListenerRecord socket = {ends.server, ends.server_port};
+    if (connection.direction != Direction::kInbound || IsPlanned(socket)) continue;
+    auto dialed = dialed_.find(cookie);
+    if (dialed == dialed_.end()) {
+      if (planned_.empty() || ++questions > kMaxQuestions) continue;
+      if (!tracker) tracker.emplace();
+      dialed = dialed_.emplace(cookie, tracker->Dialed(ends).value_or(socket)).first;
+    }
+    if (!IsPlanned(dialed->second)) continue;
+    ends.server = dialed->second.address;
+    ends.server_port = dialed->second.port;
+  }
 }
 
 void Translations::Deliver(Event event, const std::optional<Translation>& found) {
@@ -224,6 +257,18 @@ std::set<Alias> Translations::PublishedBy(const std::set<uint32_t>& links) const
     if (links.contains(ended.second)) aliases.insert(ended.first);
   }
   return aliases;
+}
+
+Listeners Translations::QuietSharedNames(const std::set<uint32_t>& links, Micros since) const {
+  std::map<ListenerRecord, Micros> last_used;
+  for (const auto& [alias, use] : published_) {
+    if (links.contains(use.link)) last_used[alias.second] = std::max(last_used[alias.second], use.last_used);
+  }
+  Listeners quiet;
+  for (const auto& [name, time] : last_used) {
+    if (time < since && !IsOfHost(name.address)) quiet.insert(name);
+  }
+  return quiet;
 }
 
 ListenerRecord Translations::CatalogName(const ListenerRecord& socket, const ListenerRecord& dialed) const {

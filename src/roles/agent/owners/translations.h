@@ -30,6 +30,8 @@ class Translations {
   // Tells which names the catalog has. Throws Error if a socket in it is malformed.
   void SetPlan(const pb::HostPlan& plan);
   const pb::HostPlan& plan() const { return plan_; }
+  // Whether the plan has the socket. Either may stand for every address.
+  bool IsPlanned(const ListenerRecord& socket) const;
 
   // Renames an event, or drops it if its packet was only passing through the host. Until a packet has passed
   // NAT, nobody knows what will become of it. So such an event waits for one of its flow that has passed.
@@ -39,12 +41,15 @@ class Translations {
   void Poll(Micros now);
   // Ends all waits.
   void Flush();
-  // Gives the host's own calls the servers that they really reach.
+  // Gives the host's own calls the servers that they really reach, and its redirected clients the listed ones
+  // that they dialed. Call it in the host's network namespace.
   void Rename(OpenConnections& open);
 
   // The sockets behind these interfaces that have been reached through an address of the host, or one in the
   // plan. A container keeps them for a while after its end, for its last records.
   std::set<Alias> PublishedBy(const std::set<uint32_t>& links) const;
+  // Those of their names that are not at an address of the host, and have not led to them since that time.
+  Listeners QuietSharedNames(const std::set<uint32_t>& links, Micros since) const;
   // Whether, since the last call, an event was read so late that its translation may have been forgotten.
   // `stored` is Counters::translations.
   bool TakeDoubt(uint64_t stored);
@@ -74,6 +79,7 @@ class Translations {
   std::optional<Translation> Find(const Key& key, uint64_t at_ns);
   // The same, for one of the flow's events. It must be no later than `at_ns`.
   std::optional<Translation> FindFor(const Event& event, uint64_t at_ns);
+  void RenameInbound(OpenConnections& open);
   void AddEnd(Event event);
   void Settle(RecentFlow& flow, const std::optional<Translation>& translation);
   void Deliver(Event event, const std::optional<Translation>& found);
@@ -91,7 +97,8 @@ class Translations {
   Sink sink_;
   absl::flat_hash_map<Key, RecentFlow> flows_;
   Micros next_sweep_ = 0;
-  std::map<uint64_t, Endpoints> open_;  // by socket cookie; the kernel soon forgets an idle one
+  std::map<uint64_t, Endpoints> open_;         // by socket cookie; the kernel soon forgets an idle one
+  std::map<uint64_t, ListenerRecord> dialed_;  // the same, for inbound ones
   pb::HostPlan plan_;
   std::set<ListenerRecord> planned_;
   std::map<Alias, Publication> published_;

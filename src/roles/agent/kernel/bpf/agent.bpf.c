@@ -114,7 +114,8 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);
   }
   const bool has_payload = visit->bytes != 0 && !tcp->syn && !tcp->rst;
-  if (!flow && visit->leaving && (tcp->syn || has_payload)) LearnAddress(visit);
+  if (!flow && visit->leaving && (tcp->syn || has_payload) && LearnAddress(visit) && tcp->syn)
+    BeginAtAnswer(visit);
   if (!flow || flow->phase != kFlowEstablished) {
     flow = !ends && (has_payload || LeavesOpenConnection(skb, visit)) ? FindFlow(skb, visit, flow) : 0;
   }

@@ -24,6 +24,7 @@ struct Dialed {
   uint64_t arrived_us;
   struct Tuple tuple;
   uint32_t reported_span;
+  bool has_socket;  // one would take it as it is
 };
 
 // Each sender's latest whose delivery is awaited, by the hash of its address and port.
@@ -183,6 +184,15 @@ RIPPLE_INLINE bool IsDatagramBeforeNat(const struct Visit* visit) {
   return visit->udp && visit->hook.ingress && !visit->leaving;
 }
 
+// For a datagram to an address that the host is not known to have. If the plan lists its socket, a rule or a
+// route may yet keep it here. It gets no flow, since it may as well be forwarded, and held at its real
+// server.
+__noinline int MayBeKeptHere(struct __sk_buff* skb, const struct Visit* visit) {
+  if (!visit || !IsDatagramBeforeNat(visit) || IsForGroup(skb)) return false;
+  const struct Listener dialed = {visit->packet.tuple.server, visit->packet.tuple.server_port, true};
+  return bpf_map_lookup_elem(&listeners, &dialed) != 0;
+}
+
 // For a datagram with no flow, ahead of the programs' own search for its socket, which is no delivery.
 __noinline int EndArrival(const struct Visit* visit) {
   if (!visit) return 0;
@@ -192,15 +202,17 @@ __noinline int EndArrival(const struct Visit* visit) {
   return 0;
 }
 
-__noinline int NoteArrival(const struct Visit* visit) {
+__noinline int NoteArrival(const struct Visit* visit, bool has_socket) {
   if (!visit) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   const uint64_t sender = HashEnd(flow_seed, &sent->client, sent->client_port);
   struct Dialed* known = bpf_map_lookup_elem(&arrivals, &sender);
   const struct Dialed arrival = {.arrived_us = visit->now_us != 0 ? visit->now_us : bpf_ktime_get_ns() / 1000,
-                                 .tuple = *sent};
+                                 .tuple = *sent,
+                                 .has_socket = has_socket};
   if (known && SameTuple(&known->tuple, sent)) {
     known->arrived_us = arrival.arrived_us;
+    known->has_socket = has_socket;
   } else {
     bpf_map_update_elem(&arrivals, &sender, &arrival, BPF_ANY);
   }
@@ -224,7 +236,7 @@ __noinline int AwaitDelivery(const struct Visit* visit, struct Flow* flow) {
     struct Event event = {.tuple = visit->packet.tuple, .side = kSideInbound, .udp = true};
     if (record_flows) ConfirmDelivery(flow, visit->now_us, &event);
   } else if (!flow->answered && flow->reported_span != SpanAt(visit->now_us)) {
-    NoteArrival(visit);
+    NoteArrival(visit, true);
   }
   return 0;
 }
@@ -234,11 +246,11 @@ RIPPLE_INLINE struct Flow* FlowFrom(uint64_t sender, const struct Tuple* ends) {
   return bpf_map_lookup_elem(&flows, &key);
 }
 
-// For a delivery with no flow. If it was redirected, it is reported under the port that its sender dialed.
-// With no socket there and no reply it never gets a flow, so it is not held.
+// For a delivery with no flow. If it was redirected, or only a route makes its address local, it is reported
+// as its sender dialed it. With no reply it never gets a flow, so it is not held.
 RIPPLE_INLINE void ReportRedirected(uint64_t sender, struct Event* event) {
   struct Dialed* arrival = record_flows ? bpf_map_lookup_elem(&arrivals, &sender) : 0;
-  if (!arrival || SameTuple(&arrival->tuple, &event->tuple)) return;
+  if (!arrival || (!arrival->has_socket && SameTuple(&arrival->tuple, &event->tuple))) return;
   const uint64_t arrived_us = arrival->arrived_us;
   if (!IsOnItsWay(arrived_us)) return;
   event->tuple = arrival->tuple;

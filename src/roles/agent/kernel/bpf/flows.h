@@ -24,6 +24,7 @@ RIPPLE_INLINE bool IsForSocketHere(const struct Visit* visit) {
 }
 
 // For a packet that leaves a flow without state. What came for its address until now has gone unseen.
+// Returns whether the address is new.
 __noinline int LearnAddress(const struct Visit* visit) {
   if (!visit || visit->hook.container || visit->hook.loopback) return 0;
   const struct WireAddress address = visit->packet.tuple.client;
@@ -32,7 +33,7 @@ __noinline int LearnAddress(const struct Visit* visit) {
   const bool yes = true;
   bpf_map_update_elem(&other_addresses, &address, &yes, BPF_ANY);
   if (visit->packet.tcp.syn) CountGap();
-  return 0;
+  return true;
 }
 
 // A connection within the host is reported once, for both ends, as its packets arrive.
@@ -55,6 +56,16 @@ RIPPLE_INLINE struct Flow* NewFlow(struct Visit* visit, bool serves) {
   return flow;
 }
 
+// For a SYN-ACK whose SYN went unseen. Its connection may have no payload to be found by.
+__noinline int BeginAtAnswer(struct Visit* visit) {
+  struct Flow* flow = visit ? NewFlow(visit, true) : 0;
+  if (!flow) return 0;
+  flow->phase = kFlowSynAnswered;
+  visit->from_client = false;
+  visit->name = bpf_ntohl(visit->packet.tcp.ack_seq) - 1;
+  return ReportConnection(visit, kEventStart);
+}
+
 RIPPLE_INLINE void Establish(struct Visit* visit, struct Flow* flow) {
   ReadClock(visit);
   flow->phase = kFlowEstablished;
@@ -63,14 +74,17 @@ RIPPLE_INLINE void Establish(struct Visit* visit, struct Flow* flow) {
 }
 
 // Gives a Role, perhaps with kSocketIsNew.
-RIPPLE_INLINE int RoleHere(struct __sk_buff* skb, const struct Visit* visit) {
-  if (!IsForSocketHere(visit)) return kRoleNone;
+RIPPLE_INLINE int RoleHere(struct __sk_buff* skb, struct Visit* visit) {
+  const bool here = IsForSocketHere(visit);
+  if (!here && !MayBeKeptHere(skb, visit)) return kRoleNone;
   const struct Tuple* sent = &visit->packet.tuple;
   if (visit->leaving) return RoleOfSender(skb, sent, visit->udp);
   if (IsDatagramBeforeNat(visit)) EndArrival(visit);
   const int role = RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
-  if (IsDatagramBeforeNat(visit) && role == kRoleNone) NoteArrival(visit);
-  return role;
+  if (IsDatagramBeforeNat(visit) && (role == kRoleNone || !here)) NoteArrival(visit, role != kRoleNone);
+  if (here) return role;
+  NoteQuestion(visit, kUdpFlowUs);
+  return kRoleNone;
 }
 
 // Behind NAT an arriving packet leads to no socket, so a connection that only receives is found by its ACKs.
@@ -82,6 +96,13 @@ RIPPLE_INLINE bool LeavesOpenConnection(struct __sk_buff* skb, const struct Visi
 // The census lists the host's sockets, which know their servers by the names before translation.
 RIPPLE_INLINE void NoteOwnCall(struct __sk_buff* skb, const struct Visit* visit, const struct Flow* flow) {
   if (visit->leaving && !visit->udp && !visit->hook.container && !flow->serves) NoteTranslation(skb, false);
+}
+
+// For a datagram that leaves. A request that the host redirects shows no socket as it arrives.
+__noinline int NoteRedirectedServer(struct __sk_buff* skb) {
+  const struct sock* sk = IsReply(TrackingOf(skb)) ? BPF_CORE_READ(KernelPacket(skb), sk) : 0;
+  if (sk && IsOpenToAll(sk)) NoteUdpServer(sk);
+  return 0;
 }
 
 // For a packet whose flow is not known to be established. Returns null if no socket here has the flow.
@@ -100,6 +121,7 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
   visit->from_client = flow->serves != visit->leaving;
   Establish(visit, flow);
   NoteOwnCall(skb, visit, flow);
+  if (visit->udp && visit->leaving && role == kRoleServer) NoteRedirectedServer(skb);
   if (visit->udp && visit->from_client) flow->start_ns = visit->now_ns;
   if (visit->udp && visit->leaving) flow->identity = bpf_get_socket_cookie(skb);
   return flow;

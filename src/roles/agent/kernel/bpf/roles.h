@@ -44,6 +44,12 @@ RIPPLE_INLINE bool IsUdpServer(const struct sock* sk) {
   return bpf_map_lookup_elem(&udp_servers, &server) != 0;
 }
 
+RIPPLE_INLINE void NoteUdpServer(const struct sock* sk) {
+  const struct UdpServer server = AsUdpServer(sk);
+  const bool yes = true;
+  if (!bpf_map_lookup_elem(&udp_servers, &server)) bpf_map_update_elem(&udp_servers, &server, &yes, BPF_ANY);
+}
+
 RIPPLE_INLINE enum Role RoleOfUdp(const struct sock* sk) {
   // It is a bit field on older kernels.
   if (!(BPF_CORE_READ_BITFIELD_PROBED(sk, sk_userlocks) & kBoundToChosenPort)) return kRoleClient;
@@ -160,8 +166,6 @@ __noinline int RoleOfReceiver(struct __sk_buff* skb, const struct Tuple* sent, b
   const enum Role role = RoleOfUdp(sk);
   if (role == kRoleClient) return role;
   if (role == kRoleConnected) return role | Newness(sk);
-  const struct UdpServer server = AsUdpServer(sk);
-  const bool yes = true;
-  if (!bpf_map_lookup_elem(&udp_servers, &server)) bpf_map_update_elem(&udp_servers, &server, &yes, BPF_ANY);
+  NoteUdpServer(sk);
   return kRoleEither | Newness(sk);
 }
