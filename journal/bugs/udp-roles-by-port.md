@@ -12,3 +12,17 @@ A name server that also calls from its port is still listed backwards. Ending th
 **Cost.** Up to two more map lookups for a flow that begins by leaving port 53.
 
 **Tests.** `DatagramTest.ASocketOnPort53ThatWasNeverAskedCalls`. Expected to fail: `KnownIssueANameServersCallFromPort53IsTakenForAnAnswer`, `KnownIssueAReplyFromANewPortIsTakenForACall`.
+
+## That fix made a name server's replies calls
+
+**Found by** an independent tester of the fix (a model), on real processes.
+
+**How it showed.** A name server was bound to an inner address, behind DNAT that kept port 53. Of 1,073 records, 1,067 were backwards, and the map had 850 unexplained flows after 33 s.
+
+**Cause.** "Never had a query" was read as "new, and no query was noted". A socket stays new once it was, and so does the next at its kernel address. A query finds no socket before NAT, so it isn't noted.
+
+**Fix.** The socket itself is asked whether it has ever received anything.
+
+**Cost.** Once a client on port 53 has had a reply, its new flows are listed backwards, as a name server's are.
+
+**Test.** `DatagramTest.ANewNameServerBehindNatAnswers`.
