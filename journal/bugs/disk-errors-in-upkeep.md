@@ -11,4 +11,6 @@ Nearby, the ledger counted as saved before the write, so a failed one was not re
 
 **Tests.** `Disk.AListingThatFailsHalfWayIsAnErrorLikeAnyOther`, `SpanLedger.ASaveThatFailsIsTriedAgain`. Both fail without the fix.
 
+**The same mistake** was in a controller's archive and in the log of waiting exports. All four now use `ListFolder`. Tests: `FolderDisk.AListingThatFailsHalfWayIsOnlyShorter`, `WaitingLog.OutlivesAListingThatFailsHalfWay`.
+
 **Cost.** None.

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "formats/netflow/ingest/assembler_fixture.h"
+#include "plumbing/base/test_readdir.h"
 
 namespace ripplemap::netflow {
 namespace {
@@ -437,6 +438,16 @@ TEST_F(KnownIssue, ACrashLosesTheRecordsOfItsLastSecond) {
   Start(true);
   RunUntil(kT + kMinute);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(batches_.contains({"b", kSpan})), "contains");
+}
+
+TEST(WaitingLog, OutlivesAListingThatFailsHalfWay) {
+  const TemporaryFolder folder;
+  WaitingLog log(folder.path());
+  const std::filesystem::path own = std::filesystem::directory_iterator(folder.path())->path();
+  for (const char* name : {"a", "b", "c"}) WriteFile(own / name, "");
+  entries_until_failure = 3;
+  EXPECT_NO_THROW(log.Recover({}));
+  EXPECT_EQ(entries_until_failure, -1);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <limits>
 
 #include "plumbing/base/file.h"
+#include "plumbing/base/list_folder.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::netflow {
@@ -54,7 +55,7 @@ WaitingLog::WaitingLog(const fs::path& parent) : folder_(parent / kFolder) { Cre
 void WaitingLog::Recover(const PieceWriter::Sink& sink) {
   std::map<std::pair<std::string, SpanId>, std::map<std::string, OpenPiece>> spans;  // by run, then host
   std::error_code unreadable;
-  for (const fs::directory_entry& file : fs::directory_iterator(folder_, unreadable)) {
+  for (const fs::directory_entry& file : ListFolder(folder_, unreadable)) {
     const fs::path& path = file.path();
     const std::pair<std::string, std::string> name = absl::StrSplit(path.stem().string(), '-');
     SpanId span = 0;
@@ -66,6 +67,9 @@ void WaitingLog::Recover(const PieceWriter::Sink& sink) {
       LogWarning("exported flows from before the restart are lost", {{"cause", error.what()}});
     }
   }
+  if (unreadable)
+    LogWarning("exported flows from before the restart may be left unread",
+               {{"cause", unreadable.message()}});
   StartSorter sorter;
   for (; !spans.empty(); spans.erase(spans.begin())) {
     const auto& [run, span] = spans.begin()->first;

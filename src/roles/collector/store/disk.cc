@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "plumbing/base/file.h"
+#include "plumbing/base/list_folder.h"
 
 namespace ripplemap {
 namespace {
@@ -83,15 +84,14 @@ class PosixDisk final : public Disk {
   std::vector<Entry> List() const override {
     std::vector<Entry> entries;
     std::error_code error;
-    for (fs::directory_iterator entry(folder_, error); !error && entry != end(entry);
-         entry.increment(error)) {
+    for (const fs::directory_entry& entry : ListFolder(folder_, error)) {
       std::error_code not_a_file;
-      const uint64_t size = entry->file_size(not_a_file);
+      const uint64_t size = entry.file_size(not_a_file);
       if (not_a_file) continue;
-      const fs::file_time_type written = entry->last_write_time(not_a_file);
+      const fs::file_time_type written = entry.last_write_time(not_a_file);
       if (not_a_file) continue;
       const Micros age = (fs::file_time_type::clock::now() - written) / std::chrono::microseconds(1);
-      entries.push_back({entry->path().filename(), size, age});
+      entries.push_back({entry.path().filename(), size, age});
     }
     Check(error);
     return entries;

@@ -1,25 +1,9 @@
 #include "roles/collector/store/disk.h"
 
-#include <dlfcn.h>
 #include <gtest/gtest.h>
 
-#include <cerrno>
-
 #include "plumbing/base/file.h"
-
-namespace {
-int entries_until_failure = -1;
-}  // namespace
-
-// It stands in for the C library's, throughout this program.
-extern "C" void* FailingReaddir(void* folder) asm("readdir");
-extern "C" void* FailingReaddir(void* folder) {
-  if (entries_until_failure >= 0 && entries_until_failure-- == 0) {
-    errno = EIO;
-    return nullptr;
-  }
-  return reinterpret_cast<decltype(&FailingReaddir)>(dlsym(RTLD_NEXT, "readdir"))(folder);
-}
+#include "plumbing/base/test_readdir.h"
 
 namespace ripplemap {
 namespace {

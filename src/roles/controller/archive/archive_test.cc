@@ -1,5 +1,7 @@
 #include "roles/controller/archive/archive.h"
 
+#include "plumbing/base/file.h"
+#include "plumbing/base/test_readdir.h"
 #include "plumbing/base/testing.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/testing/fakes.h"
@@ -103,6 +105,13 @@ TEST(LocalReplica, DropsAStateOnlyAfterItHasBeenUnusedForTheGrace) {
   machine.replica()->DropUnused(kStateBlob, WorkingBlobsOf(head), 110, 10);
   EXPECT_THAT(machine.disk.List(kStateBlob),
               testing::UnorderedElementsAre(write.blobs(1).id(), write.blobs(2).id()));
+}
+
+TEST(FolderDisk, AListingThatFailsHalfWayIsOnlyShorter) {
+  const TemporaryFolder folder;
+  for (const char* name : {"a", "b", "c", "d"}) WriteFile(folder.path() / name, "");
+  entries_until_failure = 3;
+  EXPECT_LT(FolderDisk(folder.path()).List(".").size(), 4);
 }
 
 }  // namespace

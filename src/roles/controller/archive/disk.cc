@@ -2,6 +2,7 @@
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
+#include "plumbing/base/list_folder.h"
 
 namespace ripplemap::controller {
 
@@ -32,7 +33,7 @@ void FolderDisk::Remove(const std::string& name) {
 std::vector<std::string> FolderDisk::List(std::string_view folder) {
   std::vector<std::string> names;
   std::error_code same_as_empty;
-  for (const auto& entry : std::filesystem::directory_iterator(root_ / folder, same_as_empty)) {
+  for (const auto& entry : ListFolder(root_ / folder, same_as_empty)) {
     names.push_back(fmt::format("{}/{}", folder, entry.path().filename().string()));
   }
   return names;

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "plumbing/base/file.h"
+#include "plumbing/base/list_folder.h"
 #include "proto/etcd_member.pb.h"
 #include "roles/etcd/client.h"
 
@@ -38,8 +39,8 @@ void RequireMissing(const fs::path& path, int error) {
 auto SegmentsIn(const fs::path& wal) {
   std::set<fs::path, std::greater<>> segments;
   std::error_code failure;
-  for (fs::directory_iterator file(wal, failure); !failure && file != end(file); file.increment(failure)) {
-    if (file->path().extension() == ".wal") segments.insert(file->path());
+  for (const fs::directory_entry& file : ListFolder(wal, failure)) {
+    if (file.path().extension() == ".wal") segments.insert(file.path());
   }
   if (failure) RequireMissing(wal, failure.value());
   return segments;
