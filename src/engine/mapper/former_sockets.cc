@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/mapper/heirs.h"
 #include "engine/mapper/stored_clients.h"
 
 namespace ripplemap {
@@ -9,10 +10,11 @@ namespace ripplemap {
 OutsideClients* FormerSockets::NoteLosses(ServiceId service, const Catalog& before, const Catalog& after) {
   OutsideClients* clients = nullptr;
   for (const HostId host : before.HostsOf(service)) {
-    if (std::ranges::count(after.HostsOf(service), host) == 0) continue;
+    const bool has_left = std::ranges::count(after.HostsOf(service), host) == 0;
     for (const ServiceSocket& socket : before.InstanceSockets(service, host)) {
+      if (has_left && !socket.shared) continue;
       for (const Destination& to : DestinationsOf(socket)) {
-        if (after.FindService(host, to) == service) continue;
+        if (HeirOfSocket(after, host, to) == service) continue;
         services_[service].sockets.emplace(host, to);
         services_[service].lost_at = after.data().applied().seconds() * kSecond;
         clients = &services_[service].clients;
@@ -32,7 +34,7 @@ std::map<ServiceId, Destination> FormerSockets::HeirsOf(ServiceId service, const
   const auto found = services_.find(service);
   if (found == services_.end()) return heirs;
   for (const auto& [host, socket] : found->second.sockets) {
-    const ServiceId heir = catalog.FindService(host, socket);
+    const ServiceId heir = HeirOfSocket(catalog, host, socket);
     if (heir != kNoService && heir != service) heirs.try_emplace(heir, socket);
   }
   return heirs;

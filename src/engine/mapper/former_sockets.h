@@ -10,8 +10,9 @@
 
 namespace ripplemap {
 
-// The sockets that services have lately lost on hosts where they still run, and the clients that they had
-// then. Clients are not kept by port, so a service that gets one of those sockets inherits them all.
+// The shared sockets that services have lately lost, those lost on hosts where they still run, and the
+// clients that they had then. Clients are not kept by port, so a service that gets one of those sockets
+// inherits them all.
 class FormerSockets {
  public:
   // Returns where the service's present clients go if it loses a socket, and otherwise null.

@@ -53,4 +53,10 @@ std::vector<ServiceId> HeirsOfService(const Catalog& catalog, ServiceId service)
   return {heirs.begin(), heirs.end()};
 }
 
+ServiceId HeirOfSocket(const Catalog& catalog, HostId host, const Destination& socket) {
+  const ServiceId local = host == kNoHost ? kNoService : catalog.FindService(host, socket);
+  if (local != kNoService || catalog.IsContainers(socket.address)) return local;
+  return catalog.FindServer(host, socket).service;
+}
+
 }  // namespace ripplemap

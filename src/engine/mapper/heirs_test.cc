@@ -146,5 +146,35 @@ TEST_F(Clients, StayWithAPortThatIsSplitOffThoughItsServiceThenRetires) {
   EXPECT_THAT(Seen(), Contains("11.0.0.1 > depot"));
 }
 
+class ClientsOfASharedAddress : public Clients {
+ protected:
+  void MoveItToAnotherHostsEntry() {
+    pb::Catalog::Listener shared;
+    shared.set_address("10.96.0.1");
+    shared.set_port(7001);
+    shared.set_shared(true);
+    *edited_.mutable_services(kStore)->add_listeners() = shared;
+    Apply();
+    SeeOnce(VisitTo(kStore));
+    edited_.mutable_services(kStore)->clear_listeners();
+    AddService("depot", 8009);
+    edited_.mutable_services()->rbegin()->set_hosts(0, "app");
+    *edited_.mutable_services()->rbegin()->add_listeners() = shared;
+  }
+};
+
+TEST_F(ClientsOfASharedAddress, FollowItToAnotherHost) {
+  MoveItToAnotherHostsEntry();
+  Apply();
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > depot"));
+}
+
+TEST_F(ClientsOfASharedAddress, FollowItThoughItsFormerServiceMovesToo) {
+  MoveItToAnotherHostsEntry();
+  edited_.mutable_services(kStore)->set_hosts(0, "app");
+  Apply();
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > depot"));
+}
+
 }  // namespace
 }  // namespace ripplemap

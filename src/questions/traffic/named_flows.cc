@@ -1,7 +1,6 @@
 #include "questions/traffic/named_flows.h"
 
 #include "engine/mapper/heirs.h"
-#include "formats/records/resolve.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap::traffic {
@@ -66,9 +65,12 @@ bool NamedFlows::IsListed(ServiceId service) const {
 
 bool NamedFlows::Inherits(const std::vector<View>& views, ServiceId then, const Endpoints& ends,
                           Direction direction, bool udp) {
+  const Destination to = {.address = ends.server, .port = ends.server_port, .udp = udp};
   ServiceId owner = then;
   for (const View& view : views) {
-    const ServiceId next = ResolveParties(*view.catalog, view.reporter, ends, direction, udp).service;
+    const ServiceId next = direction == Direction::kOutbound
+                               ? view.catalog->FindServer(view.reporter, to).service
+                               : HeirOfSocket(*view.catalog, view.reporter, to);
     if (!IsListed(owner)) owner = next;
     if (next != options_.service) continue;
     ++(owner == next ? inherited_ : left_out_[owner]);

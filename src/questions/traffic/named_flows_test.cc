@@ -34,11 +34,11 @@ class FlowsOfAService : public testing::Test {
   }
 
   // The line for a call that h0 took under the first catalog, if it is the service's.
-  std::string Query(const std::string& service, uint16_t port) {
+  std::string Query(const std::string& service, uint16_t port, const char* server = "10.0.0.1") {
     query::SavedMaps control(maps_, {});
     const CatalogHistory history(control, 0);
     NamedFlows flows(history, {.service = history.newest().FindService(service)});
-    const Endpoints ends = {*Address::Parse("10.0.0.3"), *Address::Parse("10.0.0.1"), 40000, port};
+    const Endpoints ends = {*Address::Parse("10.0.0.3"), *Address::Parse(server), 40000, port};
     std::string lines =
         flows.Lines({.header = {.piece = {.span = 1, .host = "h0"}},
                      .flows = {{.ends = ends, .start = 5 * kSecond, .direction = Direction::kInbound}}},
@@ -83,6 +83,21 @@ TEST_F(FlowsOfAService, StayWithItIfItOnlyGivesUpThePort) {
   EXPECT_NE(Query("s1", 8001), "");
   EXPECT_EQ(Query("ledger", 8001), "");
   EXPECT_THAT(notes_, ElementsAre(HasSubstr("see --service s1")));
+}
+
+TEST_F(FlowsOfAService, FollowASharedAddressToAnotherHostButNotAContainers) {
+  pb::Catalog::Service& service = *catalog_.add_services();
+  service.set_name("ledger");
+  service.add_hosts("h1");
+  for (const bool shared : {false, true}) {
+    pb::Catalog::Listener& listener = *service.add_listeners();
+    listener.set_address(shared ? "10.96.0.1" : "172.17.0.2");
+    listener.set_port(7001);
+    listener.set_shared(shared);
+  }
+  Apply();
+  EXPECT_NE(Query("ledger", 7001, "10.96.0.1"), "");
+  EXPECT_EQ(Query("ledger", 7001, "172.17.0.2"), "");
 }
 
 }  // namespace
