@@ -65,6 +65,17 @@ void Upload(std::span<const std::string> ids, Archive& from, Archive& to, pb::He
   }
 }
 
+// They name the records that detectors read again after a restore. Nothing repairs them, so any may be lost.
+void CopyEarlierCatalogs(const pb::Head& head, const std::function<void(const std::string&)>& copy) {
+  for (const std::string& id : head.settings().earlier_catalogs()) {
+    try {
+      copy(id);
+    } catch (const Unavailable&) {
+      continue;
+    }
+  }
+}
+
 void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backup) {
   if (!earlier.has_map()) {
     if (!backup.Read(kRecordFile)) return;
@@ -107,9 +118,14 @@ BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> contro
     throw Error("holds versions that the cluster has lost its link to; keep it, and use a new folder");
   }
   copied += KeepAll(archive, chain, &lossy);
+  std::vector<std::string> in_use = WorkingBlobsOf(head);
+  CopyEarlierCatalogs(head, [&](const std::string& id) {
+    in_use.push_back(id);
+    copied += archive.Keep(id) ? 1 : 0;
+  });
   replica.NoteInForce(head);
   for (const std::string_view kind : {kStateBlob, kCatalogBlob})
-    replica.DropUnused(kind, WorkingBlobsOf(head), /*now=*/0, /*grace=*/0);
+    replica.DropUnused(kind, in_use, /*now=*/0, /*grace=*/0);
   return {.copied = copied, .lost = static_cast<size_t>(lossy.given_up_size() - head.given_up_size())};
 }
 
@@ -124,6 +140,7 @@ pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers) {
   EndChainAtLostRelease(source, head);
   Upload(ChainOf(head, source), source, cluster, head);
   if (IsGivenUp(head, head.release())) Upload(BlobsOfNewestMap(head), source, cluster, head);
+  CopyEarlierCatalogs(head, [&](const std::string& id) { cluster.Write({source.Read(id)}); });
   Upload(WorkingBlobsOf(head), source, cluster, head);
   return head;
 }

@@ -69,6 +69,7 @@ void Publisher::Install(const pb::Head& drafted, const Registered<pb::Head>& rep
     *head.mutable_settings() = Join(head.settings(), now.settings.value);
     if (forked) Renumber(*head.mutable_settings());
     AdoptSettings(known, head);
+    CarryJoinedBudgets(archive_, *head.mutable_settings());
     if (now.early_pause) AddEarlyPause(*head.mutable_settings());
     head_ = Registered<pb::Head>::Of(head);
     if (registry_.Install(now, head_)) return;

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "plumbing/base/log.h"
 #include "roles/collector/client/ancestry.h"
+#include "roles/controller/archive/release.h"
 #include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/settings.h"
 
@@ -19,6 +21,29 @@ bool IncludesAllButPauses(const pb::StoredSettings& a, const pb::StoredSettings&
 bool HasHadCatalogOf(const pb::StoredSettings& a, const pb::StoredSettings& b) {
   return IncludesAllButPauses(a, b) || a.catalog() == b.catalog() ||
          std::ranges::count(a.earlier_catalogs(), b.catalog()) > 0;
+}
+
+void NoteUncarried(const pb::StoredSettings& fork, pb::StoredSettings& joined) {
+  joined.mutable_uncarried()->MergeFrom(fork.uncarried());
+  if (fork.catalog() == joined.catalog() || fork.settings().policy().budget_ppm().empty()) return;
+  pb::StoredSettings& limits = *joined.add_uncarried();
+  limits.set_catalog(fork.catalog());
+  *limits.mutable_settings()->mutable_policy() = fork.settings().policy();
+  *limits.mutable_vacancies() = fork.vacancies();
+}
+
+// One catalog at a time, since a renamed service may have moved later.
+void CarryUpTo(const pb::StoredSettings& joined, Archive& archive, pb::StoredSettings& fork) {
+  const auto& earlier = joined.earlier_catalogs();
+  const auto own = std::ranges::find(earlier, fork.catalog());
+  std::vector<std::string> steps(own == earlier.end() ? own : std::next(own), earlier.end());
+  steps.push_back(joined.catalog());
+  pb::Catalog before = ReadCatalog(archive, fork.catalog());
+  for (const std::string& id : steps) {
+    pb::Catalog after = ReadCatalog(archive, id);
+    CarryBudgets(before, after, fork);
+    before = std::move(after);
+  }
 }
 
 }  // namespace
@@ -59,6 +84,7 @@ pb::StoredSettings Join(const pb::StoredSettings& own, const pb::StoredSettings&
   if (rest.settings().policy().paused()) settings.mutable_policy()->set_paused(true);
   if (!IncludesAllButPauses(joined, rest)) {
     TightenPolicy(rest.settings().policy(), *settings.mutable_policy());
+    NoteUncarried(rest, joined);
     settings.set_false_rate(std::min(settings.false_rate(), rest.settings().false_rate()));
   }
   *joined.mutable_ancestry() = AncestryOf(joined);
@@ -66,6 +92,21 @@ pb::StoredSettings Join(const pb::StoredSettings& own, const pb::StoredSettings&
   settings.set_revision(joined.ancestry().revision());
   NoteRecovery(joined);
   return joined;
+}
+
+void CarryJoinedBudgets(Archive& archive, pb::StoredSettings& stored) {
+  for (pb::StoredSettings& fork : *stored.mutable_uncarried()) {
+    pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
+    try {
+      CarryUpTo(stored, archive, fork);
+    } catch (const Error& error) {
+      LogWarning("experiments are paused, since a budget may have missed a rename; check them, and resume",
+                 {{"error", error.what()}});
+      policy.set_paused(true);
+    }
+    TightenPolicy(fork.settings().policy(), policy);
+  }
+  stored.clear_uncarried();
 }
 
 bool HaveForked(const pb::StoredSettings& a, const pb::StoredSettings& b) {

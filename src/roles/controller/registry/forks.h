@@ -2,6 +2,7 @@
 #pragma once
 
 #include "proto/archive.pb.h"
+#include "roles/controller/archive/archive.h"
 
 namespace ripplemap::controller {
 
@@ -16,6 +17,9 @@ void Sign(pb::Ancestry before, pb::Ancestry::Author author, pb::StoredSettings& 
 // Whichever includes the other, or else settings that include both, under the higher of their revisions.
 // These are paused if either is. If both have other changes too, the stricter limits hold.
 pb::StoredSettings Join(const pb::StoredSettings& own, const pb::StoredSettings& other);
+// A join needs this before it is put in force: a fork's budgets follow the catalogs that it had not seen.
+// It pauses if one of those can't be read.
+void CarryJoinedBudgets(Archive& archive, pb::StoredSettings& stored);
 bool HaveForked(const pb::StoredSettings& a, const pb::StoredSettings& b);
 // Raises the revision. A join needs that before it is put in force, as commands may be tied to either side's.
 void Renumber(pb::StoredSettings& stored);

@@ -48,11 +48,15 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
   const bool saved_has_more = !Includes(present, stored);
   const bool has_that_catalog = stored.catalog() == present.catalog();
   const bool forked = later && saved_has_more;
+  // Only an unbroken line that leads to the restored catalog is kept. Another may have other IDs.
+  auto earlier = stored.earlier_catalogs();
+  const bool one_line = same_cluster && !CatalogsHaveForked(stored, present);
   const uint64_t revision =
       std::max({stored.settings().revision(), present.settings().revision(), draft.head.term()});
   if (!same_cluster) Tighten(present, *stored.mutable_settings());
   if (!same_cluster && present.false_rate_chosen()) stored.set_false_rate_chosen(true);
   if (same_cluster) stored = Join(stored, present);
+  CarryJoinedBudgets(archive, stored);
   const pb::Ancestry before_restore = AncestryOf(same_cluster ? stored : present);
   stored.set_origin(present.has_settings() ? present.origin() : DrawLineage());
   stored.mutable_settings()->set_revision(revision);
@@ -75,6 +79,10 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
         // The numbers of another line of catalogs say nothing about this one's.
         applied_as = (same_cluster && !forked) || unchanged ? VersionWhenApplied(in_force) : version;
       }
+      if (saved.applied() != before.applied() || (same_cluster && !one_line)) {
+        earlier.Clear();
+        if (one_line && unchanged) earlier = present.earlier_catalogs();
+      }
       // Budgets go by their own settings' catalog. One that those have left behind would undo a `full`.
       if (!same_cluster || saved_has_more) CarryBudgets(before, saved, stored);
       if (!same_cluster || later) CarryBudgets(in_force, saved, stored);
@@ -92,7 +100,7 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
   draft.blobs.push_back(SetCatalog(saved, stored));
   Sign(before_restore, DrawAuthor(), stored);
   NoteRecovery(stored);
-  stored.clear_earlier_catalogs();  // they may have other IDs
+  *stored.mutable_earlier_catalogs() = std::move(earlier);
   if (!whole) reply.set_catalog_lost(true);
   if (same_cluster) reply.set_settings_lost(false);
 }
@@ -106,7 +114,10 @@ void RecoverSettings(std::vector<pb::StoredSettings> present, Archive& archive, 
     return settings.origin() == draft.head.settings().origin();
   });
   reply.set_settings_lost(true);
-  for (const pb::StoredSettings& settings : present) AddSettings(settings, archive, saved, draft, reply);
+  for (pb::StoredSettings& settings : present) {
+    CarryJoinedBudgets(archive, settings);
+    AddSettings(settings, archive, saved, draft, reply);
+  }
 }
 
 }  // namespace ripplemap::controller

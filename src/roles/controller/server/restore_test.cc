@@ -6,11 +6,14 @@
 
 #include <random>
 
+#include "engine/catalog/timeline.h"
 #include "plumbing/base/testing.h"
 #include "roles/controller/archive/backup.h"
 #include "roles/controller/archive/history.h"
 #include "roles/controller/archive/map_writer.h"
+#include "roles/controller/leader/earlier_catalogs.h"
 #include "roles/controller/leader/publisher.h"
+#include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/settings_editor.h"
 #include "roles/controller/testing/fakes.h"
@@ -461,6 +464,89 @@ TEST_F(KnownIssue, VersionsGoOnAfterEveryServerHasLostItsDisk) {
   const uint32_t seen = registry_.Read().head.value.version();
   Found();
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(registry_.Read().head.value.version(), seen), "seen");
+}
+
+class RenamedPort : public Recovery {
+ protected:
+  RenamedPort() {
+    clock_.Advance(kMinute);
+    Apply(1, "idle");
+  }
+
+  void LoseDisks() {
+    known_.version = 9;
+    for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+  }
+
+  // As a detector has it.
+  std::string NameAtFirst() {
+    Archive archive(machines_.members, nullptr);
+    const Catalog newest(ReadCatalog(archive, Stored().catalog()));
+    std::vector<pb::Catalog> catalogs = ReadEarlierCatalogs(archive, Stored(), newest, clock_.Now());
+    catalogs.push_back(newest.data());
+    const CatalogTimeline timeline(catalogs, clock_.Now());
+    return newest.service(timeline.At(SpanOf(kDay))->ServicesOn(0).front()).name();
+  }
+
+  // The collectors have an exemption that was made before the rename, on other disks.
+  void Fork() {
+    pb::StoredSettings fork = registry_.Read().head.value.settings();
+    const pb::Ancestry before = AncestryOf(fork);
+    (*fork.mutable_settings()->mutable_policy()->mutable_budget_ppm())["s0"] = 0;
+    fork.mutable_settings()->set_revision(before.revision() + 1);
+    Sign(before, DrawAuthor(), fork);
+    known_.settings = std::make_shared<pb::StoredSettings>(fork);
+  }
+
+  void TakeOver() {
+    etcd_.EndAllLeases();
+    Archive archive(machines_.members, nullptr);
+    Publisher(registry_, archive, clock_, registry_.Campaign("c").value_or(Claim())).TakeOver(First, known_);
+  }
+};
+
+TEST_F(RenamedPort, KeepsItsEarlierNameThroughABackup) {
+  BackUp(backup_);
+  LoseDisks();
+  Restore(backup_);
+  EXPECT_EQ(NameAtFirst(), "s0");
+}
+
+TEST_F(RenamedPort, GetsAForksExemptionAtATakeover) {
+  Fork();
+  TakeOver();
+  EXPECT_EQ(BudgetOf(Stored().settings().policy(), "idle"), 0);
+  EXPECT_FALSE(Stored().settings().policy().paused());
+  EXPECT_EQ(Stored().uncarried_size(), 0);
+}
+
+TEST_F(RenamedPort, GetsAForksExemptionInARestore) {
+  Fork();
+  BackUp(backup_);
+  LoseDisks();
+  Restore(backup_);
+  EXPECT_EQ(BudgetOf(Stored().settings().policy(), "idle"), 0);
+  EXPECT_FALSE(Stored().settings().policy().paused());
+}
+
+TEST_F(RenamedPort, PausesAJoinIfACatalogBetweenTheForksIsLost) {
+  Fork();
+  const std::string between = Stored().catalog();
+  Apply(2, "idle");
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].disk.Remove(between);
+  TakeOver();
+  EXPECT_TRUE(Stored().settings().policy().paused());
+}
+
+using KnownIssueOfRenamedPorts = RenamedPort;
+
+TEST_F(KnownIssueOfRenamedPorts, TheLaterNameIsNotUsedWhereABackupLacksTheEarlier) {
+  Publish({"b"});
+  BackUp(backup_);
+  backup_.Remove(Stored().earlier_catalogs(0));
+  LoseDisks();
+  Restore(backup_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(NameAtFirst(), "idle"), "idle");
 }
 
 }  // namespace
