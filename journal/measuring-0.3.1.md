@@ -245,3 +245,21 @@ These floors of `tests/engine` were lowered, each to about 2 points under what i
 | Floors of `traps`, `hard-traps`, `chain-traps`, `wait-traps` | 64, 85, 62, 73% | 55, 68, 58, 59% |
 | Floors of `lockstep-traps`, `long-traps`, `demo` | 63, 54, 66% | 31, 48, 48% |
 | Floors of `shared-traps` and the generated mesh | 29, 7% | 27, 3% |
+
+## From a5d30be to 3990fc1
+
+These fixes added look-ups for containers' proxies, groups' senders and catalogs to the detectors, and a clock read to each acknowledgement.
+`ripplemesh bench pipeline --seed 1 --cores 12 --rate 2e6 --seconds 40 --beforehand` ran alternately, in a virtual machine that ran nothing else.
+
+| | a5d30be | 3990fc1 |
+| --- | --- | --- |
+| Cores for all roles | 5.73, 5.64, 5.67 | 7.92, 6.52, 5.49 |
+| Detectors' cores | 3.38, 3.29, 3.38 | 4.55, 3.84, 3.25 |
+| Collectors' cores | 1.71, 1.68, 1.64 | 2.39, 1.89, 1.58 |
+| etcd's cores | 0.30, 0.32, 0.31 | 0.41, 0.36, 0.31 |
+| Slowest 1% of acknowledgements, ms | 46, 53, 56 | 489, 157, 39 |
+| Due calls proved, % | 54.7, 50.9, 50.9 | 49.4, 51.0, 51.0 |
+| Time that the machine's CPUs waited for its host's, s | 13, 36, 12 | 103, 28, 12 |
+
+The new median is 15% higher. The worst run waited longest for the host, etcd rose in step, and the calmest pair shows no cost. So we suspect noise, but three runs don't show it. No claim was false.
+The benchmark of flow exports did not run, since we had left `nfcapd` out of its set-up. The changed nftables rules were not timed.

@@ -16,6 +16,9 @@ State: partly fixed
 **Tests.** `Relay.OtherSitesLearnOfAPauseWhileItsOwnPushHangs`, `Relay.NothingIsHeldForASiteWhoseAgentsAreAllCutOff` and `SiteHealth.PausesOnceNeitherAgentsNorExportersGetRecordsStored` fail without the fix.
 On real processes only `status` was checked, and the held replies were not timed. It said running for all of 10 s after the cut, and now says paused after 1.1 s.
 
-**Still open**, with no test. If only the collectors' answers are lost, they acknowledge a few more messages in vain, and the pause took 1.8 to 2.2 s. Plans take up to 0.3 s more. Lowering the limit from 1.3 s did not cure that.
+**Two gaps in the fix,** from an independent tester of it (a model). Only a collector remembered that it had had agents, so its restart ended the pause. And a site stayed paused after its last host was retired.
+The leader now remembers too, and asks the catalog (`SiteHealth.ThatPauseOutlastsACollectorsRestartButNotTheSitesLastHost`). That tester timed the held replies with all collectors frozen: they stopped after 1.1 s, against 2.2 s before.
+
+**Still open.** One host's cut is noticed only by its detector (`KnownIssue.RepliesToAHostThatIsCutOffAreHeldNoLongerThanTwoSeconds`). So is a whole site's, if its collectors and the leader have all restarted. If only the collectors' answers are lost, they acknowledge a few more messages in vain, and the pause took 1.8 to 2.2 s. Plans take up to 0.3 s more. Lowering the limit from 1.3 s did not cure that.
 
 **Cost.** A collector reads the clock once more for each acknowledgement. A site with one agent is paused while that restarts, or if a sync takes over half a second.

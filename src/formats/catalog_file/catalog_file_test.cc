@@ -94,8 +94,8 @@ TEST(CatalogFile, SkipsAHashColumnWhateverItsTitle) {
 
 TEST(CatalogFile, AFailedFormulaIsNoComment) {
   const std::string rows = "service,port,host,address\na,1,h,10.0.0.1\n";
-  for (const char* error :
-       {"#REF!", "#NUM!", "#NULL!", "#SPILL!", "#ERROR!", "#NV", "#BEZUG!", "#¡REF!", "#ИМЯ?"})
+  for (const char* error : {"#REF!", "#NUM!", "#NULL!", "#SPILL!", "#ERROR!", "#NV", "#BEZUG!", "#¡REF!",
+                            "#ИМЯ?", "#VALEUR !", "#NOM ?"})
     EXPECT_THROW(Read(rows + error + ",2,h\n", kCsv), Error) << error;
   for (const char* comment : {"#b", "#DNS", "# DO NOT EDIT!", "#gone?", "#!"})
     EXPECT_EQ(Read(rows + comment + ",2,h\n", kCsv), Read(rows, kCsv));

@@ -50,7 +50,10 @@ bool IsFormulaError(const std::string& cell) {
   if (!cell.starts_with('#')) return false;
   const auto is_prose = [](char letter) { return letter == ' ' || absl::ascii_islower(letter); };
   const bool marked = cell.size() > 2 && (cell.ends_with('!') || cell.ends_with('?'));
-  return marked ? std::ranges::none_of(cell, is_prose) : kUnmarked.contains(cell);
+  if (!marked) return kUnmarked.contains(cell);
+  // French has a space before the mark.
+  const std::string word = cell.substr(0, cell.size() - (cell[cell.size() - 2] == ' ' ? 2 : 1));
+  return std::ranges::none_of(word, is_prose);
 }
 
 // Titles that differ only in case or punctuation mean the same, unless they say how the column is to be read.

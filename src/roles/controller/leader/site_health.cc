@@ -28,14 +28,12 @@ bool TakesRecords(const CollectorStatus& collector) {
 }
 
 bool RecordsHaveStopped(std::span<const CollectorStatus> collectors) {
-  bool had_agents = false;
   for (const CollectorStatus& collector : collectors) {
     if (!collector.state.exported_hosts().empty()) return false;
     if (!collector.state.has_unacknowledged_for_us()) continue;
     if (collector.state.unacknowledged_for_us() <= kLongestUnacknowledged) return false;
-    had_agents = true;
   }
-  return had_agents;
+  return true;
 }
 
 std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
@@ -91,9 +89,22 @@ void AddProblem(const std::string& subject, const std::string& reason, pb::Clust
 }
 
 SiteHealth SiteHealth::Ask(SiteClient& collectors) {
-  SiteHealth health{.collectors = AskCollectors(collectors)};
+  SiteHealth health;
+  health.SetCollectors(AskCollectors(collectors));
   health.SetAgents(collectors.Agents());
   return health;
+}
+
+void SiteHealth::SetCollectors(std::vector<CollectorStatus> heard) {
+  collectors = std::move(heard);
+  for (const CollectorStatus& collector : collectors)
+    had_agents = had_agents || collector.state.has_unacknowledged_for_us();
+}
+
+void SiteHealth::SetHosts(const std::string& site, const Catalog& catalog) {
+  has_hosts = std::ranges::any_of(catalog.data().hosts(), [&](const pb::Catalog::Host& host) {
+    return !host.retired() && host.site() == site;
+  });
 }
 
 void SiteHealth::SetAgents(std::vector<pb::AgentState> heard) {
@@ -122,7 +133,9 @@ std::set<std::string> SiteHealth::UnexportedHosts() const {
 std::string SiteHealth::WhyPaused() const {
   if (collectors.empty()) return "no collector is known there";
   if (CountMachines(collectors, TakesRecords) >= std::min(kCopies, collectors.size()))
-    return RecordsHaveStopped(collectors) ? "none of its agents' records are being stored" : "";
+    return had_agents && has_hosts && RecordsHaveStopped(collectors)
+               ? "none of its agents' records are being stored"
+               : "";
   const size_t working = std::ranges::count_if(collectors, TakesRecords);
   if (working >= kCopies) return "the collectors that take records are all on one machine";
   return fmt::format("{} of its {} collectors take records, too few to keep two copies", working,
@@ -183,7 +196,8 @@ void DescribeSitesDirectly(std::map<std::string, SiteClient>& sites, const Catal
   for (auto& [site, collectors] : sites)
     answers[site] = std::async(std::launch::async, SiteHealth::Ask, std::ref(collectors));
   for (auto& [site, answer] : answers) {
-    const SiteHealth health = answer.get();
+    SiteHealth health = answer.get();
+    health.SetHosts(site, catalog);
     const std::string paused = health.WhyPaused();
     if (!paused.empty()) AddProblem("site " + site, "experiments paused: " + paused, status);
     health.Describe(site, catalog, status);

@@ -17,11 +17,15 @@ struct SiteHealth {
   std::vector<pb::AgentState> agents;
   // The hosts that need a flow exporter. They stay here while an agent is on its way to another collector.
   std::set<std::string> inject_only;
+  bool had_agents = false;  // which a collector forgets when it restarts
+  bool has_hosts = true;
 
   // Asks them now.
   static SiteHealth Ask(SiteClient& collectors);
   static std::vector<CollectorStatus> AskCollectors(SiteClient& collectors);
 
+  void SetCollectors(std::vector<CollectorStatus> heard);
+  void SetHosts(const std::string& site, const Catalog& catalog);
   void SetAgents(std::vector<pb::AgentState> heard);
 
   // Why records can't be stored twice there, or "".

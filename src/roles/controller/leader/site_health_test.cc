@@ -18,10 +18,24 @@ TEST(SiteHealth, PausesOnceNeitherAgentsNorExportersGetRecordsStored) {
   SiteHealth health{.collectors = {{"a"}, {"b"}, {"c"}}};
   health.collectors[0].state.set_unacknowledged_for_us(kHour);
   health.collectors[1].state.set_unacknowledged_for_us(1100 * kMillisecond);
+  health.SetCollectors(health.collectors);
   EXPECT_EQ(health.WhyPaused(), "");
   health.collectors[1].state.set_unacknowledged_for_us(1101 * kMillisecond);
   EXPECT_THAT(health.WhyPaused(), testing::HasSubstr("none of its agents"));
   health.collectors[2].state.add_exported_hosts("h0");
+  EXPECT_EQ(health.WhyPaused(), "");
+}
+
+TEST(SiteHealth, ThatPauseOutlastsACollectorsRestartButNotTheSitesLastHost) {
+  SiteHealth health{.collectors = {{"a"}, {"b"}}};
+  health.collectors[0].state.set_unacknowledged_for_us(kHour);
+  health.SetCollectors(health.collectors);
+  health.SetCollectors({{"a"}, {"b"}});
+  pb::Catalog catalog = SmallCatalog(1);
+  health.SetHosts("east", Catalog(catalog));
+  EXPECT_THAT(health.WhyPaused(), testing::HasSubstr("none of its agents"));
+  catalog.mutable_hosts(0)->set_site("west");
+  health.SetHosts("east", Catalog(catalog));
   EXPECT_EQ(health.WhyPaused(), "");
 }
 

@@ -55,6 +55,7 @@ void SiteRelay::Restrict() {
   std::set<std::string> unexported;
   {
     const std::scoped_lock lock(mutex_);
+    if (catalog) health_.SetHosts(site_, *catalog);
     limits.paused = limits.paused || !catalog || !has_looked() || !health_.WhyPaused().empty();
     if (catalog) unexported = health_.UnexportedHosts();
     board_.NoteAddresses(health_.agents);
@@ -87,7 +88,7 @@ void SiteRelay::WatchCollectors() {
   const Micros asked_at = clock_.Steady();
   std::vector<CollectorStatus> collectors = SiteHealth::AskCollectors(collectors_);
   std::unique_lock lock(mutex_);
-  health_.collectors = std::move(collectors);
+  health_.SetCollectors(std::move(collectors));
   asked_at_ = asked_at;
   if (!asked_collectors_.HasBeenNotified()) asked_collectors_.Notify();
   lock.unlock();
