@@ -1,6 +1,6 @@
 # A dry run said that calls to an unlisted container would be blocked
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of a fix (a model). The case was rebuilt from the finder's summary.
 
@@ -10,10 +10,12 @@ It said the same of a caller that the map didn't have yet, at an unlisted contai
 **Cause.** The dry run placed each end by its address alone. A listed container's address meant the host that lists it, and any other that a host had recorded was taken for that host's own.
 
 **Fix.** Recorded traffic keeps which hosts recorded each end of a channel. Unless the address is a host's listed one, the call is judged by those hosts' rules. That goes for a container's own calls under `--egress` too.
-An unlisted address counts as routed if the agent found a listener for it, says that it isn't the host's, and has seen no service answer there. Fewer signs also fit a floating address, where a cut must not be missed.
+An unlisted address counts as routed if the agent found a listener for it, says that it isn't the host's, and has seen no service answer there. Fewer signs also fit a floating address, where a cut must not be missed. [So did these](dry-run-misses-floating-address.md), at first.
 Without such records, as with `--flows`, the dry run still goes by the address.
 
 **Wrong guess.** We first asked for an owner with a container's name. The unit test passed, but the real case, in a bare network namespace, still failed.
+
+**Still open.** A direct call to an unlisted container that also publishes that port is recorded at the host's address, so the dry run may still say that it is blocked. An independent tester of this fix (a model) saw that on real processes. No fix was tried, and no test shows it.
 
 **Tests.** `ContainerDryRun.*`.
 

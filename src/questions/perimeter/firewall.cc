@@ -154,7 +154,7 @@ std::vector<Firewall::Call> Firewall::CallsOf(const traffic::Channel& channel,
   const auto routed = [&](HostId server) {
     if (listed_container || service != kNoService || server == kNoHost) return listed_container;
     const auto host = traffic.hosts.find(catalog_.host(server).name());
-    return host != traffic.hosts.end() && host->second.HasContainerAt(to.address) &&
+    return host != traffic.hosts.end() && host->second.HasContainerAt(to) &&
            !HasServed(perimeter_.graph().map(), to);
   };
   std::vector<HostId> servers = HostsAt(

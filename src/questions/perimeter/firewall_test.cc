@@ -1,6 +1,7 @@
 #include "questions/perimeter/firewall.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "plumbing/base/error.h"
 #include "questions/perimeter/network_policy.h"
@@ -74,7 +75,7 @@ class ContainerDryRun : public testing::Test {
   }
 
   bool Blocks(const std::string& recorder, const FlowRecord& call, std::vector<OwnerRecord> owners = {}) {
-    traffic::Traffic traffic;
+    traffic::Traffic traffic = earlier_;
     AddBatch("main", {.header = {.piece = {.host = recorder}}, .flows = {call}, .owners = std::move(owners)},
              traffic);
     const query::Graph graph = GraphOf(map_);
@@ -83,6 +84,7 @@ class ContainerDryRun : public testing::Test {
   }
 
   pb::Map map_ = ShopMap();
+  traffic::Traffic earlier_;
   const Address box_ = *Address::Parse("172.17.0.2");
   const FlowRecord inbound_ = {.ends = {*Address::Parse("10.0.0.1"), box_, 40000, 5432},
                                .direction = Direction::kInbound};
@@ -101,6 +103,18 @@ TEST_F(ContainerDryRun, AHostsPortIsNotGuardedAtItsUnlistedContainer) {
   EXPECT_TRUE(Blocks("db1", inbound_, {container_, guests_}));
 }
 
+TEST_F(ContainerDryRun, AnAddressThatTheHostHadInThePeriodIsNoContainers) {
+  AddBatch("main", {.header = {.piece = {.host = "db1"}}, .flows = {inbound_}}, earlier_);
+  EXPECT_FALSE(Blocks("db1", inbound_, {container_, guests_}));  // a batch without owners names no guests
+  AddBatch("main", {.header = {.piece = {.host = "db1"}}, .flows = {inbound_}, .owners = {container_}},
+           earlier_);
+  EXPECT_TRUE(Blocks("db1", inbound_, {container_, guests_}));
+}
+
+TEST_F(ContainerDryRun, AListenerOnAnotherPortShowsNoContainer) {
+  EXPECT_TRUE(Blocks("db1", inbound_, {{.listeners = {{box_, 443}}}, guests_}));
+}
+
 TEST_F(ContainerDryRun, AListedContainersNamesakeIsJudgedByItsOwnHostsRules) {
   ListTheLedgersContainer();
   const FlowRecord outbound = {.ends = {box_, *Address::Parse("10.0.0.1"), 40000, 80}};
@@ -108,6 +122,14 @@ TEST_F(ContainerDryRun, AListedContainersNamesakeIsJudgedByItsOwnHostsRules) {
     EXPECT_TRUE(Blocks("db1", call));
     EXPECT_FALSE(Blocks("cron1", call));
   }
+}
+
+using KnownIssueOfDryRuns = ContainerDryRun;
+
+// A program of the host's is bound to it. The records are the same for a container.
+TEST_F(KnownIssueOfDryRuns, ACutIsMissedAtAnAddressThatWasCalledOnlyAsItLeft) {
+  const bool cut = Blocks("db1", inbound_, {container_, guests_});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cut), "cut");
 }
 
 TEST(Rules, NamesStayText) {

@@ -85,13 +85,35 @@ void AddOwners(const Batch& batch, Host& host) {
   }
 }
 
+// Only a batch with owners says which of its called addresses are guests'.
+void AddOwnAddresses(const Batch& batch, Host& host) {
+  if (batch.owners.empty()) return;
+  std::set<Address> called;
+  for (const FlowRecord& flow : batch.flows) {
+    if (flow.direction != Direction::kOutbound && !flow.refused) called.insert(flow.ends.server);
+  }
+  for (const CensusRecord& census : batch.census) {
+    if (census.direction != Direction::kOutbound && !census.IsGroupRequest()) called.insert(census.server);
+  }
+  for (const ChannelRecord& channel : batch.channels) {
+    if (channel.inbound) called.insert(channel.server);
+  }
+  for (const OwnerRecord& owner : batch.owners) {
+    for (const ListenerRecord& listener : owner.listeners) {
+      if (listener.port == 0) called.erase(listener.address);
+    }
+  }
+  host.own.merge(called);
+}
+
 }  // namespace
 
-bool Host::HasContainerAt(const Address& address) const {
+bool Host::HasContainerAt(const Destination& to) const {
   const auto is_there = [&](const ListenerRecord& socket) {
-    return socket.address == address && socket.port != 0;
+    return socket.address == to.address && socket.port == to.port;
   };
-  return guests.contains(address) && std::ranges::any_of(owners, [&](const OwnerRecord& owner) {
+  return guests.contains(to.address) && !own.contains(to.address) &&
+         std::ranges::any_of(owners, [&](const OwnerRecord& owner) {
            return std::ranges::any_of(owner.listeners, is_there);
          });
 }
@@ -101,6 +123,7 @@ void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
   Host& host = traffic.hosts[name];
   host.site = site;
   AddOwners(batch, host);
+  AddOwnAddresses(batch, host);
   AddEnds(batch, host);
   for (const FlowRecord& flow : batch.flows) {
     if (flow.kind != StartKind::kConnection || flow.refused) continue;

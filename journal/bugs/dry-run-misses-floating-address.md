@@ -1,0 +1,17 @@
+# A dry run missed cuts at a floating address that left and came back
+
+State: partly fixed
+
+**Found by** an independent tester of a fix (a model).
+
+**How it showed.** An unlisted floating address failed over and back within the dry run's period, and some program was bound to it. With a map that was older than its callers, the real rules cut two that the dry run didn't list.
+
+**Cause.** The [fix for unlisted containers](dry-run-blocks-calls-to-unlisted-container.md) took an address for a container's throughout the period if one batch said that it wasn't the host's, and it had a listener on any port. The batch in which a floating address leaves says just that.
+
+**Fix.** An address is no container's if any batch of the period shows it called while it was the host's. The listener must also have the port that was called.
+
+**Still open.** By the code, an address still passes for a container's if all its calls fall in spans in which it left, a program is bound to that very address and port, and the map lacks that socket. Its records are then a container's (`KnownIssueOfDryRuns.ACutIsMissedAtAnAddressThatWasCalledOnlyAsItLeft`). We didn't try this on real processes.
+
+**Tests.** `ContainerDryRun.AnAddressThatTheHostHadInThePeriodIsNoContainers` and `AListenerOnAnotherPortShowsNoContainer`.
+
+**Cost.** A dry run and `catalog discover` make one more pass over each batch; not measured.
