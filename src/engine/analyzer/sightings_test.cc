@@ -51,15 +51,6 @@ TEST_F(Sighting, ASenderToAGroupIsToldAsUnanswered) {
   EXPECT_TRUE(report.sightings().flows(0).to_group());
 }
 
-TEST_F(Sighting, SoIsAPortThatAnswersOne) {
-  visit_.kind = OtherTraffic::Kind::kUdp;
-  visit_.to_group = visit_.answered = true;
-  span_.other = {visit_};
-  const pb::HostReport report = Next();
-  ASSERT_EQ(report.sightings().flows_size(), 1);
-  EXPECT_EQ(report.sightings().flows(0).answered_ports_size(), 1);
-}
-
 TEST_F(Sighting, SoIsANewHostAmongAServicesClients) {
   span_.channels[0].peers.push_back({.host = kEdge, .requests = 1});
   const pb::HostReport report = Next();

@@ -89,8 +89,7 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   counts.unanswered = unanswered;
   counts.to_group |= other.to_group;
   counts.exported |= other.exported != OtherTraffic::Exported::kNo;
-  if (other.inbound && !unlisted && (answered || (other.to_group && other.answered)))
-    InsertOnce(uint32_t{other.server_port}, counts.answered_ports);
+  if (other.inbound && !unlisted && answered) InsertOnce(uint32_t{other.server_port}, counts.answered_ports);
   if (!other.inbound && unlisted) counts.server = other.peer;
   if (other.inbound && !unlisted) AddClient(other.peer, counts.clients);
   if (open) counts.open_now += other.count;

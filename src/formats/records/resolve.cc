@@ -319,7 +319,7 @@ class SpanBuilder {
 
   // It goes to the service that has the port at the group's address, or else at one of the host's. A
   // subnet's broadcast address is given as 255.255.255.255, so it may be any shared one.
-  void AddGroupRequest(const CensusRecord& entry, bool answered) {
+  void AddGroupRequest(const CensusRecord& entry) {
     std::vector<Address> addresses = catalog_.OwnAddresses(result_.host);
     addresses.insert(addresses.begin(), entry.server);
     if (entry.server == Address::FromV4(UINT32_MAX)) {
@@ -340,32 +340,16 @@ class SpanBuilder {
                                .peer_address = entry.client,
                                .server_port = entry.server_port,
                                .count = entry.count,
-                               .to_group = true,
-                               .answered = answered});
+                               .to_group = true});
       return;
     }
   }
 
-  using Senders = absl::flat_hash_set<std::pair<Address, uint16_t>>;  // each with the port that it sent to
-
-  Senders AnsweredSenders() const {
-    Senders senders;
-    for (const Batch& batch : batches_) {
-      for (const ChannelRecord& record : batch.channels) {
-        if (record.udp && record.inbound && !record.replies.empty())
-          senders.emplace(record.client, record.server_port);
-      }
-    }
-    return senders;
-  }
-
   void AddCensus() {
-    std::optional<Senders> answered;
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
       for (const CensusRecord& entry : batches_[batch].census) {
         if (entry.IsGroupRequest() && batches_[batch].header.source == Source::kAgent) {
-          if (!answered) answered = AnsweredSenders();
-          AddGroupRequest(entry, answered->contains({entry.client, entry.server_port}));
+          AddGroupRequest(entry);
           continue;
         }
         ForEachEnd(entry.direction, [&](bool inbound) {

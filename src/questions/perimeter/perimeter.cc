@@ -233,17 +233,6 @@ bool Perimeter::SeemsRefused(const Doubt& doubt) const {
   return doubt.Has(kUnansweredUdp) && !IsOutward(doubt.passage);
 }
 
-// A port that answers its groups' senders would answer a stranger too, who would then be a client. An
-// exporter can't match such answers with their requests, so it lists true clients as unanswered.
-bool Perimeter::MayFeedGroup(const Doubt& doubt) const {
-  const ServiceId id = doubt.passage.to;
-  const auto is_called = [&](const pb::ReplyingPort& port) {
-    return port.port() == doubt.traffic->port() && port.service() == graph_.name(id);
-  };
-  return !GroupsOf(id).empty() &&
-         (!graph_.IsWatched(id) || std::ranges::none_of(graph_.map().replying_ports(), is_called));
-}
-
 std::optional<Passage> Perimeter::ReviewedPart(const Passage& passage) const {
   if (reviewed_lines_.empty()) return std::nullopt;
   if (reviewed_lines_.contains(ToLine(graph_, passage))) return passage;
@@ -265,7 +254,7 @@ void Perimeter::Settle(Doubt doubt, std::span<const ServiceId> candidates) {
   if (complete && !doubt.cut) {
     Open(needs_review && reviewed ? *reviewed : doubt.passage, candidates,
          doubt.Has(kOneWayUdp) && !reviewed ? &Member::one_way : &Member::clients);
-  } else if (complete && doubt.inward && !request_.strict && MayFeedGroup(doubt)) {
+  } else if (complete && doubt.inward && !request_.strict && !GroupsOf(doubt.passage.to).empty()) {
     Open(doubt.passage, {}, &Member::to_groups);
     ++group_senders_;
   }

@@ -149,8 +149,6 @@ class Perimeter {
   bool IsOutward(const Passage& passage) const;
   // Whether a service inside answers or reports others, but not this sender outside.
   bool SeemsRefused(const Doubt& doubt) const;
-  // Whether one that seems refused may instead send to a listed group, and expect no answer.
-  bool MayFeedGroup(const Doubt& doubt) const;
 
   const query::Graph& graph_;
   const Request request_;

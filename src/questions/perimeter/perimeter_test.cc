@@ -288,27 +288,18 @@ pb::Map MapWithAWatchedGroup() {
   return map;
 }
 
-TEST_F(PerimeterTest, ButNotIfAnAgentSawThePortAnswerTheGroupsOtherSenders) {
+TEST_F(PerimeterTest, SoTheyAreIfThePortHasAnsweredAnotherSender) {
   pb::Map map = MapWithAWatchedGroup();
-  const auto blocks = [&] {
-    graph_ = GraphOf(map);
-    return Blocks({.services = {"feed"}}, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true);
-  };
-  pb::ReplyingPort& port = *map.add_replying_ports();
-  port.set_service("feed");
-  port.set_host("app1");
-  port.set_port(5002);
-  EXPECT_FALSE(blocks());
-  port.set_port(5001);
-  EXPECT_TRUE(blocks());
-  map.clear_watched_hosts();
-  EXPECT_FALSE(blocks());
+  google::protobuf::TextFormat::MergeFromString(
+      R"(replying_ports { service: "feed" host: "app1" port: 5001 })", &map);
+  graph_ = GraphOf(map);
+  EXPECT_FALSE(Blocks({.services = {"feed"}}, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true));
 }
 
 using KnownIssue = PerimeterTest;
 
 // The map is the same for a true feed.
-TEST_F(KnownIssue, AStrangerIsAdmittedAtAGroupThatHasAnsweredNobody) {
+TEST_F(KnownIssue, ARecordedStrangerIsAdmittedAtAGroup) {
   graph_ = GraphOf(MapWithAWatchedGroup());
   const bool cut = Blocks({.services = {"feed"}}, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cut), "cut");
