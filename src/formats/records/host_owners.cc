@@ -43,7 +43,9 @@ HostOwners::HostOwners(const Catalog& catalog, HostId host, std::span<const Batc
   MatchListeners();
   MatchProxied(batches);
   MatchPrograms();
-  Merge(MatchRequests(batches));
+  const bool in_doubt = MatchRequests(batches);
+  DoubtPublishers(batches);
+  Merge(in_doubt);
 }
 
 void HostOwners::Collect(std::span<const Batch> batches) {
@@ -194,9 +196,53 @@ bool HostOwners::MatchRequests(std::span<const Batch> batches) {
   return !without_owner.empty();
 }
 
+bool HostOwners::HasHostPort(ServiceId service) const {
+  return std::ranges::any_of(catalog_.InstanceSockets(service, host_), [&](const ServiceSocket& socket) {
+    return !socket.shared && !catalog_.IsContainers(socket.address);
+  });
+}
+
+bool HostOwners::SomeHostPortLacksOwner() const {
+  absl::flat_hash_set<ServiceId> owned;
+  for (const Found& owner : found_) {
+    if (!IsPortProxy(*owner.record)) owned.insert(owner.services.begin(), owner.services.end());
+  }
+  return std::ranges::any_of(catalog_.ServicesOn(host_), [&](ServiceId service) {
+    return !owned.contains(service) && HasHostPort(service);
+  });
+}
+
+absl::flat_hash_set<Destination> HostOwners::UnnamedSockets(std::span<const Batch> batches) const {
+  absl::flat_hash_set<Destination> sockets;
+  for (const Batch& batch : batches) {
+    for (const ChannelRecord& channel : batch.channels) {
+      if (channel.inbound && guest_addresses_.contains(channel.server))
+        sockets.insert({channel.server, channel.server_port, channel.udp});
+    }
+  }
+  for (const Batch& batch : batches) {
+    for (const auto& [proxy, socket] : ProxiedSockets(batch)) sockets.erase(socket);
+  }
+  absl::erase_if(sockets, [&](const Destination& socket) { return ServiceAt(socket) != kNoService; });
+  return sockets;
+}
+
+// Only its use shows where a published port leads. A service's clients may all dial its container instead.
+void HostOwners::DoubtPublishers(std::span<const Batch> batches) {
+  if (guest_addresses_.empty() || !SomeHostPortLacksOwner()) return;
+  const absl::flat_hash_set<Destination> unnamed = UnnamedSockets(batches);
+  for (Found& owner : found_) {
+    owner.may_have_more =
+        std::ranges::any_of(owner.record->listeners,
+                            [&](const auto& socket) { return unnamed.contains(socket); }) &&
+        std::ranges::any_of(owner.services, [&](ServiceId service) { return HasHostPort(service); });
+  }
+}
+
 void HostOwners::Merge(bool in_doubt) {
   std::map<std::pair<std::vector<ServiceId>, std::string>, std::vector<Found*>> groups;
   for (Found& owner : found_) {
+    if (owner.may_have_more) continue;
     std::vector<ServiceId>& services = owner.services;
     std::ranges::sort(services);
     services.erase(std::unique(services.begin(), services.end()), services.end());

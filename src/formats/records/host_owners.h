@@ -19,7 +19,7 @@ namespace ripplemap {
 // program. A container also has the service of the proxy that publishes its port.
 // Records with the same services become one owner, and so do those with none and the same name.
 // While a service takes requests and no owner has it, every owner without a service could be it, and is
-// unknown.
+// unknown. So is a container with one service's published port, while it may be serving another's too.
 class HostOwners {
  public:
   // The catalog and the batches must outlive it.
@@ -51,6 +51,7 @@ class HostOwners {
   struct Found {
     const OwnerRecord* record = nullptr;
     std::vector<ServiceId> services;
+    bool may_have_more = false;  // services
     uint32_t place = kUnknownOwner;
   };
 
@@ -63,6 +64,11 @@ class HostOwners {
   void MatchPrograms();
   // Returns whether some service took requests, though no owner has it.
   bool MatchRequests(std::span<const Batch> batches);
+  bool HasHostPort(ServiceId service) const;
+  bool SomeHostPortLacksOwner() const;
+  // The containers' sockets that took requests, and have neither a service nor a known published port.
+  absl::flat_hash_set<Destination> UnnamedSockets(std::span<const Batch> batches) const;
+  void DoubtPublishers(std::span<const Batch> batches);
   void Merge(bool in_doubt);
 
   const Catalog& catalog_;

@@ -395,6 +395,56 @@ TEST(Resolve, NorAreItsCallsThatHosts) {
   EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(ServiceId{0}, call.client)));
 }
 
+// A container's port 80 is published as s1's. It is also called at its own port 81.
+class SecondPort : public testing::TestWithParam<bool> {
+ protected:
+  SecondPort() {
+    if (const bool proxied = GetParam(); proxied) {
+      batch_.owners.push_back({.command = "docker-proxy", .listeners = {{.port = 8001}}});
+      batch_.channels.insert(batch_.channels.end(), {Request("127.0.0.1", 8001, 3), Call("172.17.0.2", 80, 3),
+                                                     Request("172.17.0.2", 80, 1)});
+    } else {
+      batch_.owners[0].listeners.push_back({At("10.0.0.1"), 8001});
+      batch_.channels.push_back(Request("10.0.0.1", 8001, 1));
+    }
+  }
+  std::vector<ServiceId> Callers() const { return OwnerOf(Resolve({batch_}), 0).services; }
+
+  Batch batch_ =
+      WithOwners({{.container = "box", .listeners = {{At("172.17.0.2"), 80}, {At("172.17.0.2"), 81}}},
+                  {.listeners = {{.address = At("172.17.0.2")}}}},
+                 {Request("172.17.0.2", 81, 1), Call("10.0.0.2", 8002, 1)});
+};
+INSTANTIATE_TEST_SUITE_P(ByNatOrProxy, SecondPort, testing::Bool());
+
+TEST_P(SecondPort, MayBeAnotherServicesSoTheOwnerIsUnknown) {
+  EXPECT_EQ(Resolve({batch_}).channels.at(0).owner, kUnknownOwner);
+}
+
+TEST_P(SecondPort, RaisesNoDoubtIfTheOtherServicesHaveOwners) {
+  batch_.owners.push_back({.listeners = {{.port = 8000}, {.port = 8002}, {.port = 8003}}});
+  EXPECT_THAT(Callers(), ElementsAre(1));
+}
+
+TEST_P(SecondPort, RaisesNoDoubtIfItIsPublishedUnderAnUnlistedName) {
+  batch_.owners[0].listeners.push_back({At("10.0.0.1"), 9090});
+  batch_.channels[0] = Request("10.0.0.1", 9090, 1);
+  EXPECT_THAT(Callers(), ElementsAre(1));
+}
+
+TEST_P(SecondPort, RaisesNoDoubtWhileItIsIdle) {
+  batch_.channels.erase(batch_.channels.begin());
+  EXPECT_THAT(Callers(), ElementsAre(1));
+}
+
+TEST(Resolve, KnownIssueAContainerWithNoKnownPublishedPortGetsAnUndialedOnesCalls) {
+  const Batch batch = WithOwners({{.container = "box", .listeners = {{At("172.17.0.2"), 81}}},
+                                  {.listeners = {{.address = At("172.17.0.2")}}}},
+                                 {Request("172.17.0.2", 81, 1), Call("10.0.0.2", 8002, 1)});
+  const HostSpan span = Resolve({batch}, R"(container: "box")");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(OwnerOf(span, 0).services, IsEmpty()), "services");
+}
+
 TEST(Resolve, ATransparentProxysClientStaysAnotherHostsContainer) {
   ChannelRecord request = Request("10.0.0.1", 8000, 0), onward = Call("10.0.0.3", 8003, 0);
   request.client = onward.client = At("172.17.0.2");

@@ -1,0 +1,19 @@
+# A container's service got the calls of another whose published port nobody dialed
+
+State: partly fixed
+
+**Found by** an independent tester (a model) of [the fix for `docker-proxy`](container-behind-docker-proxy.md), on real processes.
+
+**How it showed.** One process in a container had two listed, published ports, web's and admin's. Only admin called ledger. A client called web at its published port, and then admin at the container's own address. A false `web calls ledger` was proved in about 35 s. Through NAT that was an older bug, and the fix had widened it to the proxy.
+
+**Cause.** An owner's known services were taken for all of them. But only its use ties a published port to a container, so this one passed for web's alone.
+
+**Fix.** An owner with a published port is unknown for a span if it took requests at a container's socket with no service, published name or proxy, while a service with a port of the host has no owner other than a proxy.
+
+**Rejected.** Giving such a container none of its proxy's services would have left the way through NAT.
+
+**Still open.** A container that is known only by its name or own address is not doubted. That was weighed and not tried: every pod with a health port would lose its calls on a node with one idle listed service. Nor are the calls to and from admin proved. Both need the NAT rules themselves, which the agent doesn't read.
+
+**Cost.** On a host with an idle listed service, a published container's calls have no owner in spans in which an unlisted port of its own is called, as for metrics. Their proof is slower, or never comes if that is every span. Up to two more passes over the channels of a host with containers.
+
+**Tests.** `SecondPort.*`. Expected to fail: `Resolve.KnownIssueAContainerWithNoKnownPublishedPortGetsAnUndialedOnesCalls`.
