@@ -51,3 +51,22 @@ With softflowd and shop in a bridged container, without `br_netfilter`, audit go
 **Cost.** With exporters, a service whose clients are all outside the catalog has its calls listed but not proved, until a client's host is listed.
 
 **Still open,** from reading. A guest that is listed as a host of its own, and whose calls its host masquerades, still counts as a remote client (`KnownIssue.AListedHostBehindThisOnesNatIsTakenToBeElsewhere`). The stored records don't say which calls were translated.
+
+## A client that comes back through a balancer
+
+**Found by** an independent tester of the second fix (a model).
+
+**How it showed.** A process on audit's host dialed a port of the listed host lb, which translated and masqueraded it to audit. The process then called db. The map said that audit calls db, after 25 s with `connections` and 68 s with softflowd.
+
+**Cause.** A SYN with another host's own address was taken to have started there.
+
+**Fix.** Nothing says where a connection to no listed service ends (`formats/records/unlisted_calls.h`). So in that span, connections from the dialed machine prove nothing. The balancer may be dialed at an address that the catalog lacks, so neither do those of a client that shows the call's source port within 10 ms.
+On the same processes no false edge came in 100 s with `connections` or 150 s with softflowd, and a true call on another host was still proved.
+
+**Weighed, and not built.** Counting calls to listed services too. Two hosts that call each other would then prove nothing.
+
+**Tests.** `Resolve.AClientMayBeLocalIfThisHostDialsAnUnlistedPortOfItsMachine` and `AClientMayBeLocalIfItHasThePortOfAnUnlistedCallJustMade`.
+
+**Cost.** With connections alone, a host that keeps dialing an unlisted port of its only client's machine has its calls listed but not proved, until that port is listed. Resolving such a span takes a second pass over its flows, which was not timed.
+
+**Still open,** from reading. A balancer that is dialed at an unlisted address, sends from another and changes the source port (`KnownIssue.ABalancerThatChangesBothAddressAndPortHidesALocalClient`). Nor does the fix cover a dialed port that is listed, though a `shared` one gave no false edge in the finder's two short runs.

@@ -17,3 +17,19 @@ State: partly fixed
 **Cost.** A worker that is listed by a long command with arguments must be listed anew, even if no other starts alike. 0.3.0 matched such a command if it had no slash.
 
 **Still open.** File names that differ only after 15 bytes are one command, as in 0.3.0 (`KnownIssue.ProgramsWhoseNamesDifferOnlyAfter15BytesAreTakenForOne`). Their records are the same, and matching none would lose every worker with a long name.
+
+## A command that starts with a path
+
+**Found by** an independent tester of that fix (a model).
+
+**How it showed.** backup was listed as `/usr/local/bin/backup --dir /var/lib/billing`. The calls of an unlisted `billing` were listed as its own, and `catalog check` said nothing.
+
+**Cause.** Arguments were seen only if a space came before the first slash, so the last argument's file name was taken for the program's.
+
+**Fix.** An option, a second path, a URL or shell syntax after a space shows arguments too. Such a command matches nothing, and `catalog check` names it if it is over 15 bytes.
+
+**Test.** `Program.APathWithArgumentsDoesNotNameItsLastArgument`.
+
+**Cost.** A program in a folder such as `/opt/app - old/` must be listed by its file name.
+
+**Still open.** `/opt/backup data/billing` has the very form of `/opt/my app/mailer`, which must match (`KnownIssue.ARelativePathAsAnArgumentPassesForPartOfTheProgramsPath`).

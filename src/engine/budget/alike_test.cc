@@ -189,6 +189,17 @@ TEST(AlikeTest, HeartbeatsAndOwnCallsTogetherPayForNoHold) {
   }
 }
 
+// Each of 200 long requests makes four own calls, which are as short as the heartbeats.
+TEST(KnownIssue, HeartbeatsAsLongAsOwnCallsPayForHoldsOnThem) {
+  Instance instance;
+  const Likeness own = instance.Like(8000 + kOwnCalls, kPing);
+  instance.Earn(instance.Like(443, kPing), 500);
+  instance.Earn(instance.Like(443), 200);
+  instance.Earn(own, 800);
+  const uint32_t held = instance.Spend(instance.Like(443));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held + instance.Spend(own), 4U), "");
+}
+
 TEST(AlikeTest, OwnCallsDoNotRestIfTheInstanceHasNoOtherRequests) {
   Instance instance;
   instance.Earn(instance.Like(80 + kOwnCalls), 100);

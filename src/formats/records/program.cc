@@ -2,18 +2,30 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <array>
+
 namespace ripplemap {
 namespace {
 
 constexpr size_t kCommandBytes = 15;      // the kernel keeps no more of a program's name
 constexpr size_t kContainerIdBytes = 12;  // the short form of an ID
 
+// A space alone doesn't tell, since a folder's name may have one.
+bool HasArguments(const std::string& command) {
+  constexpr std::array kSigns = {" /", " -", " .", " ~", " $", " %", " \"", " '", " <", " >", "=/", ":/"};
+  const size_t space = command.find(' ');
+  return space < command.find('/') || std::ranges::any_of(kSigns, [&](const char* sign) {
+           return command.find(sign, space) != std::string::npos;
+         });
+}
+
 // Empty if the command has arguments, as "node /srv/mailer" does. Its start may be that of any other
 // worker's.
 std::string FileNameOf(const std::string& command) {
-  const bool has_arguments = command.find(' ') < command.find('/');
   const std::string name = command.substr(command.rfind('/') + 1);
-  return has_arguments || (name.size() > kCommandBytes && name.find(' ') != std::string::npos) ? "" : name;
+  return HasArguments(command) || (name.size() > kCommandBytes && name.find(' ') != std::string::npos) ? ""
+                                                                                                       : name;
 }
 
 }  // namespace

@@ -40,6 +40,18 @@ TEST(KnownIssue, ProgramsWhoseNamesDifferOnlyAfter15BytesAreTakenForOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Names("kestrel-worker-mail", "kestrel-worker-")), "");
 }
 
+TEST(Program, APathWithArgumentsDoesNotNameItsLastArgument) {
+  EXPECT_FALSE(Names("/usr/local/bin/backup --dir /var/lib/billing", "billing"));
+  EXPECT_FALSE(Names("/usr/local/bin/backup --dir=lib/billing", "billing"));
+  EXPECT_FALSE(Names("/usr/local/bin/backup all /var/lib/billing", "billing"));
+  EXPECT_FALSE(Names("/usr/local/bin/backup s3://dumps/billing", "billing"));
+  EXPECT_FALSE(Names("./backup ../billing", "billing"));
+}
+
+TEST(KnownIssue, ARelativePathAsAnArgumentPassesForPartOfTheProgramsPath) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Names("/opt/backup data/billing", "billing")), "");
+}
+
 TEST(Program, OnlyAPathNamesItsFile) {
   EXPECT_TRUE(Names("/opt/my app/mailer", "mailer"));
   EXPECT_FALSE(Names("node /srv/app", "app"));

@@ -12,6 +12,7 @@
 #include "formats/records/host_owners.h"
 #include "formats/records/lone_trials.h"
 #include "formats/records/merge_by_time.h"
+#include "formats/records/unlisted_calls.h"
 
 namespace ripplemap {
 namespace {
@@ -264,8 +265,9 @@ class SpanBuilder {
     });
   }
 
-  void AddConnections() {
-    const LoneTrials lone_trials = MatchLoneTrials(result_.span, batches_);
+  // Calls `visit` for each end of each run of accepted connections that have one path.
+  template <typename Visit>
+  void ForEachRun(Visit visit) const {
     for (const Batch& batch : batches_) {
       // Decoded flows come grouped like this.
       const auto route = [](const FlowRecord& flow) {
@@ -275,11 +277,23 @@ class SpanBuilder {
       for (auto first = batch.flows.begin(), end = first; first != batch.flows.end(); first = end) {
         while (end != batch.flows.end() && route(*end) == route(*first)) ++end;
         if (first->kind != StartKind::kConnection || first->refused) continue;
-        ForEachEnd(first->direction, [&](bool inbound) {
-          AddConnections({first, end}, inbound, batch.header, lone_trials);
-        });
+        ForEachEnd(first->direction,
+                   [&](bool inbound) { visit(std::span(first, end), inbound, batch.header); });
       }
     }
+  }
+
+  void AddConnections() {
+    ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader&) {
+      if (inbound) return;
+      const Parties parties = PartiesOf(PathOf(flows[0].ends, false, false));
+      if (parties.service == kNoService && parties.server != result_.host)
+        unlisted_calls_.Add(flows, parties.server);
+    });
+    const LoneTrials lone_trials = MatchLoneTrials(result_.span, batches_);
+    ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header) {
+      AddConnections(flows, inbound, header, lone_trials);
+    });
   }
 
   void AddConnections(std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header,
@@ -314,7 +328,9 @@ class SpanBuilder {
         record.trials.push_back({.at = request.at, .name = request.name, .coin = opening.coin});
       }
     }
-    AddChannel(record, path, parties, kUnknownOwner, inbound && MayBeGuest(path.client, header.source));
+    const bool may_be_guest = inbound && (MayBeGuest(path.client, header.source) ||
+                                          unlisted_calls_.MayComeBackAs(flows, parties.client));
+    AddChannel(record, path, parties, kUnknownOwner, may_be_guest);
   }
 
   // It goes to the service that has the port at the group's address, or else at one of the host's. A
@@ -389,6 +405,7 @@ class SpanBuilder {
   const Catalog& catalog_;
   std::span<const Batch> batches_;
   HostOwners owners_;
+  UnlistedCalls unlisted_calls_;
   HostSpan result_;
   std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
   std::deque<ChannelRecord> made_;                                 // from connections

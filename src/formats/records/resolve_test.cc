@@ -581,6 +581,30 @@ TEST(Resolve, AnAgentsClientMayBeOnlyIfItsCallsAreRecordedHere) {
   EXPECT_FALSE(MayBeGuest(Source::kAgent, "172.17.0.8", {call}));
 }
 
+// Whether the connection from `client` may be one that h0 opened to a port with no listed service.
+bool MayHaveComeBack(const char* client, const char* dialed, uint16_t from_port, Micros ago = 100) {
+  const FlowRecord call = {
+      {At("10.0.0.1"), At(dialed), from_port, 7000}, kStart - ago, 5200, Direction::kOutbound};
+  return MayBeGuest(Source::kAgent, client, {call});
+}
+
+TEST(Resolve, AClientMayBeLocalIfThisHostDialsAnUnlistedPortOfItsMachine) {
+  EXPECT_TRUE(MayHaveComeBack("10.0.0.2", "10.0.0.2", 50000));
+  EXPECT_TRUE(MayHaveComeBack("10.7.0.1", "10.7.0.1", 50000));
+  EXPECT_FALSE(MayHaveComeBack("10.0.0.2", "10.0.0.3", 50000));
+  EXPECT_FALSE(MayHaveComeBack("10.7.0.1", "10.0.0.3", 50000));
+}
+
+TEST(Resolve, AClientMayBeLocalIfItHasThePortOfAnUnlistedCallJustMade) {
+  EXPECT_TRUE(MayHaveComeBack("10.0.0.2", "10.7.0.1", 40000));
+  EXPECT_FALSE(MayHaveComeBack("10.0.0.2", "10.7.0.1", 40000, kSecond / 2));
+}
+
+// The dialed address is h1's too.
+TEST(KnownIssue, ABalancerThatChangesBothAddressAndPortHidesALocalClient) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayHaveComeBack("10.0.0.2", "10.7.0.1", 50000)), "");
+}
+
 // The call is h1's, after translation.
 TEST(KnownIssue, AListedHostBehindThisOnesNatIsTakenToBeElsewhere) {
   const FlowRecord call = {Ends("10.0.0.1", "10.0.0.3", 8002), kStart + 100, 70, Direction::kOutbound};
