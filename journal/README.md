@@ -8,8 +8,12 @@ The files beside this one each record a design decision, with the options that l
 - [A service whose caller shares a host with its standby gets no holds](bugs/caller-on-a-siblings-host-earns-nothing.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
+- [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
+- [Heartbeats pay for holds on a service's own calls](bugs/heartbeats-pay-for-own-calls.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
 - [A leaked certificate works until its authority is replaced](bugs/one-certificate-cannot-be-revoked.md)
+- [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
+- [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
@@ -23,6 +27,8 @@ The files beside this one each record a design decision, with the options that l
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
 - [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
+- [A dry run said that calls to an unlisted container would be blocked](bugs/dry-run-blocks-calls-to-unlisted-container.md)
+- [A dry run missed cuts at a floating address that left and came back](bugs/dry-run-misses-floating-address.md)
 - [A reboot of one etcd member and a lost disk on another stopped the cluster](bugs/etcd-reboot-then-one-lost-disk.md)
 - [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
@@ -32,31 +38,38 @@ The files beside this one each record a design decision, with the options that l
 - [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [A service whose first instance calls the others had over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
+- [A stranger became a client by sending to a group](bugs/group-stranger-becomes-client.md)
 - [Version numbers went back, and a pause vanished, when the controllers had only old disks](bugs/history-guessed-from-old-disks.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
 - [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
+- [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
+- [A worker with a long command got other workers' calls](bugs/long-command-takes-other-workers.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
 - [A detector presumed that records had been read](bugs/presumed-read.md)
-- [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
 - [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [Other sites went on holding replies for a site that had lost its collectors](bugs/replies-held-for-a-site-without-collectors.md)
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
+- [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
 - [The rules cut the replies to a service's own UDP subscription](bugs/rules-cut-udp-subscription.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
-- [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
+- [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
+- [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
+- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
+- [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 
 ## Fixed
 
@@ -77,6 +90,7 @@ The files beside this one each record a design decision, with the options that l
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
 - [Claims leave the map with no true record, or never leave](bugs/claims-outlive-their-rules.md)
 - [A restart of a detector lost up to a minute of clients](bugs/clients-lost-with-the-analyzer.md)
+- [The rules cut the clients of an address that no interface has](bugs/clients-of-an-address-on-no-interface.md)
 - [A change of the catalog dropped known clients](bugs/clients-tied-to-service-ids.md)
 - [A host whose clock was set back was not read until it passed its last span](bugs/clock-set-back-hides-a-host.md)
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
@@ -84,12 +98,15 @@ The files beside this one each record a design decision, with the options that l
 - [`perimeter` could not name a service with a comma in its name](bugs/comma-in-a-perimeters-service.md)
 - [A worker whose command has a slash never got its calls](bugs/command-with-a-slash.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
+- [Settings commands kept a new leader from taking over](bugs/commands-starve-takeover.md)
+- [A container behind `docker-proxy` was no service](bugs/container-behind-docker-proxy.md)
 - [Calls to an unlisted container were proved as calls to its host's service](bugs/container-taken-for-hosts-service.md)
 - [A pool to or from a container was listed as new connections](bugs/containers-pools-listed-as-tcp.md)
 - [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
+- [A collector's crash lost the exported calls of UDP clients on low ports](bugs/crash-loses-low-port-clients.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
 - [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
@@ -97,7 +114,9 @@ The files beside this one each record a design decision, with the options that l
 - [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
+- [A disk error could end a collector, or leave its ledger unsaved](bugs/disk-errors-in-upkeep.md)
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
+- [`status` said "dropped records" until the agent restarted](bugs/dropped-records-warning-stays.md)
 - [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
 - [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
@@ -122,8 +141,10 @@ The files beside this one each record a design decision, with the options that l
 - [A replaced controller in another site takes minutes to refill](bugs/far-controller-refills-slowly.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
+- [Joining forked settings ended a renamed service's exemption](bugs/forked-rename-ends-exemption.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
 - [Guessed servers pushed out a real one's clients](bugs/guessed-servers-push-out-real-ones.md)
+- [Half-closed connections were not listed](bugs/half-closed-connections-unlisted.md)
 - [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
 - [An empty collector said that it was healthy](bugs/healthy-before-refilled.md)
 - [Held packets came back changed, and were lost](bugs/held-packets-came-back-changed.md)
@@ -134,6 +155,7 @@ The files beside this one each record a design decision, with the options that l
 - [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
 - [Tests of HTTP servers crashed when a request got no answer](bugs/http-tests-crash-without-an-answer.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
+- [An idle connection behind a redirect was listed at the wrong port](bugs/idle-connection-behind-a-redirect.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
 - [Restarting nodes in the order that `init` listed them stalled](bugs/init-lists-controllers-before-etcd.md)
@@ -151,14 +173,16 @@ The files beside this one each record a design decision, with the options that l
 - [A container's address in the catalog got a floating address's client cut](bugs/listed-container-hides-a-floating-address.md)
 - [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
-- [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
 - [A client on the same host switched off the check for a neighbour in step](bugs/local-client-hides-neighbour-in-step.md)
 - [The default rules cut containers that call a service on their own host](bugs/local-containers-address-lost.md)
+- [After many large commands, etcd's members could not restart](bugs/long-etcd-log-blocks-restart.md)
 - [A long history could never be restored](bugs/long-history-never-restores.md)
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
+- [A UDP client on a low port was listed as its server's server](bugs/low-port-client-turned-around.md)
 - [`init --move` resets an edited page address, and ignores the new site's retention](bugs/move-resets-settings.md)
 - [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
 - [Moving collectors dropped their edited retention, and records were deleted](bugs/moved-nodes-forget-their-settings.md)
+- [A shared address lost its clients when it moved to another host's entry](bugs/moved-shared-address-loses-clients.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
@@ -166,6 +190,7 @@ The files beside this one each record a design decision, with the options that l
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
 - [Reads of old versions multiplied a controller's memory](bugs/old-versions-fill-memory.md)
+- [One answered query made the rules cut a group's true clients](bugs/one-answer-cuts-groups-clients.md)
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
 - [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
@@ -181,21 +206,26 @@ The files beside this one each record a design decision, with the options that l
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
 - [The agent could not start on Debian 12's own kernel](bugs/programs-refused-by-linux-6.1.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
+- [`flows query --service` missed the records from before a rename](bugs/query-by-service-misses-renamed.md)
 - [`flows query` gave up at once if every collector was slow to list](bugs/query-impatient-when-all-are-slow.md)
 - [With connections alone, a quick service behind a neighbour was proved by luck](bugs/quick-local-callee-proved-by-luck.md)
 - [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
 - [A renamed or newly listed service had too low a rate](bugs/rate-of-a-newly-listed-service.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)
+- [A UDP service behind a redirect had no process](bugs/redirected-udp-server-has-no-owner.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
+- [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
 - [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
+- [A restore that renamed a service ended its exemption](bugs/restore-renames-past-exemption.md)
 - [`restore` replaced a live map that had no proved edge, without `--replace`](bugs/restore-replaces-seen-calls.md)
 - [One clash between two catalogs made `restore` retire all that only the backup had](bugs/restore-retires-on-one-clash.md)
 - [After a restore, records from before the last `catalog apply` had no names](bugs/restore-skips-a-catalog-version.md)
+- [After a restore, old records were tested under the wrong names](bugs/restore-tests-with-an-old-catalog.md)
 - [After a restore, an exempt service was held under its older name](bugs/restore-voids-an-exemption.md)
 - [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)

@@ -263,3 +263,5 @@ These fixes added look-ups for containers' proxies, groups' senders and catalogs
 
 The new median is 15% higher. The worst run waited longest for the host, etcd rose in step, and the calmest pair shows no cost. So we suspect noise, but three runs don't show it. No claim was false.
 The benchmark of flow exports did not run, since we had left `nfcapd` out of its set-up. The changed nftables rules were not timed.
+
+The three 15-minute rows of `docs/results.md` were simulated again at 62c7182, and gave the same figures.

@@ -25,4 +25,4 @@ if the first is a well-known port, and the rest are refused. The kept no-break s
 
 **A failed formula passed for a comment,** as a later independent tester (a model) found. The case was rebuilt from its summary. Only five English errors were known, so `#N/A` and `#REF!` were refused, but a row that
 began with `#NUM!`, `#SPILL!` or `#BEZUG!` was dropped. An error is now told by its form: capitals without spaces, ending in `!` or `?`. The words for `#N/A` have no such mark and are listed, from memory, so a language
-may be missing. A comment such as `#TODO!` is now refused, as is one such word in small letters of another alphabet. A tester of the fix (a model) found that French errors have a space before the mark, which is now allowed. Test: `CatalogFile.AFailedFormulaIsNoComment`.
+may be missing. A comment such as `#TODO!` is now refused, as is one such word in small letters of another alphabet. A tester of the fix (a model) found that French errors have a space before the mark, which is now allowed. That refused the comment `# ?` until another tester saw it. Test: `CatalogFile.AFailedFormulaIsNoComment`.

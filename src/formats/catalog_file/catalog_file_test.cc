@@ -97,7 +97,7 @@ TEST(CatalogFile, AFailedFormulaIsNoComment) {
   for (const char* error : {"#REF!", "#NUM!", "#NULL!", "#SPILL!", "#ERROR!", "#NV", "#BEZUG!", "#¡REF!",
                             "#ИМЯ?", "#VALEUR !", "#NOM ?"})
     EXPECT_THROW(Read(rows + error + ",2,h\n", kCsv), Error) << error;
-  for (const char* comment : {"#b", "#DNS", "# DO NOT EDIT!", "#gone?", "#!"})
+  for (const char* comment : {"#b", "#DNS", "# DO NOT EDIT!", "#gone?", "#!", "# ?", "### !"})
     EXPECT_EQ(Read(rows + comment + ",2,h\n", kCsv), Read(rows, kCsv));
 }
 

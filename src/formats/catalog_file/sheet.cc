@@ -53,7 +53,7 @@ bool IsFormulaError(const std::string& cell) {
   if (!marked) return kUnmarked.contains(cell);
   // French has a space before the mark.
   const std::string word = cell.substr(0, cell.size() - (cell[cell.size() - 2] == ' ' ? 2 : 1));
-  return std::ranges::none_of(word, is_prose);
+  return word.back() != '#' && std::ranges::none_of(word, is_prose);
 }
 
 // Titles that differ only in case or punctuation mean the same, unless they say how the column is to be read.
