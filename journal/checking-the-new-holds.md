@@ -92,7 +92,7 @@ failed 4 times of 6 with the mend of the pause and 5 of 6 without it, with four 
 These are from 24 runs of 120 to 300 s on one build, up to nine at once on a virtual machine with 32 AMD EPYC cores and Linux 7.3. Each has about
 1,400 requests a second. Together they had 1,383 faults.
 
-- 18 runs, with 946 faults, kept every promise. The table counts only those.
+- 18 runs, with 946 faults, passed the checker, though 72 holds broke the 5 ms limit during stalls. The table counts only those.
 - Five runs failed because their packet captures lost packets. Two more, not counted, ended when the checker itself crashed in gRPC.
 - One run reported aiming on a multiplexed connection, by 8.1 holds against a limit of 8. The logs counted six calls in one hold, and the
   wire at most two. This is not resolved.

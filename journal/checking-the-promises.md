@@ -126,7 +126,7 @@ With the stricter checks and the etcd fix, three labs ran at once on 12 quiet co
 
 | commit | seeds | faults | verdict |
 | --- | --- | --- | --- |
-| 59a07cd | 201 to 203 | 1,064 | Every promise held. 4 of 19,354 holds lasted 5.1 to 7.3 ms, each during a stall |
+| 59a07cd | 201 to 203 | 1,064 | **The 5 ms limit was broken.** The other promises held. 4 of 19,354 holds lasted 5.1 to 7.3 ms, each during a stall |
 | 689f5e1 | 301 to 303 | 1,064 | Every promise held. None of 18,835 holds lasted over 5 ms |
 
 The status check needs only one good answer, so we counted them apart: in the first run, all 133 from 8 s into a fault showed it.
@@ -176,8 +176,8 @@ checker as it was before it read the HTTPS API and kept a limit standing.
 | commit | seed | faults | verdict |
 | --- | --- | --- | --- |
 | the new checks, before the fix for late requests | 401 | 142 | Every promise held |
-| eea8bc4 | 402 | 1,572 | Every promise held. It is the first run to last until a removal: the vanished call went after 37 minutes of storms. 16 of 12,163 holds lasted 5.0 to 13.2 ms, each during a stall |
-| 2145c08 | 403 | 231 | Every promise held, with the HTTPS readers and a standing limit. 2 of 3,660 holds went over 5 ms, each during a stall |
+| eea8bc4 | 402 | 1,572 | **The 5 ms limit was broken.** The other promises held. It is the first run to last until a removal: the vanished call went after 37 minutes of storms. 16 of 12,163 holds lasted 5.0 to 13.2 ms, each during a stall |
+| 2145c08 | 403 | 231 | **The 5 ms limit was broken.** The other promises held, with the HTTPS readers and a standing limit. 2 of 3,660 holds went over 5 ms, each during a stall |
 
 No etcd member had to be refilled in its seat in seed 402, so only `tests/etcd` covers that.
 
@@ -203,9 +203,9 @@ leader's plans expire.
 
 | commit | seeds | faults | verdict |
 | --- | --- | --- | --- |
-| a495c6b | 7501 | 407 | Every promise held. 1 of 4,731 holds went over 5 ms, during a stall |
-| 1c99b88 | 7511 to 7515 | 1,031 | Every promise held. 3 of 20,360 holds lasted 5.0 to 5.6 ms, each during a stall. No agent was too slow to stop, no edge was removed, and no etcd member was refilled in its seat |
-| a858eb3 | 7601 to 7603 | 944 | Every promise held. 39 of 12,718 holds lasted over 5 ms, each during a stall. Acknowledgements resumed within 1.48 s and publishing within 3.38 s |
+| a495c6b | 7501 | 407 | **The 5 ms limit was broken.** The other promises held. 1 of 4,731 holds went over 5 ms, during a stall |
+| 1c99b88 | 7511 to 7515 | 1,031 | **The 5 ms limit was broken.** The other promises held. 3 of 20,360 holds lasted 5.0 to 5.6 ms, each during a stall. No agent was too slow to stop, no edge was removed, and no etcd member was refilled in its seat |
+| a858eb3 | 7601 to 7603 | 944 | **The 5 ms limit was broken.** The other promises held. 39 of 12,718 holds lasted over 5 ms, each during a stall. Acknowledgements resumed within 1.48 s and publishing within 3.38 s |
 
 ## A fourth reading
 
@@ -232,11 +232,62 @@ Commits c311ed0 to 7004e6e were read again, and their changes tried as a user wo
 | commit | seeds | faults | verdict |
 | --- | --- | --- | --- |
 | 08b80f9 | 8101 to 8103 | 0 | Never began: the programs had been copied without the clock library |
-| 08b80f9 | 8101 | 450 | Every promise held. 3 of 5,857 holds lasted 5.6 to 7.1 ms, each during a stall |
+| 08b80f9 | 8101 | 450 | **The 5 ms limit was broken.** The other promises held. 3 of 5,857 holds lasted 5.6 to 7.1 ms, each during a stall |
 | 08b80f9 | 8102 | 451 | Every promise held. None of 5,893 holds lasted over 5 ms |
 | 08b80f9 | 8103 | 450 | Every promise held. None of 5,842 holds lasted over 5 ms |
-| fcd0f80 | 8201 | 351 | Every promise held. 1 of 5,285 holds lasted 5.2 ms, during a stall |
-| fcd0f80 | 8202 | 340 | Every promise held. 9 of 5,086 holds lasted 5.2 to 7.8 ms, each during a stall |
-| fcd0f80 | 8203 | 351 | Every promise held. 6 of 5,470 holds lasted 5.1 to 6.0 ms, each during a stall |
+| fcd0f80 | 8201 | 351 | **The 5 ms limit was broken.** The other promises held. 1 of 5,285 holds lasted 5.2 ms, during a stall |
+| fcd0f80 | 8202 | 340 | **The 5 ms limit was broken.** The other promises held. 9 of 5,086 holds lasted 5.2 to 7.8 ms, each during a stall |
+| fcd0f80 | 8203 | 351 | **The 5 ms limit was broken.** The other promises held. 6 of 5,470 holds lasted 5.1 to 6.0 ms, each during a stall |
 
 No edge was removed in these runs, and no etcd member was refilled in its seat.
+
+## The outside check of 0.3.1
+
+One tester wrote the checker, and another reviewed and ran it (both models). [The docs](../docs/promises.md#the-outside-check) have the method and the current figures.
+The checker was at its commit f8b3064, unchanged, with seed 1. Other testers and builds shared the machine. No run was repeated or dropped.
+
+### 35ca3171: the 5 ms limit was broken
+
+The checker said `PASS`, and so did its stricter judge (below), since both excuse stalls. For 20 s all ten CPUs stalled again and again, and 31 messages were delayed by 5.2 to 11.8 ms.
+The judge counts 30, as it splits a reply's delay at the router. Agents logged three overruns, and `status` counted all three. This is the known issue of stalls, and a breach.
+
+| delay | finding |
+| --- | --- |
+| 5.3 ms, of a reply on west2 | A hold of 1.5 ms that lasted 5.1 ms by the agent's clock |
+| 5.3 ms, of a request on north0 | A hold of 1.5 ms that lasted 5.3 ms |
+| A hold of 1.5 ms on north0 that lasted 6.6 ms | No caller logged it. It probably fell on a heartbeat: those are not timed, and seven were held in that span |
+| The other 29 | The packet's own CPU stalled throughout, and no agent logged an overrun. None has a marked trial in the records, but not every hold has a record of its own |
+
+The run had 51 faults, 2,613,638 messages and 8,684 holds. At most 1.95% of an instance's requests were held in a clock minute, and 2.00% (10 of 500) in the 60 s up to a hold. With callees' holds, 3.46% were delayed.
+Two requests were held at both ports of their service, for 3.2 ms at most in all. Five more were slow twice, each time during a stall of their CPU, and one of those for 5.7 ms in all.
+Nothing was wrong in 86,015 acknowledged records, 1,011,329 connections, 94 claims, 5,011 reads of 378 versions, 806 confirmed changes, 53 stops of the holds or the total losses.
+
+### 9b7525fa: the 5 ms limit was broken, and no overrun was counted
+
+Both judges said `PASS`. No agent logged an overrun, and `status` counted none.
+
+| delay | finding |
+| --- | --- |
+| 6.9 ms, of a reply on east3 | A hold of 2.75 ms, by its record. Only its own CPU stalled, for 6.7 ms, of the ten that were probed. The judge took it for no hold. It probably waited for that CPU after the agent had released it, [as seen before](bugs/checks-that-excused-a-breach.md). That is not shown |
+| 6.4 ms of a SYN, 5.1 ms of a request, 10.5 ms of a reply | The packet's own CPU stalled throughout, and its connection has no marked trial |
+
+### The judge was made more lenient after it failed
+
+Its author's third full run failed: two requests were each held twice, for 3.8 and 3.1 ms in all, with a pause of over 20 ms between their exchanges. Its commit 74060b7 turned that run into a `PASS`.
+**The change is not as strict, and the review rejects it.**
+
+- The test was not wrong. The requests were held twice, which is a [known issue](bugs/exchanges-that-are-not-requests.md), though these two stayed under 5 ms.
+- It also skips the sum of such a request's holds. With two holds of that history edited to 4 ms each, the old judge reports the request and the new one reports nothing.
+
+So both runs above were also judged as before the change. Neither verdict changed.
+
+The skipped sum matters. With no faults, and requests of 60 exchanges 25 ms apart, 35ca3171 held one of 135 four times, for 6.4 ms in all. A second such run had none over 5 ms in 140. With 200 exchanges, on 9b7525fa, 7 of 119 were held for over 5 ms, and the longest for 9.4 ms. A first control, with 5 exchanges, got no holds and showed nothing.
+
+Two more of its author's runs had failed on what they measured:
+
+- One had 63 breaches, by replies that seemed held at their caller. TCP gives messages that wait together the last one's stamp, so 3c517e0 times those by a capture. That run has no capture, and can't be judged again.
+  On 35ca3171, 13 such replies seemed to take up to 39 ms, and took at most 0.14 ms by the capture.
+- One had a reply delayed by 4.0 ms, 3 s after a power cut of the controllers. Its connection's record has no trial, and its agent had logged that it stopped 2.6 s before. So it was probably no hold, but its cause is not shown.
+
+An earlier form of the checker ran 62 faults on edb2fe1. It found no lost record and no older version, and at most 1.87% held. Three requests were delayed by up to 8.45 ms in stalls.
+It could not tell whether they were among its 30,648 holds, and [`status` counted no overrun](bugs/overruns-uncounted.md).
