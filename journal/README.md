@@ -16,6 +16,7 @@ The files beside this one each record a design decision, with the options that l
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
+- [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
@@ -66,7 +67,6 @@ The files beside this one each record a design decision, with the options that l
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
-- [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
 - [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)

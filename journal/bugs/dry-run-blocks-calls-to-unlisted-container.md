@@ -15,7 +15,7 @@ Without such records, as with `--flows`, the dry run still goes by the address.
 
 **Wrong guess.** We first asked for an owner with a container's name. The unit test passed, but the real case, in a bare network namespace, still failed.
 
-**Still open.** A direct call to an unlisted container that also publishes that port is recorded at the host's address, so the dry run may still say that it is blocked. An independent tester of this fix (a model) saw that on real processes. No fix was tried, and no test shows it.
+**Still open.** A direct call to an unlisted container that also publishes that port is recorded at the host's address, so the dry run may still say that it is blocked. An independent tester of this fix (a model) saw that on real processes. No fix was tried. [Its cause](direct-call-recorded-at-published-port.md) has a test.
 
 **Tests.** `ContainerDryRun.*`.
 

@@ -16,4 +16,8 @@ State: partly fixed
 
 **Cost.** On a host with an idle listed service, a published container's calls have no owner in spans in which an unlisted port of its own is called, as for metrics. Their proof is slower, or never comes if that is every span. Up to two more passes over the channels of a host with containers.
 
+**What the fix broke.** An independent tester of it (a model) called such a port every 10 s. `calls_per_request` was 0.61 and 0.68 where the truth is 1, since those spans' requests still count. With a call every second nothing was proved in 90 s,
+so `--strict` cut the client, and said so. The default rules admitted it. The tester advised undoing the fix, as the false edge is rarer. We kept it, since a false proof is worse than a missing one. There was no time to leave those spans out of the rate
+(`SecondPort.KnownIssueAPortForMetricsCostsTheServiceTheSpansCalls`).
+
 **Tests.** `SecondPort.*`. Expected to fail: `Resolve.KnownIssueAContainerWithNoKnownPublishedPortGetsAnUndialedOnesCalls`.

@@ -437,6 +437,13 @@ TEST_P(SecondPort, RaisesNoDoubtWhileItIsIdle) {
   EXPECT_THAT(Callers(), ElementsAre(1));
 }
 
+TEST_P(SecondPort, KnownIssueAPortForMetricsCostsTheServiceTheSpansCalls) {
+  batch_.owners[0].listeners[1].port = 9100;
+  batch_.channels[0] = Request("172.17.0.2", 9100, 1);
+  const uint32_t caller = Resolve({batch_}).channels.at(0).owner;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(caller, kUnknownOwner), "caller");
+}
+
 TEST(Resolve, KnownIssueAContainerWithNoKnownPublishedPortGetsAnUndialedOnesCalls) {
   const Batch batch = WithOwners({{.container = "box", .listeners = {{At("172.17.0.2"), 81}}},
                                   {.listeners = {{.address = At("172.17.0.2")}}}},

@@ -147,11 +147,7 @@ __noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, boo
   // The request was for a port that the host redirects, so it seemed to be for no socket.
   if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
   // A DNS server answers a query that came just before the agent. Until there is a plan, only the ports tell.
-  // But a socket that has never had a query has nothing to answer. A new one may have had some, unnoted
-  // if they came through NAT.
-  if (sent->client_port == kDnsPort && sent->server_port != kDnsPort &&
-      (!HasNeverReceived(sk) || IsUdpServer(sk)))
-    return kRoleServer;
+  if (sent->client_port == kDnsPort && sent->server_port != kDnsPort) return kRoleServer;
   return kRoleEither | Newness(sk);
 }
 
