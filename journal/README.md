@@ -12,6 +12,7 @@ The files beside this one each record a design decision, with the options that l
 - [Heartbeats pay for holds on a service's own calls](bugs/heartbeats-pay-for-own-calls.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
 - [A leaked certificate works until its authority is replaced](bugs/one-certificate-cannot-be-revoked.md)
+- [A request with many pauses is held for over 5 ms in all](bugs/paused-request-held-over-5-ms.md)
 - [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)

@@ -265,3 +265,12 @@ The new median is 15% higher. The worst run waited longest for the host, etcd ro
 The benchmark of flow exports did not run, since we had left `nfcapd` out of its set-up. The changed nftables rules were not timed.
 
 The three 15-minute rows of `docs/results.md` were simulated again at 62c7182, and gave the same figures.
+
+`agent_bench packets` ran alternately with 0.3.0's, at a1da6e2, on a machine with other work. A request and its reply cost nearly twice as much:
+
+| ns | 0.3.0 | a1da6e2 |
+| --- | --- | --- |
+| A request coming in | 524, 674, 881 | 1,083, 1,129, 1,240 |
+| A reply leaving | 379, 369, 464 | 706, 775, 827 |
+| A SYN coming in | 597, 572, 677 | 693, 665, 1,080 |
+| A bare ACK | 118, 216, 281 | 359, 341, 416 |

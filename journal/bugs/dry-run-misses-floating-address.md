@@ -10,7 +10,10 @@ State: partly fixed
 
 **Fix.** An address is no container's if any batch of the period shows it called while it was the host's. The listener must also have the port that was called.
 
-**Still open.** By the code, an address still passes for a container's if all its calls fall in spans in which it left, a program is bound to that very address and port, and the map lacks that socket. Its records are then a container's (`KnownIssueOfDryRuns.ACutIsMissedAtAnAddressThatWasCalledOnlyAsItLeft`). We didn't try this on real processes.
+**Two gaps in the fix,** from another tester (a model). An address that was called only in the 7.5 s before it left still passed for a container's: the rules cut five callers, and the dry run listed one. The listener must now be in a named container
+(`AProgramOfTheHostsShowsNoContainer`), so calls to a bare network namespace are said to be blocked again. And only a span's last batch names the guests, so one busy span made a true container's address the host's. Only that batch now counts. No tester has seen these two changes.
+
+**Still open.** By the code, an address still passes for a container's if all its calls fall in spans in which it left, a container on the host's network is bound to that very address and port, and the map lacks that socket. Its records are then a container's (`KnownIssueOfDryRuns.ACutIsMissedAtAnAddressThatWasCalledOnlyAsItLeft`). We didn't try this on real processes.
 
 **Tests.** `ContainerDryRun.AnAddressThatTheHostHadInThePeriodIsNoContainers` and `AListenerOnAnotherPortShowsNoContainer`.
 

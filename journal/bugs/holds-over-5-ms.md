@@ -19,3 +19,4 @@ No release depends on that thread.
 
 **Still open.** A hold overruns if nothing runs that could end it: all CPUs stall, or its own does while the agent is stalled too, or the stall comes while the packet is being released. No program can act then. The governor, `status` and the metrics count these.
 `KnownIssue.AHoldWhoseTimersAreBothLateWaitsForTheHostsNextPacket` shows it.
+An outside check saw one hold of 2.75 ms take 6.9 ms, uncounted, while only its own CPU stalled. The stall probably came after the release, where the agent no longer sees the packet. That was not proved.

@@ -88,7 +88,7 @@ class ContainerDryRun : public testing::Test {
   const Address box_ = *Address::Parse("172.17.0.2");
   const FlowRecord inbound_ = {.ends = {*Address::Parse("10.0.0.1"), box_, 40000, 5432},
                                .direction = Direction::kInbound};
-  const OwnerRecord container_ = {.listeners = {{box_, 5432}}};
+  const OwnerRecord container_ = {.container = "box", .listeners = {{box_, 5432}}};
   const OwnerRecord guests_ = {.listeners = {{.address = box_}}};
 };
 
@@ -106,13 +106,20 @@ TEST_F(ContainerDryRun, AHostsPortIsNotGuardedAtItsUnlistedContainer) {
 TEST_F(ContainerDryRun, AnAddressThatTheHostHadInThePeriodIsNoContainers) {
   AddBatch("main", {.header = {.piece = {.host = "db1"}}, .flows = {inbound_}}, earlier_);
   EXPECT_FALSE(Blocks("db1", inbound_, {container_, guests_}));  // a batch without owners names no guests
-  AddBatch("main", {.header = {.piece = {.host = "db1"}}, .flows = {inbound_}, .owners = {container_}},
-           earlier_);
+  Batch batch = {.header = {.piece = {.host = "db1"}}, .flows = {inbound_}, .owners = {container_}};
+  AddBatch("main", batch, earlier_);
+  EXPECT_FALSE(Blocks("db1", inbound_, {container_, guests_}));  // nor does any but a span's last
+  batch.header.seal.emplace();
+  AddBatch("main", batch, earlier_);
   EXPECT_TRUE(Blocks("db1", inbound_, {container_, guests_}));
 }
 
+TEST_F(ContainerDryRun, AProgramOfTheHostsShowsNoContainer) {
+  EXPECT_TRUE(Blocks("db1", inbound_, {{.listeners = container_.listeners}, guests_}));
+}
+
 TEST_F(ContainerDryRun, AListenerOnAnotherPortShowsNoContainer) {
-  EXPECT_TRUE(Blocks("db1", inbound_, {{.listeners = {{box_, 443}}}, guests_}));
+  EXPECT_TRUE(Blocks("db1", inbound_, {{.container = "box", .listeners = {{box_, 443}}}, guests_}));
 }
 
 TEST_F(ContainerDryRun, AListedContainersNamesakeIsJudgedByItsOwnHostsRules) {
@@ -126,7 +133,7 @@ TEST_F(ContainerDryRun, AListedContainersNamesakeIsJudgedByItsOwnHostsRules) {
 
 using KnownIssueOfDryRuns = ContainerDryRun;
 
-// A program of the host's is bound to it. The records are the same for a container.
+// A container on the host's network is bound to it. The records are the same for a bridged one.
 TEST_F(KnownIssueOfDryRuns, ACutIsMissedAtAnAddressThatWasCalledOnlyAsItLeft) {
   const bool cut = Blocks("db1", inbound_, {container_, guests_});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cut), "cut");

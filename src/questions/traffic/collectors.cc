@@ -85,9 +85,9 @@ void AddOwners(const Batch& batch, Host& host) {
   }
 }
 
-// Only a batch with owners says which of its called addresses are guests'.
+// Only a span's last batch, if it has owners, says which of its called addresses are guests'.
 void AddOwnAddresses(const Batch& batch, Host& host) {
-  if (batch.owners.empty()) return;
+  if (batch.owners.empty() || !batch.header.seal) return;
   std::set<Address> called;
   for (const FlowRecord& flow : batch.flows) {
     if (flow.direction != Direction::kOutbound && !flow.refused) called.insert(flow.ends.server);
@@ -114,7 +114,7 @@ bool Host::HasContainerAt(const Destination& to) const {
   };
   return guests.contains(to.address) && !own.contains(to.address) &&
          std::ranges::any_of(owners, [&](const OwnerRecord& owner) {
-           return std::ranges::any_of(owner.listeners, is_there);
+           return !owner.container.empty() && std::ranges::any_of(owner.listeners, is_there);
          });
 }
 
