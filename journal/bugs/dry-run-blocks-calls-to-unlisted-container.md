@@ -10,12 +10,13 @@ It said the same of a caller that the map didn't have yet, at an unlisted contai
 **Cause.** The dry run placed each end by its address alone. A listed container's address meant the host that lists it, and any other that a host had recorded was taken for that host's own.
 
 **Fix.** Recorded traffic keeps which hosts recorded each end of a channel. Unless the address is a host's listed one, the call is judged by those hosts' rules. That goes for a container's own calls under `--egress` too.
-An unlisted address counts as routed if the agent found a listener for it, says that it isn't the host's, and has seen no service answer there. Fewer signs also fit a floating address, where a cut must not be missed. [So did these](dry-run-misses-floating-address.md), at first.
+An unlisted address counts as routed if the agent found a named container's listener for it, says that it isn't the host's, and has seen no service answer there. Fewer signs also fit a floating address, where a cut must not be missed. [So did these](dry-run-misses-floating-address.md), at first.
 Without such records, as with `--flows`, the dry run still goes by the address.
 
-**Wrong guess.** We first asked for an owner with a container's name. The unit test passed, but the real case, in a bare network namespace, still failed.
+**Wrong guess.** The real case was in a bare network namespace, so for a while we asked for no container's name. That hid true cuts at floating addresses.
 
-**Still open.** A direct call to an unlisted container that also publishes that port is recorded at the host's address, so the dry run may still say that it is blocked. An independent tester of this fix (a model) saw that on real processes. No fix was tried. [Its cause](direct-call-recorded-at-published-port.md) has a test.
+**Still open.** Calls to a bare network namespace are still said to be blocked. Its records are those of a floating address that has left, so no test can expect otherwise: `AProgramOfTheHostsShowsNoContainer` shows both.
+A direct call to an unlisted container that also publishes that port is recorded at the host's address, so the dry run may still say that it is blocked. An independent tester of this fix (a model) saw that on real processes. No fix was tried. [Its cause](direct-call-recorded-at-published-port.md) has a test.
 
 **Tests.** `ContainerDryRun.*`.
 

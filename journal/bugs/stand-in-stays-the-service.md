@@ -22,4 +22,7 @@ A process that has another listed socket keeps its quiet names, or the calls of 
 **Still open.** While it answers, and for 15 s more, a stand-in can't be told from the service. Requests to a stand-in container's own address are still recorded under the shared one, and held as the service's.
 Ending that would also unname the direct clients of a true container, and was not tried. The end of `NorDoesOneInAContainer` shows it. A container's port on the host's own address doesn't lapse either: every quiet container would lose its service.
 
+**What the fix broke.** An independent tester of it (a model) found that the host's own requests don't renew a name, since they are seen after NAT (`KnownIssueOfRedirects.RequestsFromItsOwnHostKeepARedirectedName`).
+And once the name has lapsed, a neighbour that is listed by the same `command` has those calls listed as its own. Nothing false was proved, so we kept the fix. There was no time to try another.
+
 **Tests.** `RedirectTest.NorDoesOneOnAnotherPort` and `NorDoesOneInAContainer`. The script now gives no false claim.

@@ -164,6 +164,20 @@ TEST_F(RedirectTest, AUdpClientDoesNotHaveThePortThatItIsTranslatedTo) {
 
 using KnownIssueOfRedirects = RedirectTest;
 
+TEST_F(KnownIssueOfRedirects, RequestsFromItsOwnHostKeepARedirectedName) {
+  ListSharedAddress();
+  LeadToAnotherPort();
+  const Process& pool = Start(kOtherHost, "pooled 8001 80 10.96.0.10");
+  ASSERT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(7002); }));
+  pool.Signal(SIGSTOP);
+  AddNatRule("output", "ip daddr 10.96.0.10 tcp dport 80 redirect to :8080");
+  ShellIn(kHost, "ip route add 10.96.0.10 via 10.9.0.1");
+  Start(kHost, "keep_calling 80 10.96.0.10");
+  WatchFor(kDrainTime + kSecond);
+  const bool lapsed = WatchUntil([&] { return !CallerHasSharedAddress(7002); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lapsed), "lapsed");
+}
+
 TEST_F(KnownIssueOfRedirects, AFloatingAddressBelongsToItsProcessBetweenRequests) {
   ListSharedAddress();
   ShellIn(kHost, "nft flush ruleset && ip address add 10.96.0.10/32 dev wire");
