@@ -1,4 +1,5 @@
-// For tests only. It stands in for the C library's readdir throughout the program.
+// For tests only. It stands in for the C library's readdir throughout the program, so only one of
+// the program's files may include it.
 #pragma once
 
 #include <dlfcn.h>
@@ -8,7 +9,8 @@
 inline int entries_until_failure = -1;
 
 extern "C" void* FailingReaddir(void* folder) asm("readdir");
-extern "C" [[gnu::used]] inline void* FailingReaddir(void* folder) {
+// NOLINTNEXTLINE(misc-definitions-in-headers): an inline one is weak, and would lose to ASan's.
+extern "C" void* FailingReaddir(void* folder) {
   if (entries_until_failure >= 0 && entries_until_failure-- == 0) {
     errno = EIO;
     return nullptr;
