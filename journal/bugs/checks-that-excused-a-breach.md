@@ -46,3 +46,6 @@ We suspect a stall after the agent's last look: on loopback, the capture sees a 
 
 **Left.** The capture shows no CPUs, so any two count (`KnownIssue.StallsOfAnyTwoCpusExcuseAHold`). The status has one count for all hosts, so another host's later overrun can pay for an uncounted one, if the capture shows it as under 5.5 ms (`KnownIssueOfVerdicts.AnotherHostsOverrunPaysForAnUncountedOne`).
 The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of one request's holds still accept a stall of one CPU.
+
+**Another failure of `faults_system`.** In one full test run it kept every promise but proved no call. It had started among a dozen other tests, and had 104 held requests and a hold of 7 ms in a stall. Four runs on their own cores had 188 to 341, and proved 11 to 13 calls.
+The likely cause is that agents hold little for 30 s after late timers, which covers the run's only calm time. The history was deleted, so that is not proved. The test now runs alone, with the same seed, workload, times and assertions.

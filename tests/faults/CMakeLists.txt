@@ -1,2 +1,3 @@
 ripple_system_test(faults DEPS faults_trial)
-ripple_test_cores(faults_system 4)
+# Agents rightly hold little where other tests make timers late, and this short run must prove a call.
+set_tests_properties(faults_system PROPERTIES RUN_SERIAL ON)
