@@ -7,6 +7,7 @@ The files beside this one each record a design decision, with the options that l
 
 - [A service whose caller shares a host with its standby gets no holds](bugs/caller-on-a-siblings-host-earns-nothing.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
+- [etcd stays down if one member's old disk returns while another joins](bugs/etcd-old-seat-while-another-joins.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
 - [Heartbeats pay for holds on a service's own calls](bugs/heartbeats-pay-for-own-calls.md)
