@@ -49,4 +49,4 @@ The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of 
 
 **Another failure of `faults_system`.** In one full test run it kept every promise but proved no call. It had started among a dozen other tests, and had 104 held requests and a hold of 7 ms in a stall. Four runs on their own cores had 188 to 341, and proved 11 to 13 calls.
 The likely cause is that agents hold little for 30 s after late timers, which covers the run's only calm time. The history was deleted, so that is not proved. The test now runs alone, with the same seed, workload, times and assertions.
-Three runs on one or two busy cores did not repeat it, and proved 13 to 15 calls. An independent reviewer (a model) accepted the change, but noted that the conditions are easier, and that lost evidence is not ruled out.
+Three runs on two cores each, with fewer faults, did not repeat it, and proved 13 to 15 calls. An independent reviewer (a model) accepted the change, but noted that the conditions are easier, and that lost evidence is not ruled out.
