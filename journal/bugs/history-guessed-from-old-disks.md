@@ -29,3 +29,6 @@ confirmation waits up to 0.2 s for a collector. Each collector syncs one small f
 
 **Still open.** The collectors hear of a version just after it is in force, and not at all while they are down. A rollback that loses only such versions
 goes unseen, since no disk has them (`KnownIssueOfOldDisks.VersionsThatNoCollectorHeardOfAreNotUsedAgain`). While no collector answers a newly started controller, it shows its settings unchecked, since a pause must read them first.
+
+**That window hung `up_system` once.** The test stopped a new cluster 40 ms after version 1, and erased its controllers and etcd. The collectors' `version` files were still empty, so the cluster began anew, and the test waited for ever for a refusal.
+It now first waits until the collectors have saved the version. Its assertions are the same.

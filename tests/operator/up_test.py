@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 import unittest
 from collections.abc import Iterator
 from pathlib import Path
@@ -42,6 +43,15 @@ class UpTest(unittest.TestCase):
         self.assertEqual(result.returncode, exit_code, result.stderr)
         return result.stdout + result.stderr
 
+    def await_version_on_collectors(self) -> None:
+        """They hear of one just after it is published, and only they can tell that it was lost."""
+        files = [node / "data/flows/version" for node in self.cluster.glob("nodes/collector-*")]
+        self.assertTrue(files)
+        deadline = time.monotonic() + 30
+        while not all(file.stat().st_size > 0 for file in files):
+            self.assertLess(time.monotonic(), deadline, "a collector has saved no version")
+            time.sleep(0.05)
+
     def lose(self, *roles: str) -> None:
         for data in self.cluster.glob("nodes/*/data"):
             if data.parent.name.startswith(roles):
@@ -64,6 +74,7 @@ class UpTest(unittest.TestCase):
     def test_a_cluster_that_has_lost_its_map_stays_up_to_be_mended(self) -> None:
         with self.up() as lines:
             self.await_line(lines, "The cluster is up")
+            self.await_version_on_collectors()
         shutil.copytree(self.cluster, self.folder / "young")
         self.lose("controller", "etcd")
         with self.up() as lines:
