@@ -50,3 +50,5 @@ The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of 
 **Another failure of `faults_system`.** In one full test run it kept every promise but proved no call. It had started among a dozen other tests, and had 104 held requests and a hold of 7 ms in a stall. Four runs on their own cores had 188 to 341, and proved 11 to 13 calls.
 The likely cause is that agents hold little for 30 s after late timers, which covers the run's only calm time. The history was deleted, so that is not proved. The test now runs alone, with the same seed, workload, times and assertions.
 Three runs on two cores each, with fewer faults, did not repeat it, and proved 13 to 15 calls. An independent reviewer (a model) accepted the change, but noted that the conditions are easier, and that lost evidence is not ruled out.
+
+**One failure of `SharedMachine.WithoutTheOtherMachineNothingIsAcknowledgedAndTheStateSaysWhy`,** under the sanitizers. A collector names a peer as unreached only after a set time of silence, and the refusal came before that. The test now waits for both.

@@ -33,7 +33,10 @@ TEST_P(SharedMachine, WithoutTheOtherMachineNothingIsAcknowledgedAndTheStateSays
   site_.Crash(2);
   TestAgent agent(site_, "h0");
   agent.SendSpan(span_);
-  ASSERT_TRUE(Eventually([&] { return site_.collector(0).State().refusal() == kNoSecondCopy; }));
+  ASSERT_TRUE(Eventually([&] {
+    const pb::CollectorState state = site_.collector(0).State();
+    return state.refusal() == kNoSecondCopy && !state.unreached().empty();
+  }));
   EXPECT_THAT(site_.collector(0).State().unreached(), testing::ElementsAre("site-2"));
   EXPECT_FALSE(site_.collector(0).State().one_machine());
   EXPECT_EQ(agent.heard().acknowledged, 0);
