@@ -7,7 +7,7 @@
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/yaml.h"
-#include "plumbing/pki/authority.h"
+#include "plumbing/pki/certificate.h"
 
 namespace ripplemap {
 namespace {
@@ -21,8 +21,10 @@ void ResolvePaths(const fs::path& folder, google::protobuf::Message& message) {
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);
   for (const auto* field : fields) {
-    if (field->is_repeated()) continue;
-    if (field->options().GetExtension(pb::path)) {
+    if (field->is_repeated()) {
+      for (int i = 0; field->message_type() != nullptr && i < reflection.FieldSize(message, field); ++i)
+        ResolvePaths(folder, *reflection.MutableRepeatedMessage(&message, field, i));
+    } else if (field->options().GetExtension(pb::path)) {
       reflection.SetString(&message, field,
                            (folder / reflection.GetString(message, field)).lexically_normal());
     } else if (field->message_type() != nullptr) {
@@ -63,6 +65,12 @@ void CheckNode(const pb::Config& config) {
   Require("site", config.site());
   if (!config.has_agent()) CheckEndpoint("listen", config.listen());
   if (!config.metrics_listen().empty()) CheckEndpoint("metrics_listen", config.metrics_listen());
+  if (config.controller().has_joining()) {
+    const pb::Joining& joining = config.controller().joining();
+    CheckEndpoint("controller.joining.listen", joining.listen());
+    Require("controller.joining.authority_key", joining.authority_key());
+    Require("controller.joining.etcd_authority_key", joining.etcd_authority_key());
+  }
   if (!config.has_etcd()) return;
   CheckEndpoint("etcd.raft_listen", config.etcd().raft_listen());
   CheckEndpoint("etcd.supervisor_listen", config.etcd().supervisor_listen());
@@ -136,12 +144,14 @@ Credentials LoadCredentials(const pb::TlsFiles& files) {
   Credentials credentials{.authority = ReadFile(files.authority(), kMaxFileBytes),
                           .certificate = ReadFile(files.certificate(), kMaxFileBytes),
                           .key = ReadFile(files.key(), kMaxFileBytes)};
-  try {
-    CheckCredentials(credentials);
-  } catch (const Error& error) {
-    throw Error("{} (with {} and {}): {}", files.certificate(), files.key(), files.authority(), error.what());
-  }
+  CheckCredentials(credentials, files);
   return credentials;
+}
+
+void CheckCredentials(const Credentials& credentials, const pb::TlsFiles& files) try {
+  CheckCredentials(credentials);
+} catch (const Error& error) {
+  throw Error("{} (with {} and {}): {}", files.certificate(), files.key(), files.authority(), error.what());
 }
 
 }  // namespace ripplemap

@@ -22,6 +22,8 @@ inline constexpr const char* kDefaultClusterFolder = "ripplemap-cluster";
 
 // Throws Error unless the three files fit together and the certificate is valid now.
 Credentials LoadCredentials(const pb::TlsFiles& files);
+// The same check, of credentials that came from those files.
+void CheckCredentials(const Credentials& credentials, const pb::TlsFiles& files);
 
 std::string ClusterId(const pb::Config& config, const Credentials& credentials);
 

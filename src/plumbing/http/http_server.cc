@@ -14,6 +14,7 @@
 
 #include "plumbing/base/acceptor.h"
 #include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap {
@@ -228,7 +229,8 @@ std::multimap<std::string, std::string> ParseQuery(const std::string& text) {
 class HttpServer::Impl {
  public:
   Impl(const HttpOptions& options, Handler handler)
-      : tls_(MakeTlsContext(options.tls)),
+      : credentials_(options.tls),
+        tls_(MakeTlsContext(options.tls)),
         workers_{.handler = std::move(handler),
                  .options = options,
                  .reading = asio::thread_pool(options.reading_threads),
@@ -249,6 +251,7 @@ class HttpServer::Impl {
     // The family is only a hint for calls that we don't make.
     asio::post(io_, [this, socket = tcp::socket(io_, tcp::v6(), descriptor)]() mutable {
       if (tls_) {
+        FollowRenewal();
         std::make_shared<Connection<asio::ssl::stream<beast::tcp_stream>>>(workers_, std::move(socket), *tls_)
             ->Start();
       } else {
@@ -257,6 +260,14 @@ class HttpServer::Impl {
     });
   }
 
+  // Open connections keep the context that they began with.
+  void FollowRenewal() {
+    if (!credentials_ || !credentials_->followed) return;
+    const std::string certificate = ReadFile(credentials_->followed->certificate);
+    if (std::exchange(credentials_->certificate, certificate) != certificate) tls_ = MakeTlsContext(credentials_);
+  }
+
+  std::optional<Credentials> credentials_;
   std::optional<asio::ssl::context> tls_;
   asio::io_context io_;
   Workers workers_;

@@ -1,3 +1,3 @@
 ripple_library(node
-  DEPS base config metrics pki tasks absl::synchronization PkgConfig::grpc ${CMAKE_DL_LIBS}
-  TEST_DEPS cluster etcd_member_proto rpc)
+  DEPS base config membership_proto metrics pki rpc tasks absl::random_random absl::synchronization PkgConfig::grpc ${CMAKE_DL_LIBS}
+  TEST_DEPS cluster etcd_member_proto)

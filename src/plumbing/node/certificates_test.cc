@@ -4,6 +4,7 @@
 
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
+#include "plumbing/node/keyring.h"
 #include "plumbing/pki/authority.h"
 
 namespace ripplemap {
@@ -17,15 +18,15 @@ TEST(Certificates, ThePagesIsShortLivedAndWarnsBeforeItExpires) {
   const Authority authority;
   const Identity identity{Role::kController, "c"};
   WriteFile(folder.path() / "node.pem", authority.Issue(identity).certificate);
-  WriteFile(folder.path() / "page.pem", authority.Issue(identity, {}, kPageCertificateDays).certificate);
+  WriteFile(folder.path() / "page.pem", authority.Issue(identity, {}, kPageCertificateLifetime).certificate);
   pb::Config config;
   config.mutable_tls()->set_certificate(folder.path() / "node.pem");
   config.mutable_controller()->mutable_page_tls()->set_certificate(folder.path() / "page.pem");
 
-  const Expiries expiries = ReadExpiries(config);
-  const Micros end = expiries.at("page.pem");
+  const Expiries expiries = Keyring(config).expiries();
+  const Micros end = expiries.at("page.pem").expires;
   EXPECT_LT(end - SystemClock().Now(), 824 * kDay);
-  EXPECT_THAT(ExpiryWarnings(expiries, end - kRenewalNotice - 1), testing::IsEmpty());
+  EXPECT_THAT(ExpiryWarnings(expiries, end - kLongestNotice - 1), testing::IsEmpty());
   EXPECT_THAT(ExpiryWarnings(expiries, end - 9 * kDay),
               ElementsAre(StartsWith("page.pem expires in 9 days")));
   EXPECT_THAT(ExpiryWarnings(expiries, end), ElementsAre(StartsWith("page.pem has expired")));

@@ -9,9 +9,9 @@
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/config/config.h"
 #include "plumbing/metrics/metrics_server.h"
-#include "plumbing/node/certificates.h"
+#include "plumbing/node/check_ins.h"
 #include "plumbing/node/overdue_waits.h"
-#include "plumbing/pki/authority.h"
+#include "plumbing/pki/revocations.h"
 #include "plumbing/tasks/repeater.h"
 
 namespace ripplemap {
@@ -25,9 +25,9 @@ std::string RoleSection(const pb::Config& config) {
   return pb::Config::descriptor()->FindFieldByNumber(config.role_case())->name();
 }
 
-Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& config) {
+Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& config, const Keyring& keyring) {
   const pb::TlsFiles& files = config.has_etcd() ? config.etcd_tls() : config.tls();
-  Credentials credentials = LoadCredentials(files);
+  Credentials credentials = keyring.FollowChecked(files);
   const std::optional<Identity> named = IdentityIn(credentials.certificate);
   if (!named || named->name != config.name() || RoleName(named->role) != RoleSection(config)) {
     throw Error("{}: name: {} is not the certificate of {} {}", file.native(), files.certificate(),
@@ -36,12 +36,23 @@ Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& 
   return credentials;
 }
 
-void ShowExpiries(const Expiries& expiries, Metrics& metrics) {
-  for (const auto& [file, expiry] : expiries) {
+void RequireUnrevoked(const Credentials& credentials) {
+  const Holder holder = HolderOf(credentials.certificate).value_or(Holder());
+  if (!KnownRevocations().Covers(holder)) return;
+  throw Error("the certificate of {} {} is revoked; to get a new key, run `ripplemap {}`",
+              RoleName(holder.identity.role), holder.identity.name,
+              holder.identity.role == Role::kAgent ? "join --again TOKEN" : "init --new-key " + holder.identity.name);
+}
+
+// `told` has the last warnings, which are not repeated.
+void ShowExpiries(const Expiries& expiries, Metrics& metrics, std::vector<std::string>& told) {
+  for (const auto& [file, validity] : expiries) {
     metrics.Gauge("certificate_expiry_timestamp_seconds", "When a certificate expires.", {{"file", file}})
-        .Set(static_cast<double>(expiry) / kSecond);
+        .Set(static_cast<double>(validity.expires) / kSecond);
   }
-  for (const std::string& warning : ExpiryWarnings(expiries, SystemClock().Now())) LogWarning(warning);
+  const std::vector<std::string> warnings = ExpiryWarnings(expiries, SystemClock().Now());
+  if (std::exchange(told, warnings) == warnings) return;
+  for (const std::string& warning : warnings) LogWarning(warning);
 }
 
 }  // namespace
@@ -49,13 +60,20 @@ void ShowExpiries(const Expiries& expiries, Metrics& metrics) {
 void Node::Started() const { metrics.SetProblem(kNodePart, ""); }
 
 void RunNode(const std::filesystem::path& config_file, const std::function<void(const Node&)>& role) {
-  const std::stop_token stop = StopOnSignal();
-  const pb::Config config = LoadConfig(config_file);
+  std::stop_source stop;
+  const std::stop_callback on_signal(StopOnSignal(), [&] { stop.request_stop(); });
+  pb::Config config = LoadConfig(config_file);
   if (config.has_client()) throw Error("{}: client: a client's config starts no node", config_file.native());
-  const Credentials credentials = OwnCredentials(config_file, config);
+  Keyring keyring(config);
+  const Credentials credentials = OwnCredentials(config_file, config, keyring);
+  // From the authority's certificate as it was given, and not from a renewal of it.
+  const pb::TlsFiles& given = config.has_etcd() ? config.etcd_tls() : config.tls();
+  config.set_cluster_id(ClusterId(config, {.authority = ReadFile(given.authority())}));
   const Descriptor lock = LockFolder(config.data_dir());
   AllowManyOpenFiles();
   SetUpLog(config.name(), config.log_level().empty() ? "info" : config.log_level());
+  RecallBulletin(config);
+  RequireUnrevoked(credentials);
 
   Metrics metrics;
   metrics
@@ -66,10 +84,13 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   std::optional<MetricsServer> metrics_server;
   if (!config.metrics_listen().empty()) metrics_server.emplace(config.metrics_listen(), metrics);
   const Repeater timer_watch(kTimerWatchPause, [](const std::stop_token&) { WakeOverdueWaits(); });
-  const Expiries expiries = ReadExpiries(config);
-  const Repeater expiry_watch(kDay, [&](const std::stop_token&) { ShowExpiries(expiries, metrics); });
+  std::vector<std::string> warnings;
+  ShowExpiries(keyring.expiries(), metrics, warnings);
+  const Repeater expiry_watch(kMinute, [&](const std::stop_token&) { ShowExpiries(keyring.expiries(), metrics, warnings); });
+  CheckIns check_ins(config, keyring, stop);
   LogInfo("starting", {{"role", RoleSection(config)}, {"site", config.site()}});
-  role({.config = config, .credentials = credentials, .metrics = metrics, .stop = stop});
+  role({.config = config, .credentials = credentials, .keyring = keyring, .check_ins = check_ins, .metrics = metrics, .stop = stop.get_token()});
+  RequireUnrevoked(credentials);
   LogInfo("stopped");
 }
 

@@ -10,11 +10,16 @@
 
 namespace ripplemap {
 
+class CheckIns;
+class Keyring;
+
 // What every role is given. A role is a function that serves until `stop` is requested and then returns,
 // or throws Error if it can't go on.
 struct Node {
   const pb::Config& config;
   const Credentials& credentials;  // from `tls`; an etcd member's are from `etcd_tls`
+  const Keyring& keyring;
+  CheckIns& check_ins;
   Metrics& metrics;
   std::stop_token stop;
 
@@ -23,7 +28,7 @@ struct Node {
 };
 
 // Loads the config and the credentials, creates and locks the data folder, sets up the log, the metrics
-// server and the stop signal, and runs the role.
+// server and the stop signal, and runs the role. Throws Error if the node's certificate is or becomes revoked.
 void RunNode(const std::filesystem::path& config_file, const std::function<void(const Node&)>& role);
 
 }  // namespace ripplemap

@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-ripple_library(pki DEPS base absl::strings OpenSSL::Crypto)
+ripple_library(pki DEPS base revocation_proto absl::flat_hash_map absl::strings absl::synchronization OpenSSL::Crypto)

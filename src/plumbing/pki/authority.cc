@@ -1,66 +1,18 @@
 #include "plumbing/pki/authority.h"
 
-#include <openssl/err.h>
-#include <openssl/pem.h>
-#include <openssl/x509v3.h>
-
-#include <ctime>
+#include <openssl/hmac.h>
 
 #include "plumbing/base/address.h"
-#include "plumbing/base/error.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/pki/openssl.h"
 
 namespace ripplemap {
 namespace {
+using openssl::Check;
+using openssl::Own;
+using openssl::ParseCertificate;
 
-constexpr int kBackdatedDays = 1;  // for hosts whose clocks are behind
 constexpr int kSerialBits = 127;
-
-template <typename Result>
-Result Check(Result result, std::string_view what) {
-  if (result) return result;
-  const char* reason = ERR_reason_error_string(ERR_peek_error());
-  ERR_clear_error();
-  throw Error("{}: {}", what, reason != nullptr ? reason : "refused by OpenSSL");
-}
-
-template <typename T, typename Free>
-std::shared_ptr<T> Own(T* object, Free free, std::string_view what = "out of memory") {
-  return {Check(object, what), free};
-}
-
-std::shared_ptr<BIO> Reader(std::string_view text) {
-  return Own(BIO_new_mem_buf(text.empty() ? "" : text.data(), static_cast<int>(text.size())), BIO_free);
-}
-
-std::shared_ptr<X509> ParseCertificate(std::string_view pem) {
-  return Own(PEM_read_bio_X509(Reader(pem).get(), nullptr, nullptr, nullptr), X509_free,
-             "not a PEM certificate");
-}
-
-std::shared_ptr<EVP_PKEY> ParseKey(std::string_view pem) {
-  return Own(PEM_read_bio_PrivateKey(Reader(pem).get(), nullptr, nullptr, nullptr), EVP_PKEY_free,
-             "not a PEM key");
-}
-
-template <typename Write>
-std::string ToPem(Write write) {
-  const auto buffer = Own(BIO_new(BIO_s_mem()), BIO_free);
-  Check(write(buffer.get()), "can't write PEM");
-  char* data = nullptr;
-  const size_t size = BIO_get_mem_data(buffer.get(), &data);
-  return {data, size};
-}
-
-std::string CertificatePem(const X509* certificate) {
-  return ToPem([&](BIO* out) { return PEM_write_bio_X509(out, certificate); });
-}
-
-std::string KeyPem(const EVP_PKEY* key) {
-  return ToPem(
-      [&](BIO* out) { return PEM_write_bio_PrivateKey(out, key, nullptr, nullptr, 0, nullptr, nullptr); });
-}
-
-std::shared_ptr<EVP_PKEY> NewKey() { return Own(EVP_EC_gen("P-256"), EVP_PKEY_free, "can't make a key"); }
 
 // A raw UTF8String, since OpenSSL's checked forms stop at 64 characters and host names don't.
 void AddToSubject(X509* certificate, int field, std::string_view value) {
@@ -68,15 +20,6 @@ void AddToSubject(X509* certificate, int field, std::string_view value) {
                                    reinterpret_cast<const unsigned char*>(value.data()),
                                    static_cast<int>(value.size()), -1, 0),
         value);
-}
-
-std::string SubjectField(const X509& certificate, int field) {
-  const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field, -1);
-  if (index < 0) return "";
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-          static_cast<size_t>(ASN1_STRING_length(value))};
 }
 
 void AddExtension(X509* certificate, X509* issuer, int id, const std::string& value) {
@@ -87,24 +30,30 @@ void AddExtension(X509* certificate, X509* issuer, int id, const std::string& va
   Check(X509_add_ext(certificate, extension.get(), -1), value);
 }
 
-std::shared_ptr<X509> NewCertificate(EVP_PKEY* key, std::string_view name, int days) {
+std::shared_ptr<X509> NewCertificate(EVP_PKEY* key, std::string_view name) {
   auto certificate = Own(X509_new(), X509_free);
   X509_set_version(certificate.get(), X509_VERSION_3);
-  const auto serial = Own(BN_new(), BN_free);
-  Check(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY), "no randomness");
-  BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate.get()));
-  X509_time_adj_ex(X509_getm_notBefore(certificate.get()), -kBackdatedDays, 0, nullptr);
-  X509_time_adj_ex(X509_getm_notAfter(certificate.get()), days, 0, nullptr);
   Check(X509_set_pubkey(certificate.get(), key), "can't set the key");
   AddToSubject(certificate.get(), NID_commonName, name);
   AddExtension(certificate.get(), certificate.get(), NID_subject_key_identifier, "hash");
   return certificate;
 }
 
-void Sign(X509* certificate, X509* issuer, EVP_PKEY* issuer_key) {
+void NameIssuer(X509* certificate, X509* issuer) {
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer));
   AddExtension(certificate, issuer, NID_authority_key_identifier, "keyid");
+}
+
+// Gives it a serial number and its dates too.
+std::string Sign(X509* certificate, EVP_PKEY* issuer_key, Micros lifetime) {
+  const auto serial = Own(BN_new(), BN_free);
+  Check(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY), "no randomness");
+  BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate));
+  const Micros now = SystemClock().Now();
+  ASN1_TIME_set(X509_getm_notBefore(certificate), (now - openssl::kBackdating) / kSecond);
+  ASN1_TIME_set(X509_getm_notAfter(certificate), (now + lifetime) / kSecond);
   Check(X509_sign(certificate, issuer_key, EVP_sha256()), "can't sign");
+  return openssl::ToPem([&](BIO* out) { return PEM_write_bio_X509(out, certificate); });
 }
 
 bool Serves(Role role) { return role != Role::kAgent && role != Role::kReader && role != Role::kOperator; }
@@ -117,74 +66,85 @@ std::string AlternativeNames(const Identity& identity, const std::vector<std::st
 
 }  // namespace
 
-Authority::Authority(const std::string& name, int days) : key_(NewKey()) { SignOwn(name, days); }
-
-void Authority::Renew() { SignOwn(SubjectField(*certificate_, NID_commonName), kCertificateDays); }
-
-void Authority::SignOwn(const std::string& name, int days) {
-  certificate_ = NewCertificate(key_.get(), name, days);
+Authority::Authority(const std::string& name, Micros lifetime)
+    : key_(openssl::GenerateKey()), certificate_(NewCertificate(key_.get(), name)) {
   X509* own = certificate_.get();
   AddExtension(own, own, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   AddExtension(own, own, NID_key_usage, "critical,keyCertSign");
-  Sign(own, own, key_.get());
-  certificate_pem_ = CertificatePem(own);
+  NameIssuer(own, own);
+  certificate_pem_ = Sign(own, key_.get(), lifetime);
 }
 
 Authority::Authority(const std::string& certificate, const std::string& key)
-    : key_(ParseKey(key)), certificate_(ParseCertificate(certificate)), certificate_pem_(certificate) {
+    : key_(openssl::ParseKey(key)), certificate_(ParseCertificate(certificate)), certificate_pem_(certificate) {
   Check(X509_check_private_key(certificate_.get(), key_.get()), "the key is not the certificate's");
 }
 
-Credentials Authority::Issue(const Identity& identity, const std::vector<std::string>& hosts,
-                             int days) const {
-  const auto key = NewKey();
-  const auto certificate = NewCertificate(key.get(), identity.name, days);
+std::string Authority::CertifyKey(const Holder& holder, EVP_PKEY* key, const std::vector<std::string>& hosts,
+                                  Micros lifetime) const {
+  const Identity& identity = holder.identity;
+  const auto certificate = NewCertificate(key, identity.name);
   const auto add = [&](int id, const std::string& value) {
     AddExtension(certificate.get(), certificate_.get(), id, value);
   };
   AddToSubject(certificate.get(), NID_organizationalUnitName, RoleName(identity.role));
+  AddToSubject(certificate.get(), openssl::kSinceField, std::to_string(holder.since));
   add(NID_basic_constraints, "critical,CA:FALSE");
   add(NID_key_usage, "critical,digitalSignature");
   add(NID_ext_key_usage, Serves(identity.role) ? "clientAuth,serverAuth" : "clientAuth");
   if (Serves(identity.role)) add(NID_subject_alt_name, AlternativeNames(identity, hosts));
-  Sign(certificate.get(), certificate_.get(), key_.get());
+  NameIssuer(certificate.get(), certificate_.get());
+  return Sign(certificate.get(), key_.get(), lifetime);
+}
+
+Credentials Authority::Issue(const Identity& identity, const std::vector<std::string>& hosts,
+                             Micros lifetime) const {
+  const auto key = openssl::GenerateKey();
   return {.authority = certificate_pem_,
-          .certificate = CertificatePem(certificate.get()),
-          .key = KeyPem(key.get())};
+          .certificate = CertifyKey({identity, SystemClock().Now()}, key.get(), hosts, lifetime),
+          .key = openssl::KeyPem(key.get())};
 }
 
-std::string Authority::key() const { return KeyPem(key_.get()); }
-
-std::optional<Identity> IdentityIn(const X509& certificate) {
-  const std::optional<Role> role = ParseRole(SubjectField(certificate, NID_organizationalUnitName));
-  if (!role) return std::nullopt;
-  return Identity{*role, SubjectField(certificate, NID_commonName)};
+std::string Authority::Certify(const Holder& holder, std::string_view key_request, Micros lifetime) const {
+  const auto request =
+      Own(PEM_read_bio_X509_REQ(openssl::Reader(key_request).get(), nullptr, openssl::NoPassword, nullptr), X509_REQ_free,
+          "not a PEM certificate request");
+  EVP_PKEY* key = Check(X509_REQ_get0_pubkey(request.get()), "the request has no key");
+  Check(EVP_PKEY_parameters_eq(key, key_.get()) == 1, "the request's key is not on P-256");
+  Check(X509_REQ_verify(request.get(), key) == 1, "the request is not signed by its key");
+  return CertifyKey(holder, key, {}, lifetime);
 }
 
-std::optional<Identity> IdentityIn(std::string_view certificate_pem) {
-  return IdentityIn(*ParseCertificate(certificate_pem));
+bool Authority::HasSigned(std::string_view certificate) const {
+  const bool has_signed = X509_verify(ParseCertificate(certificate).get(), key_.get()) == 1;
+  ERR_clear_error();
+  return has_signed;
 }
 
-Micros ExpiryOf(std::string_view certificate_pem) {
-  std::tm expiry{};
-  Check(ASN1_TIME_to_tm(X509_get0_notAfter(ParseCertificate(certificate_pem).get()), &expiry),
-        "the certificate has no expiry");
-  return timegm(&expiry) * kSecond;
+std::string Authority::Renew(std::string_view certificate) const {
+  if (!HasSigned(certificate)) throw Error("the certificate is another authority's");
+  const auto renewed = ParseCertificate(certificate);
+  const std::optional<Holder> holder = HolderOf(certificate);
+  if (holder && openssl::SubjectField(*renewed, openssl::kSinceField).empty())
+    AddToSubject(renewed.get(), openssl::kSinceField, std::to_string(holder->since));
+  return Sign(renewed.get(), key_.get(), holder ? ValidityOf(certificate).lifetime() : kCertificateLifetime);
 }
 
-void CheckCredentials(const Credentials& credentials) {
-  const auto certificate = ParseCertificate(credentials.certificate);
-  Check(X509_check_private_key(certificate.get(), ParseKey(credentials.key).get()),
-        "the key is not the certificate's");
-  const auto trusted = Own(X509_STORE_new(), X509_STORE_free);
-  X509_STORE_add_cert(trusted.get(), ParseCertificate(credentials.authority).get());
-  const auto check = Own(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  X509_STORE_CTX_init(check.get(), trusted.get(), certificate.get(), nullptr);
-  if (X509_verify_cert(check.get()) != 1) {
-    ERR_clear_error();
-    throw Error("the authority does not vouch for the certificate: {}",
-                X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
-  }
+std::string Authority::Seal(std::string_view text) const {
+  const std::string secret = key();
+  std::string seal(SHA256_DIGEST_LENGTH, '\0');
+  Check(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+             reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+             reinterpret_cast<unsigned char*>(seal.data()), nullptr),
+        "can't seal");
+  return seal;
 }
+
+bool Authority::HasSealed(std::string_view text, std::string_view seal) const {
+  const std::string own = Seal(text);
+  return own.size() == seal.size() && CRYPTO_memcmp(own.data(), seal.data(), own.size()) == 0;
+}
+
+std::string Authority::key() const { return openssl::KeyPem(key_.get()); }
 
 }  // namespace ripplemap

@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "plumbing/base/time.h"
+
 namespace ripplemap {
 
 enum class Role { kAgent, kCollector, kDetector, kController, kEtcd, kReader, kOperator };
@@ -21,11 +23,27 @@ struct Identity {
   friend bool operator==(const Identity&, const Identity&) = default;
 };
 
+// One key of an identity. A renewal keeps both fields.
+struct Holder {
+  Identity identity;
+  Micros since = 0;  // when the key was first certified
+
+  friend bool operator==(const Holder&, const Holder&) = default;
+};
+
 // What one end of a TLS connection needs, all in PEM.
 struct Credentials {
+  struct Files {
+    std::string authority;
+    std::string certificate;
+    std::string key;
+  };
+
   std::string authority;
   std::string certificate;
   std::string key;
+  // If set, each new connection takes what these hold at its time, so that renewals need no restart.
+  std::optional<Files> followed;
 };
 
 // What a cluster is known by, if this is the certificate of its first authority.

@@ -3,22 +3,17 @@
 #include <absl/synchronization/mutex.h>
 #include <grpc/support/log.h>
 #include <grpcpp/create_channel.h>
-#include <grpcpp/security/credentials.h>
-#include <grpcpp/security/server_credentials.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
 #include <limits>
-#include <map>
-#include <mutex>
-#include <shared_mutex>
 
 #include "plumbing/base/acceptor.h"
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
-#include "plumbing/pki/authority.h"
+#include "plumbing/rpc/tls.h"
 
 namespace ripplemap {
 namespace {
@@ -45,28 +40,14 @@ void PrepareGrpc() {
   gpr_set_log_function([](gpr_log_func_args* entry) { LogDebug("grpc", {{"detail", entry->message}}); });
 }
 
-// Parsing a certificate costs more than most calls do. Only verified certificates get here, which bounds
-// the cache.
-std::optional<Identity> CachedIdentityIn(std::string_view certificate) {
-  static std::shared_mutex mutex;
-  static auto& known = *new std::map<std::string, std::optional<Identity>, std::less<>>;
-  {
-    const std::shared_lock lock(mutex);
-    if (const auto found = known.find(certificate); found != known.end()) return found->second;
-  }
-  std::optional<Identity> identity = IdentityIn(certificate);
-  const std::scoped_lock lock(mutex);
-  known.emplace(certificate, identity);
-  return identity;
-}
-
-std::optional<Identity> CallerOf(const grpc::ServerContextBase& context) {
+// It lasts as long as the call.
+std::string_view CertificateOf(const grpc::ServerContextBase& context) {
   const std::shared_ptr<const grpc::AuthContext> auth = context.auth_context();
-  if (!auth) return std::nullopt;
+  if (!auth) return {};
   const std::vector<grpc::string_ref> certificates =
       auth->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  if (certificates.empty()) return std::nullopt;
-  return CachedIdentityIn({certificates.front().data(), certificates.front().size()});
+  if (certificates.empty()) return {};
+  return {certificates.front().data(), certificates.front().size()};
 }
 
 std::chrono::system_clock::time_point After(Micros duration) {
@@ -88,20 +69,17 @@ void WatchClient(int socket) {
 
 RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
                      const std::vector<grpc::Service*>& services,
-                     const std::function<void(grpc::ServerBuilder&)>& customize) {
+                     const std::function<void(grpc::ServerBuilder&)>& customize, Callers callers) {
   PrepareGrpc();
   std::optional<Endpoint> endpoint = Endpoint::Parse(listen);
   if (!endpoint) throw Error("can't listen on \"{}\": expected ADDRESS:PORT", listen);
-  grpc::SslServerCredentialsOptions tls(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  tls.pem_root_certs = credentials.authority;
-  tls.pem_key_cert_pairs.push_back({credentials.key, credentials.certificate});
 
   grpc::ServerBuilder builder;
   // gRPC's own listener stops for good the first time that it runs out of descriptors.
   acceptor_ = std::make_unique<Acceptor>(InBothFamilies(*endpoint));
   const std::shared_ptr handover = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
-      grpc::SslServerCredentials(tls));
+      ServerTls(credentials, /*needs_certificate=*/callers == Callers::kCertified));
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes).SetMaxSendMessageSize(kMaxMessageBytes);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kNeverMs);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
@@ -130,22 +108,27 @@ void RpcServer::Shutdown() {
 
 grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
                        Identity* caller) {
-  std::optional<Identity> identity = CallerOf(context);
-  if (!identity) return {grpc::PERMISSION_DENIED, "the certificate names no role"};
-  if (std::ranges::find(roles, identity->role) == roles.end()) {
+  const std::string_view certificate = CertificateOf(context);
+  if (certificate.empty()) return {grpc::PERMISSION_DENIED, "this call needs a certificate"};
+  Identity identity;
+  if (grpc::Status status = CheckStanding(certificate, identity); !status.ok()) return status;
+  if (std::ranges::find(roles, identity.role) == roles.end()) {
     return {grpc::PERMISSION_DENIED,
-            fmt::format("the {} role may not make this call", RoleName(identity->role))};
+            fmt::format("the {} role may not make this call", RoleName(identity.role))};
   }
-  if (caller != nullptr) *caller = std::move(*identity);
+  if (caller != nullptr) *caller = std::move(identity);
   return grpc::Status::OK;
 }
 
-std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
-                                    const Credentials& credentials, Micros patience) {
-  PrepareGrpc();
+std::string CallersCertificate(const grpc::ServerContextBase& context) {
+  return std::string(CertificateOf(context));
+}
+
+namespace {
+
+grpc::ChannelArguments ArgumentsFor(Micros patience) {
   const int patience_ms = static_cast<int>(patience / kMillisecond);
   grpc::ChannelArguments arguments;
-  arguments.SetSslTargetNameOverride(server.ServerName());
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetMaxSendMessageSize(kMaxMessageBytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
@@ -160,10 +143,22 @@ std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& 
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, patience_ms);
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
-  const grpc::SslCredentialsOptions tls{.pem_root_certs = credentials.authority,
-                                        .pem_private_key = credentials.key,
-                                        .pem_cert_chain = credentials.certificate};
-  return grpc::CreateCustomChannel("dns:///" + address, grpc::SslCredentials(tls), arguments);
+  return arguments;
+}
+
+}  // namespace
+
+std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
+                                    const Credentials& credentials, Micros patience) {
+  PrepareGrpc();
+  grpc::ChannelArguments arguments = ArgumentsFor(patience);
+  if (!server.name.empty()) arguments.SetSslTargetNameOverride(server.ServerName());
+  return grpc::CreateCustomChannel("dns:///" + address, ClientTls(credentials, server), arguments);
+}
+
+std::shared_ptr<grpc::Channel> DialStranger(const std::string& address) {
+  PrepareGrpc();
+  return grpc::CreateCustomChannel("dns:///" + address, TrustingTls(), ArgumentsFor(kDialPatience));
 }
 
 std::shared_ptr<grpc::Channel> Dial(const pb::Peer& peer, Role role, const Credentials& credentials) {

@@ -35,11 +35,15 @@ inline constexpr Micros kDialPatience = 3 * kSecond;
 // Serves until it is destroyed, which cancels the calls in flight and waits for their handlers.
 class RpcServer {
  public:
-  // Only holders of a certificate from the same authority can connect. Each handler must still check its
+  // Who can connect: only holders of a certificate from the same authority, or also those who show none.
+  enum class Callers { kCertified, kAnybody };
+
+  // Each handler must check its
   // caller with Authorize. The services must outlive the server. Throws Error if it can't listen.
   RpcServer(const std::string& listen, const Credentials& credentials,
             const std::vector<grpc::Service*>& services,
-            const std::function<void(grpc::ServerBuilder&)>& customize = {});
+            const std::function<void(grpc::ServerBuilder&)>& customize = {},
+            Callers callers = Callers::kCertified);
   ~RpcServer();
 
   // Cancels the calls in flight. Asynchronous ones must then be finished before the server is destroyed.
@@ -54,16 +58,21 @@ class RpcServer {
   std::unique_ptr<Acceptor> acceptor_;
 };
 
-// OK if the caller's certificate has one of the roles, or else PERMISSION_DENIED. Fills `caller` if given.
+// OK if the caller's certificate has one of the roles and is not revoked, or else PERMISSION_DENIED. Fills
+// `caller` if given. A stream that lasts should ask again for each message.
 grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
                        Identity* caller = nullptr);
+// In PEM, and empty if it showed none.
+std::string CallersCertificate(const grpc::ServerContextBase& context);
 
-// A channel with a connection of its own, made on first use, which only `server` can answer. A broken
+// A channel with a connection of its own, made on first use, which only `server` can answer, or any of its role if it has no name. A broken
 // connection is tried again every 250 ms. A frozen server is noticed only by a call's deadline, or by a
 // WatchedChannel.
 std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
                                     const Credentials& credentials, Micros patience = kDialPatience);
 std::shared_ptr<grpc::Channel> Dial(const pb::Peer& peer, Role role, const Credentials& credentials);
+// A channel that anybody can answer, for fetching what the caller has another way to check.
+std::shared_ptr<grpc::Channel> DialStranger(const std::string& address);
 
 // A context for one call, which fails after `timeout`:  stub->Get(Within(kSecond).get(), request, &reply)
 std::unique_ptr<grpc::ClientContext> Within(Micros timeout);

@@ -1,6 +1,5 @@
 #include "plumbing/rpc/rpc.h"
 
-#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -9,6 +8,7 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/base/testing.h"
 #include "plumbing/pki/authority.h"
+#include "plumbing/pki/revocations.h"
 #include "plumbing/rpc/watched_channel.h"
 #include "proto/etcd.grpc.pb.h"
 
@@ -61,11 +61,50 @@ TEST_F(Rpc, ACallerNeedsACertificateFromTheSameAuthority) {
   EXPECT_EQ(Call(Dial(server_.address(), collector_, {.authority = agent_.authority})), grpc::UNAVAILABLE);
 }
 
-using KnownIssue = Rpc;
+void Revoke(const Credentials& credentials) {
+  RevocationList list;
+  *list.Add() = RevocationOf(HolderOf(credentials.certificate).value_or(Holder()));
+  KnownRevocations().Add(list);
+}
 
-TEST_F(KnownIssue, ACertificateThatWasReplacedIsRefused) {
-  ASSERT_EQ(Call(Dial(server_.address(), collector_, authority_.Issue({Role::kAgent, "h1"}))), grpc::OK);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Call(Dial(server_.address(), collector_, agent_)), grpc::OK), "0 vs 0");
+TEST_F(Rpc, ARevokedKeyIsRefusedOnItsOpenConnectionAndAfterRenewalButItsReplacementIsNot) {
+  const auto open = Dial(server_.address(), collector_, agent_);
+  ASSERT_EQ(Call(open), grpc::OK);
+  const Credentials replacement = authority_.Issue({Role::kAgent, "h1"});
+  Revoke(agent_);
+  Credentials renewed = agent_;
+  renewed.certificate = authority_.Renew(agent_.certificate);
+  EXPECT_EQ(Call(open), grpc::PERMISSION_DENIED);
+  EXPECT_EQ(Call(Dial(server_.address(), collector_, renewed)), grpc::PERMISSION_DENIED);
+  EXPECT_EQ(Call(Dial(server_.address(), collector_, replacement)), grpc::OK);
+}
+
+TEST_F(Rpc, ARevokedServerCannotAnswer) {
+  const Identity leaked{Role::kCollector, "leaked"};
+  const Credentials credentials = authority_.Issue(leaked);
+  Mirror mirror;
+  const RpcServer server("127.0.0.1:0", credentials, {&mirror});
+  ASSERT_EQ(Call(Dial(server.address(), leaked, agent_)), grpc::OK);
+  Revoke(credentials);
+  EXPECT_EQ(Call(Dial(server.address(), leaked, agent_)), grpc::UNAVAILABLE);
+}
+
+TEST_F(Rpc, AServerNeedsACertificateFromTheSameAuthority) {
+  Credentials stranger = Authority().Issue(collector_);
+  stranger.authority = agent_.authority;
+  Mirror mirror;
+  const RpcServer server("127.0.0.1:0", stranger, {&mirror});
+  EXPECT_EQ(Call(Dial(server.address(), collector_, agent_)), grpc::UNAVAILABLE);
+}
+
+TEST_F(Rpc, AServerThatAnybodyCanReachBelievesOnlyItsAuthority) {
+  Mirror mirror;
+  const RpcServer server("127.0.0.1:0", authority_.Issue(collector_), {&mirror}, {}, RpcServer::Callers::kAnybody);
+  Credentials stranger = Authority().Issue({Role::kAgent, "h1"});
+  stranger.authority = agent_.authority;
+  EXPECT_EQ(Call(Dial(server.address(), collector_, agent_)), grpc::OK);
+  EXPECT_EQ(Call(DialStranger(server.address())), grpc::PERMISSION_DENIED);
+  EXPECT_EQ(Call(Dial(server.address(), collector_, stranger)), grpc::UNAVAILABLE);
 }
 
 TEST_F(Rpc, OnlyTheNamedServerCanAnswer) {

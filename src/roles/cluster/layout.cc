@@ -14,11 +14,12 @@ namespace ripplemap {
 namespace {
 using Node = pb::Cluster::Node;
 
-enum PortOffset { kGrpc = 0, kMetrics = 1, kHttpOrRaft = 2, kSupervisor = 3 };
+enum PortOffset { kGrpc = 0, kMetrics = 1, kHttpOrRaft = 2, kSupervisor = 3, kJoin = 3 };
 constexpr uint32_t kPortStep = 100;
 constexpr int kCopies = 2;
 constexpr int kLocalReplicas = 3;
 constexpr int kLocalDetectors = 2;
+constexpr uint32_t kShortestCertificateSeconds = 60;
 constexpr size_t kMaxNameLength = 63;
 constexpr const char* kLoopback = "127.0.0.1";
 
@@ -132,13 +133,14 @@ void CheckMachines(const pb::Cluster& cluster) {
   }
 }
 
-pb::Peer PeerOf(const Node& node) {
+pb::Peer PeerOf(const Node& node, bool joining = false) {
   pb::Peer peer;
   peer.set_name(node.name());
   peer.set_site(node.site());
   peer.set_machine(node.machine());
   peer.set_address(Public(node, kGrpc));
   if (node.role() == "controller") peer.set_http_address(Public(node, kHttpOrRaft));
+  if (joining) peer.set_join_address(Public(node, kJoin));
   if (node.role() == "etcd") {
     peer.set_raft_address(Public(node, kHttpOrRaft));
     peer.set_supervisor_address(Public(node, kSupervisor));
@@ -198,6 +200,8 @@ void CompleteCluster(pb::Cluster& cluster, const pb::Catalog& catalog) {
     }
   }
   if (!Endpoint::Parse(MetricsListen(cluster, 1))) throw Error("metrics_address: expected an IP address");
+  if (cluster.certificate_seconds() != 0 && (cluster.certificate_seconds() < kShortestCertificateSeconds || !cluster.joining()))
+    throw Error("certificate_seconds: expected at least {}, and `joining: true`, which renews them", kShortestCertificateSeconds);
   for (const auto& [role, port] : DefaultPorts()) {
     if (std::ranges::count(cluster.nodes(), role, &Node::role) == 0)
       throw Error("nodes: there is no {}", role);
@@ -223,6 +227,7 @@ pb::Cluster LocalCluster(const pb::Catalog& catalog) {
   const std::vector<std::string> sites = known.empty() ? std::vector<std::string>{"local"}
                                                        : std::vector<std::string>(known.begin(), known.end());
   pb::Cluster cluster;
+  cluster.set_joining(true);
   const auto add = [&](const std::string& role, const std::string& site) {
     Node& node = *cluster.add_nodes();
     node.set_role(role);
@@ -264,6 +269,17 @@ pb::Config NewAgentConfig(const pb::Cluster& cluster, const std::string& host) {
   return config;
 }
 
+pb::Joining NewJoining(const pb::Cluster& cluster, const Node& controller) {
+  const pb::Config agent = NewAgentConfig(cluster, "");
+  pb::Joining joining;
+  joining.set_listen(Listen(controller, kJoin));
+  joining.set_certificate_seconds(cluster.certificate_seconds());
+  *joining.mutable_agent() = agent.agent();
+  joining.set_agent_metrics_listen(agent.metrics_listen());
+  joining.set_agent_log_level(agent.log_level());
+  return joining;
+}
+
 void MoveListeners(const Endpoint& before, const Node& node, pb::Config& config) {
   // `usual` is what the old place gave the setting.
   const auto move = [&](std::string& setting, const Endpoint& usual) {
@@ -279,6 +295,8 @@ void MoveListeners(const Endpoint& before, const Node& node, pb::Config& config)
   move(*config.mutable_listen(), at(server, kGrpc));
   if (config.has_controller())
     move(*config.mutable_controller()->mutable_http_listen(), at(server, kHttpOrRaft));
+  if (config.controller().has_joining())
+    move(*config.mutable_controller()->mutable_joining()->mutable_listen(), at(server, kJoin));
   if (config.has_etcd()) {
     move(*config.mutable_etcd()->mutable_raft_listen(), at(server, kHttpOrRaft));
     move(*config.mutable_etcd()->mutable_supervisor_listen(), at(server, kSupervisor));
@@ -298,12 +316,14 @@ void SetPeers(const pb::Cluster& cluster, pb::Config& config) {
   for (const Node& node : cluster.nodes()) {
     if (node.role() == "etcd") {
       if (config.has_etcd() || config.has_controller()) *config.add_etcd_members() = PeerOf(node);
+    } else if (node.role() == "controller") {
+      if (cluster.joining() || (!config.has_agent() && !config.has_etcd()))
+        *config.add_controllers() = PeerOf(node, cluster.joining());
     } else if (config.has_agent()) {
       if (node.role() == "collector" && node.site() == config.site()) *config.add_collectors() = PeerOf(node);
     } else if (!config.has_etcd()) {
       if (node.role() == "collector") *config.add_collectors() = PeerOf(node);
       if (node.role() == "detector") *config.add_detectors() = PeerOf(node);
-      if (node.role() == "controller") *config.add_controllers() = PeerOf(node);
     }
   }
 }

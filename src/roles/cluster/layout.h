@@ -33,6 +33,8 @@ pb::Cluster LocalCluster(const pb::Catalog& catalog);
 // The settings that a new node starts with.
 pb::Config NewNodeConfig(const pb::Cluster& cluster, const pb::Cluster::Node& node);
 pb::Config NewAgentConfig(const pb::Cluster& cluster, const std::string& host);
+// Without the keys.
+pb::Joining NewJoining(const pb::Cluster& cluster, const pb::Cluster::Node& controller);
 
 // Has a node that was at `before` listen at its new place. An address or port that the operator chose
 // is kept, and so is a listener that is off.

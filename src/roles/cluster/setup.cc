@@ -23,10 +23,12 @@ namespace fs = std::filesystem;
 
 constexpr const char* kConfigName = "config.yaml";
 constexpr const char* kCatalogName = "catalog.json";
+constexpr const char* kAuthorityKeyName = "authority.key";
+constexpr const char* kEtcdAuthorityKeyName = "etcd-authority.key";
 constexpr const char* kUnlistedName = "unlisted";
 
 bool IsDue(const std::string& certificate) {
-  return ExpiryOf(certificate) - SystemClock().Now() <= kRenewalNotice;
+  return SystemClock().Now() >= ValidityOf(certificate).nearly_spent();
 }
 
 Authority OpenAuthority(const fs::path& folder, const std::string& name) {
@@ -38,8 +40,8 @@ Authority OpenAuthority(const fs::path& folder, const std::string& name) {
     WriteFileDurably(certificate, fresh.certificate());
   }
   Authority authority(ReadFile(certificate), ReadFile(key));
-  if (IsDue(authority.certificate())) {
-    authority.Renew();
+  if (ValidityOf(authority.certificate()).expires - SystemClock().Now() <= kLongestNotice) {
+    authority = Authority(authority.Renew(authority.certificate()), authority.key());
     WriteFileDurably(certificate, authority.certificate());
   }
   return authority;
@@ -214,19 +216,21 @@ class ClusterWriter {
     if (config.has_etcd()) {
       SetIfAbsent(Issue(etcd_authority_, "etcd-", identity, {node.address(), kEtcdMemberHost}),
                   *config.mutable_etcd_tls());
+      if (cluster_.joining()) config.mutable_tls()->set_authority(Put("authority.pem", authority_.certificate()));
     } else {
       SetIfAbsent(Issue(authority_, "", identity, {node.address()}), *config.mutable_tls());
     }
     if (config.has_controller()) {
       SetIfAbsent(Issue(etcd_authority_, "etcd-", identity, {}), *config.mutable_etcd_tls());
       pb::ControllerConfig& controller = *config.mutable_controller();
-      SetIfAbsent(Issue(authority_, "page-", identity, {node.address()}, kPageCertificateDays),
+      SetIfAbsent(Issue(authority_, "page-", identity, {node.address()}, kPageCertificateLifetime),
                   *controller.mutable_page_tls());
       pb::ControllerConfig files;
       files.set_catalog(Put(kCatalogName, catalog_));
       files.set_reader_token(PutToken(Role::kReader));
       files.set_operator_token(PutToken(Role::kOperator));
       if (!existing_.has_controller()) controller.MergeFrom(files);  // an operator may have taken one out
+      SetJoining(node, controller);
     }
     Finish(config);
   }
@@ -264,6 +268,17 @@ class ClusterWriter {
     return existing_;
   }
 
+  void SetJoining(const pb::Cluster::Node& node, pb::ControllerConfig& controller) {
+    if (!cluster_.joining()) {
+      for (const char* name : {kAuthorityKeyName, kEtcdAuthorityKeyName}) fs::remove(current_ / name);
+      return controller.clear_joining();
+    }
+    pb::Joining joining = NewJoining(cluster_, node);
+    joining.set_authority_key(Put(kAuthorityKeyName, authority_.key(), kSecretFile));
+    joining.set_etcd_authority_key(Put(kEtcdAuthorityKeyName, etcd_authority_.key(), kSecretFile));
+    if (!controller.has_joining()) *controller.mutable_joining() = joining;
+  }
+
   void KeepClusterId(pb::Config& config) const {
     if (config.cluster_id().empty() && cluster_id_ != ClusterIdFrom(authority_.certificate()))
       config.set_cluster_id(cluster_id_);
@@ -290,7 +305,8 @@ class ClusterWriter {
   }
 
   pb::TlsFiles Issue(const Authority& authority, const std::string& prefix, const Identity& identity,
-                     const std::vector<std::string>& hosts, int days = kCertificateDays) {
+                     const std::vector<std::string>& hosts, Micros lifetime = kCertificateLifetime) {
+    if (cluster_.certificate_seconds() != 0) lifetime = std::min(lifetime, cluster_.certificate_seconds() * kSecond);
     pb::TlsFiles files;
     files.set_authority(prefix + "authority.pem");
     files.set_certificate(prefix + "certificate.pem");
@@ -298,7 +314,7 @@ class ClusterWriter {
     const fs::path trusted = current_ / files.authority();
     if (moved_ || !fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
         ReadFile(trusted) != authority.certificate() || IsDue(ReadFile(current_ / files.certificate()))) {
-      const Credentials credentials = authority.Issue(identity, hosts, days);
+      const Credentials credentials = authority.Issue(identity, hosts, lifetime);
       Put(files.key(), credentials.key, kSecretFile);
       Put(files.certificate(), credentials.certificate);
       Put(files.authority(), credentials.authority);
@@ -346,6 +362,16 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
     return turn == turns.end() ? Turn::kLast : turn->second;
   });
   return changed;
+}
+
+void DiscardKeys(const fs::path& folder, const std::string& name) {
+  std::vector<fs::path> found;
+  for (const char* kind : {"nodes", "agents", "clients", "."}) {
+    if (fs::exists(folder / kind / name / kConfigName)) found.push_back(folder / kind / name);
+  }
+  if (found.empty()) throw Error("--new-key: {} has no node, agent or client {:?}", folder.native(), name);
+  if (found.size() > 1) throw Error("--new-key: {0} has several folders, so name one, as in nodes/{0}", name);
+  for (const std::string prefix : {"", "etcd-", "page-"}) fs::remove(found[0] / (prefix + "certificate.pem"));
 }
 
 pb::Cluster LoadCluster(const fs::path& file) {

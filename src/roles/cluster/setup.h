@@ -22,6 +22,9 @@ std::vector<std::filesystem::path> WriteCluster(pb::Cluster cluster, const pb::C
                                                 const std::filesystem::path& folder,
                                                 const std::set<std::string>& moving = {});
 
+// Has the next WriteCluster give new keys to a node, an agent or a client. Throws Error if there is none.
+void DiscardKeys(const std::filesystem::path& folder, const std::string& name);
+
 pb::Cluster LoadCluster(const std::filesystem::path& file);
 
 std::filesystem::path ClusterFile(const std::filesystem::path& folder);

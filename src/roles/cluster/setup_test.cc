@@ -121,13 +121,13 @@ TEST_F(ClusterFolder, AFailedWriteSpoilsNothingAndTheNextRunListsAllThatChanged)
 }
 
 TEST_F(ClusterFolder, RenewsAnAuthoritySoThatOldAndNewNodesTrustEachOther) {
-  const Authority due("ripplemap", 30);
+  const Authority due("ripplemap", 30 * kDay);
   fs::create_directory(folder_.path() / "authority");
   WriteFile(folder_.path() / "authority/ripplemap.pem", due.certificate());
   WriteFile(folder_.path() / "authority/ripplemap.key", due.key());
   Write();
   Credentials renewed = LoadCredentials(LoadConfig(AgentConfigFile(folder_.path(), "a")).tls());
-  EXPECT_GT(ExpiryOf(renewed.authority), ExpiryOf(due.certificate()) + 3000 * kDay);
+  EXPECT_GT(ValidityOf(renewed.authority).expires, ValidityOf(due.certificate()).expires + 3000 * kDay);
   Credentials old = due.Issue({Role::kAgent, "b"});
   std::swap(old.authority, renewed.authority);
   EXPECT_NO_THROW(CheckCredentials(old));
@@ -141,7 +141,7 @@ TEST_F(ClusterFolder, AgentsAndClientsKeepTheClustersIdWhenItsAuthorityIsRenewed
   EXPECT_EQ(client().cluster_id(), "") << "0.3.0's commands refuse the field";
   const std::string id = ClusterIdFrom(LoadCredentials(client().tls()).authority);
 
-  const Authority due("ripplemap", 30);
+  const Authority due("ripplemap", 30 * kDay);
   WriteFile(secrets / "ripplemap.pem", due.certificate());
   WriteFile(secrets / "ripplemap.key", due.key());
   Write();

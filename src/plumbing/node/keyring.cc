@@ -1,0 +1,107 @@
+#include "plumbing/node/keyring.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "plumbing/base/file.h"
+#include "plumbing/base/log.h"
+#include "plumbing/config/config.h"
+
+namespace ripplemap {
+namespace {
+namespace fs = std::filesystem;
+
+// A child process can open it too.
+fs::path PathOf(const Descriptor& file) {
+  return "/proc" / fs::read_symlink("/proc/self") / "fd" / std::to_string(file.get());
+}
+
+Descriptor InMemory(const std::string& content) {
+  Descriptor file(CheckSystem(memfd_create("ripplemap-tls", MFD_CLOEXEC), "memfd_create"));
+  WriteFile(PathOf(file), content);
+  return file;
+}
+
+}  // namespace
+
+Keyring::Keyring(const pb::Config& config) : renewals_(fs::path(config.data_dir()) / "certificates") {
+  for (const pb::TlsFiles* named : {&config.tls(), &config.etcd_tls(), &config.controller().page_tls()}) {
+    for (const std::string& path : {named->authority(), named->certificate(), named->key()}) {
+      if (!path.empty()) files_[path].is_certificate |= path != named->key();
+    }
+  }
+  for (auto& [path, file] : files_) {
+    file.content = ReadFile(path, 4 * kMebibyte);
+    try {
+      const fs::path saved = file.is_certificate ? SavedRenewal(file.content) : "";
+      if (fs::exists(saved) && IsRenewalOf(ReadFile(saved), file.content)) file.content = ReadFile(saved);
+    } catch (const std::exception& error) {
+      LogWarning("can't look for a renewal", {{"of", path.native()}, {"cause", error.what()}});
+    }
+    file.copy = InMemory(file.content);
+  }
+}
+
+fs::path Keyring::SavedRenewal(const std::string& certificate) const {
+  return renewals_ / (absl::BytesToHexString(KeyDigest(certificate)) + ".pem");
+}
+
+Credentials Keyring::Follow(const pb::TlsFiles& files) const {
+  Credentials credentials;
+  Credentials::Files& copies = credentials.followed.emplace();
+  const auto fill = [&](const std::string& path, std::string& content, std::string& copy) {
+    if (path.empty()) return;
+    const absl::MutexLock lock(&mutex_);
+    content = files_.at(path).content;
+    copy = PathOf(files_.at(path).copy);
+  };
+  fill(files.authority(), credentials.authority, copies.authority);
+  fill(files.certificate(), credentials.certificate, copies.certificate);
+  fill(files.key(), credentials.key, copies.key);
+  return credentials;
+}
+
+Credentials Keyring::FollowChecked(const pb::TlsFiles& files) const {
+  Credentials credentials = Follow(files);
+  CheckCredentials(credentials, files);
+  return credentials;
+}
+
+Expiries Keyring::expiries() const {
+  const absl::MutexLock lock(&mutex_);
+  Expiries expiries;
+  for (const auto& [path, file] : files_) {
+    if (file.is_certificate) expiries[path.filename()] = ValidityOf(file.content);
+  }
+  return expiries;
+}
+
+std::vector<std::string> Keyring::Due(Micros now) const {
+  const absl::MutexLock lock(&mutex_);
+  std::vector<std::string> due;
+  for (const auto& [path, file] : files_) {
+    if (file.is_certificate && now >= ValidityOf(file.content).half_spent()) due.push_back(file.content);
+  }
+  return due;
+}
+
+void Keyring::Take(const std::string& renewed) {
+  bool taken = false;
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (auto& [path, file] : files_) {
+      if (!file.is_certificate || !IsRenewalOf(renewed, file.content)) continue;
+      // In one step, so that a reader gets the whole of either.
+      CheckSystem(dup3(InMemory(renewed).get(), file.copy.get(), O_CLOEXEC), "dup3");
+      file.content = renewed;
+      taken = true;
+      LogInfo("certificate renewed", {{"file", path.filename().native()}});
+    }
+  }
+  if (!taken) return;
+  CreateFolderDurably(renewals_);
+  WriteFileDurably(SavedRenewal(renewed), renewed);
+}
+
+}  // namespace ripplemap

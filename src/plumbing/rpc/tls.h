@@ -1,0 +1,24 @@
+// The TLS beneath rpc.h.
+#pragma once
+
+#include <grpcpp/security/credentials.h>
+#include <grpcpp/security/server_credentials.h>
+
+#include <memory>
+#include <string_view>
+
+#include "plumbing/pki/identity.h"
+
+namespace ripplemap {
+
+// For a certificate that a handshake has verified. OK if it names somebody who is not revoked, and then
+// fills `identity`.
+grpc::Status CheckStanding(std::string_view certificate, Identity& identity);
+
+std::shared_ptr<grpc::ServerCredentials> ServerTls(const Credentials& credentials, bool needs_certificate);
+// `credentials` may have only an authority. A `server` with no name stands for any of its role.
+std::shared_ptr<grpc::ChannelCredentials> ClientTls(const Credentials& credentials, const Identity& server);
+// Accepts any server.
+std::shared_ptr<grpc::ChannelCredentials> TrustingTls();
+
+}  // namespace ripplemap
