@@ -98,7 +98,7 @@ class ControlClient final : public Control {
   }
   pb::ExperimentList GetExperiments() override { return Ask(&Stub::GetExperiments, Empty()); }
   pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty(), Failover::kQuickTimeout); }
-  uint64_t BeginCommand() override { return RevisionBefore(failover_, AboutNow()); }
+  uint64_t BeginCommand() override { return *Tied({}, AboutNow()).revision; }
   uint64_t older_answers() const override { return older_answers_; }
   pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
 
@@ -158,8 +158,12 @@ class ControlClient final : public Control {
     return reply;
   }
 
+  // The revision of a change that is not yet safe may go to another, which this command could then undo. Only
+  // a pause, which must wait for nothing, takes that risk.
   Basis Tied(Basis basis, Micros moment) {
-    if (!basis.revision) basis.revision = RevisionBefore(failover_, moment);
+    if (basis.revision) return basis;
+    const uint64_t safe = moment == kNever ? std::numeric_limits<uint64_t>::max() : GetSettings().revision();
+    basis.revision = std::min(safe, RevisionBefore(failover_, moment));
     return basis;
   }
 

@@ -33,6 +33,10 @@ class Failover {
   // The same for work whose length has no bound. It waits for as long as the controller shows signs of life.
   void CallWithoutLimit(const Attempt& attempt);
 
+  size_t size() const { return targets_.size(); }
+  // Has the next call begin with the controller after the last that answered.
+  void PreferNext() { preferred_ = (preferred_ + 1) % size(); }
+
  private:
   // Removes it from `left`, which is in order of preference.
   size_t NextToTry(std::vector<size_t>& left);

@@ -29,10 +29,15 @@ Reading Read(Failover& controllers, Micros moment) {
 
 }  // namespace
 
-// A slow answer makes commands seem younger, so a doubt is checked.
+// Commands seem younger than they are in a slow answer, and to a controller that has just started or thawed.
+// None makes them seem older, so a doubt is put to all the others, and to the first again.
 uint64_t RevisionBefore(Failover& controllers, Micros moment) {
-  const Reading first = Read(controllers, moment);
-  return first.then == first.now ? first.now : std::max(first.then, Read(controllers, moment).then);
+  Reading best = Read(controllers, moment);
+  for (size_t asked = 0; asked < controllers.size() && best.then < best.now; ++asked) {
+    controllers.PreferNext();
+    best.then = std::max(best.then, Read(controllers, moment).then);
+  }
+  return best.then;
 }
 
 }  // namespace ripplemap

@@ -113,12 +113,16 @@ TEST_F(Controllers, APausePassesAStuckController) {
 // The first controller of a client's list is frozen while another operator acts.
 class SlowCommands : public Controllers {
  protected:
+  static constexpr uint64_t kOwnRevision = 1000;  // so high that only the commands' ages can refuse anything
+
   struct Slow final : pb::Controller::Service {
     grpc::Status GetRevision(grpc::ServerContext*, const google::protobuf::Empty*, pb::Revision*) override {
       std::call_once(once, meanwhile);
       return {grpc::UNAVAILABLE, "frozen"};
     }
-    grpc::Status GetSettings(grpc::ServerContext*, const google::protobuf::Empty*, pb::Settings*) override {
+    grpc::Status GetSettings(grpc::ServerContext*, const google::protobuf::Empty*,
+                             pb::Settings* reply) override {
+      reply->set_revision(kOwnRevision);
       return grpc::Status::OK;
     }
     std::once_flag once;
@@ -131,7 +135,7 @@ class SlowCommands : public Controllers {
     std::unique_ptr<Control> client;
     EXPECT_TRUE(Eventually([&] {  // a client passes over a controller that is slow to connect
       client = Client(Role::kOperator);
-      return client->GetSettings().revision() == 0;
+      return client->GetSettings().revision() == kOwnRevision;
     }));
     return client;
   }
@@ -191,9 +195,22 @@ TEST_F(Controllers, ACommandWithoutAnIdIsNotTakenForALostOneOfItsRevision) {
   EXPECT_LE(age, clock_.Steady() - before);
 }
 
+TEST_F(Controllers, AResumeThatReachesOneWhichHasJustStartedEndsAPauseThatAnotherKnowsToBeEarlier) {
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  running_[2]->controller.GetRevision();
+  const Micros begun = SystemClock().Steady();
+  SleepFor(kCommandSpread);
+  for (const int i : {0, 1}) {
+    running_[i].reset();
+    running_[i] = std::make_unique<Running>(*this, i);
+    config_.mutable_controllers(i)->set_address(running_[i]->server.address());
+  }
+  EXPECT_NO_THROW(ResumeBegunAt(begun + kCommandSpread));
+}
+
 using KnownIssueOfCommands = Controllers;
 
-TEST_F(KnownIssueOfCommands, AResumeThatWaitsForAControllerToStartEndsAnEarlierPause) {
+TEST_F(KnownIssueOfCommands, AResumeThatWaitsForEveryControllerToStartEndsAnEarlierPause) {
   Client(Role::kOperator)->ChangeSettings(Pause());
   for (auto& running : running_) running.reset();
   const Micros begun = SystemClock().Steady();

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Micros kKeeperPause = 250 * kMillisecond;
 constexpr Micros kLeaderTimeout = 2 * kSecond;
+constexpr const char* kSettingsInDoubt = "too few controllers can confirm the last change of the settings";
 
 LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink> own) {
   LeaderParts leader = parts.leader;
@@ -23,6 +24,21 @@ LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink>
 pb::RestoreReply Spread(pb::RestoreReply reply) {
   if (reply.replaced()) SleepFor(kCommandSpread);
   return reply;
+}
+
+// Those that the replica had before the settings were read, and that they have yet to take in.
+void AddPauses(const pb::ReplicaRecord& record, pb::StoredSettings& stored) {
+  for (const pb::PauseFlag& pause : record.pauses()) {
+    if (HasTaken(stored, pause)) continue;
+    NoteTaken(pause, stored);
+    stored.mutable_settings()->mutable_policy()->set_paused(true);
+  }
+}
+
+bool HeadLacksOnlyPauses(const Snapshot& snapshot) {
+  return std::ranges::all_of(snapshot.settings.value.commands(), [&](const Command& command) {
+    return command.revision() <= snapshot.head.value.settings().settings().revision() || OnlyPauses(command);
+  });
 }
 
 }  // namespace
@@ -69,18 +85,6 @@ Snapshot Controller::Current() {
   return Explained([&] { return ReadCurrent(registry_, parts_.replica); });
 }
 
-Snapshot Controller::CurrentWithPauses() {
-  const pb::ReplicaRecord record = parts_.replica.Describe();
-  Snapshot snapshot = Current();
-  pb::StoredSettings& stored = snapshot.settings.value;
-  for (const pb::PauseFlag& pause : record.pauses()) {
-    if (HasTaken(stored, pause)) continue;
-    NoteTaken(pause, stored);
-    stored.mutable_settings()->mutable_policy()->set_paused(true);
-  }
-  return snapshot;
-}
-
 pb::StoredSettings Controller::LastSettings(Snapshot (Registry::*read)()) {
   try {
     Snapshot snapshot = (registry_.*read)();
@@ -106,8 +110,11 @@ pb::Head Controller::ConfirmedHead() {
   return Explained([&] { return ReadConfirmed(registry_, parts_.replica, archive_); }).head.value;
 }
 
+// The last controller left can still be backed up. A restore gives its settings a revision of their own.
 pb::Head Controller::GetHead() {
-  Snapshot snapshot = CurrentWithPauses();
+  const pb::ReplicaRecord own = parts_.replica.Describe();
+  Snapshot snapshot = Current();
+  AddPauses(own, snapshot.settings.value);
   *snapshot.head.value.mutable_settings() = snapshot.settings.value;
   return snapshot.head.value;
 }
@@ -194,10 +201,19 @@ pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, cons
 // It must answer while controllers are missing, so it heeds those in reach and needs no quorum.
 pb::ClusterStatus Controller::GetStatus() {
   const auto records = archive_.Survey();  // first, so that nothing in them is newer than the read
-  const Snapshot snapshot = CurrentWithPauses();
+  const pb::ReplicaRecord own = parts_.replica.Describe();
+  Snapshot snapshot = Current();
   for (const auto& record : records) {
     if (record) CheckNotGoneBack(snapshot, *record);
   }
+  bool secured = false;
+  try {
+    secured = archive_.AreEnough(records) && SecureSettings(snapshot, archive_);
+  } catch (const Unavailable&) {
+    if (elector_.RecentFailure().empty()) throw;  // or else the status must say why takeovers fail
+  }
+  if (!secured) FallBackOnHead(snapshot);
+  AddPauses(own, snapshot.settings.value);
   const pb::Head& head = snapshot.head.value;
   pb::ClusterStatus status;
   try {
@@ -211,6 +227,8 @@ pb::ClusterStatus Controller::GetStatus() {
         fmt::format("unconfirmed: too few controllers are in reach to tell that version {} is the newest",
                     head.version()),
         status);
+  } else if (!secured) {
+    AddProblem("this status", fmt::format("unconfirmed: {}", kSettingsInDoubt), status);
   }
   for (const std::string& warning : ExpiryWarnings(parts_.certificates, parts_.leader.clock.Now()))
     AddProblem("controller " + parts_.name, warning, status);
@@ -228,9 +246,22 @@ pb::ExperimentList Controller::GetExperiments() {
   return AskLeader(Current(), &Leader::GetExperiments, &pb::Leader::Stub::GetExperiments);
 }
 
-pb::Settings Controller::GetSettings() { return CurrentWithPauses().settings.value.settings(); }
+pb::Settings Controller::GetSettings() {
+  const pb::ReplicaRecord own = parts_.replica.Describe();
+  Snapshot snapshot = Current();
+  const bool head_will_do = HeadLacksOnlyPauses(snapshot);
+  if (!SecureSettings(snapshot, archive_) && !head_will_do) throw Unavailable("{}", kSettingsInDoubt);
+  AddPauses(own, snapshot.settings.value);
+  return snapshot.settings.value.settings();
+}
 
-pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
+pb::Catalog Controller::GetCatalog() {
+  Snapshot snapshot = Current();
+  const std::string catalog = snapshot.settings.value.catalog();
+  if (catalog != snapshot.head.value.settings().catalog() && !SecureSettings(snapshot, archive_))
+    throw Unavailable("{}", kSettingsInDoubt);
+  return ReadCatalog(archive_, catalog);
+}
 
 RestoreParts Controller::PartsForRestore() {
   return {registry_, archive_, parts_.leader.clock, elector_.witnesses().Require(),

@@ -71,8 +71,6 @@ class Controller final : public Control {
   Snapshot Explained(const std::function<Snapshot()>& read);
   RestoreParts PartsForRestore();
   Snapshot Current();
-  // With the pauses that this replica has, and that etcd has yet to take in.
-  Snapshot CurrentWithPauses();
   // etcd's, or else the replica's own, since a pause must work without etcd.
   pb::StoredSettings LastSettings(Snapshot (Registry::*read)());
   pb::Head ConfirmedHead();

@@ -51,4 +51,28 @@ Snapshot ReadConfirmed(Registry& registry, ReplicaLink& replica, Archive& archiv
   throw Unavailable("too few controllers confirm that etcd has the newest version");
 }
 
+void FallBackOnHead(Snapshot& snapshot) {
+  pb::StoredSettings safe = snapshot.head.value.settings();
+  if (snapshot.settings.value.settings().policy().paused())
+    safe.mutable_settings()->mutable_policy()->set_paused(true);
+  snapshot.settings = Registered<pb::StoredSettings>::Of(safe);
+}
+
+bool SecureSettings(Snapshot& snapshot, Archive& archive) {
+  const pb::StoredSettings& stored = snapshot.settings.value;
+  if (Includes(snapshot.head.value.settings(), stored)) return true;
+  try {
+    pb::Motion motion;
+    *motion.mutable_settings() = stored;
+    archive.Agree(motion);
+    return true;
+  } catch (const Unavailable&) {
+    for (const auto& record : archive.Survey()) {
+      if (record && TermOf(*record) > stored.term()) throw Unavailable("a new leader is taking over");
+    }
+  }
+  FallBackOnHead(snapshot);
+  return false;
+}
+
 }  // namespace ripplemap::controller

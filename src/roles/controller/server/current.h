@@ -25,4 +25,12 @@ Snapshot ReadConfirmed(Registry& registry, ReplicaLink& replica, Archive& archiv
 // One attempt at that. Nothing if too few confirm it, as while a version is on its way to etcd.
 std::optional<Snapshot> TryReadConfirmed(Registry& registry, ReplicaLink& replica, Archive& archive);
 
+// A command changes etcd first, and a change that is not safe can vanish and leave its revision to another.
+// So a reader finishes the command's work before it shows the snapshot's settings. If too few replicas can
+// take them, this puts the head's settings in their place, paused if either is, and returns false. It throws
+// Unavailable if a new term has begun, since that soon settles which count.
+bool SecureSettings(Snapshot& snapshot, Archive& archive);
+// Only the replacing.
+void FallBackOnHead(Snapshot& snapshot);
+
 }  // namespace ripplemap::controller

@@ -205,15 +205,49 @@ TEST_F(Controllers, WithOneCopyAPauseActsButNoSettingIsConfirmed) {
   EXPECT_THAT(alone.GetSettings().policy().budget_ppm(), testing::IsEmpty());
 }
 
-TEST_F(Controllers, KnownIssueStatusShowsAChangeThatOnlyEtcdHas) {
+class UnconfirmedChange : public Controllers {
+ protected:
+  // As a command does before it turns to the replicas.
+  void ExemptInEtcd() {
+    const Snapshot before = registry_.Read();
+    pb::SettingsChange exempt;
+    (*exempt.mutable_budget_ppm())["s0"] = 0;
+    pb::StoredSettings changed = before.settings.value;
+    *changed.mutable_settings()->mutable_policy()->mutable_budget_ppm() = exempt.budget_ppm();
+    NoteCommand(before.settings.value, {}, CommandFor(exempt), changed);
+    ASSERT_TRUE(registry_.ChangeSettings(before.settings, changed));
+  }
+
+  Controller& controller_ = running_[0]->controller;
+  const uint64_t confirmed_ = controller_.GetSettings().revision();
+};
+
+TEST_F(UnconfirmedChange, IsNotShownUntilItIsSafe) {
+  for (size_t i : {1, 2}) running_[i].reset();
   machines_[1].down = machines_[2].down = true;
-  const Snapshot before = registry_.Read();
-  pb::StoredSettings changed = before.settings.value;
-  const uint64_t confirmed = changed.settings().revision();
-  changed.mutable_settings()->set_revision(confirmed + 1);
-  ASSERT_TRUE(registry_.ChangeSettings(before.settings, changed));
-  const uint64_t shown = running_[0]->controller.GetStatus().settings_revision();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, confirmed), "confirmed");
+  ExemptInEtcd();
+  const pb::ClusterStatus status = controller_.GetStatus();
+  EXPECT_EQ(status.settings_revision(), confirmed_);
+  EXPECT_THAT(status.policy().budget_ppm(), testing::IsEmpty());
+  EXPECT_THAT(status.DebugString(), testing::HasSubstr("unconfirmed"));
+  EXPECT_THAT([&] { controller_.GetSettings(); }, FailsWith("too few controllers"));
+
+  machines_[1].down = false;
+  EXPECT_EQ(controller_.GetStatus().settings_revision(), confirmed_ + 1);
+  EXPECT_EQ(NewestSettings(machines_[1].replica()->Describe()).settings().revision(), confirmed_ + 1);
+}
+
+TEST_F(UnconfirmedChange, IsNotShownOnceItsTermHasEnded) {
+  BarLeaders(true);
+  running_[0]->archive.Promise(registry_.Read().head.value.term() + 1);
+  ExemptInEtcd();
+  EXPECT_THAT([&] { controller_.GetSettings(); }, FailsWith("taking over"));
+  EXPECT_THAT([&] { Client(Role::kOperator, {})->BeginCommand(); }, FailsWith("taking over"));
+  try {
+    EXPECT_EQ(controller_.GetStatus().settings_revision(), confirmed_);  // if it has just failed to lead
+  } catch (const Unavailable& error) {
+    EXPECT_THAT(error.what(), testing::HasSubstr("taking over"));
+  }
 }
 
 TEST_F(Controllers, ASecondRestoreIsNumberedAboveTheFirst) {
@@ -348,7 +382,8 @@ TEST_F(Controllers, AResumeUndoesNoPauseThatATakeoverHasTakenInSince) {
   for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
   BarLeaders(true);
   etcd_.Restore(old);
-  ASSERT_EQ(controller.ChangeSettings(Pause()).revision(), 2) << "it builds on the first settings";
+  EXPECT_EQ(controller.ChangeSettings(Pause()).revision(), 0) << "its revision has been used before";
+  ASSERT_EQ(registry_.Read().settings.value.settings().revision(), 2) << "it builds on the first settings";
   BarLeaders(false);
   for (auto& running : running_) running.reset();
   StartCollectors();
@@ -382,7 +417,8 @@ TEST_F(Controllers, APauseOnOldSettingsOutlivesTheReturnOfTheNewest) {
   AwaitWitnesses();
   BarLeaders(true);
   etcd_.Restore(old);
-  ASSERT_EQ(controller.ChangeSettings(Pause()).revision(), 2) << "it builds on the first settings";
+  EXPECT_EQ(controller.ChangeSettings(Pause()).revision(), 0) << "its revision has been used before";
+  ASSERT_EQ(registry_.Read().settings.value.settings().revision(), 2) << "it builds on the first settings";
   BarLeaders(false);
   const pb::Policy policy = Client(Role::kReader)->GetSettings().policy();
   EXPECT_TRUE(policy.paused());

@@ -94,17 +94,24 @@ pb::Settings SettingsEditor::Pause(const Basis& basis) {
   pb::PauseFlag& pause = *motion.add_pauses();
   pause.set_id(basis.command != 0 ? basis.command : absl::Uniform<uint64_t>(absl::BitGen()));
   const std::optional<pb::StoredSettings> stored = PauseInEtcd(basis, pause);
+  if (stored) {
+    pb::Motion both = motion;
+    *both.mutable_settings() = *stored;
+    try {
+      archive_.Agree(both);
+      return stored->settings();
+    } catch (const Unavailable& error) {
+      LogDebug("a pause is confirmed without a revision, if at all", {{"cause", error.what()}});
+    }
+  }
   try {
     archive_.Agree(motion);
   } catch (const Unavailable& error) {
     throw Unavailable("the pause may not outlive a crash: {}", error.what());
   }
-  if (!stored) {
-    pb::Settings paused;
-    paused.mutable_policy()->set_paused(true);
-    return paused;
-  }
-  return stored->settings();
+  pb::Settings paused;
+  paused.mutable_policy()->set_paused(true);
+  return paused;
 }
 
 void SettingsEditor::TellCollectors() try {

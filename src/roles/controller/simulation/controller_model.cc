@@ -256,10 +256,12 @@ void ControllerModel::Upkeep() {
 bool ControllerModel::Read() {
   const uint64_t begun = cluster_.promises.Begin();
   const Precedent known = Known();
-  const std::optional<Snapshot> snapshot = TryReadConfirmed(registry_, replica_, archive_);
+  std::optional<Snapshot> snapshot = TryReadConfirmed(registry_, replica_, archive_);
   if (!snapshot) return false;
   CheckNotBehind(*snapshot, known);
   cluster_.promises.NoteRead(begun, snapshot->head.value);
+  if (world_.bug == Bug::kSettingsReadFromEtcdAlone || SecureSettings(*snapshot, archive_))
+    cluster_.promises.NoteSettings(snapshot->settings.value);
   return true;
 }
 

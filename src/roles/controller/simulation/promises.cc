@@ -13,6 +13,13 @@ void Promises::NoteRead(uint64_t begun, const pb::Head& head) {
   if (known.release != head.release()) world_.Fail(fmt::format("version {} was used twice", head.version()));
 }
 
+void Promises::NoteSettings(const pb::StoredSettings& stored) {
+  for (const pb::StoredSettings::Command& command : stored.commands()) {
+    if (commands_.try_emplace(command.revision(), command.id()).first->second != command.id())
+      world_.Fail(fmt::format("revision {} was shown for two changes", command.revision()));
+  }
+}
+
 void Promises::NotePause(uint64_t begun) {
   if (resumes_ == 0 && resumed_at_ < begun && !paused_since_) paused_since_ = Begin();
 }

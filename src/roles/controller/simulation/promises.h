@@ -19,6 +19,7 @@ class Promises {
   uint64_t Begin() { return ++events_; }
 
   void NoteRead(uint64_t begun, const pb::Head& head);
+  void NoteSettings(const pb::StoredSettings& stored);
   void NoteExemption(const std::string& service) { exempt_.try_emplace(service, Begin()); }
   void NotePause(uint64_t begun);
   void BeginResume();
@@ -29,6 +30,7 @@ class Promises {
   // For a fault that takes the last copies.
   void ForgetPause() { paused_since_.reset(); }
   void ForgetExemptions() { exempt_.clear(); }
+  void ForgetRevisions() { commands_.clear(); }
 
   uint32_t highest_version() const { return read_.empty() ? 0 : read_.rbegin()->first; }
 
@@ -41,6 +43,7 @@ class Promises {
   World& world_;
   uint64_t events_ = 0;
   std::map<uint32_t, Version> read_;
+  std::map<uint64_t, uint64_t> commands_;   // the IDs of those that were shown, by revision
   std::map<std::string, uint64_t> exempt_;  // with when each was confirmed
   std::optional<uint64_t> paused_since_;
   int resumes_ = 0;  // under way

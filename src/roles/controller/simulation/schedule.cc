@@ -176,6 +176,7 @@ class Schedule {
     Crash(machine);
     cluster_.disks[machine].SetFiles(std::move(files));
     ++disk_losses_;
+    promises_.ForgetRevisions();  // a change is shown with two copies, and confirmed with three
     // A pause is confirmed with two copies, so it may be out of reach once one of those is lost.
     for (size_t other = 0; other < cluster_.sites.size(); ++other) {
       if (other != machine && !NewestSettings(RecordOf(other)).settings().policy().paused())

@@ -40,6 +40,9 @@ TEST(PutBack, SettingsThatOnlyEtcdHasAreLost) { ExpectFound(Bug::kSettingsOnlyIn
 TEST(PutBack, VersionsThatNoCollectorHasSavedGoBack) {
   ExpectFound(Bug::kVersionsBeforeCollectors, "version");
 }
+TEST(PutBack, SettingsReadFromEtcdAloneShowARevisionTwice) {
+  ExpectFound(Bug::kSettingsReadFromEtcdAlone, "shown for two changes");
+}
 TEST(PutBack, ALeaseInEtcdAloneLetsTwoLead) { ExpectFound(Bug::kLeaseOnlyInEtcd, "two leaders"); }
 TEST(PutBack, AnEtcdThatIsNotFoundedAnewStaysDown) {
   ExpectFound(Bug::kEtcdIsFoundedOnlyOnce, "did not recover");

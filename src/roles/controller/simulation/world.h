@@ -20,6 +20,7 @@ enum class Bug {
   kLeaseOnlyInEtcd,
   kEtcdIsFoundedOnlyOnce,
   kEmptyEtcdNeedsEveryController,
+  kSettingsReadFromEtcdAlone,
 };
 
 class World {
