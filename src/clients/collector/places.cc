@@ -31,8 +31,10 @@ NodePlace OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, co
 
 bool MayShareAHost(const google::protobuf::RepeatedPtrField<pb::Peer>& peers,
                    const std::filesystem::path& proc) {
-  return std::ranges::count(peers, "", &pb::Peer::machine) > 0 &&
-         absl::StrContains(ReadFile(proc / "cpuinfo"), " hypervisor") &&
+  // Only x86 lists `flags`, and only there does a guest have to be told that it is one.
+  const std::string cpus = ReadFile(proc / "cpuinfo");
+  const bool is_physical = absl::StrContains(cpus, "flags\t") && !absl::StrContains(cpus, " hypervisor");
+  return std::ranges::count(peers, "", &pb::Peer::machine) > 0 && !is_physical &&
          !absl::StrContains(ReadFile(proc / "self/mountinfo"), " /proc/sys/kernel/random/boot_id ");
 }
 

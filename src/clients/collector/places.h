@@ -21,8 +21,8 @@ std::string MachineOf(const pb::Peer& peer);
 // That of this process, which is the node `name` among `peers`.
 NodePlace OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name);
 
-// Whether this process runs in a virtual machine, which can't see its host, and `peers` don't all name their
-// machines. Another kernel among them may then be on the same host. A boot ID that was mounted over the
+// Whether this process may run in a virtual machine, which can't see its host, and `peers` don't all name
+// their machines. Another kernel among them may then be on the same host. A boot ID that was mounted over the
 // kernel's counts as a name.
 bool MayShareAHost(const google::protobuf::RepeatedPtrField<pb::Peer>& peers,
                    const std::filesystem::path& proc = "/proc");

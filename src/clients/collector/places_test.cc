@@ -34,7 +34,7 @@ TEST(Places, TwoSilentCollectorsOnOneMachineAreOneLoss) {
             1);
 }
 
-TEST(MayShareAHost, OnlyInAGuestWhosePeersAreNotAllNamed) {
+TEST(MayShareAHost, UnlessItIsSureToBePhysicalOrItsPeersAreAllNamed) {
   const TemporaryFolder proc;
   std::filesystem::create_directory(proc.path() / "self");
   WriteFile(proc.path() / "self/mountinfo", "22 1 0:5 / /proc rw - proc proc rw\n");
@@ -44,6 +44,8 @@ TEST(MayShareAHost, OnlyInAGuestWhosePeersAreNotAllNamed) {
   WriteFile(proc.path() / "cpuinfo", "flags\t: fpu sse lahf_lm\n");
   EXPECT_FALSE(MayShareAHost(peers, proc.path()));
   WriteFile(proc.path() / "cpuinfo", "flags\t: fpu sse hypervisor lahf_lm\n");
+  EXPECT_TRUE(MayShareAHost(peers, proc.path()));
+  WriteFile(proc.path() / "cpuinfo", "Features\t: fp asimd evtstrm\nCPU implementer\t: 0x41\n");
   EXPECT_TRUE(MayShareAHost(peers, proc.path()));
   peers[1].set_machine("rack-2");
   EXPECT_FALSE(MayShareAHost(peers, proc.path()));

@@ -11,7 +11,8 @@
 namespace ripplemap {
 
 inline constexpr const char* kNameTheMachines =
-    "it runs in a virtual machine, and can't tell whether its peers share its host: name the host of each of "
+    "it may run in a virtual machine, and can't tell whether its peers share its host: name the host of each "
+    "of "
     "the "
     "site's collectors with `ripplemap init --machine ADDRESS=HOST`, and restart them";
 
