@@ -8,7 +8,12 @@ constexpr const char* kScheme = "https://";
 
 std::string RaftUrl(const pb::Peer& member) { return kScheme + member.raft_address(); }
 
-std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start) {
+std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start,
+                                     std::string_view help) {
+  // A member may connect from any of its addresses. etcd 3.6 renamed this flag, and 3.7 refuses the old name.
+  std::string any_address = "--peer-skip-client-san-verification";
+  if (help.find(any_address) == std::string_view::npos)
+    any_address = "--experimental-peer-skip-client-san-verification";
   const pb::TlsFiles& tls = config.etcd_tls();
   return {
       "etcd",
@@ -33,7 +38,7 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--peer-cert-file=" + tls.certificate(),
       "--peer-key-file=" + tls.key(),
       std::string("--peer-cert-allowed-hostname=") + kEtcdMemberHost,
-      "--experimental-peer-skip-client-san-verification",  // a member may connect from any of its addresses
+      any_address,
       "--enable-grpc-gateway=false",
       "--pre-vote",
       // An election then takes 0.5 to 1 s, and ends within the lease of the leading controller.

@@ -21,7 +21,7 @@ struct EtcdStart {
 
 std::string RaftUrl(const pb::Peer& member);
 
-// The command line that runs etcd with mutual TLS.
-std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start);
+// The command line that runs etcd with mutual TLS. `help` is what `etcd --help` prints.
+std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start, std::string_view help);
 
 }  // namespace ripplemap

@@ -106,7 +106,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     start.folder = std::filesystem::path(node_.config.data_dir()) / "etcd";
     start.self = self_;
     std::filesystem::remove_all(start.folder);
-    etcd_.emplace(Process::Options{.arguments = EtcdCommand(node_.config, start), .own_group = false});
+    etcd_.emplace(Process::Options{.arguments = EtcdCommand(node_.config, start, help_), .own_group = false});
   }
 
   void Found() {
@@ -170,6 +170,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   const uint64_t run_ = absl::Uniform<uint64_t>(absl::BitGen());
   Helm helm_{RaftUrls(node_.config), self_.name(), run_};
   std::map<std::string, Lookout> lookouts_;
+  const std::string help_ = RunProgram({"etcd", "--help"});
   std::optional<Process> etcd_;
   std::string failure_;  // the last, since its etcd last served
   std::string problem_ = "starting";
