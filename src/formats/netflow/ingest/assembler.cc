@@ -117,6 +117,7 @@ void Assembler::Close(Micros now) {
   Maintain(now);
   // A host's span may be sealed a second time, which must be another piece.
   boot_ = RandomBoot();
+  preview_boot_ = RandomBoot();
 }
 
 [[gnu::flatten]] void Assembler::Receive(size_t exporter, Session session, std::string_view message,
@@ -423,13 +424,39 @@ void Assembler::SealDueSpans(HostId id, Micros now) {
   }
 }
 
+// A silent exporter may yet prove a span complete, so the seal waits for minutes. Queries should not, and get
+// a copy of the records in a piece of its own. Detectors pass over no span for a piece that has no seal.
+void Assembler::PreviewOverdueSpans(HostId id, Micros now) {
+  const std::vector<size_t>& watchers = eras_.back().placement.WatchersOf(id);
+  Host& host = hosts_[id];
+  SpanId& span = host.first_unshown;
+  const auto is_silent = [&](size_t exporter) { return exporters_[exporter].IsSilentAbout(span, now); };
+  const auto is_due = [&](size_t exporter) {
+    return now >= SpanStart(span + 1) + exporters_[exporter].delay();
+  };
+  for (span = std::max(span, host.first_open);
+       std::ranges::all_of(watchers, is_due) && std::ranges::any_of(watchers, is_silent); ++span) {
+    const size_t place = span - host.first_open;
+    if (place >= host.open.size() || host.open[place].chain().empty()) continue;
+    sealer_.Add({.id = {span, NameOf(id), preview_boot_},
+                 .chain = host.open[place].chain(),
+                 .next = place + 1 < host.open.size() ? host.open[place + 1].chain() : Chain(),
+                 .untimed = host.open[place].untimed(),
+                 .incomplete = true,
+                 .preview = true});
+  }
+}
+
 void Assembler::Advance(Micros now) {
   const bool maintains = std::abs(now - maintained_at_) >= kSecond;
   if (maintains) Maintain(now);
   LogNews();
   log_.Write();
   if (!maintains) return;
-  for (HostId id = 0; id < hosts_.size(); ++id) SealDueSpans(id, now);
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    SealDueSpans(id, now);
+    PreviewOverdueSpans(id, now);
+  }
   if (std::abs(now - late_sealed_at_) < kSpanLength) return;
   late_sealed_at_ = now;
   SealLate();

@@ -70,6 +70,7 @@ class Assembler {
  private:
   struct Host {
     SpanId first_open = 0;
+    SpanId first_unshown = 0;        // earlier spans have had their preview
     std::vector<WaitingPiece> open;  // from `first_open` on
   };
   struct Way {
@@ -102,6 +103,7 @@ class Assembler {
   void SealWaiting(HostId id);
   void SealFirstSpan(HostId id, bool whole);
   void SealDueSpans(HostId id, Micros now);
+  void PreviewOverdueSpans(HostId id, Micros now);
   void AddWaiting(Micros now, bool all);
   void LogNews();
   void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
@@ -110,6 +112,7 @@ class Assembler {
   const pb::FlowExports config_;
   const std::set<uint16_t> own_ports_;
   uint64_t boot_ = RandomBoot();
+  uint64_t preview_boot_ = RandomBoot();
   uint64_t late_boot_ = RandomBoot();
   Metrics& metrics_;
   prometheus::Counter& unoriented_total_;

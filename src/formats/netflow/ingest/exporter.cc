@@ -188,16 +188,17 @@ void Exporter::NoteLate(Micros from, Micros end, Micros now) {
   // What is from before the last gap may have had an earlier record, unless this one is stale itself.
   const Micros awaited_from = std::max(from, unbroken_since_);
   const Micros lateness = now - std::min(awaited_from, end);
-  if (from < unbroken_since_ && lateness <= delay_) return;
+  // The span in which a collector starts is never open, so even a punctual record can miss it.
+  if (lateness <= (from < unbroken_since_ ? delay_ : set_delay_)) return;
   metrics_
       .Counter("export_late_starts_total", "Records that came after a span of theirs was sealed.", labels_)
       .Increment();
+  if (lateness <= delay_) return;
   const Micros needed = lateness + kSpanLength;
   if (needed > kLongestDelay) {
     doubted_until_ = std::max(doubted_until_, now + std::min(2 * (now - awaited_from), kLongestDoubt));
     return Break(kTooLate, now);
   }
-  if (needed <= delay_) return;
   delay_ = needed;
   LogWarning("an exporter is slower than its delay_seconds",
              {{"exporter", labels_.begin()->second}, {"waiting_seconds", delay_ / kSecond}});
@@ -214,6 +215,13 @@ Progress Exporter::ProgressOf(SpanId span, Micros now) const {
   const bool all_past =
       std::ranges::all_of(streams_, [&](const auto& stream) { return stream.second.export_time >= due; });
   return all_past ? Progress::kWhole : Progress::kWaiting;
+}
+
+bool Exporter::IsSilentAbout(SpanId span, Micros now) const {
+  const Micros due = SpanStart(span + 1) + delay_;
+  return now >= due + kSpanLength && std::ranges::any_of(streams_, [&](const auto& stream) {
+           return stream.second.has_flows && stream.second.export_time < due;
+         });
 }
 
 bool Exporter::HasLostStream() const {

@@ -67,6 +67,8 @@ class Exporter {
 
   // Whole once every stream has run unbroken from before the span until `delay` after it.
   Progress ProgressOf(SpanId span, Micros now) const;
+  // Whether the span is overdue, and a stream of flows has sent nothing since it was due.
+  bool IsSilentAbout(SpanId span, Micros now) const;
 
   // Whether it has sent anything within the time in which traffic on its hosts would show.
   bool IsSending(Micros now) const;

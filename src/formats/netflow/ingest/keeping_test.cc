@@ -86,6 +86,36 @@ TEST_F(Keeping, ALostDatagramSpoilsOnlyTheSpansThatItCouldBelongToAndIsCounted) 
   EXPECT_FALSE(metrics_.OutsideProblems().contains("dropped exports"));
 }
 
+TEST_F(Keeping, ASilentExportersLastRecordsAreStoredUnsealedAndTheirSpanCanStillBeComplete) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  RunUntil(kT + 29 * kSecond, /*silent=*/0);
+  EXPECT_FALSE(batches_.contains({"b", kSpan}));
+  RunUntil(kT + 30 * kSecond, /*silent=*/0);
+  ASSERT_TRUE(batches_.contains({"b", kSpan}));
+  const Batch preview = batches_.extract({"b", kSpan}).mapped();
+  EXPECT_THAT(preview.flows, SizeIs(1));
+  EXPECT_FALSE(preview.header.seal);
+  NoteStored();
+
+  RunUntil(kT + 2 * kMinute, /*silent=*/0);
+  EXPECT_FALSE(batches_.contains({"b", kSpan}));
+  RunUntil(now_ + 2 * kSecond);
+  EXPECT_TRUE(Complete("b", kSpan));
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  EXPECT_NE(Sealed("b", kSpan).header.piece.boot, preview.header.piece.boot);
+}
+
+TEST_F(Keeping, APunctualExportersDelayStaysAfterACrash) {
+  RunUntil(kT + kSecond);
+  Start(true);
+  RunUntil(kT + 21 * kSecond);
+  Send(0, {{.start = kT + 2 * kSecond}});
+  RunUntil(kT + kMinute);
+  EXPECT_THAT(metrics_.Text(), testing::HasSubstr("export_delay_seconds{exporter=\"10.0.0.2\"} 20\n"));
+  EXPECT_THAT(metrics_.Text(), testing::Not(testing::HasSubstr("export_late_starts_total")));
+}
+
 TEST_F(Keeping, ALossSparesASpanThatOnlyWaitsForAnotherExporter) {
   RunUntil(kT + 20 * kSecond);
   RunUntil(kT + 40 * kSecond, /*silent=*/1);

@@ -100,7 +100,11 @@ Carry OpenPiece::Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter
     writer.Add(
         FlowRecord{.ends = attempt.first, .start = start, .direction = attempt.second, .refused = true});
   WriteCensus(writer, carry);
-  writer.Close({.gap = marks.incomplete});
+  if (marks.preview) {
+    writer.Flush();
+  } else {
+    writer.Close({.gap = marks.incomplete});
+  }
   return carry;
 }
 

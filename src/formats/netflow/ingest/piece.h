@@ -36,6 +36,7 @@ class OpenPiece {
     // Since the channels' starts are then not all known, the piece keeps none and only counts connections.
     bool untimed = false;
     bool incomplete = false;
+    bool preview = false;  // the writer is only flushed, so readers still wait for the span
   };
 
   void Inherit(const Carry& carry);

@@ -18,6 +18,7 @@ void Sealer::Add(Order order) {
     ++unstored_;
     return;
   }
+  if (order.preview) return;
   drops_.Add(Drop::kNoSecondCopy, order.chain.records);
   if (!order.chain.empty()) given_up_.push_back(order.chain);
 }
@@ -62,13 +63,15 @@ void Sealer::Seal(const Order& order, const PieceWriter::Sink& sink) {
   const uint64_t lost = log_.Read(order.chain, [&](const News& news) { piece_.Add(news); });
   if (order.next && piece_.has_refused())
     log_.Read(*order.next, [&](const News& news) { piece_.Foresee(news); });
-  drops_.Add(Drop::kDamagedLog, lost);
+  if (!order.preview) drops_.Add(Drop::kDamagedLog, lost);
   if (carried != carries_.end()) carries_.erase(carried);
   carries_.erase(carries_.begin(), carries_.lower_bound({order.id.span - kSpansCarried}));
 
   PieceWriter writer(order.id, Source::kExporter, sink);
   Carry carry = piece_.Seal(
-      order.id.span, {.untimed = order.untimed, .incomplete = order.incomplete || lost > 0}, sorter_, writer);
+      order.id.span,
+      {.untimed = order.untimed, .incomplete = order.incomplete || lost > 0, .preview = order.preview},
+      sorter_, writer);
   if (order.next) carries_[{order.id.span + 1, order.id.host, order.id.boot}] = std::move(carry);
 }
 
@@ -85,7 +88,7 @@ bool Sealer::SealSome(const PieceWriter::Sink& sink) {
       break;
     }
     records += order->chain.records;
-    sealed_.push_back(order->chain);
+    sealed_.push_back(order->preview ? Chain() : order->chain);
     const absl::MutexLock lock(&mutex_);
     orders_.pop_front();
   }

@@ -28,6 +28,7 @@ class Sealer {
     std::optional<Chain> next;  // what the host's next span has so far, if an order for that will follow
     bool untimed = false;
     bool incomplete = false;
+    bool preview = false;  // the piece gets no seal, and its records stay in the log for a later order
   };
 
   // The references must outlive it.
