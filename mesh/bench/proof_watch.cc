@@ -1,7 +1,6 @@
 #include "mesh/bench/proof_watch.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "engine/mapper/timestamps.h"
 #include "plumbing/base/clock.h"
@@ -23,6 +22,7 @@ ProofWatch::ProofWatch(std::unique_ptr<Control> control)
 void ProofWatch::Look() {
   const pb::VersionList newest = control_->ListVersions(kNewestVersion, 1);
   if (newest.versions().empty() || newest.versions(0).version() == version_) return;
+  const Micros found = SystemClock().Now();
   const std::shared_ptr<const pb::Map> map = control_->GetMap(kNewestVersion);
   const Micros now = SystemClock().Now();
   version_ = map->version();
@@ -36,15 +36,32 @@ void ProofWatch::Look() {
   std::ranges::sort(experiments);
   known_ = std::move(experiments);
   const std::scoped_lock lock(mutex_);
-  if (oldest < now) delays_s_.push_back(static_cast<double>(now - SpanStart(SpanOf(oldest))) / kSecond);
+  if (oldest == now) return;
+  const auto after_span = [&](Micros time) {
+    return static_cast<double>(time - SpanStart(SpanOf(oldest))) / kSecond;
+  };
+  timelines_.push_back({.round_s = after_span(oldest),
+                        .saved_s = after_span(InstantOf(map->published())),
+                        .found_s = after_span(found),
+                        .read_s = after_span(now)});
 }
 
 nlohmann::ordered_json ProofWatch::Figures() {
   const std::scoped_lock lock(mutex_);
-  nlohmann::ordered_json figures = {{"count", delays_s_.size()}, {"failed_reads", failures_}};
-  if (delays_s_.empty()) return figures;
-  figures["mean_s"] = std::reduce(delays_s_.begin(), delays_s_.end()) / static_cast<double>(delays_s_.size());
-  figures["max_s"] = std::ranges::max(delays_s_);
+  nlohmann::ordered_json figures = {{"count", timelines_.size()}, {"failed_reads", failures_}};
+  if (timelines_.empty()) return figures;
+  const auto mean = [&](double Timeline::*stage) {
+    double sum = 0;
+    for (const Timeline& timeline : timelines_) sum += timeline.*stage;
+    return sum / static_cast<double>(timelines_.size());
+  };
+  const Timeline worst = std::ranges::max(timelines_, {}, &Timeline::read_s);
+  figures["mean_s"] = mean(&Timeline::read_s);
+  figures["max_s"] = worst.read_s;
+  for (const auto& [name, stage] :
+       {std::pair("round_begun", &Timeline::round_s), std::pair("saved", &Timeline::saved_s),
+        std::pair("found", &Timeline::found_s)})
+    figures[name] = {{"mean_s", mean(stage)}, {"of_slowest_s", worst.*stage}};
   return figures;
 }
 

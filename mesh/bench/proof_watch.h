@@ -19,13 +19,21 @@ class ProofWatch {
   nlohmann::ordered_json Figures();
 
  private:
+  // Of a version's oldest new proof, from the end of its span.
+  struct Timeline {
+    double round_s = 0;  // its round begins
+    double saved_s = 0;  // the shards have saved, and the leader begins to publish
+    double found_s = 0;  // the client finds that there is a new version
+    double read_s = 0;
+  };
+
   void Look();
 
   std::unique_ptr<ripplemap::Control> control_;
   uint32_t version_ = 0;
   std::vector<size_t> known_;  // the hashes of the last version's experiments, in order
   std::mutex mutex_;
-  std::vector<double> delays_s_;
+  std::vector<Timeline> timelines_;
   int failures_ = 0;
   ripplemap::Repeater thread_;
 };
