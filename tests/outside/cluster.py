@@ -136,7 +136,7 @@ class Cluster:
             )
         if round_trip:  # only between nodes, since the judge would take a slow call for a held one
             self.links()
-            subprocess.Popen(["./wan", "links"])
+            subprocess.Popen(["chrt", "--fifo", "1", "./wan", "links"])  # or busy nodes cut every link
             time.sleep(0.5)
             sh(
                 "ip link set wan txqueuelen 10000 up; ip route add default dev wan table 100; ip rule add iif"
