@@ -12,6 +12,7 @@ namespace {
 void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
   if (part.has_own_clients()) whole.mutable_own_clients()->Swap(part.mutable_own_clients());
+  if (!part.pulses().empty()) whole.mutable_pulses()->Swap(part.mutable_pulses());
   if (whole.on_replies().empty()) return whole.mutable_on_replies()->Swap(part.mutable_on_replies());
   absl::flat_hash_map<HostId, pb::InstancePlan::ReplyRule*> by_client;
   for (pb::InstancePlan::ReplyRule& rule : *whole.mutable_on_replies()) by_client[rule.client_host()] = &rule;

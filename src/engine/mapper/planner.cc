@@ -62,6 +62,14 @@ void Planner::SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& cata
   SetReplyRules(id, RepliesAskedFor(mine, catalog), catalog);
 }
 
+void Planner::SetPulses(ServiceId service, std::span<const pb::PulseOrder> orders, const Catalog& catalog) {
+  pb::InstancePlan plan;
+  plan.mutable_pulses()->Assign(orders.begin(), orders.end());
+  const std::string bytes = plan.SerializeAsString();
+  if (std::exchange(pulses_[service], bytes) == bytes) return;
+  for (const HostId host : catalog.HostsOf(service)) hosts_[host].due = true;
+}
+
 void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
   std::map<ServiceId, pb::InstancePlan> instances;
   absl::btree_set<uint32_t> ports;
@@ -175,6 +183,7 @@ std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {
     if (shard_.Has(service)) {
       AppendField(pb::InstancePlan::kOwnClientsFieldNumber,
                   OwnClientsOf(service, id, catalog).SerializeAsString(), rules);
+      if (const auto pulses = pulses_.find(service); pulses != pulses_.end()) rules += pulses->second;
     }
     if (rules.empty()) continue;
     name.set_service(service);

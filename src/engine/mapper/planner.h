@@ -30,6 +30,8 @@ class Planner {
   void SetCatalog(const Catalog& catalog);
   // Replaces the host's wishes with those in `wishes` that are this shard's.
   void SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog);
+  // Replaces the orders of one of this shard's services. They last through changes of the catalog.
+  void SetPulses(ServiceId service, std::span<const pb::PulseOrder> orders, const Catalog& catalog);
   void NoteHeard(HostId host) { hosts_[host].heard = hosts_[host].reports = true; }
   // A serialized Wishes.
   const std::string& wishes(HostId host) const { return hosts_[host].wishes; }
@@ -66,6 +68,7 @@ class Planner {
 
   Shard shard_;
   std::vector<Host> hosts_;
+  absl::btree_map<ServiceId, std::string> pulses_;  // InstancePlans with orders alone
 };
 
 }  // namespace ripplemap

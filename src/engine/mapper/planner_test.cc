@@ -48,6 +48,21 @@ TEST_F(Planning, APlanHasTheCatalogsLongestRequest) {
   EXPECT_EQ(fronts_[kApp].longest_request_ms(), 2500U);
 }
 
+TEST_F(Planning, EveryInstanceGetsItsServicesPulseOrdersUntilTheyAreTakenBack) {
+  Round({kApp, kEdge});
+  std::vector<pb::PulseOrder> orders(2);
+  orders[1].set_odds(500);
+  planner_.SetPulses(kFront, orders, catalog_);
+  Round({kApp, kEdge});
+  for (const HostId host : {kApp, kEdge}) {
+    ASSERT_EQ(fronts_[host].pulses_size(), 2);
+    EXPECT_EQ(fronts_[host].pulses(1).odds(), 500U);
+  }
+  planner_.SetPulses(kFront, {}, catalog_);
+  Round({kApp, kEdge});
+  EXPECT_THAT(fronts_[kEdge].pulses(), IsEmpty());
+}
+
 TEST_F(Planning, AnInstanceIsLeftAloneUntilItsOwnShardHasSpoken) {
   EXPECT_TRUE(JoinShares(BarePlan(catalog_, kApp)).instances(0).own_clients().all());
   Round({kApp, kEdge});

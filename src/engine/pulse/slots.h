@@ -36,6 +36,7 @@ struct PulseLog {
     uint32_t held_us = 0;   // over all of them
   };
   uint16_t odds = 0;
+  uint32_t coin_id = 0;   // the same at instances that flip the same coins
   uint32_t requests = 0;  // without the turns of handshakes
   PulseCosts costs;
   std::bitset<kSlotsPerSpan> took_part;

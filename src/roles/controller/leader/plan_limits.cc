@@ -75,7 +75,10 @@ void PlanLimits::Apply(pb::HostPlan& plan) const {
 
 void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
   if (!spared_addresses_) {
-    for (pb::InstancePlan& instance : *plan.mutable_instances()) instance.clear_on_requests();
+    for (pb::InstancePlan& instance : *plan.mutable_instances()) {
+      instance.clear_on_requests();
+      instance.clear_pulses();
+    }
     return;
   }
   plan.set_spared_clients(*spared_addresses_);
