@@ -20,11 +20,13 @@ def kill_in_turn(shop: Shop, deployment: Deployment, services: Iterable[str]) ->
         named = {row["service"] for row in affected}
         named_as_waiting = {row["service"] for row in affected if row["dependence"] == "waits"}
         shop.kill(service)
-        failed = shop.failing() - {service}
+        errors = shop.failing()
+        failed = errors.keys() - {service}
         shop.start(service)
         shop.await_health()
         outcomes[service] = {
             "failed": sorted(failed),
+            "errors": errors,
             "named": sorted(named),
             "named_as_waiting": sorted(named_as_waiting),
             "failed_but_not_named": sorted(failed - named),

@@ -1,4 +1,4 @@
-"""Sends a few requests to each service that calls another, and prints a JSON list of those that fail any."""
+"""Sends a few requests to each service that calls another, and prints as JSON the errors of those that fail."""
 
 import json
 import ssl
@@ -39,13 +39,13 @@ def ask_tax() -> None:
         channel.unary_unary("/Tax/Rate")(b"1", timeout=TIMEOUT_S)
 
 
-def fails(request: Callable[[], None]) -> bool:
+def first_error(request: Callable[[], None]) -> str:
     try:
         for _ in range(REQUESTS):
             request()
-    except (OSError, psycopg2.Error, grpc.RpcError):
-        return True
-    return False
+    except (OSError, psycopg2.Error, grpc.RpcError) as error:
+        return repr(error)
+    return ""
 
 
 def main() -> None:
@@ -54,8 +54,8 @@ def main() -> None:
     requests |= {"pooler": ask_pooler, "tax": ask_tax}
     del requests["queue"], requests["notifier"]  # nobody gets an answer from them
     with ThreadPoolExecutor(len(requests)) as threads:
-        failed = threads.map(fails, requests.values())
-        print(json.dumps([name for name, failure in zip(requests, failed) if failure]))
+        errors = threads.map(first_error, requests.values())
+        print(json.dumps({name: error for name, error in zip(requests, errors) if error}))
 
 
 if __name__ == "__main__":

@@ -124,9 +124,9 @@ class Shop:
             os.killpg(process.pid, signal.SIGQUIT if name in stack.DATABASES else signal.SIGKILL)
             process.wait()
 
-    def failing(self) -> set[str]:
-        """The services that fail a request of their own now."""
-        return set(json.loads(self._network.run(USERS_HOST, sys.executable, "-B", SOURCE / "probe.py")))
+    def failing(self) -> dict[str, str]:
+        """The services that fail a request of their own now, each with its error."""
+        return dict(json.loads(self._network.run(USERS_HOST, sys.executable, "-B", SOURCE / "probe.py")))
 
     def await_health(self) -> None:
         def require_health() -> None:

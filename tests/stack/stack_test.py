@@ -4,6 +4,7 @@ import json
 import math
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -29,8 +30,10 @@ def complaints(logs: Path) -> str:
 
 class StackTest(unittest.TestCase):
     def test_maps_real_servers_without_harming_them(self) -> None:
-        out = Path(self.enterContext(tempfile.TemporaryDirectory()))
         programs = Path(os.environ.get("BIN_DIR", BIN_DIR))
+        failed_runs = programs.parent / "failed-runs"
+        failed_runs.mkdir(exist_ok=True)
+        out = Path(tempfile.mkdtemp(prefix="stack-", dir=failed_runs))
         options = [f"--{name}={programs / name}" for name in ("ripplemap", "ripplemesh")]
         options += [f"--seconds={LONGEST_RUN_S}", "--period=5", f"--enough={CALLS_WANTED}"]
         options += ["--kill", *KILLED]
@@ -45,10 +48,11 @@ class StackTest(unittest.TestCase):
         self.assertEqual(report["perimeter"], {"cut": [], "blocks_a_new_call": True})
         self.assertIn("gateway", report["kills"]["products-db"]["failed"])
         for killed, outcome in report["kills"].items():
-            self.assertEqual(outcome["failed_but_not_named"], [], killed)
-            self.assertEqual(outcome["wrongly_named_as_waiting"], [], killed)
+            self.assertEqual(outcome["failed_but_not_named"], [], (killed, outcome))
+            self.assertEqual(outcome["wrongly_named_as_waiting"], [], (killed, outcome))
         self.assertGreater(report["requests"], 0)
         self.assertEqual(report["failures"], [], complaints(out / "logs"))
+        shutil.rmtree(out)
 
 
 if __name__ == "__main__":
