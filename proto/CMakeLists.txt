@@ -1,4 +1,5 @@
-ripple_proto(catalog)
+ripple_proto(lease)
+ripple_proto(catalog DEPS lease)
 ripple_proto(plan DEPS catalog)
 ripple_proto(evidence)
 ripple_proto(map DEPS catalog)

@@ -71,10 +71,11 @@ void Apply(const Options& options) {
   const pb::Catalog current = control->GetCatalog();
   std::vector<std::string> dropped;
   for (const auto& host : current.hosts()) {
-    if (!host.retired() && wanted.FindHost(host.name()) == kNoHost) dropped.push_back(host.name());
+    if (!host.retired() && host.source().empty() && wanted.FindHost(host.name()) == kNoHost)
+      dropped.push_back(host.name());
   }
   for (const auto& service : current.services()) {
-    if (!service.retired() && wanted.FindService(service.name()) == kNoService)
+    if (!service.retired() && service.source().empty() && wanted.FindService(service.name()) == kNoService)
       dropped.push_back(service.name());
   }
   if (!dropped.empty() && !options.retire) {

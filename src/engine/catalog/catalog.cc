@@ -2,332 +2,204 @@
 
 #include <algorithm>
 
-#include "plumbing/base/error.h"
+#include "engine/catalog/lease_book.h"
 
 namespace ripplemap {
 namespace {
 
-using Listener = pb::Catalog::Listener;
-
-constexpr Address kEveryAddress;
-
-template <typename Index, typename Key>
-uint32_t Lookup(const Index& index, const Key& key, uint32_t missing) {
-  const auto found = index.find(key);
-  return found == index.end() ? missing : found->second;
+const LeaseIndex::Service* LeasesOf(const Catalog& catalog, ServiceId id) {
+  const LeaseIndex::Service* entry = catalog.leases() ? catalog.leases()->services.Find(id) : nullptr;
+  return entry != nullptr && entry->workload ? entry : nullptr;
 }
 
-template <typename Item>
-void AddOnce(std::vector<Item>& list, const Item& item) {
-  if (std::ranges::find(list, item) == list.end()) list.push_back(item);
+const LeaseIndex::Host* LeasesOn(const Catalog& catalog, HostId id) {
+  return catalog.leases() ? catalog.leases()->hosts.Find(id) : nullptr;
 }
 
-ServiceSocket ReadSocket(const std::string& service, const Listener& listener) {
-  if (listener.port() == 0 || listener.port() > std::numeric_limits<uint16_t>::max()) {
-    throw Error("service \"{}\": port: {} is not between 1 and 65535", service, listener.port());
-  }
-  const auto address = listener.address().empty() ? kEveryAddress : Address::Parse(listener.address());
-  if (!address)
-    throw Error("service \"{}\": address: \"{}\" is not an IP address", service, listener.address());
-  if (listener.shared() && (*address == kEveryAddress || address->IsLoopback() || !listener.host().empty())) {
-    throw Error("service \"{}\": shared port {} needs an address that other hosts can reach, and no host",
-                service, listener.port());
-  }
-  return {.address = *address,
-          .port = static_cast<uint16_t>(listener.port()),
-          .protocol = listener.protocol(),
-          .shared = listener.shared()};
-}
-
-void CheckProgram(const pb::Catalog::Service& service) {
-  const pb::Catalog::Program& program = service.program();
-  const int names = !program.unit().empty() + !program.container().empty() + !program.command().empty();
-  if (names > 1) throw Error("service \"{}\": give only one of unit, container and command", service.name());
-  if (names == 0 && service.port() == 0 && service.listeners().empty()) {
-    throw Error("service \"{}\" has no port. Give it one, or name its unit, container or command",
-                service.name());
+void AddGateways(const pb::SourceHost* node, std::vector<Address>& addresses) {
+  if (node == nullptr) return;
+  for (const std::string& text : node->gateways()) {
+    if (const auto address = Address::Parse(text)) addresses.push_back(*address);
   }
 }
 
-// systemd-resolved listens at these beside a host's DNS server. `catalog discover` gives it a bare port, and
-// a name that starts so.
-constexpr std::string_view kResolver = "systemd-resolve";
-
-bool IsResolverStub(const Destination& to) {
-  return to.port == 53 &&
-         (to.address == Address::FromV4(0x7f000035) || to.address == Address::FromV4(0x7f000036));
+// Of all services, for kNoService.
+std::vector<Address> PodAddresses(InstanceLeases leases, ServiceId service) {
+  std::vector<Address> addresses;
+  for (const auto& lease : leases) {
+    if (lease->term.open() && (service == kNoService || service == lease->service))
+      std::ranges::copy(lease->addresses, std::back_inserter(addresses));
+  }
+  std::ranges::sort(addresses);
+  return addresses;
 }
 
 }  // namespace
 
-std::vector<Destination> DestinationsOf(const ServiceSocket& socket) {
-  std::vector<Destination> list;
-  if (socket.protocol != Listener::UDP) list.push_back({socket.address, socket.port, false});
-  if (socket.protocol != Listener::TCP) list.push_back({socket.address, socket.port, true});
-  return list;
+Catalog::Catalog(pb::Catalog data) : listed_(std::make_shared<const ListedCatalog>(std::move(data))) {
+  if (!listed_->data().has_leases()) return;
+  LeaseBook book(*this);
+  book.Apply(listed_->data().leases());
+  leases_ = book.catalog()->leases();
 }
 
-Catalog::Catalog(pb::Catalog data)
-    : data_(std::move(data)),
-      hosts_of_(data_.services_size()),
-      services_on_(data_.hosts_size()),
-      addresses_of_(data_.hosts_size()),
-      containers_of_(data_.hosts_size()),
-      sockets_from_afar_(data_.services_size()) {
-  for (HostId id = 0; id < host_count(); ++id) {
-    if (!host(id).retired()) IndexHost(id);
-  }
-  for (ServiceId id = 0; id < service_count(); ++id) {
-    if (!service(id).retired()) IndexService(id);
-  }
-  for (ServiceId id = 0; id < service_count(); ++id) ExpandSockets(id);
+Catalog Catalog::During(Micros from, Micros until) const {
+  Catalog copy = *this;
+  copy.time_ = {from, until};
+  return copy;
 }
 
-void Catalog::IndexHost(HostId id) {
-  const std::string& name = host(id).name();
-  if (!host_by_name_.emplace(name, id).second) throw Error("hosts: \"{}\" is listed twice", name);
-  for (const std::string& text : host(id).addresses()) {
-    const auto address = Address::Parse(text);
-    if (!address) throw Error("host \"{}\": addresses: \"{}\" is not an IP address", name, text);
-    const HostId owner = host_by_address_.emplace(*address, id).first->second;
-    if (owner != id) {
-      throw Error("host \"{}\": addresses: {} also belongs to \"{}\"", name, text, host(owner).name());
-    }
-    AddOnce(addresses_of_[id], *address);
-  }
-}
-
-void Catalog::IndexService(ServiceId id) {
-  const pb::Catalog::Service& entry = service(id);
-  const std::string& name = entry.name();
-  if (!service_by_name_.emplace(name, id).second) throw Error("services: \"{}\" is listed twice", name);
-  CheckProgram(entry);
-  for (const std::string& host_name : entry.hosts()) {
-    const HostId on = FindHost(host_name);
-    if (on == kNoHost) throw Error("service \"{}\": hosts: there is no host \"{}\"", name, host_name);
-    if (!sockets_of_.try_emplace({id, on}).second) {
-      throw Error("service \"{}\": hosts: \"{}\" is listed twice", name, host_name);
-    }
-    hosts_of_[id].push_back(on);
-    services_on_[on].push_back(id);
-  }
-  if (entry.port() != 0) {
-    Listener listener;
-    listener.set_port(entry.port());
-    IndexListener(id, listener);
-  }
-  for (const Listener& listener : entry.listeners()) IndexListener(id, listener);
-}
-
-void Catalog::IndexListener(ServiceId id, const Listener& listener) {
-  const ServiceSocket socket = ReadSocket(service(id).name(), listener);
-  if (socket.shared) IndexShared(id, socket);
-  for (const HostId on : socket.shared ? HostsOf(id) : HostsOfListener(id, listener, socket.address)) {
-    IndexSocket(id, on, socket);
-  }
-}
-
-std::span<const HostId> Catalog::HostsOfListener(ServiceId id, const Listener& listener,
-                                                 const Address& address) const {
-  const std::string& name = service(id).name();
-  const std::span<const HostId> hosts = HostsOf(id);
-  const HostId owner = Lookup(host_by_address_, address, kNoHost);
-  if (listener.host().empty() && owner == kNoHost) {
-    if (address == kEveryAddress || address.IsLoopback() || hosts.size() < 2) return hosts;
-    throw Error(
-        "service \"{}\": address: {} is no host's address. Name the host that has this container, or mark "
-        "the "
-        "address as shared",
-        name, listener.address());
-  }
-  const std::string& host_name = listener.host().empty() ? host(owner).name() : listener.host();
-  const auto on = std::ranges::find(hosts, FindHost(host_name));
-  if (on == hosts.end()) {
-    throw Error("service \"{}\": port {} is on \"{}\", which is not one of the service's hosts", name,
-                listener.port(), host_name);
-  }
-  if (owner != kNoHost && owner != *on) {
-    throw Error("service \"{}\": address: {} belongs to \"{}\", not to \"{}\"", name, listener.address(),
-                host(owner).name(), host_name);
-  }
-  return {on, 1};
-}
-
-void Catalog::IndexShared(ServiceId id, const ServiceSocket& socket) {
-  for (const Destination& to : DestinationsOf(socket)) {
-    const ServiceId user = service_by_shared_.emplace(to, id).first->second;
-    if (user == id) continue;
-    throw Error("service \"{}\": port: {} on {} is already used by \"{}\"", service(id).name(), to.port,
-                to.address.ToString(), service(user).name());
-  }
-}
-
-void Catalog::IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket) {
-  for (const Destination& to : DestinationsOf(socket)) {
-    const ServiceId user = service_by_socket_.emplace(std::pair(on, to), id).first->second;
-    if (user == id) continue;
-    throw Error("service \"{}\": port: {} on \"{}\" is already used by \"{}\"", service(id).name(), to.port,
-                host(on).name(), service(user).name());
-  }
-  AddOnce(sockets_of_[{id, on}], socket);
-  const Address& address = socket.address;
-  if (socket.shared || address == kEveryAddress || address.IsLoopback() ||
-      host_by_address_.contains(address)) {
-    return;
-  }
-  if (!containers_.emplace(on, address).second) return;
-  containers_of_[on].push_back(address);
-  if (const auto [entry, added] = host_by_container_.emplace(address, on); !added) entry->second = kNoHost;
-}
-
-Catalog Catalog::WithRetiredHosts() const {
-  Catalog earlier = *this;
-  for (HostId id = 0; id < host_count(); ++id) {
-    for (const std::string& text : host(id).addresses()) {
-      const std::optional<Address> address = Address::Parse(text);
-      if (address && !IsContainers(*address)) earlier.host_by_address_.try_emplace(*address, id);
-    }
-  }
-  return earlier;
+Catalog Catalog::WithLeases(std::shared_ptr<const LeaseIndex> leases) const {
+  Catalog copy = *this;
+  copy.leases_ = std::move(leases);
+  return copy;
 }
 
 Catalog Catalog::WithoutDisputed(const Catalog& other) const {
-  Catalog agreed = *this;
-  const auto erase_disputed = [](auto& ours, const auto& theirs) {
-    absl::erase_if(
-        ours, [&](const auto& entry) { return Lookup(theirs, entry.first, entry.second) != entry.second; });
-  };
-  erase_disputed(agreed.host_by_address_, other.host_by_address_);
-  erase_disputed(agreed.host_by_container_, other.host_by_container_);
-  erase_disputed(agreed.service_by_shared_, other.service_by_shared_);
-  for (const auto& [instance, sockets] : sockets_of_) {
-    const auto [id, on] = instance;
-    for (const ServiceSocket& socket : sockets) {
-      for (const Destination& to : DestinationsOf(socket)) {
-        const ServiceId theirs = other.FindService(on, to);
-        if (theirs != kNoService && theirs != id) agreed.disputed_.emplace(on, to);
-      }
-    }
-    if (!service(id).has_program()) continue;
-    const std::string program = service(id).program().SerializeAsString();
-    for (const ServiceId rival : other.ServicesOn(on)) {
-      if (rival != id && other.service(rival).program().SerializeAsString() == program)
-        agreed.data_.mutable_services(static_cast<int>(id))->clear_program();
-    }
-  }
-  return agreed;
+  Catalog copy = *this;
+  copy.listed_ = std::make_shared<const ListedCatalog>(listed_->WithoutDisputed(*other.listed_));
+  return copy;
 }
 
-HostId Catalog::FindHost(const std::string& name) const { return Lookup(host_by_name_, name, kNoHost); }
+Catalog Catalog::WithRetiredHosts() const {
+  Catalog copy = *this;
+  copy.listed_ = std::make_shared<const ListedCatalog>(listed_->WithRetiredHosts());
+  return copy;
+}
 
-ServiceId Catalog::FindService(const std::string& name) const {
-  return Lookup(service_by_name_, name, kNoService);
+std::span<const HostId> Catalog::HostsOf(ServiceId id) const {
+  const LeaseIndex::Service* entry = LeasesOf(*this, id);
+  return entry == nullptr ? listed_->HostsOf(id) : entry->hosts;
+}
+
+std::span<const ServiceId> Catalog::ServicesOn(HostId id) const {
+  const LeaseIndex::Host* entry = LeasesOn(*this, id);
+  return entry == nullptr ? listed_->ServicesOn(id) : entry->services;
+}
+
+const pb::Workload* Catalog::WorkloadOf(ServiceId id) const {
+  const LeaseIndex::Service* entry = LeasesOf(*this, id);
+  return entry == nullptr ? nullptr : entry->workload.get();
+}
+
+const pb::SourceHost* Catalog::NodeOf(HostId id) const {
+  const LeaseIndex::Host* entry = LeasesOn(*this, id);
+  return entry == nullptr ? nullptr : entry->node.get();
+}
+
+InstanceLeases Catalog::InstancesOf(ServiceId id) const {
+  const LeaseIndex::Service* entry = LeasesOf(*this, id);
+  return entry == nullptr ? InstanceLeases() : entry->leases;
+}
+
+InstanceLeases Catalog::InstancesOn(HostId id) const {
+  const LeaseIndex::Host* entry = LeasesOn(*this, id);
+  return entry == nullptr ? InstanceLeases() : entry->leases;
+}
+
+std::string_view Catalog::WhyUnvouched(ServiceId id) const {
+  const pb::Workload* workload = WorkloadOf(id);
+  return workload == nullptr ? std::string_view() : leases_->WhyUnvouched(workload->source(), time_);
 }
 
 HostId Catalog::FindHost(const Address& address) const {
-  const HostId owner = Lookup(host_by_address_, address, kNoHost);
-  return owner != kNoHost ? owner : Lookup(host_by_container_, address, kNoHost);
+  const HostId host = listed_->FindHost(address);
+  return host != kNoHost || !leases_ ? host : leases_->FindHost(address, kNoHost, time_);
 }
 
 HostId Catalog::FindHost(const Address& address, HostId seen_on) const {
-  if (address.IsLoopback()) return seen_on;
-  const HostId owner = FindHost(address);
-  return owner == kNoHost && containers_.contains({seen_on, address}) ? seen_on : owner;
+  const HostId host = listed_->FindHost(address, seen_on);
+  return host != kNoHost || !leases_ ? host : leases_->FindHost(address, seen_on, time_);
+}
+
+ServiceId Catalog::FindLessee(const Address& address, HostId seen_on) const {
+  const InstanceLease* lease = leases_ ? leases_->FindLease(address, seen_on, time_).entry : nullptr;
+  return lease == nullptr ? kNoService : lease->service;
+}
+
+bool Catalog::ChangesHands(const Address& address, HostId seen_on) const {
+  return leases_ && leases_->FindLease(address, seen_on, time_).disputed;
 }
 
 ServiceId Catalog::FindService(HostId host, const Destination& to) const {
-  if (!disputed_.empty() && disputed_.contains({host, to})) return kNoService;
-  const ServiceId named = Lookup(service_by_socket_, std::pair(host, to), kNoService);
-  if (named != kNoService) return named;
-  if (!to.address.IsLoopback() && Lookup(host_by_address_, to.address, kNoHost) != host) return kNoService;
-  const ServiceId bare =
-      Lookup(service_by_socket_, std::pair(host, Destination{kEveryAddress, to.port, to.udp}), kNoService);
-  return bare != kNoService && IsResolverStub(to) && !service(bare).name().starts_with(kResolver) ? kNoService
-                                                                                                  : bare;
+  const ServiceId service = listed_->FindService(host, to);
+  if (service != kNoService || !leases_) return service;
+  if (to.address == Address() || listed_->FindHost(to.address, host) == host)
+    return IsContainers(to.address) ? kNoService : leases_->FindAtHostPort(host, to, time_);
+  const InstanceLease* lease = leases_->FindLease(to.address, host, time_).entry;
+  return lease != nullptr && lease->host == host ? lease->service : kNoService;
 }
 
 Catalog::Server Catalog::FindServer(HostId caller, const Destination& to) const {
-  if (const ServiceId shared = Lookup(service_by_shared_, to, kNoService); shared != kNoService) {
-    return {.host = HostsOf(shared).size() == 1 ? HostsOf(shared).front() : kNoHost, .service = shared};
-  }
+  const Server listed = listed_->FindServer(caller, to);
+  if (listed.service != kNoService || !leases_) return listed;
+  if (const LeaseIndex::Share* share = leases_->FindShare(to, caller, time_);
+      share != nullptr && to.address != Address())
+    return {.service = share->service};
   const HostId on = FindHost(to.address, caller);
-  return {.host = on, .service = on == kNoHost ? kNoService : FindService(on, to)};
+  if (on == kNoHost) return {};
+  if (listed.host != kNoHost) {
+    const LeaseIndex::Share* node_port = leases_->FindShare({.port = to.port, .udp = to.udp}, on, time_);
+    if (node_port != nullptr && node_port->source == leases_->SourceOf(on))
+      return {.service = node_port->service};
+  }
+  return {.host = on, .service = FindService(on, to)};
+}
+
+uint16_t Catalog::TargetPort(ServiceId id, const Destination& to) const {
+  if (!leases_) return to.port;
+  const bool is_hosts = listed_->FindHost(to.address) != kNoHost;
+  const auto* shares = leases_->shares.Find({is_hosts ? Address() : to.address, to.port, to.udp});
+  if (shares == nullptr) return to.port;
+  const auto share = std::ranges::find(*shares, id, &LeaseIndex::Share::service);
+  return share == shares->end() || share->target_port == 0 ? to.port : share->target_port;
 }
 
 std::vector<uint16_t> Catalog::PortsOf(ServiceId id) const {
-  std::vector<uint16_t> own;
-  std::vector<uint16_t> shared;
-  if (service(id).port() != 0) own.push_back(static_cast<uint16_t>(service(id).port()));
-  for (const Listener& listener : service(id).listeners()) {
-    AddOnce(listener.shared() ? shared : own, static_cast<uint16_t>(listener.port()));
-  }
-  return own.empty() ? shared : own;
-}
-
-std::vector<Address> Catalog::OwnAddresses(HostId id) const {
-  static const Address kLoopbacks[] = {*Address::Parse("127.0.0.1"), *Address::Parse("::1")};
-  std::vector<Address> addresses = addresses_of_[id];
-  for (const Address& loopback : kLoopbacks) AddOnce(addresses, loopback);
-  return addresses;
-}
-
-std::vector<ServiceSocket> Catalog::Expand(ServiceId id, HostId host,
-                                           std::span<const ServiceSocket> listed) const {
-  std::vector<ServiceSocket> sockets;
-  for (const ServiceSocket& socket : listed) {
-    if (socket.address != kEveryAddress) {
-      AddOnce(sockets, socket);
-      continue;
-    }
-    for (const Address& address : OwnAddresses(host)) {
-      // Another service may have named this address, for one protocol or both.
-      const auto takes = [&](bool udp) {
-        return socket.protocol != (udp ? Listener::TCP : Listener::UDP) &&
-               FindService(host, {address, socket.port, udp}) == id;
-      };
-      const bool tcp = takes(false);
-      const bool udp = takes(true);
-      if (!tcp && !udp) continue;
-      const Listener::Protocol protocol = !tcp ? Listener::UDP : udp ? Listener::BOTH : Listener::TCP;
-      AddOnce(sockets, {.address = address, .port = socket.port, .protocol = protocol});
-    }
-  }
-  return sockets;
-}
-
-bool Catalog::IsReachedFromAfar(const ServiceSocket& socket) const {
-  return socket.shared || FindHost(socket.address, kNoHost) != kNoHost;
-}
-
-void Catalog::ExpandSockets(ServiceId id) {
-  for (const HostId on : HostsOf(id)) {
-    std::vector<ServiceSocket>& sockets = sockets_of_.at({id, on});
-    sockets = Expand(id, on, sockets);
-    for (const ServiceSocket& socket : sockets) {
-      const bool listed_already = socket.shared && on != HostsOf(id).front();
-      if (!listed_already && IsReachedFromAfar(socket)) sockets_from_afar_[id].push_back(socket);
-    }
-  }
+  const LeaseIndex::Service* entry = LeasesOf(*this, id);
+  if (entry == nullptr) return listed_->PortsOf(id);
+  std::vector<uint16_t> ports;
+  const auto add = [&](const pb::WorkloadPort& port) {
+    if (std::ranges::count(ports, port.port()) == 0) ports.push_back(static_cast<uint16_t>(port.port()));
+  };
+  std::ranges::for_each(entry->workload->ports(), add);
+  if (!ports.empty()) return ports;
+  for (const auto& lease : entry->leases) std::ranges::for_each(lease->data.host_ports(), add);
+  return ports;
 }
 
 std::span<const ServiceSocket> Catalog::InstanceSockets(ServiceId id, HostId host) const {
-  const auto found = sockets_of_.find({id, host});
-  return found == sockets_of_.end() ? std::span<const ServiceSocket>() : found->second;
+  if (const LeaseIndex::Host* entry = LeasesOn(*this, host)) {
+    if (const auto found = entry->sockets.find(id); found != entry->sockets.end()) return found->second;
+  }
+  return listed_->InstanceSockets(id, host);
 }
 
 std::vector<ServiceSocket> Catalog::ServerSockets(ServiceId id, HostId caller) const {
-  std::vector<ServiceSocket> sockets = sockets_from_afar_[id];
-  for (const ServiceSocket& socket : InstanceSockets(id, caller)) {
-    if (!IsReachedFromAfar(socket)) sockets.push_back(socket);
+  if (WorkloadOf(id) == nullptr) return listed_->ServerSockets(id, caller);
+  std::vector<ServiceSocket> sockets;
+  for (const HostId on : HostsOf(id)) {
+    for (const ServiceSocket& socket : InstanceSockets(id, on)) {
+      if (on == caller || !socket.address.IsLoopback()) sockets.push_back(socket);
+    }
   }
   return sockets;
 }
 
 std::vector<Address> Catalog::ClientAddresses(HostId client, HostId server) const {
-  std::vector<Address> addresses = client == server ? OwnAddresses(client) : addresses_of_[client];
-  for (const Address& container : containers_of_[client]) {
-    if (FindHost(container, server) == client) addresses.push_back(container);
-  }
+  std::vector<Address> addresses = listed_->ClientAddresses(client, server);
+  AddGateways(NodeOf(client), addresses);
+  std::ranges::copy(PodAddresses(InstancesOn(client), kNoService), std::back_inserter(addresses));
+  return addresses;
+}
+
+std::vector<Address> Catalog::CallerAddresses(ServiceId caller, HostId client, HostId server) const {
+  std::vector<Address> addresses = PodAddresses(InstancesOn(client), caller);
+  // A call that leaves its cluster is usually masqueraded, and so is a pod's call that comes back to it.
+  const bool as_host =
+      addresses.empty() || (server != kNoHost && leases_->SourceOf(server) != leases_->SourceOf(client));
+  if (as_host) std::ranges::copy(listed_->ClientAddresses(client, server), std::back_inserter(addresses));
+  if (as_host || client == server) AddGateways(NodeOf(client), addresses);
   return addresses;
 }
 

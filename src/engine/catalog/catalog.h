@@ -1,143 +1,130 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
-#include <compare>
-#include <cstdint>
-#include <limits>
+#include <memory>
 #include <span>
 #include <string>
-#include <utility>
+#include <string_view>
 #include <vector>
 
-#include "plumbing/base/address.h"
-#include "proto/catalog.pb.h"
+#include "engine/catalog/listed.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 
-using HostId = uint32_t;
-using ServiceId = uint32_t;
-inline constexpr HostId kNoHost = std::numeric_limits<HostId>::max();
-inline constexpr ServiceId kNoService = std::numeric_limits<ServiceId>::max();
+// From `start` until just before `end`.
+struct LeaseTerm {
+  static constexpr Micros kOpen = std::numeric_limits<Micros>::max();
 
-// Where a request is sent.
-struct Destination {
-  Address address;  // all zero stands for every address of a host
-  uint16_t port = 0;
-  bool udp = false;
+  Micros start = 0;
+  Micros end = kOpen;
 
-  friend auto operator<=>(const Destination&, const Destination&) = default;
-  template <typename H>
-  friend H AbslHashValue(H state, const Destination& to) {
-    return H::combine(std::move(state), to.address, to.port, to.udp);
+  template <typename Message>
+  static LeaseTerm Of(const Message& entry) {
+    return {entry.start_us(), entry.end_us() == 0 ? kOpen : entry.end_us()};
   }
+  bool open() const { return end == kOpen; }
+  bool Overlaps(const LeaseTerm& other) const { return start < other.end && other.start < end; }
 };
 
-// One address and port on which a service takes requests.
-struct ServiceSocket {
-  Address address;
-  uint16_t port = 0;
-  pb::Catalog::Listener::Protocol protocol = pb::Catalog::Listener::BOTH;
-  bool shared = false;  // it leads to any of the service's instances
-
-  friend auto operator<=>(const ServiceSocket&, const ServiceSocket&) = default;
+// An instance of a leased service.
+struct InstanceLease {
+  ServiceId service = kNoService;
+  HostId host = kNoHost;
+  LeaseTerm term;
+  std::vector<Address> addresses;
+  pb::WorkloadInstance data;
 };
+using InstanceLeases = std::span<const std::shared_ptr<const InstanceLease>>;
 
-// One for each of its protocols.
-std::vector<Destination> DestinationsOf(const ServiceSocket& socket);
+struct LeaseIndex;
 
-// An indexed catalog. Immutable, so any thread may read it. IDs are dense, and keep their meaning from
-// one catalog version to the next. A retired host or service has no instances, and no lookup finds it.
-//
-// A listener without an address covers loopback and the addresses that the catalog gives its host, unless
-// another listener names one of them. A listener's address that is no host's is a container's. Several hosts
-// may have a container at the same address, which then means something only on each of those hosts.
+// A version of the catalog, with the leases that place its sources' services. Immutable, so any thread may
+// read it, and cheap to copy. IDs are dense, and keep their meaning from one catalog version to the next. A
+// retired host or service has no instances, and no lookup finds it. What the version lists wins over a lease.
 class Catalog {
  public:
-  // Who answers a request. A shared address has a service, but a host only if there is just one instance.
-  struct Server {
-    HostId host = kNoHost;
-    ServiceId service = kNoService;
-  };
+  using Server = ListedCatalog::Server;
 
   // Throws Error if a name, an address or a socket is used twice, or a service can't be placed.
   explicit Catalog(pb::Catalog data);
 
+  // A copy whose lookups by address go by the leases of that time, and not by those that are open. An address
+  // that two services had then names neither.
+  Catalog During(Micros from, Micros until) const;
+  // A copy with other leases, which must have no ID that it lacks. LeaseBook makes them.
+  Catalog WithLeases(std::shared_ptr<const LeaseIndex> leases) const;
   // A copy that finds nothing at the addresses, sockets and programs that `other` gives to somebody else. The
   // two must have the same IDs.
   Catalog WithoutDisputed(const Catalog& other) const;
   // A copy that also finds retired hosts, at the addresses that nobody has taken from them.
   Catalog WithRetiredHosts() const;
 
-  const pb::Catalog& data() const { return data_; }
-  size_t host_count() const { return services_on_.size(); }
-  size_t service_count() const { return hosts_of_.size(); }
-  const pb::Catalog::Host& host(HostId id) const { return data_.hosts(static_cast<int>(id)); }
-  const pb::Catalog::Service& service(ServiceId id) const { return data_.services(static_cast<int>(id)); }
-  std::span<const HostId> HostsOf(ServiceId id) const { return hosts_of_[id]; }
-  std::span<const ServiceId> ServicesOn(HostId id) const { return services_on_[id]; }
+  const ListedCatalog& listed() const { return *listed_; }
+  // Null if no source has ever given any.
+  const std::shared_ptr<const LeaseIndex>& leases() const { return leases_; }
+
+  const pb::Catalog& data() const { return listed_->data(); }
+  size_t host_count() const { return listed_->host_count(); }
+  size_t service_count() const { return listed_->service_count(); }
+  const pb::Catalog::Host& host(HostId id) const { return listed_->host(id); }
+  const pb::Catalog::Service& service(ServiceId id) const { return listed_->service(id); }
+  // These two go by the open leases. They name a host once, however many instances it has.
+  std::span<const HostId> HostsOf(ServiceId id) const;
+  std::span<const ServiceId> ServicesOn(HostId id) const;
+
+  // Each is null unless a source has told of it.
+  const pb::Workload* WorkloadOf(ServiceId id) const;
+  const pb::SourceHost* NodeOf(HostId id) const;
+  // Those that have lately ended too.
+  InstanceLeases InstancesOf(ServiceId id) const;
+  InstanceLeases InstancesOn(HostId id) const;
+  // Why the service's source can't vouch for its leases, now or in the time given to During; or "".
+  std::string_view WhyUnvouched(ServiceId id) const;
 
   // Each of these returns kNoHost or kNoService if there is none.
-  HostId FindHost(const std::string& name) const;
-  ServiceId FindService(const std::string& name) const;
-  // The host that has this address, or the only one with a container at it.
+  HostId FindHost(const std::string& name) const { return listed_->FindHost(name); }
+  ServiceId FindService(const std::string& name) const { return listed_->FindService(name); }
+  // The host that has this address or a pod at it, or the only one with a container at it.
   HostId FindHost(const Address& address) const;
   // The same, for an address that `seen_on` recorded. Loopback and its own containers stand for it.
   HostId FindHost(const Address& address, HostId seen_on) const;
   // Whether the address is listed only as a container's, so that any host may have another there.
-  bool IsContainers(const Address& address) const { return host_by_container_.contains(address); }
+  bool IsContainers(const Address& address) const { return listed_->IsContainers(address); }
   // Whether the catalog says nothing of a source that `host` uses. Another host's container doesn't count.
   bool IsUnlistedSource(const Address& address, HostId host) const {
     const HostId listed = FindHost(address);
     return listed == kNoHost || (listed != host && IsContainers(address));
   }
+  // The leased service that has the whole address, as a pod does.
+  ServiceId FindLessee(const Address& address, HostId seen_on) const;
+  // Whether the address went from one leased service to another.
+  bool ChangesHands(const Address& address, HostId seen_on) const;
   // The service on `host` that takes a request which has arrived there.
   ServiceId FindService(HostId host, const Destination& to) const;
   // Where a request from `caller` goes. `caller` may be kNoHost.
   Server FindServer(HostId caller, const Destination& to) const;
+  // The port at which a request for `to` reaches the service's instance.
+  uint16_t TargetPort(ServiceId id, const Destination& to) const;
 
   // The distinct ports of all its instances, in the catalog's order and without those of shared addresses,
-  // unless it has no others. Empty for a service that takes no requests.
+  // unless it has no others. Empty for a service that takes no requests, or whose pods declare no port.
   std::vector<uint16_t> PortsOf(ServiceId id) const;
-  // Every socket of the instance on `host`, each with an explicit address. It includes loopback and shared
-  // ones.
+  // Every socket of the instances on `host`, each with an explicit address. It includes loopback and a listed
+  // service's shared ones.
   std::span<const ServiceSocket> InstanceSockets(ServiceId id, HostId host) const;
   // Every socket at which a program on `caller` can reach one of the service's instances.
   std::vector<ServiceSocket> ServerSockets(ServiceId id, HostId caller) const;
   // Those that the catalog gives the host, and loopback.
-  std::vector<Address> OwnAddresses(HostId id) const;
-  // The addresses from which `server` may see calls by `client` and its catalogued containers.
+  std::vector<Address> OwnAddresses(HostId id) const { return listed_->OwnAddresses(id); }
+  // The addresses from which `server` may see calls by `client`, its catalogued containers and its pods.
   std::vector<Address> ClientAddresses(HostId client, HostId server) const;
+  // Those of them that one service may use.
+  std::vector<Address> CallerAddresses(ServiceId caller, HostId client, HostId server) const;
 
  private:
-  void IndexHost(HostId id);
-  void IndexService(ServiceId id);
-  void IndexListener(ServiceId id, const pb::Catalog::Listener& listener);
-  void IndexShared(ServiceId id, const ServiceSocket& socket);
-  void IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket);
-  // Gives each socket explicit addresses, once all services are known.
-  void ExpandSockets(ServiceId id);
-  std::vector<ServiceSocket> Expand(ServiceId id, HostId host, std::span<const ServiceSocket> listed) const;
-  bool IsReachedFromAfar(const ServiceSocket& socket) const;
-  std::span<const HostId> HostsOfListener(ServiceId id, const pb::Catalog::Listener& listener,
-                                          const Address& address) const;
-
-  pb::Catalog data_;
-  std::vector<std::vector<HostId>> hosts_of_;
-  std::vector<std::vector<ServiceId>> services_on_;
-  std::vector<std::vector<Address>> addresses_of_;   // by host
-  std::vector<std::vector<Address>> containers_of_;  // by host
-  absl::flat_hash_map<std::string, HostId> host_by_name_;
-  absl::flat_hash_map<std::string, ServiceId> service_by_name_;
-  absl::flat_hash_map<Address, HostId> host_by_address_;
-  absl::flat_hash_map<Address, HostId> host_by_container_;  // kNoHost if several hosts have one there
-  absl::flat_hash_set<std::pair<HostId, Address>> containers_;
-  absl::flat_hash_map<std::pair<HostId, Destination>, ServiceId> service_by_socket_;
-  absl::flat_hash_map<Destination, ServiceId> service_by_shared_;
-  absl::flat_hash_set<std::pair<HostId, Destination>> disputed_;
-  absl::flat_hash_map<std::pair<ServiceId, HostId>, std::vector<ServiceSocket>> sockets_of_;
-  std::vector<std::vector<ServiceSocket>> sockets_from_afar_;  // by service: those that any host can reach
+  std::shared_ptr<const ListedCatalog> listed_;
+  std::shared_ptr<const LeaseIndex> leases_;
+  LeaseTerm time_{.start = LeaseTerm::kOpen - 1};
 };
 
 }  // namespace ripplemap

@@ -107,6 +107,7 @@ struct OwnerRecord {
   // These two are set only on an owner with no name, and tell of the host.
   bool sees_unix = false;
   bool has_unwatched_guests = false;
+  std::string pod;  // the UID of its Kubernetes pod
 
   friend auto operator<=>(const OwnerRecord&, const OwnerRecord&) = default;
 };

@@ -12,6 +12,7 @@
 #include "roles/controller/leader/rounds.h"
 #include "roles/controller/leader/site_relay.h"
 #include "roles/controller/leader/witnesses.h"
+#include "roles/controller/sources/source.h"
 
 namespace ripplemap::controller {
 
@@ -27,6 +28,8 @@ struct LeaderParts {
   ShardLinks links;     // to every controller, this one included
   uint32_t shards = 0;  // 0 for the default
   NodePlace place;
+  std::vector<LeaseSource> sources;
+  AmendCatalog amend_catalog;  // needed only with sources
 };
 
 // One term as leader, from the takeover on, on threads of its own. Thread-safe.

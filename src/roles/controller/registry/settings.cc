@@ -17,18 +17,44 @@ constexpr size_t kMaxPolicyBytes = 256 << 10;
 // A detector gets the catalog in one message with its briefings.
 constexpr size_t kMaxCatalogBytes = kMaxMessageBytes - (16 << 20);
 
+void Replace(const pb::Catalog::Service& wanted, pb::Catalog::Service& service) { service = wanted; }
+
+void Replace(const pb::Catalog::Host& wanted, pb::Catalog::Host& host) {
+  const pb::Catalog::Host joined = std::exchange(host, wanted);
+  host.set_key(joined.key());
+  host.set_certified_us(joined.certified_us());
+  host.set_silent_since_us(joined.silent_since_us());
+}
+
 template <typename Entry>
 void MergeEntries(const google::protobuf::RepeatedPtrField<Entry>& wanted,
                   google::protobuf::RepeatedPtrField<Entry>& entries) {
   absl::flat_hash_map<std::string, Entry*> by_name;
   for (Entry& entry : entries) {
-    entry.set_retired(true);
+    if (entry.source().empty()) entry.set_retired(true);
     by_name[entry.name()] = &entry;
   }
   for (const Entry& entry : wanted) {
-    if (entry.retired()) continue;
+    if (entry.retired() || !entry.source().empty()) continue;
     const auto found = by_name.find(entry.name());
-    *(found != by_name.end() ? found->second : entries.Add()) = entry;
+    Replace(entry, *(found != by_name.end() ? found->second : entries.Add()));
+  }
+}
+
+void TakeAddressesFromSources(pb::Catalog& catalog) {
+  absl::flat_hash_set<std::string> listed;
+  const auto canonical = [](const std::string& text) {
+    return Address::Parse(text).value_or(Address()).ToString();
+  };
+  for (const pb::Catalog::Host& host : catalog.hosts()) {
+    if (host.retired() || !host.source().empty()) continue;
+    for (const std::string& address : host.addresses()) listed.insert(canonical(address));
+  }
+  for (pb::Catalog::Host& host : *catalog.mutable_hosts()) {
+    if (host.source().empty()) continue;
+    auto& addresses = *host.mutable_addresses();
+    const auto is_listed = [&](const std::string& address) { return listed.contains(canonical(address)); };
+    addresses.erase(std::remove_if(addresses.begin(), addresses.end(), is_listed), addresses.end());
   }
 }
 
@@ -70,15 +96,21 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
   for (pb::Catalog::Service& service : *merged.mutable_services()) {
     if (service.retired()) service.clear_labels();
   }
-  if (merged.ByteSizeLong() > kMaxCatalogBytes) {
+  TakeAddressesFromSources(merged);
+  *merged.mutable_adopt() = wanted.adopt();
+  if (current.version() > 0 && google::protobuf::util::MessageDifferencer::Equals(merged, current))
+    return merged;
+  return NextVersion(current, std::move(merged));
+}
+
+pb::Catalog NextVersion(const pb::Catalog& current, pb::Catalog changed) {
+  if (changed.ByteSizeLong() > kMaxCatalogBytes) {
     throw Error("with its retired entries the catalog would take {} MiB, and the limit is {}",
-                (merged.ByteSizeLong() >> 20) + 1, kMaxCatalogBytes >> 20);
+                (changed.ByteSizeLong() >> 20) + 1, kMaxCatalogBytes >> 20);
   }
-  if (current.version() == 0 || !google::protobuf::util::MessageDifferencer::Equals(merged, current)) {
-    merged.set_version(current.version() + 1);
-    merged.clear_applied_as();
-  }
-  return merged;
+  changed.set_version(current.version() + 1);
+  changed.clear_applied_as();
+  return changed;
 }
 
 void PointAtCatalog(const std::string& blob, uint32_t version, pb::StoredSettings& stored) {

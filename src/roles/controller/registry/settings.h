@@ -11,8 +11,11 @@ namespace ripplemap::controller {
 
 // The catalog after `current` that lists `wanted`'s entries. Those in both keep their IDs, by name; those
 // only in `current` are retired, and lose their labels. It has the next version, or is `current` if nothing
-// changes.
+// changes. What a source gave stays, unless `wanted` takes its name or its address.
 pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted);
+
+// `changed`, numbered as the version after `current`.
+pb::Catalog NextVersion(const pb::Catalog& current, pb::Catalog changed);
 
 // Throws Error if it has more budgets than etcd can take.
 void RequireRoom(const pb::Policy& policy);

@@ -134,6 +134,20 @@ pb::Settings SettingsEditor::Change(const Basis& basis, const pb::SettingsChange
   return changed.settings();
 }
 
+pb::Catalog SettingsEditor::Amend(const std::function<void(pb::Catalog&)>& edit) {
+  pb::Catalog amended;
+  Edit({}, Command(), [&](pb::StoredSettings& stored) {
+    const pb::Catalog current = ReadCatalog(archive_, stored.catalog());
+    edit(amended = current);
+    if (google::protobuf::util::MessageDifferencer::Equals(amended, current)) return;
+    amended = NextVersion(current, ListedCatalog(amended).data());
+    *amended.mutable_applied() =
+        google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(hooks_.agreed_time());
+    archive_.Write({SetCatalog(amended, stored)});
+  });
+  return amended;
+}
+
 pb::Catalog SettingsEditor::Apply(const Basis& basis, const pb::Catalog& wanted) {
   std::string current_id;
   pb::Catalog current;

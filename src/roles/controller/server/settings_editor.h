@@ -29,6 +29,9 @@ class SettingsEditor {
   pb::Settings Change(const Basis& basis, const pb::SettingsChange& change);
   pb::Catalog Apply(const Basis& basis, const pb::Catalog& wanted);
 
+  // Makes a version of what `edit` changes in the catalog in force, and returns the one that is then in
+  // force. It may call `edit` several times. It outdates no operator's command.
+  pb::Catalog Amend(const std::function<void(pb::Catalog&)>& edit);
   // Passes the settings in force on to the collectors, if it can. A pause is confirmed without their copy,
   // which is for when every controller's disk is lost.
   void TellCollectors();

@@ -1,0 +1,1 @@
+ripple_library(controller_sources DEPS catalog)
