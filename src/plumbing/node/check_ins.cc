@@ -85,6 +85,7 @@ void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
   }
   pb::CheckInRequest request;
   request.set_bulletin(bulletin_);
+  request.set_site(config_.site());
   for (std::string& due : keyring_.Due(SystemClock().Now())) request.add_renew(std::move(due));
   {
     const absl::MutexLock lock(&mutex_);

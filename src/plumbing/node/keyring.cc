@@ -23,9 +23,15 @@ Descriptor InMemory(const std::string& content) {
   return file;
 }
 
+// In one step, so that a reader gets the whole of either.
+void Replace(const Descriptor& file, const std::string& content) {
+  CheckSystem(dup3(InMemory(content).get(), file.get(), O_CLOEXEC), "dup3");
+}
+
 }  // namespace
 
-Keyring::Keyring(const pb::Config& config) : renewals_(fs::path(config.data_dir()) / "certificates") {
+Keyring::Keyring(const pb::Config& config) : renewals_(fs::path(config.data_dir()) / "certificates"), authority_paths_{config.tls().authority(), config.etcd_tls().authority()} {
+  const absl::MutexLock lock(&mutex_);
   for (const pb::TlsFiles* named : {&config.tls(), &config.etcd_tls(), &config.controller().page_tls()}) {
     for (const std::string& path : {named->authority(), named->certificate(), named->key()}) {
       if (!path.empty()) files_[path].is_certificate |= path != named->key();
@@ -41,6 +47,15 @@ Keyring::Keyring(const pb::Config& config) : renewals_(fs::path(config.data_dir(
     }
     file.copy = InMemory(file.content);
   }
+  all_authorities_ = InMemory(AllAuthorities());
+}
+
+std::string Keyring::AllAuthorities() const {
+  std::string all;
+  for (const std::string& path : authority_paths_) {
+    if (!path.empty()) all += files_.at(path).content + "\n";
+  }
+  return all;
 }
 
 fs::path Keyring::SavedRenewal(const std::string& certificate) const {
@@ -68,6 +83,12 @@ Credentials Keyring::FollowChecked(const pb::TlsFiles& files) const {
   return credentials;
 }
 
+Credentials Keyring::FollowWithAllAuthorities(const pb::TlsFiles& files) const {
+  Credentials credentials = Follow(files);
+  if (credentials.followed) credentials.followed->authority = PathOf(all_authorities_);
+  return credentials;
+}
+
 Expiries Keyring::expiries() const {
   const absl::MutexLock lock(&mutex_);
   Expiries expiries;
@@ -92,9 +113,9 @@ void Keyring::Take(const std::string& renewed) {
     const absl::MutexLock lock(&mutex_);
     for (auto& [path, file] : files_) {
       if (!file.is_certificate || !IsRenewalOf(renewed, file.content)) continue;
-      // In one step, so that a reader gets the whole of either.
-      CheckSystem(dup3(InMemory(renewed).get(), file.copy.get(), O_CLOEXEC), "dup3");
+      Replace(file.copy, renewed);
       file.content = renewed;
+      Replace(all_authorities_, AllAuthorities());
       taken = true;
       LogInfo("certificate renewed", {{"file", path.filename().native()}});
     }

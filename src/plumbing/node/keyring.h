@@ -27,6 +27,8 @@ class Keyring {
   Credentials Follow(const pb::TlsFiles& files) const;
   // The same, but it throws Error unless the three fit together and are valid now.
   Credentials FollowChecked(const pb::TlsFiles& files) const;
+  // The same, but trusting each of the config's authorities.
+  Credentials FollowWithAllAuthorities(const pb::TlsFiles& files) const;
 
   Expiries expiries() const;
   // The certificates that are half spent, the authorities' too.
@@ -42,10 +44,13 @@ class Keyring {
   };
 
   std::filesystem::path SavedRenewal(const std::string& certificate) const;
+  std::string AllAuthorities() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::filesystem::path renewals_;
+  const std::vector<std::string> authority_paths_;
   mutable absl::Mutex mutex_;
   std::map<std::filesystem::path, File> files_ ABSL_GUARDED_BY(mutex_);
+  Descriptor all_authorities_;
 };
 
 }  // namespace ripplemap

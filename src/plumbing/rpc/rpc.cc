@@ -120,8 +120,9 @@ grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_
   return grpc::Status::OK;
 }
 
-std::string CallersCertificate(const grpc::ServerContextBase& context) {
-  return std::string(CertificateOf(context));
+std::optional<Holder> CallerOf(const grpc::ServerContextBase& context) {
+  const std::string_view certificate = CertificateOf(context);
+  return certificate.empty() ? std::nullopt : CachedHolderOf(certificate);
 }
 
 namespace {

@@ -62,8 +62,8 @@ class RpcServer {
 // `caller` if given. A stream that lasts should ask again for each message.
 grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
                        Identity* caller = nullptr);
-// In PEM, and empty if it showed none.
-std::string CallersCertificate(const grpc::ServerContextBase& context);
+// Whom the caller's certificate names, even if it is revoked.
+std::optional<Holder> CallerOf(const grpc::ServerContextBase& context);
 
 // A channel with a connection of its own, made on first use, which only `server` can answer, or any of its role if it has no name. A broken
 // connection is tried again every 250 ms. A frozen server is noticed only by a call's deadline, or by a

@@ -17,21 +17,6 @@ namespace tls = grpc::experimental;
 constexpr unsigned kRereadSeconds = 1;
 constexpr size_t kMostCached = 100'000;
 
-// Parsing a certificate costs more than most calls do.
-std::optional<Holder> CachedHolderOf(std::string_view certificate) {
-  static std::shared_mutex mutex;
-  static auto& known = *new std::map<std::string, std::optional<Holder>, std::less<>>;
-  {
-    const std::shared_lock lock(mutex);
-    if (const auto found = known.find(certificate); found != known.end()) return found->second;
-  }
-  std::optional<Holder> holder = HolderOf(certificate);
-  const std::scoped_lock lock(mutex);
-  if (known.size() == kMostCached) known.clear();
-  known.emplace(certificate, holder);
-  return holder;
-}
-
 // Each has a thread, so all channels with the same files share one.
 std::shared_ptr<tls::CertificateProviderInterface> WatcherOf(const Credentials::Files& files) {
   static std::mutex mutex;
@@ -80,6 +65,20 @@ class ServerCheck final : public tls::ExternalCertificateVerifier {
 };
 
 }  // namespace
+
+std::optional<Holder> CachedHolderOf(std::string_view certificate) {
+  static std::shared_mutex mutex;
+  static auto& known = *new std::map<std::string, std::optional<Holder>, std::less<>>;
+  {
+    const std::shared_lock lock(mutex);
+    if (const auto found = known.find(certificate); found != known.end()) return found->second;
+  }
+  std::optional<Holder> holder = HolderOf(certificate);
+  const std::scoped_lock lock(mutex);
+  if (known.size() == kMostCached) known.clear();
+  known.emplace(certificate, holder);
+  return holder;
+}
 
 grpc::Status CheckStanding(std::string_view certificate, Identity& identity) {
   std::optional<Holder> holder = CachedHolderOf(certificate);

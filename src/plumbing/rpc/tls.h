@@ -11,6 +11,9 @@
 
 namespace ripplemap {
 
+// Parsing a certificate costs more than most calls do.
+std::optional<Holder> CachedHolderOf(std::string_view certificate);
+
 // For a certificate that a handshake has verified. OK if it names somebody who is not revoked, and then
 // fills `identity`.
 grpc::Status CheckStanding(std::string_view certificate, Identity& identity);

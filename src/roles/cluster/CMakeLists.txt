@@ -1,1 +1,1 @@
-ripple_library(cluster DEPS catalog_file config etcd_member cluster_proto PkgConfig::httplib)
+ripple_library(cluster DEPS catalog_file config etcd_member cluster_proto membership_proto rpc PkgConfig::httplib)

@@ -58,6 +58,7 @@ void AgentSession::ReadIfRoom() {
 }
 
 grpc::Status AgentSession::OnMessage() try {
+  if (grpc::Status status = Authorize(context_, {Role::kAgent}); !status.ok()) return status;
   const uint64_t serial = incoming_.serial();
   if (serial != ++received_) throw Error("message {} came where {} was due", serial, received_);
   if (pending_.size() == Uplink::kWindow) throw Error("over {} messages are unacknowledged", Uplink::kWindow);

@@ -9,6 +9,7 @@
 #include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
+#include "plumbing/pki/revocations.h"
 #include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/settings.h"
 
@@ -80,6 +81,7 @@ void Publisher::AdoptSettings(const Estate& estate, Draft& draft) {
   for (const pb::StoredSettings& stray : estate.strays) {
     if (stray.commands().empty()) continue;
     pb::Settings& settings = *stored.mutable_settings();
+    JoinRevocations(stray.revocations(), *stored.mutable_revocations());
     TightenPolicy(stray.settings().policy(), *settings.mutable_policy());
     settings.set_false_rate(std::min(settings.false_rate(), stray.settings().false_rate()));
     settings.set_revision(std::max(settings.revision(), stray.settings().revision()));

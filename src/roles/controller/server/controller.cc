@@ -230,7 +230,7 @@ pb::ClusterStatus Controller::GetStatus() {
   } else if (!secured) {
     AddProblem("this status", fmt::format("unconfirmed: {}", kSettingsInDoubt), status);
   }
-  for (const std::string& warning : ExpiryWarnings(parts_.certificates, parts_.leader.clock.Now()))
+  for (const std::string& warning : ExpiryWarnings(parts_.certificates(), parts_.leader.clock.Now()))
     AddProblem("controller " + parts_.name, warning, status);
   status.set_leader(snapshot.leader());
   status.set_term(head.term());

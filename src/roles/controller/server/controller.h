@@ -32,7 +32,7 @@ class Controller final : public Control {
     LeaderParts leader;
     std::map<std::string, std::shared_ptr<WatchedChannel>> peers;  // the controllers, by name
     OwnTraffic own_traffic;
-    Expiries certificates;
+    std::function<Expiries()> certificates = [] { return Expiries(); };
   };
 
   explicit Controller(Parts parts);
@@ -59,6 +59,9 @@ class Controller final : public Control {
   // Throws Unavailable unless this controller leads.
   std::shared_ptr<Leader> leader() const { return elector_.leader(); }
   std::shared_ptr<Leader> LeaderWithLease() const { return elector_.LeaderWithLease(); }
+  SettingsEditor& editor() { return editor_; }
+  // Confirmed settings that turned up after the cluster had gone on without them, or null.
+  std::shared_ptr<const pb::StoredSettings> stray() { return elector_.witnesses().Require().stray; }
   ShardLink& shards() { return *shards_; }
 
  private:

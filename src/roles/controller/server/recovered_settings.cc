@@ -7,6 +7,7 @@
 
 #include "engine/catalog/version.h"
 #include "engine/mapper/mapper.h"
+#include "plumbing/pki/revocations.h"
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/heirs.h"
@@ -82,6 +83,8 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
   } else if (later) {
     stored = present;
   }
+  for (const pb::StoredSettings* either : {&restored, &present})
+    JoinRevocations(either->revocations(), *stored.mutable_revocations());
   stored.set_origin(present.has_settings() ? present.origin() : DrawLineage());
   stored.mutable_settings()->set_revision(revision);
 

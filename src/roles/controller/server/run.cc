@@ -8,11 +8,12 @@
 #include "plumbing/base/acceptor.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
-#include "plumbing/config/config.h"
+#include "plumbing/node/keyring.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/api/server.h"
 #include "roles/controller/archive/remote_replica.h"
 #include "roles/controller/archive/watched_disk.h"
+#include "roles/controller/server/membership.h"
 #include "roles/controller/server/services.h"
 
 namespace ripplemap {
@@ -39,8 +40,7 @@ std::vector<ArchiveMember> MembersOf(const Node& node, const std::shared_ptr<Loc
 // Unchecked, so that an expired one stops only browsers, and not the controller.
 Credentials PageCredentials(const Node& node) {
   if (!node.config.controller().has_page_tls()) return node.credentials;
-  const pb::TlsFiles& files = node.config.controller().page_tls();
-  return {.certificate = ReadFile(files.certificate()), .key = ReadFile(files.key())};
+  return node.keyring.Follow(node.config.controller().page_tls());
 }
 
 std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
@@ -64,7 +64,7 @@ void Run(const Node& node) {
   WatchedDisk disk(folder, SystemClock(), node.metrics);
   const auto replica = std::make_shared<LocalReplica>(disk);
   Archive archive(MembersOf(node, replica), replica.get());
-  EtcdClient etcd(config.etcd_members(), LoadCredentials(config.etcd_tls()));
+  EtcdClient etcd(config.etcd_members(), node.keyring.FollowChecked(config.etcd_tls()));
   EtcdKeyStore keys(etcd);
   Registry registry(keys);
   std::map<std::string, SiteClient> sites;
@@ -86,10 +86,13 @@ void Run(const Node& node) {
   for (const pb::Peer& peer : config.controllers()) {
     parts.peers[peer.name()] = std::make_shared<WatchedChannel>(peer, Role::kController, node.credentials);
   }
-  parts.certificates = ReadExpiries(config);
+  parts.certificates = [&] { return node.keyring.expiries(); };
   Controller controller(std::move(parts));
   const ControllerServices services(controller, *replica);
-  const RpcServer server(config.listen(), node.credentials, services.All());
+  Membership membership({.node = node, .controller = controller, .archive = archive, .sites = sites});
+  std::vector<grpc::Service*> served = services.All();
+  served.push_back(membership.service());
+  const RpcServer server(config.listen(), node.credentials, served);
   const auto http = ServeHttp(controller, node);
   // Each thread's arena would otherwise keep the room of the largest map that was ever parsed in it.
   const Repeater trimmer(kTrimPause, [](const std::stop_token&) { malloc_trim(0); });

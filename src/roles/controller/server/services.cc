@@ -9,6 +9,7 @@
 #include "proto/archive.grpc.pb.h"
 #include "proto/controller.grpc.pb.h"
 #include "questions/source/packing.h"
+#include "roles/controller/server/serve.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -24,27 +25,6 @@ constexpr Roles kControllers = {Role::kController};
 constexpr Roles kCopiers = {Role::kController, Role::kOperator};
 constexpr Roles kCatalogReaders = {Role::kReader, Role::kOperator, Role::kCollector};
 constexpr int kMaxTestsPerCall = 10'000;
-
-// Checks the caller, and sets the reply to what `answer` returns, or the status to what it throws.
-template <typename Reply, typename Answer>
-Status Serve(const ServerContext* context, Roles roles, Reply* reply, const Answer& answer,
-             Identity* caller = nullptr) {
-  if (Status refusal = Authorize(*context, roles, caller); !refusal.ok()) return refusal;
-  try {
-    *reply = answer();
-    return Status::OK;
-  } catch (const NotFound& error) {
-    return {grpc::NOT_FOUND, error.what()};
-  } catch (const Outdated& error) {
-    return {grpc::ABORTED, error.what()};
-  } catch (const Unavailable& error) {
-    return {grpc::UNAVAILABLE, error.what()};
-  } catch (const Error& error) {
-    return {grpc::INVALID_ARGUMENT, error.what()};
-  } catch (const std::exception& error) {
-    return {grpc::INTERNAL, error.what()};
-  }
-}
 
 std::optional<uint64_t> NumberIn(const ServerContext& context, const char* header) {
   const auto found = context.client_metadata().find(header);

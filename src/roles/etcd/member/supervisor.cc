@@ -106,7 +106,14 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     start.folder = std::filesystem::path(node_.config.data_dir()) / "etcd";
     start.self = self_;
     std::filesystem::remove_all(start.folder);
-    etcd_.emplace(Process::Options{.arguments = EtcdCommand(node_.config, start, help_), .own_group = false});
+    // etcd reads its certificate for each connection, and so follows renewals.
+    pb::Config config = node_.config;
+    if (const auto& files = node_.credentials.followed) {
+      config.mutable_etcd_tls()->set_authority(files->authority);
+      config.mutable_etcd_tls()->set_certificate(files->certificate);
+      config.mutable_etcd_tls()->set_key(files->key);
+    }
+    etcd_.emplace(Process::Options{.arguments = EtcdCommand(config, start, help_), .own_group = false});
   }
 
   void Found() {

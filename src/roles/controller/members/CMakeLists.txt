@@ -1,0 +1,1 @@
+ripple_library(controller_members DEPS controller_registry controller_sources membership_proto node records)
