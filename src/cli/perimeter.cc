@@ -6,7 +6,6 @@
 #include "formats/catalog_file/text.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/printable.h"
-#include "questions/perimeter/dry_run.h"
 #include "questions/perimeter/question.h"
 #include "questions/perimeter/suggest.h"
 
@@ -71,11 +70,8 @@ void PrintAnswer(const Options& options, const query::Graph& graph, const perime
   const perimeter::Perimeter boundary(graph, question.request);
   pb::Perimeter answer = Answer(boundary, question);
   if (dry_run) {
-    const perimeter::Firewall firewall(boundary);
-    const traffic::Traffic traffic = options.traffic.Read(options.source.config, graph.catalog());
-    *answer.mutable_dry_run() = DryRun(firewall, traffic);
-    for (const std::string& warning : WarnOfOpenContainers(boundary, traffic)) answer.add_warnings(warning);
-    for (const std::string& gap : traffic.gaps) answer.mutable_unknowns()->add_notes(gap);
+    const auto read = [&] { return options.traffic.Read(options.source.config, graph.catalog()); };
+    AddDryRun(boundary, question, read, answer);
   }
   options.Print(answer);
   const bool may_cut = answer.dry_run().blocked_size() > 0 || answer.dry_run().unknown_size() > 0 ||
@@ -163,9 +159,9 @@ void AddCheckOptions(CLI::App* command, Options* options) {
           "List whom a trial has noted, from `nft list ruleset` in this file, and exit with 3 if any")
       ->allow_extra_args(false)
       ->check(CLI::ExistingFile);
-  CLI::Option* dry_run = command->add_flag(
-      "--dry-run", options->dry_run,
-      "List the recorded flows that nftables rules would or may block, and exit with 3 if any");
+  CLI::Option* dry_run =
+      command->add_flag("--dry-run", options->dry_run,
+                        "List the recorded flows that the rules would or may block, and exit with 3 if any");
   options->traffic.AddOptions(*command);
   command->get_option("--last")->needs(dry_run);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "questions/perimeter/cuts.h"
+
 namespace ripplemap::perimeter {
 namespace {
 
@@ -116,19 +118,6 @@ class Ways {
   std::set<HostId> watched_;
 };
 
-void Describe(const Catalog& catalog, const traffic::Channel& channel, const Call& call, uint64_t connections,
-              pb::Perimeter::DryRun::Blocked& out) {
-  out.set_connections(connections);
-  if (const ServiceId service = ServiceAt(catalog, call.server, call.to); service != kNoService)
-    out.set_service(catalog.service(service).name());
-  if (call.client != kNoHost) out.set_client(catalog.host(call.client).name());
-  out.set_client_address(channel.client.ToString());
-  out.set_server_address(channel.server.ToString());
-  out.set_port(channel.port);
-  out.set_pooled(channel.pooled);
-  out.set_udp(channel.udp);
-}
-
 }  // namespace
 
 ServiceId ServiceAt(const Catalog& catalog, HostId server, const Destination& to) {
@@ -187,18 +176,12 @@ pb::Perimeter::DryRun DryRun(const Firewall& firewall, const traffic::Traffic& t
     const auto cut = [&](const Call& call) { return firewall.Passed(call, source).empty(); };
     const auto blocked = std::ranges::find_if(calls, cut);
     if (blocked == calls.end()) continue;
-    if (std::ranges::all_of(calls, cut)) {
-      run.set_blocked_connections(run.blocked_connections() + count);
-      Describe(catalog, channel, *blocked, count, *run.add_blocked());
-    } else {
-      run.set_unknown_connections(run.unknown_connections() + count);
-      Describe(catalog, channel, *blocked, count, *run.add_unknown());
-    }
+    AddCut(catalog,
+           {channel, count, blocked->client, ServiceAt(catalog, blocked->server, blocked->to),
+            std::ranges::all_of(calls, cut)},
+           run);
   }
-  for (auto* rows : {run.mutable_blocked(), run.mutable_unknown()}) {
-    std::stable_sort(rows->begin(), rows->end(),
-                     [](const auto& a, const auto& b) { return a.connections() > b.connections(); });
-  }
+  SortCuts(run);
   return run;
 }
 

@@ -2,32 +2,30 @@
 
 #include <string>
 
+#include "questions/perimeter/pod_selectors.h"
 #include "questions/perimeter/verdicts.h"
 
 namespace ripplemap::perimeter {
 
-inline constexpr char kDefaultPodLabel[] = "app.kubernetes.io/name";
-inline constexpr char kNamespaceLabel[] = "namespace";
-inline constexpr char kNamespaceNameLabel[] = "kubernetes.io/metadata.name";  // every namespace has it
-
-// Kubernetes NetworkPolicies for each service inside. A service's pods are those whose `pod_label` is its
-// catalog label of that key, or else its name. Policies add up, so each opens only its service's ports, and
-// only to its own callers. Immutable. The graph must outlive it.
+// Kubernetes NetworkPolicies for each service inside that runs in pods. Policies add up, so each opens only
+// its service's ports, and only to its own callers. Immutable. The graph must outlive it.
 class NetworkPolicies {
  public:
   // Throws as Perimeter does, or Error if a service outside shares its pods with one inside.
   NetworkPolicies(const query::Graph& graph, Request request, std::string pod_label);
 
+  const Perimeter& perimeter() const { return perimeter_; }
+  const PodSelectors& selectors() const { return selectors_; }
   const Verdicts& verdicts() const { return verdicts_; }
 
-  // As YAML, with no comment. Throws Error if a name is no label value, or the catalog lacks a pod's port.
+  // As YAML, with no comment. Throws as WritePolicies does.
   std::string Documents(const std::string& name) const;
   // The file to apply. Also throws Undecided.
   std::string ToYaml(const std::string& name) const;
 
  private:
   const Perimeter perimeter_;
-  const std::string pod_label_;
+  const PodSelectors selectors_;
   const Verdicts verdicts_;
 };
 

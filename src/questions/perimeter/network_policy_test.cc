@@ -26,7 +26,7 @@ TEST_F(PerimeterTest, NoPolicyOpensAnythingToEveryone) {
     }
   }
   EXPECT_EQ(policies[0]["spec"]["ingress"].size(), 0u);
-  EXPECT_THAT(Pods(policies[2]["spec"]["ingress"][0]["from"][0]), ElementsAre("auth", "orders"));
+  EXPECT_THAT(PodNames(policies[2]["spec"]["ingress"][0]["from"][0]), ElementsAre("auth", "orders"));
 }
 
 TEST(Rules, APolicyMustNotCutAServiceInTheSamePods) {
@@ -74,7 +74,7 @@ class PodsTest : public PerimeterTest {
     for (const YAML::Node& policy : YAML::LoadAll(Policy())) {
       for (const YAML::Node& rule : policy["spec"]["ingress"]) {
         for (const YAML::Node& peer : rule["from"]) {
-          const Names more = peer["ipBlock"] ? Names{peer["ipBlock"]["cidr"].Scalar()} : Pods(peer);
+          const Names more = peer["ipBlock"] ? Names{peer["ipBlock"]["cidr"].Scalar()} : PodNames(peer);
           peers.insert(peers.end(), more.begin(), more.end());
         }
       }

@@ -89,11 +89,6 @@ bool IsLeftToServer(const Graph& graph, const query::Channel& channel) {
          });
 }
 
-// Every node lets its own programs reach its pods, so no policy needs to name them.
-bool IsNodesOwn(const pb::Unexplained& traffic) {
-  return traffic.owner() == "kubelet" || traffic.owner() == "kubelet.service";
-}
-
 Unproven UnprovenOf(const query::Channel& channel, const Passage& passage, bool inward) {
   const pb::Doubt doubt =
       channel.doubt == pb::CONFIRMED && inward && IsOnlySent(channel) ? pb::ONE_WAY : channel.doubt;
@@ -129,6 +124,7 @@ void Allow(const Passage& passage, Servers& servers) {
 Perimeter::Perimeter(const Graph& graph, Request request)
     : graph_(graph),
       request_(std::move(request)),
+      clusters_(graph.catalog()),
       inside_(Select(graph, request_)),
       list_(ReadReviewedList(graph, request_.reviewed)),
       allowed_(graph, list_.allowed),
@@ -137,6 +133,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   request_.doubts.Check();
   CheckLinks(request_);
   summary_.set_version(graph.map().version());
+  LeaveOutUnguardable();
   for (const ServiceId id : graph.services()) {
     if (inside_[id]) AddMember(id);
   }
@@ -180,6 +177,7 @@ AddressSet Perimeter::AdmittedTo(ServiceId id) const {
   for (const ServiceId caller : clients.services) {
     const std::span<const HostId> its_hosts = graph_.HostsOf(caller);
     if (!IsInside(caller)) callers.insert(its_hosts.begin(), its_hosts.end());
+    if (clusters_.OfService(caller) != nullptr) admitted.Add(SourcesOfService(caller));
   }
   for (const HostId host : callers) admitted.Add(SourcesOf(graph_, {.host = host}));
   for (const auto& unlisted : clients.unlisted) admitted.Add(unlisted.second);
@@ -298,21 +296,6 @@ void Perimeter::Open(const Passage& passage, std::span<const ServiceId> candidat
 bool Perimeter::IsOutward(const Passage& passage) const {
   if (passage.from == kNoService) return HostsAMember(passage.host);
   return inside_[passage.from] || (IsFromFormerHost(passage) && HostsAMember(passage.host));
-}
-
-bool Perimeter::IsPodUnknown(const query::Channel& channel, const Passage& passage) const {
-  if (!request_.pods || passage.from != kNoService || passage.host == kNoHost || IsNodesOwn(*channel.traffic))
-    return false;
-  if (graph_.catalog().ServicesOn(passage.host).empty()) return unlisted_sources_.contains(passage.host);
-  const auto admitted = [&](ServiceId caller) {
-    const bool inward = passage.to != kNoService && inside_[passage.to];
-    if (inward && !members_.at(passage.to).clients.services.contains(caller)) return false;
-    if (!request_.egress || !inside_[caller]) return true;
-    const Servers& servers = members_.at(caller).servers;
-    return passage.to != kNoService ? servers.services.contains(passage.to)
-                                    : passage.server && servers.others.contains(*passage.server);
-  };
-  return channel.IsFromNoService() || !std::ranges::all_of(channel.clients, admitted);
 }
 
 bool Perimeter::Settle(Unproven traffic, std::span<const ServiceId> candidates) {
@@ -525,6 +508,7 @@ void Perimeter::AddWarnings() {
         query::Count(undelivered_.size(), "channel")));
   }
   WarnOfContainers();
+  WarnOfCallingPods();
   const auto prefixes = std::ranges::count_if(
       unproven_, [](const Unproven& one) { return one.passage.IsOfPrefix() && !one.cut && !one.reviewed; });
   if (prefixes > 0) {
@@ -549,6 +533,10 @@ ServiceId Perimeter::Uncatalogued() const {
 }
 
 void Perimeter::RequireCatalog() const {
+  if (members_.empty() && has_left_out_) {
+    throw Error("{} of these services runs in Kubernetes pods with a network of their own; use the format {}",
+                request_.pods ? "none" : "each", request_.pods ? "nftables" : "kubernetes");
+  }
   const ServiceId id = Uncatalogued();
   if (id == kNoService) return;
   if (graph_.IsRetired(id)) throw Error("\"{}\" is retired, so it has no address to guard", graph_.name(id));

@@ -8,12 +8,15 @@
 #include <vector>
 
 #include "proto/answers.pb.h"
+#include "questions/perimeter/clusters.h"
 #include "questions/perimeter/doubts.h"
 #include "questions/perimeter/passage.h"
 #include "questions/query/graph.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::perimeter {
+
+inline constexpr char kNamespaceLabel[] = "namespace";
 
 struct Request {
   std::vector<std::string> services;
@@ -84,6 +87,14 @@ class Perimeter {
 
   const query::Graph& graph() const { return graph_; }
   const Request& request() const { return request_; }
+  const Clusters& clusters() const { return clusters_; }
+  // Beside a watched cluster, a catalog file's service is taken for pods only if it has a namespace.
+  bool MayBePods(ServiceId id) const;
+  // The addresses from which it may call. A cluster's workload may move to any node and any pod's address.
+  AddressSet SourcesOfService(ServiceId id) const;
+  std::string WarningOfWholeCluster(ServiceId caller) const;
+  // Whether the request names services that only rules of the other kind can guard.
+  bool has_left_out() const { return has_left_out_; }
   bool CutsAny() const { return !unproven_.empty() && unproven_.front().cut; }
   bool IsInside(ServiceId id) const { return inside_[id]; }
   bool HostsAMember(HostId id) const { return id != kNoHost && hosts_a_member_[id]; }
@@ -114,13 +125,16 @@ class Perimeter {
 
   // A service that the rules must name but the catalog lacks, or kNoService.
   ServiceId Uncatalogued() const;
-  // Throws Error if there is one.
+  // Throws Error if there is one, or if all the services have been left out.
   void RequireCatalog() const;
 
   // All unproven traffic that the rules touch, and what a trial has noted, as a list to review.
   std::string ToReview(const pb::Perimeter::Trial& trial = {}) const;
 
  private:
+  // Policies guard only pods, and rules on addresses can't follow them. The rest count as outside.
+  void LeaveOutUnguardable();
+  void WarnOfCallingPods();
   // Warns of an edge whose other end is retired.
   bool IsGone(const query::Call& call);
   void AddMember(ServiceId id);
@@ -146,7 +160,9 @@ class Perimeter {
 
   const query::Graph& graph_;
   const Request request_;
-  const query::ServiceSet inside_;
+  const Clusters clusters_;
+  query::ServiceSet inside_;
+  bool has_left_out_ = false;
   const ReviewedList list_;
   const Passages allowed_;
   const Passages denied_;

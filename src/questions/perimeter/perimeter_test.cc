@@ -78,7 +78,7 @@ TEST_F(PerimeterTest, ASeenCallerIsAdmittedOnAllItsHostsAndNamed) {
   EXPECT_THAT(policy, HasSubstr("# Allowed without proof (seen): orders on app2 -> web"));
   const YAML::Node from = YAML::Load(policy)["spec"]["ingress"][0]["from"];
   ASSERT_EQ(from.size(), 1u);
-  EXPECT_THAT(Pods(from[0]), ElementsAre("orders"));  // and not `reports`, its neighbour
+  EXPECT_THAT(PodNames(from[0]), ElementsAre("orders"));  // and not `reports`, its neighbour
 }
 
 TEST_F(PerimeterTest, ACallerThatHasMovedIsStillAdmittedFromWhereItCalled) {
@@ -225,7 +225,7 @@ TEST_F(PerimeterTest, AHostsLineAdmitsOnlyThatHostAndCoversItsMembersCalls) {
   EXPECT_FALSE(Blocks(request, "10.0.0.2", "10.0.0.1", 80));
   EXPECT_TRUE(Blocks(request, "10.0.1.2", "10.0.0.1", 80));
   const std::string policy = PoliciesOf(Perimeter(graph_, request));
-  EXPECT_THAT(Pods(YAML::Load(policy)["spec"]["egress"][1]["to"][0]), ElementsAre("reports"));
+  EXPECT_THAT(PodNames(YAML::Load(policy)["spec"]["egress"][1]["to"][0]), ElementsAre("reports"));
   EXPECT_THAT(policy, HasSubstr("NOT GUARDED without proof (seen): orders on app2 -> web"));
 }
 

@@ -6,12 +6,9 @@
 #include <algorithm>
 
 #include "plumbing/base/error.h"
-#include "questions/perimeter/network_policy.h"
 
 namespace ripplemap::perimeter {
 namespace {
-
-using Labels = std::map<std::string, std::string>;
 
 constexpr size_t kMaxChoices = 100000;
 
@@ -28,26 +25,34 @@ void RequireOnly(const YAML::Node& node, std::initializer_list<std::string_view>
   }
 }
 
-// The selector matches what has all the labels of any one of these.
-std::vector<Labels> ReadSelector(const YAML::Node& selector) {
+// The selector matches what any one of these does. They say nothing of namespaces.
+std::vector<Pods> ReadSelector(const YAML::Node& selector) {
   RequireOnly(selector, {"matchLabels", "matchExpressions"});
-  std::vector<Labels> choices(1);
+  std::vector<Pods> choices(1);
   for (const auto& label : At(selector, "matchLabels"))
-    choices[0][label.first.Scalar()] = label.second.Scalar();
+    choices[0].labels[label.first.Scalar()] = label.second.Scalar();
+  std::set<Label> without;
   for (const YAML::Node& expression : At(selector, "matchExpressions")) {
+    const std::string key = At(expression, "key").Scalar();
     const std::string how = At(expression, "operator").Scalar();
+    if (how == "NotIn") {
+      for (const YAML::Node& value : At(expression, "values")) without.emplace(key, value.Scalar());
+      continue;
+    }
     if (how != "In") throw Error("Ripplemap can't compare selectors with the operator {:?}", how);
-    std::vector<Labels> narrower;
+    std::vector<Pods> narrower;
     for (const YAML::Node& value : At(expression, "values")) {
-      for (Labels labels : choices) {
-        if (labels.try_emplace(At(expression, "key").Scalar(), value.Scalar()).first->second ==
-            value.Scalar())
-          narrower.push_back(std::move(labels));
+      for (Pods pods : choices) {
+        if (pods.labels.try_emplace(key, value.Scalar()).first->second == value.Scalar())
+          narrower.push_back(std::move(pods));
       }
       if (narrower.size() > kMaxChoices) throw Error("a selector has over {} combinations", kMaxChoices);
     }
     choices = std::move(narrower);
   }
+  if (choices.size() * without.size() > kMaxChoices)
+    throw Error("a selector has over {} combinations", kMaxChoices);
+  for (Pods& pods : choices) pods.without = without;
   return choices;
 }
 
@@ -66,9 +71,10 @@ void ReadPeer(const YAML::Node& peer, const Labels& own_namespace, Grant& grant)
     return grant.addresses.Add(addresses);
   }
   const YAML::Node spaces = At(peer, "namespaceSelector");
-  const std::vector<Labels> pods = ReadSelector(At(peer, "podSelector"));
-  for (const Labels& space : spaces.IsNull() ? std::vector{own_namespace} : ReadSelector(spaces)) {
-    for (const Labels& labels : pods) grant.pods.push_back({labels, space});
+  const std::vector<Pods> choices = ReadSelector(At(peer, "podSelector"));
+  for (const Pods& space : spaces.IsNull() ? std::vector{Pods{own_namespace}} : ReadSelector(spaces)) {
+    if (!space.without.empty()) throw Error("Ripplemap can't compare namespace selectors with \"NotIn\"");
+    for (const Pods& pods : choices) grant.pods.push_back({pods.labels, space.labels, pods.without});
     if (grant.pods.size() > kMaxChoices) throw Error("a rule has over {} peers", kMaxChoices);
   }
 }
@@ -117,27 +123,12 @@ void ReadDocument(const YAML::Node& document, const std::string& name, const std
   for (const bool egress : directions) {
     const std::vector<Grant> grants =
         ReadGrants(At(spec, egress ? "egress" : "ingress"), egress ? "to" : "from", space);
-    for (const Labels& labels : ReadSelector(At(spec, "podSelector")))
-      policies.push_back({service, {labels, space}, egress, grants});
+    for (const Pods& pods : ReadSelector(At(spec, "podSelector")))
+      policies.push_back({service, {pods.labels, space, pods.without}, egress, grants});
   }
 }
 
-std::string Values(const Labels& labels) {
-  std::vector<std::string> values;
-  for (const auto& label : labels) values.push_back(label.second);
-  return values.empty() ? "*" : fmt::format("{}", fmt::join(values, "+"));
-}
-
 }  // namespace
-
-bool Pods::Include(const Pods& other) const {
-  return std::ranges::includes(other.labels, labels) &&
-         std::ranges::includes(other.namespace_labels, namespace_labels);
-}
-
-std::string Pods::ToString() const {
-  return "pods " + Values(labels) + (namespace_labels.empty() ? "" : " in " + Values(namespace_labels));
-}
 
 bool Ports::Include(const Ports& other) const {
   const bool all = first == 0 && last == UINT16_MAX;

@@ -1,23 +1,13 @@
 // Reads what a perimeter's Kubernetes policies allow.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "questions/perimeter/address_set.h"
+#include "questions/perimeter/pods.h"
 
 namespace ripplemap::perimeter {
-
-// The pods that have all these labels, in namespaces that have all those.
-struct Pods {
-  std::map<std::string, std::string> labels;
-  std::map<std::string, std::string> namespace_labels;
-
-  bool Include(const Pods& other) const;
-  std::string ToString() const;
-  friend auto operator<=>(const Pods&, const Pods&) = default;
-};
 
 struct Ports {
   std::string protocol;  // empty for all

@@ -3,8 +3,9 @@
 #include <absl/strings/ascii.h>
 
 #include "plumbing/base/file.h"
-#include "questions/perimeter/firewall.h"
+#include "questions/perimeter/dry_run.h"
 #include "questions/perimeter/in_force.h"
+#include "questions/perimeter/policy_dry_run.h"
 #include "questions/perimeter/rule_names.h"
 #include "questions/perimeter/trial.h"
 
@@ -48,11 +49,28 @@ std::string FolderOf(const std::string& host) {
 pb::Perimeter Answer(const Perimeter& perimeter, const Question& question, size_t limit) {
   if (question.trial || !question.hosts.empty())
     throw Error("a trial and a host are only for the format nftables");
-  pb::Perimeter answer = AnswerByRules(perimeter, limit);
+  pb::Perimeter answer =
+      perimeter.members().empty() && perimeter.has_left_out()
+          ? NetworkPolicies(perimeter.graph(), question.request, question.pod_label).verdicts().Answer(limit)
+          : AnswerByRules(perimeter, limit);
   WarnOfUnknownPods(perimeter, answer);
   if (question.against) CompareRules(perimeter, *question.against, question.name, question.pod_label, answer);
   if (question.noted) ReadTrial(perimeter, *question.noted, question.name, answer);
   return answer;
+}
+
+void AddDryRun(const Perimeter& perimeter, const Question& question,
+               const std::function<traffic::Traffic()>& read, pb::Perimeter& answer) {
+  std::optional<Firewall> firewall;
+  if (!perimeter.members().empty()) firewall.emplace(perimeter);
+  const traffic::Traffic traffic = read();
+  if (firewall) *answer.mutable_dry_run() = DryRun(*firewall, traffic);
+  if (perimeter.has_left_out()) {
+    AddPolicyDryRun(NetworkPolicies(perimeter.graph(), question.request, question.pod_label), traffic,
+                    *answer.mutable_dry_run());
+  }
+  for (const std::string& warning : WarnOfOpenContainers(perimeter, traffic)) answer.add_warnings(warning);
+  for (const std::string& gap : traffic.gaps) answer.mutable_unknowns()->add_notes(gap);
 }
 
 Written Write(const query::Graph& graph, const Question& question, const std::string& format) {

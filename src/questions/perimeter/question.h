@@ -8,6 +8,7 @@
 
 #include "questions/perimeter/network_policy.h"
 #include "questions/perimeter/nftables.h"
+#include "questions/traffic/traffic.h"
 
 namespace ripplemap::perimeter {
 
@@ -28,6 +29,11 @@ struct Written {
 
 // The perimeter's answer, with a comparison and a trial's notes if the question has what they need.
 pb::Perimeter Answer(const Perimeter& perimeter, const Question& question, size_t limit = query::kNoLimit);
+
+// Adds what the rules would have done to the traffic that `read` gives: policies for a watched cluster's
+// pods, and nftables for the rest.
+void AddDryRun(const Perimeter& perimeter, const Question& question,
+               const std::function<traffic::Traffic()>& read, pb::Perimeter& answer);
 
 // `format` is "nftables", "kubernetes" or "review". Throws Undecided, or Error if the question doesn't suit
 // the format.

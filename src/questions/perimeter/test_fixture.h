@@ -13,7 +13,7 @@ namespace ripplemap::perimeter {
 
 using Names = std::vector<std::string>;
 
-inline Names Pods(const YAML::Node& peer) {
+inline Names PodNames(const YAML::Node& peer) {
   return peer["podSelector"]["matchExpressions"][0]["values"].as<Names>();
 }
 

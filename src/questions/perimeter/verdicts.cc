@@ -14,9 +14,10 @@ constexpr size_t kDoubtsNamed = 10;
 
 }  // namespace
 
-Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks)
+Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, const std::set<std::string>& warnings)
     : perimeter_(perimeter),
       warnings_(perimeter.summary().warnings().begin(), perimeter.summary().warnings().end()) {
+  warnings_.insert(warnings_.end(), warnings.begin(), warnings.end());
   const auto judge = [&](const Unproven& traffic) {
     if (!traffic.cut) {
       const bool touched = traffic.inward || perimeter.request().egress;
@@ -38,11 +39,10 @@ Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks)
   warn(Verdict::kUnguarded,
        "NOT GUARDED: the rules let through {} that should be cut. They can't tell a client from an admitted "
        "one beside it, and egress limits don't cover every call.");
-  warn(
-      Verdict::kPodUnknown,
-      "POD UNKNOWN: nothing shows which pod, if any, makes the calls of {}. They pass if they are the "
-      "node's own, as probes are, or if their pod is admitted. Any other pod is cut: list it in the catalog, "
-      "and allow \"service CALLER -> CALLEE\".");
+  warn(Verdict::kPodUnknown,
+       "POD UNKNOWN: nothing shows which pod, if any, makes the calls of {}. They pass if they are the "
+       "node's own, as probes are, or if their pod is admitted. Any other pod is cut, unless you "
+       "allow \"service CALLER -> CALLEE\".");
 }
 
 size_t Verdicts::Count(Verdict verdict) const { return std::ranges::count(verdicts_, verdict); }

@@ -18,7 +18,8 @@ class Undecided : public Error {
 // Immutable. The perimeter must outlive it.
 class Verdicts {
  public:
-  explicit Verdicts(const Perimeter& perimeter, const Leaks& leaks = {});
+  explicit Verdicts(const Perimeter& perimeter, const Leaks& leaks = {},
+                    const std::set<std::string>& warnings = {});
 
   // With at most `limit` crossing edges and as many unproven channels.
   pb::Perimeter Answer(size_t limit = query::kNoLimit) const;

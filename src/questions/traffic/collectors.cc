@@ -18,6 +18,8 @@ uint64_t& Note(const Channel& channel, bool outbound, const Batch& batch, Traffi
   if (!outbound) traffic.hosts[host].served.insert(channel.destination());
   Recorders& recorders = traffic.recorders[channel];
   (outbound ? recorders.clients : recorders.servers).insert(host);
+  recorders.first = std::min(recorders.first, batch.header.piece.span);
+  recorders.last = std::max(recorders.last, batch.header.piece.span);
   return counts[channel];
 }
 

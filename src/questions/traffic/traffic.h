@@ -48,10 +48,12 @@ struct Host {
   std::map<std::pair<std::string, Destination>, std::set<ListenerRecord>> proxied;
 };
 
-// The hosts that recorded each end of one channel.
+// The hosts that recorded each end of one channel, and in which spans.
 struct Recorders {
   std::set<std::string> clients;
   std::set<std::string> servers;
+  SpanId first = std::numeric_limits<SpanId>::max();
+  SpanId last = 0;
 };
 
 using HostsByAddress = std::map<Address, std::set<std::string>>;

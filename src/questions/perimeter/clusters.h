@@ -1,0 +1,42 @@
+// What rules need to know of the Kubernetes clusters that are watched.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "engine/catalog/catalog.h"
+#include "questions/perimeter/address_set.h"
+
+namespace ripplemap::perimeter {
+
+// A pod may move to any node and get any pod's address, so rules name these sets only as wholes.
+struct Cluster {
+  std::string name;
+  AddressSet nodes;  // with the gateways from which they call pods
+  AddressSet pods;
+
+  bool IsPods(const AddressRange& range) const { return pods.Covers(range) && !nodes.Covers(range); }
+};
+
+// Immutable. The catalog must outlive it.
+class Clusters {
+ public:
+  explicit Clusters(const Catalog& catalog);
+
+  bool empty() const { return clusters_.empty(); }
+  // Each is null if it belongs to none, as kNoService and kNoHost don't.
+  const Cluster* OfService(ServiceId id) const;
+  const Cluster* OfHost(HostId id) const;
+  // Whether it is a cluster's workload, and not on its nodes' network.
+  bool RunsInPods(ServiceId id) const;
+  // With its gateways, and without its pods'.
+  AddressSet OwnAddressesOf(HostId id) const;
+  // Whether some cluster gives these addresses to pods.
+  bool IsPods(const AddressRange& addresses) const;
+
+ private:
+  const Catalog& catalog_;
+  std::map<std::string, Cluster> clusters_;
+};
+
+}  // namespace ripplemap::perimeter

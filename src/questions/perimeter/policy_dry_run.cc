@@ -1,0 +1,170 @@
+#include "questions/perimeter/policy_dry_run.h"
+
+#include <algorithm>
+
+#include "questions/perimeter/cuts.h"
+#include "questions/perimeter/policy_reader.h"
+
+namespace ripplemap::perimeter {
+namespace {
+
+// One end of a call, as a network plugin sees it.
+struct End {
+  Address address;
+  uint16_t port = 0;  // a server's
+  HostId host = kNoHost;
+  ServiceId pod = kNoService;
+  bool nameless_pod = false;
+};
+
+// NetworkPolicy's own rules: a pod that no policy selects for a direction is open in it, policies add up,
+// both ends must allow a call, and nothing parts a pod from itself or from its node.
+class Enforcer {
+ public:
+  explicit Enforcer(const NetworkPolicies& policies)
+      : selectors_(policies.selectors()), policies_(ReadPolicies(policies.Documents("trial"), "trial")) {}
+
+  bool Checks(const End& client, const End& server) {
+    return !Selecting(client, true).empty() || !Selecting(server, false).empty();
+  }
+  bool Passes(const End& client, const End& server, bool udp) {
+    const Ports port = {.protocol = udp ? "UDP" : "TCP", .first = server.port, .last = server.port};
+    return client.address == server.address ||
+           (Allows(client, true, server, port) && Allows(server, false, client, port));
+  }
+
+ private:
+  // Any may select a nameless pod.
+  const std::vector<const Policy*>& Selecting(const End& end, bool egress) {
+    const auto [entry, added] = selecting_.try_emplace({end.pod, end.nameless_pod, egress});
+    if (!added) return entry->second;
+    for (const Policy& policy : policies_) {
+      if (policy.egress != egress) continue;
+      if (end.nameless_pod || (end.pod != kNoService && policy.target.Match(selectors_.PodsOf(end.pod))))
+        entry->second.push_back(&policy);
+    }
+    return entry->second;
+  }
+
+  bool Allows(const End& own, bool egress, const End& peer, const Ports& port) {
+    const std::vector<const Policy*>& policies = Selecting(own, egress);
+    const bool its_node = peer.pod == kNoService && !peer.nameless_pod && peer.host == own.host;
+    if (policies.empty() || its_node) return true;
+    const auto selects = [&](const Pods& pods) { return pods.Match(selectors_.PodsOf(peer.pod)); };
+    const auto grants = [&](const Grant& grant) {
+      return grant.ports.Include(port) &&
+             (grant.addresses.Covers(AddressRange::Of(peer.address)) ||
+              (peer.pod != kNoService && std::ranges::any_of(grant.pods, selects)));
+    };
+    return !own.nameless_pod && std::ranges::any_of(policies, [&](const Policy* one) {
+      return std::ranges::any_of(one->grants, grants);
+    });
+  }
+
+  const PodSelectors& selectors_;
+  const std::vector<Policy> policies_;
+  std::map<std::tuple<ServiceId, bool, bool>, std::vector<const Policy*>> selecting_;
+};
+
+// Who may have been at each end of a record.
+class Ends {
+ public:
+  explicit Ends(const NetworkPolicies& policies)
+      : catalog_(policies.perimeter().graph().catalog()), cluster_(*policies.selectors().cluster()) {
+    for (const ServiceId id : policies.perimeter().graph().services()) {
+      if (!policies.selectors().CanSelect(id) || !policies.perimeter().clusters().RunsInPods(id)) continue;
+      for (const auto& lease : catalog_.InstancesOf(id)) {
+        for (const Address& address : lease->addresses) leases_[address].push_back(lease.get());
+      }
+      for (const pb::Workload::Shared& shared : catalog_.WorkloadOf(id)->shared()) {
+        const Address address = Address::Parse(shared.address()).value_or(Address());
+        shares_[{address, static_cast<uint16_t>(shared.port()), shared.udp()}].emplace_back(id, &shared);
+      }
+    }
+  }
+
+  std::vector<End> At(const Address& address, uint16_t port, const LeaseTerm& time) const {
+    std::vector<End> ends;
+    if (const auto found = leases_.find(address); found != leases_.end()) {
+      for (const InstanceLease* lease : found->second) {
+        if (lease->term.Overlaps(time)) ends.push_back({address, port, lease->host, lease->service});
+      }
+    }
+    if (!ends.empty()) return ends;
+    return {
+        {address, port, catalog_.FindHost(address), kNoService, cluster_.IsPods(AddressRange::Of(address))}};
+  }
+
+  // The pods to which a Service's socket led.
+  std::vector<End> Behind(Destination to, const LeaseTerm& time) const {
+    if (cluster_.nodes.Covers(AddressRange::Of(to.address))) to.address = Address();
+    std::vector<End> ends;
+    const auto found = shares_.find(to);
+    if (found == shares_.end()) return ends;
+    for (const auto& [id, shared] : found->second) {
+      if (!LeaseTerm::Of(*shared).Overlaps(time)) continue;
+      for (const auto& lease : catalog_.InstancesOf(id)) {
+        if (lease->addresses.empty() || !lease->term.Overlaps(time)) continue;
+        ends.push_back(
+            {lease->addresses.front(), static_cast<uint16_t>(shared->target_port()), lease->host, id});
+      }
+    }
+    return ends;
+  }
+
+ private:
+  const Catalog& catalog_;
+  const Cluster& cluster_;
+  std::map<Address, std::vector<const InstanceLease*>> leases_;
+  std::map<Destination, std::vector<std::pair<ServiceId, const pb::Workload::Shared*>>> shares_;
+};
+
+// A file of flows has no times, so any lease may be the one.
+LeaseTerm TimeOf(const traffic::Traffic& traffic, const traffic::Channel& channel) {
+  const auto found = traffic.recorders.find(channel);
+  if (found == traffic.recorders.end() || found->second.first > found->second.last) return {};
+  return {SpanStart(found->second.first), SpanStart(found->second.last + 1)};
+}
+
+}  // namespace
+
+void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& traffic,
+                     pb::Perimeter::DryRun& run) {
+  const Catalog& catalog = policies.perimeter().graph().catalog();
+  const Ends ends(policies);
+  Enforcer enforcer(policies);
+  const auto has_records = [&](const End& server) {
+    return traffic.hosts.contains(catalog.host(server.host).name());
+  };
+  std::map<traffic::Channel, uint64_t> connections = traffic.connections;
+  connections.insert(traffic.outbound.begin(), traffic.outbound.end());
+  run.clear_connections();
+  for (const auto& [channel, count] : connections) {
+    const LeaseTerm time = TimeOf(traffic, channel);
+    std::vector<End> servers = ends.Behind(channel.destination(), time);
+    if (servers.empty()) {
+      servers = ends.At(channel.server, channel.port, time);
+    } else if (!traffic.connections.contains(channel) && std::ranges::all_of(servers, has_records)) {
+      continue;  // the servers' records have the same calls, and tell which pod took each
+    }
+    run.set_connections(run.connections() + count);
+    if (channel.client.IsLoopback()) continue;
+    std::optional<Cut> cut;
+    bool checked = false, certain = true;
+    for (const End& client : ends.At(channel.client, 0, time)) {
+      for (const End& server : servers) {
+        checked |= enforcer.Checks(client, server);
+        const bool passes = enforcer.Passes(client, server, channel.udp);
+        certain &= !passes && !client.nameless_pod && !server.nameless_pod;
+        if (!passes) cut = {channel, count, client.host, server.pod, false, client.pod};
+      }
+    }
+    if (checked) run.set_guarded_connections(run.guarded_connections() + count);
+    if (!cut) continue;
+    cut->certain = certain;
+    AddCut(catalog, *cut, run);
+  }
+  SortCuts(run);
+}
+
+}  // namespace ripplemap::perimeter

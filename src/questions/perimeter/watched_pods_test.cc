@@ -1,0 +1,199 @@
+// Perimeters around the workloads of a watched cluster.
+#include "plumbing/base/error.h"
+#include "questions/perimeter/policy_dry_run.h"
+#include "questions/perimeter/test_fixture.h"
+
+namespace ripplemap::perimeter {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+using testing::ThrowsMessage;
+
+class WatchedPodsTest : public testing::Test {
+ protected:
+  WatchedPodsTest() {
+    Merge(R"(format: 3 catalog {
+      hosts { name: "node1" site: "a" addresses: "10.0.0.1" source: "k" }
+      hosts { name: "node2" site: "a" addresses: "10.0.0.2" source: "k" }
+      hosts { name: "vm" site: "a" addresses: "10.0.0.9" }
+      services { name: "db" hosts: "vm" port: 5432 }
+      leases { format: 1 whole: true serial: 1 sources { name: "k" vouched_until_us: 9000000000 }
+        hosts { name: "node1" source: "k" kubernetes: true pod_ranges: "10.244.1.0/24" gateways: "10.244.1.1" }
+        hosts { name: "node2" source: "k" kubernetes: true pod_ranges: "10.244.2.0/24" gateways: "10.244.2.1" }
+      } })");
+    Deploy("shop/web", {{"app", "web"}}, "10.244.1.5");
+    Deploy("shop/api", {{"app", "api"}}, "10.244.2.5");
+    Deploy("other/web", {{"app", "web"}}, "10.244.1.6");
+    Merge(R"(unexplained { host: "node1" from: "shop/web" to: "shop/api" transport: "tcp" })");
+  }
+
+  void Merge(const std::string& text) {
+    ASSERT_TRUE(google::protobuf::TextFormat::MergeFromString(text, &map_));
+  }
+
+  pb::WorkloadInstance& Place(const std::string& name, const std::string& address) {
+    pb::WorkloadInstance& pod = *map_.mutable_catalog()->mutable_leases()->add_instances();
+    pod.set_id(name + address);
+    pod.set_pod_uid(pod.id());
+    pod.set_source("k");
+    pod.set_workload(name);
+    pod.set_host(address.starts_with("10.244.2.") ? "node2" : "node1");
+    if (!address.empty()) pod.add_addresses(address);
+    return pod;
+  }
+
+  // With no address, it is on its node's network.
+  pb::Workload& Deploy(const std::string& name, const Labels& selector, const std::string& address) {
+    Merge(fmt::format(R"(catalog {{ services {{ name: "{}" source: "k" leased: true }} }})", name));
+    Place(name, address);
+    pb::Workload& workload = *map_.mutable_catalog()->mutable_leases()->add_workloads();
+    workload.set_name(name);
+    workload.set_source("k");
+    workload.mutable_kubernetes()->set_namespace_name(name.substr(0, name.find('/')));
+    workload.mutable_kubernetes()->set_host_network(address.empty());
+    workload.mutable_kubernetes()->mutable_selector()->insert(selector.begin(), selector.end());
+    return workload;
+  }
+
+  void ExposeApi(const std::string& address, uint16_t port) {
+    pb::Workload::Shared& shared =
+        *map_.mutable_catalog()->mutable_leases()->mutable_workloads(1)->add_shared();
+    shared.set_address(address);
+    shared.set_port(port);
+    shared.set_target_port(8080);
+  }
+
+  std::string Rules(const std::string& format = "kubernetes") const {
+    return Write(query::GraphOf(map_), question_, format).text;
+  }
+
+  // What a dry run says of one call in the given span.
+  std::string Try(const char* client, const char* server, uint16_t port = 8080, SpanId span = 1) const {
+    const query::Graph graph = query::GraphOf(map_);
+    const traffic::Channel channel = {*Address::Parse(client), *Address::Parse(server), port};
+    traffic::Traffic traffic = {.connections = {{channel, 1}},
+                                .recorders = {{channel, {.first = span, .last = span}}}};
+    pb::Perimeter answer;
+    AddDryRun(
+        Perimeter(graph, question_.request), question_, [&] { return traffic; }, answer);
+    return answer.dry_run().blocked_size() > 0   ? "cut"
+           : answer.dry_run().unknown_size() > 0 ? "unknown"
+                                                 : "passes";
+  }
+
+  pb::Map map_;
+  Question question_ = {.request = {.services = {"shop/api"}}};
+};
+
+TEST_F(WatchedPodsTest, CallersAreAdmittedByLabelAndNamespaceOnPortsThatNobodyDeclared) {
+  EXPECT_THAT(Rules(), Not(HasSubstr("ipBlock")));
+  EXPECT_EQ(Try("10.244.1.5", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.244.1.6", "10.244.2.5"), "cut");
+  EXPECT_EQ(Try("10.244.2.5", "10.244.1.6"), "passes");
+}
+
+TEST_F(WatchedPodsTest, OnlyAPodsOwnNodeProbesIt) {
+  EXPECT_EQ(Try("10.244.2.1", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.0.0.1", "10.244.2.5"), "cut");
+}
+
+TEST_F(WatchedPodsTest, ACallToAClusterIpIsJudgedAtItsPods) {
+  ExposeApi("10.96.0.7", 80);
+  EXPECT_EQ(Try("10.244.1.5", "10.96.0.7", 80), "passes");
+  EXPECT_EQ(Try("10.244.1.6", "10.96.0.7", 80), "cut");
+}
+
+TEST_F(WatchedPodsTest, ASelectorIsNarrowedUntilItLeavesOutACanary) {
+  Deploy("shop/canary", {{"app", "web"}, {"track", "canary"}}, "10.244.1.7");
+  EXPECT_EQ(Try("10.244.1.5", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.244.1.7", "10.244.2.5"), "cut");
+  question_.against = Rules();
+  const query::Graph graph = query::GraphOf(map_);
+  EXPECT_EQ(Answer(Perimeter(graph, question_.request), question_).comparison().changes_size(), 0);
+}
+
+TEST_F(WatchedPodsTest, WorkloadsThatNoLabelPartsAreNamed) {
+  Deploy("shop/twin", {{"app", "web"}}, "10.244.1.7");
+  EXPECT_THAT(Rules(), HasSubstr("NOT GUARDED: no label tells the pods of shop/web from those of shop/twin"));
+  question_.request.services = {"shop/web"};
+  EXPECT_THAT([&] { Rules(); }, ThrowsMessage<Error>(HasSubstr("put both inside")));
+}
+
+TEST_F(WatchedPodsTest, AJobWithNoLabelDoesNotOpenItsNamespace) {
+  pb::Workload& job = Deploy("shop/job", {}, "10.244.1.7");
+  Merge(R"(unexplained { host: "node1" from: "shop/job" to: "shop/api" transport: "tcp" })");
+  EXPECT_THAT([&] { Rules(); }, ThrowsMessage<Error>(HasSubstr("no lasting label")));
+  (*job.mutable_kubernetes()->mutable_pod_labels())["role"] = "job";
+  EXPECT_EQ(Try("10.244.1.7", "10.244.2.5"), "passes");
+}
+
+TEST_F(WatchedPodsTest, ARecordIsJudgedByTheLeaseOfItsTime) {
+  Place("shop/web", "10.244.1.8").set_end_us(SpanStart(10) + kSecond);
+  Place("other/web", "10.244.1.8").set_start_us(SpanStart(10) + 2 * kSecond);
+  EXPECT_EQ(Try("10.244.1.8", "10.244.2.5", 8080, 9), "passes");
+  EXPECT_EQ(Try("10.244.1.8", "10.244.2.5", 8080, 10), "unknown");
+  EXPECT_EQ(Try("10.244.1.8", "10.244.2.5", 8080, 11), "cut");
+  EXPECT_EQ(Try("10.244.1.99", "10.244.2.5"), "unknown");
+}
+
+TEST_F(WatchedPodsTest, APodsAddressIsNeverAdmitted) {
+  Merge(R"(unexplained { client_address: "10.244.1.99" to: "shop/api" transport: "tcp" })");
+  EXPECT_THROW(Rules(), Undecided);
+  question_.request.doubts.allowed = {"pod"};
+  EXPECT_THAT(Rules(), testing::AllOf(HasSubstr("POD UNKNOWN"), Not(HasSubstr("ipBlock"))));
+  question_.request.reviewed = {"address 10.0.0.0/8 -> shop/api"};
+  EXPECT_EQ(Try("10.7.7.7", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.244.1.6", "10.244.2.5"), "cut");
+}
+
+TEST_F(WatchedPodsTest, ANodePortsClientMayComeThroughAnyNode) {
+  ExposeApi("", 30080);
+  Merge(R"(unexplained { client_address: "192.0.2.1" to: "shop/api" transport: "tcp" })");
+  EXPECT_THAT(Rules(), HasSubstr("as at a NodePort"));
+  for (const char* client : {"192.0.2.1", "10.0.0.1", "10.244.1.1"})
+    EXPECT_EQ(Try(client, "10.244.2.5"), "passes") << client;
+  EXPECT_EQ(Try("10.244.1.6", "10.244.2.5"), "cut");
+}
+
+TEST_F(WatchedPodsTest, CallersThatNoSelectorMatchesAreAdmittedByAddress) {
+  Deploy("shop/ingress", {{"app", "ingress"}}, "");
+  Merge(R"(unexplained { host: "node1" from: "shop/ingress" to: "shop/api" transport: "tcp" }
+           unexplained { host: "vm" from: "db" to: "shop/api" transport: "tcp" })");
+  EXPECT_EQ(Try("10.0.0.1", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.0.0.9", "10.244.2.5"), "passes");
+  EXPECT_THAT(Rules(), Not(HasSubstr("\"db\"")));
+}
+
+TEST_F(WatchedPodsTest, DnsWorksThoughNoLookupWasRecorded) {
+  Deploy("kube-system/coredns", {{"k8s-app", "kube-dns"}}, "10.244.2.2");
+  question_.request = {.services = {"shop/web", "kube-system/coredns"}, .egress = true};
+  EXPECT_EQ(Try("10.244.1.5", "10.244.2.2", 53), "passes");
+  EXPECT_EQ(Try("10.244.1.6", "10.244.2.2", 9153), "cut");
+  EXPECT_EQ(Try("10.244.1.5", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.244.1.5", "10.244.1.6"), "cut");
+  EXPECT_THAT(Rules(), Not(HasSubstr("ipBlock")));
+}
+
+TEST_F(WatchedPodsTest, EachFormatGuardsWhatItCan) {
+  EXPECT_THAT([&] { Rules("nftables"); }, ThrowsMessage<Error>(HasSubstr("use the format kubernetes")));
+  question_.request.services = {"db"};
+  EXPECT_THAT([&] { Rules(); }, ThrowsMessage<Error>(HasSubstr("use the format nftables")));
+  question_.request.services = {"db", "shop/api"};
+  EXPECT_THAT(Rules(), HasSubstr("LEFT OUT: these rules can't guard 1 service, such as db"));
+  EXPECT_EQ(Try("192.0.2.1", "10.0.0.9", 5432), "cut");
+  EXPECT_EQ(Try("10.244.1.6", "10.244.2.5"), "cut");
+}
+
+TEST_F(WatchedPodsTest, AHostsRulesDoNotCutAPodThatMoves) {
+  Merge(R"(unexplained { host: "node2" from: "shop/api" to: "db" transport: "tcp" })");
+  question_.request.services = {"db"};
+  EXPECT_EQ(Try("10.0.0.1", "10.0.0.9", 5432), "passes");
+  EXPECT_EQ(Try("10.244.1.77", "10.0.0.9", 5432), "passes");
+  EXPECT_THAT(Write(query::GraphOf(map_), question_, "nftables").warnings,
+              Contains(HasSubstr("all of its pods")));
+}
+
+}  // namespace
+}  // namespace ripplemap::perimeter
