@@ -56,3 +56,15 @@ The controllers' and collectors' fixtures still poll real time.
 ## The order of folders
 
 `questions` imported the collectors' client from `roles`. The client is now a floor of its own, `src/clients`. A check of link dependencies would have missed headers, since every library shares one include path, so the build reads the `#include` lines.
+
+## Precompiled headers: tried, and not kept
+
+One header of the standard library, fmt, Abseil's hash tables and protobuf's maps (161 MB) was given to 30 source files drawn at random. They took 169 CPU seconds with it and 211 without, and 147 with `-O1` too.
+So most of the time goes to templates and optimising, and not to parsing. A fifth doesn't bring a whole rebuild near five minutes on a few cores, and ccache would have to ignore macros to share the result.
+
+## The real stack's kills
+
+Once, after `queue` was killed, `payments` and `storefront` failed a probe, and the blast radius had not named them. The blast radius was right: neither has a path to `queue`. The test kept no error and no log, so that run's cause is not proved.
+A loop of 75 kills on two crowded cores showed the same thing once: after `mailer` was killed, five services that don't wait for it ran into the probe's timeout of 2 s.
+The test took any failure during a kill for one by the kill. A service that wasn't named now counts if it fails again in any of three more probes, while the victim is still down. A call that is made for 3 requests in 10 escapes those 24 requests once in 5,000 times.
+A failed run now keeps its errors and logs.

@@ -6,6 +6,8 @@ from deployment import Deployment
 from software import Shop
 from stack import AWAITED_CALLS
 
+MORE_PROBES = 3
+
 
 def waiting_for(service: str) -> set[str]:
     """The services from which a chain of awaited calls leads to this one."""
@@ -22,6 +24,12 @@ def kill_in_turn(shop: Shop, deployment: Deployment, services: Iterable[str]) ->
         shop.kill(service)
         errors = shop.failing()
         failed = errors.keys() - {service}
+        # A starved machine times out for a moment. What the kill has caused goes on.
+        passing = failed - named
+        for _ in range(MORE_PROBES):
+            if passing:
+                passing -= shop.failing().keys()
+        failed -= passing
         shop.start(service)
         shop.await_health()
         outcomes[service] = {
