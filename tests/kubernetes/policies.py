@@ -1,4 +1,4 @@
-"""Which pods may call which, by the NetworkPolicies that the API server holds. It shares nothing with their writer."""
+"""Which pods may call which, by the API server's NetworkPolicies. It shares nothing with their writer."""
 
 from dataclasses import dataclass
 from ipaddress import ip_address, ip_network
@@ -49,7 +49,7 @@ class Policies:
             ]
             return not isolating or any(
                 (not rule.get(peers) or any(self._names(entry, pod, peer) for entry in rule[peers]))
-                and (not rule.get("ports") or any(opens(entry, server, port, protocol) for entry in rule["ports"]))
+                and (not rule.get("ports") or any(opens(p, server, port, protocol) for p in rule["ports"]))
                 for policy in isolating
                 for rule in policy["spec"].get(direction.lower(), [])
             )
