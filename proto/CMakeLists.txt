@@ -1,6 +1,7 @@
 ripple_proto(catalog)
 ripple_proto(plan DEPS catalog)
 ripple_proto(evidence)
+ripple_proto(pulse)
 ripple_proto(map DEPS catalog)
 ripple_proto(analysis DEPS evidence plan)
 ripple_proto(controller GRPC DEPS catalog evidence plan)

@@ -1,1 +1,1 @@
-ripple_library(engine_analyzer DEPS engine_core)
+ripple_library(engine_analyzer DEPS engine_core engine_pulse)

@@ -4,6 +4,7 @@
 
 #include "engine/analyzer/clock_tick.h"
 #include "engine/analyzer/own_calls.h"
+#include "engine/analyzer/pulse_reporter.h"
 #include "engine/analyzer/sightings.h"
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
@@ -23,6 +24,7 @@ struct HostAnalyzer::State {
   OwnCalls own_calls;
   TrafficSummary traffic;
   Sightings sightings;
+  PulseReporter pulses;
   std::map<ServiceId, ServiceTests> services;
   uint32_t spans = 0;
   std::string sent_wishes;
@@ -89,6 +91,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_service(doubt.service);
     told.set_owner(doubt.owner);
   }
+  *report.mutable_pulses() = state.pulses.Report(catalog, span);
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(calls_itself, report);
   return report;

@@ -162,9 +162,9 @@ void AddWaits(const pb::Edge& test, pb::Edge& call) {
   waits.set_share(test.calls_per_request());
 }
 
-void ListClaims(const MapSources& sources, ServiceId service, pb::Map& map) {
+void ListClaims(const MapSources& sources, const Claims& claims, ServiceId service, pb::Map& map) {
   const double requests_per_s = RequestsPerSecond(sources, service);
-  const auto& all = sources.claims.all();
+  const auto& all = claims.all();
   for (auto entry = all.lower_bound(ClaimOf(service, ClaimKind::kCalls, 0));
        entry != all.end() && FromOf(entry->first) == service; ++entry) {
     const auto& [key, claim] = *entry;
@@ -190,7 +190,8 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
     map.set_format(kMapFormat);
     map.set_false_rate(sources.false_rate);
   } else if (section == SectionOfService(id)) {
-    ListClaims(sources, id, map);
+    ListClaims(sources, sources.claims, id, map);
+    ListClaims(sources, sources.depends, id, map);
     ListUnexplained(sources, section, map);
     ListService(sources, id, map);
   } else {

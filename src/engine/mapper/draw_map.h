@@ -18,6 +18,7 @@ struct MapSources {
   const pb::Policy& policy;
   const Inventory& inventory;
   const Claims& claims;
+  const Claims& depends;
   const Identities& identities;
   double false_rate;
   Micros now;

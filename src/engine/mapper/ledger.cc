@@ -99,9 +99,7 @@ void Ledger::Update(Question& question, Micros now) {
 // are expected to make at most this share of the published claims false. The next claim is counted
 // too, once among all the shards.
 double Ledger::Threshold(ClaimKind kind, const Claims& claims) const {
-  const double tests_for_each_claim = static_cast<double>(opened_[static_cast<size_t>(kind)]) /
-                                      (static_cast<double>(claims.published(kind)) + 1 / shards_);
-  return LowestThreshold(false_rate_) + std::log(std::max(1.0, tests_for_each_claim));
+  return ThresholdAfter(opened_[static_cast<size_t>(kind)], claims.published(kind), false_rate_, shards_);
 }
 
 void Ledger::Conclude(const Catalog& catalog, Micros now, Claims& claims,

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "engine/mapper/briefer.h"
+#include "engine/mapper/dependencies.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/mapper/identities.h"
 #include "engine/mapper/ledger.h"
@@ -44,6 +45,7 @@ struct Mapper::State {
   Claims claims;
   Identities identities;
   Planner planner{shard};
+  Dependencies dependencies{options};
 
   Briefer briefer{shard};
   VersionPace pace;
@@ -54,6 +56,7 @@ struct Mapper::State {
 
   void SetCatalog(std::shared_ptr<const Catalog> next) {
     if (catalog) Reconsider(identities.FollowCatalog(*catalog, *next, last_round.value_or(0)), 0);
+    if (catalog) dependencies.FollowCatalog(*catalog, *next, last_round.value_or(0));
     catalog = std::move(next);
     heirs.emplace(catalog);
     inventory.Resize(catalog->host_count());
@@ -74,6 +77,7 @@ struct Mapper::State {
     Micros until = 0;
     for (const ServiceId service : services) until = std::max(until, identities.MisnamedUntil(service));
     ledger.DropTests(concerns);
+    dependencies.Reconsider(misnamed, since, until);
     claims.Doubt(
         [&](const Claim& claim) { return concerns(claim.key(), InstantOf(claim.edge().last_confirmed())); },
         until);
@@ -142,6 +146,7 @@ struct Mapper::State {
     }
     last_span = report.span();
     inventory.AbsorbSightings(*catalog, host, report.sightings(), {.at = heard, .arrived = heard});
+    dependencies.Add(report, heard);
     if (report.untested()) return true;
     AbsorbDoubts(report, at);
     if (report.has_summary()) Summarize(host, report.summary(), heard);
@@ -176,7 +181,7 @@ struct Mapper::State {
   }
 
   bool VersionIsDue(Micros now) {
-    const Claims::Change change = claims.TakeChange();
+    const Claims::Change change = std::max(claims.TakeChange(), dependencies.claims().TakeChange());
     if (change == Claims::Change::kUrgent) pace.Ask(VersionPace::kAtOnce);
     if (change == Claims::Change::kRoutine) pace.Ask(VersionPace::kLater);
     for (const ClaimKey key : claims.TakeChanged()) {
@@ -185,6 +190,7 @@ struct Mapper::State {
       if (KindOf(key) != ClaimKind::kCalls) continue;
       for (const HostId host : catalog->HostsOf(FromOf(key))) sections.Add(SectionOfHost(host));
     }
+    for (const ServiceId service : dependencies.TakeChanged()) sections.Add(SectionOfService(service));
     for (const SectionKey section : inventory.TakeNews()) {
       sections.Add(section);
       pace.Ask(VersionPace::kSoon);
@@ -198,6 +204,7 @@ struct Mapper::State {
             .policy = policy,
             .inventory = inventory,
             .claims = claims,
+            .depends = dependencies.claims(),
             .identities = identities,
             .false_rate = options.false_rate,
             .now = last_round.value_or(0)};
@@ -222,6 +229,7 @@ struct Mapper::State {
     }
     // After a change of the split, each shard takes its share of all the tests that were opened.
     const uint32_t sharers = alone && stored.shards() == shard.count ? 1 : shard.count;
+    dependencies.Load(stored.depends(), sharers);
     for (int kind = 0; kind < std::min<int>(stored.tests_opened_size(), kClaimKindNames.size()); ++kind)
       ledger.AddTestsOpened(static_cast<ClaimKind>(kind),
                             (stored.tests_opened(kind) + sharers - 1) / sharers);
@@ -270,12 +278,16 @@ SpanId Mapper::LastAbsorbed(HostId host) const {
 
 RoundResult Mapper::Decide(Micros now) {
   State& state = *state_;
+  for (HostId host = 0; !state.last_round && host < state.catalog->host_count(); ++host) {
+    if (LastAbsorbed(host) >= 0) state.dependencies.spans().Await(host, LastAbsorbed(host), now);
+  }
   state.last_round = now;
   state.inventory.former_nodes().Follow(state.options.node_sockets, now);
   state.inventory.FollowHosts(*state.catalog, now);
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
+  state.dependencies.Decide({.catalog = *state.catalog, .identities = state.identities, .now = now}, state.planner, result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.briefings = state.briefer.TakeBriefings(*state.catalog, now, state.claims);
@@ -332,6 +344,7 @@ std::string Mapper::Save() const {
   state.inventory.Store(stored);
   state.stays.Store(state.inventory, stored);
   state.ledger.Store(stored);
+  state.dependencies.Store(*stored.mutable_depends());
   state.identities.Store(*state.catalog, stored);
   for (const auto& [key, claim] : state.claims.all()) *stored.add_claims() = claim;
   return EncodeState(stored, *state.catalog);
@@ -341,6 +354,7 @@ std::string Mapper::SaveChanges() {
   pb::MapperState stored;
   stored.set_only_changes(true);
   state_->StoreCommon(stored);
+  state_->dependencies.StoreChanges(*stored.mutable_depends());
   for (const ClaimKey key : std::exchange(state_->unsaved, {}))
     *stored.add_claims() = state_->claims.all().at(key);
   return EncodeState(stored, *state_->catalog);

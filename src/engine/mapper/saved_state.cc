@@ -158,6 +158,7 @@ std::vector<pb::MapperState*> DecodeStates(std::span<const std::string_view> sav
     pb::MapperState& state = *states.back();
     state.mutable_claims()->MergeFrom(next->claims());
     *state.mutable_tests_opened() = next->tests_opened();
+    state.mutable_depends()->MergeFrom(next->depends());
     *state.mutable_policy() = next->policy();
   }
   return states;

@@ -25,6 +25,20 @@ pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) 
   return share;
 }
 
+pb::HostPulses ShareOf(const pb::HostPulses& whole, Shard shard) {
+  pb::HostPulses share;
+  if (whole.has_clock_ahead_us()) share.set_clock_ahead_us(whole.clock_ahead_us());
+  *share.mutable_calls() = whole.calls();
+  for (const pb::HostPulses::Instance& instance : whole.instances()) {
+    if (instance.log().empty() && !shard.Has(instance.service())) continue;
+    pb::HostPulses::Instance& part = *share.add_instances();
+    part.set_service(instance.service());
+    part.set_log(instance.log());
+    if (shard.Has(instance.service())) part.set_sums(instance.sums());
+  }
+  return share;
+}
+
 }  // namespace
 
 std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards) {
@@ -42,6 +56,7 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
       if (doubt.kind() == pb::IdentityDoubt::STRANGER || shard.Has(doubt.service()))
         *part.add_doubts() = doubt;
     }
+    if (report.has_pulses()) *part.mutable_pulses() = ShareOf(report.pulses(), shard);
     if (report.has_summary()) *part.mutable_summary() = ShareOf(report.summary(), report.host(), shard);
     if (report.has_sightings()) *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard);
   }

@@ -25,7 +25,6 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
   requests += other.requests;
   timed += other.timed;
   full_shift += other.full_shift;
-  may_call |= other.may_call;
   explicable += other.explicable;
   return *this;
 }

@@ -71,7 +71,6 @@ struct SlotSums {
   double full_shift = 0;  // what the scores would gain if each request took a hold longer
   // The most that the scores could gain without a dependency, if every slot were marked.
   double explicable = 0;
-  bool may_call = false;  // see PossibleCallers()
 
   SlotSums& operator+=(const SlotSums& other);
 };

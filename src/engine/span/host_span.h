@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -124,6 +125,9 @@ struct HostSpan {
   std::set<UnlistedListener> unlisted_listeners;
   // The services elsewhere that it called from addresses that the catalog lacks, with those addresses.
   std::set<std::pair<ServiceId, Address>> unlisted_sources;
+  std::string pulses;  // a serialized pb::HostPulses, from its agent
+  // When the span's first slot began. It is unknown if an exporter's clock couldn't be set against the agent's.
+  std::optional<Offset> first_slot_at = 0;
 };
 
 }  // namespace ripplemap

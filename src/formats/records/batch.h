@@ -192,6 +192,7 @@ struct Batch {
   std::vector<ChannelRecord> channels;
   // Completed connections, counted and not listed. DecodeForAnalysis may fill this instead of `flows`.
   std::vector<CensusRecord> counted_flows;
+  std::string pulses;  // a serialized pb::HostPulses. Those of a piece's batches are read end to end
 };
 
 inline constexpr SpanId kMaxSpan = SpanId{1} << 40;

@@ -33,6 +33,7 @@ struct Head {
   uint64_t flow_table_bytes = 0;
   uint64_t census_table_bytes = 0;
   uint64_t owner_table_bytes = 0;
+  uint64_t pulse_bytes = 0;
   std::string_view reply_tables;
 
   StoredRows Rows(std::string_view bytes, size_t count) const {
@@ -103,7 +104,7 @@ Prefix ReadPrefix(std::string_view bytes) {
 }
 
 Head ReadHead(std::string_view bytes) {
-  if (BatchLength(bytes) == 0) throw Error("not a batch of format RMB1 or RMB2");
+  if (BatchLength(bytes) == 0) throw Error("not a batch of format RMB1, RMB2 or RMB3");
   const Prefix prefix = ReadPrefix(bytes);
   if (bytes.size() < prefix.head_bytes) throw Error("a batch is cut short");
   bytes = bytes.substr(0, prefix.head_bytes);
@@ -129,6 +130,7 @@ Head ReadHead(std::string_view bytes) {
     head.census_table_bytes = in.GetNumber();
     head.owner_table_bytes = in.GetNumber();
   }
+  if (prefix.version == '3') head.pulse_bytes = in.GetNumber();
   head.reply_tables = in.Rest();
   CheckLimits(summary.header, summary);
   return head;
@@ -190,7 +192,7 @@ Batch Decode(std::string_view bytes, bool for_analysis) {
   const Head head = ReadWhole(bytes);
   const BatchSummary& summary = head.summary;
   std::string_view body = bytes.substr(summary.head_bytes);
-  Batch batch{.header = summary.header};
+  Batch batch{.header = summary.header, .pulses = std::string(TakeBytes(body, head.pulse_bytes))};
   const StoredRows flows = head.Rows(TakeBytes(body, head.flow_table_bytes), summary.flows);
   if (for_analysis && summary.header.sensor != Sensor::kConnections) {
     batch.counted_flows = CountFlows(flows);
@@ -230,7 +232,8 @@ EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> mo
           .flow_table = EncodeFlows(batch.flows, more_flows, span),
           .census_table = EncodeCensus(batch.census),
           .owner_table = EncodeOwners(batch.owners),
-          .channel_table = EncodeChannels(batch.channels)};
+          .channel_table = EncodeChannels(batch.channels),
+.pulses = batch.pulses};
 }
 
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records) {
@@ -246,11 +249,12 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   for (const uint32_t count : {counts.messages, counts.requests}) fields.Put(count, 20);
   fields.PutNumber(records.census_table.size());
   fields.PutNumber(records.owner_table.size());
+  if (!records.pulses.empty()) fields.PutNumber(records.pulses.size());
 
-  Prefix prefix{.version = '2'};
+  Prefix prefix{.version = records.pulses.empty() ? '2' : '3'};
   std::string bytes = std::string(sizeof prefix, '\0') + std::move(fields).Finish() + records.reply_tables;
   prefix.head_bytes = bytes.size();
-  bytes.append(records.flow_table).append(records.census_table);
+  bytes.append(records.pulses).append(records.flow_table).append(records.census_table);
   bytes.append(records.owner_table).append(records.channel_table);
   if (bytes.size() > kMaxBatchBytes) {
     throw Error("a batch has {} bytes, and the limit is {}", bytes.size(), kMaxBatchBytes);
@@ -268,12 +272,14 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
 EncodedRecords TakeApartBatch(std::string_view bytes) {
   const Head head = ReadWhole(bytes);
   std::string_view body = bytes.substr(head.summary.head_bytes);
+  const std::string_view pulses = TakeBytes(body, head.pulse_bytes);
   return {.counts = static_cast<const RecordCounts&>(head.summary),
           .reply_tables = std::string(head.reply_tables),
           .flow_table = std::string(TakeBytes(body, head.flow_table_bytes)),
           .census_table = std::string(TakeBytes(body, head.census_table_bytes)),
           .owner_table = std::string(TakeBytes(body, head.owner_table_bytes)),
-          .channel_table = std::string(body)};
+          .channel_table = std::string(body),
+.pulses = std::string(pulses)};
 }
 
 std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> more_flows) {
@@ -295,7 +301,7 @@ std::vector<ClientReplies> RepliesByClient(std::string_view bytes) {
 size_t BatchLength(std::string_view bytes) {
   if (bytes.size() < sizeof(Prefix) || !bytes.starts_with(kBatchMagic)) return 0;
   const Prefix prefix = ReadPrefix(bytes);
-  const bool sane = (prefix.version == '1' || prefix.version == '2') && sizeof prefix <= prefix.head_bytes &&
+  const bool sane = prefix.version >= '1' && prefix.version <= '3' && sizeof prefix <= prefix.head_bytes &&
                     prefix.head_bytes <= prefix.bytes && prefix.bytes <= kMaxBatchBytes;
   return sane ? prefix.bytes : 0;
 }

@@ -41,6 +41,7 @@ struct EncodedRecords {
   std::string census_table;
   std::string owner_table;
   std::string channel_table;
+  std::string pulses;
 };
 EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> more_flows = {});
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records);

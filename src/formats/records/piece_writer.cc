@@ -99,6 +99,10 @@ void PieceWriter::Add(FlowChannel channel) {
   }
 }
 
+void PieceWriter::AddPulses(std::string_view pulses) {
+  if (Reserve(kRecordBytes + pulses.size())) batch_.pulses += pulses;
+}
+
 void PieceWriter::Flush() {
   const bool index_is_the_seals = batch_.header.index + 1 == kMaxPieceBatches;
   if (reserved_ == 0 || index_is_the_seals) return;
@@ -111,6 +115,7 @@ void PieceWriter::Flush() {
   batch_.census.clear();
   batch_.owners.clear();
   batch_.channels.clear();
+  batch_.pulses.clear();
 }
 
 void PieceWriter::Close(Seal seal) {

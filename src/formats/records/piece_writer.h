@@ -31,6 +31,8 @@ class PieceWriter {
   void Add(ChannelRecord channel);
   // The channel's starts must stay where they are until the next Flush or Close.
   void Add(FlowChannel channel);
+  // A part of Batch::pulses that can be parsed by itself.
+  void AddPulses(std::string_view pulses);
 
   // Sends what has been added, if anything has. Batches of under a thousand records or so cost more a record.
   void Flush();

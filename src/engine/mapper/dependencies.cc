@@ -1,0 +1,208 @@
+#include "engine/mapper/dependencies.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/core/split_work.h"
+#include "engine/mapper/retest.h"
+#include "engine/mapper/timestamps.h"
+#include "engine/pulse/wire.h"
+#include "engine/span/believed_span.h"
+#include "engine/stats/recompute.h"
+
+namespace ripplemap {
+namespace {
+
+// Evidence grows with time, so looking at it less often as time goes on delays little.
+constexpr uint64_t kMostRoundsBetweenReviews = 24;
+constexpr uint64_t kAgeForEachRoundBetween = 120;
+// A host that a service has left may follow its old plan for this long.
+constexpr Micros kLifeOfOldPlan = 3 * kSpanLength;
+// One service's bets on a span take about as long as this many messages take an analyzer.
+constexpr size_t kWorkOfService = 3000;
+
+// For how long a doubted edge is tested, before it is given up.
+Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
+
+}  // namespace
+
+Dependencies::Dependencies(const MapperOptions& options)
+    : shard_{.index = options.shard, .count = options.shards}, false_rate_(options.false_rate) {
+  if (options.pulse_secret) orders_.emplace(shard_, *options.pulse_secret);
+}
+
+Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
+  const auto found = services_.find(id);
+  return (found != services_.end() ? found : services_.emplace(id, Service{Dependent(id)}).first)->second;
+}
+
+void Dependencies::Add(const pb::HostReport& report, Micros now) {
+  spans_.Add(report, now);
+  calls_.Add(report.pulses(), now);
+}
+
+void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
+  const Micros applied = std::max(now, InstantOf(after.data().applied()));
+  for (ServiceId id = 0; id < before.service_count(); ++id) {
+    const auto is_left = [&](HostId host) { return std::ranges::count(after.ServicesOn(host), id) == 0; };
+    if (std::ranges::any_of(before.HostsOf(id), is_left)) spans_.Void(id, SpanOf(applied + kLifeOfOldPlan));
+  }
+  if (orders_) orders_->Repeat();
+}
+
+void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until) {
+  if (SpanStart(spans_.last_taken() + 1) < since) return;
+  for (const ServiceId misnamed : services) {
+    services_.erase(misnamed);
+    for (auto& [id, service] : services_) service.dependent.Forget(misnamed);
+  }
+  claims_.Doubt(
+      [&](const Claim& claim) {
+        return InstantOf(claim.edge().last_confirmed()) >= since &&
+               (services.contains(FromOf(claim.key())) || services.contains(ToOf(claim.key())));
+      },
+      until);
+  claims_lack_tests_ = true;
+}
+
+void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records) {
+  if (spans_.last_taken() > LastBelievedSpan(sources.now)) {
+    // The clocks were set back. Spans may now come a second time, and no test may count one twice.
+    spans_.RestartAfter(-1);
+    services_.clear();
+    claims_lack_tests_ = true;
+  }
+  if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
+  const auto trusts = [&](ServiceId id, SpanId span) { return sources.identities.Trusts(id, SpanStart(span + 1)); };
+  while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
+    Bet(*std::move(span));
+  if (++rounds_ >= next_review_) {
+    next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
+    ReviewTests(sources, records);
+    ReviewClaims(sources, records);
+    calls_.ForgetOld(sources.now);
+  }
+  if (orders_) orders_->Give(sources.catalog, calls_, sources.now, planner);
+}
+
+void Dependencies::Bet(PulseSpans::Joined span) {
+  if (orders_) orders_->Add(span.trials);
+  CountRetestTime(span);
+  const PulseBoard board(std::move(span.trials));
+  std::vector<std::pair<Dependent*, const std::vector<std::string>*>> jobs;
+  for (const auto& [id, packed] : span.sums) jobs.emplace_back(&ServiceAt(id).dependent, &packed);
+  SplitWork(jobs.size(), jobs.size() * kWorkOfService, [&](size_t i) {
+    SlotSums sums;
+    for (const std::string& packed : *jobs[i].second) {
+      if (const std::optional<SlotSums> instance = UnpackSums(packed)) sums += *instance;
+    }
+    jobs[i].first->Add(sums, board);
+  });
+}
+
+// Only a span in which an edge could have been borne out counts against it.
+void Dependencies::CountRetestTime(const PulseSpans::Joined& span) {
+  for (const auto& [key, claim] : claims_.all()) {
+    if (claim.doubted() && span.sums.contains(FromOf(key)) && span.trials[ToOf(key)].odds != 0)
+      claims_.AddRetestTime(key, kSpanLength);
+  }
+}
+
+void Dependencies::ReopenClaims(Micros now) {
+  for (const auto& [key, claim] : claims_.all()) {
+    if (claim.has_removal()) continue;
+    const pb::Edge& edge = claim.edge();
+    ServiceAt(FromOf(key)).dependent.Reopen(
+        ToOf(key), {.estimate = edge.gain(), .low = edge.gain_low(), .high = edge.gain_high()}, now);
+  }
+}
+
+void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records) {
+  for (auto& [id, service] : services_) {
+    if (std::exchange(service.calls_version, calls_.version()) != calls_.version())
+      service.dependent.SetCandidates(calls_.Reach(id));
+    Dependent::Findings findings = service.dependent.Review(
+        sources.now, {.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count),
+                      .to_remove = LowestThreshold(false_rate_),
+                      .retest_after = TimeToRetest(id)});
+    opened_ += findings.opened;
+    for (Dependent::Finding& finding : findings.list) Publish(id, std::move(finding), sources, records);
+  }
+}
+
+void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
+                           std::vector<pb::TestRecord>& records) {
+  const ClaimKey key = ClaimOf(from, ClaimKind::kDepends, finding.dependency);
+  // Tests are saved less often than claims, so after a restart one can end a second time.
+  if (!finding.gain && claims_.Published(key) == nullptr) return;
+  pb::TestRecord& record = records.emplace_back(std::move(finding.record));
+  *record.mutable_opened() = StampOf(finding.opened);
+  absl::btree_set<HostId> hosts;
+  for (const ServiceId id : {from, finding.dependency})
+    hosts.insert(sources.catalog.HostsOf(id).begin(), sources.catalog.HostsOf(id).end());
+  for (const HostId host : hosts) record.add_hosts(sources.catalog.host(host).name());
+  Conclude(record, key, finding.gain ? "confirmed" : "removed", sources.catalog, sources.now);
+  if (!finding.gain) return claims_.Remove(key, record);
+
+  record.mutable_gain()->set_estimate(finding.gain->estimate);
+  record.mutable_gain()->set_low(finding.gain->low);
+  record.mutable_gain()->set_high(finding.gain->high);
+  Claim& claim = claims_.Confirm(key, record);
+  claim.set_proof_took(finding.proved - finding.opened);
+  pb::Edge& edge = *claim.mutable_edge();
+  edge.set_gain(finding.gain->estimate);
+  edge.set_gain_low(finding.gain->low);
+  edge.set_gain_high(finding.gain->high);
+  *edge.mutable_last_confirmed() = StampOf(finding.proved);
+}
+
+void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records) {
+  const Catalog& catalog = sources.catalog;
+  for (const auto& [key, claim] : claims_.all()) {
+    if (claim.has_removal()) continue;
+    const bool retired = catalog.service(FromOf(key)).retired() || catalog.service(ToOf(key)).retired();
+    claims_.Review(key, retired ? claim.last_seen() : sources.now, retired || claim.doubted(), sources.now);
+    const bool gone = retired && sources.now - claim.last_seen() >= kDay;
+    if (!gone && !(claim.doubted() && claim.retested_for() >= RetestTime(claim))) continue;
+    pb::TestRecord& record = records.emplace_back();
+    *record.mutable_opened() = StampOf(gone ? claim.last_seen() : claim.doubted_at());
+    record.set_threshold(LowestThreshold(false_rate_));
+    record.set_grounds(std::string(gone ? kRetired : kUnconfirmed));
+    if (gone) record.set_catalog(catalog.data().version());
+    Conclude(record, key, "removed", catalog, sources.now);
+    claims_.Remove(key, record);
+    ServiceAt(FromOf(key)).dependent.Forget(ToOf(key));
+  }
+}
+
+absl::btree_set<ServiceId> Dependencies::TakeChanged() {
+  claims_.TakeReopenedOrSettled();
+  absl::btree_set<ServiceId> services;
+  for (const ClaimKey key : claims_.TakeChanged()) {
+    unsaved_.insert(key);
+    services.insert(FromOf(key));
+  }
+  return services;
+}
+
+void Dependencies::Store(pb::MapperState::Depends& state) const {
+  state.set_last_span(spans_.last_taken());
+  state.set_tests_opened(opened_);
+  for (const auto& [key, claim] : claims_.all()) *state.add_claims() = claim;
+}
+
+void Dependencies::StoreChanges(pb::MapperState::Depends& state) {
+  state.set_tests_opened(opened_);
+  for (const ClaimKey key : std::exchange(unsaved_, {})) *state.add_claims() = claims_.all().at(key);
+}
+
+void Dependencies::Load(const pb::MapperState::Depends& state, uint32_t sharers) {
+  spans_.RestartAfter(std::max(spans_.last_taken(), state.last_span()));
+  opened_ += (state.tests_opened() + sharers - 1) / sharers;
+  for (const Claim& claim : state.claims()) {
+    if (shard_.Has(FromOf(claim.key()))) claims_.Load(claim);
+  }
+  claims_lack_tests_ = true;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "engine/mapper/call_graph.h"
+#include "engine/mapper/claims.h"
+#include "engine/mapper/identities.h"
+#include "engine/mapper/mapper.h"
+#include "engine/mapper/pulse_orders.h"
+#include "engine/mapper/pulse_spans.h"
+
+namespace ripplemap {
+
+// The mapper's part in pulses: it orders those of one shard's services, and tests and claims what these
+// services depend on. For that it reads their sums, and every service's logs.
+class Dependencies {
+ public:
+  struct Sources {
+    const Catalog& catalog;
+    const Identities& identities;
+    Micros now = 0;
+  };
+
+  explicit Dependencies(const MapperOptions& options);
+
+  // For each report that counts.
+  void Add(const pb::HostReport& report, Micros now);
+  void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
+  // What has been learned of these services since then may have been of other workloads, until `until`.
+  void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
+  // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
+  void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
+
+  Claims& claims() { return claims_; }
+  const Claims& claims() const { return claims_; }
+  PulseSpans& spans() { return spans_; }
+  const PulseSpans& spans() const { return spans_; }
+  // The services whose edges have changed since the last call.
+  absl::btree_set<ServiceId> TakeChanged();
+
+  void Store(pb::MapperState::Depends& state) const;
+  // Only the claims that have changed since the last call.
+  void StoreChanges(pb::MapperState::Depends& state);
+  // `sharers` shards each take a share of its count of tests.
+  void Load(const pb::MapperState::Depends& state, uint32_t sharers);
+
+ private:
+  struct Service {
+    Dependent dependent;
+    std::optional<uint64_t> calls_version;  // that its candidates are from
+  };
+
+  Service& ServiceAt(ServiceId id);
+  void Bet(PulseSpans::Joined span);
+  void CountRetestTime(const PulseSpans::Joined& span);
+  void ReopenClaims(Micros now);
+  void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
+  void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
+               std::vector<pb::TestRecord>& records);
+  void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
+
+  Shard shard_;
+  double false_rate_;
+  PulseSpans spans_{shard_};
+  CallGraph calls_;
+  std::optional<PulseOrders> orders_;
+  std::map<ServiceId, Service> services_;  // this shard's that have had sums or claims
+  Claims claims_;
+  uint64_t opened_ = 0;  // tests, ever
+  absl::btree_set<ClaimKey> unsaved_;
+  bool claims_lack_tests_ = false;
+  uint64_t rounds_ = 0;
+  uint64_t next_review_ = 0;
+};
+
+}  // namespace ripplemap
