@@ -13,7 +13,7 @@
 #include "mesh/cli/sensor_option.h"
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/sim/loop/simulation.h"
-#include "mesh/sim/method/pulse_method.h"
+#include "mesh/sim/method/engine_method.h"
 #include "mesh/sim/report/reporter.h"
 #include "plumbing/base/command_line.h"
 
@@ -41,8 +41,9 @@ std::unique_ptr<Method> MakeMethod(const Mesh& mesh, const Arguments& arguments)
     return baselines::MakeBaselineMethod(arguments.method, mesh, arguments.baseline);
   }
   auto catalog = std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh));
-  if (arguments.no_pulses) return std::make_unique<EngineMethod>(catalog, arguments.mapper);
-  return std::make_unique<PulseMethod>(catalog, arguments.mapper);
+  ripplemap::MapperOptions options = arguments.mapper;
+  if (!arguments.no_pulses) options.pulse_secret = {arguments.traffic.seed, 0};
+  return std::make_unique<EngineMethod>(catalog, options);
 }
 
 void RunSimulation(const Arguments& arguments) {
@@ -82,7 +83,7 @@ void AddSimulateCommand(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--placebo", arguments->traffic.placebo, "Log marks, but secretly hold nothing");
-  command->add_flag("--no-pulses", arguments->no_pulses, "Test only calls, as a real cluster does");
+  command->add_flag("--no-pulses", arguments->no_pulses, "Test only calls");
   command->add_flag("--skewed-slots", arguments->traffic.skewed_slots,
                     "Give each host's slots the offset of its records' clock");
   AddSensorOption(*command, arguments->sensor);

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "mesh/sim/method/pulse_method.h"
+#include "tests/engine/sharded_method.h"
 
 namespace ripplemesh {
 namespace {
@@ -13,7 +13,7 @@ using testing::IsEmpty;
 
 Outcome Pulse(const Mesh& mesh, double seconds, sim::TrafficOptions traffic = {}, uint32_t shards = 1) {
   traffic.skewed_slots = true;
-  PulseMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), {}, shards);
+  ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), shards, traffic.seed);
   return MapTruthfully(mesh, method, seconds, traffic);
 }
 

@@ -64,14 +64,10 @@ class Loop {
   }
 
  private:
-  struct Decisions {
-    RoundResult result;
-    std::vector<ripplemap::PulseOrder> orders;
-  };
   struct PendingRound {
     Nanos published = 0;
     Nanos effect = 0;
-    std::future<Decisions> result;
+    std::future<RoundResult> result;
   };
 
   Nanos AfterNextRound(ripplemap::Micros delay) const {
@@ -90,17 +86,15 @@ class Loop {
     rounds_.push_back(std::move(round));
   }
 
-  Decisions Round(SealedSpan& span) {
+  RoundResult Round(SealedSpan& span) {
     {
       const Stopwatch stopwatch(wall_.analyzers);
-      analyzers_.execute([&] {
-        span.ForEachHost([&](ripplemap::HostSpan host) { method_.Analyze(std::move(host)); },
-                         std::bind_front(&Method::SumSlots, &method_));
-      });
+      analyzers_.execute(
+          [&] { span.ForEachHost([&](ripplemap::HostSpan host) { method_.Analyze(std::move(host)); }); });
     }
     const Stopwatch stopwatch(wall_.mapper);
     const ripplemap::Micros now = ripplemap::SpanStart(span.span() + 1) + delays_.round;
-    return analyzers_.execute([&] { return Decisions{method_.Round(now), method_.TakePulseOrders()}; });
+    return analyzers_.execute([&] { return method_.Round(now); });
   }
 
   void FinishRound() {
@@ -108,10 +102,9 @@ class Loop {
     Advance(published);
     const TrafficCounters counters = network_.Counters();
     Advance(rounds_.front().effect);
-    auto [result, orders] = rounds_.front().result.get();
+    RoundResult result = rounds_.front().result.get();
     rounds_.pop_front();
     for (const ripplemap::pb::HostPlan& plan : result.plans) network_.Apply(plan);
-    for (const ripplemap::PulseOrder& order : orders) network_.Apply(order);
     if (result.map) result.map->set_version(++version_);
     Publish({static_cast<double>(published) / 1e9, std::move(result.map), std::move(result.tests), counters});
   }

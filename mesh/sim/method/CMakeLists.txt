@@ -1,1 +1,1 @@
-ripple_library(sim_method DEPS engine_analyzer engine_mapper engine_pulse)
+ripple_library(sim_method DEPS engine_analyzer engine_mapper)

@@ -16,6 +16,7 @@ class EngineMethod final : public Method {
  public:
   EngineMethod(std::shared_ptr<const ripplemap::Catalog> catalog, const ripplemap::MapperOptions& options)
       : catalog_(catalog),
+        pulses_(options.pulse_secret.has_value()),
         hosts_(catalog->host_count()),
         reports_(hosts_.size()),
         mapper_(std::move(catalog), options) {}
@@ -37,6 +38,8 @@ class EngineMethod final : public Method {
     return result;
   }
 
+  bool pulses() const override { return pulses_; }
+
   // Each host's, from its last span.
   const std::vector<ripplemap::pb::HostReport>& Reports() const { return reports_; }
 
@@ -47,6 +50,7 @@ class EngineMethod final : public Method {
   };
 
   std::shared_ptr<const ripplemap::Catalog> catalog_;
+  bool pulses_;
   std::vector<HostState> hosts_;
   std::vector<ripplemap::pb::HostReport> reports_;
   ripplemap::Mapper mapper_;

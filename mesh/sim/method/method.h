@@ -3,7 +3,6 @@
 
 #include "engine/catalog/catalog.h"
 #include "engine/mapper/mapper.h"
-#include "engine/pulse/schedule.h"
 #include "engine/span/host_span.h"
 #include "plumbing/base/time.h"
 
@@ -39,11 +38,8 @@ class Method {
   // Null unless the method holds by a schedule of its own. It then needs no plans.
   virtual const HoldSchedule* hold_schedule() const { return nullptr; }
 
-  // A method with pulses also gets what each instance served, before that host's span, and is asked for its
-  // orders after each Round().
+  // Whether its plans order pulses.
   virtual bool pulses() const { return false; }
-  virtual void SumSlots(ripplemap::HostId /*host*/, const ripplemap::Served& /*served*/) {}
-  virtual std::vector<ripplemap::PulseOrder> TakePulseOrders() { return {}; }
 };
 
 }  // namespace ripplemesh

@@ -158,9 +158,13 @@ SealedSpan Network::NextSpan() {
 void Network::Apply(const ripplemap::pb::HostPlan& plan) {
   state_->commons.injectors.Apply(plan);
   state_->meter.Apply(plan);
+  for (const ripplemap::pb::InstancePlan& instance : plan.instances()) {
+    if (instance.pulses().empty()) continue;
+    const ripplemap::pb::PulseOrder& order = *instance.pulses().rbegin();
+    state_->commons.pulsers.Apply(
+        {instance.service(), static_cast<uint16_t>(order.odds()), order.budget_ppm()}, state_->now);
+  }
 }
-
-void Network::Apply(const ripplemap::PulseOrder& order) { state_->commons.pulsers.Apply(order, state_->now); }
 
 unsigned Network::threads_used() const { return state_->threads; }
 

@@ -31,8 +31,6 @@ class Network {
 
   // Its rules take effect at once, and its limit on records with the next span.
   void Apply(const ripplemap::pb::HostPlan& plan);
-  // It takes effect with the next span.
-  void Apply(const ripplemap::PulseOrder& order);
 
   unsigned threads_used() const;
   TrafficCounters Counters() const;

@@ -8,7 +8,9 @@
 #include <tuple>
 #include <utility>
 
+#include "engine/pulse/wire.h"
 #include "mesh/sim/traffic/blur.h"
+#include "proto/analysis.pb.h"
 
 namespace ripplemesh::sim {
 
@@ -49,7 +51,7 @@ SealedSpan::SealedSpan(const Mesh& mesh, const Links& links, SpareChunks& spares
     : mesh_(&mesh), links_(&links), spares_(&spares), parts_(std::move(parts)) {}
 
 // The largest go first, so that no thread is left with a busy host at the end.
-void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume, const Sum& sum) {
+void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
   messages_.resize(2 * links_->channels().size());
   trials_.resize(links_->channels().size());
   pulsed_.resize(trials_.size());
@@ -62,7 +64,7 @@ void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume, const
   const std::vector<uint32_t> shards = LargestFirst(std::move(sizes));
   InParallelInOrder(shards.size(), [&](size_t rank) {
     const std::vector<HostId> hosts = ReadShard(shards[rank]);
-    InParallelInOrder(hosts.size(), [&](size_t index) { consume(TakeHost(hosts[index], sum)); });
+    InParallelInOrder(hosts.size(), [&](size_t index) { consume(TakeHost(hosts[index])); });
   });
 }
 
@@ -93,7 +95,7 @@ std::vector<HostId> SealedSpan::ReadShard(uint32_t shard) {
   return LargestFirst(std::move(sizes));
 }
 
-HostSpan SealedSpan::TakeHost(HostId host, const Sum& sum) {
+HostSpan SealedSpan::TakeHost(HostId host) {
   const HostLayout& layout = links_->host(host);
   HostSpan span{.host = host,
                 .span = parts_.span,
@@ -107,29 +109,27 @@ HostSpan SealedSpan::TakeHost(HostId host, const Sum& sum) {
   for (const ChannelId id : layout.channels) {
     SortMessages(messages_[RequestsOf(id)]);
     SortMessages(messages_[RepliesOf(id)]);
-    if (sum && !parts_.served.empty() && links_->channels()[id].inbound) sum(host, TakeServed(id));
     Channel channel = TakeChannel(id);
     if (!channel.peers.empty()) span.channels.push_back(std::move(channel));
   }
+  if (!parts_.served.empty()) AddPulses(span);
   return span;
 }
 
-ripplemap::Served SealedSpan::TakeServed(ChannelId id) {
-  const ChannelLayout& layout = links_->channels()[id];
-  ripplemap::Served served = std::move(parts_.served.at({layout.host, layout.service}));
-  served.sensor = mesh_->hosts[layout.host].sensor;
-  Channel& channel = served.channel = {.inbound = true,
-                                       .service = layout.service,
-                                       .requests = messages_[RequestsOf(id)],
-                                       .replies = messages_[RepliesOf(id)],
-                                       .trials = std::move(pulsed_[id])};
-  for (const HostId peer : layout.peers) channel.peers.push_back({.host = peer});
-  for (const ripplemap::Trial& trial : trials_[id]) {
-    if (trial.coin.marked) channel.trials.push_back(trial);
+// Its agent knows nothing of the clock's error, so that the tests meet all of it.
+void SealedSpan::AddPulses(HostSpan& span) const {
+  ripplemap::pb::HostPulses pulses;
+  pulses.set_clock_ahead_us(0);
+  for (const ChannelId id : links_->host(span.host).channels) {
+    const ChannelLayout& layout = links_->channels()[id];
+    if (!layout.inbound) continue;
+    const ripplemap::Served& served = parts_.served.at({layout.host, layout.service});
+    span.first_slot_at = served.first_slot_at;
+    ripplemap::pb::HostPulses::Instance& instance = *pulses.add_instances();
+    instance.set_service(layout.service);
+    instance.set_log(ripplemap::Pack(served.log));
   }
-  if (mesh_->services[layout.service].multiplex) MergeBursts(channel);
-  ApplyClock(mesh_->hosts[layout.host], ripplemap::SpanStart(parts_.span) - kSimulationEpoch, channel);
-  return served;
+  span.pulses = pulses.SerializeAsString();
 }
 
 Channel SealedSpan::TakeChannel(ChannelId id) {
@@ -140,7 +140,8 @@ Channel SealedSpan::TakeChannel(ChannelId id) {
                   .recorded_until = parts_.counts.recorded_until[id],
                   .requests = std::move(messages_[RequestsOf(id)]),
                   .replies = std::move(messages_[RepliesOf(id)]),
-                  .trials = std::move(trials_[id])};
+                  .trials = std::move(trials_[id]),
+                  .pulsed = std::move(pulsed_[id])};
   if (channel.recorded_until == kWholeSpan && channel.requests.empty() && channel.replies.empty()) return {};
   DropUnrecorded(channel);
   const size_t requests = channel.requests.size();

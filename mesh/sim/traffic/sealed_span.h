@@ -33,16 +33,14 @@ class SealedSpan {
 
   ripplemap::SpanId span() const { return parts_.span; }
 
-  // Hands every host's span to `consume`, from several threads at once. Call it once. With pulses, `sum`
-  // gets what each instance served in the same way, unless nothing can call the instance.
-  using Sum = std::function<void(ripplemap::HostId, const ripplemap::Served&)>;
-  void ForEachHost(const std::function<void(ripplemap::HostSpan)>& consume, const Sum& sum = {});
+  // Hands every host's span to `consume`, from several threads at once. Call it once.
+  void ForEachHost(const std::function<void(ripplemap::HostSpan)>& consume);
 
  private:
   // Moves a shard's entries into the lists below, and returns its hosts, the busiest first.
   std::vector<ripplemap::HostId> ReadShard(uint32_t shard);
-  ripplemap::HostSpan TakeHost(ripplemap::HostId host, const Sum& sum);
-  ripplemap::Served TakeServed(ChannelId id);
+  ripplemap::HostSpan TakeHost(ripplemap::HostId host);
+  void AddPulses(ripplemap::HostSpan& span) const;
   ripplemap::Channel TakeChannel(ChannelId id);
   void ListPeers(const ChannelLayout& layout, double distinct_share, ripplemap::Channel& channel) const;
 

@@ -11,6 +11,7 @@
 #include "clients/collector/collector_clocks.h"
 #include "clients/collector/collector_set.h"
 #include "clients/collector/listing.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/rpc/rpc.h"
 #include "proto/collector.grpc.pb.h"
 
@@ -24,6 +25,7 @@ class Fleet {
   struct Answer {
     grpc::Status status{grpc::DEADLINE_EXCEEDED, "it has not been answering"};
     Reply reply;
+    Micros received = 0;  // by the steady clock
   };
   template <typename Request, typename Reply>
   using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (pb::Collector::Stub::*)(
@@ -104,7 +106,8 @@ std::vector<Fleet::Answer<Reply>> Fleet::AskAll(Method<Request, Reply> method, c
   void* tag = nullptr;
   for (bool ok = false; queue.Next(&tag, &ok);) {
     const std::unique_ptr<Call> call = Finished(tag);
-    answers[call->position] = {call->status, std::move(static_cast<CallFor<Reply>&>(*call).reply)};
+    answers[call->position] = {call->status, std::move(static_cast<CallFor<Reply>&>(*call).reply),
+                               SystemClock().Steady()};
   }
   return answers;
 }

@@ -14,6 +14,28 @@ constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 // An exporter's clock drifts by a few milliseconds at most in this long.
 constexpr SpanId kLifeOfFirstSlot = kMinute / kSpanLength;
 
+Served ServedOn(const Channel& channel, const HostSpan& span, Offset first_slot_at) {
+  Served served{.sensor = span.sensor, .channel = channel, .first_slot_at = first_slot_at};
+  std::vector<Trial>& holds = served.channel.trials;
+  holds.clear();
+  std::ranges::merge(channel.trials, channel.pulsed, std::back_inserter(holds), {}, &Trial::at, &Trial::at);
+  std::erase_if(holds, [](const Trial& trial) { return !trial.coin.marked; });
+  for (const Channel::Peer& peer : channel.peers) served.log.requests += peer.requests - peer.extra_turns;
+  const auto may_be_its_call = [&](const auto& traffic) {
+    return !traffic.inbound &&
+           (traffic.owner == kUnknownOwner ||
+            std::ranges::count(span.owners.at(traffic.owner).services, channel.service) > 0);
+  };
+  for (const Channel& other : span.channels) {
+    if (may_be_its_call(other)) served.calls.push_back(&other);
+  }
+  served.untimed_calls = std::ranges::any_of(span.other, [&](const OtherTraffic& other) {
+    const bool has_messages = other.kind == OtherTraffic::Kind::kOpen && span.sensor != Sensor::kConnections;
+    return may_be_its_call(other) && !has_messages;
+  });
+  return served;
+}
+
 }  // namespace
 
 pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& span) {
@@ -28,11 +50,9 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& spa
   auto& instances = *pulses.mutable_instances();
   const auto is_unknown = [&](const auto& instance) { return instance.service() >= catalog.service_count(); };
   instances.erase(std::remove_if(instances.begin(), instances.end(), is_unknown), instances.end());
-  for (pb::HostPulses::Instance& instance : instances) {
-    if (!is_here(instance.service()) || !MayCall(instance.service())) instance.clear_sums();
-  }
+  for (pb::HostPulses::Instance& instance : instances) instance.clear_sums();
   std::erase_if(summers_, [&](const auto& entry) { return !is_here(entry.first); });
-  if (span.sensor == Sensor::kConnections && pulses.has_clock_ahead_us()) SumConnections(span, pulses);
+  if (pulses.has_clock_ahead_us()) SumLatencies(span, pulses);
   return pulses;
 }
 
@@ -70,22 +90,27 @@ void PulseReporter::TellCalls(SpanId span, pb::HostPulses& pulses) {
 }
 
 bool PulseReporter::MayCall(ServiceId service) const {
-  return std::ranges::any_of(calls_, [&](const auto& entry) { return std::ranges::count(entry.first, service) > 0; });
+  return std::ranges::any_of(calls_,
+                             [&](const auto& entry) { return std::ranges::count(entry.first, service) > 0; });
 }
 
-void PulseReporter::SumConnections(const HostSpan& span, pb::HostPulses& pulses) {
+void PulseReporter::SumLatencies(const HostSpan& span, pb::HostPulses& pulses) {
   if (span.first_slot_at) {
     first_slot_at_ = *span.first_slot_at;
     first_slot_found_ = span.span;
   }
   if (!first_slot_found_ || std::abs(span.span - *first_slot_found_) > kLifeOfFirstSlot) return;
+  // While a process is replaced, its service has a channel for each owner.
+  std::map<ServiceId, const Channel*> busiest;
   for (const Channel& channel : span.channels) {
     if (!channel.inbound || !MayCall(channel.service)) continue;
-    Served served{.sensor = span.sensor, .channel = channel, .first_slot_at = first_slot_at_};
-    served.log.requests = channel.requests.size();
+    const Channel*& best = busiest[channel.service];
+    if (best == nullptr || channel.requests.size() > best->requests.size()) best = &channel;
+  }
+  for (const auto& [service, channel] : busiest) {
     pb::HostPulses::Instance& instance = *pulses.add_instances();
-    instance.set_service(channel.service);
-    instance.set_sums(Pack(summers_[channel.service].Sum(served)));
+    instance.set_service(service);
+    instance.set_sums(Pack(summers_[service].Sum(ServedOn(*channel, span, first_slot_at_))));
   }
 }
 

@@ -10,8 +10,8 @@
 
 namespace ripplemap {
 
-// Makes the part of one host's reports that pulses need. It passes on what the agent has logged and summed, and
-// tells who may call whom. Where there are only records of connections, it does the summing itself.
+// Makes the part of one host's reports that pulses need. It passes on the agent's logs, sums each instance's
+// latencies by slot, and tells who may call whom.
 class PulseReporter {
  public:
   // `span` must be complete, and later than the last.
@@ -22,7 +22,7 @@ class PulseReporter {
   bool NoteCalls(const Catalog& catalog, const HostSpan& span);
   void TellCalls(SpanId span, pb::HostPulses& pulses);
   bool MayCall(ServiceId service) const;
-  void SumConnections(const HostSpan& span, pb::HostPulses& pulses);
+  void SumLatencies(const HostSpan& span, pb::HostPulses& pulses);
 
   // By callers and callee, as in pb::HostPulses::Calls: the last span with such a call.
   std::map<std::vector<ServiceId>, std::map<ServiceId, SpanId>> calls_;

@@ -22,7 +22,8 @@ void CallGraph::Add(const pb::HostPulses& pulses, Micros now) {
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
     for (const ServiceId caller : calls.callers()) {
       Callees& known = CalleesOf(caller);
-      for (const ServiceId callee : calls.callees()) version_ += known.insert_or_assign(callee, now).second ? 1 : 0;
+      for (const ServiceId callee : calls.callees())
+        version_ += known.insert_or_assign(callee, now).second ? 1 : 0;
     }
   }
 }
@@ -35,23 +36,27 @@ void CallGraph::ForgetOld(Micros now) {
 
 std::vector<Dependent::Candidate> CallGraph::Reach(ServiceId from) const {
   std::vector<Dependent::Candidate> reached;
-  absl::flat_hash_set<ServiceId> met = {from};
+  if (!MayCall(from)) return reached;
+  absl::flat_hash_set<std::pair<ServiceId, ServiceId>> met;
+  const auto add = [&](const Dependent::Candidate& next) {
+    if (reached.size() < kMostCandidates && next.service != from && next.service != kNoService &&
+        met.emplace(next.service, next.via).second)
+      reached.push_back(next);
+  };
   size_t followed = 0;
-  const auto add = [&](const Callees& callees, uint32_t steps) {
-    for (const auto& [callee, told] : callees) {
-      if (reached.size() == kMostCandidates) return;
-      if (met.insert(callee).second && callee != kNoService) reached.push_back({callee, steps});
+  const auto follow = [&] {
+    for (; followed < reached.size() && reached.size() < kMostCandidates; ++followed) {
+      const Dependent::Candidate last = reached[followed];
+      if (!MayCall(last.service)) continue;
+      for (const auto& [callee, told] : callees_[last.service]) add({callee, last.via, last.steps + 1});
     }
   };
-  const auto follow = [&](const Callees& first, uint32_t steps) {
-    for (add(first, steps); followed < reached.size(); ++followed) {
-      const Dependent::Candidate next = reached[followed];
-      if (MayCall(next.service)) add(callees_[next.service], next.steps + 1);
-    }
-  };
-  if (MayCall(from)) follow(callees_[from], 1);
+  for (const auto& [callee, told] : callees_[from]) add({callee, callee, 1});
+  follow();
+  if (!callees_[from].contains(kNoService)) return reached;
   // Such a chain is a guess, so it comes after all that were seen.
-  if (met.contains(kNoService)) follow(called_by_others_, (reached.empty() ? 0 : reached.back().steps) + 2);
+  for (const auto& [callee, told] : called_by_others_) add({callee, kNoService, 2});
+  follow();
   return reached;
 }
 

@@ -9,8 +9,8 @@
 
 namespace ripplemap {
 
-// Which services may call which, in the whole estate, as the hosts have lately told. It only chooses the pairs
-// that pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
+// Which services may call which, in the whole estate, as the hosts have lately told. It only chooses the
+// pairs that pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
 class CallGraph {
  public:
   static constexpr size_t kMostCandidates = 1024;

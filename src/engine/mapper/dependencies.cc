@@ -73,7 +73,9 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     claims_lack_tests_ = true;
   }
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
-  const auto trusts = [&](ServiceId id, SpanId span) { return sources.identities.Trusts(id, SpanStart(span + 1)); };
+  const auto trusts = [&](ServiceId id, SpanId span) {
+    return sources.identities.Trusts(id, SpanStart(span + 1));
+  };
   while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
     Bet(*std::move(span));
   if (++rounds_ >= next_review_) {
@@ -82,7 +84,7 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     ReviewClaims(sources, records);
     calls_.ForgetOld(sources.now);
   }
-  if (orders_) orders_->Give(sources.catalog, calls_, sources.now, planner);
+  if (orders_) orders_->Give(sources.catalog, sources.now, planner);
 }
 
 void Dependencies::Bet(PulseSpans::Joined span) {
@@ -112,8 +114,9 @@ void Dependencies::ReopenClaims(Micros now) {
   for (const auto& [key, claim] : claims_.all()) {
     if (claim.has_removal()) continue;
     const pb::Edge& edge = claim.edge();
-    ServiceAt(FromOf(key)).dependent.Reopen(
-        ToOf(key), {.estimate = edge.gain(), .low = edge.gain_low(), .high = edge.gain_high()}, now);
+    ServiceAt(FromOf(key))
+        .dependent.Reopen(ToOf(key),
+                          {.estimate = edge.gain(), .low = edge.gain_low(), .high = edge.gain_high()}, now);
   }
 }
 
@@ -122,7 +125,8 @@ void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecor
     if (std::exchange(service.calls_version, calls_.version()) != calls_.version())
       service.dependent.SetCandidates(calls_.Reach(id));
     Dependent::Findings findings = service.dependent.Review(
-        sources.now, {.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count),
+        sources.now, {.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_,
+                                                 shard_.count),
                       .to_remove = LowestThreshold(false_rate_),
                       .retest_after = TimeToRetest(id)});
     opened_ += findings.opened;

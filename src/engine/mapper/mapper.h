@@ -27,7 +27,8 @@ struct MapperOptions {
   uint32_t shard = 0;
   uint32_t shards = 1;
   std::vector<Destination> node_sockets;  // where the cluster's own nodes listen
-  // The pulses' coins follow from it, so it must be drawn afresh for each mapper. Without one, nothing pulses.
+  // The pulses' coins follow from it, so it must be drawn afresh for each mapper. Without one, nothing
+  // pulses.
   std::optional<std::array<uint64_t, 2>> pulse_secret;
 };
 

@@ -12,7 +12,7 @@ constexpr SpanId kNotice = 2;
 constexpr double kSmallestChange = 0.1;
 
 bool Differs(const pb::PulseOrder& given, const pb::PulseOrder& wanted) {
-  return given.budget_ppm() != wanted.budget_ppm() || given.sum_latencies() != wanted.sum_latencies() ||
+  return given.budget_ppm() != wanted.budget_ppm() ||
          std::abs(1.0 * given.odds() - wanted.odds()) > kSmallestChange * given.odds();
 }
 
@@ -24,11 +24,12 @@ void PulseOrders::Add(std::span<const PulseTrials> trials) {
 
 std::string PulseOrders::NextSecret() {
   std::array<uint64_t, 2> words{};
-  for (uint64_t& word : words) word = SipHash(secret_[0], secret_[1], ++words_drawn_ * shard_.count + shard_.index);
+  for (uint64_t& word : words)
+    word = SipHash(secret_[0], secret_[1], ++words_drawn_ * shard_.count + shard_.index);
   return {reinterpret_cast<const char*>(words.data()), sizeof words};
 }
 
-void PulseOrders::Give(const Catalog& catalog, const CallGraph& calls, Micros now, Planner& planner) {
+void PulseOrders::Give(const Catalog& catalog, Micros now, Planner& planner) {
   const bool repeat = std::exchange(repeat_, false);
   for (ServiceId id = shard_.index; id < catalog.service_count(); id += shard_.count) {
     auto& [schedule, orders] = services_.try_emplace(id, Service{PulseSchedule(id)}).first->second;
@@ -36,10 +37,10 @@ void PulseOrders::Give(const Catalog& catalog, const CallGraph& calls, Micros no
     wanted.set_from_span(SpanOf(now) + kNotice);
     wanted.set_odds(schedule.order().odds);
     wanted.set_budget_ppm(schedule.order().budget_ppm);
-    wanted.set_sum_latencies(calls.MayCall(id));
     // After the clocks are set back, the same slots come again, and need new coins.
     if (!orders.empty() && orders.back().from_span() > wanted.from_span()) orders.clear();
-    const bool changes = orders.empty() || (orders.back().from_span() < SpanOf(now) && Differs(orders.back(), wanted));
+    const bool changes =
+        orders.empty() || (orders.back().from_span() < SpanOf(now) && Differs(orders.back(), wanted));
     if (changes) {
       wanted.set_secret(NextSecret());
       if (orders.size() == 2) orders.erase(orders.begin());

@@ -4,7 +4,6 @@
 #include <map>
 #include <vector>
 
-#include "engine/mapper/call_graph.h"
 #include "engine/mapper/planner.h"
 #include "engine/pulse/schedule.h"
 
@@ -19,7 +18,7 @@ class PulseOrders {
   // `trials` is by service.
   void Add(std::span<const PulseTrials> trials);
   // Gives the planner the orders that have changed.
-  void Give(const Catalog& catalog, const CallGraph& calls, Micros now, Planner& planner);
+  void Give(const Catalog& catalog, Micros now, Planner& planner);
   // The next Give() gives all of them.
   void Repeat() { repeat_ = true; }
 

@@ -46,7 +46,9 @@ void PulseSpans::Add(const pb::HostReport& report, Micros now) {
   host.tested = now;
   if (report.span() <= last_taken_ || !report.pulses().has_clock_ahead_us()) return;
   Open& open = open_[report.span()];
-  Part& part = open.parts.emplace_back(Part{.host = report.host(), .clock_ahead = std::clamp<Micros>(report.pulses().clock_ahead_us(), -kFarthestClock, kFarthestClock)});
+  Part& part = open.parts.emplace_back(Part{
+      .host = report.host(),
+      .clock_ahead = std::clamp<Micros>(report.pulses().clock_ahead_us(), -kFarthestClock, kFarthestClock)});
   size_t bytes = sizeof part;
   for (const pb::HostPulses::Instance& instance : report.pulses().instances()) {
     part.instances.push_back(instance);
@@ -73,8 +75,8 @@ bool PulseSpans::IsAwaited(SpanId span, Micros now) const {
   const SpanId oldest = SpanOf(now - kLongestWait);
   // A host whose clock is ahead must not shut out the spans that the others have yet to begin.
   return span >= SpanOf(now) || std::ranges::any_of(hosts_, [&](const Host& host) {
-    return host.last_span < span && host.last_span >= oldest && now - host.heard < kLongestUnheard;
-  });
+           return host.last_span < span && host.last_span >= oldest && now - host.heard < kLongestUnheard;
+         });
 }
 
 // The leader's own clock may be the one that is wrong, so the hosts are compared with each other.
@@ -98,7 +100,8 @@ std::optional<Micros> PulseSpans::WrongClock(HostId host) const {
 
 std::optional<PulseSpans::Joined> PulseSpans::Take(const Catalog& catalog, Micros now,
                                                    absl::FunctionRef<bool(ServiceId, SpanId)> trusts) {
-  if (open_.empty() || (bytes_ <= kMostOpenBytes && IsAwaited(open_.begin()->first, now))) return std::nullopt;
+  if (open_.empty() || (bytes_ <= kMostOpenBytes && IsAwaited(open_.begin()->first, now)))
+    return std::nullopt;
   auto node = open_.extract(open_.begin());
   const SpanId span = last_taken_ = node.key();
   std::vector<Part>& parts = node.mapped().parts;

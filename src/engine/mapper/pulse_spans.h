@@ -14,8 +14,8 @@
 namespace ripplemap {
 
 // Joins the hosts' logs and sums by span. A bet needs those of two services, which different detectors report
-// at different times, and minutes apart if one has a flow exporter. So a span stays open until every host that
-// is reporting has passed it.
+// at different times, and minutes apart if one has a flow exporter. So a span stays open until every host
+// that is reporting has passed it.
 //
 // Each span is given out once, in order. Open ones are not saved: after a restart they lack logs, and so have
 // no trials.

@@ -52,8 +52,10 @@ uint32_t Dependent::FollowLeads(Micros now) {
     return closed;
   });
   std::vector<ServiceId> best;
-  for (const auto& [id, steps] : candidates_) {
-    if (LeadOf(id).strength() >= kOpenAt && id != id_ && !tests_.contains(id)) best.push_back(id);
+  for (const auto& [id, via, steps] : candidates_) {
+    if (LeadOf(id).strength() >= kOpenAt && id != id_ && !tests_.contains(id) &&
+        std::ranges::count(best, id) == 0)
+      best.push_back(id);
   }
   std::ranges::stable_sort(best, std::greater(), [&](ServiceId id) { return leads[id].strength(); });
   best.resize(std::min(best.size(), kMostOpenTests - std::min(open, kMostOpenTests)));

@@ -13,10 +13,11 @@ namespace ripplemap {
 // leads. It shares nothing with other services', so the work divides by this service.
 class Dependent {
  public:
-  // A service to which a chain of seen calls may lead.
+  // A service to which a chain of seen calls may lead. It has an entry for each first callee.
   struct Candidate {
     ServiceId service = kNoService;
-    uint32_t steps = 0;  // of the shortest chain
+    ServiceId via = kNoService;  // the first callee; kNoService for a server outside the catalog
+    uint32_t steps = 0;          // of the shortest such chain
   };
   struct Rules {
     double to_prove = 0;  // thresholds

@@ -43,13 +43,15 @@ struct PulseLog {
   std::vector<Mark> marks;  // by rising slot
 };
 
-// All that one instance served, however busy it was. It never leaves the host.
+// What one instance served, as far as its channels were recorded.
 struct Served {
   Sensor sensor = Sensor::kConnections;
   // Its trials are all the holds on its requests.
   Channel channel;
   PulseLog log;
   Offset first_slot_at = 0;
+  std::vector<const Channel*> calls;  // the host's outbound channels that may be its own
+  bool untimed_calls = false;         // it may have made others, which have no messages
 };
 
 // The requests of one service that were open in one slot. The sums of its instances add.

@@ -19,7 +19,9 @@ using SlotSet = std::bitset<kSlotsPerSpan>;
 using Floats = std::array<float, sizeof(SlotSum) / sizeof(float)>;
 using Halves = std::array<uint16_t, std::tuple_size_v<Floats>>;
 
-auto TotalsOf(auto& sums) { return std::array{&sums.requests, &sums.timed, &sums.full_shift, &sums.explicable}; }
+auto TotalsOf(auto& sums) {
+  return std::array{&sums.requests, &sums.timed, &sums.full_shift, &sums.explicable};
+}
 auto CostsOf(auto& log) {
   return std::array{&log.costs.earned, &log.costs.slots, &log.costs.marks, &log.costs.charged};
 }
@@ -96,7 +98,8 @@ std::string Pack(const SlotSums& sums) {
       return static_cast<uint16_t>((std::bit_cast<uint32_t>(sum) + 0x8000) >> 16);
     });
     busy[slot] = halves != Halves{};
-    if (busy[slot]) packed.mutable_slots()->append(reinterpret_cast<const char*>(halves.data()), sizeof halves);
+    if (busy[slot])
+      packed.mutable_slots()->append(reinterpret_cast<const char*>(halves.data()), sizeof halves);
   }
   packed.set_busy(BytesOf(busy));
   return packed.SerializeAsString();
@@ -114,7 +117,8 @@ std::optional<SlotSums> UnpackSums(std::string_view bytes) {
     Halves halves;
     std::memcpy(halves.data(), std::exchange(next, next + sizeof halves), sizeof halves);
     Floats floats;
-    std::ranges::transform(halves, floats.begin(), [](uint32_t half) { return std::bit_cast<float>(half << 16); });
+    std::ranges::transform(halves, floats.begin(),
+                           [](uint32_t half) { return std::bit_cast<float>(half << 16); });
     if (!std::ranges::all_of(floats, [](float sum) { return std::isfinite(sum); })) return std::nullopt;
     sums.slots[slot] = std::bit_cast<SlotSum>(floats);
   }

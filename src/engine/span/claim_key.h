@@ -10,7 +10,8 @@
 namespace ripplemap {
 
 enum class ClaimKind : uint8_t { kCalls, kWaits, kReaches, kPrecedes, kDepends };
-inline constexpr std::array<std::string_view, 5> kClaimKindNames = {"calls", "waits", "reaches", "precedes", "depends"};
+inline constexpr std::array<std::string_view, 5> kClaimKindNames = {"calls", "waits", "reaches", "precedes",
+                                                                    "depends"};
 // By an analyzer. A `reaches` follows from a call. Only stored maps have any other, or a `precedes`.
 constexpr bool IsTested(ClaimKind kind) { return kind == ClaimKind::kCalls || kind == ClaimKind::kWaits; }
 

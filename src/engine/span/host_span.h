@@ -105,6 +105,7 @@ struct Channel {
   std::vector<Message> replies;
   // On the requests of an inbound channel. In 0.3.0's batches, also on the replies of an outbound one.
   std::vector<Trial> trials;
+  std::vector<Trial> pulsed;  // the recorded requests that pulses held
 };
 
 constexpr uint32_t ConnectionName(HostId server, uint16_t client_port) { return server << 16 | client_port; }
@@ -126,7 +127,8 @@ struct HostSpan {
   // The services elsewhere that it called from addresses that the catalog lacks, with those addresses.
   std::set<std::pair<ServiceId, Address>> unlisted_sources;
   std::string pulses;  // a serialized pb::HostPulses, from its agent
-  // When the span's first slot began. It is unknown if an exporter's clock couldn't be set against the agent's.
+  // When the span's first slot began. It is unknown if an exporter's clock couldn't be set against the
+  // agent's.
   std::optional<Offset> first_slot_at = 0;
 };
 

@@ -18,6 +18,9 @@ enum class Sensor : uint8_t {
 // Microseconds by the host's record clock, from that clock's reading at the start of the span.
 using Offset = int32_t;
 
+// In a batch, these odds mark a request that a pulse held. That was no trial of its own.
+inline constexpr uint16_t kOddsOfPulse = UINT16_MAX;
+
 // One flip of an injector's coin.
 struct Coin {
   uint16_t odds = 0;     // chance of a mark, in 1/65536; 0 means that there was no trial

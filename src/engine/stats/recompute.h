@@ -24,7 +24,8 @@ inline double LowestThreshold(double false_rate) { return std::log(10 / false_ra
 
 // What the next claim must reach, in one of `shards` that has opened and published so many of its kind.
 inline double ThresholdAfter(uint64_t opened, uint64_t published, double false_rate, double shards) {
-  const double tests_for_each_claim = static_cast<double>(opened) / (static_cast<double>(published) + 1 / shards);
+  const double tests_for_each_claim =
+      static_cast<double>(opened) / (static_cast<double>(published) + 1 / shards);
   return LowestThreshold(false_rate) + std::log(std::fmax(1, tests_for_each_claim));
 }
 

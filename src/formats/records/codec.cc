@@ -233,7 +233,7 @@ EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> mo
           .census_table = EncodeCensus(batch.census),
           .owner_table = EncodeOwners(batch.owners),
           .channel_table = EncodeChannels(batch.channels),
-.pulses = batch.pulses};
+          .pulses = batch.pulses};
 }
 
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records) {
@@ -279,7 +279,7 @@ EncodedRecords TakeApartBatch(std::string_view bytes) {
           .census_table = std::string(TakeBytes(body, head.census_table_bytes)),
           .owner_table = std::string(TakeBytes(body, head.owner_table_bytes)),
           .channel_table = std::string(body),
-.pulses = std::string(pulses)};
+          .pulses = std::string(pulses)};
 }
 
 std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> more_flows) {

@@ -52,4 +52,15 @@ LoneTrials MatchLoneTrials(SpanId span, std::span<const Batch> batches) {
   return trials;
 }
 
+std::optional<Offset> ExporterLead(const LoneTrials& trials) {
+  std::vector<Offset> leads;
+  for (const auto& [flow, trial] : trials) {
+    if (flow != nullptr && !trial->coin.marked)
+      leads.push_back(static_cast<Offset>(flow->start - trial->start));
+  }
+  if (leads.empty()) return std::nullopt;
+  std::ranges::sort(leads);
+  return leads[leads.size() / 2];
+}
+
 }  // namespace ripplemap

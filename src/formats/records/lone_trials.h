@@ -15,4 +15,7 @@ using LoneTrials = absl::flat_hash_map<const FlowRecord*, const FlowRecord*>;
 // A trial goes to the inbound flow with the same ends and the nearest start, or else is left out.
 LoneTrials MatchLoneTrials(SpanId span, std::span<const Batch> batches);
 
+// How far the exporter's clock is ahead of the injector's, by the connections that weren't held.
+std::optional<Offset> ExporterLead(const LoneTrials& trials);
+
 }  // namespace ripplemap

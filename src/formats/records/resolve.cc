@@ -96,6 +96,9 @@ struct Draft {
     channel.requests = MergeByTime<Message>(requests);
     channel.replies = MergeByTime<Message>(replies);
     channel.trials = MergeByTime<Trial>(trials);
+    const auto is_pulsed = [](const Trial& trial) { return trial.coin.odds == kOddsOfPulse; };
+    std::ranges::copy_if(channel.trials, std::back_inserter(channel.pulsed), is_pulsed);
+    std::erase_if(channel.trials, is_pulsed);
     if (channel.recorded_until < kWholeSpan) {
       for (std::vector<Message>* list : {&channel.requests, &channel.replies}) {
         list->erase(std::ranges::lower_bound(*list, channel.recorded_until, {}, &Message::at), list->end());
@@ -124,6 +127,7 @@ class SpanBuilder {
     } else {
       AddChannels();
     }
+    for (const Batch& batch : batches_) result_.pulses += batch.pulses;
     AddCensus();
     AddUncountedPools();
     AddUnixCalls(owners_, batches_, result_);
@@ -314,6 +318,9 @@ class SpanBuilder {
 
   void AddConnections() {
     const LoneTrials lone_trials = MatchLoneTrials(result_.span, batches_);
+    if (std::ranges::any_of(batches_,
+                            [](const Batch& batch) { return batch.header.source == Source::kExporter; }))
+      result_.first_slot_at = ExporterLead(lone_trials);
     ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header) {
       AddConnections(flows, inbound, header, lone_trials);
     });
@@ -339,9 +346,10 @@ class SpanBuilder {
       // A lone trial was stamped before any hold, so its connection takes its start too.
       const auto lone = inbound && !lone_trials.empty() ? lone_trials.find(&flow) : lone_trials.end();
       const FlowRecord& opening = lone == lone_trials.end() ? flow : *lone->second;
-      const Message request = {.at = offset(opening.start),
-                               .name = ConnectionName(parties.server, flow.ends.client_port),
-                               .connection = flow.ends.client_port};
+      const Message request = {
+          .at = offset(opening.start) + (&opening == &flow ? 0 : result_.first_slot_at.value_or(0)),
+          .name = ConnectionName(parties.server, flow.ends.client_port),
+          .connection = flow.ends.client_port};
       record.requests.push_back(request);
       if (flow.duration_us != FlowRecord::kStillOpen) {
         const Offset end = offset(static_cast<uint64_t>(flow.start) + flow.duration_us);

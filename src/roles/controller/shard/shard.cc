@@ -1,6 +1,7 @@
 #include "roles/controller/shard/shard.h"
 
 #include <google/protobuf/arena.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <future>
@@ -58,6 +59,8 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
 }
 
 void Shard::StartMapper(const std::vector<std::string>& states) {
+  auto& secret = options_.pulse_secret.emplace();
+  if (getentropy(secret.data(), sizeof secret) != 0) throw Error("the kernel gave no secret for the pulses");
   mapper_ = std::make_unique<Mapper>(catalog_, options_);
   if (!states.empty()) mapper_->Restore(std::vector<std::string_view>(states.begin(), states.end()));
 }
