@@ -44,6 +44,12 @@ struct Head {
 
 uint64_t Checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+// The version lies before the checked bytes, and RMB2 and RMB3 differ in one bit.
+uint64_t HeadChecksum(std::string_view batch, const Prefix& prefix) {
+  return Checksum(batch.substr(kCheckedFrom, prefix.head_bytes - kCheckedFrom)) +
+         (prefix.version == '3' ? 1 : 0);
+}
+
 void CheckLimits(const BatchHeader& header, const RecordCounts& counts) {
   if (header.piece.host.empty() || header.piece.host.size() > kMaxHostNameBytes) {
     throw Error("a batch's host name must have 1 to {} bytes", kMaxHostNameBytes);
@@ -108,7 +114,7 @@ Head ReadHead(std::string_view bytes) {
   const Prefix prefix = ReadPrefix(bytes);
   if (bytes.size() < prefix.head_bytes) throw Error("a batch is cut short");
   bytes = bytes.substr(0, prefix.head_bytes);
-  if (Checksum(bytes.substr(kCheckedFrom)) != prefix.head_checksum) throw Error("a batch's head is damaged");
+  if (HeadChecksum(bytes, prefix) != prefix.head_checksum) throw Error("a batch's head is damaged");
 
   BitReader in(bytes.substr(sizeof prefix));
   Head head{.summary = {.header = GetHeader(in),
@@ -263,8 +269,7 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   kBatchMagic.copy(prefix.magic, sizeof prefix.magic);
   prefix.body_checksum = Checksum(std::string_view(bytes).substr(prefix.head_bytes));
   std::memcpy(bytes.data(), &prefix, sizeof prefix);
-  prefix.head_checksum =
-      Checksum(std::string_view(bytes).substr(kCheckedFrom, prefix.head_bytes - kCheckedFrom));
+  prefix.head_checksum = HeadChecksum(bytes, prefix);
   std::memcpy(bytes.data(), &prefix, sizeof prefix);
   return bytes;
 }
