@@ -11,6 +11,7 @@ void AddExportCommand(CLI::App& app);
 void AddCatalogCommand(CLI::App& app);
 void AddWebCommand(CLI::App& app);
 void AddInitCommand(CLI::App& app);
+void AddJoinCommands(CLI::App& app);
 void AddUpCommand(CLI::App& app);
 void AddServeCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
@@ -27,6 +28,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", RIPPLEMAP_VERSION);
   ripplemap::AddInitCommand(app);
   ripplemap::AddUpCommand(app);
+  ripplemap::AddJoinCommands(app);
   ripplemap::AddBlastRadiusCommand(app);
   ripplemap::AddWhyCommand(app);
   ripplemap::AddDiffCommand(app);

@@ -56,7 +56,7 @@ CheckIns::CheckIns(const pb::Config& config, Keyring& keyring, std::stop_source 
       thread_(config.has_agent() ? kAgentsCheckInPeriod : kServersCheckInPeriod,
               [this](const std::stop_token& stop) { Step(stop); }) {}
 
-void CheckIns::SetHost(const pb::HostReport& host) {
+void CheckIns::SetHost(const pb::HostSurvey& host) {
   const absl::MutexLock lock(&mutex_);
   if (host_ && host_->SerializeAsString() == host.SerializeAsString()) return;
   host_ = host;

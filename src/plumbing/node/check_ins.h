@@ -30,7 +30,7 @@ class CheckIns {
   CheckIns(const pb::Config& config, Keyring& keyring, std::stop_source revoked);
 
   // News goes out at once.
-  void SetHost(const pb::HostReport& host);
+  void SetHost(const pb::HostSurvey& host);
   // Whether the controllers want to know the host's programs.
   bool adopts() const { return adopts_; }
 
@@ -48,7 +48,7 @@ class CheckIns {
   uint64_t bulletin_ = 0;
   std::atomic<bool> adopts_;
   absl::Mutex mutex_;
-  std::optional<pb::HostReport> host_ ABSL_GUARDED_BY(mutex_);
+  std::optional<pb::HostSurvey> host_ ABSL_GUARDED_BY(mutex_);
   Repeater thread_;
 };
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
 #include "plumbing/pki/revocations.h"
 

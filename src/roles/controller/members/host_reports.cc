@@ -13,7 +13,7 @@ constexpr Micros kKept = kMinute;
 
 HostReports::HostReports(const Clock& clock) : clock_(clock), run_(absl::Uniform<uint64_t>(absl::BitGen())) {}
 
-void HostReports::Note(const std::string& host, const pb::HostReport& report) {
+void HostReports::Note(const std::string& host, const pb::HostSurvey& report) {
   if (report.ByteSizeLong() > kMaxReportBytes) throw Error("a host's report may have at most {} bytes", kMaxReportBytes);
   const absl::MutexLock lock(&mutex_);
   const Micros now = clock_.Steady();

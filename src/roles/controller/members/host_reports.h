@@ -17,14 +17,14 @@ class HostReports {
   explicit HostReports(const Clock& clock);
 
   // Throws Error if the report is too long.
-  void Note(const std::string& host, const pb::HostReport& report);
+  void Note(const std::string& host, const pb::HostSurvey& report);
   // The hosts that have checked in since an earlier answer's cursor. Any other cursor gets all.
   pb::HostNews Since(const pb::HostNews::Cursor& cursor) const;
 
  private:
   struct Entry {
     std::string host;
-    pb::HostReport report;
+    pb::HostSurvey report;
     Micros heard_at = 0;
   };
 
