@@ -1,7 +1,6 @@
 #include <CLI/App.hpp>
 #include <algorithm>
 #include <memory>
-#include <optional>
 
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/error.h"
@@ -18,7 +17,7 @@ struct InitOptions {
   std::string cluster;
   std::string folder = kDefaultClusterFolder;
   std::string metrics_address;
-  std::optional<bool> joining;
+  int joining = 0;  // above 0 for --joining, and below for --no-joining
   std::set<std::string> new_keys;
   std::set<std::string> moving;
   std::set<std::string> removed;
@@ -91,12 +90,15 @@ void Init(const InitOptions& options) {
   const fs::path saved = ClusterFile(options.folder);
   pb::Catalog catalog;
   if (!options.catalog.empty() || fs::exists(saved))
-    catalog = LoadCatalogFile(options.catalog.empty() ? CatalogCopy(options.folder) : fs::path(options.catalog));
+    catalog =
+        LoadCatalogFile(options.catalog.empty() ? CatalogCopy(options.folder) : fs::path(options.catalog));
   const fs::path description =
       options.cluster.empty() && fs::exists(saved) ? saved : fs::path(options.cluster);
   pb::Cluster cluster = description.empty() ? pb::Cluster() : LoadCluster(description);
   // An existing cluster's authority goes to its controllers only when that is asked for.
-  cluster.set_joining(options.joining.value_or(cluster.joining() || !fs::exists(saved) || LoadCluster(saved).joining()));
+  cluster.set_joining(options.joining != 0
+                          ? options.joining > 0
+                          : cluster.joining() || !fs::exists(saved) || LoadCluster(saved).joining());
   const std::vector<std::string> gone = RemoveNodes(options, cluster, catalog);
   AddNodes(options, cluster);
   NameMachines(options, cluster);
@@ -126,7 +128,8 @@ void AddInitCommand(CLI::App& app) {
   auto options = std::make_shared<InitOptions>();
   CLI::App* command = app.add_subcommand(
       "init", "Make every node's certificate and config, or add nodes and hosts to a cluster");
-  command->add_option("--catalog", options->catalog, "Hosts and services to start with; each host gets an agent's folder");
+  command->add_option("--catalog", options->catalog,
+                      "Hosts and services to start with; each host gets an agent's folder");
   command->add_option("--cluster", options->cluster, "A YAML or JSON file that says where the nodes live");
   command->add_option("--out", options->folder, "The cluster's folder")->capture_default_str();
   for (const std::string role : {"etcd", "collector", "detector", "controller"}) {
@@ -152,9 +155,11 @@ void AddInitCommand(CLI::App& app) {
                    "The physical host, or the zone, of the virtual machine at an address")
       ->type_name("ADDRESS=HOST")
       ->delimiter(',');
-  command->add_flag("--joining,!--no-joining", options->joining,
-                    "Whether controllers let agents join, and renew certificates (default: yes for a new cluster)");
-  command->add_option("--new-key", options->new_keys, "Nodes, agents or clients whose keys are to be replaced")
+  command->add_flag(
+      "--joining,!--no-joining", options->joining,
+      "Whether controllers let agents join, and renew certificates (default: yes for a new cluster)");
+  command
+      ->add_option("--new-key", options->new_keys, "Nodes, agents or clients whose keys are to be replaced")
       ->type_name("NAME")
       ->delimiter(',');
   command->add_option("--metrics-address", options->metrics_address,

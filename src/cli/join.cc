@@ -44,7 +44,9 @@ Reply Ask(const Options& options, grpc::Status (Stub::*method)(grpc::ClientConte
   const pb::Config config = LoadClientConfig(options.config);
   Reply reply;
   Failover(config.controllers(), LoadCredentials(config.tls()), kPatience)
-      .Call([&](const auto& channel, auto* context) { return (Stub(channel).*method)(context, request, &reply); });
+      .Call([&](const auto& channel, auto* context) {
+        return (Stub(channel).*method)(context, request, &reply);
+      });
   return reply;
 }
 
@@ -60,7 +62,8 @@ void MakeToken(const Options& options) {
   const pb::JoinToken token = Ask(options, &Stub::Invite, request);
   pb::Invitation invitation;
   invitation.ParseFromString(token.invitation());
-  fmt::print(stderr, "Until {}, `ripplemap join TOKEN` with this token adds a host to site {}. Keep it secret.\n",
+  fmt::print(stderr,
+             "Until {}, `ripplemap join TOKEN` with this token adds a host to site {}. Keep it secret.\n",
              DateOf(invitation.expires_us()), invitation.site());
   fmt::print("{}\n", FormatJoinToken(token));
 }
@@ -76,9 +79,11 @@ void Join(Options options) {
   join.patience = options.wait_seconds * kSecond;
   const bool is_new = JoinCluster(join);
   const pb::Config config = LoadConfig(file);
-  fmt::print("{} as {}, in site {}.\n", is_new ? "Joined" : "This host has already joined", config.name(), config.site());
+  fmt::print("{} as {}, in site {}.\n", is_new ? "Joined" : "This host has already joined", config.name(),
+             config.site());
   std::fflush(stdout);
-  if (options.serve) CheckSystem(execl(OwnProgram().c_str(), "ripplemap", "serve", file.c_str(), nullptr), "exec");
+  if (options.serve)
+    CheckSystem(execl(OwnProgram().c_str(), "ripplemap", "serve", file.c_str(), nullptr), "exec");
   if (join.folder != kPackagedFolder || !fs::exists("/run/systemd/system"))
     return fmt::print("To start its agent, run `ripplemap serve {}`.\n", file.native());
   RunProgram({"systemctl", "enable", kUnit});
@@ -108,7 +113,8 @@ void Revoke(const Options& options) {
   }
   const pb::Revocation done = Ask(options, &Stub::Revoke, wanted);
   if (done.name().empty()) return fmt::print("Revoked every join token so far.\n");
-  fmt::print("Revoked every key that {} {} was given up to {}.\n", done.role(), done.name(), DateOf(done.through_us()));
+  fmt::print("Revoked every key that {} {} was given up to {}.\n", done.role(), done.name(),
+             DateOf(done.through_us()));
   if (done.role() == "agent" || done.role() == "collector" || done.role() == "detector") return;
   fmt::print("If its folder has leaked, that is not enough: see \"After a leak\" in docs/security.md.\n");
 }
@@ -116,11 +122,13 @@ void Revoke(const Options& options) {
 void AddJoinOptions(CLI::App& command, Options& options) {
   JoinOptions& join = options.join;
   CLI::Option* token = command.add_option("token", join.token, "From `ripplemap token`, or - to read it");
-  command.add_option("--name", join.name, "The host's name on the map (default: its host name)")->needs(token);
+  command.add_option("--name", join.name, "The host's name on the map (default: its host name)")
+      ->needs(token);
   command.add_option("--out", join.folder, "The agent's folder")->default_str(kPackagedFolder);
   command.add_flag("--serve", options.serve, "Then run the agent here, and not under systemd");
   command.add_flag("--again", join.again, "Get a new key, though the folder has joined");
-  command.add_option("--wait", options.wait_seconds, "Seconds to wait for a controller")->capture_default_str();
+  command.add_option("--wait", options.wait_seconds, "Seconds to wait for a controller")
+      ->capture_default_str();
   CLI::Option* controllers =
       command.add_option("--controller", join.controllers, "Where to join (default: as the token says)")
           ->type_name("ADDRESS:PORT")
@@ -142,8 +150,9 @@ void AddJoinCommands(CLI::App& app) {
   CLI::App* token = app.add_subcommand("token", "Make a token with which hosts can join");
   token->add_option("--site", options->site, "The hosts' site, if the cluster has several");
   token->add_option("--for", options->token_seconds, "How long it lasts, such as 15m or 7d (default: 1h)")
-      ->transform(CLI::AsNumberWithUnit(std::map<std::string, uint32_t>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}},
-                                        CLI::AsNumberWithUnit::UNIT_REQUIRED));
+      ->transform(CLI::AsNumberWithUnit(
+          std::map<std::string, uint32_t>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}},
+          CLI::AsNumberWithUnit::UNIT_REQUIRED));
   token->add_option("--host", options->hosts, "Let only these join, though the catalog may list them")
       ->type_name("NAME")
       ->delimiter(',');
@@ -153,10 +162,12 @@ void AddJoinCommands(CLI::App& app) {
   AddJoinOptions(*join, *options);
   join->callback([options] { Join(*options); });
 
-  CLI::App* revoke = app.add_subcommand("revoke", "Shut out a key or all join tokens, or list those that are");
+  CLI::App* revoke =
+      app.add_subcommand("revoke", "Shut out a key or all join tokens, or list those that are");
   CLI::Option* role = revoke->add_option("role", options->role, "Such as agent or collector; or tokens");
   revoke->add_option("name", options->name, "The host or node");
-  revoke->add_option("--certificate", options->certificate, "Revoke this one, and spare its replacement")->excludes(role);
+  revoke->add_option("--certificate", options->certificate, "Revoke this one, and spare its replacement")
+      ->excludes(role);
   revoke->callback([options] { Revoke(*options); });
   for (CLI::App* command : {token, revoke}) AddClusterOption(*command, options->config);
 }

@@ -36,7 +36,7 @@ def install(source: Path) -> None:
 class Deployment:
     """A cluster that starts paused. Nodes get the users and folders that their systemd units give them."""
 
-    def __init__(self, network: Network, catalog: dict[str, Any]) -> None:
+    def __init__(self, network: Network, catalog: dict[str, Any], settings: object = None) -> None:
         self.hosts: list[str] = [host["name"] for host in catalog["hosts"]]
         self._network = network
         self._folder = Path("/run/ripplemap-cluster")
@@ -45,7 +45,9 @@ class Deployment:
         places = [f"{SITE}={network.addresses[machine]}" for machine in MACHINES]
         roles = [f"--{role}={','.join(places[:count])}" for role, count in NODE_COUNTS.items()]
         init = ["init", "--catalog", catalog_file, "--out", self._folder, "--metrics-address=0.0.0.0"]
-        run("ripplemap", *init, *roles)
+        description = Path("/run/cluster.json")
+        description.write_text(json.dumps(settings or {}))
+        run("ripplemap", *init, *roles, "--cluster", description)
         for role, count in NODE_COUNTS.items():
             for number, machine in enumerate(MACHINES[:count], start=1):
                 name = f"{role}-{number}"

@@ -264,7 +264,8 @@ class HttpServer::Impl {
   void FollowRenewal() {
     if (!credentials_ || !credentials_->followed) return;
     const std::string certificate = ReadFile(credentials_->followed->certificate);
-    if (std::exchange(credentials_->certificate, certificate) != certificate) tls_ = MakeTlsContext(credentials_);
+    if (std::exchange(credentials_->certificate, certificate) != certificate)
+      tls_ = MakeTlsContext(credentials_);
   }
 
   std::optional<Credentials> credentials_;

@@ -66,7 +66,8 @@ void CheckIns::SetHost(const pb::HostSurvey& host) {
 // A channel that has failed is dropped, since thousands of agents would else dial four times a second.
 void CheckIns::Step(const std::stop_token& stop) {
   for (int tried = 0; tried < config_.controllers_size() && !stop.stop_requested(); ++tried, ++controller_) {
-    const pb::Peer& controller = config_.controllers(static_cast<int>(controller_ % config_.controllers_size()));
+    const pb::Peer& controller =
+        config_.controllers(static_cast<int>(controller_ % config_.controllers_size()));
     try {
       return Call(controller, stop);
     } catch (const std::exception& error) {
@@ -116,7 +117,8 @@ void CheckIns::Heed(pb::Bulletin bulletin) {
   *bulletin.mutable_revocations() = KnownRevocations().List();
   bulletin.set_format(kBulletinFormat);
   if (!bulletin.revocations().empty()) channel_.reset();  // its controller may be among them
-  if (KnownRevocations().Covers(HolderOf(credentials_.certificate).value_or(Holder()))) revoked_.request_stop();
+  if (KnownRevocations().Covers(HolderOf(credentials_.certificate).value_or(Holder())))
+    revoked_.request_stop();
   if (bulletin.revocations().empty() && !config_.agent().joined()) return;
   WriteFileDurably(BulletinFile(config_), bulletin.SerializeAsString());
 }
@@ -124,7 +126,8 @@ void CheckIns::Heed(pb::Bulletin bulletin) {
 void RenewInPlace(const pb::Config& config) {
   for (const std::string& file : {config.tls().authority(), config.tls().certificate()}) {
     const std::string certificate = ReadFile(file);
-    if (SystemClock().Now() < ValidityOf(certificate).half_spent() || access(file.c_str(), W_OK) != 0) continue;
+    if (SystemClock().Now() < ValidityOf(certificate).half_spent() || access(file.c_str(), W_OK) != 0)
+      continue;
     pb::CheckInRequest request;
     request.add_renew(certificate);
     for (const pb::Peer& controller : config.controllers()) {

@@ -30,7 +30,9 @@ void Replace(const Descriptor& file, const std::string& content) {
 
 }  // namespace
 
-Keyring::Keyring(const pb::Config& config) : renewals_(fs::path(config.data_dir()) / "certificates"), authority_paths_{config.tls().authority(), config.etcd_tls().authority()} {
+Keyring::Keyring(const pb::Config& config)
+    : renewals_(fs::path(config.data_dir()) / "certificates"),
+      authority_paths_{config.tls().authority(), config.etcd_tls().authority()} {
   const absl::MutexLock lock(&mutex_);
   for (const pb::TlsFiles* named : {&config.tls(), &config.etcd_tls(), &config.controller().page_tls()}) {
     for (const std::string& path : {named->authority(), named->certificate(), named->key()}) {

@@ -25,7 +25,8 @@ std::string RoleSection(const pb::Config& config) {
   return pb::Config::descriptor()->FindFieldByNumber(config.role_case())->name();
 }
 
-Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& config, const Keyring& keyring) {
+Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& config,
+                           const Keyring& keyring) {
   const pb::TlsFiles& files = config.has_etcd() ? config.etcd_tls() : config.tls();
   Credentials credentials = keyring.FollowChecked(files);
   const std::optional<Identity> named = IdentityIn(credentials.certificate);
@@ -39,9 +40,10 @@ Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& 
 void RequireUnrevoked(const Credentials& credentials) {
   const Holder holder = HolderOf(credentials.certificate).value_or(Holder());
   if (!KnownRevocations().Covers(holder)) return;
-  throw Error("the certificate of {} {} is revoked; to get a new key, run `ripplemap {}`",
-              RoleName(holder.identity.role), holder.identity.name,
-              holder.identity.role == Role::kAgent ? "join --again TOKEN" : "init --new-key " + holder.identity.name);
+  throw Error(
+      "the certificate of {} {} is revoked; to get a new key, run `ripplemap {}`",
+      RoleName(holder.identity.role), holder.identity.name,
+      holder.identity.role == Role::kAgent ? "join --again TOKEN" : "init --new-key " + holder.identity.name);
 }
 
 // `told` has the last warnings, which are not repeated.
@@ -86,10 +88,16 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   const Repeater timer_watch(kTimerWatchPause, [](const std::stop_token&) { WakeOverdueWaits(); });
   std::vector<std::string> warnings;
   ShowExpiries(keyring.expiries(), metrics, warnings);
-  const Repeater expiry_watch(kMinute, [&](const std::stop_token&) { ShowExpiries(keyring.expiries(), metrics, warnings); });
+  const Repeater expiry_watch(
+      kMinute, [&](const std::stop_token&) { ShowExpiries(keyring.expiries(), metrics, warnings); });
   CheckIns check_ins(config, keyring, stop);
   LogInfo("starting", {{"role", RoleSection(config)}, {"site", config.site()}});
-  role({.config = config, .credentials = credentials, .keyring = keyring, .check_ins = check_ins, .metrics = metrics, .stop = stop.get_token()});
+  role({.config = config,
+        .credentials = credentials,
+        .keyring = keyring,
+        .check_ins = check_ins,
+        .metrics = metrics,
+        .stop = stop.get_token()});
   RequireUnrevoked(credentials);
   LogInfo("stopped");
 }

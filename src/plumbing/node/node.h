@@ -28,7 +28,8 @@ struct Node {
 };
 
 // Loads the config and the credentials, creates and locks the data folder, sets up the log, the metrics
-// server and the stop signal, and runs the role. Throws Error if the node's certificate is or becomes revoked.
+// server and the stop signal, and runs the role. Throws Error if the node's certificate is or becomes
+// revoked.
 void RunNode(const std::filesystem::path& config_file, const std::function<void(const Node&)>& role);
 
 }  // namespace ripplemap

@@ -76,7 +76,9 @@ Authority::Authority(const std::string& name, Micros lifetime)
 }
 
 Authority::Authority(const std::string& certificate, const std::string& key)
-    : key_(openssl::ParseKey(key)), certificate_(ParseCertificate(certificate)), certificate_pem_(certificate) {
+    : key_(openssl::ParseKey(key)),
+      certificate_(ParseCertificate(certificate)),
+      certificate_pem_(certificate) {
   Check(X509_check_private_key(certificate_.get(), key_.get()), "the key is not the certificate's");
 }
 
@@ -107,8 +109,8 @@ Credentials Authority::Issue(const Identity& identity, const std::vector<std::st
 
 std::string Authority::Certify(const Holder& holder, std::string_view key_request, Micros lifetime) const {
   const auto request =
-      Own(PEM_read_bio_X509_REQ(openssl::Reader(key_request).get(), nullptr, openssl::NoPassword, nullptr), X509_REQ_free,
-          "not a PEM certificate request");
+      Own(PEM_read_bio_X509_REQ(openssl::Reader(key_request).get(), nullptr, openssl::NoPassword, nullptr),
+          X509_REQ_free, "not a PEM certificate request");
   EVP_PKEY* key = Check(X509_REQ_get0_pubkey(request.get()), "the request has no key");
   Check(EVP_PKEY_parameters_eq(key, key_.get()) == 1, "the request's key is not on P-256");
   Check(X509_REQ_verify(request.get(), key) == 1, "the request is not signed by its key");

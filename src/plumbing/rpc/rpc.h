@@ -65,9 +65,9 @@ grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_
 // Whom the caller's certificate names, even if it is revoked.
 std::optional<Holder> CallerOf(const grpc::ServerContextBase& context);
 
-// A channel with a connection of its own, made on first use, which only `server` can answer, or any of its role if it has no name. A broken
-// connection is tried again every 250 ms. A frozen server is noticed only by a call's deadline, or by a
-// WatchedChannel.
+// A channel with a connection of its own, made on first use, which only `server` can answer, or any of its
+// role if it has no name. A broken connection is tried again every 250 ms. A frozen server is noticed only by
+// a call's deadline, or by a WatchedChannel.
 std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
                                     const Credentials& credentials, Micros patience = kDialPatience);
 std::shared_ptr<grpc::Channel> Dial(const pb::Peer& peer, Role role, const Credentials& credentials);

@@ -99,7 +99,8 @@ TEST_F(Rpc, AServerNeedsACertificateFromTheSameAuthority) {
 
 TEST_F(Rpc, AServerThatAnybodyCanReachBelievesOnlyItsAuthority) {
   Mirror mirror;
-  const RpcServer server("127.0.0.1:0", authority_.Issue(collector_), {&mirror}, {}, RpcServer::Callers::kAnybody);
+  const RpcServer server("127.0.0.1:0", authority_.Issue(collector_), {&mirror}, {},
+                         RpcServer::Callers::kAnybody);
   Credentials stranger = Authority().Issue({Role::kAgent, "h1"});
   stranger.authority = agent_.authority;
   EXPECT_EQ(Call(Dial(server.address(), collector_, agent_)), grpc::OK);

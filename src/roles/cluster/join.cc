@@ -81,9 +81,11 @@ pb::JoinToken ParseJoinToken(std::string text) {
   std::erase_if(text, absl::ascii_isspace);
   pb::JoinToken token;
   std::string bytes;
-  if (!text.starts_with(kTokenPrefix) || !absl::WebSafeBase64Unescape(text.substr(kTokenPrefix.size()), &bytes) ||
+  if (!text.starts_with(kTokenPrefix) ||
+      !absl::WebSafeBase64Unescape(text.substr(kTokenPrefix.size()), &bytes) ||
       !token.ParseFromString(bytes) || token.seal().size() != kDigestBytes || token.controllers().empty())
-    throw Error("that is not a whole join token; `ripplemap token` prints one, which begins with {}", kTokenPrefix);
+    throw Error("that is not a whole join token; `ripplemap token` prints one, which begins with {}",
+                kTokenPrefix);
   return token;
 }
 

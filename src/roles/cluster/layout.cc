@@ -200,8 +200,10 @@ void CompleteCluster(pb::Cluster& cluster, const pb::Catalog& catalog) {
     }
   }
   if (!Endpoint::Parse(MetricsListen(cluster, 1))) throw Error("metrics_address: expected an IP address");
-  if (cluster.certificate_seconds() != 0 && (cluster.certificate_seconds() < kShortestCertificateSeconds || !cluster.joining()))
-    throw Error("certificate_seconds: expected at least {}, and `joining: true`, which renews them", kShortestCertificateSeconds);
+  if (cluster.certificate_seconds() != 0 &&
+      (cluster.certificate_seconds() < kShortestCertificateSeconds || !cluster.joining()))
+    throw Error("certificate_seconds: expected at least {}, and `joining: true`, which renews them",
+                kShortestCertificateSeconds);
   for (const auto& [role, port] : DefaultPorts()) {
     if (std::ranges::count(cluster.nodes(), role, &Node::role) == 0)
       throw Error("nodes: there is no {}", role);

@@ -216,7 +216,8 @@ class ClusterWriter {
     if (config.has_etcd()) {
       SetIfAbsent(Issue(etcd_authority_, "etcd-", identity, {node.address(), kEtcdMemberHost}),
                   *config.mutable_etcd_tls());
-      if (cluster_.joining()) config.mutable_tls()->set_authority(Put("authority.pem", authority_.certificate()));
+      if (cluster_.joining())
+        config.mutable_tls()->set_authority(Put("authority.pem", authority_.certificate()));
     } else {
       SetIfAbsent(Issue(authority_, "", identity, {node.address()}), *config.mutable_tls());
     }
@@ -306,7 +307,8 @@ class ClusterWriter {
 
   pb::TlsFiles Issue(const Authority& authority, const std::string& prefix, const Identity& identity,
                      const std::vector<std::string>& hosts, Micros lifetime = kCertificateLifetime) {
-    if (cluster_.certificate_seconds() != 0) lifetime = std::min(lifetime, cluster_.certificate_seconds() * kSecond);
+    if (cluster_.certificate_seconds() != 0)
+      lifetime = std::min(lifetime, cluster_.certificate_seconds() * kSecond);
     pb::TlsFiles files;
     files.set_authority(prefix + "authority.pem");
     files.set_certificate(prefix + "certificate.pem");

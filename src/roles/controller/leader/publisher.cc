@@ -6,10 +6,10 @@
 #include <array>
 
 #include "plumbing/base/log.h"
+#include "plumbing/pki/revocations.h"
 #include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
-#include "plumbing/pki/revocations.h"
 #include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/settings.h"
 

@@ -22,8 +22,8 @@ void CheckName(const std::string& name) {
   if (!name.empty() && name.size() <= kLongestName && absl::ascii_isalnum(name[0]) &&
       std::ranges::all_of(name, is_plain))
     return;
-  throw Error("{:?} can't name a host: use up to {} letters, digits, dots, - and _", name.substr(0, kLongestName),
-              kLongestName);
+  throw Error("{:?} can't name a host: use up to {} letters, digits, dots, - and _",
+              name.substr(0, kLongestName), kLongestName);
 }
 
 Micros RevokedThrough(const std::string& host) {
@@ -36,9 +36,10 @@ bool IsRevoked(const pb::Catalog::Host& host) {
 }
 
 Error NameIsTaken(const std::string& name) {
-  return Error("the cluster already has a host {0}; join under another --name, or have an operator run "
-               "`ripplemap revoke agent {0}` and then make a new token",
-               name);
+  return Error(
+      "the cluster already has a host {0}; join under another --name, or have an operator run "
+      "`ripplemap revoke agent {0}` and then make a new token",
+      name);
 }
 
 void RequireVacant(const pb::Catalog::Host& host, const pb::Invitation& invitation) {
@@ -51,7 +52,8 @@ void RequireVacant(const pb::Catalog::Host& host, const pb::Invitation& invitati
     throw Error("the catalog lists {0}, so it needs a token from `ripplemap token --host {0}`", host.name());
 }
 
-void Admit(const pb::Invitation& invitation, const Holder& holder, const std::string& key, pb::Catalog& catalog) {
+void Admit(const pb::Invitation& invitation, const Holder& holder, const std::string& key,
+           pb::Catalog& catalog) {
   const std::string& name = holder.identity.name;
   const auto found = std::ranges::find_if(*catalog.mutable_hosts(), [&](const pb::Catalog::Host& host) {
     return absl::EqualsIgnoreCase(host.name(), name);
@@ -64,7 +66,8 @@ void Admit(const pb::Invitation& invitation, const Holder& holder, const std::st
     if (found->key() != key) RequireVacant(*found, invitation);  // or else its answer was lost
   }
   if (is_listed && found->site() != invitation.site())
-    throw Error("the catalog has {} in site {:?}, but the token is for {:?}", name, found->site(), invitation.site());
+    throw Error("the catalog has {} in site {:?}, but the token is for {:?}", name, found->site(),
+                invitation.site());
 
   pb::Catalog::Host& host = is_new ? *catalog.add_hosts() : *found;
   host.set_name(name);
@@ -79,12 +82,14 @@ void Admit(const pb::Invitation& invitation, const Holder& holder, const std::st
 
 }  // namespace
 
-Doorkeeper::Doorkeeper(const pb::Config& config, std::vector<Authority> authorities, const Clock& clock, Hooks hooks)
+Doorkeeper::Doorkeeper(const pb::Config& config, std::vector<Authority> authorities, const Clock& clock,
+                       Hooks hooks)
     : config_(config), authorities_(std::move(authorities)), clock_(clock), hooks_(std::move(hooks)) {}
 
 const Authority& Doorkeeper::authority() const {
   if (authorities_.empty())
-    throw Error("joining is off; run `ripplemap init --joining`, and restart the nodes with their new folders");
+    throw Error(
+        "joining is off; run `ripplemap init --joining`, and restart the nodes with their new folders");
   return authorities_.front();
 }
 
@@ -105,7 +110,8 @@ pb::JoinToken Doorkeeper::Invite(const pb::InviteRequest& request) {
   if (!sites.contains(site)) throw Error("--site: expected one of {}", fmt::join(sites, ", "));
 
   hooks_.refresh();
-  const std::set<std::string> reporting = request.hosts().empty() ? std::set<std::string>() : hooks_.reporting();
+  const std::set<std::string> reporting =
+      request.hosts().empty() ? std::set<std::string>() : hooks_.reporting();
   for (const std::string& host : request.hosts()) {
     CheckName(host);
     // The catalog doesn't know which of its hosts were given keys by `init`.
@@ -125,7 +131,8 @@ pb::JoinToken Doorkeeper::Invite(const pb::InviteRequest& request) {
 
 pb::Invitation Doorkeeper::Open(const pb::JoinToken& token) const {
   pb::Invitation invitation;
-  if (!authority().HasSealed(token.invitation(), token.seal()) || !invitation.ParseFromString(token.invitation()))
+  if (!authority().HasSealed(token.invitation(), token.seal()) ||
+      !invitation.ParseFromString(token.invitation()))
     throw Error("the token is not one of this cluster's");
   if (clock_.Now() >= invitation.expires_us())
     throw Error("the token has expired; make a new one with `ripplemap token`");
@@ -144,9 +151,10 @@ VouchedHost Doorkeeper::Vouch(const std::string& service_account_token) const {
   if (id == kNoHost) return node;
   const pb::Catalog::Host& host = catalog->host(id);
   if ((host.source().empty() || !host.key().empty()) && !IsRevoked(host)) {
-    throw Error("the node {0} has the name of a plain host; if they are one machine, run "
-                "`ripplemap revoke agent {0}`, and else give the Kubernetes cluster a name",
-                node.name);
+    throw Error(
+        "the node {0} has the name of a plain host; if they are one machine, run "
+        "`ripplemap revoke agent {0}`, and else give the Kubernetes cluster a name",
+        node.name);
   }
   return node;
 }
@@ -175,7 +183,8 @@ pb::JoinReply Doorkeeper::Join(const pb::JoinRequest& request) {
     invitation = Open(request.token());
     CheckName(request.name());
     if (!invitation->hosts().empty() && std::ranges::count(invitation->hosts(), request.name()) == 0)
-      throw Error("the token is only for {}, and not for {}", fmt::join(invitation->hosts(), ", "), request.name());
+      throw Error("the token is only for {}, and not for {}", fmt::join(invitation->hosts(), ", "),
+                  request.name());
   }
   const VouchedHost host =
       invitation ? VouchedHost{request.name(), invitation->site()} : Vouch(request.service_account_token());
@@ -183,7 +192,8 @@ pb::JoinReply Doorkeeper::Join(const pb::JoinRequest& request) {
   const Micros lifetime = config_.controller().joining().certificate_seconds() * kSecond;
   pb::JoinReply reply;
   *reply.mutable_config() = ConfigFor(host);
-  reply.set_certificate(authority().Certify(holder, request.key_request(), lifetime != 0 ? lifetime : kJoinedLifetime));
+  reply.set_certificate(
+      authority().Certify(holder, request.key_request(), lifetime != 0 ? lifetime : kJoinedLifetime));
   if (invitation) {
     Claim claim{.invitation = *invitation, .holder = holder, .key = KeyDigest(reply.certificate())};
     Enter(claim);
@@ -208,11 +218,11 @@ void Doorkeeper::Enter(Claim& claim) {
     try {
       hooks_.amend([&](pb::Catalog& catalog) {
         for (Claim* one : claims) try {
-          one->failure = nullptr;
-          Admit(one->invitation, one->holder, one->key, catalog);
-        } catch (const Error&) {
-          one->failure = std::current_exception();
-        }
+            one->failure = nullptr;
+            Admit(one->invitation, one->holder, one->key, catalog);
+          } catch (const Error&) {
+            one->failure = std::current_exception();
+          }
       });
     } catch (const std::exception&) {
       for (Claim* one : claims) one->failure = std::current_exception();
@@ -226,7 +236,8 @@ std::string Doorkeeper::Renew(const Identity& caller, const std::string& certifi
   for (const Authority& signer : authorities_) {
     if (!signer.HasSigned(certificate)) continue;
     const std::optional<Holder> holder = HolderOf(certificate);
-    if (!holder || (holder->identity == caller && !KnownRevocations().Covers(*holder))) return signer.Renew(certificate);
+    if (!holder || (holder->identity == caller && !KnownRevocations().Covers(*holder)))
+      return signer.Renew(certificate);
   }
   return "";
 }
@@ -255,7 +266,9 @@ pb::Revocation Doorkeeper::Revoke(pb::Revocation revocation) {
       known = true;
       revocation.set_through_us(std::max(revocation.through_us(), host.certified_us()));
     }
-    if (!known) throw Error("the cluster has no {} {:?}; for one that it once had, give --certificate", revocation.role(), name);
+    if (!known)
+      throw Error("the cluster has no {} {:?}; for one that it once had, give --certificate",
+                  revocation.role(), name);
   }
   hooks_.save(revocation);
   RevocationList list;

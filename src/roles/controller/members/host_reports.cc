@@ -14,7 +14,8 @@ constexpr Micros kKept = kMinute;
 HostReports::HostReports(const Clock& clock) : clock_(clock), run_(absl::Uniform<uint64_t>(absl::BitGen())) {}
 
 void HostReports::Note(const std::string& host, const pb::HostSurvey& report) {
-  if (report.ByteSizeLong() > kMaxReportBytes) throw Error("a host's report may have at most {} bytes", kMaxReportBytes);
+  if (report.ByteSizeLong() > kMaxReportBytes)
+    throw Error("a host's report may have at most {} bytes", kMaxReportBytes);
   const absl::MutexLock lock(&mutex_);
   const Micros now = clock_.Steady();
   entries_.erase(std::exchange(serials_[host], ++serial_));
@@ -29,7 +30,8 @@ pb::HostNews HostReports::Since(const pb::HostNews::Cursor& cursor) const {
   news.mutable_cursor()->set_run(run_);
   news.mutable_cursor()->set_serial(cursor.run() == run_ ? cursor.serial() : 0);
   size_t bytes = 0;
-  for (auto entry = entries_.upper_bound(news.cursor().serial()); entry != entries_.end() && bytes < kMaxNewsBytes; ++entry) {
+  for (auto entry = entries_.upper_bound(news.cursor().serial());
+       entry != entries_.end() && bytes < kMaxNewsBytes; ++entry) {
     pb::HostNews::Host& host = *news.add_hosts();
     host.set_name(entry->second.host);
     host.set_age_us(clock_.Steady() - entry->second.heard_at);

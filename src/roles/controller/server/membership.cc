@@ -44,7 +44,8 @@ class Membership::Service final : public pb::Membership::Service {
  public:
   explicit Service(Membership& owner) : owner_(owner) {}
 
-  Status GetAuthority(ServerContext* /*context*/, const Empty* /*request*/, pb::AuthorityCertificate* reply) override {
+  Status GetAuthority(ServerContext* /*context*/, const Empty* /*request*/,
+                      pb::AuthorityCertificate* reply) override {
     reply->set_pem(AuthorityPem());
     return Status::OK;
   }
@@ -55,7 +56,8 @@ class Membership::Service final : public pb::Membership::Service {
       return joined;
     });
   }
-  Status CheckIn(ServerContext* context, const pb::CheckInRequest* request, pb::CheckInReply* reply) override {
+  Status CheckIn(ServerContext* context, const pb::CheckInRequest* request,
+                 pb::CheckInReply* reply) override {
     const std::optional<Holder> caller = CallerOf(*context);
     if (!caller) return {grpc::PERMISSION_DENIED, "this call needs a certificate"};
     return Answer(reply, [&] { return owner_.CheckIn(*caller, *request); });
@@ -66,12 +68,15 @@ class Membership::Service final : public pb::Membership::Service {
   Status Revoke(ServerContext* context, const pb::Revocation* request, pb::Revocation* reply) override {
     return Serve(context, {Role::kOperator}, reply, [&] { return owner_.doorkeeper_.Revoke(*request); });
   }
-  Status GetHostNews(ServerContext* context, const pb::HostNews::Cursor* cursor, pb::HostNews* reply) override {
+  Status GetHostNews(ServerContext* context, const pb::HostNews::Cursor* cursor,
+                     pb::HostNews* reply) override {
     return Serve(context, {Role::kController}, reply, [&] { return owner_.reports_.Since(*cursor); });
   }
 
  private:
-  std::string AuthorityPem() const { return owner_.parts_.node.keyring.Follow(owner_.config_.tls()).authority; }
+  std::string AuthorityPem() const {
+    return owner_.parts_.node.keyring.Follow(owner_.config_.tls()).authority;
+  }
 
   Membership& owner_;
 };
@@ -151,7 +156,8 @@ pb::CheckInReply Membership::CheckIn(const Holder& caller, const pb::CheckInRequ
   }
   if (request.renew_size() > kMostRenewals) throw Error("ask for at most {} renewals", kMostRenewals);
   const std::shared_ptr<const Catalog> current = catalog();
-  const HostId host = caller.identity.role == Role::kAgent ? current->FindHost(caller.identity.name) : kNoHost;
+  const HostId host =
+      caller.identity.role == Role::kAgent ? current->FindHost(caller.identity.name) : kNoHost;
   reply.set_bulletin_digest(digest_);
   if (request.bulletin() != reply.bulletin_digest()) {
     pb::Bulletin& bulletin = *reply.mutable_bulletin();
@@ -162,7 +168,8 @@ pb::CheckInReply Membership::CheckIn(const Holder& caller, const pb::CheckInRequ
     }
   }
   for (const std::string& due : request.renew()) reply.add_renewed(doorkeeper_.Renew(caller.identity, due));
-  if (caller.identity.role == Role::kAgent && request.has_host()) reports_.Note(caller.identity.name, request.host());
+  if (caller.identity.role == Role::kAgent && request.has_host())
+    reports_.Note(caller.identity.name, request.host());
   // One that has only just joined, or that comes back from retirement, is not in this catalog yet.
   reply.set_adopts(host == kNoHost || MayAdoptOn(current->host(host), current->data()));
   return reply;

@@ -27,8 +27,8 @@ grpc::Status Answer(Reply* reply, const Make& make) {
 
 // The same, for a caller with one of the roles.
 template <typename Reply, typename Make>
-grpc::Status Serve(const grpc::ServerContext* context, std::initializer_list<Role> roles, Reply* reply, const Make& make,
-             Identity* caller = nullptr) {
+grpc::Status Serve(const grpc::ServerContext* context, std::initializer_list<Role> roles, Reply* reply,
+                   const Make& make, Identity* caller = nullptr) {
   const grpc::Status status = Authorize(*context, roles, caller);
   return status.ok() ? Answer(reply, make) : status;
 }

@@ -164,7 +164,8 @@ void SettingsEditor::Revoke(const pb::Revocation& revocation) {
     *joined.add_revocations() = revocation;
     JoinRevocations(stored.revocations(), *joined.mutable_revocations());
     if (joined.ByteSizeLong() > kMaxRevocationBytes && joined.revocations_size() > stored.revocations_size())
-      throw Error("the revoked names may take at most {} KiB; replace the authority instead", kMaxRevocationBytes >> 10);
+      throw Error("the revoked names may take at most {} KiB; replace the authority instead",
+                  kMaxRevocationBytes >> 10);
     *stored.mutable_revocations() = joined.revocations();
   });
 }

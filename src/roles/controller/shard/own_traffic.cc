@@ -13,8 +13,8 @@ OwnTraffic::OwnTraffic(const pb::Config& config) {
   for (const auto* peers :
        {&config.collectors(), &config.detectors(), &config.controllers(), &config.etcd_members()}) {
     for (const pb::Peer& peer : *peers) {
-      for (const std::string& text :
-           {peer.address(), peer.http_address(), peer.raft_address(), peer.supervisor_address(), peer.join_address()}) {
+      for (const std::string& text : {peer.address(), peer.http_address(), peer.raft_address(),
+                                      peer.supervisor_address(), peer.join_address()}) {
         const std::optional<Endpoint> endpoint = Endpoint::Parse(text);
         if (!endpoint) continue;
         const std::optional<Address> address = Address::Parse(endpoint->host);

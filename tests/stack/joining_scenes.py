@@ -1,0 +1,127 @@
+"""Hosts join a cluster that has no catalog. Run as `joining_scenes.py SCENE`, as root."""
+
+import os
+import ssl
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from deployment import MACHINES, Deployment, install
+from lab import BIN_DIR
+from network import Network, Process
+from sandbox import enter_sandbox, run
+from stack import SOURCE
+
+RELAY = [sys.executable, "-B", SOURCE / "apps/relay.py"]
+CLUSTER = Path("/run/ripplemap-cluster")
+PATIENCE_S = 120
+
+
+class Estate:
+    def __init__(self, hosts: list[str], settings: dict[str, Any] | None = None) -> None:
+        install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
+        self.logs = Path(tempfile.mkdtemp(dir="/run"))
+        self.network = Network([*MACHINES, *hosts], self.logs)
+        self.cluster = Deployment(self.network, {"hosts": []}, settings)
+        self.cluster.command("resume")
+
+    def token(self, *options: str) -> str:
+        return self.cluster.command("token", *options).strip()
+
+    def join(self, host: str, *arguments: str) -> Process:
+        """The one command, on a host with a name and folders of its own."""
+        Path("/etc/netns", host, "ripplemap").mkdir(exist_ok=True)
+        own = 'hostname "$0" && mkdir -p /run/hosts/$0 && mount --mkdir --bind /run/hosts/$0 /run/ripplemap'
+        machine = ["unshare", "--uts", "sh", "-c", f'{own} && exec "$@"', host]
+        return self.network.start(host, "agent", *machine, "ripplemap", "join", "--serve", *arguments)
+
+    def expect_end(self, host: str, agent: Process, words: str) -> None:
+        assert agent.wait(PATIENCE_S) == 1
+        last = self.network.log_of(host, "agent").read_text().splitlines()[-1]
+        assert words in last, last
+
+    def refuse(self, host: str, words: str, *arguments: str) -> None:
+        self.expect_end(host, self.join(host, *arguments), words)
+
+    def reporting(self) -> int:
+        return sum(site.get("hosts_reporting", 0) for site in self.cluster.ask("status").get("sites", []))
+
+    def wait_for(self, what: str, holds: Callable[[], object], since: float | None = None) -> None:
+        start = since or time.monotonic()
+        while not holds():
+            if time.monotonic() - start > PATIENCE_S:
+                logs = run("tail", "-n", "5", *self.logs.iterdir())
+                raise AssertionError(f"{logs}\n{self.cluster.command('status')}\nnever: {what}")
+            time.sleep(0.5)
+        print(f"{time.monotonic() - start:5.1f} s  {what}", flush=True)
+
+
+def keys() -> None:
+    estate = Estate(["web", "other"])
+    token = estate.token()
+    brief = estate.token("--for=1s")
+    agent = estate.join("web", token)
+    address = estate.network.addresses["web"]
+    estate.wait_for("its address is listed", lambda: address in estate.cluster.command("catalog", "show"))
+    estate.wait_for("it reports", lambda: estate.reporting() == 1)
+    secret = Path("/etc/netns/web/ripplemap/agent/key.pem").read_text().splitlines()[2]
+    holders = run("grep", "-rlF", "-e", secret, "/etc/netns", "/var/lib/ripplemap", CLUSTER).split()
+    assert holders == ["/etc/netns/web/ripplemap/agent/key.pem"], holders
+
+    estate.refuse("other", "already has a host web", token, "--name=web")
+    estate.refuse("other", "has expired", brief)
+    estate.refuse("other", "not a whole join token", token[:-9])
+
+    estate.cluster.command("revoke", "agent", "web")
+    estate.wait_for("the revoked agent has stopped", lambda: agent.poll() is not None)
+    estate.expect_end("web", agent, "is revoked")
+    estate.refuse("web", "is revoked", token)
+    estate.refuse("other", "revoked after this token was made", token, "--name=web")
+    estate.wait_for("it is missed", lambda: estate.reporting() == 0)
+    estate.join("web", estate.token(), "--again")
+    estate.wait_for("it reports with a new key", lambda: estate.reporting() == 1)
+
+    estate.cluster.command("revoke", "tokens")
+    estate.refuse("other", "the token is revoked", token)
+    for role in ("collector", "detector", "etcd", "controller"):
+        estate.cluster.command("revoke", role, f"{role}-2")
+        log = estate.network.log_of(MACHINES[1], f"{role}-2")
+        estate.wait_for(f"{role}-2 has stopped", lambda: f"--new-key {role}-2" in log.read_text())
+    estate.cluster.command("revoke", "reader")
+    ask = f"ripplemap status --config {CLUSTER}/clients/reader/config.yaml 2>&1 || true"
+    estate.wait_for("a reader is refused", lambda: "reader is revoked" in estate.network.run("web", "sh", "-c", ask))
+    estate.wait_for("the others go on", lambda: estate.reporting() == 1)
+
+
+def renewal() -> None:
+    estate = Estate(["web", "late"], {"certificate_seconds": 60})
+    agent = estate.join("web", estate.token())
+    estate.wait_for("it reports", lambda: estate.reporting() == 1)
+    first = Path("/etc/netns/web/ripplemap/agent/certificate.pem")
+    end = ssl.cert_time_to_seconds(run("openssl", "x509", "-in", first, "-noout", "-enddate").strip().split("=")[1])
+    # The command line renews its own as it is used.
+    estate.wait_for("every first certificate has expired", lambda: estate.reporting() and time.time() > end + 2)
+
+    for port in (7410, 7412, 7413, 7420, 7440, 7442, 7443):
+        authority = CLUSTER / "authority" / ("ripplemap-etcd.pem" if port < 7420 else "ripplemap.pem")
+        for machine in MACHINES:
+            fetch = f"openssl s_client -alpn h2 -connect {estate.network.addresses[machine]}:{port} 2>&1"
+            estate.network.run("web", "sh", "-c", f"{fetch} | openssl verify -CAfile {authority}")
+    for log in estate.logs.iterdir():
+        text = log.read_text()
+        assert "certificate renewed" in text and text.count("msg=starting") == 1, f"{log.name}: {text}"
+
+    agent.terminate()
+    agent.wait()
+    estate.wait_for("it is missed", lambda: estate.reporting() == 0)
+    for host in ("web", "late"):
+        estate.join(host, estate.token())
+    estate.wait_for("it starts again with its renewal, and another joins", lambda: estate.reporting() == 2)
+
+
+if __name__ == "__main__":
+    enter_sandbox()
+    globals()[sys.argv[1]]()
