@@ -1,5 +1,4 @@
 #include <arpa/inet.h>
-#include <gtest/gtest-spi.h>
 
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/kernel_clocks.h"
@@ -111,16 +110,24 @@ TEST_F(DatagramTest, AReplyFromAnotherAddressThanWasDialedIsNoCall) {
   EXPECT_EQ(Count(kEventReply, kSideInbound), 1U);
 }
 
-TEST_F(DatagramTest, KnownIssueAClientsCallFromPort53IsTakenForAnAnswer) {
+TEST_F(DatagramTest, ACallFromPort53IsInDoubt) {
   Bind(53, kOtherPort);
   StartAgent();
   PretendLongAttached();
   Leave();
   Arrive();
-  WatchFor(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:5070")),
-                          "kSideOutbound");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Requests(kSideInbound), IsEmpty()), "10.9.0.2:53");
+  EXPECT_THAT(Doubts(), ElementsAre(true));
+  EXPECT_TRUE(events_.at(0).fresh_doubt);
+}
+
+TEST_F(DatagramTest, ANameServersAnswerToALowPortIsNot) {
+  Bind(53, kOtherPort);
+  StartAgent();
+  PretendLongAttached();
+  Arrive();
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_EQ(Count(kEventReply, kSideInbound), 1U);
 }
 
 // Its queries seem to be for no socket. It is remembered as new, as is one that gets a dead socket's address.
@@ -144,26 +151,48 @@ TEST_F(DatagramTest, ANewNameServerBehindNatAnswers) {
   EXPECT_EQ(Count(kEventUdp, kSideOutbound), 0U);
 }
 
-TEST_F(DatagramTest, KnownIssueANameServersCallFromPort53IsTakenForAnAnswer) {
+TEST_F(DatagramTest, ANameServersCallFromPort53IsInDoubt) {
   Bind(53, kOtherPort);
   StartAgent();
   PretendLongAttached();
   ripplemesh::VisitNode(kOtherHost, [&] { Send(Listen(kHighPort, SOCK_DGRAM), TestNetwork::kServerV4, 53); });
   ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  events_.clear();
   Leave();
   Arrive();
-  WatchFor(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Count(kEventRequest, kSideOutbound), 1U), "kSideOutbound");
+  EXPECT_THAT(Doubts(), ElementsAre(true));
 }
 
-TEST_F(DatagramTest, KnownIssueAReplyFromANewPortIsTakenForACall) {
+TEST_F(DatagramTest, WhatANewPortSendsToAClientIsInDoubtWhileThatWaits) {
   StartAgent();
   PretendLongAttached();
   Arrive();
-  ripplemesh::VisitNode(kHost, [&] { here_ = Connect(TestNetwork::kClientV4, kOtherPort, SOCK_DGRAM); });
-  Leave();
-  WatchFor(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Requests(kSideOutbound), IsEmpty()), "10.9.0.1:5070");
+  for (const bool waits : {true, false}) {
+    WatchFor(0);
+    events_.clear();
+    ripplemesh::VisitNode(kHost, [&] {
+      Send(Connect(TestNetwork::kClientV4, kOtherPort, SOCK_DGRAM), TestNetwork::kClientV4, kOtherPort);
+    });
+    EXPECT_THAT(Doubts(), ElementsAre(waits));
+    Leave();
+  }
+}
+
+TEST_F(DatagramTest, AnOldFlowFromAHighPortIsInDoubtUnlessThePlanHasThisEnd) {
+  for (const uint16_t port : {Rig::kPort, uint16_t{4000}}) {
+    Bind(port, kHighPort);
+    StartAgent();
+    datapath().Plan(0, 0);
+    programs().control().attached_us = MonotonicNow() + kMinute;
+    Arrive();
+    Leave();
+    WatchFor(2 * kSecond + 100 * kMillisecond);
+    events_.clear();
+    Arrive();
+    Leave();
+    EXPECT_THAT(Doubts(), ElementsAre(port != Rig::kPort));
+  }
 }
 
 class GroupDatagramTest : public DatagramTest {
@@ -314,10 +343,8 @@ TEST_F(DatagramTest, AReceiverThatHasConnectedToItsSenderServes) {
   EXPECT_EQ(Count(kEventDelivered, kSideInbound), 1);
 }
 
-using KnownIssueOfDatagrams = DatagramTest;
-
 // The kernel runs no program when it looks up a connected socket.
-TEST_F(KnownIssueOfDatagrams, OneThatIsDroppedAheadOfAConnectedReceiverCountsAsDelivered) {
+TEST_F(DatagramTest, OneThatIsDroppedAheadOfAConnectedReceiverIsNotDelivered) {
   here_ = Descriptor();
   ripplemesh::VisitNode(kHost,
                         [&] { here_ = Connect(TestNetwork::kClientV4, kOtherPort, SOCK_DGRAM, port_); });
@@ -329,7 +356,18 @@ TEST_F(KnownIssueOfDatagrams, OneThatIsDroppedAheadOfAConnectedReceiverCountsAsD
   for (int i = 0; i < 2; ++i) Send(there_, TestNetwork::kServerV4, port_);
   ASSERT_TRUE(WatchUntil([&] { return Count(kEventRequest, kSideInbound) > 0; }));
   WatchFor(100 * kMillisecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Count(kEventDelivered, kSideInbound), 0), "kEventDelivered");
+  const auto deliveries = [&] {
+    int sum = 0;
+    for (const Event& event : events_) {
+      if (event.kind == kEventDelivered) sum += event.undone != 0 ? -1 : 1;
+    }
+    return sum;
+  };
+  EXPECT_EQ(deliveries(), 0);
+  ShellIn(kHost, "nft delete table ip wall");
+  Arrive();
+  WatchFor(0);
+  EXPECT_EQ(deliveries(), 1);
 }
 
 TEST_F(DatagramTest, ADatagramThatIsRedirectedPastABoundPortIsDelivered) {

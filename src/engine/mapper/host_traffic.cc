@@ -12,6 +12,8 @@ constexpr uint64_t kTicksKept = kSilenceToRemove / kSpanLength;
 // Two summaries.
 constexpr Micros kLongestUncounted = 90 * kSecond;
 constexpr uint64_t kLongestUnheldSpans = 3 * kMinute / kSpanLength;
+// With fewer requests a service often goes unheld for that long, and the map says nothing of it.
+constexpr double kSurelyTriedPerSecond = 8;
 constexpr Micros kShortestStop = 15 * kMinute;
 constexpr double kCallsMissed = 20;
 // A port with more addresses than this is most likely that of calls which the host forwards.
@@ -127,7 +129,7 @@ HostTraffic::Row& HostTraffic::Add(FlowKey key, const Sighting& sighting, Listen
   return row;
 }
 
-void HostTraffic::EndSummary(uint32_t summary_spans, Listener changed) {
+void HostTraffic::EndSummary(uint32_t summary_spans, Listener changed, RateListener moved) {
   const auto seconds = static_cast<float>(summary_spans * kSpanSeconds);
   const bool first = spans == summary_spans;
   for (auto& [key, flow] : flows_) {
@@ -141,7 +143,10 @@ void HostTraffic::EndSummary(uint32_t summary_spans, Listener changed) {
       flow.holds.Add(static_cast<float>(std::exchange(flow.new_holds, 0)), seconds, first);
       flow.untried_spans = std::exchange(flow.newly_tried, false) ? 0 : flow.untried_spans + summary_spans;
     }
-    if (flow.requests.Add(requests, seconds, first) || IsUnheld(flow) != was_unheld) changed(key);
+    const Rate::Change change = flow.requests.Add(requests, seconds, first);
+    if (change != Rate::Change::kNone) moved(key, change);
+    if (IsUnheld(flow) != was_unheld && RequestsPerSecondTo(key.service) >= kSurelyTriedPerSecond)
+      changed(key);
   }
 }
 

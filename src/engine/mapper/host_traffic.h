@@ -73,6 +73,7 @@ class HostTraffic {
   using Flows = std::map<FlowKey, Flow>;
   using Row = Flows::value_type;
   using Listener = absl::FunctionRef<void(const FlowKey&)>;
+  using RateListener = absl::FunctionRef<void(const FlowKey&, Rate::Change)>;
 
   const Flows& flows() const { return flows_; }
   // Calls visit(key, flow) for each row of that side and service.
@@ -98,8 +99,8 @@ class HostTraffic {
 
   // Each of these tells `changed` of the rows that a map would now show differently.
   Row& Add(FlowKey key, const Sighting& sighting, Listener changed);
-  // Turns the rows' new counts into rates.
-  void EndSummary(uint32_t summary_spans, Listener changed);
+  // Turns the rows' new counts into rates, and tells `moved` of those.
+  void EndSummary(uint32_t summary_spans, Listener changed, RateListener moved);
   // Notes that its datagrams reach the service.
   void Confirm(ServiceId service, Listener changed);
   // Erases the witnesses' rows for which `is_spare` is true.

@@ -59,6 +59,10 @@ void Inventory::Note(SectionKey section) {
   if (shard_.Has(IdOf(section))) news_.insert(section);
 }
 
+void Inventory::NoteMove(SectionKey section, Rate::Change change) {
+  if (shard_.Has(IdOf(section))) moves_[section] = std::max(moves_[section], change);
+}
+
 void Inventory::Index(HostId id, const FlowKey& key, const Flow& flow) {
   const SectionKey section = key.SectionOn(id);
   if (key.side != Side::kRequests && shard_.Has(IdOf(section))) section_hosts_.emplace(section, id);
@@ -151,7 +155,9 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
   }
   host.spans += summary.spans();
   AddTraffic(catalog, id, summary, {.at = at, .arrived = at}, /*counted=*/true);
-  host.EndSummary(summary.spans(), [&](const FlowKey& key) { Note(key.SectionOn(id)); });
+  host.EndSummary(
+      summary.spans(), [&](const FlowKey& key) { Note(key.SectionOn(id)); },
+      [&](const FlowKey& key, Rate::Change change) { NoteMove(key.SectionOn(id), change); });
   host.BoundClients();
 }
 

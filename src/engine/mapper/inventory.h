@@ -3,6 +3,7 @@
 // of a call, but its silence is the evidence that a call has gone.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <span>
@@ -57,6 +58,8 @@ class Inventory {
   void FollowHosts(const Catalog& catalog, Micros now);
   // This shard's sections whose rows have changed since the last call.
   absl::btree_set<SectionKey> TakeNews() { return std::exchange(news_, {}); }
+  // Those whose rates have, each with its greatest change.
+  absl::btree_map<SectionKey, Rate::Change> TakeMoves() { return std::exchange(moves_, {}); }
 
   // The state must have an entry for each host.
   void Store(pb::MapperState& state) const;
@@ -68,6 +71,7 @@ class Inventory {
 
   static std::vector<HostId> HostsUnder(const HostIndex& index, uint64_t key);
   void Note(SectionKey section);
+  void NoteMove(SectionKey section, Rate::Change change);
   void Index(HostId id, const FlowKey& key, const HostTraffic::Flow& flow);
   void AddTraffic(const Catalog& catalog, HostId id, const pb::HostSummary& traffic, const Arrival& arrival,
                   bool counted);
@@ -85,6 +89,7 @@ class Inventory {
   HostIndex section_hosts_;
   HostIndex doubters_;  // by the service to which their calls are in doubt
   absl::btree_set<SectionKey> news_;
+  absl::btree_map<SectionKey, Rate::Change> moves_;
   std::vector<std::pair<bool, bool>> followed_;  // by host: whether it was watched, and current
 };
 

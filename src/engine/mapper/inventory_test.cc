@@ -117,6 +117,15 @@ class Rates : public Clients {
     Prove();
     Pass(5 * kHour + 7 * kMinute);
   }
+  int VersionsIn(int minutes) {
+    int versions = 0;
+    for (; minutes > 0; --minutes) {
+      map_.clear_published();
+      Pass(kMinute);
+      versions += map_.has_published();
+    }
+    return versions;
+  }
 };
 
 TEST_F(Rates, FollowAChangeWithinTwoSummaries) {
@@ -126,6 +135,25 @@ TEST_F(Rates, FollowAChangeWithinTwoSummaries) {
   Pass(kMinute);
   EXPECT_EQ(map_.edges(0).calls_per_s(), 30);
   EXPECT_EQ(map_.edges(0).calls_per_request(), 3);
+}
+
+TEST_F(Rates, ThatMoveALittleAreDrawnWithoutAVersion) {
+  mapper_->DrawRates([](SectionKey, pb::Map&) {});
+  flows_[kApp][0].set_requests(720);
+  EXPECT_EQ(VersionsIn(2), 0);
+  pb::Map moved;
+  mapper_->DrawRates([&](SectionKey, pb::Map& section) { moved.MergeFrom(section); });
+  EXPECT_EQ(moved.edges().at(0).calls_per_s(), 12);
+  EXPECT_EQ(moved.requests_per_s_size(), 1);
+}
+
+TEST_F(Rates, ThatLeapAllDayMakeFewVersions) {
+  int versions = 0;
+  for (int turn = 0; turn < 24 * 20; ++turn) {
+    flows_[kApp][0].set_requests(turn % 2 == 0 ? 6000 : 600);
+    versions += VersionsIn(3);
+  }
+  EXPECT_LT(versions, 100);
 }
 
 TEST_F(Rates, OfANewCallAreUnknownAndThenWhole) {

@@ -48,6 +48,8 @@ struct Mapper::State {
   Briefer briefer{shard};
   VersionPace pace;
   SectionsDue sections{shard};
+  absl::btree_set<SectionKey> moved;  // whose rates have, since they were drawn
+  Micros rates_drawn = 0;
   absl::btree_set<ClaimKey> unsaved;
   std::optional<Micros> last_round;
   std::optional<Micros> last_review;
@@ -189,6 +191,10 @@ struct Mapper::State {
       sections.Add(section);
       pace.Ask(VersionPace::kSoon);
     }
+    for (const auto& [section, move] : inventory.TakeMoves()) {
+      moved.insert(section);
+      if (move == Rate::Change::kLeapt && pace.AskForLeap(now)) sections.Add(section);
+    }
     return pace.Due(now);
   }
 
@@ -278,6 +284,8 @@ RoundResult Mapper::Decide(Micros now) {
   state.ReviewIfDue(now, result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
+  result.rates_due =
+      !state.moved.empty() && std::abs(now - state.rates_drawn) + kSpanLength / 2 >= VersionPace::kSoon;
   result.briefings = state.briefer.TakeBriefings(*state.catalog, now, state.claims);
   return result;
 }
@@ -300,7 +308,23 @@ void Mapper::DrawChanges(const std::function<void(SectionKey, pb::Map&)>& take) 
     map.Clear();
     DrawSection(state_->Sources(), section, map);
     take(section, map);
+    state_->moved.erase(section);
   }
+}
+
+void Mapper::DrawRates(const std::function<void(SectionKey, pb::Map&)>& take) {
+  state_->rates_drawn = state_->last_round.value_or(0);
+  for (const SectionKey section : std::exchange(state_->moved, {})) {
+    pb::Map map;
+    DrawSection(state_->Sources(), section, map);
+    take(section, map);
+  }
+}
+
+bool Mapper::HastenVersion() {
+  if (!state_->pace.IsAskedSoon() || !state_->last_round) return false;
+  state_->pace.Ask(VersionPace::kAtOnce);
+  return state_->pace.Due(*state_->last_round);
 }
 
 void Mapper::KeepDrawnMap() { state_->sections.Take(0); }

@@ -31,6 +31,7 @@ struct MapperOptions {
 // What one round decided.
 struct RoundResult {
   bool version_due = false;
+  bool rates_due = false;  // for DrawRates()
   // Round() then sets this. Its `version` is 0: the publisher numbers it.
   std::optional<pb::Map> map;
   // Tests that finished this round. Store them before publishing any map from this round or a later one.
@@ -84,6 +85,10 @@ class Mapper {
   // Draws the sections that have changed since the last call, in order, as of the last round. At first that
   // is all of them. `take` may alter each, but must not keep it.
   void DrawChanges(const std::function<void(SectionKey, pb::Map&)>& take);
+  // The same for the other sections whose rates have moved. Those make no version, and are read beside one.
+  void DrawRates(const std::function<void(SectionKey, pb::Map&)>& take);
+  // Makes a version due at once if one would be in some seconds, and then returns true.
+  bool HastenVersion();
   // Says that the part of the map which was drawn before the state was saved is still at hand, under the same
   // catalog. Call it after Restore().
   void KeepDrawnMap();

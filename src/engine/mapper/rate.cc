@@ -8,6 +8,7 @@ namespace {
 
 // journal/request-rates.md has what these cost and gain.
 constexpr float kLeastChange = 0.06F;  // rounding to two digits adds up to 5%
+constexpr float kLeap = 1.5F;          // as a factor
 constexpr float kDeviations = 3.5F;
 constexpr float kCallsMissed = 7;  // by chance once in a thousand times
 constexpr float kLeastCount = 30;
@@ -42,8 +43,16 @@ void Rate::Continue(float count, float seconds) {
   seconds_ = seconds_ * kept + seconds;
 }
 
-bool Rate::Add(float count, float seconds, bool whole) {
-  if (seconds <= 0) return false;
+bool Rate::Leaps() {
+  if (count_ > 0 && (stage_ != kSteady || count_ < kLeastCount)) return false;
+  const auto now = static_cast<float>(per_s());
+  if (std::max(now, level_per_s_) <= kLeap * std::min(now, level_per_s_)) return false;
+  level_per_s_ = now;
+  return true;
+}
+
+Rate::Change Rate::Add(float count, float seconds, bool whole) {
+  if (seconds <= 0) return Change::kNone;
   const bool was_measured = measured();
   const bool was_enough = count_ >= kLeastCount;
   quiet_s_ = count > 0 ? 0 : quiet_s_ + seconds;
@@ -56,9 +65,11 @@ bool Rate::Add(float count, float seconds, bool whole) {
   const auto now = static_cast<float>(per_s());
   const float drift = std::max(kLeastChange, std::sqrt(scatter_ / std::max(count_, 1.0F)));
   const bool moved = (enough || was_enough) && std::abs(now - published_per_s_) > drift * published_per_s_;
-  if (!moved && enough == was_enough && measured() == was_measured) return false;
+  const bool leapt = Leaps();
+  if (!leapt && !moved && enough == was_enough && measured() == was_measured) return Change::kNone;
   published_per_s_ = now;
-  return measured();
+  if (leapt) return Change::kLeapt;
+  return measured() ? Change::kMoved : Change::kNone;
 }
 
 void Rate::Store(pb::MapperState::Average& stored) const {
@@ -77,7 +88,7 @@ Rate Rate::In(const pb::MapperState::Average& stored) {
                static_cast<Stage>(std::min<uint32_t>(stored.stage(), kSteady)));
   rate.scatter_ = stored.scatter();
   rate.quiet_s_ = stored.quiet_s();
-  rate.published_per_s_ = stored.published_per_s();
+  rate.level_per_s_ = rate.published_per_s_ = stored.published_per_s();
   return rate;
 }
 

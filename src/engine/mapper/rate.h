@@ -10,9 +10,14 @@ namespace ripplemap {
 // the average again, so the rate follows a change within two counts, and is steady between changes.
 class Rate {
  public:
-  // Takes the count of the next `seconds`. `whole` says that the traffic can't have begun midway. Returns
-  // whether the rate has moved enough to be published again.
-  bool Add(float count, float seconds, bool whole);
+  enum class Change : uint8_t {
+    kNone,
+    kMoved,  // enough to be published again
+    kLeapt,  // it has also begun, stopped, or settled far from where it was
+  };
+
+  // Takes the count of the next `seconds`. `whole` says that the traffic can't have begun midway.
+  Change Add(float count, float seconds, bool whole);
 
   double per_s() const { return seconds_ > 0 ? count_ / seconds_ : 0; }
   // What the average rests on.
@@ -31,12 +36,14 @@ class Rate {
 
   void Restart(float count, float seconds, Stage stage);
   void Continue(float count, float seconds);
+  bool Leaps();
 
   float count_ = 0;
   float seconds_ = 0;
   float scatter_ = 1;  // the variance of its counts, as a share of that of random arrivals
   float quiet_s_ = 0;
   float published_per_s_ = 0;
+  float level_per_s_ = 0;  // after its last leap
   Stage stage_ = kUncounted;
 };
 

@@ -16,7 +16,7 @@ constexpr float kWindow = 45;
 class Published {
  public:
   bool Add(double count) {
-    if (!rate_.Add(static_cast<float>(count), kWindow, /*whole=*/false)) return false;
+    if (rate_.Add(static_cast<float>(count), kWindow, /*whole=*/false) == Rate::Change::kNone) return false;
     RateSum sum;
     sum.Add(rate_, /*current=*/true);
     per_s = Rounded(sum.per_s());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <limits>
 #include <optional>
 #include <utility>
 
@@ -20,6 +21,17 @@ class VersionPace {
   // Asks for a version at most this long after the last.
   void Ask(Micros gap) { gap_ = std::min(gap_, gap); }
 
+  // Asks for one soon, unless leaps of rates have had their share. Some traffic leaps all day.
+  bool AskForLeap(Micros now) {
+    if (leap_asked_) return true;
+    leaps_paid_until_ = std::clamp(leaps_paid_until_, now - kLeapsInRow * kLeapGap, now);
+    if (leaps_paid_until_ + kLeapGap > now) return false;
+    leaps_paid_until_ += kLeapGap;
+    Ask(kSoon);
+    return leap_asked_ = true;
+  }
+  bool IsAskedSoon() const { return gap_ <= kSoon; }
+
   // Rates change quickly at first, so a young map is drawn again often even if nothing asks for it.
   bool Due(Micros now) {
     if (!first_) first_ = now;
@@ -30,6 +42,7 @@ class VersionPace {
         since + kSpanLength / 2 >= refresh ? 1 : static_cast<double>(since) / static_cast<double>(refresh);
     last_ = now;
     gap_ = kDay;
+    leap_asked_ = false;
     return true;
   }
 
@@ -37,6 +50,11 @@ class VersionPace {
   double TakeShareToRefresh() { return std::min(std::exchange(share_to_refresh_, 0), 1.0); }
 
  private:
+  static constexpr Micros kLeapGap = 20 * kMinute;
+  static constexpr int kLeapsInRow = 16;
+
+  Micros leaps_paid_until_ = std::numeric_limits<Micros>::min();
+  bool leap_asked_ = false;
   std::optional<Micros> first_;
   std::optional<Micros> last_;
   Micros gap_ = kDay;

@@ -26,7 +26,7 @@ ChannelLog::Key ChannelLog::KeyOf(const Event& event) {
 
 void ChannelLog::NoteDelivery(const Event& event) {
   if (const auto found = channels_.find(KeyOf(event)); found != channels_.end())
-    found->second.delivered = true;
+    found->second.deliveries += event.undone != 0 ? -1 : 1;
 }
 
 bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
@@ -80,7 +80,7 @@ std::vector<ChannelRecord> ChannelLog::Take(const std::function<uint16_t(uint64_
   std::vector<ChannelRecord> records;
   records.reserve(channels_.size());
   for (auto& [key, entry] : channels_) {
-    if (!entry.delivered) continue;
+    if (!entry.delivered && entry.deliveries <= 0) continue;
     ChannelRecord& record = records.emplace_back(std::move(entry.record));
     for (const auto& [place, time_ns] : entry.marks) record.trials[place].coin.held_us = held_us(time_ns);
     SortByTime(record.requests);

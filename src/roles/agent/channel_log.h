@@ -41,6 +41,7 @@ class ChannelLog {
     uint64_t* group_requests = nullptr;
     std::vector<std::pair<size_t, uint64_t>> marks;  // a place in record.trials, and that event's time
     bool delivered = false;  // false while it has only datagrams that the host's firewall may have dropped
+    int deliveries = 0;      // of such datagrams
   };
   // Says, for a channel's first event, which group it is in and for how long it is recorded.
   using Placer = std::function<std::pair<Group, Offset>(const Event&)>;

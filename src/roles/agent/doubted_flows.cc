@@ -20,12 +20,13 @@ void DoubtedFlows::Add(const Event& event, SpanId span) {
   Counts& counts = flow.spans[span];
   flow.last_span = std::max(flow.last_span, span);
   if (event.kind == kEventDelivered) {
-    counts.delivered = true;
+    counts.deliveries += event.undone != 0 ? -1 : 1;
     return;
   }
   const Sender sender = outbound == (event.kind == kEventRequest) ? kHere : kThere;
   ++counts.datagrams[sender];
-  counts.delivered |= sender == kHere || event.before_nat == 0;
+  counts.deliveries += sender == kHere || event.before_nat == 0;
+  flow.fresh |= event.fresh_doubt != 0;
   if (event.detail != 0) flow.owner_id = event.detail;
   const Micros time = std::max(flow.last, static_cast<Micros>(event.time_ns / kNanosPerMicro));
   if (flow.last == 0) flow.first = time;
@@ -40,13 +41,13 @@ DoubtedFlows::Span DoubtedFlows::Take(SpanId span) {
   for (auto& [ends, flow] : flows_) {
     const Counts counts = flow.spans[span];
     flow.spans.erase(flow.spans.begin(), flow.spans.upper_bound(span));
-    if (flow.last - flow.first < kShortestLife) {
+    if (!flow.fresh && flow.last - flow.first < kShortestLife) {
       taken.left_out += counts.datagrams[kHere] + counts.datagrams[kThere];
       continue;
     }
     if (counts.datagrams[kHere] != 0)
       taken.calls.push_back({.ends = ends, .count = counts.datagrams[kHere], .owner_id = flow.owner_id});
-    if (counts.datagrams[kThere] != 0 && counts.delivered)
+    if (counts.datagrams[kThere] != 0 && counts.deliveries > 0)
       taken.calls.push_back({.ends = Turned(ends), .inbound = true, .count = counts.datagrams[kThere]});
   }
   return taken;

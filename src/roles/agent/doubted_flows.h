@@ -10,12 +10,13 @@
 
 namespace ripplemap {
 
-// UDP flows that were under way when the agent started, between sockets that could each be the server.
-// Nothing shows for sure which datagrams are the requests, so these flows are counted and never tested.
-// Each end that sends is recorded as a client, in doubt. Not thread-safe.
+// UDP flows that were under way when the agent started, between sockets that could each be the server, or
+// that began with what may be a call or a reply. Nothing shows for sure which datagrams are the requests, so
+// these flows are counted and never tested. Each end that sends is recorded as a client, in doubt. Not
+// thread-safe.
 class DoubtedFlows {
  public:
-  // A flow must have lasted this long to be listed.
+  // A flow whose beginning was missed must have lasted this long to be listed.
   static constexpr Micros kShortestLife = 2 * kSecond;
 
   struct Calls {
@@ -38,13 +39,14 @@ class DoubtedFlows {
   enum Sender : uint8_t { kHere, kThere };
   struct Counts {
     std::array<uint32_t, 2> datagrams{};  // by Sender
-    bool delivered = false;
+    int deliveries = 0;
   };
   struct Flow {
     Micros first = 0;
     Micros last = 0;
     SpanId last_span = 0;
     uint32_t owner_id = 0;
+    bool fresh = false;  // its beginning was seen
     std::map<SpanId, Counts> spans;
   };
 

@@ -41,6 +41,14 @@ TEST(DoubtedFlows, EitherEndMayBeTheClientWhicheverPauses) {
     EXPECT_THAT(ServersIn(TakeTurns(here, there)), ElementsAre(5070, 5060)) << here;
 }
 
+TEST(DoubtedFlows, OneThatBeganInDoubtIsListedHoweverShort) {
+  DoubtedFlows flows;
+  flows.Add({.tuple = {.client_port = 53, .server_port = 5070}, .kind = kEventRequest, .fresh_doubt = 1}, 0);
+  const DoubtedFlows::Span span = flows.Take(0);
+  EXPECT_THAT(ServersIn(span), ElementsAre(5070));
+  EXPECT_EQ(span.left_out, 0);
+}
+
 TEST(DoubtedFlows, AShortFlowIsCountedAsLost) {
   const DoubtedFlows::Span span = TakeTurns(20000, 500, /*duration=*/2);
   EXPECT_THAT(span.calls, IsEmpty());

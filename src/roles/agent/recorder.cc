@@ -78,11 +78,13 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
     case kEventFirstReply:
       return AddFirstReply(event, clocks);
     case kEventUdp:
-      return Count(clocks.SpanAt(event.time_ns), {.client = FromWire(event.tuple.client),
-                                                  .server = FromWire(event.tuple.server),
-                                                  .server_port = event.tuple.server_port,
-                                                  .direction = static_cast<Direction>(event.side),
-                                                  .udp = true});
+      return Count(clocks.SpanAt(event.time_ns),
+                   {.client = FromWire(event.tuple.client),
+                    .server = FromWire(event.tuple.server),
+                    .server_port = event.tuple.server_port,
+                    .direction = static_cast<Direction>(event.side),
+                    .udp = true},
+                   event.undone != 0);
     case kEventRelease:
       releases_[event.time_ns] = {
           .held_us = static_cast<uint16_t>(std::min<uint32_t>(event.detail, UINT16_MAX)),
@@ -208,10 +210,15 @@ void Recorder::AddLoss(uint64_t events, const ClockReading& clocks) {
   Drop(now, events);
 }
 
-void Recorder::Count(SpanId span, CensusRecord record) {
+void Recorder::Count(SpanId span, CensusRecord record, bool undone) {
   if (span < next_seal_.span) return;
   record.count = 0;
   auto& census = SpanFor(span).census;
+  if (undone) {
+    if (const auto found = census.find(record); found != census.end() && --found->second == 0)
+      census.erase(found);
+    return;
+  }
   if (census.size() >= kMaxOpenConnections) return Drop(span, 1);
   ++census[record];
 }

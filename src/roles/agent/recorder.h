@@ -106,7 +106,7 @@ class Recorder {
   void AddFirstReply(const Event& event, const ClockReading& clocks);
   void AddMessage(const Event& event, const ClockReading& clocks);
   std::pair<ChannelLog::Group, Offset> Place(const Event& event, SpanId span) const;
-  void Count(SpanId span, CensusRecord record);
+  void Count(SpanId span, CensusRecord record, bool undone = false);
   void WriteFlow(const OpenFlow& flow);
   void WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns);
   void WriteOwned(SpanId span);

@@ -63,6 +63,7 @@ Datapath::Datapath(const Options& options)
       udp_roles_(programs_, handover_.FileFor("udp")),
       overruns_(programs_, handover_.FileFor("overruns")),
       deliveries_(options.record_flows ? programs_.WatchDeliveries() : Descriptor()),
+      drops_(options.record_flows ? programs_.WatchDrops() : Descriptor()),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
     SleepFor(kLease + kHoldLimitUs);  // its programs hold until its lease ends

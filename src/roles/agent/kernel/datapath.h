@@ -65,6 +65,7 @@ class Datapath {
   UdpRoles udp_roles_;
   OverrunCount overruns_;
   Descriptor deliveries_;
+  Descriptor drops_;
   Interfaces interfaces_;
   Micros not_before_ = 0;
 };

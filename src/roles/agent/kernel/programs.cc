@@ -191,6 +191,11 @@ Descriptor Programs::WatchDeliveries() const {
                                 "attaching to the network namespace's socket lookups"));
 }
 
+Descriptor Programs::WatchDrops() const {
+  return Descriptor(CheckSystem(bpf_raw_tracepoint_open(nullptr, bpf_program__fd(skeleton_->progs.on_drop)),
+                                "attaching to the tracepoint kfree_skb"));
+}
+
 std::optional<Descriptor> Programs::WatchUnixCalls() const {
   if (!bpf_program__autoload(skeleton_->progs.on_send)) return std::nullopt;
   const int link = bpf_raw_tracepoint_open(nullptr, bpf_program__fd(skeleton_->progs.on_send));

@@ -71,6 +71,8 @@ class Programs {
   // Has the kernel report which datagrams pass the firewall of the calling thread's network namespace, until
   // the result is closed.
   Descriptor WatchDeliveries() const;
+  // The same for the datagrams that the firewall drops.
+  Descriptor WatchDrops() const;
 
   // Has the kernel count the calls over Unix sockets, until the result is closed. Nothing if it can't.
   std::optional<Descriptor> WatchUnixCalls() const;

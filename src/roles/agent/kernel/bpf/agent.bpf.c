@@ -1,6 +1,7 @@
 // The agent's traffic-control programs: which hook does what.
 #include "roles/agent/kernel/bpf/capture.h"
 #include "roles/agent/kernel/bpf/fast_open.h"
+#include "roles/agent/kernel/bpf/firewall_drops.h"
 #include "roles/agent/kernel/bpf/flows.h"
 #include "roles/agent/kernel/bpf/groups.h"
 #include "roles/agent/kernel/bpf/injector.h"

@@ -26,6 +26,7 @@ struct Dialed {
   struct Tuple tuple;
   uint32_t reported_span;
   bool has_socket;  // one would take it as it is
+  bool presumed;    // its delivery has been reported ahead of the firewall
 };
 
 // Each sender's latest whose delivery is awaited, by the hash of its address and port.
@@ -78,6 +79,7 @@ __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool ne
     // in.
     flow->on_trust = guess && flow->serves;
     flow->doubted = guess && !(flow->serves && settled);
+    flow->by_ports = !guess && !settled;
   }
   return 0;
 }
@@ -141,7 +143,7 @@ RIPPLE_INLINE bool GoesOn(struct __sk_buff* skb, struct Visit* visit, struct Flo
   return true;
 }
 
-// For a flow that seemed to be this host's call. Says if the plan turns it around.
+// Whether the plan has this end's socket, if that is what decides the flow's direction.
 __noinline int IsPlannedServer(const struct Visit* visit, const struct Flow* flow) {
   if (!visit || !flow || !flow->plan_decides) return false;
   const struct Tuple* sent = &visit->packet.tuple;
@@ -162,6 +164,7 @@ __noinline int ReportDoubted(struct Visit* visit, const struct Flow* flow) {
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
   event.doubted = true;
+  event.fresh_doubt = flow->fresh_doubt;
   if (!flow->serves) event.detail = flow->owner;
   Emit(&event);
   return 0;
@@ -203,41 +206,49 @@ __noinline int EndArrival(const struct Visit* visit) {
   return 0;
 }
 
-__noinline int NoteArrival(const struct Visit* visit, bool has_socket) {
+__noinline int NoteArrival(const struct Visit* visit, bool has_socket, bool presumed) {
   if (!visit) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   const uint64_t sender = HashEnd(flow_seed, &sent->client, sent->client_port);
   struct Dialed* known = bpf_map_lookup_elem(&arrivals, &sender);
   const struct Dialed arrival = {.arrived_us = visit->now_us != 0 ? visit->now_us : bpf_ktime_get_ns() / 1000,
                                  .tuple = *sent,
-                                 .has_socket = has_socket};
+                                 .has_socket = has_socket,
+                                 .presumed = presumed};
   if (known && SameTuple(&known->tuple, sent)) {
     known->arrived_us = arrival.arrived_us;
     known->has_socket = has_socket;
+    known->presumed = presumed;
   } else {
     bpf_map_update_elem(&arrivals, &sender, &arrival, BPF_ANY);
   }
   return 0;
 }
 
-// Says once in a span that the flow's latest datagram was delivered. `event` has the flow's ends.
-RIPPLE_INLINE void ConfirmDelivery(struct Flow* flow, uint64_t arrived_us, struct Event* event) {
-  if (!IsFirstReportInSpan(&flow->reported_span, arrived_us)) return;
+// `event` has the flow's ends.
+RIPPLE_INLINE void EmitDelivery(const struct Flow* flow, uint64_t arrived_us, struct Event* event) {
   event->time_ns = arrived_us * 1000 + 999;  // not before the request's own event
   event->kind = record_messages || flow->doubted ? kEventDelivered : kEventUdp;
   event->doubted = flow->doubted;
   Emit(event);
 }
 
-// For a datagram that has the firewall still to pass. No program sees it reach a connected socket, but that
-// socket has chosen its sender.
+// Says once in a span that the flow's latest datagram was delivered.
+RIPPLE_INLINE void ConfirmDelivery(struct Flow* flow, uint64_t arrived_us, struct Event* event) {
+  if (IsFirstReportInSpan(&flow->reported_span, arrived_us)) EmitDelivery(flow, arrived_us, event);
+}
+
+// For a datagram that has the firewall still to pass. No program sees it reach a connected socket, so its
+// delivery is presumed, and firewall_drops.h takes that back.
 __noinline int AwaitDelivery(const struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow || !(flow->serves || flow->doubted)) return 0;
   if (flow->connected) {
     struct Event event = {.tuple = visit->packet.tuple, .side = kSideInbound, .udp = true};
-    if (record_flows) ConfirmDelivery(flow, visit->now_us, &event);
+    if (!record_flows || flow->reported_span == SpanAt(visit->now_us)) return 0;
+    NoteArrival(visit, true, true);
+    ConfirmDelivery(flow, visit->now_us, &event);
   } else if (!flow->answered && flow->reported_span != SpanAt(visit->now_us)) {
-    NoteArrival(visit, true);
+    NoteArrival(visit, true, false);
   }
   return 0;
 }
@@ -245,6 +256,35 @@ __noinline int AwaitDelivery(const struct Visit* visit, struct Flow* flow) {
 RIPPLE_INLINE struct Flow* FlowFrom(uint64_t sender, const struct Tuple* ends) {
   const uint64_t key = FlowKey(HashEnd(flow_seed, &ends->server, ends->server_port), sender, true);
   return bpf_map_lookup_elem(&flows, &key);
+}
+
+// Whether the receiver of a datagram that leaves is waiting for its first reply from another port here.
+RIPPLE_INLINE bool IsAwaitedFromOtherPort(const struct Visit* visit) {
+  const uint64_t peer = HashEnd(flow_seed, &visit->packet.tuple.server, visit->packet.tuple.server_port);
+  const struct Dialed* arrival = bpf_map_lookup_elem(&arrivals, &peer);
+  const struct Flow* asked = arrival ? FlowFrom(peer, &arrival->tuple) : 0;
+  return asked && asked->serves && asked->replies.last_us == 0 &&
+         Since(visit, asked->since_us) < kFirstRepliesUs;
+}
+
+// For a datagram that leaves, and begins a flow. Two kinds fit a call as well as a reply: one from a new port
+// to a waiting client, as TFTP sends, and one from port 53 to a server's port that no known query asked for.
+__noinline int DoubtOpening(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow || flow->doubted || flow->answers_other) return 0;
+  const struct Tuple* sent = &visit->packet.tuple;
+  if (flow->serves) {
+    const bool settled = (int64_t)visit->now_us - control.attached_us > kFirstRepliesUs;
+    if (sent->client_port != kDnsPort || sent->server_port == kDnsPort || IsEphemeral(sent->server_port) ||
+        !settled || IsReply(TrackingOf(skb)) || MayAnswerOtherFlow(visit))
+      return 0;
+  } else if (!IsAwaitedFromOtherPort(visit)) {
+    return 0;
+  }
+  flow->serves = false;
+  flow->plan_decides = false;
+  flow->doubted = true;
+  flow->fresh_doubt = true;
+  return 0;
 }
 
 // For a delivery with no flow. If it was redirected, or only a route makes its address local, it is reported

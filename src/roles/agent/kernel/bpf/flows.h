@@ -81,7 +81,8 @@ RIPPLE_INLINE int RoleHere(struct __sk_buff* skb, struct Visit* visit) {
   if (visit->leaving) return RoleOfSender(skb, sent, visit->udp);
   if (IsDatagramBeforeNat(visit)) EndArrival(visit);
   const int role = RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
-  if (IsDatagramBeforeNat(visit) && (role == kRoleNone || !here)) NoteArrival(visit, role != kRoleNone);
+  if (IsDatagramBeforeNat(visit) && (role == kRoleNone || !here))
+    NoteArrival(visit, role != kRoleNone, false);
   if (here) return role;
   NoteQuestion(visit, kUdpFlowUs);
   return kRoleNone;
@@ -118,6 +119,7 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
   flow->open_to_all = role == kRoleEither;
   if ((role == kRoleEither || role == kRoleConnected) && !IsTranslatedRequest(skb, visit))
     WeighFirstSpeaker(visit, flow, found & kSocketIsNew);
+  if (visit->udp && visit->leaving) DoubtOpening(skb, visit, flow);
   visit->from_client = flow->serves != visit->leaving;
   Establish(visit, flow);
   NoteOwnCall(skb, visit, flow);
@@ -134,6 +136,11 @@ RIPPLE_INLINE struct Flow* CheckUdpFlow(struct __sk_buff* skb, struct Visit* vis
     return 0;
   }
   // The first datagram that the programs saw may have been a reply to one that came before them.
+  if (flow->by_ports && flow->replies.last_us != 0 && HasPlan() &&
+      Since(visit, flow->since_us) >= kFirstRepliesUs) {
+    flow->doubted = !IsPlannedServer(visit, flow);
+    flow->by_ports = flow->doubted;
+  }
   if (flow->serves || !(IsPlannedServer(visit, flow) || (!visit->leaving && IsTranslatedRequest(skb, visit))))
     return flow;
   const bool connected = flow->connected;

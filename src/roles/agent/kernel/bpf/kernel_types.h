@@ -76,7 +76,12 @@ struct sk_buff {
   unsigned long _nfct;
   unsigned long _skb_refdst;
   uint8_t active_extensions;
+  uint16_t transport_header;
+  uint16_t network_header;
+  unsigned char* head;
 };
+
+enum skb_drop_reason { SKB_DROP_REASON_NETFILTER_DROP };
 
 enum skb_ext_id { SKB_EXT_SEC_PATH };
 

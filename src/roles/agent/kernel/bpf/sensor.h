@@ -122,8 +122,8 @@ RIPPLE_INLINE bool MayBeTlsTurn(uint32_t bytes) {
 }
 
 // For the start of a client's message. A new connection's first exchanges are one request while each follows
-// the last at once, as those of a handshake, a login and a goodbye do. Nor is the answer to a server's ping a
-// request.
+// the last at once, as those of a handshake, a login and a goodbye do. Those are steps that differ, so one as
+// long as the last is a request of its own. Nor is the answer to a server's ping a request.
 RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   if (AcknowledgesDatagrams(visit, flow)) return true;
   flow->asked_bytes = Least(visit->bytes, UINT8_MAX);
@@ -140,7 +140,7 @@ RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   const uint32_t pause_us = Least(visit->silence_us, Since(visit, flow->replies.last_us));
   const bool prompt = pause_us < kOpeningPromptUs + flow->round_trip_us || MayBeTlsTurn(visit->bytes);
   flow->extra_turns = prompt ? flow->extra_turns - 1 : 0;
-  return prompt;
+  return prompt && visit->bytes != visit->previous_bytes;
 }
 
 // For the start of a server's message. Only the first after a request is surely needed by the client. Any

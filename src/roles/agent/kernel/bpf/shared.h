@@ -91,9 +91,11 @@ struct Event {
   uint8_t side;
   uint8_t marked;
   uint8_t udp : 1;
-  uint8_t before_nat : 1;  // its packet had the host's NAT rules still to pass
-  uint8_t extra_turn : 1;  // see IsExtraTurn and MayBeServersGoodbye
-  uint8_t doubted : 1;     // its UDP flow may run the other way
+  uint8_t before_nat : 1;   // its packet had the host's NAT rules still to pass
+  uint8_t extra_turn : 1;   // see IsExtraTurn and MayBeServersGoodbye
+  uint8_t doubted : 1;      // its UDP flow may run the other way
+  uint8_t fresh_doubt : 1;  // as in Flow
+  uint8_t undone : 1;       // it takes back the same event, whose datagram the firewall then dropped
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 
@@ -223,6 +225,8 @@ struct Flow {
   uint8_t open_to_all : 1;     // its UDP socket here has a chosen port, and takes datagrams from anyone
   uint8_t may_be_replies : 1;  // until it is answered; it earns nothing, and is not held
   uint8_t answers_other : 1;   // it began with what was taken for a reply to another flow's request
+  uint8_t fresh_doubt : 1;     // it is in doubt by how it began, and not for want of having seen that
+  uint8_t by_ports : 1;        // it may be older than the programs, and only its ports say that it serves
   uint8_t client_is_here : 1;
   uint8_t opening : 1;            // its first request is the latest to have counted
   uint8_t was_held : 1;           // its latest request may have been, so its reply must not be
