@@ -31,6 +31,7 @@ std::string OptionalKeys(const netflow::Flow& flow) {
   if (flow.reverse_tcp_flags)
     keys += fmt::format(R"(,"reverse_tcp_flags":{})", *flow.reverse_tcp_flags & ~flow.added_reverse_flags);
   if (flow.added_flags != 0 && (flow.tcp_flags & TH_SYN) != 0) keys += R"(,"established":true)";
+  if (flow.unclear) keys += R"(,"doubt":"HANDSHAKE")";
   if (netflow::Refused(flow)) keys += R"(,"refused":true)";
   return keys;
 }

@@ -122,6 +122,8 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
     out.Add(entry.udp ? "udp" : "open", {entry.client, entry.server, 0, entry.server_port}, entry.direction,
             entry.udp, [&](Json& line) {
               line["count"] = entry.count;
+              if (entry.doubt != Doubt::kConfirmed)
+                line["doubt"] = entry.doubt == Doubt::kHandshake ? "HANDSHAKE" : "DIRECTION";
               AddOwner(batch, entry.owner, line);
             });
   }

@@ -52,6 +52,7 @@ class ExportedRecords {
       std::erase_if(batch.census, [&](CensusRecord channel) {
         channel.count = 0;
         channel.answered = false;
+        channel.doubt = Doubt::kConfirmed;
         return !census_.insert(channel).second;
       });
       any |= !batch.flows.empty() || !batch.census.empty();

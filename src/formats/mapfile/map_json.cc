@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "engine/catalog/catalog.h"
+#include "engine/catalog/transport.h"
 #include "formats/mapfile/json_reader.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
@@ -60,6 +61,7 @@ pb::Map ReadMap(std::string json, std::string_view source, pb::TestPack* tests) 
   if (!keys.contains("edges")) throw Error("{}: not a map: it has no \"edges\" list", source);
   CheckEdges(map, source);
   CheckCatalog(map, source);
+  for (pb::Unexplained& entry : *map.mutable_unexplained()) entry.set_doubt(DoubtOf(entry));
   return map;
 }
 

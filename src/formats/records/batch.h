@@ -139,6 +139,8 @@ struct CensusRecord {
   uint32_t count = 0;
   uint32_t owner = 0;     // of the client, as in ChannelRecord
   bool answered = false;  // an exporter saw both ends of a UDP flow send
+  // kDirection if the other way is recorded too, or kHandshake if the connections may have been refused.
+  Doubt doubt = Doubt::kConfirmed;
 
   bool IsGroupRequest() const { return udp && direction == Direction::kInbound && server.IsGroup(); }
   friend auto operator<=>(const CensusRecord&, const CensusRecord&) = default;

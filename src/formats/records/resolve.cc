@@ -393,6 +393,7 @@ class SpanBuilder {
   }
 
   Doubt DoubtOf(const CensusRecord& record, const Path& path, const Parties& parties, Source source) const {
+    if (record.doubt != Doubt::kConfirmed) return record.doubt;
     if (!record.udp) return Doubt::kConfirmed;
     if (source != Source::kExporter) return path.inbound ? Doubt::kConfirmed : Doubt::kOneWay;
     // An exporter sees datagrams before the firewall does, so only a reply shows that they arrived.

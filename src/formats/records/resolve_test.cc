@@ -574,6 +574,14 @@ TEST(Resolve, AnExportersDatagramsSayWhetherAnyWasAnswered) {
   EXPECT_EQ(Resolve({batch}).other.at(0).doubt, Doubt::kConfirmed);
 }
 
+TEST(Resolve, AnExportersDoubtIsKept) {
+  for (const Doubt doubt : {Doubt::kDirection, Doubt::kHandshake}) {
+    CensusRecord open = {At("10.0.0.3"), At("10.0.0.1"), 8001, Direction::kInbound, false, 1};
+    open.doubt = doubt;
+    EXPECT_EQ(Resolve({{.census = {open}}}).other.at(0).doubt, doubt);
+  }
+}
+
 TEST(Resolve, AnExportersDatagramsAtAHighPortHaveADirectionOnlyIfItIsListedForUdpAlone) {
   const CensusRecord asked = {At("10.0.0.3"), At("10.0.0.1"), 50051, Direction::kInbound, true, 1, 0, true};
   for (const auto protocol : {pb::Catalog::Listener::BOTH, pb::Catalog::Listener::UDP}) {

@@ -150,10 +150,11 @@ std::vector<ReplyRecord> DecodeReplyTrials(const StoredRows& table) {
   });
 }
 
+// A census has no clients' ports, so their column has the doubt. Earlier releases wrote 0 there.
 std::string EncodeCensus(std::span<const CensusRecord> census) {
   return EncodeTable(ToTable(census, [](const CensusRecord& entry) -> Row {
     return {RouteOf(entry, {.direction = entry.direction, .kind = entry.udp, .refused = entry.answered}),
-            {.value = entry.count, .extra = entry.owner}};
+            {.value = entry.count, .extra = entry.owner, .client_port = static_cast<uint16_t>(entry.doubt)}};
   }));
 }
 
@@ -164,6 +165,8 @@ std::vector<CensusRecord> DecodeCensus(const StoredRows& table) {
     entry.udp = tag.kind != 0;
     entry.owner = row.extra;
     entry.answered = tag.refused;
+    if (row.client_port > static_cast<uint16_t>(Doubt::kName)) throw Error("a batch has an unknown doubt");
+    entry.doubt = static_cast<Doubt>(row.client_port);
     return entry;
   });
 }

@@ -4,6 +4,7 @@
 
 #include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
+#include "questions/source/tidy_entries.h"
 
 namespace ripplemap {
 
@@ -27,6 +28,7 @@ std::shared_ptr<const pb::Map> MapFiles::Take(pb::MapReply reply) {
   const auto arena = std::make_shared<google::protobuf::Arena>();
   auto* map = google::protobuf::Arena::CreateMessage<pb::Map>(arena.get());
   AssembleMap(reply.stored(), read, *map);
+  TidyEntries(*map);
   return {arena, map};
 }
 

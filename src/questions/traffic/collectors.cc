@@ -141,6 +141,7 @@ void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
            flow.direction == Direction::kOutbound, batch, traffic);
   }
   for (const CensusRecord& census : batch.census) {
+    if (census.doubt == Doubt::kHandshake) continue;
     const Channel channel = {.client = census.client,
                              .server = census.server,
                              .port = census.server_port,

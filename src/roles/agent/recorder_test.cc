@@ -271,7 +271,7 @@ TEST_F(InjectorRecorderTest, ReportsTrialsAlone) {
 }
 
 TEST_F(RecorderTest, DatagramsAreRecordedOnlyIfTheyPassedTheFirewall) {
-  for (const uint16_t port : {53, 514, 999}) {
+  for (const uint16_t port : {53, 514, 998, 999}) {
     Event event = {.time_ns = Stamp(kSecond),
                    .tuple = kTuple,
                    .kind = kEventRequest,
@@ -282,10 +282,12 @@ TEST_F(RecorderTest, DatagramsAreRecordedOnlyIfTheyPassedTheFirewall) {
     recorder_.Add(event, clocks_);
     event.kind = port == 53 ? kEventReply : kEventDelivered;
     if (port != 999) recorder_.Add(event, clocks_);
+    event.undone = 1;
+    if (port == 998) recorder_.Add(event, clocks_);
   }
   const Batch batch = Sealed();
   ASSERT_EQ(batch.channels.size(), 2);
-  for (const ChannelRecord& channel : batch.channels) EXPECT_NE(channel.server_port, 999);
+  for (const ChannelRecord& channel : batch.channels) EXPECT_LT(channel.server_port, 998);
 }
 
 TEST_F(RecorderTest, AFlowWhoseDirectionIsInDoubtIsCountedWithItsOwnerButNotListed) {

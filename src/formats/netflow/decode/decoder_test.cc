@@ -1,7 +1,6 @@
 #include "formats/netflow/decode/decoder.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "formats/netflow/decode/builder.h"
 #include "formats/netflow/decode/handshake.h"
@@ -176,7 +175,7 @@ TEST_F(Decoding, CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged) {
                Bytes(1, 8) + Bytes(IPPROTO_TCP, 1) + Bytes(flags, 1) + Bytes(packets, 4) + Bytes(octets, 4));
   };
   EXPECT_TRUE(Refused(record(TH_SYN, 1, 60)));
-  EXPECT_TRUE(Refused(record(TH_SYN, 7, 420)));
+  EXPECT_TRUE(Refused(record(TH_SYN, 3, 180)));
   record(TH_SYN | TH_FIN | TH_PUSH, 1, 60);  // a scanner's
   EXPECT_FALSE(Refused(record(TH_SYN, 6, 421)));
   EXPECT_FALSE(Refused(record(TH_SYN, 58, 58 * 52)));
@@ -188,18 +187,16 @@ TEST_F(Decoding, CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged) {
   EXPECT_TRUE(Refused(record(TH_SYN, 3, 152)));
 }
 
-using KnownIssue = Decoding;
-
-TEST_F(KnownIssue, CountsMisjudgeSomeRecordsWithTheFlagsOfOnePacket) {
-  const auto refused = [&](uint32_t packets, uint32_t octets) {
-    return Refused(
+TEST_F(Decoding, CountsThatFitBothACallAndARefusalLeaveItUnclear) {
+  // A short call, a blocked client that drops options, and one that doesn't.
+  for (const auto& [packets, octets] : {std::pair(5, 60 + 52 + 84 + 52 + 52), {3, 52 + 52 + 48}, {7, 420}}) {
+    const Flow flow =
         One({{12, 4}, kPort, {11, 2}, {4, 1}, {6, 1}, {2, 4}, {1, 4}},
-            Bytes(1, 8) + Bytes(IPPROTO_TCP, 1) + Bytes(TH_SYN, 1) + Bytes(packets, 4) + Bytes(octets, 4)));
-  };
-  const bool short_call = refused(5, 60 + 52 + 84 + 52 + 52);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(short_call), "short_call");
-  const bool blocked_client = refused(3, 52 + 52 + 48);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(blocked_client), "blocked_client");
+            Bytes(1, 8) + Bytes(IPPROTO_TCP, 1) + Bytes(TH_SYN, 1) + Bytes(packets, 4) + Bytes(octets, 4));
+    EXPECT_TRUE(flow.unclear);
+    EXPECT_FALSE(Refused(flow));
+    EXPECT_FALSE(ShowsEstablished(flow.tcp_flags, true));
+  }
 }
 
 TEST_F(Decoding, AV5StartIsFineOnlyIfItsHeadersTimeKeepsStepWithItsUptime) {

@@ -31,8 +31,9 @@ inline bool IsOverUdp(Session session) { return session != 0 && (session & kOver
 // Which end of a record opened its connection, if the record says.
 enum class Initiator : uint8_t { kUnknown, kSource, kDestination };
 
-// What a TCP record's counts of packets and bytes show, while its flags may be those of one packet.
-enum class Bulk : uint8_t { kUnknown, kOnePacketRepeated, kMore };
+// What a TCP record's counts of packets and bytes show, while its flags may be those of one packet. kFewSmall
+// fits both a SYN that is sent again and a short call.
+enum class Bulk : uint8_t { kUnknown, kOnePacketRepeated, kFewSmall, kMore };
 
 // One exported record: some or all of one connection, in one direction or in both.
 struct Flow {
@@ -55,6 +56,7 @@ struct Flow {
   bool has_forward = true;
   bool has_reverse = false;
   Bulk bulk = Bulk::kUnknown;
+  bool unclear = false;  // neither flags nor counts show whether its SYN was accepted
   // If the exporter gave only first packets' flags: those that its counts show, and so were added to them.
   uint8_t added_flags = 0;
   uint8_t added_reverse_flags = 0;

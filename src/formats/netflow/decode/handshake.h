@@ -17,7 +17,7 @@ inline bool OnlyReset(uint8_t flags) { return (flags & (TH_SYN | TH_RST | TH_PUS
 // Whether the record is of an attempt that failed.
 inline bool Refused(const Flow& flow) {
   if (flow.denied) return true;
-  if (flow.protocol != IPPROTO_TCP) return false;
+  if (flow.protocol != IPPROTO_TCP || flow.unclear) return false;
   const uint8_t back = flow.reverse_tcp_flags.value_or(0);
   const auto failed = [](uint8_t client, uint8_t server) {
     return OnlyAsked(client) || ((client & TH_SYN) != 0 && OnlyReset(server));

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "formats/netflow/decode/handshake.h"
+
 namespace ripplemap::netflow {
 namespace {
 using enum Slot;
@@ -94,7 +96,8 @@ bool ReadAddress(const Record& record, Slot v4, Slot v6, Address& address) {
   return true;
 }
 
-// A packet without data has an even length, which is the same each time that it is sent again.
+// A packet without data has an even length. Copies of it are alike, but a client may drop options from
+// a SYN that it sends again.
 Bulk BulkOf(const Record& record, const Flow& flow) {
   const uint64_t packets = record.Number(kPackets);
   const uint64_t octets = record.Number(kOctets);
@@ -102,10 +105,12 @@ Bulk BulkOf(const Record& record, const Flow& flow) {
   if (packets == 1) return Bulk::kOnePacketRepeated;
   const uint64_t length = octets / packets;
   const bool quick = flow.start && flow.end && *flow.end - *flow.start < kSoonestResend;
-  if (packets > (quick ? kMostCopiesSeen : kMostSynsSent) || length > kLongestBarePacket || length % 2 != 0 ||
-      octets % packets != 0)
+  if (packets > (quick ? kMostCopiesSeen : kMostSynsSent) || length > kLongestBarePacket || octets % 2 != 0)
     return Bulk::kMore;
-  return octets == 0 ? Bulk::kUnknown : Bulk::kOnePacketRepeated;
+  if (octets == 0) return Bulk::kUnknown;
+  const bool alike = length % 2 == 0 && octets % packets == 0;
+  if (quick) return alike ? Bulk::kOnePacketRepeated : Bulk::kMore;
+  return alike && packets <= kMostCopiesSeen ? Bulk::kOnePacketRepeated : Bulk::kFewSmall;
 }
 
 void ReadReverse(const Record& record, const Header& header, const Options& options, Flow& flow) {
@@ -168,7 +173,8 @@ bool CompleteFlags(std::span<Flow> flows, Options& options) {
   // A scanner's packet may have any flags.
   const auto merged = [](const Flow& flow) {
     return flow.protocol == IPPROTO_TCP && (flow.tcp_flags & TH_SYN) != 0 &&
-           (flow.tcp_flags & kLaterFlags) != 0 && flow.bulk != Bulk::kOnePacketRepeated;
+           (flow.tcp_flags & kLaterFlags) != 0 && flow.bulk != Bulk::kOnePacketRepeated &&
+           flow.bulk != Bulk::kFewSmall;
   };
   options.merges_flags = options.merges_flags || std::ranges::any_of(flows, merged);
   if (options.merges_flags) return true;
@@ -177,6 +183,8 @@ bool CompleteFlags(std::span<Flow> flows, Options& options) {
     if (flow.protocol != IPPROTO_TCP || (flow.tcp_flags & kLaterFlags) != 0) continue;
     const uint8_t handshake = flow.tcp_flags & (TH_SYN | TH_ACK);
     clear &= flow.bulk != Bulk::kUnknown || handshake != (TH_SYN | TH_ACK);
+    flow.unclear = flow.bulk == Bulk::kFewSmall && handshake == TH_SYN && !flow.denied &&
+                   !OnlyReset(flow.reverse_tcp_flags.value_or(0));
     if (flow.bulk != Bulk::kMore) continue;
     if (handshake == TH_SYN) flow.initiator = Initiator::kSource;
     flow.added_flags = kDataFlags & ~flow.tcp_flags;

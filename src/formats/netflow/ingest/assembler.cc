@@ -344,14 +344,15 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros n
   if (!placed.watched() || (placed.guessed && !half.udp && !half.of_client))
     return Count(exporter, Drop::kUnwatched);
   const SpanId first = SpanOf(half.start);
-  if (Refused(flow)) {
+  if (Refused(flow) || flow.unclear) {
     if (half.udp || !half.of_client) return Count(exporter, Drop::kNoConnection);
     placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
       WaitingPiece* piece = PieceOf(id, first);
       if (piece != nullptr && !sure) piece->MarkUntimed();
       if (piece == nullptr && (!sure || first < hosts_[id].first_open - kMaxOpenSpans))
         return Count(exporter, Drop::kNoConnection);
-      (piece != nullptr ? *piece : late_[{id, first}]).AddRefused(placed.ends, direction, half.start);
+      (piece != nullptr ? *piece : late_[{id, first}])
+          .AddRefused(placed.ends, direction, half.start, flow.unclear);
     });
     return;
   }

@@ -397,22 +397,35 @@ TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
 }
 
 // softflowd gives both directions the same times, so these records are the same whichever end asks.
-TEST_F(KnownIssue, RepliesBetweenTwoListedUdpPortsAreCallsToo) {
+TEST_F(Assembly, DatagramsBetweenTwoListedUdpPortsHaveNoDirection) {
   SetCatalog("10.0.0.2", ", {name: t, port: 5060, hosts: [a]}");
   RunUntil(kT + 2 * kSecond);
   Send(0, {{.flags = 0, .client_port = 5060, .protocol = 17},
            {.flags = 0, .client_port = 5060, .reverse = true, .protocol = 17}});
-  const size_t calls = Sealed("b", kSpan).census.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls, 1), "calls");
+  const auto undirected = testing::Field(&CensusRecord::doubt, Doubt::kDirection);
+  EXPECT_THAT(Sealed("b", kSpan).census, testing::ElementsAre(undirected, undirected));
+}
+
+TEST(OpenPiece, ASynWhoseCountsFitACallAndARefusalIsInDoubt) {
+  OpenPiece piece;
+  const std::vector<RefusedRecord> attempts = {
+      {.ends = {Address::FromV4(kA), Address::FromV4(kB), 40000, kService}, .unclear = 1, .start = kT}};
+  piece.Add({.refused = ArrayBytes(attempts)});
+  Batch batch;
+  PieceWriter writer({kSpan, "b", 1}, Source::kExporter,
+                     [&](const std::string& bytes) { batch = DecodeBatch(bytes); });
+  StartSorter sorter;
+  piece.Seal(kSpan, {}, sorter, writer);
+  EXPECT_THAT(batch.flows, IsEmpty());
+  EXPECT_THAT(batch.census, testing::ElementsAre(testing::Field(&CensusRecord::doubt, Doubt::kHandshake)));
 }
 
 // The record is that of a call to any other machine.
-TEST_F(KnownIssue, ARoutersExporterMissesAHostsUnlistedAddress) {
+TEST_F(Assembly, ARoutersRecordsAreAHostsOnlyAtItsListedAddresses) {
   RunUntil(kT + 10 * kSecond);
   Send(1, {{.client = 0x0b000001}, {.client = 0x0b000002, .server = 0x0a090002}});
-  const size_t recorded = Sealed("b", kSpan).flows.size();
-  ASSERT_GE(recorded, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded, 2), "recorded");
+  ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  EXPECT_EQ(Sealed("b", kSpan).flows[0].ends.client, Address::FromV4(0x0b000001));
 }
 
 // An exporter gets no acknowledgement, and sends nothing twice.

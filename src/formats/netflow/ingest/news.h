@@ -35,7 +35,8 @@ struct ActiveRecord {
 
 struct RefusedRecord {
   Endpoints ends;
-  uint32_t direction = 0;
+  uint16_t direction = 0;
+  uint16_t unclear = 0;  // 1 if it may as well have been accepted
   Micros start = 0;
 };
 

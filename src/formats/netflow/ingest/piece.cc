@@ -38,7 +38,12 @@ void OpenPiece::Add(const News& news) {
     all.server |= record.senders.server;
   });
   ForEachItem<RefusedRecord>(news.refused, [&](const RefusedRecord& record) {
-    refused_.try_emplace({record.ends, static_cast<Direction>(record.direction)}, record.start);
+    const Attempt attempt = {record.ends, static_cast<Direction>(record.direction)};
+    if (record.unclear != 0) {
+      unclear_.insert(attempt);
+    } else {
+      refused_.try_emplace(attempt, record.start);
+    }
   });
 }
 
@@ -113,26 +118,34 @@ void OpenPiece::Clear() {
   active_ = {};
   asked_ = {};
   refused_ = {};
+  unclear_ = {};
   active_later_ = {};
 }
 
 void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
   std::map<CensusRecord, CensusRecord> channels;
-  for (const auto& [flow, senders] : active_) {
+  const auto count = [&](const ActiveFlow& flow, Doubt doubt) -> CensusRecord& {
     const auto& [ends, direction, udp] = flow;
-    const CensusRecord channel = {ends.client, ends.server, ends.server_port, direction, udp};
+    CensusRecord channel = {ends.client, ends.server, ends.server_port, direction, udp};
+    channel.doubt = doubt;
     CensusRecord& record = channels.try_emplace(channel, channel).first->second;
     ++record.count;
+    return record;
+  };
+  for (const auto& [flow, senders] : active_) {
+    const auto& [ends, direction, udp] = flow;
+    // Where either end may be the client, each one's packets are recorded as a call. If the catalog lacks
+    // both addresses, either may be this host's.
+    const Endpoints back = {ends.server, ends.client, ends.server_port, ends.client_port};
+    const bool both_ways = active_.contains({back, Opposite(direction), udp}) ||
+                           (direction == Direction::kInbound && active_.contains({back, direction, udp}));
+    CensusRecord& record = count(flow, both_ways ? Doubt::kDirection : Doubt::kConfirmed);
     if (!udp) continue;
     if (senders.client && !senders.server) carry.asked.insert(flow);
     // What a port sends to a peer that has not asked, as a relay does, is no reply.
-    record.answered |= senders.server && (senders.client || asked_.contains(flow));
-    // Between two services, each one's datagrams are recorded as a call.
-    const Endpoints back = {ends.server, ends.client, ends.server_port, ends.client_port};
-    record.answered |= active_.contains({back, Opposite(direction), udp});
-    // If the catalog lacks both addresses, either may be this host's.
-    record.answered |= direction == Direction::kInbound && active_.contains({back, direction, udp});
+    record.answered |= both_ways || (senders.server && (senders.client || asked_.contains(flow)));
   }
+  for (const auto& [ends, direction] : unclear_) count({ends, direction, false}, Doubt::kHandshake);
   for (const auto& [channel, record] : channels) writer.Add(record);
 }
 

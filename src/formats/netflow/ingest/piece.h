@@ -62,6 +62,7 @@ class OpenPiece {
   absl::flat_hash_map<ActiveFlow, Senders> active_;
   absl::flat_hash_set<ActiveFlow> asked_;  // as the span began
   Attempts refused_;
+  absl::flat_hash_set<Attempt> unclear_;
   absl::flat_hash_set<Attempt> active_later_;  // of the refused ones
 };
 

@@ -70,7 +70,8 @@ class Placement {
     if (!serves({flow.source, flow.source_port, udp}, flow.real_destination))
       return to_service ? Initiator::kSource : Initiator::kUnknown;
     if (!to_service) return Initiator::kDestination;
-    return udp ? Initiator::kSource : Initiator::kUnknown;
+    // Datagrams that go one way are their sender's call.
+    return udp && !(flow.has_forward && flow.has_reverse) ? Initiator::kSource : Initiator::kUnknown;
   }
 
   Placed Place(size_t exporter, const Flow& flow, bool from_client) const {

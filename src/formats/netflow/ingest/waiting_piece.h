@@ -16,8 +16,8 @@ class WaitingPiece {
   void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us) {
     fresh().starts.Add(ends, direction, offset, duration_us);
   }
-  void AddRefused(const Endpoints& ends, Direction direction, Micros start) {
-    fresh().refused.push_back({ends, static_cast<uint32_t>(direction), start});
+  void AddRefused(const Endpoints& ends, Direction direction, Micros start, bool unclear = false) {
+    fresh().refused.push_back({ends, static_cast<uint16_t>(direction), unclear, start});
   }
   void AddActive(const Endpoints& ends, Direction direction, bool udp, Senders senders) {
     fresh().active.push_back({ends, direction, udp, senders});

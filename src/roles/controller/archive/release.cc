@@ -10,6 +10,7 @@
 #include "plumbing/tasks/in_parallel.h"
 #include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
+#include "questions/source/tidy_entries.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/map_codec.h"
 
@@ -105,10 +106,12 @@ pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored) {
   if (!stored.parts().empty()) {
     AssembleMap(
         stored, [&](const std::string& id) { return archive.Read(id).data(); }, map);
+    TidyEntries(map);
     return map;
   }
   const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());
   map = DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
+  TidyEntries(map);
   if (stored.version() > 0) {
     map.set_version(stored.version());
     *map.mutable_published() = stored.published();

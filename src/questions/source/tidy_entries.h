@@ -1,0 +1,12 @@
+#pragma once
+
+#include "proto/map.pb.h"
+
+namespace ripplemap {
+
+// For a stored version that has just been put together. It gives each seen call its `doubt`, which 0.3.1 had
+// only in `transport`. And it leaves one entry for each outside client of a service: those from before the
+// service got its name or its port are in another section, and often in another shard.
+void TidyEntries(pb::Map& map);
+
+}  // namespace ripplemap
