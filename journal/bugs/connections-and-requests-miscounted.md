@@ -1,5 +1,5 @@
 # Connections and requests were miscounted
-State: partly fixed
+State: fixed, but for a stated assumption
 
 **Found by** earlier runs of the lab and of the real stack, and not traced then.
 
@@ -9,3 +9,5 @@ State: partly fixed
 the flow, and otherwise none, so a completed call stayed refused. Now a reset doesn't close a record whose handshake is unfinished. `RecorderTest.ASynThatIsRepeatedAfterAResetIsOneCompletedConnection` shows it. That run's records are gone, so we can't show that this made the 112.
 
 **Still open.** Quick requests on a new connection look just like a TLS handshake or a login, and no payload is read (`KnownIssue.QuickRequestsOnANewConnectionCountAsOne`). The pooler's figure was not traced. Both affect only rates.
+
+**Since [asking or doubting](../ask-or-doubt.md).** Quick requests of one length each count (`Assumed.QuickRequestsOfOneLengthOnANewConnectionAreNoHandshake`). Those of different lengths are a handshake's packets, as docs/seen-calls.md states.

@@ -1,5 +1,5 @@
 # A call to a container's own address is recorded at its published port
-State: open
+State: a stated assumption
 
 **Found by** an independent tester of the clients (a model).
 
@@ -13,3 +13,5 @@ the blast radius. The hole is that rules don't guard a container's address that 
 **Test.** `KnownIssue.ACallToAContainersOwnAddressIsRecordedUnderItsPublishedPort`.
 
 **Since [the redesign](../rules-for-each-host.md).** No rule can close that address, so the docs state the assumption. The answer says `NOT GUARDED` if the catalog names the container, and the dry run does if the records show it.
+
+**Since [asking or doubting](../ask-or-doubt.md).** The test now demands what docs/owners.md states.

@@ -1,5 +1,5 @@
 # A flow's direction was guessed at first sight, and taken for a fact
-State: partly fixed
+State: fixed, but for a stated assumption
 
 **Found by** an independent tester of edges (a model). The TCP case was already known.
 
@@ -53,3 +53,5 @@ Tests: `DatagramTest.APortThatAResolverPicksAgainIsNotInDoubt` and `DoubtOutlast
 A new flow on a chosen port costs one more table lookup. The census fetches `tcp_info` for each connection.
 
 **Since [the table of seen calls](../one-table-of-seen-calls.md).** The guess from the silence is gone. Each end that sends is recorded, with the doubt `DIRECTION`, and `DoubtedFlows.EitherEndMayBeTheClientWhicheverPauses` replaces the first expected failure. The server on a high port is still taken for a client by its caller's first agent.
+
+**Since [asking or doubting](../ask-or-doubt.md).** The caller's agent doubts the flow too, unless the catalog lists its port. `DatagramTest.AnOldFlowFromAHighPortIsInDoubtUnlessThePlanHasThisEnd` replaces the last expected failure.

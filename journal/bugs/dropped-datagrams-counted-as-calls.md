@@ -1,5 +1,5 @@
 # Datagrams that the firewall dropped counted as calls
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of perimeters (a model).
 
@@ -50,3 +50,5 @@ Exporters had [the same fault](exported-datagrams-of-strangers.md).
 
 **Cost.** A program call for each socket lookup, and one more event for each inbound UDP flow in each span. A one-way call gets its owner up to a minute later. If NAT hides its sender behind an address that the catalog lacks, it is listed
 and not proved, and a dropped sender to such a service is listed alike. Every shard gets the lists of UDP services' clients, outsiders too. An arriving datagram with no flow costs up to two more table lookups and an update.
+
+**Since [asking or doubting](../ask-or-doubt.md).** The kernel's drop tracepoint takes back a connected receiver's delivery (`DatagramTest.OneThatIsDroppedAheadOfAConnectedReceiverIsNotDelivered`).

@@ -1,5 +1,5 @@
 # Completed calls were stored as refused when an exporter gave only the first packet's flags
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the inputs (a model), in a real MikroTik capture: the client's record has SYN alone with 58 packets, and the answer SYN-ACK with 79,724 bytes.
 
@@ -20,3 +20,5 @@ Each has the counts and flags of the other kind. `KnownIssue.CountsMisjudgeSomeR
 **Test.** `Decoding.CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged`, `FlowLines.AnEstablishedConnectionIsNoRefusalWhateverItsFlags`.
 
 **Cost.** Two more fields are read, until the domain has shown that it merges flags, and always with NetFlow v5.
+
+**Since [asking or doubting](../ask-or-doubt.md).** Counts that fit both have the doubt `HANDSHAKE` (`Decoding.CountsThatFitBothACallAndARefusalLeaveItUnclear`).

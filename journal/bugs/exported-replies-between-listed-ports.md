@@ -1,6 +1,6 @@
 # Exported replies between two listed UDP ports are listed as calls
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the clients (a model).
 
@@ -16,3 +16,5 @@ A guess would cut off a true client half of the time. The agent tells the two ap
 **Test.** `KnownIssue.RepliesBetweenTwoListedUdpPortsAreCallsToo`.
 
 **Since [the table of seen calls](../one-table-of-seen-calls.md).** The right answer is a doubt at both ends. Commit ef60efb5 has a mark for that, in a column of the census that earlier releases ignore. It was taken out again before any test had run on it.
+
+**Since [asking or doubting](../ask-or-doubt.md).** Both ways have the doubt `DIRECTION` (`Assembly.DatagramsBetweenTwoListedUdpPortsHaveNoDirection`).

@@ -1,6 +1,6 @@
 # An exporter's records of a host's unlisted address are dropped
 
-State: partly fixed
+State: fixed, but for a stated assumption
 
 **Found by** an independent tester (a model), as a lead. A host had only softflowd, and an IPv6 address that the catalog lacked. An outside client that called there left no record, and the default rules cut it. A client with an agent is admitted, as its own records name the address.
 
@@ -26,3 +26,5 @@ With softflowd, the client was cut before and is admitted now, and a stranger is
 Each exported record takes up to two more bit tests; not measured.
 
 **Since [the redesign](../rules-for-each-host.md).** A router's records still can't tell, so the docs state the assumption, and the rule file's first lines repeat it. A trial lists the clients that would be cut, and a dry run on a file of flows calls them unknown.
+
+**Since [asking or doubting](../ask-or-doubt.md).** `Assembly.ARoutersRecordsAreAHostsOnlyAtItsListedAddresses` replaces the expected failure.

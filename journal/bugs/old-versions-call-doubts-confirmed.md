@@ -1,6 +1,6 @@
 # A version from 0.3.1 prints its one-way senders as confirmed
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model), after an upgrade of a running cluster.
 
@@ -10,3 +10,5 @@ A script that reads `doubt` would trust such a sender. `perimeter` rightly liste
 **Cause.** Those versions have no `doubt`, so the field's default is printed.
 
 **Test.** None yet.
+
+**Since [asking or doubting](../ask-or-doubt.md).** A version gets its doubts as it is read (`TidyEntries.AnOldVersionsOneWaySenderIsInDoubt`).

@@ -1,6 +1,6 @@
 # An outside client is listed twice after its server's name changes
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model).
 
@@ -10,3 +10,5 @@ the map's `unexplained` had two entries for it under pg, and two under wiki. Cli
 **Cause.** Not traced. The rows from before and after the change seem to get the same name without being merged.
 
 **Test.** None yet.
+
+**Since [asking or doubting](../ask-or-doubt.md).** The two rows are in different sections, and are merged as a version is read (`TidyEntries.AnOutsideClientOfARenamedServiceHasOneEntryWithTodaysRate`). The count in `status` adds up the sections, and so still has both.

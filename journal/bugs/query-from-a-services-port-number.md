@@ -1,6 +1,6 @@
 # A query from a service's port number made the resolver its client
 
-State: partly fixed
+State: fixed, but for a stated assumption
 
 **Found by** an independent tester of the clients (a model).
 
@@ -21,3 +21,5 @@ Asking for dozens of partners, all unlisted and at the service's address, would 
 **Tests.** `ChancePortKnownIssue.*` and `KnownIssue.ALoneQueryFromAServicesPortNumberIsACallByItsServer`, expected to fail.
 
 **Since [the table of seen calls](../one-table-of-seen-calls.md).** An exporter's datagrams at a port of 32768 or more are in doubt, unless the port is listed for UDP alone. The records are the same either way, so `Resolve.AnExportersDatagramsAtAHighPortHaveADirectionOnlyIfItIsListedForUdpAlone` replaces the expected failures. A client that draws a listed port under 32768 still makes its server a client.
+
+**Since [asking or doubting](../ask-or-doubt.md).** docs/flow-exporters.md states that a listed port below 32768 is the server's.

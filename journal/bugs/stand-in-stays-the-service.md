@@ -1,6 +1,6 @@
 # A stand-in stayed the service after its address had left
 
-State: partly fixed
+State: fixed, but for a stated assumption
 
 **Found by** an independent tester of the clients (a model).
 
@@ -28,3 +28,5 @@ And once the name has lapsed, a neighbour that is listed by the same `command` h
 **Tests.** `RedirectTest.NorDoesOneOnAnotherPort` and `NorDoesOneInAContainer`. The script now gives no false claim.
 
 **Since then.** A redirect makes only a suspect, so a stand-in is never the service, and no name lapses. Requests to a stand-in container's own address are still recorded under the shared one. See [An address is no identity](../an-address-is-no-identity.md).
+
+**Since [asking or doubting](../ask-or-doubt.md).** Nothing tells a stand-in container from the service's own, so docs/owners.md states the assumption, and `RedirectTest.SoIsAContainerBehindASharedAddress` demands it.

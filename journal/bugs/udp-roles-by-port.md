@@ -1,6 +1,6 @@
 # Calls from port 53, and replies from a new port, are listed the wrong way
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model), as leads. The cases were rebuilt from its summary, on real sockets.
 
@@ -14,3 +14,5 @@ State: open
 - 09d9a65f asked the socket itself whether it had ever received anything. A name server behind DNAT that replies from a second socket then had 484 of 487 backwards. By then the fix helped a client only until its first reply.
 
 **Tests.** Expected to fail: `DatagramTest.KnownIssueAClientsCallFromPort53IsTakenForAnAnswer`, `KnownIssueANameServersCallFromPort53IsTakenForAnAnswer` and `KnownIssueAReplyFromANewPortIsTakenForACall`. `ANewNameServerBehindNatAnswers` holds what a fix must not break.
+
+**Since [asking or doubting](../ask-or-doubt.md).** Both kinds have the doubt `DIRECTION`. `DatagramTest.ACallFromPort53IsInDoubt`, `ANameServersCallFromPort53IsInDoubt` and `WhatANewPortSendsToAClientIsInDoubtWhileThatWaits` replace the expected failures.
