@@ -85,13 +85,44 @@ class SavedMapTest(unittest.TestCase):
         self.assertEqual(self.page.find("a.edge.seen text").text, "1.5/s")
 
     def test_a_shared_link_survives_signing_in(self) -> None:
-        self.page.find("nav button").click()
+        self.page.find("nav > button").click()
         self.page.open("/service?name=ledger&version=6")
         self.page.find(".sign-in input").send_keys("not the token", Keys.ENTER)
         self.page.wait_for("isn't valid")
         self.page.find(".sign-in input").send_keys(self.token, Keys.ENTER)
         self.page.wait_for("Blast radius")
         self.assertEqual(self.page.find("nav .chip").text, "v6 pinned")
+
+    def test_a_copied_link_lets_a_colleague_into_the_same_view(self) -> None:
+        self.page.open("/why?from=orders&to=ledger")
+        run = self.page.driver.execute_script
+        run("navigator.clipboard.writeText = async (text) => { window.copied = text; }")
+        self.page.find("nav span button").click()
+        self.page.wait(lambda: run("return window.copied"))
+        self.page.open(run("localStorage.clear(); return window.copied").partition("#")[2])
+        self.assertIn("orders calls ledger.", self.page.text())
+        self.assertNotIn(self.token, self.page.driver.current_url)
+
+    def test_choosing_versions_to_compare_pins_no_other_view(self) -> None:
+        self.page.open("/changes")
+        self.page.find("label:nth-child(2) option:last-child").click()
+        self.page.wait_for("6 → 6")
+        self.assertEqual(self.page.find_all('nav a:not(.chip)[href*="version="]'), [])
+
+    def test_back_and_reload_keep_the_place(self) -> None:
+        self.page.open("/service?name=orders")
+        run = self.page.driver.execute_script
+        run("scrollTo(0, 200); document.querySelector('td a[href*=ledger]').click()")
+        self.page.wait(lambda: "ledger" in self.page.driver.title)
+        for move in (self.page.driver.back, self.page.driver.refresh):
+            move()
+            self.page.wait_for("Callees (2)")
+            self.assertEqual(run("return scrollY"), 200)
+
+    def test_it_says_when_the_server_is_slow(self) -> None:
+        self.assertFalse(self.page.find(".waiting").is_displayed())
+        self.page.driver.execute_script("fetch = () => new Promise(() => {}); location.hash = '/coverage'")
+        self.page.wait(self.page.find(".waiting").is_displayed, "nothing said that it waits")
 
     def test_names_stay_text(self) -> None:
         self.page.open("/service?name=orders")

@@ -15,6 +15,7 @@ export class Failure extends Error {
 }
 
 export const hasToken = () => localStorage.getItem(TOKEN) !== null;
+export const token = () => localStorage.getItem(TOKEN) ?? "";
 
 /** Another token may be for another cluster, whose versions have their own numbers. */
 export function setToken(token: string | null): void {
@@ -24,7 +25,7 @@ export function setToken(token: string | null): void {
 }
 
 async function send(path: string, params: Params, method = "GET"): Promise<Response> {
-  const headers = { Authorization: `Bearer ${encodeURI(localStorage.getItem(TOKEN) ?? "")}` };
+  const headers = { Authorization: `Bearer ${encodeURI(token())}` };
   const response = await (LONG.has(path)
     ? fetch(`api/v1/${path}`, { method: "POST", headers, body: new URLSearchParams(toQuery(params)) })
     : fetch(`api/v1/${path}?${toQuery(params)}`, { method, headers }));

@@ -1,8 +1,9 @@
 // The page's frame: sign-in, navigation, and the view that the address names.
-import { Failure, hasToken, setToken } from "./api";
+import { Failure, get, hasToken, setToken, token } from "./api";
 import { Child, Fragment, h } from "./dom";
 import { here, link, relink } from "./links";
-import { heading, joined } from "./parts";
+import { action, heading, joined } from "./parts";
+import { enterView, leaveView } from "./place";
 import { searchBox } from "./search";
 import { blastRadiusView } from "./views/blast_radius";
 import { changesView } from "./views/changes";
@@ -27,6 +28,8 @@ const VIEWS = new Map<string, Viewer>([
 const TABS = { "": "Overview", changes: "Changes", coverage: "Coverage", perimeter: "Perimeters", experiments: "Experiments" };
 
 const RETRY_MS = 3000;
+/** A token, and perhaps the view to open with it. */
+const INVITATION = /^#token=([^&]+)(?:&(\/.*))?$/;
 
 const main = document.querySelector("main")!;
 const nav = <nav />;
@@ -41,7 +44,7 @@ function signIn(refused: boolean): View {
   const input = (<input type="password" aria-label="Token" autocomplete="current-password" required />) as HTMLInputElement;
   const submit = (event: Event) => {
     event.preventDefault();
-    useToken(input.value.trim().replace(/^.*#token=/, ""));
+    useToken(input.value.trim().replace(/^.*#token=|&\/.*/g, ""));
   };
   const body = (
     <form class="card sign-in" onsubmit={submit}>
@@ -78,15 +81,23 @@ function versionChip(version?: number): Child {
     : <a class="chip" href={relink({ version })} title="Pin links to this version">v{version}</a>;
 }
 
+/** A saved map has no token but this one, which can only read it. A cluster's tokens stay out of links. */
+async function copyLink(): Promise<void> {
+  const { live } = await get("session");
+  const view = location.hash.slice(1) || "/";
+  await navigator.clipboard.writeText(new URL(live ? `#${view}` : `#token=${token()}&${view}`, location.href).href);
+}
+
 async function render(): Promise<void> {
-  const token = /^#token=(.+)$/.exec(location.hash);
-  if (token) {
-    setToken(token[1]);
-    history.replaceState(null, "", "#/");
+  const invitation = INVITATION.exec(location.hash);
+  if (invitation) {
+    setToken(invitation[1]);
+    history.replaceState(null, "", `#${invitation[2] ?? "/"}`);
   }
   const ticket = ++renders;
   const { view, params } = here();
   main.setAttribute("aria-busy", "true");
+  leaveView();
   const shown = hasToken() ? await (VIEWS.get(view) ?? overviewView)(params).catch(failureView) : signIn(false);
   if (ticket !== renders) return;
   document.title = `${shown.title} · Ripplemap`;
@@ -94,12 +105,13 @@ async function render(): Promise<void> {
     <>
       {Object.entries(TABS).map(([tab, name]) => <a href={link(tab)} aria-current={tab === view && "page"}>{name}</a>)}
       {versionChip(shown.version)}
+      {hasToken() && action("Copy link", copyLink, { class: "text" })}
       {hasToken() && <button class="text" onclick={() => useToken(null)}>Sign out</button>}
     </>,
   );
-  if (main.dataset.view !== view || params.has("name") || params.has("from")) scrollTo(0, 0);
-  main.dataset.view = view;
   main.replaceChildren(shown.body);
+  enterView(main.dataset.view !== view || params.has("name") || params.has("from"));
+  main.dataset.view = view;
   main.setAttribute("aria-busy", "false");
 }
 

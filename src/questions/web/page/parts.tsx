@@ -3,6 +3,7 @@ import { download } from "./api";
 import { Child, Fragment, h } from "./dom";
 import { known, number, percent } from "./format";
 import { link, Params } from "./links";
+import { tablePlace } from "./place";
 import { Gaps } from "./types";
 
 const FIRST_ROWS = 12;
@@ -65,10 +66,14 @@ export const csvButton = (path: string, params: Params) =>
 export type Column<Row> = [title: string, cell: (row: Row) => Child, style?: "number"];
 
 /** `total` is how many rows the whole answer has, of which `rows` may be only the first. */
-export function table<Row>(rows: Row[], columns: Column<Row>[], { total = rows.length, first = FIRST_ROWS } = {}): HTMLElement {
+export function table<Row>(rows: Row[], columns: Column<Row>[], { total = rows.length, first = FIRST_ROWS, place = tablePlace() } = {}): HTMLElement {
   if (rows.length === 0) return <p class="empty">None in this version.</p>;
-  const shown = rows.slice(0, first);
-  const expand = () => whole.replaceWith(table(rows, columns, { total, first: first + MOST_ROWS }));
+  const [length = first, noteLength] = place;
+  const shown = rows.slice(0, length);
+  const expand = () => {
+    noteLength(length + MOST_ROWS);
+    whole.replaceWith(table(rows, columns, { total, place: [length + MOST_ROWS, noteLength] }));
+  };
   const whole: HTMLElement = (
     <div class="table">
       <table>

@@ -20,7 +20,7 @@ function changeTable(diff: Answers["diff"]): HTMLElement {
 
 export const changesView: Viewer = async (params) => {
   const { versions } = await get("versions");
-  const version = Number(params.get("version") ?? versions[0]?.version);
+  const version = Number(params.get("until") ?? params.get("version") ?? versions[0]?.version);
   const since = Number(params.get("since") ?? versions.find((other) => other.version < version)?.version);
   if (Number.isNaN(since) && versions.length < 2) {
     return { title: "Changes", body: heading("Changes", "Nothing to compare yet", "A comparison needs two versions.") };
@@ -31,7 +31,7 @@ export const changesView: Viewer = async (params) => {
     versions.map((v) => [`v${v.version}, ${time(v.published)}`, relink({ since: diff.from_version, [param]: v.version })]),
     versions.findIndex((v) => v.version === chosen),
   );
-  const tools = [choose("From", "since", diff.from_version), choose("to", "version", version), csvButton("diff", { since: diff.from_version, version })];
+  const tools = [choose("From", "since", diff.from_version), choose("to", "until", version), csvButton("diff", { since: diff.from_version, version })];
   const body = (
     <>
       {heading("Changes", `Version ${diff.from_version} → ${version}`,
@@ -41,5 +41,5 @@ export const changesView: Viewer = async (params) => {
       {unknowns(diff.unknowns)}
     </>
   );
-  return { title: "Changes", version, body };
+  return { title: "Changes", version: Number(params.get("version") ?? version), body };
 };
