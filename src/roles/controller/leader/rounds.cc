@@ -34,6 +34,11 @@ bool AllFailed(std::span<const ShardDriver::Status> shards) {
                              [](const auto& shard) { return shard.stopped && !shard.failure.empty(); });
 }
 
+bool AreAtRest(std::span<const ShardDriver::Status> shards) {
+  return std::ranges::none_of(
+      shards, [](const auto& shard) { return (shard.concluding || shard.saving) && !shard.stopped; });
+}
+
 Micros TimeReached(const pb::Head& head, std::span<const SpanId> saved_spans) {
   Micros reached = head.summary().published().seconds() * kSecond;
   for (const SpanId span : saved_spans) reached = std::max(reached, SpanStart(span + 1));
@@ -139,6 +144,10 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   CollectSaves();
   SettleBatches();
   if (PublishingIsDue(statuses)) Publish();
+  // A checkpoint takes more CPU than a version, and no client waits for it.
+  if (!unpublished_since_ && AreAtRest(statuses)) {
+    for (const auto& driver : drivers_) driver->NoteLull();
+  }
 }
 
 void Rounds::Adopt(const pb::StoredSettings& settings) {
@@ -251,9 +260,7 @@ bool Rounds::PublishingIsDue(std::span<const ShardDriver::Status> shards) const 
   if (!unpublished_since_ || !std::ranges::all_of(next_.shards, &pb::SavedShard::has_map)) return false;
   if (now - published_at_ < kShortestHeadGap) return false;
   if (next_.changes && !parts_.can_reserve()) return false;
-  return now - *unpublished_since_ >= kLongestWait || std::ranges::none_of(shards, [](const auto& shard) {
-           return (shard.concluding || shard.saving) && !shard.stopped;
-         });
+  return now - *unpublished_since_ >= kLongestWait || AreAtRest(shards);
 }
 
 void Rounds::Publish() {

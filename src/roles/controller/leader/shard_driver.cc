@@ -42,6 +42,13 @@ void ShardDriver::RequestRound(const pb::StoredSettings& settings) {
   thread_.Wake();
 }
 
+void ShardDriver::NoteLull() {
+  const absl::MutexLock lock(&mutex_);
+  if (checkpoint_ != Checkpoint::kDue) return;
+  checkpoint_ = Checkpoint::kWanted;
+  thread_.Wake();
+}
+
 std::vector<pb::ShardReply> ShardDriver::TakeReplies() {
   const absl::MutexLock lock(&mutex_);
   return std::exchange(replies_, {});
@@ -90,6 +97,7 @@ void ShardDriver::Work(const std::stop_token& stop) {
     const absl::MutexLock lock(&mutex_);
     if (status_.failure.empty() && !stop.stop_requested())
       LogWarning("a shard failed, and will be moved", {{"shard", parts_.shard}, {"error", failure}});
+    checkpoint_ = Checkpoint::kNotDue;
     status_ = {.failure = failure, .experiments = status_.experiments};
     return;
   }
@@ -116,7 +124,7 @@ pb::ShardRequest ShardDriver::MakeRequest(Grant& grant) {
   request.set_grant(grant.number);
   const Micros now = parts_.time_of_day();
   const absl::MutexLock lock(&mutex_);
-  if (status_.saving || grant.checkpoint_wanted) {
+  if (status_.saving || (grant.opened && checkpoint_ == Checkpoint::kWanted)) {
     request.set_save(true);
     request.set_checkpoint(!status_.saving);  // a version does not wait for one
     return request;
@@ -152,7 +160,7 @@ bool ShardDriver::TakeReply(Grant& grant, pb::ShardReply reply, Micros asked_at)
   const absl::MutexLock lock(&mutex_);
   if (checkpoint) {
     grant.next_checkpoint = now + kCheckpointPeriod;
-    grant.checkpoint_wanted = false;
+    checkpoint_ = Checkpoint::kNotDue;
   }
   if (reply.has_release()) {
     grant.has_saved = true;
@@ -167,14 +175,15 @@ bool ShardDriver::TakeReply(Grant& grant, pb::ShardReply reply, Micros asked_at)
   if (reply.has_experiments()) {
     status_.experiments = std::make_shared<const std::string>(std::move(*reply.mutable_experiments()));
     status_.saving = reply.has_map() || !grant.has_saved;
-    grant.checkpoint_wanted = now >= grant.next_checkpoint;
+    if (now >= grant.next_checkpoint)
+      checkpoint_ = now < grant.next_checkpoint + kCheckpointPeriod ? Checkpoint::kDue : Checkpoint::kWanted;
   }
   if (grant.has_saved) {  // one that runs rounds but can't save is not working
     worked_at_ = now;
     status_.failure.clear();
   }
   status_.concluding = reply.more();
-  const bool more = reply.more() || status_.saving || grant.checkpoint_wanted || round_wanted_ ||
+  const bool more = reply.more() || status_.saving || checkpoint_ == Checkpoint::kWanted || round_wanted_ ||
                     (!batches_.empty() && batches_.back().number > grant.last_batch);
   if (reply.has_plans() || reply.has_briefings()) replies_.push_back(std::move(reply));
   return more;

@@ -61,6 +61,8 @@ class ShardDriver {
   void Forget(uint64_t number);
   // It follows all that has been sent.
   void RequestRound(const pb::StoredSettings& settings);
+  // Lets a checkpoint that is due begin now. Otherwise it waits until it is a period late.
+  void NoteLull();
 
   // The replies since the last call, for their plans and briefings.
   std::vector<pb::ShardReply> TakeReplies();
@@ -81,7 +83,6 @@ class ShardDriver {
     std::optional<uint64_t> revision;  // of the settings that it has
     bool has_saved = false;
     Micros next_checkpoint = 0;
-    bool checkpoint_wanted = false;
   };
 
   void Work(const std::stop_token& stop);
@@ -101,6 +102,7 @@ class ShardDriver {
   std::deque<Batch> batches_ ABSL_GUARDED_BY(mutex_);  // since the last checkpoint
   pb::StoredSettings settings_ ABSL_GUARDED_BY(mutex_);
   bool round_wanted_ ABSL_GUARDED_BY(mutex_) = true;
+  enum class Checkpoint { kNotDue, kDue, kWanted } checkpoint_ ABSL_GUARDED_BY(mutex_) = Checkpoint::kNotDue;
   Status status_ ABSL_GUARDED_BY(mutex_);
   Micros worked_at_ ABSL_GUARDED_BY(mutex_);
   std::vector<pb::ShardReply> replies_ ABSL_GUARDED_BY(mutex_);
