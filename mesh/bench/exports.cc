@@ -212,6 +212,7 @@ nlohmann::ordered_json BenchExports(const ExportsOptions& options) {
   const Stream stream = MakeStream(traffic.NextRecords(), options.router);
   nlohmann::ordered_json result = MeasureCollectors(traffic.catalog(), stream, options.spans);
   result["seed"] = options.traffic.seed;
+  fmt::print(stderr, "{}\n", result.dump());
   result["nfcapd"] = MeasureNfcapd([&](uint16_t port) {
     Replay(stream, options.spans, port, 0);
     return stream.records * options.spans;

@@ -1,56 +1,25 @@
 #include "formats/netflow/ingest/receiver.h"
 
-#include <linux/sock_diag.h>
 #include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
+#include <span>
 
 #include "formats/netflow/decode/decoder.h"
-#include "plumbing/base/endpoint.h"
 
 namespace ripplemap::netflow {
 namespace {
 
-constexpr size_t kBurst = 64;
 constexpr size_t kBlockBytes = 1 << 20;
 constexpr size_t kBlocksKept = 32;
-constexpr int kWantedSocketBuffer = 32 << 20;  // the kernel gives at most net.core.rmem_max
 constexpr int kPollMs = 100;
 constexpr size_t kMaxConnectionsEach = 16;
 constexpr size_t kLengthPrefix = 4;
-constexpr Micros kLongestGather = 4 * kMillisecond;
-constexpr int kFastestBytesPerMicro = 2000;
-
-Descriptor Listen(const std::string& listen, int type) {
-  const std::optional<Endpoint> endpoint = Endpoint::Parse(listen);
-  const std::optional<Address> address = endpoint ? Address::Parse(endpoint->host) : std::nullopt;
-  if (!address) throw Error("listen: expected IP-ADDRESS:PORT, not {:?}", listen);
-  sockaddr_in6 local{.sin6_family = AF_INET6, .sin6_port = htons(endpoint->port)};
-  std::ranges::copy(address->bytes, local.sin6_addr.s6_addr);
-
-  const std::string what = "listen: " + listen;
-  Descriptor result(CheckSystem(socket(AF_INET6, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
-  const auto set = [&](int level, int option, int value) {
-    CheckSystem(setsockopt(result.get(), level, option, &value, sizeof value), what);
-  };
-  set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  if (type == SOCK_DGRAM) set(SOL_SOCKET, SO_RCVBUF, kWantedSocketBuffer);
-  if (type == SOCK_STREAM) set(SOL_SOCKET, SO_REUSEADDR, 1);
-  CheckSystem(bind(result.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local), what);
-  if (type == SOCK_STREAM) CheckSystem(::listen(result.get(), SOMAXCONN), what);
-  return result;
-}
-
-// Waking for every datagram would cost more than decoding it. This is how long the socket can safely fill.
-Micros GatherTime(const Descriptor& socket) {
-  int bytes = 0;
-  socklen_t length = sizeof bytes;
-  CheckSystem(getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &length), "listen");
-  return std::min<Micros>(bytes / kFastestBytesPerMicro, kLongestGather);
-}
+constexpr Micros kGatherTime =
+    4 * kMillisecond;             // waking for every datagram would cost more than decoding it
+constexpr int kMostReads = 1000;  // enough to empty full sockets, while a flood can't keep the taker out
+constexpr int64_t kNanosPerMicro = 1000;
 
 }  // namespace
 
@@ -60,10 +29,9 @@ Receiver::Receiver(const std::string& listen, const std::vector<Address>& allowe
       refused_(metrics.Counter("export_refused_total",
                                "Datagrams and connections from addresses that aren't allowed.")),
       drops_(drops),
-      udp_(Listen(listen, SOCK_DGRAM)),
-      tcp_(Listen(listen, SOCK_STREAM)),
-      gather_time_(GatherTime(udp_)),
-      buffer_(kBurst * kMaxMessageLength) {
+      tcp_(ListenForTcp(listen)),
+      udp_(listen),
+      buffer_(kBlockBytes) {
   for (const Address& address : allowed) allowed_.emplace(address, allowed_.size());
   thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
 }
@@ -77,17 +45,12 @@ void Receiver::Take(Arrivals& arrivals) {
     const std::scoped_lock lock(mutex_);
     std::swap(arrivals, queued_);
   }
-  std::array<uint32_t, SK_MEMINFO_VARS> counts{};
-  socklen_t length = sizeof counts;
-  if (getsockopt(udp_.get(), SOL_SOCKET, SO_MEMINFO, counts.data(), &length) == 0) {
-    const uint32_t dropped = counts[SK_MEMINFO_DROPS];
-    drops_.Add(Drop::kSocketFull, dropped - std::exchange(socket_drops_, dropped));
-  }
+  const uint32_t dropped = udp_.CountDrops();
+  drops_.Add(Drop::kSocketFull, dropped - std::exchange(socket_drops_, dropped));
   std::ranges::stable_sort(arrivals.entries, {}, &Arrivals::Entry::exporter);
 }
 
-bool Receiver::Full() {
-  const std::scoped_lock lock(mutex_);
+bool Receiver::Full() const {
   return queued_.full_blocks * kBlockBytes + queued_.entries.size() * sizeof(Arrivals::Entry) >
          kMaxQueuedBytes;
 }
@@ -105,11 +68,12 @@ void Receiver::Queue(Sender& sender, std::string_view message, Micros now) {
 void Receiver::Run(const std::stop_token& stop) {
   std::vector<pollfd> waits;
   while (!stop.stop_requested()) {
-    if (Full()) {
+    if (std::unique_lock lock(mutex_); Full()) {
+      lock.unlock();
       SleepFor(kMillisecond);
       continue;
     }
-    waits = {{udp_.get(), POLLIN}, {tcp_.get(), POLLIN}};
+    waits = {{udp_.descriptor(), POLLIN}, {tcp_.get(), POLLIN}};
     for (const Connection& connection : connections_) waits.push_back({connection.socket.get(), POLLIN});
     poll(waits.data(), waits.size(), kPollMs);
     if (waits[0].revents != 0) ReadDatagrams();
@@ -130,25 +94,26 @@ std::optional<Receiver::Sender> Receiver::Allowed(const sockaddr_in6& from) {
   return std::nullopt;
 }
 
+// Nothing is taken until the sockets are empty, since only then can the datagrams be put back in order.
 void Receiver::ReadDatagrams() {
-  std::array<mmsghdr, kBurst> headers{};
-  std::array<iovec, kBurst> places{};
-  std::array<sockaddr_in6, kBurst> senders{};
-  for (size_t i = 0; i < kBurst; ++i) {
-    places[i] = {&buffer_[i * kMaxMessageLength], kMaxMessageLength};
-    headers[i].msg_hdr = {
-        .msg_name = &senders[i], .msg_namelen = sizeof senders[i], .msg_iov = &places[i], .msg_iovlen = 1};
-  }
-  const int count = recvmmsg(udp_.get(), headers.data(), kBurst, 0, nullptr);
-  const Micros now = clock_.Now();
   std::unique_lock lock(mutex_);
-  for (int i = 0; i < count; ++i) {
-    if (std::optional<Sender> sender = Allowed(senders[i])) {
-      Queue(*sender, {static_cast<const char*>(places[i].iov_base), headers[i].msg_len}, now);
-    }
-  }
+  const size_t before = queued_.entries.size();
+  const DatagramPort::Visitor queue = [&](const sockaddr_in6& from, std::string_view bytes,
+                                          int64_t stamp_ns) {
+    std::optional<Sender> sender = Allowed(from);
+    if (!sender) return;
+    Queue(*sender, bytes, /*now=*/0);
+    queued_.entries.back().stamp_ns = stamp_ns;
+  };
+  bool more = true;
+  for (int reads = 0; more && reads < kMostReads && !Full(); ++reads) more = udp_.ReadSome(queue);
+  const std::span fresh = std::span(queued_.entries).subspan(before);
+  std::ranges::stable_sort(fresh, {}, &Arrivals::Entry::stamp_ns);
+  const Micros now = clock_.Now();
+  for (Arrivals::Entry& entry : fresh)
+    entry.time = now - (fresh.back().stamp_ns - entry.stamp_ns) / kNanosPerMicro;
   lock.unlock();
-  if (count < static_cast<int>(kBurst)) SleepFor(gather_time_);
+  SleepFor(kGatherTime);
 }
 
 // An exporter that loses power leaves a connection behind, so its oldest gives way to its newest.

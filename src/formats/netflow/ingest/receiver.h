@@ -12,6 +12,7 @@
 
 #include "formats/netflow/decode/flow.h"
 #include "formats/netflow/ingest/drops.h"
+#include "formats/netflow/ingest/sockets.h"
 #include "plumbing/base/address.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/descriptor.h"
@@ -27,7 +28,8 @@ struct Arrivals {
     Session session;
     std::string_view message;  // in `blocks`
     Micros time;
-    bool opens_session;  // the first of a TCP connection
+    bool opens_session;    // the first of a TCP connection
+    int64_t stamp_ns = 0;  // of a datagram
   };
   std::vector<Entry> entries;
   // Growing one buffer would keep the socket unread for as long as it takes to copy it.
@@ -67,16 +69,15 @@ class Receiver {
   void Accept();
   bool ReadStream(Connection& connection);
   void Queue(Sender& sender, std::string_view message, Micros now);  // needs the mutex
-  bool Full();
+  bool Full() const;                                                 // so does this
 
   absl::flat_hash_map<Address, size_t> allowed_;
   const Clock& clock_;
   prometheus::Counter& refused_;
   Drops& drops_;
   uint32_t socket_drops_ = 0;  // as of the last Take
-  Descriptor udp_;
   Descriptor tcp_;
-  const Micros gather_time_;
+  DatagramPort udp_;
   std::list<Connection> connections_;
   std::vector<char> buffer_;
   std::mutex mutex_;

@@ -10,6 +10,17 @@ namespace {
 
 constexpr uint32_t kAllowed = INADDR_LOOPBACK + 1;
 
+// The receiving thread can't read this clock, and so stalls, while a test holds the mutex.
+struct StallingClock final : Clock {
+  Micros Now() const override {
+    const std::scoped_lock lock(stall);
+    return SystemClock().Now();
+  }
+  Micros Steady() const override { return SystemClock().Steady(); }
+
+  mutable std::mutex stall;
+};
+
 class Receiving : public testing::Test {
  protected:
   Descriptor Connect(int type, uint32_t from) const {
@@ -41,10 +52,11 @@ class Receiving : public testing::Test {
 
   const uint16_t port_ = FreePorts(1).front();
   size_t opened_ = 0;  // TCP sessions
+  StallingClock clock_;
   Metrics metrics_;
   Drops drops_{metrics_};
   Receiver receiver_{
-      fmt::format("127.0.0.1:{}", port_), {Address::FromV4(kAllowed)}, SystemClock(), metrics_, drops_};
+      fmt::format("127.0.0.1:{}", port_), {Address::FromV4(kAllowed)}, clock_, metrics_, drops_};
 };
 
 TEST_F(Receiving, TakesDatagramsFromAllowedAddressesOnly) {
@@ -53,6 +65,25 @@ TEST_F(Receiving, TakesDatagramsFromAllowedAddressesOnly) {
   EXPECT_THAT(Await(1), testing::ElementsAre("taken"));
   drops_.Publish(0);
   EXPECT_EQ(metrics_.OutsideProblems()["dropped exports"], "1 message (sender not listed)");
+}
+
+TEST_F(Receiving, AStallLosesNoneOfMoreDatagramsThanASocketHoldsAndKeepsTheirOrder) {
+  const Descriptor exporter = Connect(SOCK_DGRAM, kAllowed);
+  int bytes = DatagramPort::kBytesEach;
+  socklen_t length = sizeof bytes;
+  CheckSystem(setsockopt(exporter.get(), SOL_SOCKET, SO_RCVBUF, &bytes, length), "asking for a buffer");
+  CheckSystem(getsockopt(exporter.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &length), "reading its size");
+  std::vector<std::string> messages;
+  for (int i = 0; i < 3 * bytes / 1400; ++i) messages.push_back(fmt::format("{:1400}", i));
+  {
+    const std::scoped_lock lock(clock_.stall);
+    for (const std::string& message : messages) Send(exporter, message);
+  }
+  EXPECT_TRUE(Await(messages.size()) == messages);
+}
+
+TEST_F(Receiving, ASecondCollectorCannotShareThePort) {
+  EXPECT_THROW(Receiver(fmt::format("127.0.0.1:{}", port_), {}, clock_, metrics_, drops_), Error);
 }
 
 TEST_F(Receiving, KeepsManyMegabytesWholeUntilTheyAreTaken) {
