@@ -62,7 +62,7 @@ The last but one is cruder than 0.3.1, whose members could also resume from thei
 
 - Two members that restart together now cost a founding and a new term, about 3 s, where they used to resume.
 - A cluster of one member is disturbed every 10 s by a new member that can take a seat but can't run.
-- `--experimental-peer-skip-client-san-verification` is said to be gone in etcd 3.7. Only Debian's 3.4.23 was tried.
+- etcd 3.7 has removed `--experimental-peer-skip-client-san-verification`, so the supervisor takes the name that `etcd --help` lists. Our other flags are all in etcd's source at 3.8.0-alpha. Only Debian's 3.4.23 was run, as neither it nor conda-forge offered a later one.
 
 ## Deleted
 

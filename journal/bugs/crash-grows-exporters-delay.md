@@ -1,6 +1,6 @@
 # A collector's crash makes a punctual exporter look slow
 
-State: open
+State: fixed
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,8 @@ State: open
 "an exporter is slower than its delay_seconds", and raised the delay to 12 or 13 s. A run without kills logged no such line. The warning sends the operator to an exporter that is not at fault.
 No record that reached a live collector was lost or printed twice, in the one run that waited for the last spans.
 
-**Cause.** Not traced. The lines came about 7 to 10 s after a start, so `Exporter::NoteLate` may take records of the span in which the collector started for late ones.
+**Cause.** The span in which a collector starts is never open, so its records missed their seal. The delay then grew to their age plus 5 s, even if that age was within the delay.
 
-**Test.** None yet.
+**Test.** `Keeping.APunctualExportersDelayStaysAfterACrash`.
+
+**Fix.** Only a record that is older than the delay makes it grow.

@@ -1,6 +1,6 @@
 # Versions start again if the collectors lose their disks too
 
-State: partly fixed
+State: an assumption, since nothing that survives could know
 
 **Known** from the runbook, and repeated on real processes by an independent tester (a model). With every controller, etcd member and collector empty,
 the cluster starts as new, from version 1.
@@ -25,3 +25,5 @@ that has seen a higher version (`Controllers.ARestoreRenumbersASoundMapThatIsBel
 **Cost.** Emptying every server on purpose, while agents run or start with them, now needs `start-afresh`.
 
 **Tests.** `Controllers.ARunningAgentTellsOfTheLossOfEveryServersDisk`, `Spooling.*`, and, expected to fail, `KnownIssue.VersionsGoOnAfterEveryServerHasLostItsDisk`.
+
+docs/promises.md now states what is left as an assumption.

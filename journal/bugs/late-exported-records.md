@@ -1,5 +1,5 @@
 # Late exported records were thrown away, and their spans stayed complete
-State: partly fixed
+State: fixed, but for an assumption
 
 **Found by** an independent tester of the inputs (a model). A single late record was already a known issue.
 
@@ -30,3 +30,5 @@ What stays open is a declared delay that is too short. Test: `Assembly.AnExporte
 **Tests.** `Assembly.LateUdpRecordsMakeLaterSpansWaitLonger` and the six after it, in completeness_test.cc.
 
 **Cost.** Exporters with long timeouts are analysed that much later, and past 8 minutes not at all. A connection that has lasted is remembered for an hour after its last part.
+
+docs/promises.md now states what is left as an assumption. We also weighed testing no new exporter for its first 8 minutes. That would catch a timeout which bites at once, but not one that first bites a day later, and every right configuration would pay for it.

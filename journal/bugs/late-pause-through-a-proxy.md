@@ -1,6 +1,6 @@
 # A pause without a revision, held back in a proxy, undoes a later resume
 
-State: open
+State: an assumption, since nothing that survives could know
 
 **Found by** a reading of the API's documents.
 
@@ -21,3 +21,5 @@ Refusing every such pause for a while after a resume would hold up the very paus
 so it does the same in both. The second must pause, as 0.3.0's documents promise. So the first does too. Its sender was never told an outcome, and the status shows the pause.
 
 **Tests.** `KnownIssue.APauseThatWaitedInAProxyUndoesNoLaterResume` is the first run, and `ServerTest.APauseAfterAResumeNeedsNoRevision` begins with the second. They make the same calls.
+
+docs/promises.md now states what is left as an assumption.

@@ -1,6 +1,6 @@
 # `flows query` was wrong about what is lost, both ways
 
-State: partly fixed
+State: an assumption, since nothing that survives could know
 
 **Found by** an independent tester of the core (a model), and by reading.
 
@@ -33,3 +33,5 @@ Copies from the last 3 s before a crash, and two damaged copies of one batch, sh
 `KnownIssue.TwoOldDisksAreNoticedThoughNoGoodDiskHeardOfTheirBatches` shows what is open.
 
 **Cost.** Each collector syncs `sharers` up to three times a second. After two disks are lost or put back at once, every query of the time before needs `--partial`, even if they shared nothing of it. The ledger file has two more fields, and older ones open unchanged. A collector that is catching up fetches its peers' 17,280 counts three times a second.
+
+docs/promises.md now states what is left as an assumption.

@@ -1,6 +1,6 @@
 # A resume that was slow to reach a controller overrode a pause made meanwhile
 
-State: partly fixed
+State: fixed, but for an assumption
 
 **Found by** an independent tester of versions and history (a model), with the first controller frozen. A slow `budget X full` undid an exemption likewise.
 
@@ -31,3 +31,7 @@ No rule can mend that: the controller finds the same in etcd whether the pause c
 `KnownIssueOfCommands.AResumeThatWaitsForAControllerToStartEndsAnEarlierPauseOfUnsavedAge` shows it.
 
 **Since then** the ages are [kept in memory only](../one-keeper.md#options), since etcd forgets at each cold start. Any controller that starts while a command waits may now refuse it once.
+
+**Now the client asks every controller** when one is in doubt, and takes the greatest age, since none can be too great (`Controllers.AResumeThatReachesOneWhichHasJustStarted...`). So the refusal needs all of them to have restarted or frozen while the command waited.
+After their machines' reboot, no steady clock is left that spans both commands. After a restart of the processes alone one is, and 0.3.1 used it, but naming that clock went wrong twice, in the unsafe direction. We keep the refusal, which changes nothing and says what to do.
+The expected failure is now `AResumeThatWaitsForEveryControllerToStartEndsAnEarlierPause`.

@@ -10,3 +10,5 @@ Two guests on one host and two on separate hosts can present the very same facts
 **Test.** `KnownIssue.VirtualMachinesOnOneHostAreOneMachine`.
 
 **Since then** a collector in a guest [refuses records until the hosts are named](../asking-the-operator.md) (`Guests.*`, `MayShareAHost.*`).
+
+The check at first asked for proof of being a guest, which only x86 gives. It now asks for proof of not being one, so other processors always need the names. It was tested with ARM's form of `/proc/cpuinfo`, not on ARM.
