@@ -43,13 +43,15 @@ struct PulseLog {
   std::vector<Mark> marks;  // by rising slot
 };
 
-// All that one instance served, however busy it was. It never leaves the host.
+// What one instance served, as far as its channels were recorded.
 struct Served {
   Sensor sensor = Sensor::kConnections;
   // Its trials are all the holds on its requests.
   Channel channel;
   PulseLog log;
   Offset first_slot_at = 0;
+  std::vector<const Channel*> calls;  // the host's outbound channels that may be its own
+  bool untimed_calls = false;         // it may have made others, which have no messages
 };
 
 // The requests of one service that were open in one slot. The sums of its instances add.
@@ -72,7 +74,6 @@ struct SlotSums {
   double full_shift = 0;  // what the scores would gain if each request took a hold longer
   // The most that the scores could gain without a dependency, if every slot were marked.
   double explicable = 0;
-  bool may_call = false;  // see PossibleCallers()
 
   SlotSums& operator+=(const SlotSums& other);
 };
