@@ -161,6 +161,16 @@ TEST_F(PerimeterTest, AnUnheardHostIsNeverAdmittedButNamedIfItsCallsCouldBeMissi
                              HasSubstr("(unheard): db1 -> any other server")));
 }
 
+TEST_F(PerimeterTest, AMapThatWasJustRestoredWarnsOfMissingClients) {
+  const auto preamble = [&] { return Verdicts(Perimeter(graph_, {.services = {"ledger"}})).Preamble({}); };
+  EXPECT_THAT(preamble(), testing::Not(HasSubstr("RESTORED")));
+  pb::Map map = ShopMap();
+  map.mutable_unread_since()->set_seconds(60);
+  graph_ = GraphOf(map);
+  EXPECT_THAT(preamble(),
+              HasSubstr("RESTORED: the map may lack clients that first called after 1970-01-01T00:01"));
+}
+
 TEST_F(PerimeterTest, ARetiredServiceOrHostOpensNothingAndStopsNothing) {
   pb::Map map = ShopMap();
   map.mutable_catalog()->mutable_services(0)->set_retired(true);

@@ -1,6 +1,7 @@
 #include "questions/perimeter/verdicts.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
 
@@ -18,6 +19,12 @@ Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, const std::se
     : perimeter_(perimeter),
       warnings_(perimeter.summary().warnings().begin(), perimeter.summary().warnings().end()) {
   warnings_.insert(warnings_.end(), warnings.begin(), warnings.end());
+  if (const pb::Map& map = perimeter.graph().map(); map.has_unread_since()) {
+    warnings_.push_back(fmt::format(
+        "JUST RESTORED: the map may lack clients that first called after {}, and the rules would cut "
+        "them. Their records are being read again, so wait for a version without this warning.",
+        google::protobuf::util::TimeUtil::ToString(map.unread_since())));
+  }
   const auto judge = [&](const Unproven& traffic) {
     if (!traffic.cut) {
       const bool touched = traffic.inward || perimeter.request().egress;

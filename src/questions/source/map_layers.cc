@@ -77,6 +77,7 @@ void AssembleMap(const pb::StoredMap& stored, const FileReader& read, pb::Map& m
     throw Error("a stored catalog is malformed");
   map.set_version(stored.version());
   *map.mutable_published() = stored.published();
+  if (stored.has_unread_since()) *map.mutable_unread_since() = stored.unread_since();
 }
 
 }  // namespace ripplemap

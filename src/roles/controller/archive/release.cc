@@ -113,6 +113,7 @@ pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored) {
     map.set_version(stored.version());
     *map.mutable_published() = stored.published();
   }
+  if (stored.has_unread_since()) *map.mutable_unread_since() = stored.unread_since();
   return map;
 }
 

@@ -17,6 +17,7 @@ namespace {
 
 // What a host costs a detector apart from its records, in records a second.
 constexpr double kIdleHostLoad = 100;
+constexpr double kUsualLagSeconds = 10;
 constexpr Micros kLongestVouch = 10 * kMinute;
 constexpr size_t kBriefingBytesPerReply = 16 * kMebibyte;
 // While the mapper is this far behind, detectors keep their reports and send them again.
@@ -224,6 +225,17 @@ bool Dispatcher::HasWholeSpan(SpanId span) const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::count(hosts_, span, &Host::received) > 0 &&
          std::ranges::count(hosts_, span - 1, &Host::received) == 0;
+}
+
+bool Dispatcher::HasCaughtUp() const {
+  const std::scoped_lock lock(mutex_);
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    if (catalog_->host(id).retired()) continue;
+    const auto detector = detectors_.find(hosts_[id].detector);
+    if (hosts_[id].past_unread || detector == detectors_.end() || detector->second.lag_s > kUsualLagSeconds)
+      return false;
+  }
+  return true;
 }
 
 bool Dispatcher::HasDetectors() const {

@@ -46,6 +46,8 @@ class Dispatcher {
   std::vector<pb::DividedReport> TakeReports();
   // Whether the span has come in for some host, and for all those for which the one before did.
   bool HasWholeSpan(SpanId span) const;
+  // Whether every host's past has been read, and its detector is up to date.
+  bool HasCaughtUp() const;
   // False once the roll call is over and all detectors are silent.
   bool HasDetectors() const;
   // Why some of the site's hosts are with a detector that can't read their records, or "".

@@ -20,6 +20,7 @@ struct Edition {
   std::vector<SpanId> saved_spans;
   std::set<HostId> unread_pasts;  // as in pb::SavedSpans, like the next
   std::vector<Micros> swept_at;
+  bool caught_up = false;  // the shards have all that was recorded before the last restore
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote
   std::vector<pb::FoundAddresses> exempt_addresses;

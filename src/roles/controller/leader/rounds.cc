@@ -67,6 +67,8 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   next_.swept_at = {saved.swept_at_us().begin(), saved.swept_at_us().end()};
   parts_.board.InheritAddresses(head);
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
+  for (HostId id = 0; head.map().has_unread_since() && id < next_.saved_spans.size(); ++id)
+    next_.unread_pasts.insert(id);
   const uint32_t shards = CountShards(
       head, parts_.shards > 0 ? parts_.shards
                               : ShardsFor(parts_.archive.members().size(), catalog_->service_count()));
@@ -128,9 +130,12 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   }
   const SpanId span = SpanOf(dispatcher_->Now()) - 1;
   const bool due = RoundIsDue(span);
+  const bool catches_up =
+      publisher_.head().map().has_unread_since() && !caught_up_batch_ && dispatcher_->HasCaughtUp();
   std::vector<pb::DividedReport> reports = dispatcher_->TakeReports();
   for (size_t first = 0; first < reports.size(); first += kReportsPerBatch)
     DealOut(std::span(reports).subspan(first, std::min(kReportsPerBatch, reports.size() - first)));
+  if (catches_up) caught_up_batch_ = last_batch_;
   if (due) {
     last_span_ = span;
     last_round_at_ = parts_.clock.Steady();
@@ -143,6 +148,7 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   PostPlans(statuses);
   CollectSaves();
   SettleBatches();
+  FollowRestore();
   if (PublishingIsDue(statuses)) Publish();
   // A checkpoint takes more CPU than a version, and no client waits for it.
   if (!unpublished_since_ && AreAtRest(statuses)) {
@@ -252,6 +258,14 @@ void Rounds::SettleBatches() {
     for (const auto& driver : drivers_) driver->Forget(batch.number);
     backlog_bytes_ -= batch.bytes;
   }
+}
+
+// A restored map says that it may lack calls, until the shards have saved all that was read again.
+void Rounds::FollowRestore() {
+  if (next_.caught_up || !caught_up_batch_ || std::ranges::min(saved_batches_) < *caught_up_batch_) return;
+  next_.caught_up = true;
+  if (!next_.changes) next_.changes.emplace();
+  if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
 }
 
 // A new split comes into force all at once.

@@ -80,6 +80,7 @@ class Rounds {
   void PostPlans(std::span<const ShardDriver::Status> shards);
   void CollectSaves();
   void SettleBatches();
+  void FollowRestore();
   bool PublishingIsDue(std::span<const ShardDriver::Status> shards) const;
   void Publish();
   void NoteHead();
@@ -97,6 +98,8 @@ class Rounds {
   uint64_t last_batch_ = 0;
   uint64_t last_dropped_batch_ = 0;      // before every shard had saved it
   std::vector<uint64_t> saved_batches_;  // by shard
+  std::optional<uint64_t>
+      caught_up_batch_;  // with which the detectors had read all that a restore left unread
   std::optional<PlanMerger> merger_;
   SpanId last_span_ = -1;  // the last one that a round has covered
   uint64_t round_revision_ = 0;

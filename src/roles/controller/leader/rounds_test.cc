@@ -28,13 +28,14 @@ struct FaultyLink final : ShardLink {
   pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override {
     if (down) throw Error("connection refused");
     if (request.grant() > 0 && request.shard() == broken_shard) throw Error("the mapper failed");
-    for (; frozen && !stop.stop_requested(); --stuck_calls) {
+    for (; (frozen || (holds_rounds && request.has_round_at_us())) && !stop.stop_requested(); --stuck_calls) {
       ++stuck_calls;
       SleepFor(10 * kMillisecond);
     }
     pb::ShardReply reply = shards.Step(request, stop);
     if (request.save() && lose_next_save.exchange(false)) throw Error("deadline exceeded");
     if (request.has_opening()) ++openings;
+    if (request.checkpoint()) ++checkpoints;
     return reply;
   }
 
@@ -44,6 +45,8 @@ struct FaultyLink final : ShardLink {
   std::atomic<bool> frozen = false;
   std::atomic<bool> lose_next_save = false;
   std::atomic<uint32_t> broken_shard = kNoShard;
+  std::atomic<bool> holds_rounds = false;
+  std::atomic<int> checkpoints = 0;
   std::atomic<int> openings = 0;
   std::atomic<int> stuck_calls = 0;
 };
@@ -199,6 +202,22 @@ class Sharding : public testing::Test {
   SpanId span_ = 0;
   uint32_t calls_ = 0;
 };
+
+TEST_F(Sharding, NoCheckpointBeginsWhileAnotherShardIsStillAtItsRound) {
+  ASSERT_TRUE(ComesTo([&] { return link(0).checkpoints > 0 && ShardsKeepUp(); }));
+  link(1).holds_rounds = true;
+  const int before = link(0).checkpoints;
+  clock_.Advance(ShardDriver::kCheckpointPeriod);
+  ASSERT_TRUE(
+      Eventually([&] { return std::ranges::none_of(rounds_->shards(), &ShardDriver::Status::stopped); }));
+  for (int i = 0; i < 50; ++i) {
+    Step();
+    SleepFor(10 * kMillisecond);
+  }
+  EXPECT_EQ(link(0).checkpoints, before);
+  link(1).holds_rounds = false;
+  EXPECT_TRUE(ComesTo([&] { return link(0).checkpoints > before; }));
+}
 
 TEST_F(Sharding, EachControllerRunsOneAndOnlyAChangedPartIsStoredAgain) {
   ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));

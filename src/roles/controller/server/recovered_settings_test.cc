@@ -63,6 +63,8 @@ TEST(RecoverSettings, ANewClusterKeepsOnlyWhatItHasChangedSinceItsFounding) {
   const pb::Catalog restored = ReadCatalog(archive, draft.head.settings().catalog());
   EXPECT_EQ(restored.services(0).port(), 9998);
   EXPECT_EQ(restored.services(1).port(), 9999);
+  // The new cluster's catalogs have other IDs, and the backup's end long before.
+  EXPECT_THAT(draft.head.settings().earlier_catalogs(), testing::IsEmpty());
 }
 
 }  // namespace

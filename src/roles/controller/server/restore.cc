@@ -148,6 +148,7 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   if (!saved.has_summary()) *draft.head.mutable_summary() = SummarizeMap(ReadNewestMap(archive, saved));
   draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
+  if (!saved.map().has_unread_since()) *draft.head.mutable_map()->mutable_unread_since() = saved.written();
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.term), parts));
   *draft.head.mutable_written() = AgreedTime(parts);
   RecoverSettings(remains.AllSettings(), archive, ReadCatalog(archive, saved.settings().catalog()), draft,
