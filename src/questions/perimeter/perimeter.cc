@@ -346,7 +346,7 @@ void Perimeter::AddChannel(const query::Channel& channel) {
   if (traffic.pod_unknown) {
     // A named program may be any pod's sidecar. What has no owner, from the server's node, is taken for a
     // probe.
-    if (candidates.empty()) candidates = graph_.catalog().ServicesOn(passage.host);
+    if (candidates.empty() && passage.host != kNoHost) candidates = graph_.catalog().ServicesOn(passage.host);
     const bool probe = inward && channel.traffic->owner().empty() &&
                        std::ranges::count(graph_.HostsOf(passage.to), passage.host) > 0;
     if (!traffic.in_doubt) traffic.cause = kPodUnknown;
