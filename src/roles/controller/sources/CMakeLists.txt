@@ -1,1 +1,1 @@
-ripple_library(controller_sources DEPS catalog)
+ripple_library(controller_sources DEPS catalog controller_archive tasks absl::synchronization TEST_DEPS controller_registry)

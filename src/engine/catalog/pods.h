@@ -1,0 +1,34 @@
+// Small questions about leased services.
+#pragma once
+
+#include <algorithm>
+
+#include "engine/catalog/catalog.h"
+
+namespace ripplemap {
+
+inline bool RunsInPods(const Catalog& catalog, ServiceId id) {
+  const pb::Workload* workload = catalog.WorkloadOf(id);
+  return workload != nullptr && workload->has_kubernetes();
+}
+
+// Whether the address is one that pods take in turn, so that it means nothing at another time.
+inline bool IsPodAddress(const Catalog& catalog, const Address& address, HostId seen_on) {
+  if (!catalog.leases() || catalog.listed().FindHost(address, seen_on) != kNoHost) return false;
+  const HostId host = catalog.FindHost(address, seen_on);
+  if (host == kNoHost) return catalog.ChangesHands(address, seen_on);
+  const pb::SourceHost* node = catalog.NodeOf(host);
+  return node == nullptr || std::ranges::count(node->gateways(), address, Address::Parse) == 0;
+}
+
+// Those on which it runs, and those on which its leases have lately ended.
+inline std::vector<HostId> HostsLately(const Catalog& catalog, ServiceId id) {
+  std::vector<HostId> hosts(catalog.listed().HostsOf(id).begin(), catalog.listed().HostsOf(id).end());
+  if (!hosts.empty()) return hosts;
+  for (const auto& lease : catalog.InstancesOf(id)) hosts.push_back(lease->host);
+  std::ranges::sort(hosts);
+  hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
+  return hosts;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,110 @@
+#include "roles/controller/sources/adoption.h"
+
+#include <algorithm>
+
+namespace ripplemap::controller {
+namespace {
+
+// For a host's last records to be read.
+constexpr Micros kTimeToRetire = 2 * kMinute;
+
+std::string Canonical(const std::string& address) {
+  return Address::Parse(address).value_or(Address()).ToString();
+}
+
+// Whether a host that goes on has it.
+bool IsTaken(const std::string& address, const pb::SourceHost& taker, const LeaseBook& book) {
+  const ListedCatalog& listed = book.catalog()->listed();
+  const HostId owner = listed.FindHost(Address::Parse(address).value_or(Address()));
+  if (owner == kNoHost || listed.host(owner).name() == taker.name()) return false;
+  const pb::SourceHost* told = book.hosts().Find(listed.host(owner).name());
+  return told == nullptr || told->end_us() == 0 || told->source() != listed.host(owner).source();
+}
+
+void AddHosts(const LeaseBook& book, Micros now, pb::Catalog& entries) {
+  const Catalog& catalog = *book.catalog();
+  std::set<std::string> wanted_addresses;
+  for (const bool ended : {false, true}) {
+    for (const auto& [name, entry] : book.hosts().entries) {
+      const pb::SourceHost& told = *entry.data;
+      const HostId id = catalog.FindHost(name);
+      if (ended != (told.end_us() != 0) ||
+          (id == kNoHost ? ended : catalog.host(id).source() != told.source()))
+        continue;
+      pb::Catalog::Host host;
+      host.set_name(name);
+      host.set_site(told.site());
+      host.set_source(told.source());
+      for (const std::string& address : told.addresses()) {
+        if (!IsTaken(address, told, book)) host.add_addresses(Canonical(address));
+      }
+      const auto is_wanted = [&](const std::string& address) { return wanted_addresses.contains(address); };
+      host.set_retired(
+          ended && (told.end_us() < now - kTimeToRetire || std::ranges::any_of(host.addresses(), is_wanted)));
+      if (id != kNoHost && !host.retired() && catalog.host(id).site() == host.site() &&
+          std::ranges::equal(catalog.host(id).addresses(), host.addresses()))
+        continue;
+      wanted_addresses.insert(host.addresses().begin(), host.addresses().end());
+      *entries.add_hosts() = std::move(host);
+    }
+  }
+}
+
+// Calls `update` with each entry that may be changed, and with the one that it is to become.
+template <typename Entry, typename Update>
+void Adopt(const google::protobuf::RepeatedPtrField<Entry>& wanted,
+           google::protobuf::RepeatedPtrField<Entry>& entries, const Update& update) {
+  absl::flat_hash_map<std::string, Entry*> by_name;
+  for (Entry& entry : entries) by_name[entry.name()] = &entry;
+  for (const Entry& next : wanted) {
+    Entry* entry = by_name[next.name()];
+    if (entry == nullptr || entry->retired() || !entry->source().empty())
+      update(entry == nullptr ? *entries.Add() : *entry, next);
+  }
+}
+
+}  // namespace
+
+pb::Catalog EntriesToAdopt(const LeaseBook& book, const std::set<std::string>& vouching, Micros now) {
+  const Catalog& catalog = *book.catalog();
+  pb::Catalog entries;
+  AddHosts(book, now, entries);
+  for (const auto& [name, entry] : book.workloads().entries) {
+    if (catalog.FindService(name) != kNoService) continue;
+    pb::Catalog::Service& service = *entries.add_services();
+    service.set_name(name);
+    service.set_source(entry.data->source());
+    service.set_leased(true);
+  }
+  for (const pb::Catalog::Service& service : catalog.data().services()) {
+    if (service.leased() && !service.retired() && vouching.contains(service.source()) &&
+        book.workloads().Find(service.name()) == nullptr)
+      (*entries.add_services() = service).set_retired(true);
+  }
+  return entries;
+}
+
+void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog) {
+  using Host = pb::Catalog::Host;
+  Adopt(entries.services(), *catalog.mutable_services(),
+        [](auto& service, const auto& next) { service = next; });
+  Adopt(entries.hosts(), *catalog.mutable_hosts(), [](Host& host, const Host& next) {
+    host.set_name(next.name());
+    host.set_site(next.site());
+    host.set_source(next.source());
+    host.set_retired(next.retired());
+    host.clear_addresses();
+  });
+  std::set<std::string> taken;
+  for (const Host& host : catalog.hosts()) {
+    if (!host.retired())
+      std::ranges::transform(host.addresses(), std::inserter(taken, taken.end()), Canonical);
+  }
+  Adopt(entries.hosts(), *catalog.mutable_hosts(), [&](Host& host, const Host& next) {
+    for (const std::string& address : next.addresses()) {
+      if (host.retired() || taken.insert(address).second) host.add_addresses(address);
+    }
+  });
+}
+
+}  // namespace ripplemap::controller
