@@ -40,10 +40,12 @@ struct HostAnalyzer::State {
     for (const Channel& channel : span.channels) messages += MessagesIn(channel);
     std::vector<pb::HostReport> parts(here.size());
     SplitWork(here.size(), messages, [&](size_t i) {
+      if (!catalog.WhyUnvouched(here[i]).empty()) return;
       std::vector<const Channel*> channels;
       for (const Channel& channel : span.channels) {
         const std::vector<ServiceId>& owner = span.owners[channel.owner].services;
-        if (owner.size() == 1 && owner.front() == here[i]) channels.push_back(&channel);
+        if (owner.size() == 1 && owner.front() == here[i] && catalog.WhyUnvouched(channel.service).empty())
+          channels.push_back(&channel);
       }
       services.at(here[i]).Analyze(span.span, channels, maker, briefing, parts[i]);
     });

@@ -3,6 +3,7 @@
 #include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
+#include "engine/catalog/lease_index.h"
 
 namespace ripplemap {
 namespace {
@@ -45,11 +46,30 @@ CatalogTimeline::CatalogTimeline(std::vector<pb::Catalog> catalogs, Micros now) 
   }
 }
 
-const std::shared_ptr<const Catalog>& CatalogTimeline::At(SpanId span, HostId host) const {
+CatalogTimeline CatalogTimeline::WithLeasesOf(std::shared_ptr<const Catalog> placed) const {
+  CatalogTimeline copy = *this;
+  copy.by_first_span_.rbegin()->second = std::move(placed);
+  return copy;
+}
+
+SpanId CatalogTimeline::LastNamed() const {
+  Micros until = LeaseTerm::kOpen;
+  if (newest()->leases()) {
+    for (const auto& [name, source] : newest()->leases()->sources) {
+      if (source.doubt().empty()) until = std::min(until, source.vouched_until_us());
+    }
+  }
+  return SpanOf(until) - 1;
+}
+
+std::shared_ptr<const Catalog> CatalogTimeline::At(SpanId span, HostId host) const {
   const auto found = std::find_if(
       std::prev(by_first_span_.upper_bound(std::max<SpanId>(span, 0))), by_first_span_.end(),
       [&](const auto& period) { return host == kNoHost || !period.second->host(host).retired(); });
-  return found == by_first_span_.end() ? newest() : found->second;
+  const std::shared_ptr<const Catalog>& listed = found == by_first_span_.end() ? newest() : found->second;
+  if (!newest()->leases()) return listed;
+  return std::make_shared<const Catalog>(
+      listed->WithLeases(newest()->leases()).During(SpanStart(span), SpanStart(span + 1)));
 }
 
 }  // namespace ripplemap

@@ -19,6 +19,7 @@ class Briefer {
 
   // Makes every host's briefing due.
   void SetCatalog(const Catalog& catalog);
+  void MakeDue(std::span<const HostId> hosts) { due_.insert(hosts.begin(), hosts.end()); }
   void Add(const pb::HostReport& report);
   // Those that have changed since the last call.
   std::vector<pb::Briefing> TakeBriefings(const Catalog& catalog, Micros now, Claims& claims);

@@ -7,6 +7,8 @@
 #include <set>
 
 #include "engine/budget/budget.h"
+#include "engine/catalog/budgets.h"
+#include "engine/catalog/pods.h"
 #include "engine/mapper/rounding.h"
 #include "engine/mapper/unexplained.h"
 
@@ -43,12 +45,30 @@ Diagnosis Diagnose(const Identities::Doubt& doubt, const Catalog& catalog) {
       "If it runs in a virtual machine, list that as a host with an agent of its own."};
 }
 
+std::optional<Diagnosis> DiagnoseLeases(const MapSources& sources, ServiceId service) {
+  const Catalog& catalog = sources.catalog;
+  const pb::Workload* workload = catalog.WorkloadOf(service);
+  if (workload == nullptr) return std::nullopt;
+  if (workload->has_budget_ppm() && workload->budget_ppm() == 0) {
+    return Diagnosis{fmt::format("its source, {}, has it exempt", workload->source()),
+                     "Give it a budget there, by its annotation or its rule."};
+  }
+  if (const std::string_view doubt = catalog.WhyUnvouched(service); !doubt.empty()) {
+    return Diagnosis{fmt::format("its source, {}, can't vouch for it: {}", workload->source(), doubt),
+                     "Its tests go on once the source is back. Look for that in `ripplemap status`."};
+  }
+  if (catalog.HostsOf(service).empty())
+    return Diagnosis{"it has no instance now", "It is tested while it runs."};
+  if (!IsOnlyWatched(sources.policy, catalog, service)) return std::nullopt;
+  return Diagnosis{"it was adopted, and is only watched",
+                   "Allow holds with `ripplemap budget NAME full`, or by a rule."};
+}
+
 std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId service) {
   if (const Identities::Doubt* doubt = sources.identities.DoubtOf(service, sources.now))
     return Diagnose(*doubt, sources.catalog);
-  const auto& budgets = sources.policy.budget_ppm();
-  const auto budget = budgets.find(sources.catalog.service(service).name());
-  const uint32_t budget_ppm = budget == budgets.end() ? uint32_t{kBudgetMaxPpm} : budget->second;
+  if (std::optional<Diagnosis> why = DiagnoseLeases(sources, service)) return why;
+  const uint32_t budget_ppm = BudgetOf(sources.policy, sources.catalog, service);
   if (budget_ppm == 0) return Diagnosis{"an operator has exempted it", "Give it a budget."};
   bool reporting = false;
   bool timed = false;
@@ -95,7 +115,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
 // 0 if it is unknown.
 double RequestsPerSecond(const MapSources& sources, ServiceId service) {
   RateSum sum;
-  for (const HostId id : sources.catalog.HostsOf(service)) {
+  for (const HostId id : HostsLately(sources.catalog, service)) {
     const HostTraffic& host = sources.inventory.host(id);
     host.ForEachFlow(Side::kRequests, service, [&](const FlowKey&, const HostTraffic::Flow& flow) {
       sum.Add(flow.requests, host.IsCurrent(sources.now));
@@ -138,7 +158,7 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
 // Calls are counted where their owner is the caller alone. Many that may be another's leave the rate unknown.
 void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb::Edge& edge) {
   RateSum calls;
-  for (const HostId id : sources.catalog.HostsOf(FromOf(key))) {
+  for (const HostId id : HostsLately(sources.catalog, FromOf(key))) {
     const HostTraffic& host = sources.inventory.host(id);
     host.ForEachFlow(Side::kCalls, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
       if (flow_key.caller() == FromOf(key)) {

@@ -39,6 +39,7 @@ bool IsCorrectedOn(HostId host, const Catalog& before, const Catalog& after, Ser
 }
 
 bool IsCorrected(const Catalog& before, const Catalog& after, ServiceId id) {
+  if (before.service(id).leased() && after.service(id).leased()) return false;
   const std::span<const HostId> hosts = before.HostsOf(id);
   const std::span<const HostId> now_on = after.HostsOf(id);
   if (!hosts.empty() && !now_on.empty() && std::ranges::find_first_of(hosts, now_on) == hosts.end())
@@ -86,10 +87,14 @@ void Identities::NoteCorrection(ServiceId service, const Catalog& catalog, Micro
   misnamed_until_[service] = std::max(MisnamedUntil(service), applied + kSettling);
 }
 
-std::vector<ServiceId> Identities::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
+void Identities::ForgetLeftHosts(const Catalog& catalog) {
   absl::erase_if(doubts_, [&](const auto& entry) {
-    return std::ranges::count(after.HostsOf(entry.first.first), entry.first.second) == 0;
+    return std::ranges::count(catalog.HostsOf(entry.first.first), entry.first.second) == 0;
   });
+}
+
+std::vector<ServiceId> Identities::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
+  ForgetLeftHosts(after);
   absl::erase_if(misnamed_until_, [&](const auto& entry) { return entry.second < now - 2 * kDay; });
   std::vector<ServiceId> corrected;
   for (ServiceId id = 0; id < before.service_count(); ++id) {

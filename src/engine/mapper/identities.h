@@ -24,6 +24,8 @@ class Identities {
   // Returns the services whose earlier records may have had the wrong name. Those that only grow or shrink
   // are not among them.
   std::vector<ServiceId> FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
+  // Ends the doubts on services that have left the host.
+  void ForgetLeftHosts(const Catalog& catalog);
 
   // Whether the span that ends `at` has the service's name right, as far as is known.
   bool Trusts(ServiceId service, Micros at) const;

@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "engine/catalog/lease_index.h"
 #include "engine/mapper/briefer.h"
 #include "engine/mapper/dependencies.h"
 #include "engine/mapper/draw_map.h"
@@ -65,6 +66,19 @@ struct Mapper::State {
     briefer.SetCatalog(*catalog);
     sections.SetCatalog(*catalog);
     pace.Ask(VersionPace::kAtOnce);
+  }
+
+  // Other leases of the same version change where things are, and nothing that is known of them.
+  void FollowLeases(std::shared_ptr<const Catalog> next) {
+    const LeaseChanges changes = CompareLeases(*catalog, *next);
+    stays.FollowLeases(*catalog, *next, changes.services, inventory);
+    catalog = std::move(next);
+    heirs.emplace(catalog);
+    identities.ForgetLeftHosts(*catalog);
+    planner.FollowLeases(*catalog, changes.services, changes.hosts);
+    briefer.MakeDue(changes.hosts);
+    for (const ServiceId service : changes.services) sections.Add(SectionOfService(service));
+    if (!changes.services.empty() || !changes.hosts.empty()) pace.Ask(VersionPace::kSoon);
   }
 
   // Since that time, what was learned of these services may have been of other workloads.
@@ -253,7 +267,9 @@ Mapper::Mapper(std::shared_ptr<const Catalog> catalog, const MapperOptions& opti
 Mapper::~Mapper() = default;
 
 void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
-  if (catalog->data().version() != state_->catalog->data().version()) state_->SetCatalog(std::move(catalog));
+  if (catalog->data().version() != state_->catalog->data().version())
+    return state_->SetCatalog(std::move(catalog));
+  if (catalog->leases() != state_->catalog->leases()) state_->FollowLeases(std::move(catalog));
 }
 
 void Mapper::SetPolicy(const pb::Policy& policy) { state_->SetPolicy(policy); }

@@ -19,9 +19,23 @@ void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   for (pb::InstancePlan::ReplyRule& rule : *part.mutable_on_replies()) {
     if (const auto same = by_client.find(rule.client_host()); same != by_client.end()) {
       KeepKeener(rule.rule(), *same->second->mutable_rule());
+      for (const std::string& address : rule.client_addresses()) {
+        if (std::ranges::count(same->second->client_addresses(), address) == 0)
+          same->second->add_client_addresses(address);
+      }
     } else {
       whole.add_on_replies()->Swap(&rule);
     }
+  }
+}
+
+void AddLeases(const Catalog& catalog, HostId host, pb::InstancePlan& instance) {
+  const pb::SourceHost* node = catalog.NodeOf(host);
+  if (!catalog.WhyUnvouched(instance.service()).empty() || (node != nullptr && !node->doubt().empty()))
+    instance.set_budget_ppm(0);
+  instance.set_longest_request_ms(catalog.WorkloadOf(instance.service())->longest_request_ms());
+  for (const auto& lease : catalog.InstancesOn(host)) {
+    if (lease->service == instance.service() && lease->term.open()) *instance.add_leases() = lease->data;
   }
 }
 
@@ -35,9 +49,13 @@ std::string BarePlan(const Catalog& catalog, HostId host) {
     pb::InstancePlan& instance = *plan.add_instances();
     instance.set_service(service);
     instance.set_budget_ppm(kBudgetMaxPpm);
+    instance.mutable_own_clients()->set_all(true);  // until its shard's share says which
+    if (catalog.WorkloadOf(service) != nullptr) {
+      AddLeases(catalog, host, instance);
+      continue;
+    }
     AddSockets(catalog, catalog.InstanceSockets(service, host), *instance.mutable_listeners());
     instance.set_longest_request_ms(catalog.service(service).longest_request_ms());
-    instance.mutable_own_clients()->set_all(true);  // until its shard's share says which
     if (catalog.service(service).has_program())
       *instance.mutable_program() = catalog.service(service).program();
   }

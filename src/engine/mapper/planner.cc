@@ -11,6 +11,7 @@
 #include <map>
 
 #include "engine/catalog/plan_sockets.h"
+#include "engine/catalog/pods.h"
 #include "engine/mapper/plan_shares.h"
 #include "plumbing/base/packed_addresses.h"
 
@@ -30,6 +31,17 @@ void AppendField(int number, std::string_view message, std::string& to) {
   to.append(reinterpret_cast<const char*>(start.data()), end - start.data()).append(message);
 }
 
+// A rule names only its callers' pods, so that their neighbours' rollouts leave it as it is.
+std::vector<Address> AddressesOf(std::span<const ServiceId> callers, HostId client, HostId server,
+                                 const Catalog& catalog) {
+  if (callers.empty()) return catalog.ClientAddresses(client, server);
+  absl::btree_set<Address> addresses;
+  for (const ServiceId caller : callers) {
+    for (const Address& address : catalog.CallerAddresses(caller, client, server)) addresses.insert(address);
+  }
+  return {addresses.begin(), addresses.end()};
+}
+
 }  // namespace
 
 // Addresses and instances may have changed, so every rule is made again.
@@ -41,6 +53,25 @@ void Planner::SetCatalog(const Catalog& catalog) {
     hosts_[id].heard = old[id].heard;
     hosts_[id].reports = old[id].reports;
     hosts_[id].last_heard = old[id].last_heard;
+  }
+}
+
+void Planner::FollowLeases(const Catalog& catalog, std::span<const ServiceId> services,
+                           std::span<const HostId> hosts) {
+  if (services.empty() && hosts.empty()) return;
+  const auto has_changed = [&](ServiceId service) { return std::ranges::binary_search(services, service); };
+  pb::Wishes wishes;
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    Host& host = hosts_[id];
+    if (!std::ranges::binary_search(hosts, id) && std::ranges::none_of(host.follows, has_changed)) continue;
+    host.due = true;
+    host.own_hash = 0;
+    SetReplyRules(id, {}, catalog);
+    if (wishes.ParseFromString(std::exchange(host.wishes, {}))) SetWishes(id, wishes, catalog);
+  }
+  for (const ServiceId service : services) {
+    if (!shard_.Has(service)) continue;
+    for (const HostId sibling : catalog.HostsOf(service)) hosts_[sibling].due = true;
   }
 }
 
@@ -58,6 +89,12 @@ void Planner::SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& cata
   }
   if (bytes == hosts_[id].wishes) return;
   hosts_[id].wishes = bytes;
+  hosts_[id].follows.clear();
+  for (const pb::Wish* wish : mine) {
+    if (catalog.service(wish->service()).leased() &&
+        (wish->kind() == pb::Wish::WHOLE_RECORDS || std::ranges::count(wish->servers(), kNoHost) > 0))
+      hosts_[id].follows.push_back(wish->service());
+  }
   if (std::exchange(hosts_[id].own_hash, own_hash) != own_hash) SetOwnRules(id, mine, catalog);
   SetReplyRules(id, RepliesAskedFor(mine, catalog), catalog);
 }
@@ -99,18 +136,22 @@ void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, co
 }
 
 Planner::Asked Planner::RepliesAskedFor(std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
-  absl::btree_map<std::pair<HostId, ServiceId>, pb::TrialRule> rules;
+  absl::btree_map<std::pair<HostId, ServiceId>, std::pair<pb::TrialRule, std::vector<ServiceId>>> rules;
   for (const pb::Wish* wish : wishes) {
     if (wish->kind() != pb::Wish::ON_REPLIES) continue;
     // Behind a shared address, any instance may answer.
     const bool anywhere = std::ranges::count(wish->servers(), kNoHost) > 0;
     const std::span<const HostId> named(wish->servers().data(), wish->servers_size());
-    for (const HostId server : anywhere ? catalog.HostsOf(wish->service()) : named)
-      KeepKeener(wish->rule(), rules[{server, wish->service()}]);
+    for (const HostId server : anywhere ? catalog.HostsOf(wish->service()) : named) {
+      auto& [rule, callers] = rules[{server, wish->service()}];
+      KeepKeener(wish->rule(), rule);
+      if (catalog.leases()) callers.push_back(wish->caller());
+    }
   }
   Asked asked;
   asked.reserve(rules.size());
-  for (const auto& [place, rule] : rules) asked.emplace_back(place, rule.SerializeAsString());
+  for (auto& [place, wished] : rules)
+    asked.push_back({place, wished.first.SerializeAsString(), std::move(wished.second)});
   return asked;
 }
 
@@ -120,18 +161,19 @@ void Planner::SetReplyRules(HostId client, Asked asked, const Catalog& catalog) 
   std::ranges::set_difference(hosts_[client].asked, asked, std::back_inserter(gone));
   std::ranges::set_difference(asked, hosts_[client].asked, std::back_inserter(come));
   hosts_[client].asked = std::move(asked);
-  for (const auto& [place, rule] : gone) {
+  for (const auto& [place, rule, callers] : gone) {
     hosts_[place.first].reply_rules.erase({place.second, client});
     hosts_[place.first].due = true;
   }
   std::optional<std::vector<Address>> addresses;
   std::string naming;  // a ReplyRule without its rule, which is the same for most servers
-  for (const auto& [place, rule] : come) {
+  for (const auto& [place, rule, callers] : come) {
     const auto [server, service] = place;
-    if (std::vector<Address> seen = catalog.ClientAddresses(client, server); seen != addresses) {
+    if (std::vector<Address> seen = AddressesOf(callers, client, server, catalog); seen != addresses) {
       addresses = std::move(seen);
       pb::InstancePlan::ReplyRule bare;
-      SetClient(catalog, client, server, bare);
+      bare.set_client_host(client);
+      for (const Address& address : *addresses) bare.add_client_addresses(address.ToString());
       naming = bare.SerializeAsString();
     }
     std::string& bytes = hosts_[server].reply_rules[{service, client}];
@@ -163,7 +205,11 @@ pb::OwnClients Planner::OwnClientsOf(ServiceId service, HostId server, const Cat
   std::vector<Address> addresses;
   for (const HostId id : hosts) {
     own.add_hosts(id);
-    std::ranges::copy(catalog.ClientAddresses(id, server), std::back_inserter(addresses));
+    const bool in_pods =
+        RunsInPods(catalog, service) && std::ranges::count(catalog.ServicesOn(id), service) > 0;
+    std::ranges::copy(
+        in_pods ? catalog.CallerAddresses(service, id, server) : catalog.ClientAddresses(id, server),
+        std::back_inserter(addresses));
   }
   own.set_addresses(PackAddresses(addresses) + absl::StrJoin(found_addresses, ""));
   return own;

@@ -28,6 +28,9 @@ class Planner {
 
   // Makes every host's plan due.
   void SetCatalog(const Catalog& catalog);
+  // Makes those due that depend on these services' and hosts' leases. Both are in rising order.
+  void FollowLeases(const Catalog& catalog, std::span<const ServiceId> services,
+                    std::span<const HostId> hosts);
   // Replaces the host's wishes with those in `wishes` that are this shard's.
   void SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog);
   // Replaces the orders of one of this shard's services. They last through changes of the catalog.
@@ -41,11 +44,19 @@ class Planner {
   std::vector<PlanShare> TakeShares(const Catalog& catalog, Micros now);
 
  private:
-  // Serialized TrialRules, in the order of their servers and services.
-  using Asked = std::vector<std::pair<std::pair<HostId, ServiceId>, std::string>>;
+  struct Ask {
+    std::pair<HostId, ServiceId> place;
+    std::string rule;                // a TrialRule
+    std::vector<ServiceId> callers;  // none if it is for all of the client's addresses
+
+    friend auto operator<=>(const Ask&, const Ask&) = default;
+  };
+  using Asked = std::vector<Ask>;  // in order
+
   struct Host {
     std::string wishes;
     Asked asked;
+    std::vector<ServiceId> follows;                     // whose hosts or ports its rules depend on
     size_t own_hash = 0;                                // of the wishes that are not for replies
     std::string whole_ports;                            // a HostPlan with these alone
     absl::btree_map<ServiceId, std::string> own_rules;  // InstancePlans, from its own wishes

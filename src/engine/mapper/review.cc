@@ -5,6 +5,8 @@
 
 #include <cmath>
 
+#include "engine/catalog/budgets.h"
+#include "engine/catalog/pods.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/stats/bets.h"
@@ -32,11 +34,15 @@ class Review {
 
   Sighting CallsOf(ServiceId from, ServiceId to) const {
     Sighting sighting;
-    for (const HostId id : sources_.catalog.HostsOf(from)) {
+    const std::span<const HostId> hosts = sources_.catalog.HostsOf(from);
+    const bool leased = sources_.catalog.service(from).leased();
+    sighting.complete = !leased || !hosts.empty();  // a job is silent between its runs
+    for (const HostId id : HostsLately(sources_.catalog, from)) {
       const HostTraffic& host = sources_.inventory.host(id);
-      sighting.complete &= HasDayOfRecords(from, id);
+      const bool left = leased && !std::ranges::binary_search(hosts, id);
+      sighting.complete &= left || HasDayOfRecords(from, id);
       const bool reporting = host.summarized >= sources_.now - kLongestUnsummarized;
-      sighting.reporting &= reporting;
+      sighting.reporting &= left || reporting;
       host.ForEachFlow(Side::kCalls, to, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
         if (!key.CouldBeFrom(from) || IsGone(host, flow)) return;
         // What is in doubt neither renews a claim nor lets it go.
@@ -127,20 +133,21 @@ bool IsUnsupported(ClaimKey key, const Claims& claims) {
 }
 
 bool IsRetired(ClaimKey key, const Catalog& catalog) {
-  return catalog.HostsOf(FromOf(key)).empty() || catalog.service(ToOf(key)).retired();
+  const pb::Catalog::Service& from = catalog.service(FromOf(key));
+  return (from.leased() ? from.retired() : catalog.HostsOf(FromOf(key)).empty()) ||
+         catalog.service(ToOf(key)).retired();
 }
 
 bool HasMoved(const Claim& claim, const Catalog& catalog) {
   const std::span<const HostId> hosts = catalog.HostsOf(FromOf(claim.key()));
+  if (catalog.service(FromOf(claim.key())).leased()) return hosts.empty();
   return !hosts.empty() && !claim.hosts().empty() &&
          std::ranges::find_first_of(hosts, claim.hosts()) == hosts.end();
 }
 
 bool MayHold(ClaimKey key, const ReviewSources& sources) {
-  const auto& budgets = sources.policy.budget_ppm();
   const auto exempt = [&](ServiceId service) {
-    const auto budget = budgets.find(sources.catalog.service(service).name());
-    return budget != budgets.end() && budget->second == 0;
+    return BudgetOf(sources.policy, sources.catalog, service) == 0;
   };
   return !sources.policy.paused() && !exempt(FromOf(key)) && !exempt(ToOf(key));
 }
@@ -203,6 +210,7 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
     if ((doubt != nullptr && doubt->what().kind() != pb::IdentityDoubt::UNNAMED) ||
         sources.identities.HasStranger(ToOf(key)))
       continue;
+    if (!catalog.WhyUnvouched(FromOf(key)).empty() || !catalog.WhyUnvouched(ToOf(key)).empty()) continue;
     // A wait can be tested only while its calls go on. For a call, their absence is the finding, but a caller
     // that has moved may have yet to start, and gets the usual day.
     const bool testable = kind == ClaimKind::kWaits ? sighting.going_on && !call_in_doubt

@@ -15,6 +15,22 @@ void Stays::SetCatalog(const Catalog& catalog, const Inventory& inventory) {
   }
 }
 
+void Stays::FollowLeases(const Catalog& before, const Catalog& after, std::span<const ServiceId> changed,
+                         const Inventory& inventory) {
+  for (const ServiceId service : changed) {
+    if (!shard_.Has(service)) continue;
+    const std::span<const HostId> hosts = after.HostsOf(service);
+    Micros shortest = before.HostsOf(service).empty() ? 0 : std::numeric_limits<Micros>::max();
+    for (const HostId host : before.HostsOf(service)) {
+      shortest = std::min(shortest, RecordedFor(service, host, inventory));
+      if (!std::ranges::binary_search(hosts, host)) began_.erase({host, service});
+    }
+    // On a younger host this wraps, and RecordedFor wraps it back.
+    for (const HostId host : hosts)
+      began_.try_emplace({host, service}, inventory.host(host).spans - shortest / kSpanLength);
+  }
+}
+
 Micros Stays::RecordedFor(ServiceId service, HostId host, const Inventory& inventory) const {
   const auto stay = began_.find({host, service});
   if (stay == began_.end()) return 0;

@@ -14,6 +14,10 @@ class Stays {
 
   // Begins the stays that are new in `catalog`, and ends those that it lacks.
   void SetCatalog(const Catalog& catalog, const Inventory& inventory);
+  // The same for those services alone. Their source knows where they were before, so a new stay goes on from
+  // the shortest of the last ones.
+  void FollowLeases(const Catalog& before, const Catalog& after, std::span<const ServiceId> changed,
+                    const Inventory& inventory);
   // 0 for another shard's service.
   Micros RecordedFor(ServiceId service, HostId host, const Inventory& inventory) const;
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "engine/catalog/pods.h"
 #include "engine/catalog/unlisted.h"
 #include "engine/mapper/seen_entries.h"
 
@@ -76,14 +77,14 @@ class Lister {
   }
 
   // An edge admits its caller's hosts to a perimeter, so calls from a host that the caller has left stay
-  // listed.
+  // listed. Pods are admitted by label.
   bool HasEdges(HostId host, const FlowKey& key, ServiceId callee) const {
     const std::span<const ServiceId> here = catalog_.ServicesOn(host);
     size_t edges = 0;
     for (const ServiceId caller : key.owner_unknown() ? here : key.owner_services) {
       if (caller == callee) continue;
       if (sources_.claims.Published(ClaimOf(caller, ClaimKind::kCalls, callee)) == nullptr ||
-          std::ranges::count(here, caller) == 0)
+          (std::ranges::count(here, caller) == 0 && !RunsInPods(catalog_, caller)))
         return false;
       ++edges;
     }

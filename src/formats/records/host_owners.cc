@@ -7,6 +7,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "engine/catalog/pods.h"
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 
@@ -49,6 +50,7 @@ HostOwners::HostOwners(const Catalog& catalog, HostId host, std::span<const Batc
   MatchProxied(batches);
   MatchPrograms();
   MatchStrangers();
+  MatchLeases();
   const bool in_doubt = MatchRequests(batches);
   SettleSuspects();
   DoubtPublishers(batches);
@@ -121,7 +123,7 @@ std::vector<ServiceId> HostOwners::ServicesBehind(const ListenerRecord& listener
   for (const Address& address : everywhere ? catalog_.OwnAddresses(host_) : std::vector{listener.address}) {
     const Destination to = {.address = address, .port = listener.port, .udp = listener.udp};
     if (everywhere && service_by_listener_.contains(to)) continue;
-    const ServiceId service = catalog_.FindService(host_, to);
+    const ServiceId service = catalog_.listed().FindService(host_, to);
     if (service != kNoService && std::ranges::count(services, service) == 0) services.push_back(service);
   }
   return services;
@@ -176,7 +178,7 @@ void HostOwners::MatchProxied(std::span<const Batch> batches) {
 }
 
 void HostOwners::MatchPrograms() {
-  for (const ServiceId service : catalog_.ServicesOn(host_)) {
+  for (const ServiceId service : catalog_.listed().ServicesOn(host_)) {
     if (!catalog_.service(service).has_program()) continue;
     for (Found& owner : found_) {
       if (IsProgram(catalog_.service(service).program(), *owner.record)) owner.services.push_back(service);
@@ -199,6 +201,26 @@ void HostOwners::MatchStrangers() {
   }
 }
 
+void HostOwners::MatchLeases() {
+  for (Found& owner : found_) {
+    if (!owner.services.empty()) continue;
+    // A program may have had an earlier lease, under another name.
+    const InstanceLease* latest = nullptr;
+    for (const auto& lease : catalog_.InstancesOn(host_)) {
+      if (IsInstance(lease->data, *owner.record) && (latest == nullptr || lease->term.end > latest->term.end))
+        latest = lease.get();
+    }
+    if (latest == nullptr) continue;
+    owner.services = {latest->service};
+    if (owner.record->pod.empty()) continue;
+    owner.known_pod = true;
+    for (const ListenerRecord& listener : owner.record->listeners) {
+      ServiceId& only = service_by_pods_socket_.try_emplace(listener, latest->service).first->second;
+      if (only != latest->service) only = kNoService;
+    }
+  }
+}
+
 // A socket that is bound to every address has also bound a floating one.
 bool HostOwners::MatchRequests(std::span<const Batch> batches) {
   absl::flat_hash_set<ServiceId> without_owner;
@@ -212,10 +234,16 @@ bool HostOwners::MatchRequests(std::span<const Batch> batches) {
       last = &channel;
       const ServiceId service = ServiceAt({channel.server, channel.server_port, channel.udp});
       if (service == kNoService) continue;
-      without_owner.insert(service);
+      if (!RunsInPods(catalog_, service)) without_owner.insert(service);
       if (channel.owner == 0) continue;
       Found& owner = found_[by_batch_[batch][channel.owner - 1]];
-      if (!Has(owner.suspected, service) && !Has(owner.displaced, service)) owner.services.push_back(service);
+      if (Has(owner.suspected, service) || Has(owner.displaced, service)) continue;
+      if (catalog_.WorkloadOf(service) == nullptr) {
+        owner.services.push_back(service);
+      } else if (!Has(owner.services, service) && !IsPortProxy(*owner.record) && !owner.known_pod) {
+        owner.displaced.push_back(service);
+        doubts_.insert({IdentityDoubt::Kind::kStranger, service, NameOf(*owner.record)});
+      }
     }
   }
   for (const Found& owner : found_) {
@@ -249,7 +277,7 @@ void HostOwners::SettleSuspects() {
 void HostOwners::DoubtUnfound() {
   if (std::ranges::none_of(found_, [](const Found& owner) { return owner.record->has_unwatched_guests; }))
     return;
-  for (const ServiceId service : catalog_.ServicesOn(host_)) {
+  for (const ServiceId service : catalog_.listed().ServicesOn(host_)) {
     if (!HasOwner(service)) doubts_.insert({IdentityDoubt::Kind::kUnfound, service});
   }
 }
@@ -265,7 +293,7 @@ bool HostOwners::SomeHostPortLacksOwner() const {
   for (const Found& owner : found_) {
     if (!IsPortProxy(*owner.record)) owned.insert(owner.services.begin(), owner.services.end());
   }
-  return std::ranges::any_of(catalog_.ServicesOn(host_), [&](ServiceId service) {
+  return std::ranges::any_of(catalog_.listed().ServicesOn(host_), [&](ServiceId service) {
     return !owned.contains(service) && HasHostPort(service);
   });
 }
@@ -291,8 +319,8 @@ void HostOwners::DoubtPublishers(std::span<const Batch> batches) {
   const absl::flat_hash_set<Destination> unnamed = UnnamedSockets(batches);
   for (Found& owner : found_) {
     const auto is_unnamed = [&](const ListenerRecord& socket) { return unnamed.contains(socket); };
-    owner.may_have_more |=
-        !owner.services.empty() && std::ranges::any_of(owner.record->listeners, is_unnamed);
+    owner.may_have_more |= !owner.services.empty() && !owner.known_pod &&
+                           std::ranges::any_of(owner.record->listeners, is_unnamed);
   }
 }
 
@@ -333,6 +361,12 @@ uint32_t HostOwners::ServerOf(ServiceId service) const {
 }
 
 ServiceId HostOwners::ServiceAt(const Destination& to) const {
+  if (!service_by_pods_socket_.empty() && catalog_.listed().FindService(host_, to) == kNoService) {
+    auto socket = service_by_pods_socket_.find(to);
+    if (socket == service_by_pods_socket_.end() && catalog_.listed().FindHost(to.address, host_) == host_)
+      socket = service_by_pods_socket_.find({.port = to.port, .udp = to.udp});
+    if (socket != service_by_pods_socket_.end()) return socket->second;
+  }
   const ServiceId listed = catalog_.FindService(host_, to);
   const Catalog::Server elsewhere = listed == kNoService ? catalog_.FindServer(host_, to) : Catalog::Server();
   // A bare port leaves out the stub resolver's addresses, though the service itself may answer there.

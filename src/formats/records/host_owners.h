@@ -19,6 +19,7 @@ namespace ripplemap {
 // An owner is a service only if it has bound one of the service's sockets, on the host or behind a published
 // port, or if the catalog names its program. It is not if it took that socket from another workload. A name
 // that only traffic has shown makes it a suspect: it is then unknown, or shared if it has another service.
+// A leased service is never known by a socket, but only by its pod's UID or its program.
 // Records with the same services become one owner, and so do those with none and the same name.
 // While a service takes requests and no owner has it, every owner without a service could be it, and is
 // unknown. So is a service's container, while it may be serving another's published port too.
@@ -58,6 +59,7 @@ class HostOwners {
     std::vector<ServiceId> suspected;
     std::vector<ServiceId> displaced;  // whose sockets it has taken
     bool may_have_more = false;        // services
+    bool known_pod = false;
     uint32_t place = kUnknownOwner;
   };
 
@@ -69,6 +71,7 @@ class HostOwners {
   void MatchProxied(std::span<const Batch> batches);
   void MatchPrograms();
   void MatchStrangers();
+  void MatchLeases();
   void SettleSuspects();
   void DoubtUnfound();
   bool HasOwner(ServiceId service) const;
@@ -94,6 +97,7 @@ class HostOwners {
   // For each socket of an owner, the one catalogued service that its owners have on the same port, or
   // kNoService.
   absl::flat_hash_map<Destination, ServiceId> service_by_listener_;
+  absl::flat_hash_map<Destination, ServiceId> service_by_pods_socket_;  // kNoService if several have had it
   absl::flat_hash_map<ServiceId, uint32_t> server_of_;
   std::vector<Owner> owners_;
   std::set<IdentityDoubt> doubts_;

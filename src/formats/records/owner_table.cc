@@ -11,6 +11,8 @@ namespace {
 // Marks the second part of the table, which starts at a whole byte. Batches up to 0.3.1 end without it, and
 // so does one that has nothing to put there.
 constexpr uint64_t kSecondPartVersion = 1;
+// The same, with each owner's pod. It is used only if one has a pod.
+constexpr uint64_t kVersionWithPods = 2;
 
 size_t CheckedCount(uint64_t count) {
   if (count > kMaxOwnerListeners) throw Error("an owner may have at most {} listeners", kMaxOwnerListeners);
@@ -52,11 +54,13 @@ std::string EncodeSecondPart(std::span<const OwnerRecord> owners) {
   const auto needs = [](const OwnerRecord& owner) {
     return HasLists(owner) || owner.sees_unix || owner.has_unwatched_guests;
   };
-  if (std::ranges::none_of(owners, needs)) return "";
+  const bool pods = std::ranges::any_of(owners, [](const OwnerRecord& owner) { return !owner.pod.empty(); });
+  if (!pods && std::ranges::none_of(owners, needs)) return "";
   BitWriter out;
   Address address;
-  out.Put(kSecondPartVersion, 8);
+  out.Put(pods ? kVersionWithPods : kSecondPartVersion, 8);
   for (const OwnerRecord& owner : owners) {
+    if (pods) PutName(owner.pod, out);
     for (const bool flag : {owner.sees_unix, owner.has_unwatched_guests, HasLists(owner)}) out.Put(flag, 1);
     if (!HasLists(owner)) continue;
     PutSockets(owner.learned, address, out);
@@ -75,8 +79,11 @@ std::string EncodeSecondPart(std::span<const OwnerRecord> owners) {
 void DecodeSecondPart(std::string_view bytes, std::vector<OwnerRecord>& owners) {
   BitReader in(bytes);
   Address address;
-  if (in.Get(8) != kSecondPartVersion) throw Error("a batch's owners are in a newer format");
+  const uint64_t version = in.Get(8);
+  if (version != kSecondPartVersion && version != kVersionWithPods)
+    throw Error("a batch's owners are in a newer format");
   for (OwnerRecord& owner : owners) {
+    if (version == kVersionWithPods) owner.pod = in.GetText();
     owner.sees_unix = in.Get(1) != 0;
     owner.has_unwatched_guests = in.Get(1) != 0;
     if (in.Get(1) == 0) continue;

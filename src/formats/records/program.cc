@@ -30,6 +30,15 @@ bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
   return !program.command().empty() && IsCommand(program.command(), owner.command);
 }
 
+bool IsInstance(const pb::WorkloadInstance& lease, const OwnerRecord& owner) {
+  if (!lease.pod_uid().empty() || !owner.pod.empty()) return lease.pod_uid() == owner.pod;
+  pb::Catalog::Program program;
+  program.set_unit(lease.unit());
+  program.set_container(lease.container());
+  program.set_command(lease.command());
+  return IsProgram(program, owner);
+}
+
 pb::Catalog::Program LastingNameOf(const OwnerRecord& owner) {
   pb::Catalog::Program program;
   if (!owner.container.empty() && !IsContainerId(owner.container)) {

@@ -9,6 +9,9 @@ namespace ripplemap {
 // file. A container is also named by its pod's workload.
 bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner);
 
+// Whether the owner is the very pod, or the program, that the lease is for.
+bool IsInstance(const pb::WorkloadInstance& lease, const OwnerRecord& owner);
+
 // The name that also fits the owner's next run: its container's, its unit's, or else its command.
 pb::Catalog::Program LastingNameOf(const OwnerRecord& owner);
 

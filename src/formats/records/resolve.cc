@@ -9,6 +9,7 @@
 #include <optional>
 #include <tuple>
 
+#include "engine/catalog/pods.h"
 #include "engine/catalog/usual_socket.h"
 #include "formats/records/host_owners.h"
 #include "formats/records/lone_trials.h"
@@ -141,13 +142,24 @@ class SpanBuilder {
     return listed_on == kNoHost || catalog_.IsContainers(address);
   }
 
+  bool IsToUnnamedPod(const Path& path, const Parties& parties) const {
+    return parties.service == kNoService && IsPodAddress(catalog_, path.server, result_.host);
+  }
+
+  // A server's own agent knows who answered. Its clients have only the lease.
+  Doubt WithLeasesDoubt(Doubt doubt, const Path& path, const Parties& parties) const {
+    if (!catalog_.leases() || path.inbound || doubt != Doubt::kConfirmed) return doubt;
+    return IsToUnnamedPod(path, parties) || !catalog_.WhyUnvouched(parties.service).empty() ? Doubt::kName
+                                                                                            : doubt;
+  }
+
   // Questions name an unlisted server by its address, so one that would stand for another host's container is
   // left out.
   Address ServerAddress(const Path& path, const Parties& parties) const {
     const bool misleads = parties.service == kNoService && parties.server == result_.host &&
                           catalog_.IsContainers(path.server) &&
                           catalog_.FindHost(path.server, result_.host) != result_.host;
-    return misleads ? Address() : path.server;
+    return misleads || IsToUnnamedPod(path, parties) ? Address() : path.server;
   }
 
   Destination SocketOf(const Path& path, const Parties& parties) const {
@@ -213,7 +225,8 @@ class SpanBuilder {
     if (added) entry->second.channel = {.inbound = path.inbound, .service = parties.service, .owner = owner};
     const HostId peer = path.inbound ? parties.client : parties.server;
     entry->second.Add(record, peer);
-    entry->second.channel.uses.push_back({SocketOf(path, parties), doubt, peer, requests});
+    entry->second.channel.uses.push_back(
+        {SocketOf(path, parties), WithLeasesDoubt(doubt, path, parties), peer, requests});
   }
 
   void AddChannels() {
@@ -426,6 +439,9 @@ class SpanBuilder {
 
   OtherTraffic& AddOther(OtherTraffic::Kind kind, const Path& path, const Parties& parties, uint32_t owner,
                          Doubt doubt = Doubt::kConfirmed) {
+    // Its address would later be taken for the next pod's.
+    if (IsToUnnamedPod(path, parties) && (path.inbound || catalog_.ChangesHands(path.server, result_.host)))
+      return left_out_;
     AddIfUnlistedSource(path, parties);
     const OtherTraffic traffic = {.kind = kind,
                                   .inbound = path.inbound,
@@ -435,7 +451,7 @@ class SpanBuilder {
                                   .server_port = path.server_port,
                                   .owner = path.inbound ? kUnknownOwner : owner,
                                   .socket = SocketOf(path, parties),
-                                  .doubt = doubt};
+                                  .doubt = WithLeasesDoubt(doubt, path, parties)};
     Path without_own_address = path;
     if (path.inbound) without_own_address.server = traffic.socket.address;
     if (!path.inbound) without_own_address.client = {};
@@ -451,6 +467,7 @@ class SpanBuilder {
   std::span<const Batch> batches_;
   HostOwners owners_;
   HostSpan result_;
+  OtherTraffic left_out_;
   std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
   std::deque<ChannelRecord> made_;                                 // from connections
   absl::flat_hash_map<Path, bool> with_messages_;  // whether a new or open connection was recorded too

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "questions/source/packing.h"
+#include "questions/source/stored_leases.h"
 
 namespace ripplemap {
 
@@ -20,6 +21,7 @@ std::vector<std::string> FilesOf(const pb::StoredMap& stored) {
   }
   for (const pb::StoredMap::Part& part : stored.parts())
     ids.insert(ids.end(), part.layers().begin(), part.layers().end());
+  ids.insert(ids.end(), stored.leases().begin(), stored.leases().end());
   return ids;
 }
 
@@ -37,6 +39,8 @@ void AssembleMap(const pb::StoredMap& stored, const FileReader& read, pb::Map& m
   }
   if (!map.mutable_catalog()->ParseFromString(Unpack(read(stored.catalog()))))
     throw Error("a stored catalog is malformed");
+  if (!stored.leases().empty())
+    *map.mutable_catalog() = PublishedCatalog(ReadLeases(stored, read, Catalog(map.catalog())));
   map.set_version(stored.version());
   *map.mutable_published() = stored.published();
 }

@@ -258,11 +258,12 @@ class Agent {
   void FollowPlan(const pb::HostPlan& plan) {
     is_exempt_ = std::ranges::any_of(UnpackAddresses(plan.spared_clients()), &Address::IsLoopback);
     recorder_.SetPlan(plan);
-    translations_.SetPlan(plan);
+    owners_.SetLeases(plan);
     LoadPlanForKernel();
   }
 
   void LoadPlanForKernel() {
+    translations_.SetPlan(owners_.Placed());
     pb::HostPlan plan = translations_.ForKernel();
     owners_.SetPlan(plan);
     owners_.Restrict(plan);

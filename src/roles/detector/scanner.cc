@@ -73,7 +73,7 @@ void Scanner::Step(const std::stop_token& stop) {
 
 void Scanner::Scan(const std::stop_token& stop) {
   const Micros now = clock_.Now();
-  SpanId newest = SpanOf(now - kSealGrace - kSealSpread) - 1;
+  SpanId newest = std::min(SpanOf(now - kSealGrace - kSealSpread) - 1, workload_.LastNamed());
   if (newest != scanned_ && now - SpanStart(newest + 1) < kLongestWait && !IsSealedEverywhere(newest))
     --newest;
   if (newest == scanned_ && !behind_) return;

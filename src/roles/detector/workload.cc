@@ -57,6 +57,7 @@ pb::SyncRequest Workload::MakeRequest() const {
   request.set_term(term_);
   request.set_catalog_version(timeline_ ? timeline_->newest()->data().version() : 0);
   request.set_briefing_serial(briefing_serial_);
+  request.set_lease_serial(lease_serial_);
   size_t bytes = 0;
   for (const auto& [id, host] : hosts_) {
     pb::SyncRequest::Held& held = *request.add_held();
@@ -78,7 +79,10 @@ void Workload::TakeReply(pb::SyncReply reply) {
     std::vector<pb::Catalog> catalogs(reply.earlier_catalogs().begin(), reply.earlier_catalogs().end());
     catalogs.push_back(std::move(*reply.mutable_catalog()));
     timeline = std::make_shared<const CatalogTimeline>(std::move(catalogs), clock_.Now());
+    if (reply.term() != term_) leases_ = LeaseBook();
+    leases_.SetCatalog(*timeline->newest());
   }
+  if (reply.has_leases()) leases_.Apply(reply.leases());
   std::vector<pb::Briefing> briefings;
   for (const std::string& bytes : reply.briefings()) briefings.push_back(JoinBriefings(bytes));
   const std::scoped_lock lock(mutex_);
@@ -88,6 +92,9 @@ void Workload::TakeReply(pb::SyncReply reply) {
   }
   late_.Follow(reply, reply.term() != term_, clock_.Steady());
   if (timeline) timeline_ = std::move(timeline);
+  if (timeline_ && timeline_->newest()->leases() != leases_.catalog()->leases())
+    timeline_ = std::make_shared<const CatalogTimeline>(timeline_->WithLeasesOf(leases_.catalog()));
+  if (reply.has_leases() || reply.term() != term_) lease_serial_ = reply.leases().serial();
   std::map<HostId, Host> assigned;
   for (const pb::SyncReply::Assignment& assignment : reply.assignments()) {
     Host& host = assigned[assignment.host()] = std::move(hosts_[assignment.host()]);
@@ -104,6 +111,11 @@ void Workload::TakeReply(pb::SyncReply reply) {
   shards_ = std::max(reply.shards(), 1U);
   lineage_ = reply.lineage();
   briefing_serial_ = reply.briefing_serial();
+}
+
+SpanId Workload::LastNamed() const {
+  const std::scoped_lock lock(mutex_);
+  return timeline_ ? timeline_->LastNamed() : kMaxSpan;
 }
 
 Workload::View Workload::ViewOf(bool backlogged) const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "engine/analyzer/host_analyzer.h"
+#include "engine/catalog/lease_book.h"
 #include "engine/catalog/timeline.h"
 #include "plumbing/base/clock.h"
 #include "proto/leader.pb.h"
@@ -57,6 +58,8 @@ class Workload {
   // Without the hosts that have too many reports waiting.
   View view() const { return ViewOf(/*backlogged=*/false); }
   View WholeView() const { return ViewOf(/*backlogged=*/true); }
+  // As in CatalogTimeline.
+  SpanId LastNamed() const;
   // Nothing if the cursor is void, or the host is past `span` or has too many reports waiting.
   std::optional<Job> Begin(const Cursor& cursor, SpanId span) const;
   // As in ReadSpans. False if the cursor is void.
@@ -109,7 +112,9 @@ class Workload {
 
   const Clock& clock_;
   const size_t sites_;
+  LeaseBook leases_;  // TakeReply's alone
   mutable std::mutex mutex_;
+  uint64_t lease_serial_ = 0;
   uint64_t term_ = 0;
   uint32_t shards_ = 1;
   uint64_t lineage_ = 0;

@@ -141,6 +141,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
   Table<RuleKey, TrialRule> rules;
   Table<uint32_t, Terms> terms;
   Table<CreditKey, bool> own_clients;
+  std::set<uint32_t> overcounted;
   for (const pb::InstancePlan& instance : plan.instances()) {
     const std::vector<Listener> sockets = ParseSockets(instance.listeners());
     std::vector<Listener> names = ParseSockets(listed.instances(static_cast<int>(ids.size())).listeners());
@@ -148,6 +149,12 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     ids.push_back(sockets.empty() ? 0 : accounts.Take(names));
     for (const Listener& socket : sockets) listeners[socket] = ids.back();
     if (sockets.empty()) continue;
+    // Its account may be that of the last pod at its address.
+    const auto is_loaded = [&](const Listener& socket) {
+      return programs.listeners().Find(socket).has_value();
+    };
+    if (!instance.leases().empty() && std::ranges::none_of(sockets, is_loaded))
+      overcounted.insert(ids.back());
     AddRules(instance, ids.back(), rules);
     const std::vector<Address> own = UnpackAddresses(instance.own_clients().addresses());
     // Leaving an instance alone is as safe as listing its clients, and always fits.
@@ -165,7 +172,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     throw Error("it has over {} listeners, {} rules or {} spared addresses", int{kMaxListeners},
                 int{kMaxRules}, int{kMaxSparedClients});
   }
-  const std::set<uint32_t> overcounted = Overcounted(terms, own_clients, programs);
+  overcounted.merge(Overcounted(terms, own_clients, programs));
   programs.own_clients().Replace(own_clients);
   programs.terms().Replace(terms);
   programs.RefreshRules();

@@ -50,7 +50,11 @@ bool Lessees::Follow(const std::set<const OwnerRecord*>& servers) {
   }
   decltype(sockets_) sockets;
   for (const auto& [socket, ids] : claims) {
-    if (ids.size() == 1) sockets[*ids.begin()].insert(socket);
+    // One that changes hands leaves the plan for a turn, so that the next pod inherits no budget.
+    const auto had_it = [&socket = socket, &id = *ids.begin()](const auto& last) {
+      return last.first != id && last.second.contains(socket);
+    };
+    if (ids.size() == 1 && std::ranges::none_of(sockets_, had_it)) sockets[*ids.begin()].insert(socket);
   }
   return std::exchange(sockets_, sockets) != sockets;
 }

@@ -45,6 +45,25 @@ Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname, b
   return place;
 }
 
+// kubelet names it podUID, or with systemd kubepods-CLASS-podUID.slice, with underscores in the UID. The
+// outermost counts, since a pod may make cgroups of its own.
+std::string PodOf(std::span<const std::string> cgroups) {
+  constexpr size_t kHashLength = 32;  // a static pod's
+  constexpr size_t kUuidLength = 36;
+  std::string pod;
+  for (const std::string& cgroup : cgroups) {
+    const size_t first = ("-" + cgroup).find("-pod");
+    if (first == std::string::npos) continue;
+    std::string uid = cgroup.substr(first + std::string_view("pod").size());
+    uid = uid.substr(0, uid.find(".slice"));
+    std::ranges::replace(uid, '_', '-');
+    if ((uid.size() == kHashLength || uid.size() == kUuidLength) &&
+        uid.find_first_not_of("0123456789abcdef-") == std::string::npos)
+      pod = uid;
+  }
+  return pod;
+}
+
 std::string ReadName(std::span<const char> bytes) {
   std::string name(bytes.begin(), std::ranges::find(bytes, '\0'));
   std::ranges::replace_if(name, std::not_fn(absl::ascii_isprint), '?');

@@ -10,11 +10,15 @@ namespace ripplemap {
 struct Place {
   std::string unit;
   std::string container;
+  std::string pod;  // its UID
 };
 
 // `cgroups` names a process's cgroup, then that one's parent, and so on. `hostname` is the process's, if it
 // differs from the host's, and else empty. It names only what has a container's cgroup or network.
 Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname, bool own_network);
+
+// The UID in the name of a pod's cgroup, if one of these is that; or "".
+std::string PodOf(std::span<const std::string> cgroups);
 
 // A name from the kernel, up to its first NUL. The kernel cuts names anywhere, so all but printable ASCII
 // becomes '?'.

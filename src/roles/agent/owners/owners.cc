@@ -55,8 +55,11 @@ Place PlaceIn(const Sighting& sighting) {
   utsname host{};
   uname(&host);
   const std::string hostname = ReadName(sighting.hostname);
-  return PlaceOf(cgroups, hostname == ReadName(host.nodename) ? "" : hostname,
-                 sighting.sender.in_container != 0);
+  Place place = PlaceOf(cgroups, hostname == ReadName(host.nodename) ? "" : hostname,
+                        sighting.sender.in_container != 0);
+  for (const auto& name : sighting.memory_cgroups) cgroups.push_back(ReadName(name));
+  place.pod = PodOf(cgroups);
+  return place;
 }
 
 }  // namespace
@@ -105,8 +108,24 @@ void Owners::SetPlan(const pb::HostPlan& plan) {
   FollowTenants(MonotonicNow());
 }
 
+void Owners::SetLeases(const pb::HostPlan& plan) {
+  lessees_.SetPlan(plan);
+  FollowLessees(MonotonicNow());
+}
+
+void Owners::FollowLessees(Micros now) {
+  if (lessees_.empty()) return;
+  std::set<const OwnerRecord*> servers;
+  for (const uint32_t id : listening_) {
+    const Entry& entry = entries_.at(id);
+    if (!servers.contains(entry.owner) && tree_.IsRunning(entry.server, now)) servers.insert(entry.owner);
+  }
+  changed_ |= lessees_.Follow(servers);
+}
+
 void Owners::FollowTenants(Micros now) {
   followed_at_ = now;
+  FollowLessees(now);
   std::set<ServiceId> present;
   std::map<ServiceId, std::string> strangers;
   // A server that forks for each connection has thousands of entries, and one is enough.
@@ -198,15 +217,21 @@ void Owners::Resolve(Entry& entry, Micros now) {
   entry.owner = nullptr;
   entry.server = entry.process;
   entry.standings.clear();
-  const std::optional<ProcessTree::Owner> owner = tree_.OwnerOf(entry.process, now);
+  listening_.erase(entry.id);
+  std::optional<ProcessTree::Owner> owner = tree_.OwnerOf(entry.process, now);
+  // Whichever process it works for, that is in the same pod.
+  if (!owner && !entry.place.pod.empty()) owner.emplace();
   if (!owner) return;
   if (owner->server) entry.server = owner->server;
-  OwnerRecord record = {
-      .unit = entry.place.unit, .container = entry.place.container, .command = owner->command};
+  OwnerRecord record = {.unit = entry.place.unit,
+                        .container = entry.place.container,
+                        .command = owner->command,
+                        .pod = entry.place.pod};
   NameListeners(*owner, entry.sender, record);
   const bool serves =
       !record.listeners.empty() && (record.unit != kSystemdUnit || entry.sender.over_unix == 0);
   if (serves) {
+    listening_.insert(entry.id);
     // It takes some regular expressions to work out.
     const std::pair runs(owner->is_main, owner->program);
     if (std::exchange(entry.runs, runs) != runs)
@@ -243,6 +268,7 @@ void Owners::Forget(Micros now) {
     const auto& [id, entry] = *current;
     if (ProcessTree::HasEnded(entry.process) &&
         std::max(ProcessTree::LastAlive(entry.process), entry.last_asked) < now - kMemory) {
+      listening_.erase(id);
       entries_.erase(current);
       continue;
     }
@@ -315,6 +341,8 @@ const OwnerRecord* Owners::Server(const Address& address, uint16_t port, bool ud
   const std::set<OwnerRecord>& takers = exact.empty() ? others : exact;
   if (takers.empty()) return nullptr;
   OwnerRecord all = *takers.begin();
+  if (std::ranges::any_of(takers, [&](const OwnerRecord& owner) { return owner.pod != all.pod; }))
+    return nullptr;
   for (const auto list : {&OwnerRecord::listeners, &OwnerRecord::learned, &OwnerRecord::taken}) {
     Listeners sockets;
     for (const OwnerRecord& owner : takers) sockets.insert((owner.*list).begin(), (owner.*list).end());

@@ -11,6 +11,7 @@
 #include "proto/plan.pb.h"
 #include "roles/agent/kernel/bpf_map.h"
 #include "roles/agent/owners/inspector.h"
+#include "roles/agent/owners/lessees.h"
 #include "roles/agent/owners/names.h"
 #include "roles/agent/owners/process_tree.h"
 #include "roles/agent/owners/tenants.h"
@@ -33,13 +34,17 @@ class Owners {
 
   // Learns of new senders. Call it every few milliseconds, so that it sees them before they end.
   void Poll();
+  // Takes the plan as it came.
+  void SetLeases(const pb::HostPlan& plan);
+  // That plan, as in Lessees. It is the one for all other uses.
+  pb::HostPlan Placed() const { return lessees_.Placed(); }
   // Tells which UDP ports are services'. Call it after Translations::SetPlan(), whose plan it reads too.
   void SetPlan(const pb::HostPlan& plan);
 
   // Takes the holds out of a plan for each instance whose socket a stranger has, or whose tenant is not
   // running, since the next to answer there may be a stranger.
   void Restrict(pb::HostPlan& plan) const;
-  // Whether that has changed since the last call.
+  // Whether that, or Placed(), has changed since the last call.
   bool TakeChange() { return std::exchange(changed_, false); }
   // One line for each service whose socket a stranger has.
   std::vector<std::string> Strangers() const;
@@ -85,6 +90,7 @@ class Owners {
   void Add(const Sighting& sighting);
   void Resolve(Entry& entry, Micros now);
   void FollowTenants(Micros now);
+  void FollowLessees(Micros now);
   void ResolveAllIfOlderThan(Micros age);
   void Forget(Micros now);
   void NameListeners(const ProcessTree::Owner& owner, const Sender& sender, OwnerRecord& record) const;
@@ -93,6 +99,7 @@ class Owners {
   const bpf_object* programs_;
   const Translations& translations_;
   Tenants tenants_;
+  Lessees lessees_;
   Inspector inspector_;
   ProcessTree tree_;
   BpfMap<WireAddress, bool> local_addresses_;
@@ -105,6 +112,7 @@ class Owners {
   std::set<uint16_t> udp_ports_;
   std::string listed_;                    // the plan's services, sockets and programs
   std::set<uint32_t> at_listed_sockets_;  // the entries that have standings
+  std::set<uint32_t> listening_;          // the entries whose owners have listeners
   std::set<ServiceId> present_;           // whose tenants are running
   std::map<ServiceId, std::string> strangers_;
   bool changed_ = false;

@@ -93,6 +93,7 @@ void Tenants::SetPlan(const pb::HostPlan& plan, Micros now) {
   std::multimap<ServiceId, Socket> next;
   std::map<ServiceId, pb::Catalog::Program> programs;
   for (const pb::InstancePlan& instance : plan.instances()) {
+    if (!instance.leases().empty()) continue;
     programs[instance.service()] = instance.program();
     for (const pb::InstancePlan::Socket& entry : instance.listeners()) {
       PlanSockets one;

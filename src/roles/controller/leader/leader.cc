@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "engine/catalog/budgets.h"
 #include "questions/source/packing.h"
 #include "roles/controller/leader/lease_watch.h"
 #include "roles/controller/registry/settings.h"
@@ -102,6 +103,8 @@ void Leader::Work() {
         CheckNeverLed(parts_.sites);
         return parts_.found();
       });
+      if (parts_.amend_catalog)
+        sources_ = RunSources(parts_.sources, rounds_->leases(), parts_.amend_catalog);
       ready_ = true;
       term_ = rounds_->progress().head.term();
     }
@@ -159,7 +162,11 @@ pb::StoredSettings Leader::settings() const {
 
 pb::SyncReply Leader::Sync(const std::string& detector, pb::SyncRequest request) {
   const bool has_reports = !request.reports().empty();
+  const auto [term, lease_serial] = std::pair(request.term(), request.lease_serial());
+  // First, so that the catalog in the reply has every name that they vouch for.
+  std::optional<pb::Leases> leases = Ready().leases().Since(term == term_ ? lease_serial : 0);
   pb::SyncReply reply = Ready().dispatcher().Sync(detector, std::move(request));
+  if (leases) *reply.mutable_leases() = *std::move(leases);
   if (has_reports) worker_.Wake();
   return reply;
 }
@@ -237,6 +244,8 @@ pb::ClusterStatus Leader::GetStatus() const {
     AddProblem("the map",
                "no new version is published until half of some site's collectors can save its number",
                status);
+  for (const auto& [source, problem] : Ready().leases().Problems())
+    AddProblem("source " + source, problem, status);
   DescribeShards(status);
   DescribeDetectors(status);
   return status;
@@ -267,10 +276,16 @@ pb::ExperimentList Leader::GetExperiments() const {
     entry.set_open_questions(experiment.figures.open_questions());
     entry.set_requests_per_s(experiment.figures.requests_per_s());
     entry.set_holds_per_s(experiment.figures.holds_per_s());
-    entry.set_budget_ppm(BudgetOf(policy, entry.service()));
+    entry.set_budget_ppm(ripplemap::BudgetOf(policy, *catalog, service));
     const std::span<const HostId> hosts = catalog->HostsOf(service);
-    if (entry.budget_ppm() == 0) {
+    if (IsOnlyWatched(policy, *catalog, service)) {
+      entry.set_state("paused");
+      entry.set_reason("it was adopted, and is only watched until it is given a budget");
+    } else if (entry.budget_ppm() == 0) {
       entry.set_state("exempt");
+    } else if (const std::string_view doubt = catalog->WhyUnvouched(service); !doubt.empty()) {
+      entry.set_state("paused");
+      entry.set_reason(fmt::format("its source can't vouch for it: {}", doubt));
     } else if (!experiment.why_stopped.empty()) {
       entry.set_state("paused");
       entry.set_reason(experiment.why_stopped);

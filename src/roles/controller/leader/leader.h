@@ -12,7 +12,7 @@
 #include "roles/controller/leader/rounds.h"
 #include "roles/controller/leader/site_relay.h"
 #include "roles/controller/leader/witnesses.h"
-#include "roles/controller/sources/source.h"
+#include "roles/controller/sources/running_sources.h"
 
 namespace ripplemap::controller {
 
@@ -85,6 +85,7 @@ class Leader {
   std::atomic<Micros> worked_at_;
   Micros contact_due_;  // Vouch's alone
   std::map<std::string, std::unique_ptr<SiteRelay>> relays_;
+  std::list<Repeater> sources_;  // the worker's alone
   Repeater worker_;
 };
 

@@ -19,7 +19,11 @@ void PlanBoard::ResetLimits() {
 void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plans changed) {
   const absl::MutexLock lock(&mutex_);
   term_ = term;
-  if (catalog != catalog_) {
+  if (catalog_ && catalog != catalog_ && &catalog->listed() == &catalog_->listed()) {
+    catalog_ = std::move(catalog);
+    if (!std::exchange(limits_, PlanLimits(*catalog_, policy_, paused_sites_, reported_)).CutLike(limits_))
+      RenewAll();
+  } else if (catalog != catalog_) {
     catalog_ = std::move(catalog);
     plans_.resize(catalog_->host_count());
     ResetLimits();
@@ -90,13 +94,17 @@ void PlanBoard::InheritAddresses(const pb::Head& head) {
   ResetLimits();
 }
 
-// The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
 void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts) {
   const absl::MutexLock lock(&mutex_);
   const auto known = unread_.find(site);
   if (known == unread_.end() ? hosts.empty() : known->second == hosts) return;
   unread_.erase(site);
   if (!hosts.empty()) unread_[site] = std::move(hosts);
+  RenewAll();
+}
+
+// The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
+void PlanBoard::RenewAll() {
   for (HostId id = 0; id < plans_.size(); ++id) {
     const auto sent = sent_.find(catalog_->host(id).site());
     if (sent != sent_.end()) sent->second.unsent.insert(id);

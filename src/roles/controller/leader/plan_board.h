@@ -68,6 +68,7 @@ class PlanBoard {
     std::set<HostId> unsent;
   };
 
+  void RenewAll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether they have changed.
   bool SetAddresses(const std::string& host, const std::string& packed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/catalog/budgets.h"
+#include "engine/catalog/pods.h"
 #include "plumbing/base/packed_addresses.h"
 #include "roles/controller/registry/settings.h"
 
@@ -13,6 +15,23 @@ void RemoveIf(Rules& rules, const Test& test) {
   rules.erase(std::remove_if(rules.begin(), rules.end(), test), rules.end());
 }
 
+bool IsExempt(const pb::Policy& policy, const Catalog& catalog, ServiceId id) {
+  return ripplemap::BudgetOf(policy, catalog, id) == 0 && !IsOnlyWatched(policy, catalog, id);
+}
+
+// With their nodes' own, since a call that leaves the cluster is usually masqueraded.
+std::vector<Address> AddressesOfExemptPods(const Catalog& catalog, const pb::Policy& policy) {
+  std::vector<Address> addresses;
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (!RunsInPods(catalog, id) || !IsExempt(policy, catalog, id)) continue;
+    for (const HostId host : catalog.HostsOf(id)) {
+      std::ranges::copy(catalog.CallerAddresses(id, host, kNoHost), std::back_inserter(addresses));
+      std::ranges::copy(catalog.listed().ClientAddresses(host, kNoHost), std::back_inserter(addresses));
+    }
+  }
+  return addresses;
+}
+
 }  // namespace
 
 void ClearRules(pb::InstancePlan& instance) {
@@ -20,6 +39,7 @@ void ClearRules(pb::InstancePlan& instance) {
   bare.set_service(instance.service());
   bare.set_budget_ppm(instance.budget_ppm());
   bare.mutable_listeners()->Swap(instance.mutable_listeners());
+  bare.mutable_leases()->Swap(instance.mutable_leases());
   if (instance.has_program()) bare.mutable_program()->Swap(instance.mutable_program());
   bare.set_longest_request_ms(instance.longest_request_ms());
   bare.mutable_own_clients()->Swap(instance.mutable_own_clients());
@@ -29,7 +49,7 @@ void ClearRules(pb::InstancePlan& instance) {
 std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy) {
   std::set<HostId> hosts;
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
-    if (BudgetOf(policy, catalog.service(id).name()) > 0) continue;
+    if (!IsExempt(policy, catalog, id) || RunsInPods(catalog, id)) continue;
     for (const HostId host : catalog.HostsOf(id)) hosts.insert(host);
   }
   return hosts;
@@ -44,8 +64,9 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   for (const pb::Catalog::Host& host : catalog.data().hosts())
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
-    budget_ppm_.push_back(BudgetOf(policy, catalog.service(id).name()));
-  std::vector<Address> addresses;
+    budget_ppm_.push_back(ripplemap::BudgetOf(policy, catalog, id));
+  allow_all_ &= std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
+  std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
   for (const HostId client : spared_)
     std::ranges::copy(catalog.ClientAddresses(client, kNoHost), std::back_inserter(addresses));
   std::set<Address> unlisted;
@@ -59,6 +80,11 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   spared_addresses_ = PackAddresses(addresses);
   if (addresses.size() > kMostSparedAddresses) spared_addresses_.reset();
+}
+
+bool PlanLimits::CutLike(const PlanLimits& other) const {
+  return budget_ppm_ == other.budget_ppm_ && spared_ == other.spared_ &&
+         spared_addresses_ == other.spared_addresses_ && found_addresses_ == other.found_addresses_;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {

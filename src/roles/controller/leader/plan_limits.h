@@ -29,6 +29,8 @@ class PlanLimits {
   void Apply(pb::HostPlan& plan) const;
   // Whether Apply would leave every plan as it is.
   bool AllowAll() const { return allow_all_; }
+  // Whether Apply does the same in both, which differ only in their leases.
+  bool CutLike(const PlanLimits& other) const;
 
  private:
   void SpareExemptCallers(pb::HostPlan& plan) const;
@@ -42,7 +44,8 @@ class PlanLimits {
   std::string found_addresses_;                       // those of them that the catalog lacks
 };
 
-// Where an exempt service runs.
+// Where an exempt service runs, other than in pods. Every node has exempt pods, so those are spared by
+// address.
 std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy);
 
 // Leaves an instance that holds nothing, but still earns budget.

@@ -51,6 +51,13 @@ void PlanMerger::SetCatalog(const Catalog& catalog) {
   plans_.TouchAll();
 }
 
+void PlanMerger::FollowLeases(const Catalog& catalog, std::span<const HostId> changed) {
+  for (const HostId host : changed) {
+    const std::string before = std::exchange(bare_plans_.at(host), BarePlan(catalog, host));
+    if (before != bare_plans_[host]) plans_.Touch(host);
+  }
+}
+
 void PlanMerger::Add(uint32_t shard, pb::ShardReply reply) {
   plans_.Add(shard, std::move(*reply.mutable_plans()));
   briefings_.Add(shard, std::move(*reply.mutable_briefings()));

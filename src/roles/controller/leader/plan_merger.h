@@ -21,6 +21,8 @@ class PlanMerger {
 
   // Makes every host's plan new.
   void SetCatalog(const Catalog& catalog);
+  // For other leases of the same version.
+  void FollowLeases(const Catalog& catalog, std::span<const HostId> changed);
   // Throws Error if the reply is malformed.
   void Add(uint32_t shard, pb::ShardReply reply);
   // A stopped shard's rules are left out.
@@ -37,6 +39,7 @@ class PlanMerger {
 
     void Resize(size_t hosts);
     void Add(uint32_t shard, pb::PiecesByHost news);
+    void Touch(HostId host) { changed_.at(host) = true; }
     void TouchAll() { changed_.assign(changed_.size(), true); }
     // The hosts that have changed since the last call.
     std::vector<HostId> TakeChanged();

@@ -169,7 +169,11 @@ void Publisher::Publish(Edition edition) {
   saved.mutable_unread_pasts()->Assign(edition.unread_pasts.begin(), edition.unread_pasts.end());
   saved.mutable_swept_at_us()->Assign(edition.swept_at.begin(), edition.swept_at.end());
   draft.head.set_saved_spans(draft.blobs.emplace_back(MakeBlob(kStateBlob, saved.SerializeAsString())).id());
-  if (edition.changes) AssembleMap(draft);
+  if (edition.changes) {
+    AssembleMap(draft);
+    draft.head.mutable_map()->mutable_leases()->Assign(edition.leases.begin(), edition.leases.end());
+    std::ranges::move(edition.lease_blobs, std::back_inserter(draft.blobs));
+  }
   if (edition.changes && head().has_map() && head().shards_size() != draft.head.shards_size()) {
     // Shards of a new split have no earlier parts to compare theirs with.
     pb::StoredMap parts = draft.head.map();

@@ -23,6 +23,8 @@ struct Edition {
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote
   std::vector<pb::FoundAddresses> exempt_addresses;
+  std::vector<std::string> leases;    // as in pb::StoredMap
+  std::vector<pb::Blob> lease_blobs;  // those of them that are yet to be stored
 };
 
 // One leader's writes to the archive and to the head. Not thread-safe. After any exception it must not be

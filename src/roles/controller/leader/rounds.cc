@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plumbing/base/log.h"
+#include "questions/source/stored_leases.h"
 #include "roles/controller/leader/earlier_catalogs.h"
 #include "roles/controller/shard/pieces.h"
 
@@ -70,6 +71,10 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   if (const Micros reached = TimeReached(head, next_.saved_spans); reached > 0)
     dispatcher_->clocks().NoteReached(reached);
   parts_.gather_clocks(dispatcher_->clocks());
+  const auto read = [&](const std::string& id) { return parts_.archive.Read(id).data(); };
+  leases_ = std::make_unique<LeaseDesk>(ReadLeases(head.map(), read, *catalog_),
+                                        [this] { return dispatcher_->Now(); });
+  catalog_ = leases_->catalog();
   dispatcher_->SetCatalog(
       catalog_, ReadEarlierCatalogs(parts_.archive, head.settings(), *catalog_, dispatcher_->Now()));
   NoteHead();
@@ -108,7 +113,8 @@ void Rounds::StartShards(uint32_t count, const std::string& leader) {
                                    .time_of_day = [this] { return dispatcher_->Now(); },
                                    .on_news = parts_.wake,
                                    .term = head.term(),
-                                   .shard = shard};
+                                   .shard = shard,
+                                   .leases = *leases_};
     drivers_.push_back(std::make_unique<ShardDriver>(parts, std::move(opening), next_.settings));
   }
   merger_.emplace(count).SetCatalog(*catalog_);
@@ -119,6 +125,7 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   if (parts_.clock.Steady() >= next_rebalance_) {
     next_rebalance_ = parts_.clock.Steady() + kRebalancePeriod;
     dispatcher_->Rebalance();
+    FollowLeases();
     parts_.gather_clocks(dispatcher_->clocks());
   }
   const SpanId span = SpanOf(dispatcher_->Now()) - 1;
@@ -143,12 +150,23 @@ void Rounds::Step(const pb::StoredSettings& settings) {
 
 void Rounds::Adopt(const pb::StoredSettings& settings) {
   if (std::exchange(next_.settings, settings).catalog() != settings.catalog()) {
-    catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings.catalog()));
-    dispatcher_->SetCatalog(catalog_,
-                            ReadEarlierCatalogs(parts_.archive, settings, *catalog_, dispatcher_->Now()));
+    const auto listed = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings.catalog()));
+    dispatcher_->SetCatalog(listed,
+                            ReadEarlierCatalogs(parts_.archive, settings, *listed, dispatcher_->Now()));
+    leases_->SetCatalog(*listed);
+    catalog_ = leases_->catalog();
     merger_->SetCatalog(*catalog_);
   }
   if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
+}
+
+void Rounds::FollowLeases() {
+  leases_->Step();
+  std::shared_ptr<const Catalog> next = leases_->catalog();
+  const LeaseChanges changes = CompareLeases(*catalog_, *next);
+  if (changes.hosts.empty() && changes.services.empty()) return;
+  catalog_ = std::move(next);
+  merger_->FollowLeases(*catalog_, changes.hosts);
 }
 
 bool Rounds::RoundIsDue(SpanId span) const {
@@ -261,7 +279,9 @@ void Rounds::Publish() {
   const bool has_map = next_.changes.has_value();
   next_.time = dispatcher_->Now();
   next_.exempt_addresses = parts_.board.AddressesToKeep(*catalog_, next_.settings.settings().policy());
+  if (has_map) next_.leases = lease_layers_.Store(*leases_, next_.lease_blobs);
   publisher_.Publish(next_);
+  next_.lease_blobs.clear();
   next_.packs.Clear();
   next_.changes.reset();
   unpublished_since_.reset();

@@ -16,6 +16,7 @@
 #include "roles/controller/leader/plan_merger.h"
 #include "roles/controller/leader/publisher.h"
 #include "roles/controller/leader/shard_driver.h"
+#include "roles/controller/sources/lease_layers.h"
 
 namespace ripplemap::controller {
 
@@ -57,6 +58,7 @@ class Rounds {
   void Step(const pb::StoredSettings& settings);
 
   Dispatcher& dispatcher() { return *dispatcher_; }
+  LeaseDesk& leases() { return *leases_; }
   Progress progress() const;
   Micros last_renewed_at() const { return publisher_.last_renewed_at(); }
   // By shard.
@@ -75,6 +77,7 @@ class Rounds {
 
   void StartShards(uint32_t count, const std::string& leader);
   void Adopt(const pb::StoredSettings& settings);
+  void FollowLeases();
   void DealOut(std::span<pb::DividedReport> reports);
   bool RoundIsDue(SpanId span) const;
   void PostPlans(std::span<const ShardDriver::Status> shards);
@@ -92,6 +95,8 @@ class Rounds {
   Micros published_at_ = 0;
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<Dispatcher> dispatcher_;
+  std::unique_ptr<LeaseDesk> leases_;
+  LeaseLayers lease_layers_;
   std::deque<Batch> batches_;  // that some shard has yet to save
   size_t backlog_bytes_ = 0;
   uint64_t last_batch_ = 0;

@@ -123,6 +123,10 @@ pb::ShardRequest ShardDriver::MakeRequest(Grant& grant) {
   }
   if (std::exchange(grant.revision, settings_.settings().revision()) != settings_.settings().revision())
     *request.mutable_settings() = settings_;
+  if (auto leases = round_wanted_ || !grant.opened ? parts_.leases.Since(grant.lease_serial) : std::nullopt) {
+    grant.lease_serial = leases->serial();
+    *request.mutable_leases() = *std::move(leases);
+  }
   if (!std::exchange(grant.opened, true)) {
     *request.mutable_opening() = opening_;
     request.set_round_at_us(now);

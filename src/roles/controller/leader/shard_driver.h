@@ -14,6 +14,7 @@
 #include "plumbing/tasks/repeater.h"
 #include "roles/controller/leader/shard_placement.h"
 #include "roles/controller/shard/shard_link.h"
+#include "roles/controller/sources/lease_desk.h"
 
 namespace ripplemap::controller {
 
@@ -38,6 +39,7 @@ class ShardDriver {
     std::function<void()> on_news;
     uint64_t term = 0;
     uint32_t shard = 0;
+    const LeaseDesk& leases;
   };
   struct Saved {
     pb::ShardRelease release;
@@ -76,6 +78,7 @@ class ShardDriver {
   struct Grant {
     std::string controller;
     uint64_t number = 0;
+    uint64_t lease_serial = 0;
     bool opened = false;
     uint64_t last_batch = 0;
     std::optional<uint64_t> revision;  // of the settings that it has

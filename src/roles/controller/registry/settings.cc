@@ -72,7 +72,9 @@ void SetBudget(const std::string& service, uint32_t ppm, const Catalog& catalog,
           service);
     }
   }
-  if (ppm == kFullBudgetPpm) {
+  // A source may have a service only watched, until the policy names it.
+  const ServiceId id = catalog.FindService(service);
+  if (ppm == kFullBudgetPpm && (id == kNoService || !catalog.service(id).leased())) {
     policy.mutable_budget_ppm()->erase(service);
   } else {
     (*policy.mutable_budget_ppm())[service] = ppm;

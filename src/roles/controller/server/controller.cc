@@ -13,8 +13,10 @@ constexpr Micros kKeeperPause = 250 * kMillisecond;
 constexpr Micros kLeaderTimeout = 2 * kSecond;
 constexpr const char* kSettingsInDoubt = "too few controllers can confirm the last change of the settings";
 
-LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink> own) {
+LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink> own,
+                      SettingsEditor& editor) {
   LeaderParts leader = parts.leader;
+  leader.amend_catalog = [&editor](const auto& edit) { editor.Amend(edit); };
   for (const auto& [name, channel] : parts.peers) leader.links[name] = RemoteShards(channel);
   leader.links[parts.name] = std::move(own);
   return leader;
@@ -60,7 +62,7 @@ Controller::Controller(Parts parts)
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
       shards_(std::make_shared<LocalShards>(archive_, parts_.leader.clock, parts_.leader.metrics,
                                             parts_.own_traffic)),
-      elector_(parts_.name, WithLinks(parts_, shards_)),
+      elector_(parts_.name, WithLinks(parts_, shards_, editor_)),
       keeper_thread_(kKeeperPause, [this](const std::stop_token&) { KeepReplica(); }) {
   elector_.ages().Note(NewestSettings(parts_.replica.Describe()));
 }

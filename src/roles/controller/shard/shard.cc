@@ -50,6 +50,8 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
       std::async(std::launch::async, [&archive, part = saved_.map()] { return MapWriter(archive, part); });
   saved_.set_state_catalog(from.empty() ? first.settings().catalog() : from[0].state_catalog());
   catalog_ = catalogs_.Get(saved_.state_catalog());
+  leases_.SetCatalog(*catalog_);
+  if (first.has_leases()) leases_.Apply(first.leases());
   std::vector<std::string> states;
   for (const pb::SavedShard& shard : from)
     std::ranges::move(ReadState(archive_, shard), std::back_inserter(states));
@@ -61,13 +63,17 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
 void Shard::StartMapper(const std::vector<std::string>& states) {
   auto& secret = options_.pulse_secret.emplace();
   if (getentropy(secret.data(), sizeof secret) != 0) throw Error("the kernel gave no secret for the pulses");
-  mapper_ = std::make_unique<Mapper>(catalog_, options_);
+  mapper_ = std::make_unique<Mapper>(leases_.catalog(), options_);
   if (!states.empty()) mapper_->Restore(std::vector<std::string_view>(states.begin(), states.end()));
 }
 
 pb::ShardReply Shard::Step(const pb::ShardRequest& request) {
   pb::ShardReply reply;
   if (request.has_settings()) Adopt(request.settings());
+  if (request.has_leases() && !request.has_opening()) {
+    leases_.Apply(request.leases());
+    mapper_->SetCatalog(leases_.catalog());
+  }
   if (!request.batches().empty()) Absorb(request.batches());
   if (request.has_round_at_us()) RunRound(request.round_at_us(), reply);
   if (request.save()) *reply.mutable_release() = Save(request.checkpoint());
@@ -79,7 +85,8 @@ void Shard::Adopt(const pb::StoredSettings& settings) {
   if (settings.catalog() != saved_.state_catalog()) {
     catalog_ = catalogs_.Get(settings.catalog());
     saved_.set_state_catalog(settings.catalog());
-    mapper_->SetCatalog(catalog_);
+    leases_.SetCatalog(*catalog_);
+    mapper_->SetCatalog(leases_.catalog());
     saved_.clear_state();  // which was saved under the last catalog
   }
   if (settings.settings().false_rate() != options_.false_rate) {

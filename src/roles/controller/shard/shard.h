@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/catalog/lease_book.h"
 #include "engine/mapper/mapper.h"
 #include "plumbing/metrics/metrics.h"
 #include "proto/leader.pb.h"
@@ -40,7 +41,8 @@ class Shard {
   Metrics& metrics_;
   const OwnTraffic& own_traffic_;
   MapperOptions options_;
-  std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<const Catalog> catalog_;  // without the leases
+  LeaseBook leases_;
   std::unique_ptr<Mapper> mapper_;
   pb::SavedShard saved_;  // but with the catalog now in use
   MapWriter writer_;

@@ -81,6 +81,27 @@ RIPPLE_INLINE void DescribeLineage(const struct task_struct* process, struct Pro
   }
 }
 
+RIPPLE_INLINE void NameCgroups(const struct cgroup* cgroup, char (*names)[kNameBytes]) {
+  for (int i = 0; i < kCgroupDepth; ++i) {
+    bpf_probe_read_kernel_str(names[i], kNameBytes, BPF_CORE_READ(cgroup, kn, name));
+    cgroup = BPF_CORE_READ(cgroup, self.parent, cgroup);
+  }
+}
+
+enum cgroup_subsys_id { memory_cgrp_id };
+struct css_set___controllers {
+  struct cgroup_subsys_state* subsys[1];
+} __attribute__((preserve_access_index));
+
+RIPPLE_INLINE const struct cgroup* MemoryCgroupOf(const struct task_struct* process) {
+  if (!bpf_core_enum_value_exists(enum cgroup_subsys_id, memory_cgrp_id)) return 0;
+  const struct css_set___controllers* set = (const void*)BPF_CORE_READ(process, cgroups);
+  const struct cgroup_subsys_state* state = 0;
+  const uint64_t offset = bpf_core_enum_value(enum cgroup_subsys_id, memory_cgrp_id) * sizeof(void*);
+  bpf_probe_read_kernel(&state, sizeof(void*), (const char*)&set->subsys + offset);
+  return BPF_CORE_READ(state, cgroup);
+}
+
 RIPPLE_INLINE uint32_t Seconds(void) { return bpf_ktime_get_coarse_ns() / 1000000000; }
 
 // Returns the sender's ID, which is `owner` unless that is 0. A new sender gets none if the ring is full.
@@ -93,11 +114,8 @@ RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender, uint32_t owner,
   sighting->owner = owner;
   sighting->sender = *sender;
   DescribeLineage(process, sighting->lineage);
-  const struct cgroup* cgroup = BPF_CORE_READ(process, cgroups, dfl_cgrp);
-  for (int i = 0; i < kCgroupDepth; ++i) {
-    bpf_probe_read_kernel_str(sighting->cgroups[i], kNameBytes, BPF_CORE_READ(cgroup, kn, name));
-    cgroup = BPF_CORE_READ(cgroup, self.parent, cgroup);
-  }
+  NameCgroups(BPF_CORE_READ(process, cgroups, dfl_cgrp), sighting->cgroups);
+  NameCgroups(MemoryCgroupOf(process), sighting->memory_cgroups);
   BPF_CORE_READ_STR_INTO(&sighting->hostname, process, nsproxy, uts_ns, name.nodename);
   const uint64_t arguments = BPF_CORE_READ(process, mm, arg_start);
   uint64_t bytes = BPF_CORE_READ(process, mm, arg_end) - arguments;

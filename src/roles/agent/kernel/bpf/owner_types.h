@@ -91,6 +91,8 @@ struct Sighting {
   struct Sender sender;
   struct ProcessFacts lineage[kLineageLength];  // the sender, its parent, and so on; then zeros
   char cgroups[kCgroupDepth][kNameBytes];       // its cgroup's name, that one's parent's, and so on
+  char memory_cgroups[kCgroupDepth]
+                     [kNameBytes];  // the same for that controller, which has a pod with cgroup v1 too
   char hostname[kNameBytes];
   char arguments[kArgumentBytes];
   uint32_t argument_bytes;
