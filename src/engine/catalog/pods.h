@@ -12,6 +12,12 @@ inline bool RunsInPods(const Catalog& catalog, ServiceId id) {
   return workload != nullptr && workload->has_kubernetes();
 }
 
+// Whether nothing but its ports tells its processes. The agent then checks it as it does a listed service.
+inline bool IsKnownByPorts(const pb::WorkloadInstance& lease) {
+  return lease.pod_uid().empty() && lease.unit().empty() && lease.container().empty() &&
+         lease.command().empty();
+}
+
 // Whether the address is one that pods take in turn, so that it means nothing at another time.
 inline bool IsPodAddress(const Catalog& catalog, const Address& address, HostId seen_on) {
   if (!catalog.leases() || catalog.listed().FindHost(address, seen_on) != kNoHost) return false;

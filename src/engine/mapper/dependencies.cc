@@ -74,7 +74,7 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
   }
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
   const auto trusts = [&](ServiceId id, SpanId span) {
-    return sources.identities.Trusts(id, SpanStart(span + 1));
+    return sources.identities.Trusts(id, SpanStart(span + 1)) && sources.catalog.WhyUnvouched(id).empty();
   };
   while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
     Bet(*std::move(span));

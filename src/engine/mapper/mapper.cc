@@ -72,6 +72,7 @@ struct Mapper::State {
   void FollowLeases(std::shared_ptr<const Catalog> next) {
     const LeaseChanges changes = CompareLeases(*catalog, *next);
     stays.FollowLeases(*catalog, *next, changes.services, inventory);
+    if (!changes.services.empty()) dependencies.FollowCatalog(*catalog, *next, last_round.value_or(0));
     catalog = std::move(next);
     heirs.emplace(catalog);
     identities.ForgetLeftHosts(*catalog);

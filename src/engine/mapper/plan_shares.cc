@@ -4,6 +4,7 @@
 
 #include "engine/budget/budget.h"
 #include "engine/catalog/plan_sockets.h"
+#include "engine/catalog/pods.h"
 #include "engine/span/message.h"
 
 namespace ripplemap {
@@ -37,6 +38,9 @@ void AddLeases(const Catalog& catalog, HostId host, pb::InstancePlan& instance) 
   for (const auto& lease : catalog.InstancesOn(host)) {
     if (lease->service == instance.service() && lease->term.open()) *instance.add_leases() = lease->data;
   }
+  if (std::ranges::none_of(instance.leases(), IsKnownByPorts)) return;
+  instance.clear_leases();
+  AddSockets(catalog, catalog.InstanceSockets(instance.service(), host), *instance.mutable_listeners());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "formats/records/program.h"
 
 #include <absl/strings/ascii.h>
+#include "engine/catalog/pods.h"
 
 namespace ripplemap {
 namespace {
@@ -32,6 +33,15 @@ bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
 
 bool IsInstance(const pb::WorkloadInstance& lease, const OwnerRecord& owner) {
   if (!lease.pod_uid().empty() || !owner.pod.empty()) return lease.pod_uid() == owner.pod;
+  if (IsKnownByPorts(lease)) {
+    const auto is_port = [](const ListenerRecord& socket, const pb::WorkloadPort& port) {
+      return socket.port == port.port() && socket.udp == port.udp();
+    };
+    const auto has = [&](const std::vector<ListenerRecord>& sockets) {
+      return std::ranges::find_first_of(sockets, lease.host_ports(), is_port) != sockets.end();
+    };
+    return has(owner.listeners) && !has(owner.learned) && !has(owner.taken);
+  }
   pb::Catalog::Program program;
   program.set_unit(lease.unit());
   program.set_container(lease.container());

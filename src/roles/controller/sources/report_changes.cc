@@ -4,6 +4,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include "engine/catalog/pods.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -40,7 +41,7 @@ std::string FlawOf(const pb::Workload& workload) {
 std::string FlawOf(const pb::WorkloadInstance& instance) {
   if (instance.id().empty() || instance.workload().empty() || instance.host().empty())
     return "it lacks its ID, its workload or its host";
-  if ((instance.pod_uid() + instance.unit() + instance.container() + instance.command()).empty())
+  if (IsKnownByPorts(instance) && instance.host_ports().empty())
     return "nothing says which processes are its own";
   if (!std::ranges::all_of(instance.host_ports(), IsPort, &pb::WorkloadPort::port))
     return "a port is out of range";

@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "engine/catalog/test_leases.h"
+#include "formats/records/owner_table.h"
+#include "formats/records/resolve.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+enum : HostId { kN1, kN2 };
+enum : ServiceId { kWeb, kOrders, kBilling, kJob };
+
+const Address kReused = Address::Parse("10.244.2.5").value();
+
+// One channel to the reused address for each owner.
+HostSpan Resolved(HostId host, int second, const std::vector<OwnerRecord>& owners) {
+  Batch batch{.header = {.sensor = Sensor::kOwners},
+              .owners = DecodeOwners(EncodeOwners(owners), owners.size())};
+  for (uint32_t owner = 1; owner <= owners.size(); ++owner) {
+    batch.channels.push_back({.client = Address::Parse("10.244.1.77").value(),
+                              .server = kReused,
+                              .server_port = 8080,
+                              .inbound = host == kN2,
+                              .owner = owner,
+                              .request_count = 1,
+                              .requests = {Message()}});
+  }
+  const Catalog catalog = Catalog(PodCatalog()).During(second * kSecond, second * kSecond + kSpanLength);
+  return ResolveHostSpan(catalog, host, SpanOf(second * kSecond), {&batch, 1});
+}
+
+TEST(Pods, AServicesContainersAndReplicasAreOneOwner) {
+  const HostSpan span = Resolved(
+      kN1, 500,
+      {{.command = "app", .pod = "w1"}, {.command = "envoy", .pod = "w1"}, {.command = "app", .pod = "w2"}});
+  ASSERT_EQ(span.channels.size(), 1U);
+  EXPECT_EQ(span.channels[0].service, kOrders);
+  EXPECT_EQ(span.channels[0].requests.size(), 3U);
+  EXPECT_THAT(span.owners[span.channels[0].owner].services, ElementsAre(kWeb));
+}
+
+TEST(Pods, OneThatEndedBeforeItShowedAnAddressIsNamed) {
+  const HostSpan span = Resolved(kN1, 500, {{.command = "wget", .pod = "j"}});
+  EXPECT_THAT(span.owners[span.channels.at(0).owner].services, ElementsAre(kJob));
+}
+
+TEST(Pods, WhileAnAddressChangesHandsOnlyItsOwnHostNamesIt) {
+  const HostSpan client = Resolved(kN1, 1000, {{.pod = "w1"}});
+  EXPECT_THAT(client.channels, IsEmpty());
+  EXPECT_THAT(client.other, IsEmpty());
+  const HostSpan server = Resolved(kN2, 1000, {{.listeners = {{kReused, 8080}}, .pod = "b"}});
+  EXPECT_EQ(server.channels.at(0).service, kBilling);
+  EXPECT_EQ(server.channels.at(0).peers.at(0).host, kN1);
+}
+
+TEST(Pods, OneWithAnotherUidIsAStrangerAtALeasedAddress) {
+  const HostSpan span =
+      Resolved(kN2, 1500, {{.container = "billing", .listeners = {{kReused, 8080}}, .pod = "x"}});
+  EXPECT_THAT(span.owners[span.channels.at(0).owner].services, IsEmpty());
+  EXPECT_THAT(span.doubts, ElementsAre(IdentityDoubt{IdentityDoubt::Kind::kStranger, kBilling, "billing"}));
+}
+
+TEST(Pods, ACallIsInDoubtOnceItsCalleesSourceIs) {
+  EXPECT_EQ(Resolved(kN1, 1995, {{.pod = "w1"}}).channels.at(0).uses.at(0).doubt, Doubt::kConfirmed);
+  EXPECT_EQ(Resolved(kN1, 2000, {{.pod = "w1"}}).channels.at(0).uses.at(0).doubt, Doubt::kName);
+}
+
+}  // namespace
+}  // namespace ripplemap
