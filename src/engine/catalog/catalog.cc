@@ -143,7 +143,8 @@ Catalog::Server Catalog::FindServer(HostId caller, const Destination& to) const 
     if (node_port != nullptr && node_port->source == leases_->SourceOf(on))
       return {.service = node_port->service};
   }
-  return {.host = on, .service = FindService(on, to)};
+  return {.host = on,
+          .service = listed.host == kNoHost ? FindLessee(to.address, caller) : FindService(on, to)};
 }
 
 uint16_t Catalog::TargetPort(ServiceId id, const Destination& to) const {
