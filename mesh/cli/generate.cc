@@ -52,6 +52,10 @@ void AddGenerateCommand(CLI::App& app) {
                    "Share of edges that appear, vanish or pass to a neighbour")
       ->check(NumberRange(0.0, 0.5));
   command
+      ->add_option("--replace", options->churn.replaced_a_minute,
+                   "Share of the instances that move to another host each minute")
+      ->check(NumberRange(0.0, 1.0));
+  command
       ->add_option("--churn-seconds", options->churn.within_s,
                    "Time by which all those changes have happened")
       ->check(NumberRange(1.0, 1e9));

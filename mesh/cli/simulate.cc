@@ -11,7 +11,6 @@
 #include "mesh/baselines/methods.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/cli/sensor_option.h"
-#include "mesh/model/mesh_catalog.h"
 #include "mesh/sim/loop/simulation.h"
 #include "mesh/sim/method/engine_method.h"
 #include "mesh/sim/report/reporter.h"
@@ -40,10 +39,9 @@ std::unique_ptr<Method> MakeMethod(const Mesh& mesh, const Arguments& arguments)
   if (arguments.method != "ripplemap") {
     return baselines::MakeBaselineMethod(arguments.method, mesh, arguments.baseline);
   }
-  auto catalog = std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh));
   ripplemap::MapperOptions options = arguments.mapper;
   if (!arguments.no_pulses) options.pulse_secret = {arguments.traffic.seed, 0};
-  return std::make_unique<EngineMethod>(catalog, options);
+  return std::make_unique<EngineMethod>(MeshSource(mesh), options);
 }
 
 void RunSimulation(const Arguments& arguments) {

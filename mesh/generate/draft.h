@@ -59,6 +59,9 @@ void ChooseConnections(double pooled_share, Mesh& mesh, Dice& dice);
 // Makes some calls appear, vanish or pass to a neighbour.
 void AddChurn(const ChurnOptions& options, Draft& draft, Dice& dice);
 
+// Replaces instances at an even pace, each with one on another host.
+void AddReplacements(const ChurnOptions& options, Mesh& mesh, Dice& dice);
+
 // Limits some services' workers, to enough for stable queues when every burst is on and every call exists.
 void LimitWorkers(Mesh& mesh, Dice& dice);
 

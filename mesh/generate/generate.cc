@@ -48,6 +48,7 @@ Mesh GenerateMesh(const GenerateOptions& options) {
   AddChurn(options.churn, draft, dice);
   ScaleTo(options.rate, mesh);
   LimitWorkers(mesh, dice);
+  AddReplacements(options.churn, mesh, dice);
   return std::move(mesh);
 }
 

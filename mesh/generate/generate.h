@@ -17,6 +17,7 @@ struct ClockOptions {
 struct ChurnOptions {
   double share = 0;  // of edges that appear, vanish or pass to a neighbour
   double within_s = 3600;
+  double replaced_a_minute = 0;  // as a share of all instances
 };
 
 struct GenerateOptions {

@@ -83,6 +83,13 @@ struct Endpoint {
   std::vector<Step> steps;
 };
 
+// The instance on one host ends, and a new one starts on another.
+struct Move {
+  uint32_t from = 0;
+  uint32_t to = 0;
+  double at_s = 0;
+};
+
 struct Service {
   std::string name;
   uint16_t port = 0;
@@ -93,6 +100,7 @@ struct Service {
   std::string process;  // empty for its own name: see ProcessName()
   bool multiplex = false;
   uint32_t handshake_turns = 0;
+  std::vector<Move> moves;  // in the order of their times
 };
 
 struct Client {

@@ -18,6 +18,7 @@ using ripplemap::Error;
 constexpr double kLargestDriftPpm = 1e5;
 constexpr double kLargestSigma = 10;
 constexpr uint32_t kMostHandshakeTurns = 16;
+constexpr double kLatestMoveS = 1e9;
 
 // The positions of one kind of named thing.
 class Names {
@@ -150,7 +151,7 @@ class MeshReader {
   // Reads all but the steps, which may name services further on.
   void DeclareService(const Field& field) {
     field.AllowOnly({"name", "port", "hosts", "prefer_local_site", "workers", "process", "multiplex",
-                     "handshake_turns", "endpoints"});
+                     "handshake_turns", "moves", "endpoints"});
     Service service{.name = services_.Add(field.Get("name")), .hosts = ReadHostList(field.Get("hosts"))};
     if (service.name.find('/') != std::string::npos) field.Get("name").Fail("must not contain \"/\"");
     const Field port = field.Get("port");
@@ -166,8 +167,24 @@ class MeshReader {
     if (auto f = field.Find("process")) service.process = f->Text();
     if (auto f = field.Find("multiplex")) service.multiplex = f->Bool();
     if (auto f = field.Find("handshake_turns")) service.handshake_turns = f->Whole(0, kMostHandshakeTurns);
+    for (const Field& move : field.ItemsOf("moves")) service.moves.push_back(ReadMove(move, service));
     for (const auto& member : field.Get("endpoints").Members()) service.endpoints.push_back({member.first});
     mesh_.services.push_back(std::move(service));
+  }
+
+  Move ReadMove(const Field& field, const Service& service) const {
+    field.AllowOnly({"from", "to", "at_s"});
+    const Move move{
+        hosts_.Find(field.Get("from")), hosts_.Find(field.Get("to")),
+        field.Get("at_s").Number(service.moves.empty() ? 0 : service.moves.back().at_s, kLatestMoveS)};
+    const std::vector<Stay> stays = StaysOf(service);
+    const auto left = std::ranges::find(stays, move.from, &Stay::host);
+    if (left == stays.end() || left->until_s <= move.at_s)
+      field.Get("from").Fail("the service has no instance there by then");
+    if (std::ranges::count(stays, move.to, &Stay::host) > 0 ||
+        mesh_.hosts[move.to].site != mesh_.hosts[move.from].site)
+      field.Get("to").Fail("must be a host of the same site that the service has never had");
+    return move;
   }
 
   void ReadEndpoints(const Field& field, Service& service) const {

@@ -120,6 +120,12 @@ class MeshWriter {
     return {{"work", time}};
   }
 
+  Json ToJson(const Move& move) const {
+    return {{"from", mesh_.hosts[move.from].name},
+            {"to", mesh_.hosts[move.to].name},
+            {"at_s", Number(move.at_s)}};
+  }
+
   Json ToJson(const Service& service) const {
     Json json = {{"name", service.name}, {"port", service.port}, {"hosts", HostNames(service.hosts)}};
     if (!service.prefer_local_site) json["prefer_local_site"] = false;
@@ -127,6 +133,7 @@ class MeshWriter {
     if (!service.process.empty()) json["process"] = service.process;
     if (service.multiplex) json["multiplex"] = true;
     SetUnless(0, json, "handshake_turns", service.handshake_turns);
+    if (!service.moves.empty()) json["moves"] = ToJson(service.moves);
     json["endpoints"] = Json::object();
     for (const Endpoint& endpoint : service.endpoints)
       json["endpoints"][endpoint.name] = ToJson(endpoint.steps);

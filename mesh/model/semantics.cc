@@ -57,6 +57,21 @@ std::optional<ripplemap::Sensor> ParseSensor(std::string_view name) {
   return static_cast<ripplemap::Sensor>(found - kSensorNames.begin());
 }
 
+std::vector<Stay> StaysOf(const Service& service) {
+  std::vector<Stay> stays;
+  stays.reserve(service.hosts.size() + service.moves.size());
+  for (const uint32_t host : service.hosts) stays.push_back({host});
+  for (const Move& move : service.moves) {
+    std::ranges::find(stays, move.from, &Stay::host)->until_s = move.at_s;
+    stays.push_back({move.to, move.at_s});
+  }
+  return stays;
+}
+
+bool HasMoves(const Mesh& mesh) {
+  return std::ranges::any_of(mesh.services, [](const Service& service) { return !service.moves.empty(); });
+}
+
 double MeanGain(const Signal& signal) {
   const auto* bursts = std::get_if<Signal::Bursts>(&signal.shape);
   if (bursts == nullptr) return 1;

@@ -28,6 +28,16 @@ ripplemap::Micros RecordTime(const Host& host, ripplemap::Micros epoch, ripplema
 // The hosts of the instances among which a caller in `site` picks, each with equal chance. Never empty.
 std::vector<uint32_t> EligibleHosts(const Mesh& mesh, const Service& callee, uint32_t site);
 
+// When a service has an instance on a host.
+struct Stay {
+  uint32_t host = 0;
+  double from_s = 0;
+  double until_s = std::numeric_limits<double>::infinity();
+};
+// Those on its first hosts, and then one for each move.
+std::vector<Stay> StaysOf(const Service& service);
+bool HasMoves(const Mesh& mesh);
+
 // Services and clients that have the same one on a host run in one process there.
 template <typename ServiceOrClient>
 const std::string& ProcessName(const ServiceOrClient& program) {

@@ -2,6 +2,7 @@
 
 #include "mesh/deploy/record_audit.h"
 #include "mesh/lab/sandbox.h"
+#include "mesh/model/semantics.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
@@ -58,6 +59,7 @@ LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare&
                   .request_logs = options.request_logs,
                   .udp_services = options.udp_services},
       cluster_(fs::absolute(out) / "cluster") {
+  if (HasMoves(deployment_.mesh)) throw ripplemap::Error("a mesh with `moves` can only be simulated");
   BuildNetwork();
   InitCluster(deployment_, cluster_);
   cluster_remover_.reset(&cluster_);

@@ -3,8 +3,10 @@
 #include "cli/cluster_option.h"
 #include "cli/question.h"
 #include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/clock.h"
 #include "questions/client/control_client.h"
 #include "questions/query/unknowns.h"
+#include "questions/traffic/catalog_history.h"
 #include "questions/traffic/discover.h"
 
 namespace ripplemap {
@@ -23,6 +25,12 @@ struct Options {
 void Print(const pb::Catalog& catalog, const std::string& format) {
   using enum CatalogFormat;
   std::cout << FormatCatalog(catalog, format == "yaml" ? kYaml : format == "json" ? kJson : kCsv);
+  const auto adopted = std::ranges::count_if(catalog.services(), [](const auto& service) {
+    return !service.retired() && !service.source().empty();
+  });
+  if (adopted > 0)
+    std::cerr << fmt::format("This leaves out {} from Kubernetes or the agents. `ripplemap map` has all.\n",
+                             query::Count(adopted, "service"));
 }
 
 std::string Size(const pb::Catalog& catalog) {
@@ -90,7 +98,7 @@ void Discover(const Options& options) {
   if (!options.file.empty()) {
     known = LoadCatalogFile(options.file);
   } else if (options.traffic.flows.empty()) {
-    known = ConnectToCluster(options.config)->GetCatalog();
+    known = traffic::CatalogHistory(*ConnectToCluster(options.config), SystemClock().Now()).newest().data();
   }
   const traffic::Traffic traffic = options.traffic.Read(options.config, Catalog(known));
   const pb::Catalog draft = traffic::DiscoverCatalog(traffic, known);

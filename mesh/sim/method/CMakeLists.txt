@@ -1,1 +1,1 @@
-ripple_library(sim_method DEPS engine_analyzer engine_mapper)
+ripple_library(sim_method DEPS engine_analyzer engine_mapper mesh_model)

@@ -6,6 +6,7 @@
 
 #include "engine/analyzer/host_analyzer.h"
 #include "engine/mapper/mapper.h"
+#include "mesh/sim/method/mesh_source.h"
 #include "mesh/sim/method/method.h"
 #include "plumbing/base/error.h"
 
@@ -20,6 +21,10 @@ class EngineMethod final : public Method {
         hosts_(catalog->host_count()),
         reports_(hosts_.size()),
         mapper_(std::move(catalog), options) {}
+  EngineMethod(MeshSource source, const ripplemap::MapperOptions& options)
+      : EngineMethod(source.At(kSimulationEpoch), options) {
+    source_ = std::move(source);
+  }
 
   void Analyze(ripplemap::HostSpan span) override {
     const ripplemap::HostId id = span.host;
@@ -31,7 +36,9 @@ class EngineMethod final : public Method {
     for (const ripplemap::Absorption& outcome : mapper_.AbsorbAll(reports_)) {
       if (!outcome.flaw.empty()) throw ripplemap::Error("{}", outcome.flaw);
     }
+    if (source_) mapper_.SetCatalog(catalog_ = source_->At(now));
     ripplemap::RoundResult result = mapper_.Round(now);
+    if (source_ && result.map) *result.map->mutable_catalog() = source_->Published();
     for (ripplemap::pb::Briefing& briefing : result.briefings)
       hosts_.at(briefing.host()).briefing.Swap(&briefing);
     result.briefings.clear();
@@ -50,6 +57,7 @@ class EngineMethod final : public Method {
   };
 
   std::shared_ptr<const ripplemap::Catalog> catalog_;
+  std::optional<MeshSource> source_;
   bool pulses_;
   std::vector<HostState> hosts_;
   std::vector<ripplemap::pb::HostReport> reports_;

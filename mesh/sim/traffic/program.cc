@@ -50,6 +50,7 @@ Program::Program(const Mesh& mesh) : site_count_(mesh.sites.size()) {
     }
     AddRoutes(ProcessName(client), first_call);
   }
+  for (CallSite& site : calls_) site.callee_moves = !mesh.services[site.service].moves.empty();
   ops_.emplace_back();  // so that even a finished task has a next op to prefetch
 }
 
@@ -63,15 +64,21 @@ void Program::AddLinks(const Mesh& mesh) {
 
 void Program::AddInstances(const Mesh& mesh, ServiceId id) {
   const Service& service = mesh.services[id];
-  const Range all{Size(processes_), Size(service.hosts)};
+  const Range all{Size(processes_), Size(service.hosts) + Size(service.moves)};
   for (uint32_t site = 0; site < site_count_; ++site) {
     Range local{.first = Size(processes_)};
-    for (const uint32_t host : service.hosts) {
+    for (const auto& [host, from_s, until_s] : StaysOf(service)) {
       if (mesh.hosts[host].site != site) continue;
-      processes_.push_back({host, id, site, service.workers.value_or(0)});
+      processes_.push_back({.host = host,
+                            .service = id,
+                            .site = site,
+                            .workers = service.workers.value_or(0),
+                            .from = FromSeconds(from_s),
+                            .until = FromSeconds(until_s)});
       ++local.count;
     }
-    targets_.push_back(EligibleHosts(mesh, service, site).size() == local.count ? local : all);
+    const auto is_local = [&](uint32_t host) { return mesh.hosts[host].site == site; };
+    targets_.push_back(std::ranges::all_of(EligibleHosts(mesh, service, site), is_local) ? local : all);
   }
 }
 

@@ -39,6 +39,7 @@ struct alignas(64) CallSite {
   uint32_t route = 0;  // among those of the calling process
   uint32_t count = 1;
   bool wait = true;
+  bool callee_moves = false;
   ripplemap::ServiceId caller = ripplemap::kNoService;  // kNoService in a client's steps
 };
 
@@ -49,6 +50,10 @@ struct Process {
   uint32_t site = 0;
   uint32_t workers = 0;  // 0 if unlimited
   RouteId first_route = 0;
+  Nanos from = 0;  // it is given calls only in this time
+  Nanos until = kNever;
+
+  bool RunsAt(Nanos time) const { return from <= time && (time < until || until == kNever); }
 };
 
 // A process has one for each service that its steps call.

@@ -48,7 +48,9 @@ void Region::Start(Task* call, Nanos now) {
 void Region::Aim(Task* call) {
   const CallSite& site = program_.calls()[call->origin];
   const Choice& choice = links_.Of(call->route);
-  const uint32_t pick = call->random.Below(choice.count);
+  uint32_t pick = call->random.Below(choice.count);
+  while (site.callee_moves && !process(choice.first_server + pick).RunsAt(call->time))
+    pick = call->random.Below(choice.count);
   call->link = choice.first_link + pick;
   call->process = choice.first_server + pick;
   call->op = site.entry;

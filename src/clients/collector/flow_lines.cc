@@ -36,6 +36,7 @@ void AddOwner(const Batch& batch, uint32_t number, Json& line) {
   if (number == 0) return;
   const OwnerRecord& owner = batch.owners.at(number - 1);
   line["owner"] = {{"unit", owner.unit}, {"container", owner.container}, {"command", owner.command}};
+  if (!owner.pod.empty()) line["owner"]["pod"] = owner.pod;
   std::set<uint16_t> ports;
   for (const ListenerRecord& listener : owner.listeners) ports.insert(listener.port);
   if (!ports.empty()) line["owner"]["ports"] = ports;
@@ -68,6 +69,12 @@ class LineWriter {
     if (parties.client != kNoHost) line["src_host"] = catalog->host(parties.client).name();
     if (parties.server != kNoHost) line["dst_host"] = catalog->host(parties.server).name();
     if (parties.service != kNoService) line["service"] = catalog->service(parties.service).name();
+    if (catalog != nullptr && catalog->leases()) {
+      const ServiceId caller = catalog->FindLessee(ends.client, reporter_);
+      if (caller != kNoService) line["src_service"] = catalog->service(caller).name();
+      if (!catalog->WhyUnvouched(parties.service).empty() || !catalog->WhyUnvouched(caller).empty())
+        line["unvouched"] = true;
+    }
     line["source"] = NameOf(header_.source, kSources);
     line["span"] = header_.piece.span;
     line["boot"] = fmt::format("{:016x}", header_.piece.boot);

@@ -103,6 +103,20 @@ std::map<std::string, std::set<std::string>> FactsOf(pb::Catalog data) {
   return facts;
 }
 
+// A file that listed what a source gave would take it over. It must list its own services' hosts, though.
+pb::Catalog WithoutSources(pb::Catalog catalog) {
+  catalog.clear_leases();
+  std::set<std::string> needed;
+  for (pb::Catalog::Service& service : *catalog.mutable_services()) {
+    if (!service.source().empty()) service.set_retired(true);
+    if (!service.retired()) needed.insert(service.hosts().begin(), service.hosts().end());
+  }
+  for (pb::Catalog::Host& host : *catalog.mutable_hosts()) {
+    if (!host.source().empty() && !needed.contains(host.name())) host.set_retired(true);
+  }
+  return catalog;
+}
+
 // A sheet's rows can't say everything that the other formats can.
 std::string WriteSheetExactly(const pb::Catalog& catalog) {
   std::string text = catalog_file::WriteSheet(catalog);
@@ -138,9 +152,10 @@ pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format) {
 
 std::string FormatCatalog(const pb::Catalog& catalog, CatalogFormat format) {
   using namespace catalog_file;
-  if (format == CatalogFormat::kCsv) return WriteSheetExactly(catalog);
-  return format == CatalogFormat::kJson ? EscapeOddLetters(WriteTree(catalog).dump(2)) + "\n"
-                                        : EmitYaml(WriteTree(catalog));
+  const pb::Catalog own = WithoutSources(catalog);
+  if (format == CatalogFormat::kCsv) return WriteSheetExactly(own);
+  return format == CatalogFormat::kJson ? EscapeOddLetters(WriteTree(own).dump(2)) + "\n"
+                                        : EmitYaml(WriteTree(own));
 }
 
 }  // namespace ripplemap

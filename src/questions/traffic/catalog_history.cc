@@ -3,24 +3,13 @@
 #include <google/protobuf/util/time_util.h>
 
 #include "engine/catalog/version.h"
+#include "questions/traffic/lease_history.h"
 
 namespace ripplemap::traffic {
 namespace {
 
 Micros MicrosOf(const google::protobuf::Timestamp& time) {
   return google::protobuf::util::TimeUtil::TimestampToMicroseconds(time);
-}
-
-// Null if there is none.
-std::shared_ptr<const pb::Map> NewestMapBefore(Control& control, Micros instant) {
-  for (uint32_t before = kNewestVersion;;) {
-    const pb::VersionList list = control.ListVersions(before, kMaxVersionsListed);
-    if (list.versions().empty()) return nullptr;
-    for (const pb::VersionSummary& summary : list.versions()) {
-      if (MicrosOf(summary.published()) < instant) return control.GetMap(summary.version());
-      before = summary.version();
-    }
-  }
 }
 
 }  // namespace
@@ -31,10 +20,14 @@ CatalogHistory::CatalogHistory(pb::Catalog catalog) {
 
 CatalogHistory::CatalogHistory(Control& control, Micros from) {
   pb::Catalog catalog = control.GetCatalog();
+  const std::optional<pb::Leases> leases =
+      std::ranges::any_of(catalog.services(), &pb::Catalog::Service::leased) ? LeasesSince(control, from)
+                                                                             : std::nullopt;
   for (Micros until = INT64_MAX;;) {
     const Micros applied = MicrosOf(catalog.applied());
     const uint32_t version = catalog.version();
     const uint32_t applied_as = VersionWhenApplied(catalog);
+    if (leases) *catalog.mutable_leases() = *leases;
     periods_.emplace(applied, Period{Catalog(std::move(catalog)), until});
     const auto map = applied > from ? NewestMapBefore(control, applied) : nullptr;
     if (map == nullptr || map->catalog().version() >= version) return;

@@ -14,7 +14,8 @@ class CatalogHistory {
  public:
   // One catalog for all time.
   explicit CatalogHistory(pb::Catalog catalog);
-  // The cluster's, and those that it replaced since `from`, as its published maps have them.
+  // The cluster's, and those that it replaced since `from`, as its published maps have them. Each has all
+  // the leases since then.
   CatalogHistory(Control& control, Micros from);
 
   // Null if the catalog of that time is not on record.

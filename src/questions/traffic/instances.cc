@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/pods.h"
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 #include "plumbing/base/port.h"
@@ -25,7 +26,7 @@ class Finder {
     // An owner's listeners grow as it runs, so its fullest record comes first.
     std::vector<const OwnerRecord*> owners;
     for (const OwnerRecord& owner : host_.owners) {
-      owners.push_back(&owner);
+      if (!IsFromSource(owner)) owners.push_back(&owner);
       if (IsPortProxy(owner)) proxy_listeners_.insert(owner.listeners.begin(), owner.listeners.end());
     }
     std::ranges::stable_sort(owners, std::greater(),
@@ -36,13 +37,22 @@ class Finder {
     for (const OwnerRecord* owner : owners) NotePassing(SocketsOf(*owner));
     FindTransferPorts();
     for (const OwnerRecord* owner : owners) AddServer(*owner);
-    for (const OwnerRecord& owner : host_.callers) AddWorker(owner);
+    for (const OwnerRecord& owner : host_.callers) {
+      if (!IsFromSource(owner)) AddWorker(owner);
+    }
     for (const Destination& socket : host_.served) AddUnowned(socket);
     for (Instance& instance : instances_) DropNeedlessAddresses(instance);
     return std::move(instances_);
   }
 
  private:
+  bool IsFromSource(const OwnerRecord& owner) const {
+    const pb::SourceHost* node = known_.NodeOf(id_);
+    return (!owner.pod.empty() && node != nullptr && node->kubernetes()) ||
+           std::ranges::any_of(known_.InstancesOn(id_),
+                               [&](const auto& lease) { return IsInstance(lease->data, owner); });
+  }
+
   // A unit that runs different programs, as cron's does, names none of them.
   pb::Catalog::Program ProgramOf(const OwnerRecord& owner) const {
     const auto differs = [&](const OwnerRecord& other) {
@@ -78,7 +88,7 @@ class Finder {
       };
       return std::ranges::any_of(known_.OwnAddresses(id_), listed);
     }
-    return known_.FindService(id_, socket) != kNoService;
+    return known_.FindService(id_, socket) != kNoService || IsPodAddress(known_, socket.address, id_);
   }
 
   // The catalog lacks some of the host's addresses, such as its bridge's.

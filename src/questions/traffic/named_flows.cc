@@ -1,5 +1,6 @@
 #include "questions/traffic/named_flows.h"
 
+#include "engine/catalog/pods.h"
 #include "engine/mapper/heirs.h"
 #include "plumbing/base/error.h"
 
@@ -18,7 +19,10 @@ std::string NamedFlows::Lines(const Batch& batch, bool complete) {
   std::string text;
   for (const auto& [catalog, part] : parts) {
     FlowLineOptions options = options_;
-    options.catalog = catalog;
+    const Micros start = SpanStart(batch.header.piece.span);
+    std::optional<Catalog> then;
+    options.catalog =
+        catalog == nullptr ? nullptr : &then.emplace(catalog->During(start, start + kSpanLength));
     if (options.service != kNoService) {
       if (catalog == nullptr)
         throw Error("--service: the catalog of some of that period is not on record; pass --catalog FILE");
@@ -66,6 +70,7 @@ bool NamedFlows::IsListed(ServiceId service) const {
 bool NamedFlows::Inherits(const std::vector<View>& views, ServiceId then, const Endpoints& ends,
                           Direction direction, bool udp) {
   const Destination to = {.address = ends.server, .port = ends.server_port, .udp = udp};
+  if (!views.empty() && IsPodAddress(*views.back().catalog, to.address, views.back().reporter)) return false;
   ServiceId owner = then;
   for (const View& view : views) {
     const ServiceId next = direction == Direction::kOutbound
