@@ -69,7 +69,6 @@ report::Report Describe(const Status& status) {
   }
   report::Table budgets{"Smaller budgets", {"service", "budget"}};
   for (const auto& [service, ppm] : status.policy().budget_ppm()) {
-    if (ppm == kFullBudgetPpm) continue;
     budgets.rows.push_back({service, ppm == 0 ? "exempt" : fmt::format("{}%", ppm / kPpmPerPercent)});
   }
   std::ranges::sort(budgets.rows, {}, [](const auto& row) { return row.front().text; });

@@ -50,8 +50,9 @@ std::optional<Diagnosis> DiagnoseLeases(const MapSources& sources, ServiceId ser
   const pb::Workload* workload = catalog.WorkloadOf(service);
   if (workload == nullptr) return std::nullopt;
   if (workload->has_budget_ppm() && workload->budget_ppm() == 0) {
-    return Diagnosis{fmt::format("its source, {}, has it exempt", workload->source()),
-                     "Give it a budget there, by its annotation or its rule."};
+    return Diagnosis{
+        fmt::format("its source, {}, has it exempt", workload->source()),
+        "Its annotation or its rule says so. The system's namespaces and Ripplemap's own stay exempt."};
   }
   if (const std::string_view doubt = catalog.WhyUnvouched(service); !doubt.empty()) {
     return Diagnosis{fmt::format("its source, {}, can't vouch for it: {}", workload->source(), doubt),
