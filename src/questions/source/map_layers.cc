@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "questions/source/packing.h"
+#include "questions/source/stored_leases.h"
 
 namespace ripplemap {
 namespace {
@@ -56,6 +57,7 @@ std::vector<std::string> FilesOf(const pb::StoredMap& stored) {
   }
   for (const pb::StoredMap::Part& part : stored.parts())
     ids.insert(ids.end(), part.layers().begin(), part.layers().end());
+  ids.insert(ids.end(), stored.leases().begin(), stored.leases().end());
   return ids;
 }
 
@@ -75,6 +77,8 @@ void AssembleMap(const pb::StoredMap& stored, const FileReader& read, pb::Map& m
   for (pb::Map* part : parts) MoveInto(*part, map);
   if (!map.mutable_catalog()->ParseFromString(Unpack(read(stored.catalog()))))
     throw Error("a stored catalog is malformed");
+  if (!stored.leases().empty())
+    *map.mutable_catalog() = PublishedCatalog(ReadLeases(stored, read, Catalog(map.catalog())));
   map.set_version(stored.version());
   *map.mutable_published() = stored.published();
   if (stored.has_unread_since()) *map.mutable_unread_since() = stored.unread_since();
