@@ -139,7 +139,7 @@ TEST(DelayLineTest, AnOverrunIsCountedOnceAndWithoutItsEvent) {
 
 TEST(DelayLineTest, AHeldPacketThatNeverComesBackIsAnOverrun) {
   LateTimer late;
-  ShellIn(kServer, "for lane in $(seq 0 7); do tc qdisc del dev rmap-line$lane root; done");
+  ShellIn(kServer, "for lane in $(seq 0 15); do tc qdisc del dev rmap-line$lane root; done");
   VisitNode(kServer, [&] { late.path().programs().SendProbe(); });
   EXPECT_FALSE(late.HasReleased());
   EXPECT_EQ(late.path().Overruns(), 1U);

@@ -104,6 +104,8 @@ TEST_F(HandoverTest, TheFileOfTheFirstLayoutStillOpens) {
   EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
 }
 
+void Put(std::string& file, size_t offset, const auto& value) { std::memcpy(&file[offset], &value, sizeof value); }
+
 struct OldLayout {
   uint64_t number;
   size_t instance_bytes;
@@ -117,19 +119,16 @@ TEST_P(OldHandoverTest, TheFileStillOpens) {
   enum { kLayout = 8, kNotBefore = 16, kInstances = 24, kId = 32, kPort = 60, kRequests = 100 };
   const size_t credit = kId + sizeof(uint32_t) + GetParam().instance_bytes;
   std::string file(credit + sizeof(CreditKey) + sizeof(int32_t), '\0');
-  const auto put = [&](size_t offset, const auto& value) {
-    std::memcpy(&file[offset], &value, sizeof value);
-  };
-  put(kLayout, GetParam().number);
-  put(kNotBefore, uint64_t{7});
-  put(kInstances, uint32_t{1});
-  put(kId, uint32_t{5});
-  put(kPort, Rig::kPort);
-  put(kRequests, Budget{.in_window = {.seen = 500, .held = 9}});
+  Put(file, kLayout, GetParam().number);
+  Put(file, kNotBefore, uint64_t{7});
+  Put(file, kInstances, uint32_t{1});
+  Put(file, kId, uint32_t{5});
+  Put(file, kPort, Rig::kPort);
+  Put(file, kRequests, Budget{.in_window = {.seen = 500, .held = 9}});
   const CreditKey client{.instance = 5};
-  put(credit, client);
-  put(credit + sizeof client, int32_t{-30});
-  put(0, XXH3_64bits(&file[kLayout], file.size() - kLayout));
+  Put(file, credit, client);
+  Put(file, credit + sizeof client, int32_t{-30});
+  Put(file, 0, XXH3_64bits(&file[kLayout], file.size() - kLayout));
   WriteFile(File(), file);
 
   BareDatapath next(options_);
@@ -138,6 +137,23 @@ TEST_P(OldHandoverTest, TheFileStillOpens) {
   EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
   EXPECT_EQ(next.instance().account.messages.in_window.held, 9U);
   EXPECT_EQ(next.programs().credits().Find(client), -30);
+}
+
+TEST_F(HandoverTest, TheFileOfTheSixthLayoutStillOpens) {
+  enum { kLayout = 8, kInstances = 24, kId = 32, kPort = 60, kRequests = 100, kBytes = 100 + 9 * 2080 };
+  std::string file(kBytes, '\0');
+  Put(file, kLayout, uint64_t{6});
+  Put(file, kInstances, uint32_t{1});
+  Put(file, kId, uint32_t{5});
+  Put(file, kPort, Rig::kPort);
+  Put(file, kRequests, Budget{.in_window = {.seen = 500, .held = 9}});
+  Put(file, 0, XXH3_64bits(&file[kLayout], file.size() - kLayout));
+  WriteFile(File(), file);
+
+  BareDatapath next(options_);
+  next.Plan(0, 0);
+  EXPECT_EQ(next.datapath().not_before(), 0);
+  EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
 }
 
 // A reboot empties the folder and starts the monotonic clock again, as a time namespace does for new

@@ -194,38 +194,40 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
                                       CreditOf(passage, spare), Advance(instance, passage.now), &moment);
   const ripplemap::Coin coin{.odds = result.odds, .hold_us = result.hold_us};
   if (result.outcome != kTrialMarked) return {.coin = coin};
-  if (pool != nullptr) {
-    ConnectionNoteHold(pool, InjectorTime(passage.now), instance.longest_request_us, result.hold_us,
-                       hosts_[instance.host].injector.room_us);
-  }
+  if (pool != nullptr) ConnectionNoteHold(pool, InjectorTime(passage.now), instance.longest_request_us);
   return Hold(passage, coin, moment.rule.budget_ppm);
 }
 
-bool Injectors::MayPulse(ProcessId id, Nanos now, uint32_t ppm, uint32_t slot_us) {
-  Instance& instance = instances_[id];
-  instance.slot_us = slot_us;
-  return SlotIsAffordable(&instance.account, Advance(instance, now), ppm, slot_us,
-                          instance.longest_request_us, kOneRequest);
+SlotNote Injectors::DecideSlot(const Passage& passage, const PulseRule& rule, Pulser& pulser) {
+  Instance& instance = PayerOf(passage);
+  const BudgetTime now = Advance(instance, passage.now);
+  PulserDecide(&pulser, &rule,
+               PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now, kOneRequest));
+  SlotNote note{};
+  PulserNote(&pulser, &rule, &instance.account, &note);
+  return note;
+}
+
+uint32_t Injectors::Meet(const Passage& passage, uint64_t slot, Pulser& pulser) {
+  Connection fresh{};
+  Connection* pooled = ConnectionOf(passage);
+  return PulserMeets(&pulser, pooled != nullptr ? pooled : &fresh, slot);
 }
 
 Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t hold_us, uint32_t ppm) {
-  const Gate& gate = gates_[passage.link][kRequestIn];
-  if (gate.own) return {};
   if (const std::optional<Verdict> behind = Follow(passage)) return *behind;
   Instance& instance = PayerOf(passage);
-  const SlotHold hold{.ppm = ppm,
-                      .slot_us = instance.slot_us,
-                      .hold_us = hold_us,
-                      .room_us = hosts_[instance.host].injector.room_us,
-                      .longest_request_us = instance.longest_request_us,
-                      .cost = kOneRequest};
-  Connection fresh{};
+  const BudgetTime now = Advance(instance, passage.now);
   Connection* pooled = ConnectionOf(passage);
-  if (!SlotHoldPays(&instance.account, &CreditOf(gate), pooled != nullptr ? pooled : &fresh,
-                    Advance(instance, passage.now), &hold)) {
-    return {};
-  }
-  return Hold(passage, {.hold_us = static_cast<uint16_t>(hold_us)}, ppm);
+  if (pooled != nullptr && !ConnectionIsRested(pooled, now.steady)) return {};
+  const bool local = links_[passage.link].client.host == instance.host;
+  const SlotHold hold{.ppm = ppm, .hold_us = hold_us, .door = local ? 1U : 2U, .cost = kOneRequest};
+  const Ride ride = SlotHoldRun(&hosts_[instance.host].injector, &instance.account,
+                                &CreditOf(gates_[passage.link][kRequestIn]), now, &hold);
+  if (ride.hold_us == 0) return {};
+  if (pooled != nullptr) ConnectionNoteHold(pooled, now.steady, instance.longest_request_us);
+  if (ride.seat == 0) hosts_[instance.host].injector.lanes[ride.lane].door = hold.door;
+  return Hold(passage, {.hold_us = ride.hold_us}, ppm);
 }
 
 Nanos Injectors::KeepReplyOrder(LinkId link, Nanos arrived) {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "engine/budget/slot.h"
+#include "engine/pulse/pulser.h"
 #include "engine/span/host_span.h"
 #include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/options.h"
@@ -56,9 +56,11 @@ class Injectors {
   // For one message, which counts as 0 or 1 requests.
   void EarnNow(LinkId link, uint32_t requests, Nanos now);
   Verdict Decide(const Passage& passage);
-  // Whether the instance can pay for a slot. This reads no coin.
-  bool MayPulse(ProcessId id, Nanos now, uint32_t ppm, uint32_t slot_us);
-  BudgetCounts LastMinuteOf(ProcessId id) const { return instances_[id].account.requests.in_window; }
+  bool IsOwnCall(LinkId link) const { return gates_[link][kRequestIn].own; }
+  // For the first request of the pulser's slot.
+  SlotNote DecideSlot(const Passage& passage, const PulseRule& rule, Pulser& pulser);
+  // As PulserMeets().
+  uint32_t Meet(const Passage& passage, uint64_t slot, Pulser& pulser);
   // Holds a request of a marked slot, if the account pays for it.
   Verdict HoldInPulse(const Passage& passage, uint32_t hold_us, uint32_t ppm);
   // When a considered reply on a multiplexed connection arrives, given that it can't overtake another.
@@ -111,7 +113,6 @@ class Injectors {
     Random random;
     ripplemap::HostId host = 0;
     uint32_t longest_request_us = LongestRequestUs(0);
-    uint32_t slot_us = 0;  // of its latest MayPulse()
     Account account{};
   };
   struct alignas(64) HostState {

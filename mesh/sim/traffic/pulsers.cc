@@ -3,79 +3,71 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/pulse/pulser_io.h"
+
 namespace ripplemesh::sim {
 namespace {
 
 // A slot must be over when its span is sealed.
 constexpr double kLargestSkewMs = 900;
-constexpr double kSpanOfMinute = double{ripplemap::kSpanLength} / ripplemap::kMinute;
 
 }  // namespace
 
 Pulsers::Pulsers(const Mesh& mesh, const Program& program, Injectors& injectors,
                  const TrafficOptions& options)
-    : injectors_(injectors), orders_(mesh.services.size()) {
+    : injectors_(injectors), orders_(mesh.services.size()), by_host_(mesh.hosts.size()) {
   if (!options.pulses) return;
   Random secrets(options.seed, Random::Purpose::kPulses, 0);
-  const PulseRule rule{.secret = {secrets(), secrets()}};
+  while (secret_.size() < ripplemap::kPulseSecretBytes) secret_ += static_cast<char>(secrets());
   for (const Process& process : program.processes()) {
-    Instance& instance = instances_.emplace_back(Instance{.rule = rule});
-    instance.rule.service = process.service;
+    by_host_[process.host].push_back(instances_.size());
+    Instance& instance = instances_.emplace_back(Instance{.service = process.service});
     const double offset_ms = options.skewed_slots ? mesh.hosts[process.host].clock.offset_ms : 0;
     instance.skew = static_cast<ripplemap::Offset>(std::clamp(offset_ms, -kLargestSkewMs, kLargestSkewMs) *
                                                    ripplemap::kMillisecond);
   }
 }
 
-void Pulsers::Apply(const ripplemap::PulseOrder& order, Nanos now) {
-  Orders& orders = orders_.at(order.service);
-  const ripplemap::SpanId span = ripplemap::SpanOf(InjectorTime(now));
-  if (orders.from <= span) orders.earlier = orders.latest;
-  orders.latest = order;
-  orders.from = span + 1;
+void Pulsers::Apply(const ripplemap::pb::HostPlan& plan) {
+  for (const ProcessId id : by_host_.at(plan.host()))
+    instances_[id].rules = ripplemap::PulseRulesOf(PlanOf(plan, instances_[id].service));
 }
 
-void Pulsers::BeginSpan(Instance& instance, ripplemap::SpanId span) const {
-  const Orders& orders = orders_[instance.rule.service];
-  const ripplemap::PulseOrder& order = span >= orders.from ? orders.latest : orders.earlier;
-  instance.rule.odds = order.odds;
-  instance.budget_ppm = order.budget_ppm;
-  instance.span = span;
-  instance.log = &instance.logs[span];
-  instance.log->odds = order.odds;
+void Pulsers::Apply(const ripplemap::PulseOrder& order, Nanos now) {
+  ripplemap::pb::InstancePlan& plan = orders_.at(order.service);
+  if (!plan.pulses().empty() && plan.pulses().rbegin()->odds() == order.odds) return;
+  plan.set_service(order.service);
+  plan.set_budget_ppm(kBudgetMaxPpm);
+  ripplemap::pb::PulseOrder& next = *plan.add_pulses();
+  next.set_from_span(ripplemap::SpanOf(InjectorTime(now)) + 1);
+  next.set_odds(order.odds);
+  next.set_budget_ppm(order.budget_ppm);
+  next.set_secret(secret_);
+  for (Instance& instance : instances_) {
+    if (instance.service == order.service) instance.rules = ripplemap::PulseRulesOf(plan);
+  }
 }
 
 Injectors::Verdict Pulsers::Admit(ProcessId id, const Injectors::Passage& passage, bool first_turn) {
+  if (injectors_.IsOwnCall(passage.link)) return {};
   Instance& instance = instances_[id];
   const uint64_t slot = SlotOf(static_cast<uint64_t>(InjectorTime(passage.now) + instance.skew));
-  const auto in_span = static_cast<uint16_t>(slot % kSlotsPerSpan);
   if (PulserEnters(&instance.pulser, slot)) {
-    const auto span = static_cast<ripplemap::SpanId>(slot / kSlotsPerSpan);
-    if (span != instance.span) {
-      BeginSpan(instance, span);
-      instance.log->costs.earned = injectors_.LastMinuteOf(id).seen * kSpanOfMinute / int{kCreditPerHold};
-    }
-    PulserDecide(
-        &instance.pulser, &instance.rule,
-        injectors_.MayPulse(id, passage.now, instance.budget_ppm, ripplemap::kSpanLength / kSlotsPerSpan));
-    instance.log->took_part[in_span] = instance.pulser.takes_part;
-    ++instance.log->costs.slots;
-    if (instance.pulser.hold_us != 0) {
-      instance.log->marks.push_back({.slot = in_span});
-      ++instance.log->costs.marks;
-    }
+    const SlotNote note = injectors_.DecideSlot(passage, *PulseRuleAt(&instance.rules, slot), instance.pulser);
+    if (note.opens_span) instance.log = &instance.logs[note.span];
+    ripplemap::LogSlot(note, *instance.log);
   }
   instance.log->requests += first_turn ? 1 : 0;
-  if (instance.pulser.hold_us == 0 || !passage.eligible) return {};
-  instance.log->marks.back().requests += first_turn ? 1 : 0;
-  const uint32_t charged = injectors_.LastMinuteOf(id).held;
+  const uint32_t hold_us = first_turn ? injectors_.Meet(passage, slot, instance.pulser) : instance.pulser.hold_us;
+  if (hold_us == 0 || !passage.eligible) return {};
+  ripplemap::PulseLog::Mark& mark = instance.log->marks.back();
+  mark.requests += first_turn ? 1 : 0;
   const Injectors::Verdict verdict =
-      injectors_.HoldInPulse(passage, instance.pulser.hold_us, instance.budget_ppm);
-  instance.log->costs.charged += injectors_.LastMinuteOf(id).held > charged ? 1 : 0;
-  if (verdict.coin.marked || verdict.waits_behind) {
-    ++instance.log->marks.back().held;
-    instance.log->marks.back().held_us += verdict.coin.held_us;
-  }
+      injectors_.HoldInPulse(passage, hold_us, PulseRuleAt(&instance.rules, slot)->budget_ppm);
+  if (!verdict.coin.marked && !verdict.waits_behind) return verdict;
+  instance.log->costs.charged += verdict.coin.marked || passage.counted ? 1 : 0;
+  ++mark.held;
+  mark.held_us += verdict.coin.held_us;
   return verdict;
 }
 

@@ -8,7 +8,7 @@
 
 namespace ripplemesh::sim {
 
-// The instances' part in pulses. They decide with engine/pulse/coin.h, and pay through the injectors'
+// The instances' part in pulses. They decide with engine/pulse/pulser.h, and pay through the injectors'
 // accounts. The calls for one instance must come in the order of their times. Apply() and Seal() must come
 // while nothing else runs.
 class Pulsers {
@@ -17,6 +17,8 @@ class Pulsers {
   Pulsers(const Mesh& mesh, const Program& program, Injectors& injectors, const TrafficOptions& options);
 
   bool enabled() const { return !instances_.empty(); }
+  // Replaces the orders of the host's instances.
+  void Apply(const ripplemap::pb::HostPlan& plan);
   // It takes effect with the span after the one that contains `now`.
   void Apply(const ripplemap::PulseOrder& order, Nanos now);
 
@@ -27,25 +29,19 @@ class Pulsers {
   ripplemap::Served Seal(ProcessId id, ripplemap::SpanId span);
 
  private:
-  struct Orders {
-    ripplemap::PulseOrder earlier;
-    ripplemap::PulseOrder latest;
-    ripplemap::SpanId from = 0;  // the first span of `latest`
-  };
   struct alignas(64) Instance {
     Pulser pulser{};
-    PulseRule rule{};
-    uint32_t budget_ppm = 0;
     ripplemap::Offset skew = 0;
-    ripplemap::SpanId span = -1;
-    ripplemap::PulseLog* log = nullptr;  // of `span`
+    ripplemap::ServiceId service = ripplemap::kNoService;
+    ripplemap::PulseLog* log = nullptr;  // of the pulser's slot
+    PulseRules rules{};
     std::map<ripplemap::SpanId, ripplemap::PulseLog> logs;
   };
 
-  void BeginSpan(Instance& instance, ripplemap::SpanId span) const;
-
   Injectors& injectors_;
-  std::vector<Orders> orders_;       // by service
+  std::string secret_;
+  std::vector<ripplemap::pb::InstancePlan> orders_;  // by service
+  std::vector<std::vector<ProcessId>> by_host_;
   std::vector<Instance> instances_;  // by process
 };
 

@@ -17,7 +17,7 @@ enum {
 
   // A connection's first request gets this much longer, for handshakes with a distant client.
   kOpeningUs = 1000000,
-  // A connection gets no single trial for this many longest requests after a hold. One would keep the 5 ms,
+  // A connection gets no hold for this many longest requests after the last. One would keep the 5 ms,
   // so the others are a margin for a setting that is too low.
   kRestInRequests = 10,
 };
@@ -25,10 +25,8 @@ enum {
 // Times are BudgetTime::steady.
 struct Connection {
   uint64_t counts_from;  // an earlier message may belong to the request that was last counted
-  uint64_t paid_until;   // see SlotHoldPays()
   uint64_t rested_at;
-  uint64_t held_counts_until;
-  uint32_t held_us;  // at worst, by holds with no longest request between them
+  uint32_t slot;  // the low bits of the last in which it met a Pulser
 };
 
 // From the catalog's setting.
@@ -54,8 +52,7 @@ RIPPLE_INLINE void ConnectionOpens(struct Connection* connection, uint64_t now, 
 RIPPLE_INLINE void ConnectionIsFound(struct Connection* connection, uint64_t now,
                                      uint32_t longest_request_us) {
   ConnectionCounts(connection, now, longest_request_us);
-  connection->rested_at = connection->held_counts_until = connection->counts_from;
-  connection->held_us = kHoldLimitUs;
+  connection->rested_at = connection->counts_from;
 }
 
 // Whether no request that is still going on can have been held.
@@ -63,16 +60,7 @@ RIPPLE_INLINE bool ConnectionIsRested(const struct Connection* connection, uint6
   return now >= connection->rested_at;
 }
 
-// For how long a request that is still going on may have been held.
-RIPPLE_INLINE uint32_t ConnectionHeldUs(const struct Connection* connection, uint64_t now) {
-  return now < connection->held_counts_until ? connection->held_us : 0;
-}
-
-// `room_us` is what the host's late timers leave of kHoldLimitUs. Each hold may end that late.
 RIPPLE_INLINE void ConnectionNoteHold(struct Connection* connection, uint64_t now,
-                                      uint32_t longest_request_us, uint32_t hold_us, uint32_t room_us) {
-  connection->held_us =
-      ConnectionHeldUs(connection, now) + hold_us + kHoldLimitUs - Least(room_us, kHoldLimitUs);
-  connection->held_counts_until = now + kHoldLimitUs + longest_request_us;
+                                      uint32_t longest_request_us) {
   connection->rested_at = now + kHoldLimitUs + (uint64_t)kRestInRequests * longest_request_us;
 }

@@ -81,18 +81,19 @@ class Instance {
     const Moment moment = {kTrialOnRequest, RuleWithinLimits(all, kBudgetMaxPpm), cost, random_()};
     const TrialResult result = TrialRun(&injector_, &account_, &credit_, now, &moment);
     if (result.outcome != kTrialMarked) return 0;
-    ConnectionNoteHold(&connection, now.steady, longest_request_us_, result.hold_us, kRoomUs);
+    ConnectionNoteHold(&connection, now.steady, longest_request_us_);
     return result.hold_us;
   }
 
   // With odds that are far too high, so that the counts bind.
   uint32_t Pulse(Connection& connection, BudgetTime now, Load cost) {
     constexpr uint32_t kSlotUs = 5000;
-    if (std::exchange(slot_, now.steady / kSlotUs) != slot_)
-      marked_ = SlotIsAffordable(&account_, now, kBudgetMaxPpm, kSlotUs, longest_request_us_, cost) &&
-                random_() % 2 == 0;
-    const SlotHold hold = {kBudgetMaxPpm, kSlotUs, 2000, kRoomUs, longest_request_us_, cost};
-    return marked_ && SlotHoldPays(&account_, &credit_, &connection, now, &hold) ? hold.hold_us : 0;
+    if (std::exchange(slot_, now.steady / kSlotUs) != slot_) marked_ = random_() % 2 == 0;
+    if (!marked_ || !ConnectionIsRested(&connection, now.steady)) return 0;
+    const SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = cost};
+    const Ride ride = SlotHoldRun(&injector_, &account_, &credit_, now, &hold);
+    if (ride.hold_us != 0) ConnectionNoteHold(&connection, now.steady, longest_request_us_);
+    return ride.hold_us;
   }
 
   const uint32_t longest_request_us_;
@@ -159,9 +160,11 @@ TEST(Connection, RequestsOfAnyShapeKeepBothLimitsIfNoneIsLongerThanTheSetting) {
 }
 
 TEST(Connection, LongerOnesCountAsSeveralButAreHeldOnceUpToTenTimesTheSetting) {
-  const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond));
+  for (const bool in_pulses : {false, true}) {
+  const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond), in_pulses);
   EXPECT_GT(found.highest_share, 0.02);
   EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
+  }
 }
 
 TEST(Connection, ShortHeartbeatsPayForNoHoldOnARequest) {

@@ -1,61 +1,89 @@
 // What a pulse may hold. One coin decides for all of an instance's requests in a slot of time, but the hard
-// counts bind each hold, as they do a single trial's. Plain C, like budget.h.
+// counts bind each hold, as they do a single trial's. Plain C, like budget.h. engine/pulse/pulser.h decides
+// whether a slot is marked.
 //
-//   if (!SlotIsAffordable(...)) ...  // at the slot's first request, before the coin is read: no trial
-//   if (marked && SlotHoldPays(...)) ...  // for each request in the slot: hold it
-//
-// Pulses and single trials spend one account. A pulse's `ppm` is the level of spending at which it stops, so
-// a lower one keeps the rest for single trials. A slot's odds must be no higher than that share.
+// A burst has more requests than the host has lanes. So a request may ride in a lane that another has just
+// taken, and leave with it.
 #pragma once
 
 #include "engine/budget/trial.h"
 
-enum { kMostDebt = 20 * kCreditPerHold };
+enum {
+  kMostDebt = 20 * kCreditPerHold,
 
-// How much of what a budget has seen comes in so much time, on average.
-RIPPLE_INLINE uint32_t SeenIn(const struct Budget* budget, uint64_t time_us) {
-  return (uint32_t)(budget->in_window.seen * time_us / kBudgetMinuteUs);
-}
+  kLaneSeats = 8,
+  // A request takes a lane of its own, unless riding would come within this much of its hold.
+  kWorthALaneUs = 100,
+  kMostShortfallUs = 750,
+  kNoFit = 1 << 20,
+};
 
-// Whether the account could pay for the slot's first request, and for twice what an average slot brings. It
-// reads nothing that this slot's coin can move.
-RIPPLE_INLINE bool SlotIsAffordable(const struct Account* account, struct BudgetTime now, uint32_t ppm,
-                                    uint32_t slot_us, uint32_t longest_request_us, struct Load first) {
-  const uint64_t twice_us = 2 * (uint64_t)slot_us;
-  const uint32_t messages = SeenIn(&account->messages, twice_us);
-  // Each connection that the slot meets costs a request, and a busy one earns one in each longest request.
-  first.requests += Least(messages, SeenIn(&account->requests, twice_us + longest_request_us));
-  first.messages += messages;
-  first.bytes += SeenIn(&account->bytes, twice_us);
-  return AccountCovers(account, now, ppm, first);
-}
-
+// A request in a marked slot, whose connection is rested.
 struct SlotHold {
   uint32_t ppm;
-  uint32_t slot_us;
-  uint32_t hold_us;
-  uint32_t room_us;  // as in Injector
-  uint32_t longest_request_us;
+  uint32_t hold_us;  // as the coin has it
+  uint32_t door;     // as in Lane; never 0
   struct Load cost;
 };
 
-// Returns whether a request in a marked slot may be held, and if so charges for it. It may not if the slot
-// has brought more than was saved, or its connection has had all that one request may. That only weakens the
-// pulse: the slot stays a marked trial.
+struct Ride {
+  uint16_t hold_us;  // 0 if the request is not held
+  uint8_t lane;
+  uint8_t seat;  // 0 for the request that takes the lane
+};
+
+// For how long the lane would hold a request from this door, or 0 if it can't.
+RIPPLE_INLINE uint32_t LaneOffer(const struct Lane* lane, uint32_t length_us, uint32_t door, uint64_t now) {
+  if (!LaneIsBusy(lane, now)) return length_us;
+  const uint64_t gone_us = now > lane->claimed_at ? now - lane->claimed_at : 1;
+  return lane->door == door && lane->riders < kLaneSeats && gone_us < length_us ? length_us - gone_us : 0;
+}
+
+// Lower is better. A longer hold tells more than a shorter one.
+RIPPLE_INLINE uint32_t Misfit(uint32_t offer_us, uint32_t wanted_us, uint32_t longest_us) {
+  if (offer_us > longest_us || offer_us + kMostShortfallUs < wanted_us) return kNoFit;
+  return offer_us > wanted_us ? (offer_us - wanted_us) / 2 : wanted_us - offer_us;
+}
+
+// Takes the place that comes nearest to the hold. A host that can't bear the longest shortens all alike.
+RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotHold* hold, uint64_t now) {
+  const struct Ride none = {0, 0, 0};
+  const uint32_t longest_us = LongestHoldOn(injector);
+  if (hold->hold_us + longest_us < kLongestHoldUs + kShortestHoldUs) return none;
+  const uint32_t wanted_us = hold->hold_us + longest_us - kLongestHoldUs;
+  uint32_t best = kNoFit * kLaneCount;
+  for (uint32_t i = 0; i < kLaneCount; ++i) {
+    const uint32_t offer_us = LaneOffer(&injector->lanes[i], HoldOfLane(i), hold->door, now);
+    const uint32_t misfit =
+        Misfit(offer_us, wanted_us, longest_us) + (offer_us == HoldOfLane(i) ? kWorthALaneUs : 0);
+    best = Least(best, misfit * kLaneCount + i);
+  }
+  struct Ride ride = {0, (uint8_t)(best % kLaneCount), 0};
+  struct Lane* lane = &injector->lanes[IndexBelow(ride.lane, kLaneCount)];
+  ride.hold_us = LaneOffer(lane, HoldOfLane(ride.lane), hold->door, now);
+  if (Misfit(ride.hold_us, wanted_us, longest_us) == kNoFit) return none;
+  if (ride.hold_us < HoldOfLane(ride.lane)) {
+    ride.seat = __sync_fetch_and_add(&lane->riders, 1);
+    return ride.seat < kLaneSeats ? ride : none;
+  }
+  if (!LaneReserve(lane, ride.hold_us, now)) return none;
+  LaneClaim(lane, now);
+  return ride;
+}
+
+// Charges for the request if it gets a ride. It gets none if the slot has brought more than was saved, or
+// than the line takes. That only weakens the pulse: the slot stays a marked trial.
 //
 // A pulse aims at nobody, since every client's chance is the slot's odds. So it needs no credit, but it does
 // use it up, and single trials then leave that client alone.
-RIPPLE_INLINE bool SlotHoldPays(struct Account* account, int32_t* credit, struct Connection* connection,
-                                struct BudgetTime now, const struct SlotHold* hold) {
-  const uint32_t held_us = ConnectionHeldUs(connection, now.steady);
-  if (held_us + hold->hold_us > hold->room_us) return false;
-  // A connection's messages in one slot earn one request at most, so they cost one.
-  struct Load cost = hold->cost;
-  if (now.steady < connection->paid_until) cost.requests = 0;
-  if (!AccountCovers(account, now, hold->ppm, cost)) return false;
-  AccountCharge(account, credit, cost);
+RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, int32_t* credit,
+                                      struct BudgetTime now, const struct SlotHold* hold) {
+  struct Ride ride = {0, 0, 0};
+  if (!InjectorMayHold(injector, now.steady) || !AccountCovers(account, now, hold->ppm, hold->cost))
+    return ride;
+  ride = TakeRide(injector, hold, now.steady);
+  if (ride.hold_us == 0) return ride;
+  AccountCharge(account, credit, hold->cost);
   if (*credit < -kMostDebt) *credit = -kMostDebt;
-  if (cost.requests > 0) connection->paid_until = now.steady + hold->slot_us;
-  ConnectionNoteHold(connection, now.steady, hold->longest_request_us, hold->hold_us, hold->room_us);
-  return true;
+  return ride;
 }

@@ -30,8 +30,10 @@ enum {
   kQuietRequests = 600,
   kQuietChanceInBudgets = 3,
 
-  // Each length has one lane, which holds one message at a time. A lane rests for as long as it held.
-  kLaneCount = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
+  kHoldLengths = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
+  // Each length has a lane, and the longest few have more, for pulses. A lane times one hold at a time, and
+  // rests for as long as it held.
+  kLaneCount = 16,
   // A lane whose packets are still unaccounted for after this long has lost them.
   kLaneAbandonUs = 1000000,
 };
@@ -41,6 +43,9 @@ struct Lane {
   uint64_t free_at;
   // Packets that have entered and not left. Kept by the caller; a simulator may leave it at 0.
   int64_t in_flight;
+  // The caller sets this once a pulse's hold has begun. Requests that come in the same way may then ride along.
+  uint32_t door;
+  uint32_t riders;
 };
 
 // What all instances on a host share. Times are BudgetTime::steady. All-zero holds nothing: set a lease
@@ -51,6 +56,7 @@ struct Injector {
   struct Lane lanes[kLaneCount];
   uint32_t longest_hold_us;  // that this host's TCP can bear; at most kLongestHoldUs
   uint32_t room_us;          // what is left of kHoldLimitUs after the host's timers have run late
+  uint32_t slots_sat_out;    // the share of pulses' slots that late timers cost, in 1/65536
 };
 
 struct TrialRule {
@@ -114,9 +120,13 @@ struct TrialResult {
   uint16_t hold_us;  // for shams too
 };
 
-RIPPLE_INLINE uint32_t HoldOfLane(uint32_t lane) { return kShortestHoldUs + lane * kHoldStepUs; }
+RIPPLE_INLINE uint32_t HoldOfLane(uint32_t lane) {
+  return lane < kHoldLengths ? kShortestHoldUs + lane * kHoldStepUs
+                             : kLongestHoldUs - (lane - kHoldLengths) % kHoldChoices * kHoldStepUs;
+}
+// The one that single trials use.
 RIPPLE_INLINE uint32_t LaneOfHold(uint32_t hold_us) {
-  return (hold_us - kShortestHoldUs) / kHoldStepUs % kLaneCount;
+  return (hold_us - kShortestHoldUs) / kHoldStepUs % kHoldLengths;
 }
 
 RIPPLE_INLINE bool IsOverrun(int64_t held_us) { return held_us > kHoldLimitUs; }
@@ -125,14 +135,32 @@ RIPPLE_INLINE bool LaneIsBusy(const struct Lane* lane, uint64_t now) {
   return now < lane->free_at || (lane->in_flight > 0 && now < lane->claimed_at + kLaneAbandonUs);
 }
 
+// Fails if the lane is busy, or another CPU takes it first.
+RIPPLE_INLINE bool LaneReserve(struct Lane* lane, uint32_t hold_us, uint64_t now) {
+  const uint64_t free_at = lane->free_at;
+  return now >= free_at && !LaneIsBusy(lane, now) &&
+         __sync_bool_compare_and_swap(&lane->free_at, free_at, now + 2 * (uint64_t)hold_us);
+}
+
+// For a reserved lane that gets a hold.
+RIPPLE_INLINE void LaneClaim(struct Lane* lane, uint64_t now) {
+  lane->door = 0;
+  lane->riders = 1;
+  lane->claimed_at = now;
+  lane->in_flight = 0;
+}
+
+RIPPLE_INLINE bool InjectorMayHold(const struct Injector* injector, uint64_t now) {
+  return now >= injector->not_before && now < injector->lease_until;
+}
+
 RIPPLE_INLINE struct TrialResult TrialRefused(enum TrialOutcome why) {
   const struct TrialResult result = {why, 0, 0};
   return result;
 }
 
-RIPPLE_INLINE uint32_t LongestHoldFor(const struct Injector* injector, const struct Moment* moment) {
-  return Least(Least(moment->rule.longest_hold_us, injector->room_us),
-               Least(injector->longest_hold_us, kLongestHoldUs));
+RIPPLE_INLINE uint32_t LongestHoldOn(const struct Injector* injector) {
+  return Least(injector->room_us, Least(injector->longest_hold_us, kLongestHoldUs));
 }
 
 // Takes a free lane among the longest few up to `longest_us`. Returns its length, or 0 if all are busy.
@@ -140,13 +168,8 @@ RIPPLE_INLINE uint32_t TakeLane(struct Injector* injector, uint32_t longest_us, 
   const uint32_t last = LaneOfHold(longest_us);
   const uint32_t choices = Least(last + 1, kHoldChoices);
   for (uint32_t i = 0; i < kHoldChoices; ++i) {
-    const uint32_t index = (last - (draw % choices + i) % choices) % kLaneCount;
-    struct Lane* lane = &injector->lanes[index];
-    const uint64_t free_at = lane->free_at;
-    if (now >= free_at && !LaneIsBusy(lane, now) &&
-        __sync_bool_compare_and_swap(&lane->free_at, free_at, now + 2 * (uint64_t)HoldOfLane(index))) {
-      return HoldOfLane(index);
-    }
+    const uint32_t index = (last - (draw % choices + i) % choices) % kHoldLengths;
+    if (LaneReserve(&injector->lanes[index], HoldOfLane(index), now)) return HoldOfLane(index);
   }
   return 0;
 }
@@ -170,7 +193,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   if (odds == 0 || moment->random % kTrialChanceScale >= moment->rule.share) {
     return TrialRefused(kTrialNotChosen);
   }
-  const uint32_t longest_us = LongestHoldFor(injector, moment);
+  const uint32_t longest_us = Least(moment->rule.longest_hold_us, LongestHoldOn(injector));
   if (now.steady >= injector->lease_until || longest_us < kShortestHoldUs) return TrialRefused(kTrialNoLease);
   if (now.steady < injector->not_before || !CreditCovers(*credit, moment->cost.requests) ||
       !AccountCovers(account, now, moment->rule.budget_ppm, moment->cost)) {
@@ -186,8 +209,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
     return result;
   }
   AccountCharge(account, credit, moment->cost);
-  lane->claimed_at = now.steady;
-  lane->in_flight = 0;
+  LaneClaim(lane, now.steady);
   result.outcome = kTrialMarked;
   return result;
 }

@@ -1,7 +1,4 @@
-// A service's coin for each slot, and one instance's decision to take part. Plain C, like budget/budget.h.
-//
-//   if (PulserEnters(&pulser, SlotOf(now))) PulserDecide(&pulser, &rule, /* can the account pay? */);
-//   if (pulser.hold_us != 0) /* hold the request, if the account still pays */;
+// A service's coin for each slot. Plain C, like budget/budget.h. pulser.h decides who takes part.
 #pragma once
 
 #include "engine/budget/budget.h"
@@ -23,13 +20,11 @@ struct PulseRule {
   uint64_t secret[2];
   uint32_t service;
   uint32_t odds;  // of a mark, in 1/65536; 0 for no pulses
-};
-
-// One instance's part in the present slot. All-zero is a valid start.
-struct Pulser {
-  uint64_t slot;
-  uint32_t hold_us;  // 0 unless it takes part and the slot is marked
-  bool takes_part;
+  // The coins don't depend on the rest.
+  uint64_t from_span;
+  uint32_t budget_ppm;  // as in TrialRule
+  uint32_t coin_id;     // tells rules with other coins apart, and gives none away
+  bool only_if_quiet;   // the odds are above the budget's share: see kQuietRequests
 };
 
 // Counted from the Unix epoch.
@@ -44,21 +39,4 @@ RIPPLE_INLINE uint32_t PulseHold(const struct PulseRule* rule, uint64_t slot) {
   const uint64_t bits = SipHashWords(rule->secret[0], rule->secret[1], words, 2);
   if (bits % kPulseOddsScale >= rule->odds) return 0;
   return kShortestPulseHoldUs + (uint32_t)(bits >> 32) % kPulseHoldChoices * kPulseHoldStepUs;
-}
-
-// Whether a request is its slot's first. If so, PulserDecide() must follow. After the clock is set back, a
-// slot's coin is no longer fresh, so nothing is held until the clock has passed it again.
-RIPPLE_INLINE bool PulserEnters(struct Pulser* pulser, uint64_t slot) {
-  if (slot == pulser->slot) return false;
-  pulser->hold_us = 0;
-  pulser->takes_part = false;
-  if (slot < pulser->slot) return false;
-  pulser->slot = slot;
-  return true;
-}
-
-// The coin is read only here, so `can_pay` can't depend on it.
-RIPPLE_INLINE void PulserDecide(struct Pulser* pulser, const struct PulseRule* rule, bool can_pay) {
-  pulser->takes_part = can_pay && rule->odds != 0;
-  pulser->hold_us = pulser->takes_part ? PulseHold(rule, pulser->slot) : 0;
 }

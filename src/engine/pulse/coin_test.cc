@@ -9,11 +9,6 @@ namespace {
 
 constexpr PulseRule kRule{.secret = {1, 2}, .service = 7, .odds = 1311};
 
-uint64_t MarkedSlotFrom(uint64_t slot) {
-  while (PulseHold(&kRule, slot) == 0) ++slot;
-  return slot;
-}
-
 TEST(PulseCoin, IsSipHash) {
   constexpr std::array<uint64_t, 2> kCounting = {0x0706050403020100, 0x0f0e0d0c0b0a0908};
   EXPECT_EQ(SipHashWords(kCounting[0], kCounting[1], kCounting.data(), 2), 0x3f2acc7f57c29bdb);
@@ -37,28 +32,6 @@ TEST(PulseCoin, SlotsTileTheSpans) {
   EXPECT_EQ(SlotOf(3 * kSpanLength), 3 * kSlotsPerSpan);
 }
 
-TEST(Pulser, DecidesOnceForEachSlot) {
-  const uint64_t slot = MarkedSlotFrom(1);
-  Pulser pulser{};
-  ASSERT_TRUE(PulserEnters(&pulser, slot));
-  PulserDecide(&pulser, &kRule, false);
-  EXPECT_FALSE(PulserEnters(&pulser, slot));
-  EXPECT_EQ(pulser.hold_us, 0);
-}
-
-TEST(Pulser, HoldsNothingInSlotsThatAClockRepeats) {
-  const uint64_t first = MarkedSlotFrom(1);
-  const uint64_t second = MarkedSlotFrom(first + 1);
-  Pulser pulser{};
-  ASSERT_TRUE(PulserEnters(&pulser, second));
-  PulserDecide(&pulser, &kRule, true);
-  ASSERT_GT(pulser.hold_us, 0);
-  for (const uint64_t slot : {first, second}) {
-    EXPECT_FALSE(PulserEnters(&pulser, slot));
-    EXPECT_EQ(pulser.hold_us, 0);
-  }
-}
-
 TEST(PulseTrials, NeedEveryInstanceWithTheSameOdds) {
   PulseLog one{.odds = 500, .requests = 1, .marks = {{.slot = 9, .requests = 1, .held = 1}}};
   one.took_part.set(9).set(0);
@@ -71,6 +44,11 @@ TEST(PulseTrials, NeedEveryInstanceWithTheSameOdds) {
   EXPECT_TRUE(slots(&other)[0].marked);
   EXPECT_FALSE(slots(&other)[1].marked);
   EXPECT_TRUE(slots(nullptr).empty());
+  other.coin_id = 1;
+  EXPECT_TRUE(slots(&other).empty());
+  one.coin_id = other.coin_id = kMixedCoins;
+  EXPECT_TRUE(slots(&other).empty());
+  one.coin_id = other.coin_id = 1;
   other.odds = 600;
   EXPECT_TRUE(slots(&other).empty());
 }

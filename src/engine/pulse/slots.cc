@@ -33,13 +33,16 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
 PulseTrials TrialsOf(std::span<const PulseLog* const> logs) {
   if (logs.empty() || std::ranges::count(logs, nullptr) > 0) return {};
   PulseTrials trials;
+  uint32_t coin_id = 0;
   std::bitset<kSlotsPerSpan> tried;
   std::array<PulseTrials::Slot, kSlotsPerSpan> slots{};
   for (const PulseLog* log : logs) {
     trials.requests += log->requests;
     trials.costs += log->costs;
     if (log->odds == 0) continue;
-    if (trials.odds != 0 && log->odds != trials.odds) return {};
+    if (log->coin_id == kMixedCoins) return {};
+    if (trials.odds != 0 && (log->odds != trials.odds || log->coin_id != coin_id)) return {};
+    coin_id = log->coin_id;
     trials.odds = log->odds;
     tried |= log->took_part;
     for (const PulseLog::Mark& mark : log->marks) {

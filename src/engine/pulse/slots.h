@@ -27,6 +27,9 @@ struct PulseCosts {
   }
 };
 
+// In place of a PulseLog::coin_id, if its order changed within the span.
+inline constexpr uint32_t kMixedCoins = UINT32_MAX;
+
 // What one instance's injector did.
 struct PulseLog {
   struct Mark {

@@ -24,6 +24,9 @@ class Rig {
   // Trials on every request and reply, for any of the network's addresses, with these odds in 1/65536.
   static pb::HostPlan Plan(uint32_t request_odds, uint32_t reply_odds);
 
+  // Pulses alone, with these odds.
+  static pb::HostPlan PulsePlan(uint32_t odds);
+
   // Returns once the new agent is marking. Throws Error, quoting its log, if that takes too long.
   void StartAgent();
   // For an agent that may not get as far. `command` is what goes before the agent's own.

@@ -3,7 +3,8 @@ pkg_check_modules(netlink REQUIRED IMPORTED_TARGET GLOBAL libnl-3.0)
 find_program(BPF_COMPILER clang REQUIRED)
 find_program(BPFTOOL bpftool PATHS /usr/sbin REQUIRED)
 
-file(GLOB bpf_headers CONFIGURE_DEPENDS bpf/*.h ${PROJECT_SOURCE_DIR}/src/engine/budget/*.h)
+file(GLOB bpf_headers CONFIGURE_DEPENDS bpf/*.h ${PROJECT_SOURCE_DIR}/src/engine/budget/*.h
+     ${PROJECT_SOURCE_DIR}/src/engine/pulse/coin.h ${PROJECT_SOURCE_DIR}/src/engine/pulse/pulser.h)
 # x86 never reorders stores, so an event needs no atomic instruction to be published.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set(bpf_definitions -DSTORES_KEEP_ORDER)
@@ -17,6 +18,6 @@ add_custom_command(
   COMMAND ${BPFTOOL} gen skeleton agent.bpf.o name AgentSkeleton > agent.skel.h
   DEPENDS bpf/agent.bpf.c ${bpf_headers})
 
-ripple_library(agent_kernel DEPS base budget records plan_proto absl::flat_hash_set absl::random_random PkgConfig::bpf PkgConfig::netlink)
+ripple_library(agent_kernel DEPS base budget engine_pulse records plan_proto absl::flat_hash_set absl::random_random PkgConfig::bpf PkgConfig::netlink)
 target_sources(agent_kernel PRIVATE agent.skel.h)
 target_include_directories(agent_kernel SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -65,6 +65,9 @@ struct FifthRest {
   Budget sizes[kPushClass + 1];
 };
 
+// Its instances end before their pulsers.
+constexpr uint64_t kSixthLayout = 6;
+
 template <typename Value>
 void Put(std::string& bytes, const Value& value) {
   bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
@@ -128,6 +131,16 @@ void TakeOldInstances(std::string_view& bytes, uint32_t count, Programs& program
   }
 }
 
+void TakeSixthInstances(std::string_view& bytes, uint32_t count, Programs& programs) {
+  for (uint32_t i = 0; i < count; ++i) {
+    const auto id = Take<uint32_t>(bytes);
+    const auto old = Take<std::array<char, offsetof(Instance, state.pulser)>>(bytes);
+    Instance instance{};
+    std::memcpy(&instance, old.data(), old.size());
+    programs.instances().Set(id, instance);
+  }
+}
+
 uint64_t Checksum(std::string_view file) {
   file.remove_prefix(sizeof(Header::checksum));
   return XXH3_64bits(file.data(), file.size());
@@ -156,11 +169,13 @@ bool Handover::Restore(Programs& programs) const {
   if (bytes.size() < sizeof(Header)) return false;
   const auto header = Take<Header>(bytes);
   if (header.checksum != Checksum(content)) return false;
-  if (header.layout == kStateLayout || header.layout == kFifthLayout || header.layout == kSecondLayout) {
+  if (header.layout == kStateLayout || header.layout == kSixthLayout || header.layout == kFifthLayout || header.layout == kSecondLayout) {
     if (header.layout == kSecondLayout) {
       TakeOldInstances<SecondRest>(bytes, header.instances, programs);
     } else if (header.layout == kFifthLayout) {
       TakeOldInstances<FifthRest>(bytes, header.instances, programs);
+    } else if (header.layout == kSixthLayout) {
+      TakeSixthInstances(bytes, header.instances, programs);
     } else {
       TakeEntries(bytes, programs.instances(), header.instances);
     }

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "engine/pulse/pulser_io.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/packed_addresses.h"
 #include "roles/agent/kernel/plan_sockets.h"
@@ -154,7 +155,9 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     const bool all = instance.own_clients().all() || own_clients.size() + own.size() > kMaxOwnClients;
     terms[ids.back()] = {.longest_request_us = LongestRequestUs(instance.longest_request_ms()),
                          .some_clients_are_own = !own.empty(),
-                         .all_clients_are_own = all};
+                         .all_clients_are_own = all,
+                         .pulses = !instance.pulses().empty(),
+                         .pulse_rules = PulseRulesOf(instance)};
     if (all) continue;
     for (const Address& client : own) own_clients[{ToWire(client), ids.back()}] = true;
   }

@@ -74,6 +74,7 @@ __noinline uint32_t FindAccount(const struct Visit* visit, struct Flow* flow) {
   if (!its_terms) return 0;
   flow->client_is_here = ClientIsHere(visit);
   flow->longest_request_us = its_terms->longest_request_us;
+  flow->pulses = its_terms->pulses;
   return MayBeOwnCall(visit, flow, instance, its_terms) ? 0 : instance;
 }
 
@@ -87,7 +88,8 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->instance = instance;
   flow->request_share = 0;
   flow->reply_share = 0;
-  if (instance == 0 || IsSpared(visit, flow)) return 0;
+  flow->spared = instance == 0 || IsSpared(visit, flow);
+  if (flow->spared) return 0;
   flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
   flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
   return 0;
@@ -157,10 +159,42 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow) {
 
   bpf_spin_lock(&instance->lock);
   if (visit->earned.size_class != kPushClass) state->requests += visit->earned.requests;
+  state->unlogged_requests += flow->unlogged_requests;
+  flow->unlogged_requests = 0;
   AccountEarn(&state->account, credit, now, visit->earned);
   visit->covered = visit->waits && AccountPays(&state->account, credit, now, visit->budget_ppm, visit->cost);
   bpf_spin_unlock(&instance->lock);
   return 0;
+}
+
+RIPPLE_INLINE struct Load CostOfMark(const struct Visit* visit) {
+  struct Load cost = visit->cost;
+  cost.requests = 1;
+  cost.messages += cost.messages == 0;
+  return cost;
+}
+
+// With what the process has last allowed. All CPUs read it, so it is written only when that has changed.
+RIPPLE_INLINE struct Injector* FreshInjector(void) {
+  struct LineState* line = GetLineState();
+  if (!line) return 0;
+  struct Injector* injector = &line->injector;
+  const uint32_t sat_out = kTrialChanceScale - control.trial_share;
+  if ((injector->lease_until ^ control.lease_until_us) | (injector->room_us ^ control.room_us) |
+      (injector->longest_hold_us ^ control.longest_hold_us) | (injector->slots_sat_out ^ sat_out)) {
+    injector->lease_until = control.lease_until_us;
+    injector->longest_hold_us = control.longest_hold_us;
+    injector->room_us = control.room_us;
+    injector->slots_sat_out = sat_out;
+  }
+  return injector;
+}
+
+RIPPLE_INLINE void NoteMark(const struct Visit* visit, struct Flow* flow, uint32_t lane, uint32_t seat) {
+  ConnectionNoteHold(&flow->connection, visit->now_us, flow->longest_request_us);
+  flow->was_held = true;
+  flow->lane = lane;
+  flow->seat = seat;
 }
 
 // For a message that has been drawn against its rule's share. Returns false if it can't be a trial.
@@ -175,9 +209,7 @@ __noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struc
   moment->rule.share = control.trial_share;
   if (flow->overlap > 0 || flow->http2)
     moment->rule.longest_hold_us = Least(rule->longest_hold_us, kOverlappedHoldUs);
-  moment->cost = visit->cost;
-  moment->cost.requests = 1;
-  moment->cost.messages += visit->cost.messages == 0;
+  moment->cost = CostOfMark(visit);
   moment->random = SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
   return true;
 }
@@ -186,13 +218,9 @@ __noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struc
 __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Moment* moment) {
   if (!visit || !flow || !moment) return 0;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
-  struct LineState* line = GetLineState();
+  struct Injector* injector = FreshInjector();
   int32_t* credit = CreditOf(visit, flow);
-  if (!instance || !line || !credit) return 0;
-  struct Injector* injector = &line->injector;
-  injector->lease_until = control.lease_until_us;
-  injector->longest_hold_us = control.longest_hold_us;
-  injector->room_us = control.room_us;
+  if (!instance || !injector || !credit) return 0;
 
   struct InstanceState* state = &instance->state;
   const struct BudgetTime now = TimeOf(visit);
@@ -206,10 +234,6 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Mom
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
   visit->budget_ppm = Least(moment->rule.budget_ppm, kBudgetMaxPpm);
-  if (result.outcome == kTrialMarked) {
-    ConnectionNoteHold(&flow->connection, visit->now_us, flow->longest_request_us, result.hold_us,
-                       control.room_us);
-    flow->was_held = true;
-  }
+  if (result.outcome == kTrialMarked) NoteMark(visit, flow, LaneOfHold(result.hold_us), 0);
   return 0;
 }

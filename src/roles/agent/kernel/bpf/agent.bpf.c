@@ -15,7 +15,10 @@ RIPPLE_INLINE void FollowPlan(struct Visit* visit, struct Flow* flow) {
 // A chain of calls has 512 bytes of stack in all, and Linux 6.1 rounds each function's up to 32.
 DEFINE_MAP(moment_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Moment);
 
-RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+// A message that is `chosen` is a single trial, unless a pulse holds it.
+RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow, bool chosen) {
+  if (visit->pulse_due) Pulse(skb, visit, flow);
+  if (!chosen || visit->trial.outcome == kTrialMarked) return;
   struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
   if (moment && ComesBackUnchanged(skb, visit->hook.ingress) && PrepareMoment(visit, flow, moment))
     RunTrial(visit, flow, moment);
@@ -37,7 +40,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     NoteOwnCall(skb, visit, flow);
     flow->requests.first_bytes = Least(visit->bytes, UINT16_MAX);
     if (!record_messages || visit->bytes != 0) FollowPlan(visit, flow);
-    if (!record_messages && flow->instance != 0 && OnSynAsRequest(visit, flow)) TryHold(skb, visit, flow);
+    if (!record_messages && flow->instance != 0) TryHold(skb, visit, flow, OnSynAsRequest(visit, flow));
   }
   ReportConnection(visit, kEventStart);
   return visit->trial.outcome == kTrialMarked ? Hold(skb, visit, flow) : kPass;
@@ -66,9 +69,10 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
     return;
   }
   FollowPlan(visit, flow);
+  if (visit->from_client && StartsMessage(visit)) NoteExtraTurn(visit, flow);
   if (flow->instance != 0) {
     NoteJumbo(skb, visit);
-    if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
+    TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
   }
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages ? StartsMessage(visit) : visit->trial.odds != 0) ReportMessage(visit, flow);
@@ -193,7 +197,7 @@ SEC("tc") int on_line_entry(struct __sk_buff* skb) {
 
 // After the line's queue.
 SEC("tc") int on_line_exit(struct __sk_buff* skb) {
-  if (TagOf(skb) == kTagProbe) EmitRelease(kEventProbe, &probe_route);
+  if (TagOf(skb) == kTagProbe) EmitRelease(kEventProbe, &probe_route, probe_route.primed_ns);
   struct LineState* state = GetLineState();
   if (state && TagOf(skb) == kTagPrimer) {
     struct LaneRoute* primed =
@@ -204,6 +208,7 @@ SEC("tc") int on_line_exit(struct __sk_buff* skb) {
   struct LaneRoute* route = &state->routes[LaneOf(skb)];
   if (route->exit_us == 0) {
     route->exit_us = bpf_ktime_get_ns() / 1000;
+    state->injector.lanes[LaneOf(skb)].door = 0;
     __sync_fetch_and_and(&timed_lanes, ~(1U << LaneOf(skb)));
   }
   __sync_fetch_and_add(&route->queued, -1);

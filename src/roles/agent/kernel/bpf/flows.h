@@ -39,7 +39,7 @@ __noinline int LearnAddress(const struct Visit* visit) {
 // A connection within the host is reported once, for both ends, as its packets arrive.
 __noinline int ReportConnection(struct Visit* visit, enum EventKind kind) {
   if (!visit || (visit->hook.loopback && visit->leaving)) return 0;
-  if (!record_flows && visit->trial.odds == 0) return 0;
+  if (!record_flows && visit->trial.hold_us == 0 && !visit->sampled) return 0;
   ReadClock(visit);
   struct Event event = {0};
   Describe(visit, kind, &event);

@@ -5,6 +5,7 @@
 #include "roles/agent/kernel/bpf/accounts.h"
 #include "roles/agent/kernel/bpf/line.h"
 #include "roles/agent/kernel/bpf/long_replies.h"
+#include "roles/agent/kernel/bpf/pulses.h"
 #include "roles/agent/kernel/bpf/sensor.h"
 
 enum { kOverlapMemoryMessages = 32 };
@@ -86,9 +87,10 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   Price(visit, flow->size_class, counts, another, visit->bytes);
   const bool clear = visit->payload == kPayloadTurn || visit->in_stream ||
                      (StartsMessage(visit) && visit->silence_us >= kClearSilenceUs);
-  const bool chosen =
-      clear && IsChosen(flow->request_share) && CanBeHeld(visit, flow) && (opens || !IsInBulk(visit, flow));
-  if (chosen || !Defer(visit, flow)) Settle(visit, flow);
+  const bool holdable = CanBeHeld(visit, flow) && (opens || !IsInBulk(visit, flow));
+  const bool chosen = clear && holdable && IsChosen(flow->request_share);
+  if (another && StartsMessage(visit)) MeetSlot(visit, flow, holdable);
+  if (chosen || visit->pulse_due || !Defer(visit, flow)) Settle(visit, flow);
   return chosen;
 }
 
@@ -144,6 +146,7 @@ __noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
     return false;
   }
   Price(visit, 0, true, 1, 0);
+  MeetSlot(visit, flow, CanBeHeld(visit, flow));
   Settle(visit, flow);
   return CanBeHeld(visit, flow) && IsChosen(flow->request_share);
 }

@@ -143,6 +143,11 @@ RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   return prompt;
 }
 
+__noinline int NoteExtraTurn(struct Visit* visit, struct Flow* flow) {
+  if (visit && flow) visit->extra_turn = IsExtraTurn(visit, flow);
+  return 0;
+}
+
 // For the start of a server's message. Only the first after a request is surely needed by the client. Any
 // other may be a goodbye, whatever its length, and so may an alert that follows the client's own.
 RIPPLE_INLINE bool MayBeServersGoodbye(const struct Visit* visit, const struct Flow* flow) {
@@ -158,7 +163,7 @@ __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
-  event.extra_turn = visit->from_client ? IsExtraTurn(visit, flow) : MayBeServersGoodbye(visit, flow);
+  event.extra_turn = visit->from_client ? visit->extra_turn : MayBeServersGoodbye(visit, flow);
   if (!record_messages) {
     event.kind = kEventFirstReply;
     event.detail = (visit->now_ns - flow->start_ns) / 1000;

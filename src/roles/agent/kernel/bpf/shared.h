@@ -3,12 +3,12 @@
 
 #include <stdint.h>
 
-#include "engine/budget/trial.h"
+#include "engine/pulse/pulser.h"
 
 enum {
   // Raise when `instances`, `credits`, `syns` or `line_state` change: a new agent takes them over from the
   // last.
-  kStateLayout = 6,
+  kStateLayout = 7,
 
   kMaxInstances = 4096,
   kMaxListeners = 16384,
@@ -75,17 +75,28 @@ enum EventKind {
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
   kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
+  kEventSlot,         // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
+  kEventPulse,        // a request in a marked slot. detail: a PulseFate
 };
+
+RIPPLE_INLINE bool HasTuple(uint32_t kind) {
+  return kind != kEventRelease && kind != kEventProbe && kind != kEventSlot && kind != kEventPulse;
+}
+
+enum PulseFate { kPulsePassed, kPulseWaited, kPulseCharged };
 
 // Which end of the connection this host is. Messages are reported once for each end, so never as kSideLocal.
 enum Side { kSideOutbound, kSideInbound, kSideLocal };
 
 struct Event {
   uint64_t time_ns;  // CLOCK_MONOTONIC, before any hold
-  struct Tuple tuple;
+  union {
+    struct Tuple tuple;
+    struct SlotNote slot;
+  };
   uint32_t name;
   uint32_t detail;
-  uint16_t odds;  // 0 if there was no trial
+  uint16_t odds;  // 0 if there was no trial, as for a request that a pulse has marked
   uint16_t hold_us;
   uint8_t kind;
   uint8_t side;
@@ -138,6 +149,8 @@ struct InstanceState {
   uint64_t trials;
   uint64_t holds;
   struct Account account;
+  struct Pulser pulser;
+  uint32_t unlogged_requests;  // for its next SlotNote
 };
 
 // The value of the map `instances`. The kernel hides the lock from the process.
@@ -155,6 +168,8 @@ struct Terms {
   uint32_t longest_request_us;
   uint16_t some_clients_are_own;  // the map `own_clients` has them
   uint16_t all_clients_are_own;
+  uint64_t pulses;  // whether it has any order
+  struct PulseRules pulse_rules;
 };
 
 struct CreditKey {
@@ -195,7 +210,7 @@ struct Flow {
   struct Stream replies;
   uint64_t start_ns;       // of its SYN; 0 if that was not seen
   uint64_t since_us;       // when it was established
-  uint64_t held_at_us;     // of its latest hold
+  uint64_t held_at_us;     // when the lane of its latest hold was claimed
   uint32_t identity;       // its SYN's sequence number, or its UDP socket's cookie
   uint32_t reported_span;  // the low bits of the last in which its datagrams were said to arrive
   uint32_t round_trip_us;
@@ -209,7 +224,12 @@ struct Flow {
   uint32_t deferred_bytes;
   uint32_t settled_us;  // the low bits of the time at which the flow last went to the account
   struct Connection connection;
-  uint16_t hold_us;       // of its latest hold
+  uint32_t unlogged_requests;  // as in InstanceState, and not yet there
+  uint8_t lane;           // of its latest hold, like the next
+  uint8_t seat;
+  uint8_t pulses;    // its instance has an order
+  uint8_t in_pulse;  // its latest request came in a marked slot
+  uint8_t spared;
   uint8_t size_class;     // of its latest request
   uint8_t open_messages;  // of the client's, since the server's latest
   uint8_t overlap;        // above 0 if the client has lately sent a message while its last was unanswered
@@ -269,7 +289,7 @@ struct LaneRoute {
   uint8_t ingress;
   uint8_t leaving;
   uint8_t open;  // a primer has come through the lane
-  uint8_t released;
+  uint64_t seated_ns[kLaneSeats];  // the time of each held packet; 0 once it is back
 };
 
 struct HoldNotice {

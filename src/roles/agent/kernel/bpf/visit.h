@@ -33,6 +33,8 @@ struct Visit {
   uint8_t payload;
   bool first;      // of the payloads that were seen in its direction
   bool in_stream;  // its direction has had no turn for kStreamUs
+  bool extra_turn;  // as in Event
+  bool sampled;     // it is reported even by an agent that only injects
   uint32_t name;
   uint32_t silence_us;
   uint32_t previous_bytes;  // of the message before it, in its direction
@@ -43,6 +45,8 @@ struct Visit {
   bool waits;           // behind a held packet
   bool covered;         // and the budget has paid for that
   uint16_t budget_ppm;  // of the rule behind its trial, or behind the hold that it waits for
+  bool pulse_due;
+  bool may_be_pulsed;
   struct Load earned;
   struct Load cost;  // of delaying it
   struct TrialResult trial;
@@ -53,6 +57,8 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
   visit->in_stream = false;
   visit->waits = false;
   visit->covered = false;
+  visit->extra_turn = false;
+  visit->pulse_due = false;
   visit->trial = TrialRefused(kTrialNotChosen);
 }
 

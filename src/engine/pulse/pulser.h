@@ -1,0 +1,123 @@
+// One instance's part in its service's pulses, for the BPF program and the simulator. Plain C, like
+// budget/budget.h. For each request, with the account locked and advanced:
+//
+//   const struct PulseRule* rule = PulseRuleAt(&rules, slot);
+//   if (PulserEnters(&pulser, slot)) PulserDecide(&pulser, rule, PulserCanPay(&pulser, rule, ...));
+//   if (PulserMeets(&pulser, &connection, slot) != 0 && ConnectionIsRested(...)) SlotHoldRun(...);
+#pragma once
+
+#include "engine/budget/slot.h"
+#include "engine/pulse/coin.h"
+
+enum {
+  kCrowdScale = 64,
+  kCrowdMemorySlots = 16,
+};
+
+// The last two orders of a plan. All-zero has no pulses.
+struct PulseRules {
+  struct PulseRule earlier;
+  struct PulseRule latest;
+};
+
+// All-zero is a valid start.
+struct Pulser {
+  uint64_t slot;
+  uint32_t hold_us;      // 0 unless it takes part and the slot is marked
+  uint32_t crowd;        // the connections that have had a request in the slot
+  uint32_t usual_crowd;  // the largest of late, times kCrowdScale
+  bool opens_span;       // the slot is the first that it has entered in its span
+  bool takes_part;
+};
+
+// What an instance logs as it enters a slot.
+struct SlotNote {
+  uint32_t span;  // its low bits, which last until the year 2650
+  uint32_t service;
+  uint32_t coin_id;
+  uint32_t requests;      // since its last note, without the turns of handshakes
+  uint32_t allowance_ppm;  // the share of `earned` that pulses may hold
+  uint32_t earned;        // requests in the last minute, as the budget counts them
+  uint16_t slot;          // in its span
+  uint16_t odds;
+  bool opens_span;
+  bool takes_part;
+  bool marked;
+};
+
+RIPPLE_INLINE bool HasBegun(const struct PulseRule* rule, uint64_t slot) {
+  return slot / kSlotsPerSpan >= rule->from_span;
+}
+
+RIPPLE_INLINE const struct PulseRule* PulseRuleAt(const struct PulseRules* rules, uint64_t slot) {
+  return HasBegun(&rules->latest, slot) ? &rules->latest : &rules->earlier;
+}
+
+// Whether a request is its slot's first. If so, PulserDecide() must follow. After the clock is set back, a
+// slot's coin is no longer fresh, so nothing is held until the clock has passed it again. A request that
+// another CPU has overtaken is of the slot before, and changes nothing.
+RIPPLE_INLINE bool PulserEnters(struct Pulser* pulser, uint64_t slot) {
+  if (slot == pulser->slot || slot + 1 == pulser->slot) return false;
+  pulser->hold_us = 0;
+  pulser->takes_part = false;
+  if (slot < pulser->slot) return false;
+  pulser->opens_span = slot / kSlotsPerSpan != pulser->slot / kSlotsPerSpan;
+  pulser->slot = slot;
+  pulser->usual_crowd -= pulser->usual_crowd / kCrowdMemorySlots;
+  if (pulser->usual_crowd < pulser->crowd * kCrowdScale) pulser->usual_crowd = pulser->crowd * kCrowdScale;
+  pulser->crowd = 0;
+  return true;
+}
+
+// Returns for how long the request should be held, or 0.
+RIPPLE_INLINE uint32_t PulserMeets(struct Pulser* pulser, struct Connection* connection, uint64_t slot) {
+  if (slot != pulser->slot) return 0;
+  pulser->crowd += connection->slot != (uint32_t)slot;
+  connection->slot = (uint32_t)slot;
+  return pulser->hold_us;
+}
+
+// A host with late timers sits out some slots. All such hosts choose the same, so that the others are whole.
+RIPPLE_INLINE bool SitsOut(const struct Injector* injector, uint64_t slot) {
+  enum { kGoldenStep = 40503 };
+  return slot * kGoldenStep % kTrialChanceScale < injector->slots_sat_out;
+}
+
+// Whether the instance could hold all that a slot has lately brought. Skipping a slot costs less than holding
+// a part of it, unless the whole would take over a third of a minute's budget. This reads nothing that the
+// slot's coin can move.
+RIPPLE_INLINE bool PulserCanPay(const struct Pulser* pulser, const struct PulseRule* rule,
+                                const struct Injector* injector, const struct Account* account,
+                                struct BudgetTime now, struct Load first) {
+  const uint32_t earned = account->requests.in_window.seen;
+  if (!HasBegun(rule, pulser->slot) || (rule->only_if_quiet && earned >= kQuietRequests) ||
+      !InjectorMayHold(injector, now.steady) || SitsOut(injector, pulser->slot) ||
+      LongestHoldOn(injector) + kShortestPulseHoldUs < kLongestHoldUs + kShortestHoldUs) {
+    return false;
+  }
+  const uint32_t third = (uint32_t)((uint64_t)earned * rule->budget_ppm / kBudgetPpmScale / 3);
+  const uint32_t crowd = Least(pulser->usual_crowd / kCrowdScale, third);
+  first.requests = first.messages = crowd > 1 ? crowd : 1;
+  return AccountCovers(account, now, rule->budget_ppm, first);
+}
+
+// The coin is read only here, so `can_pay` can't depend on it.
+RIPPLE_INLINE void PulserDecide(struct Pulser* pulser, const struct PulseRule* rule, bool can_pay) {
+  pulser->takes_part = can_pay && rule->odds != 0;
+  pulser->hold_us = pulser->takes_part ? PulseHold(rule, pulser->slot) : 0;
+}
+
+// After PulserDecide(). The caller sets `requests`.
+RIPPLE_INLINE void PulserNote(const struct Pulser* pulser, const struct PulseRule* rule,
+                              const struct Account* account, struct SlotNote* note) {
+  note->span = (uint32_t)(pulser->slot / kSlotsPerSpan);
+  note->slot = (uint16_t)(pulser->slot % kSlotsPerSpan);
+  note->service = rule->service;
+  note->coin_id = rule->coin_id;
+  note->allowance_ppm = rule->budget_ppm;
+  note->earned = account->requests.in_window.seen;
+  note->odds = HasBegun(rule, pulser->slot) ? (uint16_t)rule->odds : 0;
+  note->opens_span = pulser->opens_span;
+  note->takes_part = pulser->takes_part;
+  note->marked = pulser->hold_us != 0;
+}
