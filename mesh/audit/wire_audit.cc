@@ -184,6 +184,7 @@ void WireAudit::AddDetour(const Segment& segment) {
   const std::pair id(Ends(segment.from, segment.to), segment.sequence);
   if (segment.cut) {
     if (const auto [known, is_first] = in_line_.try_emplace(id, detours_.size()); is_first) {
+      lanes_[segment.ifindex] = {.first = detours_.size(), .aboard = {id.first}};
       detours_.push_back({.copy = segment});
     } else {
       detours_[known->second].timer_fired = segment.time;
@@ -193,9 +194,28 @@ void WireAudit::AddDetour(const Segment& segment) {
     detour.released = segment.time;
     detour.last = segment;
     detour.bytes = segment.payload_bytes;
-  } else {
+  } else if (!AddRider(segment)) {
     AddFollower(segment);
   }
+}
+
+bool WireAudit::AddRider(const Segment& segment) {
+  const Ends ends(segment.from, segment.to);
+  const auto lane = lanes_.find(segment.ifindex);
+  if (lane == lanes_.end() || !services_.contains(segment.to.port) ||
+      !lane->second.aboard.insert(ends).second)
+    return false;
+  const Detour& first = detours_[lane->second.first];
+  Detour rider{.copy = segment,
+               .timer_fired = first.timer_fired,
+               .released = segment.time,
+               .last = segment,
+               .bytes = segment.payload_bytes,
+               .rides = true};
+  rider.copy.time = first.copy.time;
+  last_released_[ends] = detours_.size();
+  detours_.push_back(rider);
+  return true;
 }
 
 void WireAudit::AddFollower(const Segment& segment) {
@@ -203,6 +223,7 @@ void WireAudit::AddFollower(const Segment& segment) {
   if (found == last_released_.end()) return;
   Detour& detour = detours_[found->second];
   if (detour.ended_by || segment.time > detour.last.time + kRightBehind) return;
+  detour.filler |= detour.rides && segment.sequence == detour.copy.sequence;
   if (segment.sequence == detour.last.sequence && segment.sequence != detour.copy.sequence) {
     detour.ended_by = segment.sequence;
     detour.bytes -= detour.last.payload_bytes;
@@ -230,6 +251,7 @@ void WireAudit::FindHolds(WireReport& report) const {
   for (const Detour& detour : detours_) {
     const Segment& copy = detour.copy;
     const std::optional<Micros>& released = detour.released;
+    if (detour.filler) continue;
     if (!released) {
       report.stranded +=
           copy.time < latest_packet_ - ripplemap::kSecond ? 1 : 0;  // or the capture ended first
@@ -252,6 +274,13 @@ void WireAudit::FindHolds(WireReport& report) const {
     hold.server = hold.reply ? copy.from : copy.to;
     if (hold.reply) connection = ConnectionAt({copy.to, copy.from}, known_by);
     if (connection == nullptr) continue;  // a reply to one of the host's own calls
+    // On loopback a rider is not seen before its hold, which is then taken to be as long as its lane's.
+    for (const Sighting& seen :
+         std::span(connection->sightings).first(detour.rides ? connection->sightings.size() : 0)) {
+      if (!seen.from_client || seen.sequence != copy.sequence || seen.time < copy.time) continue;
+      if (seen.time < *released) hold.from = seen.time;
+      break;
+    }
 
     int64_t request = 0;
     int64_t requests = 0;

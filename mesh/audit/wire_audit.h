@@ -91,7 +91,8 @@ class WireAudit {
   // servers' end sees a held request twice, and so its count of retransmissions is void.
   void AddFromWire(const Segment& segment);
   // Packets that the host sent through some device that is not on their route. Cut copies go ahead of each
-  // held one. A packet that ends the hold early comes through several times.
+  // held one. A packet that ends the hold early comes through several times. In a pulse, requests of other
+  // connections may leave the same device right behind a held one, and are held too.
   void AddDetour(const Segment& segment);
 
   WireReport Report(const std::vector<Stall>& stalls) const;
@@ -126,12 +127,15 @@ class WireAudit {
     Segment last;                      // to leave the line behind it
     uint32_t bytes = 0;                // as in WireHold
     std::optional<uint32_t> ended_by;  // the sequence number of the packet that ended it early
+    bool rides = false;   // in another's lane; `copy` then has the time at which that lane's hold began
+    bool filler = false;  // it seemed to ride, but came through again
   };
   using Ends = std::pair<SocketName, SocketName>;
 
   Connection& ConnectionOf(const Segment& segment, bool from_client);
   bool IsNew(const Segment& segment, Connection& connection, bool from_client);
   const Connection* ConnectionAt(const Ends& ends, Micros time) const;
+  bool AddRider(const Segment& segment);
   void AddFollower(const Segment& segment);
   void FindHolds(WireReport& report) const;
   void CheckBudgets(WireReport& report) const;
@@ -140,6 +144,11 @@ class WireAudit {
   std::map<Ends, std::list<Connection>> connections_;  // by client and server, oldest first
   std::vector<Detour> detours_;
   std::map<std::pair<Ends, uint32_t>, size_t> in_line_;
+  struct Lane {
+    size_t first = 0;  // the detour that began its latest hold
+    std::set<Ends> aboard;
+  };
+  std::map<int, Lane> lanes_;  // by device
   Micros latest_packet_ = 0;
   std::vector<Micros> sent_by_host_;
   std::map<Ends, size_t> last_released_;

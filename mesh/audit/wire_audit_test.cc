@@ -90,6 +90,22 @@ TEST_F(WireAuditTest, PassesAWireAtBothLimits) {
   EXPECT_DOUBLE_EQ(report.highest_share, 0.02);
 }
 
+TEST_F(WireAuditTest, CountsARequestThatRidesInAnothersLaneButNotAPacketThatEndsTheHold) {
+  Unheld(kSecond, 96);
+  Converse(2 * kSecond, {.start = 2500});
+  for (const int copies : {1, 9}) {
+    ++client_.port;
+    Segment syn{.time = 2 * kSecond + 300, .from = client_, .to = server_, .syn = true};
+    audit_.AddFromWire(syn);
+    syn.time = 2 * kSecond + 2500;
+    for (int i = 0; i < copies; ++i) audit_.AddDetour(syn);
+  }
+  const WireReport report = audit_.Report({});
+  ASSERT_EQ(report.holds.size(), 2U);
+  EXPECT_EQ(report.holds[1].length(), 2200);
+  EXPECT_EQ(report.over_budget, 1U);
+}
+
 TEST_F(WireAuditTest, CatchesCreditFromTheLastClockMinute) {
   Unheld(59 * kSecond, 1000);
   Unheld(61 * kSecond, 48);

@@ -104,7 +104,9 @@ TEST_F(HandoverTest, TheFileOfTheFirstLayoutStillOpens) {
   EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
 }
 
-void Put(std::string& file, size_t offset, const auto& value) { std::memcpy(&file[offset], &value, sizeof value); }
+void Put(std::string& file, size_t offset, const auto& value) {
+  std::memcpy(&file[offset], &value, sizeof value);
+}
 
 struct OldLayout {
   uint64_t number;

@@ -287,6 +287,15 @@ TEST(AgentProcessTest, KeepsItsPromisesOnTheWireThroughFaults) {
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 
+TEST(AgentProcessTest, PulsesKeepEveryPromiseThroughKillsFreezesAndRestarts) {
+  for (const char* sensor : {"owners", "connections"}) {
+    const FaultAuditResult result =
+        RunFaultAudit({.faults = 10, .cpus = 1, .sensor = sensor, .pulses = true});
+    EXPECT_TRUE(result.Passed()) << sensor << '\n' << result.ToString();
+    EXPECT_GT(std::ranges::count(result.wire.holds, false, &ripplemesh::WireHold::reply), 10);
+  }
+}
+
 // One request a connection. On one that stays open, Linux resends the tail of a reply to such a client even
 // when nothing is held, so a retransmission there would prove nothing.
 TEST(AgentProcessTest, HoldsDrawNoRetransmissionFromClientsThatWaitForACpu) {

@@ -40,22 +40,45 @@ void CheckHoldsAtCallers(const History& events, Finding& finding) {
   }
 }
 
-void CheckAiming(const History& events, Finding& finding) {
+// The most requests that each instance held within one slot, by host and service.
+using Pulses = std::map<std::pair<std::string, std::string>, double>;
+
+Pulses LargestPulses(const History& events) {
+  constexpr Micros kSlot = 21 * ripplemap::kMillisecond;
+  Pulses largest;
+  std::map<Pulses::key_type, std::vector<Micros>> recent;
+  for (const Event& event : EventsOf(events, Event::kHold)) {
+    if (event.hold().reply()) continue;
+    const Pulses::key_type instance(event.hold().host(), event.hold().logged().callee());
+    std::vector<Micros>& times = recent[instance];
+    std::erase_if(times, [&](Micros time) { return time < event.at() - kSlot; });
+    times.push_back(event.at());
+    largest[instance] = std::max(largest[instance], static_cast<double>(times.size()));
+  }
+  return largest;
+}
+
+// A pulse holds many requests at once, so for all holds the allowance is in the instance's largest pulses.
+// Only a rule for replies can single a client out, and those holds get no such room.
+void CheckAiming(const History& events, bool replies_only, Finding& finding) {
   struct Client {
     uint64_t calls = 0;
     double excess = 0;  // in the worst stretch that ends now
   };
   std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
   Upgrades upgraded = UpgradesOf(events);
+  Pulses largest = LargestPulses(events);
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const LoggedHold& hold = event.hold().logged();
     if (hold.payer() != LoggedHold::CALLEE || event.at() < upgraded[event.hold().host()]) continue;
+    const double pulse = std::max(1.0, largest[{event.hold().host(), hold.callee()}]);
+    if (replies_only && (!event.hold().reply() || pulse == 1)) continue;
     Client& client = clients[{event.hold().host(), hold.callee(), hold.client_host()}];
     const uint64_t calls = std::max(client.calls, hold.client_calls());
     client.excess = std::max(0.0, client.excess - kBudgetShare * static_cast<double>(calls - client.calls));
     client.excess += hold.requests();
     client.calls = calls;
-    if (client.excess <= kAimingAllowance) continue;
+    if (client.excess <= kAimingAllowance * (replies_only ? 1 : pulse)) continue;
     finding.Breach(event.at(), "{} on {} aimed at \"{}\": it held {:.1f} calls more than 2% of its host's",
                    hold.callee(), event.hold().host(), hold.caller(), std::exchange(client.excess, 0));
   }
@@ -89,7 +112,7 @@ void CheckByLogs(const History& events, Finding& finding) {
     finding.Breach(event.at(), "{} of {} holds are in no log", totals.holds_not_found(), holds.size());
   }
   CheckHoldsAtCallers(events, finding);
-  CheckAiming(events, finding);
+  for (const bool replies_only : {false, true}) CheckAiming(events, replies_only, finding);
 }
 
 }  // namespace ripplemesh

@@ -267,12 +267,25 @@ TEST_F(VerdictTest, JudgesServicesByTheirOwnLogs) {
 
 TEST_F(VerdictTest, FindsACalleeThatAimsAtOneClientHoweverLongItWaitedFirst) {
   const auto hold = [this](int calls) {
-    Add(calls, fmt::format("hold {{ host: 'app1' logged {{ payer: CALLEE requests: 1 client_calls: {} }} }}",
-                           calls));
+    Add(calls * ripplemap::kMillisecond,
+        fmt::format("hold {{ host: 'app1' logged {{ payer: CALLEE requests: 1 client_calls: {} }} }}",
+                    calls));
   };
   for (int i = 1; i <= 100; ++i) hold(50 * i);
   EXPECT_TRUE(Judge().Kept());
   for (int i = 1; i <= 17; ++i) hold(100000 + 25 * i);
+  ExpectBreach(kBudget, "aimed at");
+}
+
+TEST_F(VerdictTest, APulseIsNoAimingAndExcusesNoneOnReplies) {
+  const auto hold = [this](int at, bool reply) {
+    Add(at, fmt::format(
+                "hold {{ host: 'app1' reply: {} logged {{ payer: CALLEE requests: 1 client_calls: {} }} }}",
+                reply, at));
+  };
+  for (int i = 0; i < 40; ++i) hold(100, false);
+  EXPECT_TRUE(Judge().Kept());
+  for (int i = 1; i <= 17; ++i) hold(100000 + 25 * i, true);
   ExpectBreach(kBudget, "aimed at");
 }
 

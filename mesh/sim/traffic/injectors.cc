@@ -201,8 +201,9 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
 SlotNote Injectors::DecideSlot(const Passage& passage, const PulseRule& rule, Pulser& pulser) {
   Instance& instance = PayerOf(passage);
   const BudgetTime now = Advance(instance, passage.now);
-  PulserDecide(&pulser, &rule,
-               PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now, kOneRequest));
+  PulserDecide(
+      &pulser, &rule,
+      PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now, kOneRequest));
   SlotNote note{};
   PulserNote(&pulser, &rule, &instance.account, &note);
   return note;
@@ -214,15 +215,15 @@ uint32_t Injectors::Meet(const Passage& passage, uint64_t slot, Pulser& pulser) 
   return PulserMeets(&pulser, pooled != nullptr ? pooled : &fresh, slot);
 }
 
-Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t hold_us, uint32_t ppm) {
+Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t ppm, Pulser& pulser) {
   if (const std::optional<Verdict> behind = Follow(passage)) return *behind;
   Instance& instance = PayerOf(passage);
   const BudgetTime now = Advance(instance, passage.now);
   Connection* pooled = ConnectionOf(passage);
   if (pooled != nullptr && !ConnectionIsRested(pooled, now.steady)) return {};
   const bool local = links_[passage.link].client.host == instance.host;
-  const SlotHold hold{.ppm = ppm, .hold_us = hold_us, .door = local ? 1U : 2U, .cost = kOneRequest};
-  const Ride ride = SlotHoldRun(&hosts_[instance.host].injector, &instance.account,
+  SlotHold hold{.ppm = ppm, .hold_us = pulser.hold_us, .door = local ? 1U : 2U, .cost = kOneRequest};
+  const Ride ride = PulserHolds(&pulser, &hosts_[instance.host].injector, &instance.account,
                                 &CreditOf(gates_[passage.link][kRequestIn]), now, &hold);
   if (ride.hold_us == 0) return {};
   if (pooled != nullptr) ConnectionNoteHold(pooled, now.steady, instance.longest_request_us);

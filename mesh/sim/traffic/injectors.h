@@ -62,7 +62,7 @@ class Injectors {
   // As PulserMeets().
   uint32_t Meet(const Passage& passage, uint64_t slot, Pulser& pulser);
   // Holds a request of a marked slot, if the account pays for it.
-  Verdict HoldInPulse(const Passage& passage, uint32_t hold_us, uint32_t ppm);
+  Verdict HoldInPulse(const Passage& passage, uint32_t ppm, Pulser& pulser);
   // When a considered reply on a multiplexed connection arrives, given that it can't overtake another.
   Nanos KeepReplyOrder(LinkId link, Nanos arrived);
 

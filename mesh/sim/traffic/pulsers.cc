@@ -53,17 +53,19 @@ Injectors::Verdict Pulsers::Admit(ProcessId id, const Injectors::Passage& passag
   Instance& instance = instances_[id];
   const uint64_t slot = SlotOf(static_cast<uint64_t>(InjectorTime(passage.now) + instance.skew));
   if (PulserEnters(&instance.pulser, slot)) {
-    const SlotNote note = injectors_.DecideSlot(passage, *PulseRuleAt(&instance.rules, slot), instance.pulser);
+    const SlotNote note =
+        injectors_.DecideSlot(passage, *PulseRuleAt(&instance.rules, slot), instance.pulser);
     if (note.opens_span) instance.log = &instance.logs[note.span];
     ripplemap::LogSlot(note, *instance.log);
   }
   instance.log->requests += first_turn ? 1 : 0;
-  const uint32_t hold_us = first_turn ? injectors_.Meet(passage, slot, instance.pulser) : instance.pulser.hold_us;
+  const uint32_t hold_us =
+      first_turn ? injectors_.Meet(passage, slot, instance.pulser) : instance.pulser.hold_us;
   if (hold_us == 0 || !passage.eligible) return {};
   ripplemap::PulseLog::Mark& mark = instance.log->marks.back();
   mark.requests += first_turn ? 1 : 0;
   const Injectors::Verdict verdict =
-      injectors_.HoldInPulse(passage, hold_us, PulseRuleAt(&instance.rules, slot)->budget_ppm);
+      injectors_.HoldInPulse(passage, PulseRuleAt(&instance.rules, slot)->budget_ppm, instance.pulser);
   if (!verdict.coin.marked && !verdict.waits_behind) return verdict;
   instance.log->costs.charged += verdict.coin.marked || passage.counted ? 1 : 0;
   ++mark.held;

@@ -161,9 +161,9 @@ TEST(Connection, RequestsOfAnyShapeKeepBothLimitsIfNoneIsLongerThanTheSetting) {
 
 TEST(Connection, LongerOnesCountAsSeveralButAreHeldOnceUpToTenTimesTheSetting) {
   for (const bool in_pulses : {false, true}) {
-  const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond), in_pulses);
-  EXPECT_GT(found.highest_share, 0.02);
-  EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
+    const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond), in_pulses);
+    EXPECT_GT(found.highest_share, 0.02);
+    EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
   }
 }
 

@@ -9,7 +9,8 @@
 #include "engine/budget/trial.h"
 
 enum {
-  kMostDebt = 20 * kCreditPerHold,
+  // Pulses come by chance, so a client's holds may run ahead of its 2% by this many of the largest.
+  kPulsesInAdvance = 7,
 
   kLaneSeats = 8,
   // A request takes a lane of its own, unless riding would come within this much of its hold.
@@ -21,8 +22,9 @@ enum {
 // A request in a marked slot, whose connection is rested.
 struct SlotHold {
   uint32_t ppm;
-  uint32_t hold_us;  // as the coin has it
-  uint32_t door;     // as in Lane; never 0
+  uint32_t hold_us;        // as the coin has it
+  uint32_t door;           // as in Lane; never 0
+  uint32_t largest_pulse;  // in holds, of late
   struct Load cost;
 };
 
@@ -51,7 +53,7 @@ RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotH
   const uint32_t longest_us = LongestHoldOn(injector);
   if (hold->hold_us + longest_us < kLongestHoldUs + kShortestHoldUs) return none;
   const uint32_t wanted_us = hold->hold_us + longest_us - kLongestHoldUs;
-  uint32_t best = kNoFit * kLaneCount;
+  uint32_t best = UINT32_MAX;
   for (uint32_t i = 0; i < kLaneCount; ++i) {
     const uint32_t offer_us = LaneOffer(&injector->lanes[i], HoldOfLane(i), hold->door, now);
     const uint32_t misfit =
@@ -71,19 +73,17 @@ RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotH
   return ride;
 }
 
-// Charges for the request if it gets a ride. It gets none if the slot has brought more than was saved, or
-// than the line takes. That only weakens the pulse: the slot stays a marked trial.
-//
-// A pulse aims at nobody, since every client's chance is the slot's odds. So it needs no credit, but it does
-// use it up, and single trials then leave that client alone.
+// Charges for the request if it gets a ride. It gets none if the slot has brought more than was saved or than
+// the line takes, or its client has had too many. That only weakens the pulse: the slot stays a marked trial.
 RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, int32_t* credit,
                                       struct BudgetTime now, const struct SlotHold* hold) {
   struct Ride ride = {0, 0, 0};
   if (!InjectorMayHold(injector, now.steady) || !AccountCovers(account, now, hold->ppm, hold->cost))
     return ride;
+  const int64_t advance = kPulsesInAdvance * (int64_t)(hold->largest_pulse > 1 ? hold->largest_pulse : 1);
+  if (*credit < kMaxCredit - (advance - 1) * kCreditPerHold) return ride;
   ride = TakeRide(injector, hold, now.steady);
   if (ride.hold_us == 0) return ride;
   AccountCharge(account, credit, hold->cost);
-  if (*credit < -kMostDebt) *credit = -kMostDebt;
   return ride;
 }

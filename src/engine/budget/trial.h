@@ -43,7 +43,8 @@ struct Lane {
   uint64_t free_at;
   // Packets that have entered and not left. Kept by the caller; a simulator may leave it at 0.
   int64_t in_flight;
-  // The caller sets this once a pulse's hold has begun. Requests that come in the same way may then ride along.
+  // The caller sets this once a pulse's hold has begun. Requests that come in the same way may then ride
+  // along.
   uint32_t door;
   uint32_t riders;
 };

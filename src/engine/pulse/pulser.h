@@ -3,7 +3,7 @@
 //
 //   const struct PulseRule* rule = PulseRuleAt(&rules, slot);
 //   if (PulserEnters(&pulser, slot)) PulserDecide(&pulser, rule, PulserCanPay(&pulser, rule, ...));
-//   if (PulserMeets(&pulser, &connection, slot) != 0 && ConnectionIsRested(...)) SlotHoldRun(...);
+//   if (PulserMeets(&pulser, &connection, slot) != 0 && ConnectionIsRested(...)) PulserHolds(...);
 #pragma once
 
 #include "engine/budget/slot.h"
@@ -23,10 +23,12 @@ struct PulseRules {
 // All-zero is a valid start.
 struct Pulser {
   uint64_t slot;
-  uint32_t hold_us;      // 0 unless it takes part and the slot is marked
-  uint32_t crowd;        // the connections that have had a request in the slot
-  uint32_t usual_crowd;  // the largest of late, times kCrowdScale
-  bool opens_span;       // the slot is the first that it has entered in its span
+  uint32_t hold_us;        // 0 unless it takes part and the slot is marked
+  uint32_t crowd;          // the connections that have had a request in the slot
+  uint32_t usual_crowd;    // the largest of late, times kCrowdScale
+  uint32_t holds;          // in the slot
+  uint32_t largest_pulse;  // the most in one slot, of late
+  bool opens_span;         // the slot is the first that it has entered in its span
   bool takes_part;
 };
 
@@ -35,10 +37,10 @@ struct SlotNote {
   uint32_t span;  // its low bits, which last until the year 2650
   uint32_t service;
   uint32_t coin_id;
-  uint32_t requests;      // since its last note, without the turns of handshakes
+  uint32_t requests;       // since its last note, without the turns of handshakes
   uint32_t allowance_ppm;  // the share of `earned` that pulses may hold
-  uint32_t earned;        // requests in the last minute, as the budget counts them
-  uint16_t slot;          // in its span
+  uint32_t earned;         // requests in the last minute, as the budget counts them
+  uint16_t slot;           // in its span
   uint16_t odds;
   bool opens_span;
   bool takes_part;
@@ -65,7 +67,8 @@ RIPPLE_INLINE bool PulserEnters(struct Pulser* pulser, uint64_t slot) {
   pulser->slot = slot;
   pulser->usual_crowd -= pulser->usual_crowd / kCrowdMemorySlots;
   if (pulser->usual_crowd < pulser->crowd * kCrowdScale) pulser->usual_crowd = pulser->crowd * kCrowdScale;
-  pulser->crowd = 0;
+  if (pulser->holds != 0) pulser->largest_pulse -= pulser->largest_pulse / kCrowdMemorySlots;
+  pulser->crowd = pulser->holds = 0;
   return true;
 }
 
@@ -105,6 +108,17 @@ RIPPLE_INLINE bool PulserCanPay(const struct Pulser* pulser, const struct PulseR
 RIPPLE_INLINE void PulserDecide(struct Pulser* pulser, const struct PulseRule* rule, bool can_pay) {
   pulser->takes_part = can_pay && rule->odds != 0;
   pulser->hold_us = pulser->takes_part ? PulseHold(rule, pulser->slot) : 0;
+}
+
+// As SlotHoldRun().
+RIPPLE_INLINE struct Ride PulserHolds(struct Pulser* pulser, struct Injector* injector,
+                                      struct Account* account, int32_t* credit, struct BudgetTime now,
+                                      struct SlotHold* hold) {
+  hold->largest_pulse = pulser->largest_pulse;
+  const struct Ride ride = SlotHoldRun(injector, account, credit, now, hold);
+  pulser->holds += ride.hold_us != 0;
+  if (pulser->largest_pulse < pulser->holds) pulser->largest_pulse = pulser->holds;
+  return ride;
 }
 
 // After PulserDecide(). The caller sets `requests`.

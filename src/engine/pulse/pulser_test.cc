@@ -49,9 +49,12 @@ class PulserTest : public testing::Test {
       if (PulserEnters(&pulser_, slot))
         PulserDecide(&pulser_, rule, PulserCanPay(&pulser_, rule, &injector_, &account_, now, kOne));
       Connection connection{};
-      const SlotHold hold{.ppm = rule->budget_ppm, .hold_us = PulserMeets(&pulser_, &connection, slot), .door = 1, .cost = kOne};
-      int32_t credit = 0;
-      const Ride ride = hold.hold_us == 0 ? Ride{} : SlotHoldRun(&injector_, &account_, &credit, now, &hold);
+      SlotHold hold{.ppm = rule->budget_ppm,
+                    .hold_us = PulserMeets(&pulser_, &connection, slot),
+                    .door = 1,
+                    .cost = kOne};
+      const Ride ride =
+          hold.hold_us == 0 ? Ride{} : PulserHolds(&pulser_, &injector_, &account_, &credit_, now, &hold);
       if (ride.hold_us != 0) injector_.lanes[ride.lane].door = hold.door;
       holds.push_back(ride.hold_us);
     }
@@ -98,9 +101,16 @@ TEST_F(PulserTest, HoldsAllOfABurstAndAllOfABusySlot) {
   Earn(1000000);
   const auto held = Each(AllOf(Ge(kShortestPulseHoldUs - int{kMostShortfallUs}), Le(kLongestHoldUs)));
   for (uint64_t slot = kFirstSlot, i = 0; i < 8; ++i) {
+    credit_ = 0;
     EXPECT_THAT(Send(slot = SlotFrom(slot + 2), 80), held);
     EXPECT_THAT(Send(slot = SlotFrom(slot + 2), 40, 500), held);
   }
+}
+
+TEST_F(PulserTest, AClientThatMeetsOnlyMarkedSlotsGetsSevenPulsesAndNoMore) {
+  Earn(1000000);
+  for (uint64_t slot = kFirstSlot, i = 0; i < 12; ++i) Send(slot = SlotFrom(slot + 2), 5);
+  EXPECT_EQ(account_.requests.in_window.held, kPulsesInAdvance * 5);
 }
 
 TEST_F(PulserTest, AHostThatBearsOnlyShortHoldsShortensThem) {

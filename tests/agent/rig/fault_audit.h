@@ -15,6 +15,7 @@ struct FaultAuditOptions {
   int cpus = 4;                // that everything runs on, and that the timer probe watches
   bool prompt_clients = true;  // see LoadClient
   std::string sensor = "owners";
+  bool pulses = false;  // in place of single trials on requests
   uint64_t seed = 1;
 };
 

@@ -35,7 +35,8 @@ Descriptor Connect(const std::string& address, uint16_t port, int type, uint16_t
   const sockaddr_in6 name{.sin6_family = AF_INET6,
                           .sin6_port = htons(port),
                           .sin6_addr = std::bit_cast<in6_addr>(Address::Parse(address).value())};
-  CheckSystem(connect(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "connect");
+  const int result = connect(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name);
+  if ((type & SOCK_NONBLOCK) == 0 || errno != EINPROGRESS) CheckSystem(result, "connect");
   return socket;
 }
 

@@ -169,7 +169,8 @@ bool Handover::Restore(Programs& programs) const {
   if (bytes.size() < sizeof(Header)) return false;
   const auto header = Take<Header>(bytes);
   if (header.checksum != Checksum(content)) return false;
-  if (header.layout == kStateLayout || header.layout == kSixthLayout || header.layout == kFifthLayout || header.layout == kSecondLayout) {
+  if (header.layout == kStateLayout || header.layout == kSixthLayout || header.layout == kFifthLayout ||
+      header.layout == kSecondLayout) {
     if (header.layout == kSecondLayout) {
       TakeOldInstances<SecondRest>(bytes, header.instances, programs);
     } else if (header.layout == kFifthLayout) {

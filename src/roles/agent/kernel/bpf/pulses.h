@@ -25,7 +25,8 @@ __noinline int MeetSlot(struct Visit* visit, struct Flow* flow, bool holdable) {
 }
 
 // Returns false if the plan has dropped the instance.
-__noinline int PreparePulse(const struct Visit* visit, const struct Flow* flow, struct PulseScratch* scratch) {
+__noinline int PreparePulse(const struct Visit* visit, const struct Flow* flow,
+                            struct PulseScratch* scratch) {
   if (!visit || !flow || !scratch) return false;
   const struct Terms* its_terms = bpf_map_lookup_elem(&terms, COPY(flow->instance));
   if (!its_terms || !its_terms->pulses) return false;
@@ -66,7 +67,7 @@ __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScr
 }
 
 // Makes the visit a mark with no odds, if the account pays and the line has a place.
-__noinline int RunSlotHold(struct Visit* visit, struct Flow* flow, const struct SlotHold* hold) {
+__noinline int RunSlotHold(struct Visit* visit, struct Flow* flow, struct SlotHold* hold) {
   if (!visit || !flow || !hold) return 0;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   struct Injector* injector = FreshInjector();
@@ -75,7 +76,8 @@ __noinline int RunSlotHold(struct Visit* visit, struct Flow* flow, const struct 
   const struct BudgetTime now = TimeOf(visit);
 
   bpf_spin_lock(&instance->lock);
-  const struct Ride ride = SlotHoldRun(injector, &instance->state.account, credit, now, hold);
+  const struct Ride ride =
+      PulserHolds(&instance->state.pulser, injector, &instance->state.account, credit, now, hold);
   instance->state.holds += ride.hold_us != 0;
   bpf_spin_unlock(&instance->lock);
 
@@ -93,7 +95,7 @@ __noinline int ReportPulse(const struct Visit* visit, struct Event* event) {
   event->kind = kEventPulse;
   event->extra_turn = visit->extra_turn;
   event->marked = visit->trial.outcome == kTrialMarked;
-  event->detail = event->marked ? kPulseCharged
+  event->detail = event->marked                    ? kPulseCharged
                   : visit->waits && visit->covered ? (visit->cost.requests ? kPulseCharged : kPulseWaited)
                                                    : kPulsePassed;
   Emit(event);

@@ -75,8 +75,8 @@ enum EventKind {
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
   kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
-  kEventSlot,         // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
-  kEventPulse,        // a request in a marked slot. detail: a PulseFate
+  kEventSlot,   // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
+  kEventPulse,  // a request in a marked slot. detail: a PulseFate
 };
 
 RIPPLE_INLINE bool HasTuple(uint32_t kind) {
@@ -225,7 +225,7 @@ struct Flow {
   uint32_t settled_us;  // the low bits of the time at which the flow last went to the account
   struct Connection connection;
   uint32_t unlogged_requests;  // as in InstanceState, and not yet there
-  uint8_t lane;           // of its latest hold, like the next
+  uint8_t lane;                // of its latest hold, like the next
   uint8_t seat;
   uint8_t pulses;    // its instance has an order
   uint8_t in_pulse;  // its latest request came in a marked slot
@@ -288,7 +288,7 @@ struct LaneRoute {
   uint16_t hold_us;
   uint8_t ingress;
   uint8_t leaving;
-  uint8_t open;  // a primer has come through the lane
+  uint8_t open;                    // a primer has come through the lane
   uint64_t seated_ns[kLaneSeats];  // the time of each held packet; 0 once it is back
 };
 

@@ -31,8 +31,8 @@ struct Visit {
 
   // What the sensor made of it.
   uint8_t payload;
-  bool first;      // of the payloads that were seen in its direction
-  bool in_stream;  // its direction has had no turn for kStreamUs
+  bool first;       // of the payloads that were seen in its direction
+  bool in_stream;   // its direction has had no turn for kStreamUs
   bool extra_turn;  // as in Event
   bool sampled;     // it is reported even by an agent that only injects
   uint32_t name;
