@@ -223,6 +223,7 @@ Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t ppm, 
   if (pooled != nullptr && !ConnectionIsRested(pooled, now.steady)) return {};
   const bool local = links_[passage.link].client.host == instance.host;
   SlotHold hold{.ppm = ppm, .hold_us = pulser.hold_us, .door = local ? 1U : 2U, .cost = kOneRequest};
+  hold.lane = FindLane(&hosts_[instance.host].injector, &hold, now.steady);
   const Ride ride = PulserHolds(&pulser, &hosts_[instance.host].injector, &instance.account,
                                 &CreditOf(gates_[passage.link][kRequestIn]), now, &hold);
   if (ride.hold_us == 0) return {};

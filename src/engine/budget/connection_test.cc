@@ -90,7 +90,8 @@ class Instance {
     constexpr uint32_t kSlotUs = 5000;
     if (std::exchange(slot_, now.steady / kSlotUs) != slot_) marked_ = random_() % 2 == 0;
     if (!marked_ || !ConnectionIsRested(&connection, now.steady)) return 0;
-    const SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = cost};
+    SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = cost};
+    hold.lane = FindLane(&injector_, &hold, now.steady);
     const Ride ride = SlotHoldRun(&injector_, &account_, &credit_, now, &hold);
     if (ride.hold_us != 0) ConnectionNoteHold(&connection, now.steady, longest_request_us_);
     return ride.hold_us;

@@ -25,6 +25,7 @@ struct SlotHold {
   uint32_t hold_us;        // as the coin has it
   uint32_t door;           // as in Lane; never 0
   uint32_t largest_pulse;  // in holds, of late
+  uint32_t lane;           // from FindLane()
   struct Load cost;
 };
 
@@ -41,29 +42,40 @@ RIPPLE_INLINE uint32_t LaneOffer(const struct Lane* lane, uint32_t length_us, ui
   return lane->door == door && lane->riders < kLaneSeats && gone_us < length_us ? length_us - gone_us : 0;
 }
 
-// Lower is better. A longer hold tells more than a shorter one.
-RIPPLE_INLINE uint32_t Misfit(uint32_t offer_us, uint32_t wanted_us, uint32_t longest_us) {
-  if (offer_us > longest_us || offer_us + kMostShortfallUs < wanted_us) return kNoFit;
+// Lower is better. A longer hold tells more than a shorter one. A host that can't bear the longest shortens
+// all alike.
+RIPPLE_INLINE uint32_t Misfit(const struct Injector* injector, const struct SlotHold* hold,
+                              uint32_t offer_us) {
+  const uint32_t longest_us = LongestHoldOn(injector);
+  const uint32_t wanted_us = hold->hold_us + longest_us - kLongestHoldUs;
+  if (offer_us == 0 || offer_us > longest_us || offer_us + kMostShortfallUs < wanted_us) return kNoFit;
   return offer_us > wanted_us ? (offer_us - wanted_us) / 2 : wanted_us - offer_us;
 }
 
-// Takes the place that comes nearest to the hold. A host that can't bear the longest shortens all alike.
+// The best lane has the lowest. Its remainder by kLaneCount is the lane.
+RIPPLE_INLINE uint32_t RankOfLane(const struct Injector* injector, const struct SlotHold* hold, uint32_t lane,
+                                  uint64_t now) {
+  const uint32_t length_us = HoldOfLane(lane);
+  const uint32_t offer_us =
+      LaneOffer(&injector->lanes[IndexBelow(lane, kLaneCount)], length_us, hold->door, now);
+  return (Misfit(injector, hold, offer_us) + (offer_us == length_us ? kWorthALaneUs : 0)) * kLaneCount + lane;
+}
+
+// Linux 6.1's verifier can't follow this, so the BPF program has a loop of its own.
+RIPPLE_INLINE uint32_t FindLane(const struct Injector* injector, const struct SlotHold* hold, uint64_t now) {
+  uint32_t best = UINT32_MAX;
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane)
+    best = Least(best, RankOfLane(injector, hold, lane, now));
+  return best % kLaneCount;
+}
+
+// Fails if the lane doesn't fit, or another CPU has taken the place.
 RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotHold* hold, uint64_t now) {
   const struct Ride none = {0, 0, 0};
-  const uint32_t longest_us = LongestHoldOn(injector);
-  if (hold->hold_us + longest_us < kLongestHoldUs + kShortestHoldUs) return none;
-  const uint32_t wanted_us = hold->hold_us + longest_us - kLongestHoldUs;
-  uint32_t best = UINT32_MAX;
-  for (uint32_t i = 0; i < kLaneCount; ++i) {
-    const uint32_t offer_us = LaneOffer(&injector->lanes[i], HoldOfLane(i), hold->door, now);
-    const uint32_t misfit =
-        Misfit(offer_us, wanted_us, longest_us) + (offer_us == HoldOfLane(i) ? kWorthALaneUs : 0);
-    best = Least(best, misfit * kLaneCount + i);
-  }
-  struct Ride ride = {0, (uint8_t)(best % kLaneCount), 0};
+  struct Ride ride = {0, (uint8_t)hold->lane, 0};
   struct Lane* lane = &injector->lanes[IndexBelow(ride.lane, kLaneCount)];
   ride.hold_us = LaneOffer(lane, HoldOfLane(ride.lane), hold->door, now);
-  if (Misfit(ride.hold_us, wanted_us, longest_us) == kNoFit) return none;
+  if (Misfit(injector, hold, ride.hold_us) == kNoFit) return none;
   if (ride.hold_us < HoldOfLane(ride.lane)) {
     ride.seat = __sync_fetch_and_add(&lane->riders, 1);
     return ride.seat < kLaneSeats ? ride : none;

@@ -53,6 +53,7 @@ class PulserTest : public testing::Test {
                     .hold_us = PulserMeets(&pulser_, &connection, slot),
                     .door = 1,
                     .cost = kOne};
+      hold.lane = FindLane(&injector_, &hold, now.steady);
       const Ride ride =
           hold.hold_us == 0 ? Ride{} : PulserHolds(&pulser_, &injector_, &account_, &credit_, now, &hold);
       if (ride.hold_us != 0) injector_.lanes[ride.lane].door = hold.door;

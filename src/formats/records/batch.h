@@ -107,6 +107,7 @@ struct OwnerRecord {
   // These two are set only on an owner with no name, and tell of the host.
   bool sees_unix = false;
   bool has_unwatched_guests = false;
+  std::string pod;  // the UID of its Kubernetes pod
 
   friend auto operator<=>(const OwnerRecord&, const OwnerRecord&) = default;
 };
@@ -192,6 +193,7 @@ struct Batch {
   std::vector<ChannelRecord> channels;
   // Completed connections, counted and not listed. DecodeForAnalysis may fill this instead of `flows`.
   std::vector<CensusRecord> counted_flows;
+  std::string pulses;  // a serialized pb::HostPulses. Those of a piece's batches are read end to end
 };
 
 inline constexpr SpanId kMaxSpan = SpanId{1} << 40;

@@ -7,6 +7,9 @@
 // An agent that only injects reports a SYN this often, by which an exporter's clock is set against its own.
 enum { kSlotsForEachSample = 16 };
 
+// In a burst, other CPUs choose the same lanes.
+enum { kTriesForLane = 3 };
+
 // The stack has no room for these.
 struct PulseScratch {
   struct Event event;
@@ -66,6 +69,18 @@ __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScr
   return 0;
 }
 
+__noinline uint32_t RankOf(const struct Visit* visit, const struct SlotHold* hold, uint32_t lane) {
+  const struct LineState* line = GetLineState();
+  return visit && hold && line ? RankOfLane(&line->injector, hold, lane, visit->now_us) : UINT32_MAX;
+}
+
+__noinline int ChooseLane(const struct Visit* visit, struct SlotHold* hold) {
+  uint32_t best = UINT32_MAX;
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane) best = Least(best, RankOf(visit, hold, lane));
+  if (hold) hold->lane = best % kLaneCount;
+  return 0;
+}
+
 // Makes the visit a mark with no odds, if the account pays and the line has a place.
 __noinline int RunSlotHold(struct Visit* visit, struct Flow* flow, struct SlotHold* hold) {
   if (!visit || !flow || !hold) return 0;
@@ -109,7 +124,11 @@ RIPPLE_INLINE void Pulse(struct __sk_buff* skb, struct Visit* visit, struct Flow
   flow->in_pulse = scratch->hold.hold_us != 0;
   if (scratch->hold.hold_us == 0) return;
   scratch->hold.door = DoorOf(skb, visit);
-  if (visit->may_be_pulsed && !MayMeetJumbo(skb, visit) && ComesBackUnchanged(skb, visit->hook.ingress))
-    RunSlotHold(visit, flow, &scratch->hold);
+  if (visit->may_be_pulsed && !MayMeetJumbo(skb, visit) && ComesBackUnchanged(skb, visit->hook.ingress)) {
+    for (int i = 0; i < kTriesForLane && visit->trial.outcome != kTrialMarked; ++i) {
+      ChooseLane(visit, &scratch->hold);
+      RunSlotHold(visit, flow, &scratch->hold);
+    }
+  }
   ReportPulse(visit, &scratch->event);
 }
