@@ -34,6 +34,11 @@ bool AllFailed(std::span<const ShardDriver::Status> shards) {
                              [](const auto& shard) { return shard.stopped && !shard.failure.empty(); });
 }
 
+bool AreAtRest(std::span<const ShardDriver::Status> shards) {
+  return std::ranges::none_of(
+      shards, [](const auto& shard) { return (shard.concluding || shard.saving) && !shard.stopped; });
+}
+
 Micros TimeReached(const pb::Head& head, std::span<const SpanId> saved_spans) {
   Micros reached = head.summary().published().seconds() * kSecond;
   for (const SpanId span : saved_spans) reached = std::max(reached, SpanStart(span + 1));
@@ -62,6 +67,8 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   next_.swept_at = {saved.swept_at_us().begin(), saved.swept_at_us().end()};
   parts_.board.InheritAddresses(head);
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
+  for (HostId id = 0; head.map().has_unread_since() && id < next_.saved_spans.size(); ++id)
+    next_.unread_pasts.insert(id);
   const uint32_t shards = CountShards(
       head, parts_.shards > 0 ? parts_.shards
                               : ShardsFor(parts_.archive.members().size(), catalog_->service_count()));
@@ -123,9 +130,12 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   }
   const SpanId span = SpanOf(dispatcher_->Now()) - 1;
   const bool due = RoundIsDue(span);
+  const bool catches_up =
+      publisher_.head().map().has_unread_since() && !caught_up_batch_ && dispatcher_->HasCaughtUp();
   std::vector<pb::DividedReport> reports = dispatcher_->TakeReports();
   for (size_t first = 0; first < reports.size(); first += kReportsPerBatch)
     DealOut(std::span(reports).subspan(first, std::min(kReportsPerBatch, reports.size() - first)));
+  if (catches_up) caught_up_batch_ = last_batch_;
   if (due) {
     last_span_ = span;
     last_round_at_ = parts_.clock.Steady();
@@ -138,7 +148,12 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   PostPlans(statuses);
   CollectSaves();
   SettleBatches();
+  FollowRestore();
   if (PublishingIsDue(statuses)) Publish();
+  // A checkpoint takes more CPU than a version, and no client waits for it.
+  if (!unpublished_since_ && AreAtRest(statuses)) {
+    for (const auto& driver : drivers_) driver->NoteLull();
+  }
 }
 
 void Rounds::Adopt(const pb::StoredSettings& settings) {
@@ -245,15 +260,21 @@ void Rounds::SettleBatches() {
   }
 }
 
+// A restored map says that it may lack calls, until the shards have saved all that was read again.
+void Rounds::FollowRestore() {
+  if (next_.caught_up || !caught_up_batch_ || std::ranges::min(saved_batches_) < *caught_up_batch_) return;
+  next_.caught_up = true;
+  if (!next_.changes) next_.changes.emplace();
+  if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
+}
+
 // A new split comes into force all at once.
 bool Rounds::PublishingIsDue(std::span<const ShardDriver::Status> shards) const {
   const Micros now = parts_.clock.Steady();
   if (!unpublished_since_ || !std::ranges::all_of(next_.shards, &pb::SavedShard::has_map)) return false;
   if (now - published_at_ < kShortestHeadGap) return false;
   if (next_.changes && !parts_.can_reserve()) return false;
-  return now - *unpublished_since_ >= kLongestWait || std::ranges::none_of(shards, [](const auto& shard) {
-           return (shard.concluding || shard.saving) && !shard.stopped;
-         });
+  return now - *unpublished_since_ >= kLongestWait || AreAtRest(shards);
 }
 
 void Rounds::Publish() {
