@@ -158,12 +158,7 @@ SealedSpan Network::NextSpan() {
 void Network::Apply(const ripplemap::pb::HostPlan& plan) {
   state_->commons.injectors.Apply(plan);
   state_->meter.Apply(plan);
-  for (const ripplemap::pb::InstancePlan& instance : plan.instances()) {
-    if (instance.pulses().empty()) continue;
-    const ripplemap::pb::PulseOrder& order = *instance.pulses().rbegin();
-    state_->commons.pulsers.Apply(
-        {instance.service(), static_cast<uint16_t>(order.odds()), order.budget_ppm()}, state_->now);
-  }
+  state_->commons.pulsers.Apply(plan);
 }
 
 unsigned Network::threads_used() const { return state_->threads; }

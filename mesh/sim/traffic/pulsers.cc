@@ -15,10 +15,8 @@ constexpr double kLargestSkewMs = 900;
 
 Pulsers::Pulsers(const Mesh& mesh, const Program& program, Injectors& injectors,
                  const TrafficOptions& options)
-    : injectors_(injectors), orders_(mesh.services.size()), by_host_(mesh.hosts.size()) {
+    : injectors_(injectors), by_host_(mesh.hosts.size()) {
   if (!options.pulses) return;
-  Random secrets(options.seed, Random::Purpose::kPulses, 0);
-  while (secret_.size() < ripplemap::kPulseSecretBytes) secret_ += static_cast<char>(secrets());
   for (const Process& process : program.processes()) {
     by_host_[process.host].push_back(instances_.size());
     Instance& instance = instances_.emplace_back(Instance{.service = process.service});
@@ -31,21 +29,6 @@ Pulsers::Pulsers(const Mesh& mesh, const Program& program, Injectors& injectors,
 void Pulsers::Apply(const ripplemap::pb::HostPlan& plan) {
   for (const ProcessId id : by_host_.at(plan.host()))
     instances_[id].rules = ripplemap::PulseRulesOf(PlanOf(plan, instances_[id].service));
-}
-
-void Pulsers::Apply(const ripplemap::PulseOrder& order, Nanos now) {
-  ripplemap::pb::InstancePlan& plan = orders_.at(order.service);
-  if (!plan.pulses().empty() && plan.pulses().rbegin()->odds() == order.odds) return;
-  plan.set_service(order.service);
-  plan.set_budget_ppm(kBudgetMaxPpm);
-  ripplemap::pb::PulseOrder& next = *plan.add_pulses();
-  next.set_from_span(ripplemap::SpanOf(InjectorTime(now)) + 1);
-  next.set_odds(order.odds);
-  next.set_budget_ppm(order.budget_ppm);
-  next.set_secret(secret_);
-  for (Instance& instance : instances_) {
-    if (instance.service == order.service) instance.rules = ripplemap::PulseRulesOf(plan);
-  }
 }
 
 Injectors::Verdict Pulsers::Admit(ProcessId id, const Injectors::Passage& passage, bool first_turn) {

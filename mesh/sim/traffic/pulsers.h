@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "engine/pulse/schedule.h"
+#include "engine/pulse/slots.h"
 #include "mesh/sim/traffic/injectors.h"
 
 namespace ripplemesh::sim {
@@ -19,8 +19,6 @@ class Pulsers {
   bool enabled() const { return !instances_.empty(); }
   // Replaces the orders of the host's instances.
   void Apply(const ripplemap::pb::HostPlan& plan);
-  // It takes effect with the span after the one that contains `now`.
-  void Apply(const ripplemap::PulseOrder& order, Nanos now);
 
   // For every request that reaches an instance. `first_turn` is false for those that go on with a handshake.
   Injectors::Verdict Admit(ProcessId id, const Injectors::Passage& passage, bool first_turn);
@@ -39,8 +37,6 @@ class Pulsers {
   };
 
   Injectors& injectors_;
-  std::string secret_;
-  std::vector<ripplemap::pb::InstancePlan> orders_;  // by service
   std::vector<std::vector<ProcessId>> by_host_;
   std::vector<Instance> instances_;  // by process
 };
