@@ -138,7 +138,7 @@ TEST_P(OldHandoverTest, TheFileStillOpens) {
   EXPECT_EQ(next.datapath().not_before(), 7);
   EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
   EXPECT_EQ(next.instance().account.messages.in_window.held, 9U);
-  EXPECT_EQ(next.programs().credits().Find(client), -30);
+  EXPECT_EQ(next.programs().credits().Find(client).value().credit, -30);
 }
 
 TEST_F(HandoverTest, TheFileOfTheSixthLayoutStillOpens) {

@@ -114,8 +114,9 @@ void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
   const Gate& gate = gates_[link][kRequestIn];
   if (gate.own) return;
   Instance& instance = instances_[gate.payer];
-  AccountEarn(&instance.account, &CreditOf(gate), Advance(instance, now),
-              {.requests = requests, .messages = 1});
+  DebtRepay(&credits_[gate.credit].debt,
+            AccountEarn(&instance.account, &CreditOf(gate), Advance(instance, now),
+                        {.requests = requests, .messages = 1}));
 }
 
 Injectors::Verdict Injectors::Decide(const Passage& passage) {
@@ -205,7 +206,7 @@ SlotNote Injectors::DecideSlot(const Passage& passage, const PulseRule& rule, Pu
       &pulser, &rule,
       PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now, kOneRequest));
   SlotNote note{};
-  PulserNote(&pulser, &rule, &instance.account, &note);
+  PulserNote(&pulser, &rule, &instance.account, now, &note);
   return note;
 }
 
@@ -225,7 +226,7 @@ Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t ppm, 
   SlotHold hold{.ppm = ppm, .hold_us = pulser.hold_us, .door = local ? 1U : 2U, .cost = kOneRequest};
   hold.lane = FindLane(&hosts_[instance.host].injector, &hold, now.steady);
   const Ride ride = PulserHolds(&pulser, &hosts_[instance.host].injector, &instance.account,
-                                &CreditOf(gates_[passage.link][kRequestIn]), now, &hold);
+                                &credits_[gates_[passage.link][kRequestIn].credit].debt, now, &hold);
   if (ride.hold_us == 0) return {};
   if (pooled != nullptr) ConnectionNoteHold(pooled, now.steady, instance.longest_request_us);
   if (ride.seat == 0) hosts_[instance.host].injector.lanes[ride.lane].door = hold.door;

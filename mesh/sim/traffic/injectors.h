@@ -105,6 +105,7 @@ class Injectors {
   // Of one client host at one instance.
   struct Credit {
     int32_t credit = 0;
+    uint32_t debt = 0;
     // Earned in the tick `tick`. It is handed over during the next, so that the cap binds as it would have.
     uint32_t pending = 0;
     uint32_t tick = 0;

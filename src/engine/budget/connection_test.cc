@@ -70,7 +70,7 @@ class Instance {
     Load load = {ConnectionCounts(&connection, now.steady, longest_request_us_), 1, message.bytes,
                  SizeClassOf(message.bytes)};
     AccountAdvance(&account_, now, load.size_class);
-    AccountEarn(&account_, &credit_, now, load);
+    DebtRepay(&debt_, AccountEarn(&account_, &credit_, now, load));
     load.requests = 1;
     return in_pulses ? Pulse(connection, now, load) : Try(connection, now, load);
   }
@@ -92,7 +92,7 @@ class Instance {
     if (!marked_ || !ConnectionIsRested(&connection, now.steady)) return 0;
     SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = cost};
     hold.lane = FindLane(&injector_, &hold, now.steady);
-    const Ride ride = SlotHoldRun(&injector_, &account_, &credit_, now, &hold);
+    const Ride ride = SlotHoldRun(&injector_, &account_, &debt_, now, &hold);
     if (ride.hold_us != 0) ConnectionNoteHold(&connection, now.steady, longest_request_us_);
     return ride.hold_us;
   }
@@ -101,6 +101,7 @@ class Instance {
   Injector injector_{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = kRoomUs};
   Account account_{};
   int32_t credit_ = 0;
+  uint32_t debt_ = 0;
   std::map<int, Connection> connections_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc51-cpp): the test must repeat
   uint64_t slot_ = 0;

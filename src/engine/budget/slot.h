@@ -9,8 +9,10 @@
 #include "engine/budget/trial.h"
 
 enum {
-  // Pulses come by chance, so a client's holds may run ahead of its 2% by this many of the largest.
+  // Pulses come by chance, so a client's holds of both kinds may run ahead of its 2% by this many of the
+  // largest.
   kPulsesInAdvance = 7,
+  kSingleHoldsInAdvance = kMaxCredit / kCreditPerHold + 1,
 
   kLaneSeats = 8,
   // A request takes a lane of its own, unless riding would come within this much of its hold.
@@ -87,15 +89,21 @@ RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotH
 
 // Charges for the request if it gets a ride. It gets none if the slot has brought more than was saved or than
 // the line takes, or its client has had too many. That only weakens the pulse: the slot stays a marked trial.
-RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, int32_t* credit,
+RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, uint32_t* debt,
                                       struct BudgetTime now, const struct SlotHold* hold) {
   struct Ride ride = {0, 0, 0};
-  if (!InjectorMayHold(injector, now.steady) || !AccountCovers(account, now, hold->ppm, hold->cost))
+  const uint32_t advance =
+      kPulsesInAdvance * (hold->largest_pulse > 1 ? hold->largest_pulse : 1) - kSingleHoldsInAdvance;
+  if (!InjectorMayHold(injector, now.steady) || *debt > (advance - 1) * kCreditPerHold ||
+      !AccountCovers(account, now, hold->ppm, hold->cost))
     return ride;
-  const int64_t advance = kPulsesInAdvance * (int64_t)(hold->largest_pulse > 1 ? hold->largest_pulse : 1);
-  if (*credit < kMaxCredit - (advance - 1) * kCreditPerHold) return ride;
   ride = TakeRide(injector, hold, now.steady);
   if (ride.hold_us == 0) return ride;
-  AccountCharge(account, credit, hold->cost);
+  int32_t credit = 0;
+  AccountCharge(account, &credit, hold->cost);
+  *debt -= credit;
   return ride;
 }
+
+// A client pays for pulses with the credit that single trials leave unused, so they never lack any for it.
+RIPPLE_INLINE void DebtRepay(uint32_t* debt, uint32_t unused_credit) { *debt -= Least(*debt, unused_credit); }

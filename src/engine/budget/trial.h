@@ -196,8 +196,10 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   }
   const uint32_t longest_us = Least(moment->rule.longest_hold_us, LongestHoldOn(injector));
   if (now.steady >= injector->lease_until || longest_us < kShortestHoldUs) return TrialRefused(kTrialNoLease);
+  struct Load needed = moment->cost;
+  if (now.steady < account->reserved_until) needed.requests += account->reserved;
   if (now.steady < injector->not_before || !CreditCovers(*credit, moment->cost.requests) ||
-      !AccountCovers(account, now, moment->rule.budget_ppm, moment->cost)) {
+      !AccountCovers(account, now, moment->rule.budget_ppm, needed)) {
     return TrialRefused(kTrialNoBudget);
   }
   const uint32_t hold_us = TakeLane(injector, longest_us, (uint32_t)(moment->random >> 32), now.steady);
@@ -210,6 +212,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
     return result;
   }
   AccountCharge(account, credit, moment->cost);
+  ++account->single_holds;
   LaneClaim(lane, now.steady);
   result.outcome = kTrialMarked;
   return result;

@@ -12,6 +12,15 @@
 enum {
   kCrowdScale = 64,
   kCrowdMemorySlots = 16,
+
+  kSpansPerMinute = (int)kBudgetMinuteUs / kPulseSpanUs,
+  kSinglesMemorySpans = 2 * kSpansPerMinute,
+  // journal/sharing-the-budget.md has the recall at other values of these.
+  kSinglesRoomPercent = 150,
+  kFewHolds = 10,
+  kLeastPulsePercent = 30,
+  kReservedSlots = 2,
+  kHoldsForEachReserved = 8,
 };
 
 // The last two orders of a plan. All-zero has no pulses.
@@ -28,6 +37,7 @@ struct Pulser {
   uint32_t usual_crowd;    // the largest of late, times kCrowdScale
   uint32_t holds;          // in the slot
   uint32_t largest_pulse;  // the most in one slot, of late
+  uint32_t single_holds;   // in the last kSinglesMemorySpans or so, times kCrowdScale
   bool opens_span;         // the slot is the first that it has entered in its span
   bool takes_part;
 };
@@ -37,15 +47,20 @@ struct SlotNote {
   uint32_t span;  // its low bits, which last until the year 2650
   uint32_t service;
   uint32_t coin_id;
-  uint32_t requests;       // since its last note, without the turns of handshakes
-  uint32_t allowance_ppm;  // the share of `earned` that pulses may hold
-  uint32_t earned;         // requests in the last minute, as the budget counts them
-  uint16_t slot;           // in its span
+  uint32_t requests;   // since its last note, without the turns of handshakes
+  uint32_t allowance;  // see PulserAllowance()
+  uint16_t slot;       // in its span
   uint16_t odds;
   bool opens_span;
   bool takes_part;
   bool marked;
 };
+
+RIPPLE_INLINE void NameSlot(const struct PulseRule* rule, uint64_t slot, struct SlotNote* note) {
+  note->span = (uint32_t)(slot / kSlotsPerSpan);
+  note->slot = (uint16_t)(slot % kSlotsPerSpan);
+  note->service = rule->service;
+}
 
 RIPPLE_INLINE bool HasBegun(const struct PulseRule* rule, uint64_t slot) {
   return slot / kSlotsPerSpan >= rule->from_span;
@@ -63,7 +78,9 @@ RIPPLE_INLINE bool PulserEnters(struct Pulser* pulser, uint64_t slot) {
   pulser->hold_us = 0;
   pulser->takes_part = false;
   if (slot < pulser->slot) return false;
-  pulser->opens_span = slot / kSlotsPerSpan != pulser->slot / kSlotsPerSpan;
+  const uint64_t spans = slot / kSlotsPerSpan - pulser->slot / kSlotsPerSpan;
+  pulser->opens_span = spans != 0;
+  pulser->single_holds = (uint64_t)pulser->single_holds * kSinglesMemorySpans / (kSinglesMemorySpans + spans);
   pulser->slot = slot;
   pulser->usual_crowd -= pulser->usual_crowd / kCrowdMemorySlots;
   if (pulser->usual_crowd < pulser->crowd * kCrowdScale) pulser->usual_crowd = pulser->crowd * kCrowdScale;
@@ -112,24 +129,40 @@ RIPPLE_INLINE void PulserDecide(struct Pulser* pulser, const struct PulseRule* r
 
 // As SlotHoldRun().
 RIPPLE_INLINE struct Ride PulserHolds(struct Pulser* pulser, struct Injector* injector,
-                                      struct Account* account, int32_t* credit, struct BudgetTime now,
+                                      struct Account* account, uint32_t* debt, struct BudgetTime now,
                                       struct SlotHold* hold) {
   hold->largest_pulse = pulser->largest_pulse;
-  const struct Ride ride = SlotHoldRun(injector, account, credit, now, hold);
+  const struct Ride ride = SlotHoldRun(injector, account, debt, now, hold);
   pulser->holds += ride.hold_us != 0;
   if (pulser->largest_pulse < pulser->holds) pulser->largest_pulse = pulser->holds;
   return ride;
 }
 
-// After PulserDecide(). The caller sets `requests`.
+// How many holds a minute the schedule may plan with, times kCrowdScale. Single trials come first, with room
+// to grow. Pulses get all that they leave, and a share in any case, unless the instance has few holds to
+// share.
+RIPPLE_INLINE uint32_t PulserAllowance(const struct Pulser* pulser, uint64_t budget) {
+  const uint64_t singles =
+      (uint64_t)pulser->single_holds * kSpansPerMinute / kSinglesMemorySpans * kSinglesRoomPercent / 100;
+  const uint64_t few = kFewHolds * kCrowdScale;
+  const uint64_t share = budget > few ? (budget - few) * kLeastPulsePercent / 100 : 0;
+  return (uint32_t)(budget > singles + share ? budget - singles : share);
+}
+
+// After PulserDecide(). It has single trials leave room for the next slots, since they would otherwise keep
+// the account too full for any. The caller sets the note's `requests`.
 RIPPLE_INLINE void PulserNote(const struct Pulser* pulser, const struct PulseRule* rule,
-                              const struct Account* account, struct SlotNote* note) {
-  note->span = (uint32_t)(pulser->slot / kSlotsPerSpan);
-  note->slot = (uint16_t)(pulser->slot % kSlotsPerSpan);
-  note->service = rule->service;
+                              struct Account* account, struct BudgetTime now, struct SlotNote* note) {
+  const uint64_t budget =
+      (uint64_t)account->requests.in_window.seen * rule->budget_ppm * kCrowdScale / kBudgetPpmScale;
+  pulser->single_holds += account->single_holds * kCrowdScale;
+  account->single_holds = 0;
+  account->reserved =
+      Least(kReservedSlots * pulser->usual_crowd, (uint32_t)(budget / kHoldsForEachReserved)) / kCrowdScale;
+  account->reserved_until = rule->odds != 0 ? now.steady + kPulseSpanUs : 0;
+  NameSlot(rule, pulser->slot, note);
   note->coin_id = rule->coin_id;
-  note->allowance_ppm = rule->budget_ppm;
-  note->earned = account->requests.in_window.seen;
+  note->allowance = PulserAllowance(pulser, budget);
   note->odds = HasBegun(rule, pulser->slot) ? (uint16_t)rule->odds : 0;
   note->opens_span = pulser->opens_span;
   note->takes_part = pulser->takes_part;

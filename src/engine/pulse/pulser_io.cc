@@ -38,8 +38,7 @@ PulseRules PulseRulesOf(const pb::InstancePlan& plan) {
 void LogSlot(const SlotNote& note, PulseLog& log) {
   log.requests += note.requests;
   ++log.costs.slots;
-  if (note.opens_span)
-    log.costs.earned += 1.0 * note.earned * note.allowance_ppm / int{kBudgetPpmScale} * kSpanLength / kMinute;
+  if (note.opens_span) log.costs.earned += 1.0 * note.allowance / int{kCrowdScale} / int{kSpansPerMinute};
   if (note.odds == 0) return;
   log.odds = note.odds;
   log.coin_id = log.coin_id == 0 || log.coin_id == note.coin_id ? note.coin_id : kMixedCoins;

@@ -55,7 +55,7 @@ class PulserTest : public testing::Test {
                     .cost = kOne};
       hold.lane = FindLane(&injector_, &hold, now.steady);
       const Ride ride =
-          hold.hold_us == 0 ? Ride{} : PulserHolds(&pulser_, &injector_, &account_, &credit_, now, &hold);
+          hold.hold_us == 0 ? Ride{} : PulserHolds(&pulser_, &injector_, &account_, &debt_, now, &hold);
       if (ride.hold_us != 0) injector_.lanes[ride.lane].door = hold.door;
       holds.push_back(ride.hold_us);
     }
@@ -70,6 +70,7 @@ class PulserTest : public testing::Test {
   Injector injector_{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = 4750};
   Account account_{};
   int32_t credit_ = 0;
+  uint32_t debt_ = 0;
   Pulser pulser_{};
 };
 
@@ -102,16 +103,16 @@ TEST_F(PulserTest, HoldsAllOfABurstAndAllOfABusySlot) {
   Earn(1000000);
   const auto held = Each(AllOf(Ge(kShortestPulseHoldUs - int{kMostShortfallUs}), Le(kLongestHoldUs)));
   for (uint64_t slot = kFirstSlot, i = 0; i < 8; ++i) {
-    credit_ = 0;
+    debt_ = 0;
     EXPECT_THAT(Send(slot = SlotFrom(slot + 2), 80), held);
     EXPECT_THAT(Send(slot = SlotFrom(slot + 2), 40, 500), held);
   }
 }
 
-TEST_F(PulserTest, AClientThatMeetsOnlyMarkedSlotsGetsSevenPulsesAndNoMore) {
+TEST_F(PulserTest, AClientThatMeetsOnlyMarkedSlotsGetsUnderSevenPulses) {
   Earn(1000000);
   for (uint64_t slot = kFirstSlot, i = 0; i < 12; ++i) Send(slot = SlotFrom(slot + 2), 5);
-  EXPECT_EQ(account_.requests.in_window.held, kPulsesInAdvance * 5);
+  EXPECT_EQ(account_.requests.in_window.held, kPulsesInAdvance * 5 - kSingleHoldsInAdvance);
 }
 
 TEST_F(PulserTest, AHostThatBearsOnlyShortHoldsShortensThem) {

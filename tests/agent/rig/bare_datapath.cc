@@ -49,7 +49,7 @@ void BareDatapath::Earn(uint32_t requests) {
   const uint64_t steady = MonotonicNow();
   const BudgetTime now = {steady, steady + programs().control().wall_offset_us};
   const CreditKey client{ToWire(Address::Parse(TestNetwork::kClientV4).value()), instance_};
-  int32_t credit = programs().credits().Find(client).value_or(0);
+  int32_t credit = programs().credits().Find(client).value_or(Balance{}).credit;
   for (uint32_t size_class = 0; size_class <= kPushClass; ++size_class) {
     AccountAdvance(&state.account, now, size_class);
     if (size_class > 0) BudgetEarn(&state.account.sizes[size_class], now, requests);
@@ -57,7 +57,7 @@ void BareDatapath::Earn(uint32_t requests) {
   AccountEarn(&state.account, &credit, now,
               {.requests = requests, .messages = requests, .bytes = requests * kRequestBytes});
   programs().instances().Set(instance_, {.state = state});
-  programs().credits().Set(client, credit);
+  programs().credits().Set(client, {.credit = credit});
 }
 
 FrameRun BareDatapath::Receive(const Frame& frame, int repeats) { return Receive(frame.Bytes(), repeats); }

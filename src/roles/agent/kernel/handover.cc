@@ -65,7 +65,7 @@ struct FifthRest {
   Budget sizes[kPushClass + 1];
 };
 
-// Its instances end before their pulsers.
+// Its instances end with their budgets.
 constexpr uint64_t kSixthLayout = 6;
 
 template <typename Value>
@@ -134,7 +134,7 @@ void TakeOldInstances(std::string_view& bytes, uint32_t count, Programs& program
 void TakeSixthInstances(std::string_view& bytes, uint32_t count, Programs& programs) {
   for (uint32_t i = 0; i < count; ++i) {
     const auto id = Take<uint32_t>(bytes);
-    const auto old = Take<std::array<char, offsetof(Instance, state.pulser)>>(bytes);
+    const auto old = Take<std::array<char, offsetof(Instance, state.account.reserved_until)>>(bytes);
     Instance instance{};
     std::memcpy(&instance, old.data(), old.size());
     programs.instances().Set(id, instance);
@@ -181,7 +181,11 @@ bool Handover::Restore(Programs& programs) const {
       TakeEntries(bytes, programs.instances(), header.instances);
     }
     TakeEntries(bytes, programs.syns(), header.syns);
-    TakeEntries(bytes, programs.credits(), bytes.size() / (sizeof(CreditKey) + sizeof(int32_t)));
+    while (!bytes.empty()) {
+      const auto key = Take<CreditKey>(bytes);
+      programs.credits().Set(key, header.layout == kStateLayout ? Take<Balance>(bytes)
+                                                                : Balance{.credit = Take<int32_t>(bytes)});
+    }
   } else if (header.layout == kFirstLayout) {
     TakeFirstLayout(bytes, header, programs);
   } else {

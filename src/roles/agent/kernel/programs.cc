@@ -152,7 +152,7 @@ BpfMap<uint32_t, LineState> Programs::line_state() const {
 BpfMap<uint32_t, Instance> Programs::instances() const {
   return ViewOf<decltype(instances())>(skeleton_->maps.instances);
 }
-BpfMap<CreditKey, int32_t> Programs::credits() const {
+BpfMap<CreditKey, Balance> Programs::credits() const {
   return ViewOf<decltype(credits())>(skeleton_->maps.credits);
 }
 BpfMap<Tuple, uint32_t> Programs::syns() const { return ViewOf<decltype(syns())>(skeleton_->maps.syns); }

@@ -52,7 +52,7 @@ class Programs {
 
   BpfMap<uint32_t, LineState> line_state() const;
   BpfMap<uint32_t, Instance> instances() const;
-  BpfMap<CreditKey, int32_t> credits() const;
+  BpfMap<CreditKey, Balance> credits() const;
   BpfMap<Tuple, uint32_t> syns() const;
   BpfMap<Listener, uint32_t> listeners() const;
   BpfMap<RuleKey, TrialRule> rules() const;

@@ -95,11 +95,11 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   return 0;
 }
 
-RIPPLE_INLINE int32_t* CreditOf(const struct Visit* visit, const struct Flow* flow) {
+RIPPLE_INLINE struct Balance* BalanceOf(const struct Visit* visit, const struct Flow* flow) {
   const struct CreditKey key = {ClientAddress(visit), flow->instance};
-  int32_t* credit = bpf_map_lookup_elem(&credits, &key);
-  if (credit) return credit;
-  const int32_t none = 0;
+  struct Balance* client = bpf_map_lookup_elem(&credits, &key);
+  if (client) return client;
+  const struct Balance none = {0, 0};
   bpf_map_update_elem(&credits, &key, &none, BPF_NOEXIST);
   return bpf_map_lookup_elem(&credits, &key);
 }
@@ -142,9 +142,9 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   const uint32_t id = flow->instance;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
-  int32_t spare = 0;
-  int32_t* credit = visit->waits || visit->earned.requests != 0 ? CreditOf(visit, flow) : &spare;
-  if (!instance || !credit) return 0;
+  struct Balance spare = {0, 0};
+  struct Balance* client = visit->waits || visit->earned.requests != 0 ? BalanceOf(visit, flow) : &spare;
+  if (!instance || !client) return 0;
   struct InstanceState* state = &instance->state;
   const struct BudgetTime now = TimeOf(visit);
   if (!AccountIsAdvanced(&state->account, now, visit->cost.size_class)) {
@@ -161,8 +161,9 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow) {
   if (visit->earned.size_class != kPushClass) state->requests += visit->earned.requests;
   state->unlogged_requests += flow->unlogged_requests;
   flow->unlogged_requests = 0;
-  AccountEarn(&state->account, credit, now, visit->earned);
-  visit->covered = visit->waits && AccountPays(&state->account, credit, now, visit->budget_ppm, visit->cost);
+  DebtRepay(&client->debt, AccountEarn(&state->account, &client->credit, now, visit->earned));
+  visit->covered =
+      visit->waits && AccountPays(&state->account, &client->credit, now, visit->budget_ppm, visit->cost);
   bpf_spin_unlock(&instance->lock);
   return 0;
 }
@@ -219,14 +220,14 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Mom
   if (!visit || !flow || !moment) return 0;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   struct Injector* injector = FreshInjector();
-  int32_t* credit = CreditOf(visit, flow);
-  if (!instance || !injector || !credit) return 0;
+  struct Balance* client = BalanceOf(visit, flow);
+  if (!instance || !injector || !client) return 0;
 
   struct InstanceState* state = &instance->state;
   const struct BudgetTime now = TimeOf(visit);
 
   bpf_spin_lock(&instance->lock);
-  const struct TrialResult result = TrialRun(injector, &state->account, credit, now, moment);
+  const struct TrialResult result = TrialRun(injector, &state->account, &client->credit, now, moment);
   state->trials += result.odds != 0;
   state->holds += result.outcome == kTrialMarked;
   bpf_spin_unlock(&instance->lock);

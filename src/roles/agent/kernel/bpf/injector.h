@@ -123,8 +123,8 @@ __noinline int OnResend(const struct Visit* visit, const struct Flow* flow) {
   enum { kShortReplyBytes = 1024 };
   if (!visit || !flow || !record_messages || flow->instance == 0) return 0;
   if (visit->from_client || flow->replies.bytes <= kShortReplyBytes) return 0;
-  int32_t* credit = CreditOf(visit, flow);
-  if (credit) CreditNoteResend(credit);
+  struct Balance* client = BalanceOf(visit, flow);
+  if (client) CreditNoteResend(&client->credit);
   return 0;
 }
 

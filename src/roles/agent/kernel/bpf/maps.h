@@ -43,7 +43,7 @@ struct LaneRoute probe_route;
 // These four pass from one agent to the next.
 DEFINE_MAP(line_state, BPF_MAP_TYPE_ARRAY, 0, 1, uint32_t, struct LineState);
 DEFINE_HASH(instances, kMaxInstances, uint32_t, struct Instance);
-DEFINE_MAP(credits, BPF_MAP_TYPE_LRU_HASH, 0, kMaxCredits, struct CreditKey, int32_t);
+DEFINE_MAP(credits, BPF_MAP_TYPE_LRU_HASH, 0, kMaxCredits, struct CreditKey, struct Balance);
 // Where a SYN counts as a request: the sequence number of each that has lately earned.
 DEFINE_MAP(syns, BPF_MAP_TYPE_LRU_HASH, 0, kMaxKnownSyns, struct Tuple, uint32_t);
 

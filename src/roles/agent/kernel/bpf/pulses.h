@@ -33,8 +33,10 @@ __noinline int PreparePulse(const struct Visit* visit, const struct Flow* flow,
   if (!visit || !flow || !scratch) return false;
   const struct Terms* its_terms = bpf_map_lookup_elem(&terms, COPY(flow->instance));
   if (!its_terms || !its_terms->pulses) return false;
-  scratch->rule = *PulseRuleAt(&its_terms->pulse_rules, SlotOf(TimeOf(visit).wall));
+  const uint64_t slot = SlotOf(TimeOf(visit).wall);
+  scratch->rule = *PulseRuleAt(&its_terms->pulse_rules, slot);
   scratch->event = (struct Event){.time_ns = visit->now_ns, .kind = kEventSlot};
+  NameSlot(&scratch->rule, slot, &scratch->event.slot);
   scratch->hold.ppm = scratch->rule.budget_ppm;
   scratch->hold.cost = CostOfMark(visit);
   return true;
@@ -60,8 +62,8 @@ __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScr
                  PulserCanPay(pulser, &scratch->rule, injector, &state->account, now, scratch->hold.cost));
     scratch->event.slot.requests = state->unlogged_requests;
     state->unlogged_requests = 0;
+    PulserNote(pulser, &scratch->rule, &state->account, now, &scratch->event.slot);
   }
-  PulserNote(pulser, &scratch->rule, &state->account, &scratch->event.slot);
   scratch->hold.hold_us = PulserMeets(pulser, &flow->connection, slot);
   bpf_spin_unlock(&instance->lock);
 
@@ -86,13 +88,13 @@ __noinline int RunSlotHold(struct Visit* visit, struct Flow* flow, struct SlotHo
   if (!visit || !flow || !hold) return 0;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   struct Injector* injector = FreshInjector();
-  int32_t* credit = CreditOf(visit, flow);
-  if (!instance || !injector || !credit) return 0;
+  struct Balance* client = BalanceOf(visit, flow);
+  if (!instance || !injector || !client) return 0;
   const struct BudgetTime now = TimeOf(visit);
 
   bpf_spin_lock(&instance->lock);
   const struct Ride ride =
-      PulserHolds(&instance->state.pulser, injector, &instance->state.account, credit, now, hold);
+      PulserHolds(&instance->state.pulser, injector, &instance->state.account, &client->debt, now, hold);
   instance->state.holds += ride.hold_us != 0;
   bpf_spin_unlock(&instance->lock);
 

@@ -177,6 +177,11 @@ struct CreditKey {
   uint32_t instance;
 };
 
+struct Balance {
+  int32_t credit;
+  uint32_t debt;  // see DebtRepay()
+};
+
 struct RuleKey {
   struct WireAddress client;  // all zero for requests
   uint32_t instance;
