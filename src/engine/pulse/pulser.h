@@ -151,8 +151,8 @@ RIPPLE_INLINE uint32_t PulserAllowance(const struct Pulser* pulser, uint64_t bud
 
 // After PulserDecide(). It has single trials leave room for the next slots, since they would otherwise keep
 // the account too full for any. The caller sets the note's `requests`.
-RIPPLE_INLINE void PulserNote(const struct Pulser* pulser, const struct PulseRule* rule,
-                              struct Account* account, struct BudgetTime now, struct SlotNote* note) {
+RIPPLE_INLINE void PulserNote(struct Pulser* pulser, const struct PulseRule* rule, struct Account* account,
+                              struct BudgetTime now, struct SlotNote* note) {
   const uint64_t budget =
       (uint64_t)account->requests.in_window.seen * rule->budget_ppm * kCrowdScale / kBudgetPpmScale;
   pulser->single_holds += account->single_holds * kCrowdScale;
