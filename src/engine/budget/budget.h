@@ -16,6 +16,7 @@ RIPPLE_INLINE uint32_t Least(uint32_t a, uint32_t b) { return a < b ? a : b; }
 // or kept on the stack, so it is checked again here, where the optimizer can't drop it.
 RIPPLE_INLINE uint64_t IndexBelow(uint64_t index, uint64_t count) {
   __asm__ volatile("" : "+r"(index));
+  if ((count & (count - 1)) == 0) return index % count;  // a mask, which even a spill keeps
   return index < count ? index : 0;
 }
 
