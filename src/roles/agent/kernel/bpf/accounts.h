@@ -136,9 +136,9 @@ __noinline int AdvanceBudget(const struct Visit* visit, uint32_t id, uint32_t st
   return 0;
 }
 
-// Brings the account up to the visit's time, and books what the visit earns. If it waits behind a hold, it
-// pays for that, if it can.
-__noinline int Settle(struct Visit* visit, struct Flow* flow) {
+enum { kNotAdvanced = 1 };
+
+__noinline int Book(struct Visit* visit, struct Flow* flow, bool advanced) {
   if (!visit || !flow) return 0;
   const uint32_t id = flow->instance;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
@@ -147,9 +147,7 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow) {
   if (!instance || !client) return 0;
   struct InstanceState* state = &instance->state;
   const struct BudgetTime now = TimeOf(visit);
-  if (!AccountIsAdvanced(&state->account, now, visit->cost.size_class)) {
-    for (uint32_t step = 0; step < kBudgetsOfLoad; ++step) AdvanceBudget(visit, id, step);
-  }
+  if (!AccountIsAdvanced(&state->account, now, visit->cost.size_class) && !advanced) return kNotAdvanced;
   if (SinceSettled(visit, flow) < kDeferredExpiryUs) {
     visit->earned.messages += flow->deferred_messages;
     visit->earned.bytes += flow->deferred_bytes;
@@ -166,6 +164,14 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow) {
       visit->waits && AccountPays(&state->account, &client->credit, now, visit->budget_ppm, visit->cost);
   bpf_spin_unlock(&instance->lock);
   return 0;
+}
+
+// Brings the account up to the visit's time, and books what the visit earns. If it waits behind a hold, it
+// pays for that, if it can.
+RIPPLE_INLINE int Settle(struct Visit* visit, struct Flow* flow) {
+  if (Book(visit, flow, false) != kNotAdvanced) return 0;
+  for (uint32_t step = 0; step < kBudgetsOfLoad; ++step) AdvanceBudget(visit, flow->instance, step);
+  return Book(visit, flow, true);
 }
 
 RIPPLE_INLINE struct Load CostOfMark(const struct Visit* visit) {
