@@ -61,11 +61,7 @@ One more, on rates through an upgrade, can't start, since it needs a `calls` edg
 
 ## Next steps
 
-1. **Read by arrival.** Rows already age from their arrival, and records that are dated ahead are read at once. But detectors still find late records by listing changed minutes, and miss those at another site after a long outage (`KnownIssue.RecordsAtAnotherSiteAreReadAfterALongOutage`).
-   Collectors should number the batches that they store, and list the pieces after a number. One saved position for each collector then replaces `rereader`, the sweeps and `late_reports`. A mark for each site alone would need the same change of the head.
-2. **`HANDSHAKE` is in the map's format, and nothing sets it.** An exporter that gives only a first packet's flags still has its calls judged by their counts. Marking all of them would put such a site's every call in doubt, so mark only the counts that fit both.
-3. **Exported flows that are recorded both ways** need commit ef60efb5's mark.
-4. **The kernel's guesses of a UDP flow's direction** (port 53, a reply from a new port, a connected receiver behind a firewall) are still recorded as facts. The recorder can already carry a doubt, so each needs only to set `doubted`, and a measure of what ordinary resolvers then lose.
-5. **Name owners when drawing.** A program's rows stay under its own name for a day after it becomes a service. They are in its host's shard, which can't see the service's claims.
-6. **Times in the map.** Rows have their first and last times, which `diff` by the hour can use. An entry doesn't show them, since a last time would change every section in every version.
-7. **Entries that repeat.** After a rename or a late listing, an outside client that calls again has two entries for a day, since its old and new rows are in different sections. Merge them where the map is indexed.
+The sensors' guesses have since [become doubts](ask-or-doubt.md), and late records are [read at every site](bugs/records-behind-the-cursor.md). Two steps are left.
+
+1. **Name owners when drawing.** A program's rows stay under its own name for a day after it becomes a service. They are in its host's shard, which can't see the service's claims.
+2. **Times in the map.** Rows have their first and last times, which `diff` by the hour can use. An entry doesn't show them, since a last time would change every section in every version.

@@ -53,4 +53,28 @@ With steady random arrivals, of 20,000 counts each:
 **Cost.** Calls of which fewer than 30 have been counted have no rate, and an edge no longer falls back on its test's estimate. We did not measure how much more a long-running map stores under bursty traffic.
 
 **Versions.** That cost turned out to be large. Two simulated hours of `generate --services 30 --hosts 12 --rate 1500 --seed 881` gave 507 versions, against 0.3.1's 83, and a day of another mesh gave 5,796 against 198.
-Each rate is seldom published again, but among a hundred calls one nearly always is. This is open. The wrong assumption is that a rate belongs in a version that is kept for ever: it should be read beside the map.
+Each rate is seldom published again, but among a hundred calls one nearly always is. The wrong assumption was that a rate belongs in a version that is kept for ever.
+
+## Rates beside the version
+
+| option | verdict |
+| --- | --- |
+| a stricter test of change | Not built. Real traffic drifts all day, so some rate has always truly moved |
+| ask the shards for rates at each question | Not built. A question would need the leader and every shard, where it now needs one controller |
+| give `map` the rates of now | Our first plan. But `tests/outside` hashes what `map` prints, and demands one content for each number. A user's script may do the same |
+| **a file of moved rates for each shard, named by the head** | Chosen. It is of the kind that holds evidence, so it is copied, backed up and deleted with no new code. Questions lay it over the version, and `map` does so on request |
+
+With that alone, a version would keep a killed caller's rate for up to an hour, and `diff` would be that late. So a leap still asks for a version. Jobs leap all day, so leaps have a ration.
+
+The same two simulated hours, on one mesh file:
+
+| | versions |
+| --- | --- |
+| 0.3.1 | 83 |
+| a version for each moved rate | 544 |
+| now | 104 |
+
+A second cause went in the same change, and we did not measure it apart: a quiet service asked for a version whenever it went 3 minutes without a trial, though the map says nothing of that.
+
+**Cost.** A shard writes all its moved rates each time, not only the newest. An API server keeps one more indexed map. Neither was measured at 40,000 services.
+The request rate and the proved share in `status` are still the version's.

@@ -1,6 +1,6 @@
 # Records that came after their span's turn never reached the map
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of flow exports (a model). The first way was a regression against 0.3.0.
 
@@ -32,5 +32,9 @@ and a restarted collector took only its newest 15 logs for changed. It now goes 
 Tests: `Detecting.ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes`, `ALateRecordIsReadAfterAllButTheCollectorsWereDownForLong`, `RealDisk.ARestartedStoreKnowsWhichOldMinutesHaveLatelyChanged`.
 It costs 8 bytes for each host in `SavedSpans`, in a new field that older heads lack. After an outage, a new detector reads that much again on one thread. So it does all of a collector's folder that was copied without its times.
 
-**Still open.** A sweep covers the host's own site. Records that it sent to another are missed if that can't be read for 15 minutes, and it moves meanwhile to a detector with no host there (`KnownIssue.RecordsAtAnotherSiteAreReadAfterALongOutage`).
-One mark for all sites would let a dead site make every new detector read a day of every host again. A mark for each host and site would do, and was not tried.
+**A third gap.** A sweep covered only the host's own site. Records that it sent to another were missed if that couldn't be read for 15 minutes, and the host moved meanwhile to a detector with no host there.
+One mark for all sites would let a dead site make every new detector read a day of every host again. So there is a mark for each host and site (`Sweeps`), and `Detecting.RecordsAtAnotherSiteAreReadAfterALongOutage` passes.
+The marks are times of arrival, so no record's own date or site decides any more whether it is read.
+
+We had planned to have collectors number their batches, and to delete the rereader and the late reports. That was not built. A number is good for one disk, so it needs rules for lost disks and restored copies, which a time doesn't.
+A position would still be kept for each host, since hosts change detectors one by one. And what is read out of turn would still need a report that counts nothing. It would save listing each minute three more times.

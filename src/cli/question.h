@@ -40,7 +40,10 @@ struct TrafficSource {
 struct QuestionOptions {
   // Adds the source's options and --at. `formats` are the choices of --format; the first is the default.
   void AddOptions(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
-  query::Graph LoadGraph() const { return query::Graph(source.Open()->GetMap(version)); }
+  query::Graph LoadGraph() const {
+    return query::Graph(version == kNewestVersion ? source.Open()->GetCurrentMap()
+                                                  : source.Open()->GetMap(version));
+  }
 
   template <typename Answer>
   void Print(const Answer& answer) const {

@@ -29,6 +29,7 @@ GraphCache::GraphCache(Control& control)
 
 void GraphCache::IndexNewest() {
   try {
+    FindCurrent();
     const pb::VersionList newest = control_.ListVersions(kNewestVersion, kVersionsIndexedAhead);
     for (const pb::VersionSummary& summary : newest.versions()) Find(summary.version());
   } catch (const Error& error) {
@@ -58,6 +59,23 @@ std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
   while (CountEvictedInUse() >= kMostEvictedInUse) SleepFor(kRoomPoll);
   malloc_trim(0);  // or each thread's arena keeps the room of the last version that it loaded
   return Find(version);
+}
+
+std::shared_ptr<const query::Graph> GraphCache::GetCurrent() {
+  index_until_ = SystemClock().Steady() + kInterest;
+  return FindCurrent();
+}
+
+std::shared_ptr<const query::Graph> GraphCache::FindCurrent() {
+  const pb::VersionList list = control_.ListVersions(kNewestVersion, 1);
+  if (list.versions().empty() || list.rates_id().empty()) return Find(kNewestVersion);
+  const std::scoped_lock lock(current_mutex_);
+  if (!current_ || current_->map().version() != list.versions(0).version() ||
+      current_rates_id_ != list.rates_id()) {
+    current_ = std::make_shared<const query::Graph>(control_.GetCurrentMap());
+    current_rates_id_ = list.rates_id();
+  }
+  return current_;
 }
 
 size_t GraphCache::CountEvictedInUse() {

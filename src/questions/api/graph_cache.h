@@ -21,13 +21,16 @@ class GraphCache {
   // memory, it loads an old version only once few questions still hold ones that are not kept. The caller
   // must hold none.
   std::shared_ptr<const query::Graph> Get(uint32_t version);
-  // The same for a caller that holds one, and so can't wait for others.
+  // As Control::GetCurrentMap.
+  std::shared_ptr<const query::Graph> GetCurrent();
+  // As Get, for a caller that holds one, and so can't wait for others.
   std::shared_ptr<const query::Graph> GetAnother(uint32_t version) { return Find(version); }
   // Does at once what it would soon do anyway.
   void IndexNewest();
 
  private:
   std::shared_ptr<const query::Graph> Find(uint32_t version);
+  std::shared_ptr<const query::Graph> FindCurrent();
   // Returns null if it must be fetched.
   std::shared_ptr<const query::Graph> Kept(uint32_t version);
   // Returns null if it isn't kept. Needs the mutex.
@@ -41,6 +44,9 @@ class GraphCache {
   std::mutex mutex_;
   std::list<std::shared_ptr<const query::Graph>> graphs_;  // last used first
   std::list<std::weak_ptr<const query::Graph>> evicted_;
+  std::mutex current_mutex_;  // held while it loads, so that all readers share one load
+  std::shared_ptr<const query::Graph> current_;
+  std::string current_rates_id_;
   std::atomic<Micros> index_until_ = 0;  // by the steady clock
   Repeater indexer_;
 };

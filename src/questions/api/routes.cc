@@ -203,8 +203,9 @@ class RouteTable {
         [](const Arguments& in, const Graph& graph) {
           return Json(query::ViewOverview(graph, in.Text("by")));
         });
-    Ask("map", "The whole map.", {}, pb::Map::descriptor(),
-        [](const Arguments&, const Graph& graph) { return Json(graph.map()); });
+    Ask("map", "The whole map, as it was published.",
+        {{"rates", "Those of the newest version, or of now.", kText, false, {"published", "current"}}},
+        pb::Map::descriptor(), [](const Arguments&, const Graph& graph) { return Json(graph.map()); });
     Ask("export", "The map for other graph tools.",
         {{"format", "The file format.", kText, false, {"dot", "graphml"}},
          {"kind", "Any of calls and seen (the default), reaches and precedes.", kList}},
@@ -271,10 +272,12 @@ class RouteTable {
            const google::protobuf::Descriptor* answer,
            const std::function<Reply(const Arguments&, const Graph&)>& reply) {
     parameters.insert(parameters.end(), {kVersion, kMinVersion});
-    const auto handle = [graphs = graphs_, &control = control_, reply](const Arguments& in) {
+    const auto handle = [graphs = graphs_, &control = control_, reply,
+                         whole = answer == pb::Map::descriptor()](const Arguments& in) {
       const uint32_t wanted = in.Number("version", kNewestVersion);
       try {
-        const auto graph = graphs->Get(wanted);
+        const bool current = wanted == kNewestVersion && (!whole || in.Text("rates") == "current");
+        const auto graph = current ? graphs->GetCurrent() : graphs->Get(wanted);
         if (wanted == kNewestVersion) RequireNoOlder(graph->map().version(), in);
         RequireCaughtUp(control, graph->map().version(), in);
         return reply(in, *graph);

@@ -44,22 +44,8 @@ class ControlClient final : public Control {
       : failover_(config.controllers(), credentials, options.patience),
         highest_(options.highest_version_file) {}
 
-  std::shared_ptr<const pb::Map> GetMap(uint32_t version) override {
-    const uint32_t highest = highest_.Get();
-    std::shared_ptr<const pb::Map> map;
-    failover_.Call([&](const auto& channel, auto* context) {
-      MapFiles files = CopyOfFiles();
-      pb::MapReply reply;
-      grpc::Status status = Stub(channel).GetMap(context, files.RequestFor(version), &reply);
-      if (!status.ok()) return status;
-      map = files.Take(std::move(reply));
-      const std::scoped_lock lock(mutex_);
-      files_ = std::move(files);
-      return version == kNewestVersion && map->version() < highest ? WentBack(map->version()) : status;
-    });
-    highest_.Raise(map->version());
-    return map;
-  }
+  std::shared_ptr<const pb::Map> GetMap(uint32_t version) override { return FetchMap(version, false); }
+  std::shared_ptr<const pb::Map> GetCurrentMap() override { return FetchMap(kNewestVersion, true); }
 
   pb::VersionList ListVersions(uint32_t before, uint32_t limit) override {
     pb::VersionsRequest request;
@@ -129,6 +115,25 @@ class ControlClient final : public Control {
   }
 
  private:
+  std::shared_ptr<const pb::Map> FetchMap(uint32_t version, bool current_rates) {
+    const uint32_t highest = highest_.Get();
+    std::shared_ptr<const pb::Map> map;
+    failover_.Call([&](const auto& channel, auto* context) {
+      MapFiles files = CopyOfFiles();
+      pb::MapRequest request = files.RequestFor(version);
+      request.set_current_rates(current_rates);
+      pb::MapReply reply;
+      grpc::Status status = Stub(channel).GetMap(context, request, &reply);
+      if (!status.ok()) return status;
+      map = files.Take(std::move(reply));
+      const std::scoped_lock lock(mutex_);
+      files_ = std::move(files);
+      return version == kNewestVersion && map->version() < highest ? WentBack(map->version()) : status;
+    });
+    highest_.Raise(map->version());
+    return map;
+  }
+
   MapFiles CopyOfFiles() {
     const std::scoped_lock lock(mutex_);
     return files_;

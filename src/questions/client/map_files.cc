@@ -2,6 +2,7 @@
 
 #include <google/protobuf/arena.h>
 
+#include "questions/source/current_rates.h"
 #include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
 #include "questions/source/tidy_entries.h"
@@ -29,6 +30,7 @@ std::shared_ptr<const pb::Map> MapFiles::Take(pb::MapReply reply) {
   auto* map = google::protobuf::Arena::CreateMessage<pb::Map>(arena.get());
   AssembleMap(reply.stored(), read, *map);
   TidyEntries(*map);
+  ApplyRates(reply.stored(), read, *map);
   return {arena, map};
 }
 

@@ -474,51 +474,6 @@ void Perimeter::AddUnlistedSockets() {
   }
 }
 
-void Perimeter::WarnOfContainers() {
-  if (request_.pods || Uncatalogued() != kNoService) return;
-  const Catalog& catalog = graph_.catalog();
-  const auto at_container = [&](const pb::Catalog::Listener& listener) {
-    const std::optional<Address> address = Address::Parse(listener.address());
-    return address && !listener.shared() && catalog.IsContainers(*address);
-  };
-  for (const auto& member : members_) {
-    const pb::Catalog::Service& service = graph_.entry(member.first);
-    if (service.program().container().empty() || catalog.PortsOf(member.first).empty() ||
-        std::ranges::any_of(service.listeners(), at_container))
-      continue;
-    summary_.add_warnings(fmt::format(
-        "NOT GUARDED: {} runs in a container. If that has an address of its own, a machine with a route to "
-        "it gets past the rules. List it in the catalog.",
-        service.name()));
-  }
-  const auto may_route = std::ranges::count_if(
-      hosts_, [this](HostId host) { return IsSealed(host) && !OtherAddressesOf(host).empty(); });
-  if (may_route == 0 || !request_.container_links.empty()) return;
-  summary_.add_warnings(fmt::format(
-      "NOT GUARDED: on {} with containers or unlisted addresses, egress limits miss a container that gets a "
-      "new address and is not masqueraded. Name its interface with --container-link.",
-      query::Count(may_route, "host")));
-}
-
-void Perimeter::AddWarnings() {
-  if (!undelivered_.empty()) {
-    summary_.add_warnings(fmt::format(
-        "UNDELIVERED: {} of datagrams never reached the service from their senders' own addresses, so the "
-        "rules don't admit those for them. The review list has their lines.",
-        query::Count(undelivered_.size(), "channel")));
-  }
-  WarnOfContainers();
-  WarnOfCallingPods();
-  const auto prefixes = std::ranges::count_if(
-      unproven_, [](const Unproven& one) { return one.passage.IsOfPrefix() && !one.cut && !one.reviewed; });
-  if (prefixes > 0) {
-    summary_.add_warnings(fmt::format(
-        "WIDER THAN SEEN: there were too many outside clients to list, so addresses that never called are "
-        "admitted too, by {}. With --strict, only reviewed prefixes are admitted.",
-        query::Count(prefixes, "rule")));
-  }
-}
-
 ServiceId Perimeter::Uncatalogued() const {
   ServiceId highest = 0;
   const auto note = [&](const std::set<ServiceId>& ids) {

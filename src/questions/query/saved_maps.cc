@@ -17,7 +17,14 @@ void ReplaceCatalog(pb::Map& map, pb::Catalog catalog) {
 }
 
 void RequireOneMapEach(const pb::Map& a, const pb::Map& b) {
-  if (a.version() == b.version() && !google::protobuf::util::MessageDifferencer::Equals(a, b))
+  google::protobuf::util::MessageDifferencer differencer;
+  // A version may be saved with the rates of a later time.
+  for (const auto* type : {pb::Map::descriptor(), pb::Edge::descriptor(), pb::Unexplained::descriptor()}) {
+    for (const char* name : {"requests_per_s", "connections_per_s", "calls_per_s", "calls_per_request"}) {
+      if (const auto* field = type->FindFieldByName(name)) differencer.IgnoreField(field);
+    }
+  }
+  if (a.version() == b.version() && !differencer.Compare(a, b))
     throw Error("two different maps are both version {}", a.version());
 }
 

@@ -80,7 +80,7 @@ class Detecting : public testing::Test {
         if (report.ends_past()) {
           unread_pasts_.erase(report.host());
         } else if (report.swept_at_us() > 0) {
-          swept_at_[report.host()] = report.swept_at_us();
+          swept_at_.Note({report.host(), report.swept_site(), report.swept_at_us()});
         } else {
           pb::HostReport whole;
           EXPECT_TRUE(whole.ParseFromString(report.shares().data()));
@@ -113,7 +113,7 @@ class Detecting : public testing::Test {
   std::array<std::vector<SpanId>, 2> counted_, saved_, late_;
   std::set<SpanId> doubted_;  // for their names
   std::set<HostId> unread_pasts_, saved_unread_pasts_ = {0, 1};
-  std::vector<Micros> swept_at_, saved_swept_at_ = {0, 0};
+  controller::Sweeps swept_at_, saved_swept_at_;
 };
 
 }  // namespace ripplemap::detector

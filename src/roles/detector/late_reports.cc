@@ -29,9 +29,10 @@ void LateReports::EndPast(HostId host) {
   entries_.back().ends_past = true;
 }
 
-void LateReports::EndSweep(HostId host, Micros swept_at) {
+void LateReports::EndSweep(HostId host, const std::string& site, Micros swept_at) {
   Add(host, 0, {});
   entries_.back().swept_at = swept_at;
+  entries_.back().swept_site = site;
 }
 
 bool LateReports::full() const {
@@ -45,6 +46,7 @@ void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
     pb::DividedReport& divided = *request.add_late_reports() = DivideReport(entry.report, shards);
     divided.set_ends_past(entry.ends_past);
     divided.set_swept_at_us(entry.swept_at);
+    divided.set_swept_site(entry.swept_site);
     bytes += divided.ByteSizeLong();
     request.set_late_serial(entry.serial);
   }

@@ -18,8 +18,8 @@ class LateReports {
   void Add(HostId host, SpanId span, pb::HostSummary sightings);
   // Tells that the reports so far have all of the host's past.
   void EndPast(HostId host);
-  // Tells that they have all that had come out of turn by that time of day.
-  void EndSweep(HostId host, Micros swept_at);
+  // Tells that they have all that had come out of turn to the site by that time of day.
+  void EndSweep(HostId host, const std::string& site, Micros swept_at);
   // Whether too many are waiting for a leader.
   bool full() const;
 
@@ -32,6 +32,7 @@ class LateReports {
     pb::HostReport report;
     bool ends_past = false;
     Micros swept_at = 0;
+    std::string swept_site;
     uint64_t serial = 0;
     Micros taken_at = 0;  // by `saving_time_`
   };

@@ -74,6 +74,7 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   std::set<SpanId> passed;
   Group unsought;
   const SpanId horizon = Horizon();
+  const Micros swept_at = workload_.SweptAt(name_);
   const auto pass = [&](SpanId first, SpanId end) {
     if (first >= end) return;
     for (SpanId minute = MinuteOf(std::max({first, end - kDaySpans, SpanId{0}})); minute < end;
@@ -88,7 +89,7 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
     if ((is_new || before.unplaced != cursor.unplaced) && FirstUnsought(cursor) < kMaxSpan)
       unsought[cursor.host] = positions[cursor.host];
     if (is_new || before.site != cursor.site) {
-      const Micros unswept = cursor.swept_at == 0 ? 0 : clock_.Now() - cursor.swept_at + kClockSlack;
+      const Micros unswept = swept_at == 0 ? 0 : clock_.Now() - swept_at + kClockSlack;
       known_until_ = std::min(known_until_, now - std::clamp(unswept, kLookBack, kDay));
       next_sweep_ = now;
     }
@@ -154,9 +155,9 @@ void Rereader::FinishSweep(const Workload::View& view) {
   next_sweep_ = known_until_ + kSweepPeriod;
   for (const Workload::Cursor& cursor : view.cursors) {
     const auto found = positions_.find(cursor.host);
-    if (found != positions_.end() && found->second.site == name_ && cursor.site == name_ &&
+    if (found != positions_.end() && found->second.site == cursor.site &&
         found->second.analyzer.lock() == cursor.analyzer)
-      workload_.FinishSweep(cursor, clock_.Now() - (clock_.Steady() - known_until_));
+      workload_.FinishSweep(cursor, name_, clock_.Now() - (clock_.Steady() - known_until_));
   }
 }
 

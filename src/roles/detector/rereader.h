@@ -17,8 +17,8 @@ namespace ripplemap::detector {
 class Rereader {
  public:
   static constexpr Micros kPeriod = 30 * kSecond;
-  // A host's new detector looks into all changes since the last sweep that the leader was told of, and at
-  // least into those of this long.
+  // A host's new detector looks into all changes since the last sweep of this site that the leader was told
+  // of, and at least into those of this long.
   static constexpr Micros kLookBack = 15 * kMinute;
   static constexpr Micros kSweepPeriod = 5 * kMinute;
 

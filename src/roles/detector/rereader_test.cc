@@ -1,6 +1,4 @@
 // Records that get no turn are still read for who called.
-#include <gtest/gtest-spi.h>
-
 #include "roles/detector/detector_fixture.h"
 
 namespace ripplemap::detector {
@@ -179,9 +177,7 @@ TEST_F(Detecting, ALateRecordIsReadAfterAllButTheCollectorsWereDownForLong) {
   EXPECT_THAT(late_[0], testing::Not(testing::Contains(60))) << "swept before";
 }
 
-using KnownIssue = Detecting;
-
-TEST_F(KnownIssue, RecordsAtAnotherSiteAreReadAfterALongOutage) {
+TEST_F(Detecting, RecordsAtAnotherSiteAreReadAfterALongOutage) {
   pb::Catalog all_east = controller::SmallCatalog(2);
   all_east.set_version(9);
   leader_->SetCatalog(std::make_shared<const Catalog>(all_east));
@@ -195,9 +191,6 @@ TEST_F(KnownIssue, RecordsAtAnotherSiteAreReadAfterALongOutage) {
   site("west").down = false;
   RunThrough(340);
   ASSERT_EQ(counted_[0].back(), 340);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(1)), "late_");
-  site("west").further.back().first = clock_.Now();
-  RunThrough(360);
   EXPECT_THAT(late_[0], testing::Contains(1));
 }
 

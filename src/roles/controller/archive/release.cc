@@ -8,6 +8,7 @@
 
 #include "plumbing/base/file.h"
 #include "plumbing/tasks/in_parallel.h"
+#include "questions/source/current_rates.h"
 #include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
 #include "questions/source/tidy_entries.h"
@@ -104,9 +105,10 @@ std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard
 pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored) {
   pb::Map map;
   if (!stored.parts().empty()) {
-    AssembleMap(
-        stored, [&](const std::string& id) { return archive.Read(id).data(); }, map);
+    const auto read = [&](const std::string& id) { return archive.Read(id).data(); };
+    AssembleMap(stored, read, map);
     TidyEntries(map);
+    ApplyRates(stored, read, map);
     return map;
   }
   const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());

@@ -27,19 +27,18 @@ constexpr size_t kWaitingReportsPerHost = 24;
 
 Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
                        std::shared_ptr<const Catalog> catalog, const std::vector<SpanId>& saved,
-                       uint32_t shards, const std::set<HostId>& unread_pasts,
-                       const std::vector<Micros>& swept_at)
+                       uint32_t shards, const std::set<HostId>& unread_pasts, Sweeps sweeps)
     : clock_(clock),
       term_(term),
       lineage_(lineage),
       shards_(shards),
-      roll_call_end_(clock.Steady() + kRollCall) {
+      roll_call_end_(clock.Steady() + kRollCall),
+      sweeps_(std::move(sweeps)) {
   SetCatalog(std::move(catalog));
   for (HostId id = 0; id < saved.size(); ++id) {
     Host& host = hosts_.at(id);
     host.received = host.saved = saved[id];
     host.past_unread = unread_pasts.contains(id);
-    if (id < swept_at.size()) host.swept_at = swept_at[id];
   }
 }
 
@@ -71,6 +70,7 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
     *reply.mutable_catalog() = catalog_->data();
     reply.mutable_earlier_catalogs()->Assign(earlier_catalogs_.begin(), earlier_catalogs_.end());
   }
+  std::vector<HostId> assigned;
   for (HostId id = 0; id < hosts_.size(); ++id) {
     if (hosts_[id].detector != detector) continue;
     pb::SyncReply::Assignment& assignment = *reply.add_assignments();
@@ -78,8 +78,9 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
     assignment.set_received(hosts_[id].received);
     assignment.set_saved(hosts_[id].saved);
     assignment.set_past_unread(hosts_[id].past_unread);
-    assignment.set_swept_at_us(hosts_[id].swept_at);
+    assigned.push_back(id);
   }
+  for (const auto& [site, time] : sweeps_.OldestOf(assigned)) (*reply.mutable_swept_at_us())[site] = time;
   reply.set_briefing_serial(same_term ? request.briefing_serial() : 0);
   Brief(detector, reply);
   return reply;
@@ -107,7 +108,7 @@ void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) 
   for (pb::DividedReport& report : *request.mutable_late_reports()) {
     if (!is_sound(report)) continue;
     if (report.ends_past()) hosts_[report.host()].past_unread = false;
-    if (report.swept_at_us() > 0) hosts_[report.host()].swept_at = report.swept_at_us();
+    if (report.swept_at_us() > 0) sweeps_.Note({report.host(), report.swept_site(), report.swept_at_us()});
     reports_.push_back(std::move(report));
   }
   for (pb::DividedReport& report : *request.mutable_reports()) {

@@ -12,6 +12,7 @@
 #include "plumbing/base/clock.h"
 #include "proto/leader.pb.h"
 #include "roles/controller/leader/clock_vote.h"
+#include "roles/controller/leader/sweeps.h"
 
 namespace ripplemap::controller {
 
@@ -30,7 +31,7 @@ class Dispatcher {
   // in pb::SavedSpans.
   Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage, std::shared_ptr<const Catalog> catalog,
              const std::vector<SpanId>& saved, uint32_t shards = 1, const std::set<HostId>& unread_pasts = {},
-             const std::vector<Micros>& swept_at = {});
+             Sweeps sweeps = {});
 
   pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
 
@@ -66,7 +67,6 @@ class Dispatcher {
     SpanId received = -1;
     SpanId saved = -1;
     bool past_unread = true;
-    Micros swept_at = 0;
     Micros read_until = 0;  // by the steady clock
     std::string briefing;
     uint64_t briefing_serial = 0;  // unique; 0 while there is no briefing
@@ -99,6 +99,7 @@ class Dispatcher {
   std::shared_ptr<const Catalog> catalog_;
   std::vector<pb::Catalog> earlier_catalogs_;
   std::vector<Host> hosts_;
+  Sweeps sweeps_;
   std::map<std::string, Detector> detectors_;
   std::vector<pb::DividedReport> reports_;
   uint64_t last_serial_ = 0;

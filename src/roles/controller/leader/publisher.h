@@ -9,6 +9,7 @@
 #include "plumbing/base/clock.h"
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/leader/succession.h"
+#include "roles/controller/leader/sweeps.h"
 
 namespace ripplemap::controller {
 
@@ -19,7 +20,7 @@ struct Edition {
   std::optional<pb::VersionSummary> changes;
   std::vector<SpanId> saved_spans;
   std::set<HostId> unread_pasts;  // as in pb::SavedSpans, like the next
-  std::vector<Micros> swept_at;
+  Sweeps sweeps;
   bool caught_up = false;  // the shards have all that was recorded before the last restore
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote

@@ -64,16 +64,16 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   const pb::SavedSpans saved = publisher_.ReadSavedSpans();
   next_.saved_spans = {saved.spans().begin(), saved.spans().end()};
   next_.unread_pasts = {saved.unread_pasts().begin(), saved.unread_pasts().end()};
-  next_.swept_at = {saved.swept_at_us().begin(), saved.swept_at_us().end()};
   parts_.board.InheritAddresses(head);
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
   for (HostId id = 0; head.map().has_unread_since() && id < next_.saved_spans.size(); ++id)
     next_.unread_pasts.insert(id);
+  next_.sweeps = Sweeps(saved, *catalog_);
   const uint32_t shards = CountShards(
       head, parts_.shards > 0 ? parts_.shards
                               : ShardsFor(parts_.archive.members().size(), catalog_->service_count()));
   dispatcher_ = std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_,
-                                             next_.saved_spans, shards, next_.unread_pasts, next_.swept_at);
+                                             next_.saved_spans, shards, next_.unread_pasts, next_.sweeps);
   if (const Micros reached = TimeReached(head, next_.saved_spans); reached > 0)
     dispatcher_->clocks().NoteReached(reached);
   parts_.gather_clocks(dispatcher_->clocks());
@@ -185,7 +185,8 @@ void Rounds::DealOut(std::span<pb::DividedReport> reports) {
       batch.spans.emplace_back(report.host(), report.span());
     }
     if (report.ends_past()) batch.ended_pasts.push_back(report.host());
-    if (report.swept_at_us() > 0) batch.sweeps.emplace_back(report.host(), report.swept_at_us());
+    if (report.swept_at_us() > 0)
+      batch.sweeps.push_back({report.host(), report.swept_site(), report.swept_at_us()});
     batch.bytes += report.shares().data().size();
     size_t shard = 0;
     for (const std::string_view share : Split(report.shares())) AddPiece(share, by_shard[shard++]);
@@ -239,7 +240,6 @@ void Rounds::CollectSaves() {
 void Rounds::SettleBatches() {
   for (HostId id = next_.saved_spans.size(); id < catalog_->host_count(); ++id) next_.unread_pasts.insert(id);
   next_.saved_spans.resize(catalog_->host_count(), -1);
-  next_.swept_at.resize(catalog_->host_count());
   const uint64_t saved = std::ranges::min(saved_batches_);
   if (last_dropped_batch_ > 0 && saved > last_dropped_batch_)
     throw Error("a shard works again, and the reports that it missed must be made anew");
@@ -253,7 +253,7 @@ void Rounds::SettleBatches() {
     if (last_dropped_batch_ == 0) {
       for (const auto& [host, span] : batch.spans) next_.saved_spans[host] = span;
       for (const HostId host : batch.ended_pasts) next_.unread_pasts.erase(host);
-      for (const auto& [host, time] : batch.sweeps) next_.swept_at[host] = time;
+      for (const Sweeps::Sweep& sweep : batch.sweeps) next_.sweeps.Note(sweep);
     }
     for (const auto& driver : drivers_) driver->Forget(batch.number);
     backlog_bytes_ -= batch.bytes;

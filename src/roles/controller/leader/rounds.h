@@ -70,7 +70,7 @@ class Rounds {
     size_t bytes = 0;
     std::vector<std::pair<HostId, SpanId>> spans;
     std::vector<HostId> ended_pasts;
-    std::vector<std::pair<HostId, Micros>> sweeps;
+    std::vector<Sweeps::Sweep> sweeps;
   };
 
   void StartShards(uint32_t count, const std::string& leader);

@@ -12,6 +12,7 @@
 #include "roles/collector/testing/test_site.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/history.h"
+#include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/shard/local_shards.h"
 #include "roles/controller/testing/fakes.h"
 #include "roles/detector/divide_report.h"
@@ -231,6 +232,41 @@ TEST_F(Sharding, EachControllerRunsOneAndOnlyAChangedPartIsStoredAgain) {
   }
 }
 
+TEST_F(Sharding, ARateThatMovesIsStoredBesideTheVersionInAFileThatGoes) {
+  const auto rates = [&](const pb::StoredMap& stored) {
+    const pb::Map map = ReadMap(archive_, stored);
+    return map.edges().empty() || map.unexplained().empty()
+               ? std::pair(0.0, 0.0)
+               : std::pair(map.edges(0).calls_per_s(), map.unexplained(0).requests_per_s());
+  };
+  const auto report = [&](uint32_t per_s) {
+    span_ = std::max(span_ + 1, SpanOf(clock_.Now()));
+    pb::HostSummary& summary = *reports_.emplace_back(ReportOf(0, span_, calls_ == 0)).mutable_summary();
+    summary.set_spans(1);
+    for (const ServiceId callee : {1, 2}) {
+      pb::HostSummary::Flow& flow = *summary.add_flows();
+      flow.set_service(callee);
+      flow.mutable_owner()->add_services(0);
+      flow.set_requests(per_s * kSpanLength / kSecond);
+    }
+    ComesTo([&] { return SpanOf(clock_.Now()) > span_; });
+  };
+  // A young map gets a version each minute anyway, so one may come along with a change.
+  int beside = 0;
+  for (const uint32_t per_s : {1000, 1200, 1000, 1200}) {
+    const std::pair<double, double> wanted(per_s, per_s);
+    for (int i = 0; i < 12 && (i < 3 || rates(WithCurrentRates(head())) != wanted); ++i) report(per_s);
+    const pb::StoredMap current = WithCurrentRates(head());
+    ASSERT_EQ(rates(current), wanted);
+    beside += rates(head().map()) != wanted;
+    for (const std::string& id : current.rates()) {
+      EXPECT_TRUE(id.starts_with("state/"));
+      EXPECT_EQ(std::ranges::count(WorkingBlobsOf(head()), id), 1);
+    }
+  }
+  EXPECT_GT(beside, 0);
+}
+
 TEST_F(Sharding, ANewLeaderKnowsWhichHostsPastsAreYetToBeRead) {
   ASSERT_TRUE(ComesTo([&] { return received_.size() == kHosts; }));
   pb::SyncRequest request;
@@ -240,6 +276,7 @@ TEST_F(Sharding, ANewLeaderKnowsWhichHostsPastsAreYetToBeRead) {
   last.set_late(true);
   (*request.add_late_reports() = detector::DivideReport(last, 3)).set_ends_past(true);
   (*request.add_late_reports() = detector::DivideReport(last, 3)).set_swept_at_us(kHour);
+  request.mutable_late_reports(1)->set_swept_site("west");
   rounds_->dispatcher().Sync("d1", request);
   Report();
   ASSERT_TRUE(ComesTo([&] { return rounds_->dispatcher().Sync("d1", {}).assignments(0).saved() == span_; }));
@@ -250,8 +287,9 @@ TEST_F(Sharding, ANewLeaderKnowsWhichHostsPastsAreYetToBeRead) {
   for (const auto& assignment : reply.assignments()) {
     EXPECT_EQ(assignment.saved(), span_);
     EXPECT_EQ(assignment.past_unread(), assignment.host() != 0);
-    EXPECT_EQ(assignment.swept_at_us(), assignment.host() == 0 ? kHour : 0);
   }
+  EXPECT_EQ(reply.swept_at_us_size(), 1);
+  EXPECT_EQ(reply.swept_at_us().at("west"), kHour);
 }
 
 TEST_F(Sharding, ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound) {

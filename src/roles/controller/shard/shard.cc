@@ -55,6 +55,7 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
     std::ranges::move(ReadState(archive_, shard), std::back_inserter(states));
   StartMapper(states);
   writer_ = reading.get();
+  rates_ = RateWriter(archive_, saved_.rates());
   if (saved_.has_map()) mapper_->KeepDrawnMap();
 }
 
@@ -114,6 +115,7 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   const Micros start = SystemClock().Steady();
   RoundResult result = mapper_->Decide(now);
   version_due_ |= result.version_due;
+  rates_due_ |= result.rates_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
   for (PlanShare& share : result.shares) plans_[share.host] = std::move(share.bytes);
   for (const pb::Briefing& briefing : result.briefings)
@@ -134,15 +136,21 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
 pb::ShardRelease Shard::Save(bool checkpoint) {
   pb::ShardRelease release;
   std::vector<pb::Blob> blobs;
+  // Records count as read once a checkpoint has them, so the map must have their calls by then.
+  if (checkpoint && mapper_->HastenVersion()) version_due_ = true;
   if (std::exchange(version_due_, false)) {
     mapper_->DrawChanges([this](SectionKey key, pb::Map& section) {
       own_traffic_.RemoveFrom(section);
       writer_.Set(key, section);
+      rates_.Erase(key);
     });
     *release.mutable_changes() = writer_.Commit(blobs);
     *saved_.mutable_map() = writer_.part();
     *saved_.mutable_summary() = writer_.Summary();
   }
+  if (std::exchange(rates_due_, false) || checkpoint)
+    mapper_->DrawRates([this](SectionKey key, const pb::Map& section) { rates_.Set(key, section); });
+  saved_.set_rates(rates_.Commit(blobs));
   *release.mutable_packs() = AddTests(std::exchange(tests_, {}), blobs);
   SaveEvidence(checkpoint, blobs);
   archive_.Write(std::move(blobs));
@@ -166,7 +174,7 @@ void Shard::HandOver(pb::ShardReply& reply) {
   if (!plans_.empty()) MoveSome(plans_, *reply.mutable_plans());
   if (!briefings_.empty()) MoveSome(briefings_, *reply.mutable_briefings());
   reply.set_more(!plans_.empty() || !briefings_.empty());
-  reply.set_has_map(version_due_);
+  reply.set_has_map(version_due_ || rates_due_);
 }
 
 }  // namespace ripplemap::controller

@@ -8,6 +8,7 @@
 #include "plumbing/metrics/metrics.h"
 #include "proto/leader.pb.h"
 #include "roles/controller/archive/map_writer.h"
+#include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/archive/release.h"
 #include "roles/controller/shard/catalog_cache.h"
 #include "roles/controller/shard/own_traffic.h"
@@ -44,9 +45,11 @@ class Shard {
   std::unique_ptr<Mapper> mapper_;
   pb::SavedShard saved_;  // but with the catalog now in use
   MapWriter writer_;
+  RateWriter rates_;
   size_t state_bytes_ = 0;
   // These are stored with the first state that rests on them.
   bool version_due_ = false;
+  bool rates_due_ = false;
   std::vector<pb::TestRecord> tests_;
   // Those that the leader has yet to get.
   std::map<HostId, std::string> plans_;

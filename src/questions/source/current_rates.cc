@@ -1,0 +1,80 @@
+#include "questions/source/current_rates.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+#include <google/protobuf/arena.h>
+
+#include "engine/catalog/transport.h"
+#include "plumbing/base/error.h"
+
+namespace ripplemap {
+namespace {
+
+std::string NameOf(const pb::Unexplained& entry) {
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}", entry.host(), entry.client_address(), entry.from(),
+                     entry.to(), entry.server_address(), entry.port(), IsUdp(entry.transport()),
+                     fmt::join(entry.candidates(), "\t"), entry.owner());
+}
+
+void ApplyToEdges(const pb::Map& rates, pb::Map& map) {
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, const pb::Edge*> calls;
+  for (const pb::Edge& edge : rates.edges()) calls[{edge.from(), edge.to()}] = &edge;
+  for (pb::Edge& edge : *map.mutable_edges()) {
+    const auto found = edge.kind() == "calls" ? calls.find({edge.from(), edge.to()}) : calls.end();
+    if (found == calls.end()) continue;
+    edge.set_calls_per_s(found->second->calls_per_s());
+    edge.set_calls_per_request(found->second->calls_per_request());
+  }
+}
+
+void ApplyToSeenCalls(const pb::Map& rates, pb::Map& map) {
+  absl::flat_hash_map<std::string, double> seen;
+  for (const pb::Unexplained& entry : rates.unexplained()) {
+    double& rate = seen[NameOf(entry)];
+    rate = std::max(rate, entry.requests_per_s());
+  }
+  for (pb::Unexplained& entry : *map.mutable_unexplained()) {
+    const auto found = seen.find(NameOf(entry));
+    if (found == seen.end()) continue;
+    entry.set_requests_per_s(found->second);
+    if (entry.open_connections() == 0) entry.set_connections_per_s(found->second);
+  }
+}
+
+}  // namespace
+
+pb::Map RatesOf(const pb::Map& section) {
+  pb::Map rates;
+  *rates.mutable_requests_per_s() = section.requests_per_s();
+  for (const pb::Edge& edge : section.edges()) {
+    if (edge.kind() != "calls") continue;
+    pb::Edge& call = *rates.add_edges();
+    call.set_from(edge.from());
+    call.set_to(edge.to());
+    call.set_calls_per_s(edge.calls_per_s());
+    call.set_calls_per_request(edge.calls_per_request());
+  }
+  for (const pb::Unexplained& entry : section.unexplained())
+    (*rates.add_unexplained() = entry).clear_remedy();
+  return rates;
+}
+
+void ApplyRates(const pb::StoredMap& stored, const FileReader& read, pb::Map& map) {
+  if (stored.rates().empty()) return;
+  google::protobuf::Arena arena;
+  pb::Map& rates = *google::protobuf::Arena::CreateMessage<pb::Map>(&arena);
+  for (const std::string& id : stored.rates()) {
+    const pb::MapLayer layer = UnpackLayer(read(id));
+    for (const pb::MapLayer::Section& section : layer.sections()) {
+      if (!rates.MergeFromString(section.map())) throw Error("the stored rates are malformed");
+    }
+  }
+  for (auto& [service, rate] : *map.mutable_requests_per_s()) {
+    if (const auto found = rates.requests_per_s().find(service); found != rates.requests_per_s().end())
+      rate = found->second;
+  }
+  ApplyToEdges(rates, map);
+  ApplyToSeenCalls(rates, map);
+}
+
+}  // namespace ripplemap
