@@ -85,6 +85,8 @@ class Control {
 
   // The newest version is never older than one returned before. Throws NotFound.
   virtual std::shared_ptr<const pb::Map> GetMap(uint32_t version) = 0;
+  // The newest version, with the rates of now in the place of those that it was published with.
+  virtual std::shared_ptr<const pb::Map> GetCurrentMap() { return GetMap(kNewestVersion); }
   // Up to `limit` (at most kMaxVersionsListed) versions below `before`, newest first. kNewestVersion
   // lists from the top. Numbers may have gaps.
   virtual pb::VersionList ListVersions(uint32_t before, uint32_t limit) = 0;

@@ -27,7 +27,6 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros 
     *this = Host{.briefing = briefing, .records_per_s = records_per_s};
   }
   received = assignment.received();
-  swept_at = assignment.swept_at_us();
   unplaced = unplaced || assignment.past_unread() || (received < 0 && next == 0);
   if (received >= next) {
     next = received + 1;
@@ -102,6 +101,7 @@ void Workload::TakeReply(pb::SyncReply reply) {
     host.Follow(assignment, clock_.Now());
   }
   hosts_ = std::move(assigned);
+  swept_at_ = {reply.swept_at_us().begin(), reply.swept_at_us().end()};
   for (pb::Briefing& briefing : briefings) {
     const auto found = hosts_.find(briefing.host());
     if (found != hosts_.end())
@@ -134,7 +134,6 @@ Workload::View Workload::ViewOf(bool backlogged) const {
                             .searched = host.searched,
                             .recorded = host.recorded,
                             .silent_for = clock_.Steady() - host.recorded_at,
-                            .swept_at = host.swept_at,
                             .records_per_s = host.records_per_s.value_or(0)});
   }
   return view;
@@ -213,9 +212,15 @@ void Workload::FinishPast(const Cursor& cursor, const std::string& site) {
     late_.EndPast(cursor.host);
 }
 
-void Workload::FinishSweep(const Cursor& cursor, Micros swept_at) {
+Micros Workload::SweptAt(const std::string& site) const {
   const std::scoped_lock lock(mutex_);
-  if (Find(cursor) != nullptr) late_.EndSweep(cursor.host, swept_at);
+  const auto found = swept_at_.find(site);
+  return found == swept_at_.end() ? 0 : found->second;
+}
+
+void Workload::FinishSweep(const Cursor& cursor, const std::string& site, Micros swept_at) {
+  const std::scoped_lock lock(mutex_);
+  if (Find(cursor) != nullptr) late_.EndSweep(cursor.host, site, swept_at);
 }
 
 void Workload::NoteSearched(const Cursor& cursor, SpanId end) {

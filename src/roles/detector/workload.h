@@ -38,7 +38,6 @@ class Workload {
     SpanId searched = 0;                     // spans before this had nothing to read when last looked for
     SpanId recorded = -1;                    // the newest span that is known to have records
     Micros silent_for = 0;                   // since that was new
-    Micros swept_at = 0;                     // as in pb::SyncReply::Assignment
     double records_per_s = 0;
   };
   struct View {
@@ -66,6 +65,8 @@ class Workload {
   bool HasNews(const Cursor& cursor, const std::string& site, SpanId span, const HostSpanCopies& copies,
                Source source);
   bool TakesLateReports() const;
+  // As in pb::SyncReply, or 0.
+  Micros SweptAt(const std::string& site) const;
   // The next seven are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
   void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
@@ -76,8 +77,8 @@ class Workload {
                   pb::HostSummary sightings);
   // An unplaced host's last day has been read at one site. The leader is told once that holds for all.
   void FinishPast(const Cursor& cursor, const std::string& site);
-  // All that had come out of turn to the host's site by that time of day has been read.
-  void FinishSweep(const Cursor& cursor, Micros swept_at);
+  // All that had come out of turn to the site by that time of day has been read.
+  void FinishSweep(const Cursor& cursor, const std::string& site, Micros swept_at);
   void NoteSearched(const Cursor& cursor, SpanId end);
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
@@ -95,7 +96,6 @@ class Workload {
     SpanId forgotten = -1;   // the last span whose report this detector could not send again
     std::deque<pb::HostReport> reports;
     bool unplaced = false;
-    Micros swept_at = 0;
     std::set<std::string> past_read_at;
     std::map<std::string, ReadSpans> read;  // by site
     std::optional<double> records_per_s;
@@ -122,6 +122,7 @@ class Workload {
   std::shared_ptr<const CatalogTimeline> timeline_;
   std::map<HostId, Host> hosts_;
   LateReports late_;
+  std::map<std::string, Micros> swept_at_;
 };
 
 }  // namespace ripplemap::detector

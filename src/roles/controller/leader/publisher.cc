@@ -167,7 +167,7 @@ void Publisher::Publish(Edition edition) {
   pb::SavedSpans saved;
   saved.mutable_spans()->Assign(edition.saved_spans.begin(), edition.saved_spans.end());
   saved.mutable_unread_pasts()->Assign(edition.unread_pasts.begin(), edition.unread_pasts.end());
-  saved.mutable_swept_at_us()->Assign(edition.swept_at.begin(), edition.swept_at.end());
+  edition.sweeps.Store(saved);
   draft.head.set_saved_spans(draft.blobs.emplace_back(MakeBlob(kStateBlob, saved.SerializeAsString())).id());
   if (edition.changes) {
     AssembleMap(draft);

@@ -3,6 +3,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/map_summary.h"
+#include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/current.h"
 
@@ -132,10 +133,18 @@ std::shared_ptr<ServedMap> Controller::FindMap(uint32_t version) {
   return maps_.Get(*stored);
 }
 
+std::shared_ptr<ServedMap> Controller::FindCurrentMap() {
+  const pb::Head head = ConfirmedHead();
+  return head.has_map() ? maps_.Get(WithCurrentRates(head)) : FindMap(kNewestVersion);
+}
+
 std::shared_ptr<const pb::Map> Controller::GetMap(uint32_t version) { return FindMap(version)->Parsed(); }
 
 pb::VersionList Controller::ListVersions(uint32_t before, uint32_t limit) {
-  return history_.ListVersions(ConfirmedHead(), before, limit);
+  const pb::Head head = ConfirmedHead();
+  pb::VersionList list = history_.ListVersions(head, before, limit);
+  list.set_rates_id(RatesId(head));
+  return list;
 }
 
 std::vector<pb::TestRecord> Controller::GetTests(std::span<const std::string> experiments) {

@@ -38,6 +38,7 @@ class Controller final : public Control {
   explicit Controller(Parts parts);
 
   std::shared_ptr<const pb::Map> GetMap(uint32_t version) override;
+  std::shared_ptr<const pb::Map> GetCurrentMap() override { return FindCurrentMap()->Parsed(); }
   pb::VersionList ListVersions(uint32_t before, uint32_t limit) override;
   std::vector<pb::TestRecord> GetTests(std::span<const std::string> experiments) override;
   std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) override;
@@ -53,6 +54,7 @@ class Controller final : public Control {
 
   pb::Revision GetRevision();
   std::shared_ptr<ServedMap> FindMap(uint32_t version);
+  std::shared_ptr<ServedMap> FindCurrentMap();
   pb::Head GetHead();
   pb::RestoreReply Restore(const pb::RestoreRequest& request);
   pb::RestoreReply StartAfresh(const pb::AfreshRequest& request);

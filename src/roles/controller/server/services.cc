@@ -85,8 +85,11 @@ class ControlService final : public pb::Controller::Service {
   explicit ControlService(Controller& controller) : controller_(controller) {}
 
   Status GetMap(ServerContext* context, const pb::MapRequest* request, pb::MapReply* reply) override {
-    return Serve(context, kReaders, reply,
-                 [&] { return controller_.FindMap(request->version())->ReplyTo(*request); });
+    return Serve(context, kReaders, reply, [&] {
+      const auto map =
+          request->current_rates() ? controller_.FindCurrentMap() : controller_.FindMap(request->version());
+      return map->ReplyTo(*request);
+    });
   }
   Status ListVersions(ServerContext* context, const pb::VersionsRequest* request,
                       pb::VersionList* reply) override {
