@@ -58,6 +58,7 @@ std::vector<std::string> FilesOf(const pb::StoredMap& stored) {
   for (const pb::StoredMap::Part& part : stored.parts())
     ids.insert(ids.end(), part.layers().begin(), part.layers().end());
   ids.insert(ids.end(), stored.leases().begin(), stored.leases().end());
+  ids.insert(ids.end(), stored.rates().begin(), stored.rates().end());
   return ids;
 }
 
