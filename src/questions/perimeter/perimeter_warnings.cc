@@ -1,4 +1,6 @@
 // Where a perimeter is wider or leakier than its answer would suggest.
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "questions/perimeter/perimeter.h"
