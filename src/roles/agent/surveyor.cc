@@ -1,0 +1,79 @@
+#include "roles/agent/surveyor.h"
+
+#include "formats/records/codec.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/log.h"
+#include "plumbing/node/check_ins.h"
+#include "roles/agent/kernel/links.h"
+#include "roles/agent/survey.h"
+
+namespace ripplemap {
+namespace {
+
+// Of a busy host's span, only the last batches are read. They have all of its servers.
+constexpr size_t kMostBytes = 256 << 10;
+constexpr size_t kMostAddresses = 256;
+constexpr Micros kSettled = 10 * kMinute;
+
+// A bridge with nothing but guests on it has an address that any other host may have too.
+bool IsPrivateBridge(int index, const std::map<int, Link>& links) {
+  return links.at(index).kind == "bridge" && std::ranges::none_of(links, [&](const auto& port) {
+           return port.second.master == index && !port.second.to_container && port.second.kind != "tun";
+         });
+}
+
+}  // namespace
+
+Surveyor::Surveyor(const Node& node)
+    : node_(node),
+      survey_(std::make_unique<Survey>(node.config.name())),
+      began_at_(SystemClock().Steady()),
+      thread_(kSpanLength, [this](const std::stop_token&) {
+        try {
+          if (!node_.config.controllers().empty()) Step();
+        } catch (const Error& error) {
+          LogWarning("can't survey the host", {{"cause", error.what()}});
+        }
+      }) {}
+
+Surveyor::~Surveyor() = default;
+
+void Surveyor::Add(const std::string& batch) {
+  if (!node_.check_ins.adopts()) return;
+  const absl::MutexLock lock(&mutex_);
+  for (; bytes_ + batch.size() > kMostBytes && !batches_.empty(); batches_.pop_front()) bytes_ -= batches_.front().size();
+  bytes_ += batches_.emplace_back(batch).size();
+}
+
+void Surveyor::Step() {
+  const Micros now = SystemClock().Steady();
+  if (!node_.check_ins.adopts()) {
+    began_at_ = now;
+    return;
+  }
+  pb::HostSurvey report;
+  std::set<Address> addresses;
+  const std::map<int, Link> links = ListLinks();
+  for (const auto& [index, link] : links) {
+    const bool is_outward = link.up && !link.to_container && !IsPrivateBridge(index, links);
+    for (const Address& address : link.addresses) {
+      if (addresses.insert(address).second && is_outward && !address.IsLoopback() && addresses.size() <= kMostAddresses)
+        report.add_addresses(address.ToString());
+    }
+  }
+
+  std::deque<std::string> encoded;
+  {
+    const absl::MutexLock lock(&mutex_);
+    encoded.swap(batches_);
+    bytes_ = 0;
+  }
+  std::vector<Batch> batches;
+  for (const std::string& batch : encoded) batches.push_back(DecodeBatch(batch));
+  survey_->Add(batches, addresses, now);
+  for (pb::Sighted& program : survey_->Programs()) *report.add_programs() = std::move(program);
+  report.set_settled(now - began_at_ > kSettled);
+  node_.check_ins.SetHost(report);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/synchronization/mutex.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "plumbing/node/node.h"
+#include "plumbing/tasks/repeater.h"
+
+namespace ripplemap {
+
+class Survey;
+
+// Tells the controllers the host's addresses and, if they adopt its services, its programs. It works on a
+// thread of its own, and never holds the recorder up.
+class Surveyor {
+ public:
+  // The node must outlive this.
+  explicit Surveyor(const Node& node);
+  ~Surveyor();
+
+  // An encoded batch, as it goes to the collectors.
+  void Add(const std::string& batch);
+
+ private:
+  void Step();
+
+  const Node& node_;
+  const std::unique_ptr<Survey> survey_;
+  Micros began_at_;  // to look for programs
+  absl::Mutex mutex_;
+  std::deque<std::string> batches_ ABSL_GUARDED_BY(mutex_);
+  size_t bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  Repeater thread_;
+};
+
+}  // namespace ripplemap

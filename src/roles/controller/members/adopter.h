@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "engine/catalog/catalog.h"
+#include "proto/plan.pb.h"
+#include "roles/controller/members/rules.h"
+
+namespace ripplemap::controller {
+
+// Of the hosts that have joined, and of the services that are adopted.
+inline constexpr const char* kAgentsSource = "agents";
+
+// A host with a key from `init` is surveyed only if the catalog has rules.
+bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog);
+
+// Turns what agents say of their hosts into a source's reports, for one term of the leader. It has no clock,
+// and times are of the day. Not thread-safe.
+class Adopter {
+ public:
+  // How long a host is silent before it is in doubt, and before its instances end.
+  static constexpr Micros kDoubtAfter = 45 * kSecond;
+  static constexpr Micros kEndAfter = 10 * kMinute;
+  // How long a host or a service is gone before it is retired. A weekly job stays.
+  static constexpr Micros kRetireAfter = 8 * kDay;
+
+  // It goes on from the catalog's leases.
+  Adopter(const Catalog& catalog, Micros now);
+
+  void Hear(const std::string& host, const pb::HostSurvey& report, Micros at);
+  // The first report is whole, and the others have what has changed.
+  pb::SourceReport Step(const Catalog& catalog, const pb::Policy& policy, Micros now);
+
+  // The catalog's entries of hosts that should be otherwise, as of the last step.
+  const std::map<HostId, pb::Catalog::Host>& corrections() const { return corrections_; }
+
+ private:
+  // An instance, and what it asks of its service.
+  struct Placed {
+    pb::WorkloadInstance instance;
+    pb::Workload wish;
+  };
+  struct Host {
+    std::optional<pb::HostSurvey> report;
+    Micros heard_at = 0;
+    bool silent = false;
+    std::map<std::string, Placed> placed;  // by the instance's ID
+    std::string told;                      // its last SourceHost
+  };
+  struct Service {
+    std::map<std::string, const pb::Workload*> wishes;  // by the instance's ID
+    pb::Workload told;
+  };
+
+  std::optional<Placed> Place(HostId id, const pb::Sighted& program) const;
+  void SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
+  void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
+  void ReviewService(const std::string& name, Micros now, pb::SourceReport& report);
+  void ReviewHosts(Micros now, pb::SourceReport& report);
+  // By host, the addresses that are beyond doubt its own.
+  std::map<std::string, std::vector<std::string>> AwardAddresses() const;
+
+  Catalog catalog_;
+  std::optional<AdoptionRules> rules_;
+  pb::Policy policy_;
+  std::map<std::string, Host> hosts_;
+  std::map<std::string, Service> services_;
+  std::map<HostId, pb::Catalog::Host> corrections_;
+  std::set<std::string> changed_hosts_;
+  std::set<std::string> changed_services_;
+  bool hosts_are_due_ = true;
+  bool is_first_ = true;
+  Micros reviewed_all_at_ = 0;
+};
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "proto/membership.pb.h"
+
+namespace ripplemap::controller {
+
+// A catalog's rules for adoption, indexed, since a CMDB gives one for each instance.
+class AdoptionRules {
+ public:
+  using Rule = pb::Catalog::AdoptionRule;
+
+  // The catalog must outlive this.
+  explicit AdoptionRules(const pb::Catalog& catalog);
+
+  // What the rules that fit say together, or nothing if none does. For each field and label the first to set
+  // it counts, but an exemption counts wherever it stands. Its name has {host} and {name} filled in.
+  std::optional<Rule> Judge(const std::string& host, const pb::Sighted& program) const;
+
+ private:
+  const pb::Catalog& catalog_;
+  // Positions, by the one thing that a program must have for the rule to fit; "" if there is none.
+  absl::flat_hash_map<std::string, std::vector<int>> by_key_;
+};
+
+// Whether a catalog's unit, container or command names the program.
+bool Names(const pb::Catalog::Program& listed, const pb::Sighted& program);
+
+}  // namespace ripplemap::controller
