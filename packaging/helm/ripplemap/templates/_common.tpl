@@ -1,0 +1,39 @@
+{{/* Takes the component's name. */}}
+{{- define "ripplemap.labels" -}}
+app.kubernetes.io/name: ripplemap, app.kubernetes.io/component: {{ . }}
+{{- end }}
+
+{{- define "ripplemap.image" -}}
+image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+{{- end }}
+
+{{/* Takes the root and a node selector. */}}
+{{- define "ripplemap.pod" -}}
+imagePullSecrets: {{ toJson (first .).Values.image.pullSecrets }}
+nodeSelector: {{ merge (dict "kubernetes.io/os" "linux") (last .) | toJson }}
+enableServiceLinks: false
+{{- end }}
+
+{{- define "ripplemap.nobody" -}}
+securityContext:
+  runAsUser: 65534
+  runAsGroup: 65534
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/* Takes the container's capabilities. Kubernetes gives them only to user 0. */}}
+{{- define "ripplemap.confined" -}}
+securityContext:
+  {{- if . }}
+  runAsUser: 0
+  {{- end }}
+  capabilities: {drop: [ALL], add: {{ toJson . }}}
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+{{- end }}
+
+{{/* Takes the root and a server's number, and gives its roles. */}}
+{{- define "ripplemap.roles" -}}
+{{ if le (last .) (int (first .).Values.servers.controllers) }}controller {{ end }}collector detector{{ if le (last .) 3 }} etcd{{ end }}
+{{- end }}

@@ -1,0 +1,51 @@
+# docs/kubernetes.md explains these.
+image:
+  repository: ripplemap
+  tag: ""  # the chart's appVersion by default
+  pullPolicy: IfNotPresent
+  pullSecrets: []  # such as [{name: registry}]
+
+# Goes before the names of this cluster's workloads and nodes. Only a map of several clusters needs it.
+clusterName: ""
+site: kubernetes
+# Their workloads are never held. Nor are those of the system's namespaces and of the release's own.
+exemptNamespaces: []
+retentionMinutes: 1440
+logLevel: info
+
+# Each server is a pod with a collector and a detector. The first ones also run a controller and etcd.
+servers:
+  count: 3
+  controllers: 3
+  # With no class, each server keeps its data in this folder of its node.
+  storageClass: ""
+  storageSize: 100Gi
+  nodeFolder: /var/lib/ripplemap-servers
+  # For agents outside this cluster: the Services' type, and the name or address that leads to each.
+  serviceType: ClusterIP
+  addresses: []
+  nodeSelector: {}
+  tolerations: []
+  resources:
+    etcd: {requests: {cpu: 50m, memory: 64Mi}}
+    controller: {requests: {cpu: 100m, memory: 256Mi}}
+    collector: {requests: {cpu: 100m, memory: 128Mi}}
+    detector: {requests: {cpu: 100m, memory: 128Mi}}
+
+# Further clusters for these servers to watch, such as
+#   - {name: west, server: "https://west.example:6443", secret: west-access}
+# The Secret is in the release's namespace, and has the keys ca.crt and token.
+otherClusters: []
+
+# With these set, the chart runs only agents, for servers that are elsewhere.
+join:
+  controllers: []  # ADDRESS:7443
+  authority: ""    # the content of their authority.pem
+
+agents:
+  config: {}  # the `agent` section of docs/configuration.md
+  nodeSelector: {}
+  tolerations: [{operator: Exists}]
+  priorityClassName: ""
+  # Set no CPU limit: an agent that is throttled stops its experiments.
+  resources: {requests: {cpu: 200m, memory: 128Mi}}

@@ -1,0 +1,317 @@
+#include "clients/kubernetes/estate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/catalog/program_names.h"
+#include "plumbing/base/log.h"
+
+namespace ripplemap::kubernetes {
+namespace {
+
+// Kubernetes reserves the prefix. Add-ons, such as network plugins and meshes, take the suffix by custom, but so
+// may anyone, so they are listed.
+constexpr std::array kSystemNamespaces = {"kube-*",       "openshift-*",    "calico-system",
+                                          "istio-system", "metallb-system", "tigera-operator"};
+
+std::string Key(std::string_view name_space, const Maker& object) {
+  return fmt::format("{}/{}/{}", name_space, object.kind, object.name);
+}
+
+bool IsFollowed(const Maker& maker) {
+  return maker.kind != "Pod" && std::ranges::count(kResources, maker.kind, &Resource::kind) > 0;
+}
+
+void KeepCommon(std::optional<Labels>& common, const Labels& labels) {
+  if (!common) common = labels;
+  std::erase_if(*common, [&](const auto& label) {
+    const auto found = labels.find(label.first);
+    return found == labels.end() || found->second != label.second;
+  });
+}
+
+void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrField<pb::WorkloadPort>& list) {
+  for (const Port& port : ports) {
+    pb::WorkloadPort& entry = *list.Add();
+    entry.set_port(port.number);
+    entry.set_udp(port.udp);
+  }
+}
+
+// After a list, an object's successor may already have its key. Returns whether it had none.
+bool EraseIfCurrent(absl::flat_hash_map<std::string, std::string>& uids, const std::string& key,
+                    const std::string& uid) {
+  const auto found = uids.find(key);
+  if (found == uids.end() || found->second != uid) return false;
+  uids.erase(found);
+  return true;
+}
+
+}  // namespace
+
+std::string MapName(const pb::KubernetesCluster& cluster, std::string_view name) {
+  return fmt::format("{}{}{}", cluster.name(), cluster.name().empty() ? "" : "/", name);
+}
+
+Estate::Estate(pb::KubernetesCluster cluster) : cluster_(std::move(cluster)) {}
+
+void Estate::Put(std::string_view kind, const Json& object, Micros now) {
+  if (kind == "Pod") return PutPod(object, now);
+  if (kind == "Node") return PutNode(object);
+  if (kind == "Namespace") return PutNamespace(object);
+  if (kind == "Service") return routes_.PutService(object);
+  if (kind == "EndpointSlice") return routes_.PutSlice(object);
+  PutMaker(kind, object);
+}
+
+void Estate::Remove(std::string_view kind, const std::string& uid, Micros now) {
+  if (kind == "Pod") return RemovePod(uid, now);
+  if (kind == "Service" || kind == "EndpointSlice") return routes_.Remove(uid);
+  const auto name = names_.extract(uid);
+  if (!name) return ended_makers_.push_back({now, uid});
+  namespace_limits_.erase(uid);
+  if (EraseIfCurrent(uids_, Key("", {std::string(kind), name.mapped()}), uid) && kind == "Node")
+    changed_hosts_[MapName(cluster_, name.mapped())].reset();
+}
+
+void Estate::NoteName(std::string_view kind, const Json& object) {
+  const std::string uid = object["metadata"]["uid"].String();
+  names_[uid] = object["metadata"]["name"].String();
+  uids_[Key("", {std::string(kind), names_[uid]})] = uid;
+}
+
+void Estate::PutNode(const Json& node) {
+  NoteName("Node", node);
+  const std::string name = MapName(cluster_, node["metadata"]["name"].Text());
+  pb::SourceHost& host = changed_hosts_[name].emplace();
+  host.set_name(name);
+  host.set_site(cluster_.site());
+  host.set_kubernetes(true);
+  // Nodes behind one NAT share their external address.
+  for (const char* type : {"InternalIP", "ExternalIP"}) {
+    if (!host.addresses().empty()) break;
+    for (const Json& address : node["status"]["addresses"].Items()) {
+      if (address["type"].Text() == type) host.add_addresses(address["address"].String());
+    }
+  }
+  if (ConditionOf(node, "Ready")["status"].Text() == "Unknown") host.set_doubt("its kubelet has stopped reporting");
+}
+
+void Estate::PutNamespace(const Json& name_space) {
+  NoteName("Namespace", name_space);
+  namespace_limits_[name_space["metadata"]["uid"].String()] = LimitsOf(name_space);
+  const std::string prefix = MapName(cluster_, name_space["metadata"]["name"].String() + "/");
+  for (auto in = workloads_.lower_bound(prefix); in != workloads_.end() && in->first.starts_with(prefix); ++in)
+    changed_workloads_.insert(in->first);
+}
+
+void Estate::PutMaker(std::string_view kind, const Json& object) {
+  const Json metadata = object["metadata"];
+  const std::string uid = metadata["uid"].String();
+  MakerEntry& entry = makers_[uid];
+  if (entry.name_space.empty()) {
+    entry.name_space = metadata["namespace"].String();
+    entry.own = entry.workload = {std::string(kind), metadata["name"].String()};
+    // Only a Job passes: a Deployment that an operator made is still a workload of its own.
+    if (kind == "Job") entry.workload = MakerOf(object, kind);
+  }
+  uids_[Key(entry.name_space, entry.own)] = uid;
+
+  const Json spec = object["spec"];
+  const Json pods = kind == "CronJob" ? spec["jobTemplate"]["spec"]["template"] : spec["template"];
+  Blueprint& blueprint = Touch(entry.name_space, entry.workload)->second.blueprints[Key("", entry.own)];
+  blueprint = {.pods = TraitsOf(pods, entry.workload.name)};
+  blueprint.pods.limits.Tighten(LimitsOf(object));
+  if (kind == "Job") return;  // its own labels and its selector are those of one run
+  blueprint.labels = metadata["labels"].Pairs();
+  blueprint.selector = spec["selector"]["matchLabels"].Pairs();
+}
+
+void Estate::RemoveMaker(const std::string& uid) {
+  const auto removed = makers_.extract(uid);
+  if (!removed) return;
+  const MakerEntry& entry = removed.mapped();
+  if (!EraseIfCurrent(uids_, Key(entry.name_space, entry.own), uid)) return;
+  Workload& workload = Touch(entry.name_space, entry.workload)->second;
+  const auto blueprint = workload.blueprints.extract(Key("", entry.own));
+  if (workload.blueprints.empty()) workload.orphans = blueprint.mapped().pods.limits;
+}
+
+void Estate::PutPod(const Json& pod, Micros now) {
+  const Json metadata = pod["metadata"];
+  if (pod["spec"]["nodeName"].Text().empty()) return;
+  const std::string uid = metadata["uid"].String();
+  PodNews& news = news_.try_emplace(uid, PodNews{.first_heard = now}).first->second;
+  news.name_space = metadata["namespace"].String();
+  news.maker = MakerOf(pod, "Pod");
+  news.traits = TraitsOf(pod, news.maker.name);
+
+  pb::WorkloadInstance& instance = news.instance;
+  const Json mirrored = metadata["annotations"]["kubernetes.io/config.mirror"];
+  instance.set_pod_uid(news.maker.kind == "StaticPod" && mirrored.Exists() ? mirrored.String() : uid);
+  instance.set_host(MapName(cluster_, pod["spec"]["nodeName"].Text()));
+  instance.set_start_us(StartOf(pod));
+  if (instance.end_us() == 0) instance.set_end_us(EndOf(pod, now));
+  instance.clear_host_ports();
+  AddPorts(HostPortsOf(pod), *instance.mutable_host_ports());
+  // A pod that has ended may no longer show the addresses that it had.
+  const std::vector<std::string> addresses = OwnAddressesOf(pod);
+  if (!addresses.empty()) instance.mutable_addresses()->Assign(addresses.begin(), addresses.end());
+}
+
+void Estate::RemovePod(const std::string& uid, Micros now) {
+  if (const auto news = news_.find(uid); news != news_.end()) {
+    news->second.deleted = true;
+    if (news->second.instance.end_us() == 0) news->second.instance.set_end_us(now);
+  } else if (auto pod = pods_.extract(uid)) {
+    Leave(pod.mapped());
+    if (pod.mapped().instance.end_us() == 0) report_.add_gone_instances(pod.mapped().instance.id());
+  }
+}
+
+Estate::Workloads::iterator Estate::Touch(const std::string& name_space, const Maker& maker) {
+  const std::string name = MapName(cluster_, name_space + "/" + maker.name);
+  changed_workloads_.insert(name);
+  return workloads_.try_emplace(name, Workload{.name_space = name_space, .kind = maker.kind}).first;
+}
+
+void Estate::Leave(const Pod& pod) {
+  if (--pod.variant->pods > 0) return;
+  pod.workload->second.variants.erase(pod.variant);
+  changed_workloads_.insert(pod.workload->first);
+}
+
+bool Estate::AwaitsMaker(const PodNews& news) const {
+  return (IsFollowed(news.maker) && !uids_.contains(Key(news.name_space, news.maker))) ||
+         !uids_.contains(Key("", {"Namespace", news.name_space}));
+}
+
+bool Estate::AwaitsMakers() const {
+  return std::ranges::any_of(news_, [this](const auto& news) { return AwaitsMaker(news.second); });
+}
+
+bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
+  const auto maker = uids_.find(Key(news.name_space, news.maker));
+  const bool is_new = !pods_.contains(uid);
+  if (is_new && news.first_heard > vouched && AwaitsMaker(news)) return false;
+
+  Pod& pod = pods_[uid];
+  const Pod before = std::move(pod);
+  pod.workload = is_new ? Touch(news.name_space, maker == uids_.end() ? news.maker : makers_.at(maker->second).workload)
+                        : before.workload;
+  std::list<Variant>& variants = pod.workload->second.variants;
+  pod.variant = std::ranges::find(variants, news.traits, &Variant::traits);
+  if (pod.variant == variants.end()) {
+    pod.variant = variants.insert(variants.begin(), {std::move(news.traits)});
+    changed_workloads_.insert(pod.workload->first);
+  }
+  ++pod.variant->pods;
+  if (!is_new) Leave(before);
+
+  pod.instance = std::move(news.instance);
+  pod.instance.set_id(uid);
+  pod.instance.set_workload(pod.workload->first);
+  if (!is_new) Continue(before.instance, pod.instance, news.first_heard);
+  if (is_new || pod.instance.SerializeAsString() != before.instance.SerializeAsString())
+    *report_.add_instances() = pod.instance;
+  if (news.deleted) Leave(pods_.extract(uid).mapped());
+  return true;
+}
+
+void Estate::Continue(const pb::WorkloadInstance& before, pb::WorkloadInstance& after, Micros now) {
+  if (before.id() != after.id()) after.set_start_us(before.start_us());
+  after.set_id(before.id());
+  if (before.end_us() != 0) after.set_end_us(before.end_us());
+  if (after.addresses().empty()) *after.mutable_addresses() = before.addresses();
+  if (before.addresses().empty() || std::ranges::equal(before.addresses(), after.addresses())) return;
+  // Its sandbox was made anew, as after a reboot, so this is another lease.
+  report_.add_gone_instances(before.id());
+  after.set_id(fmt::format("{}@{}", after.pod_uid(), now));
+  after.set_start_us(now - kKubeletLag);
+}
+
+Limits Estate::LimitsIn(const std::string& name_space) const {
+  const auto matches = [&](std::string_view pattern) { return MatchesPattern(pattern, name_space); };
+  if (name_space == cluster_.own_namespace() || std::ranges::any_of(kSystemNamespaces, matches) ||
+      std::ranges::any_of(cluster_.exempt_namespaces(), matches)) {
+    return {.budget_ppm = 0};
+  }
+  const auto uid = uids_.find(Key("", {"Namespace", name_space}));
+  return uid == uids_.end() ? Limits() : namespace_limits_.at(uid->second);
+}
+
+pb::Workload Estate::Describe(const std::string& name, const Workload& workload) const {
+  Traits all{.limits = LimitsIn(workload.name_space)};
+  std::optional<Labels> pod_labels;
+  std::optional<Labels> selector;
+  const auto add = [&](const Traits& traits) {
+    KeepCommon(pod_labels, traits.labels);
+    all.limits.Tighten(traits.limits);
+    all.ports.insert(traits.ports.begin(), traits.ports.end());
+    all.probe_ports.insert(traits.probe_ports.begin(), traits.probe_ports.end());
+    all.host_network |= traits.host_network;
+  };
+  Labels own_labels;
+  for (const Variant& variant : workload.variants) add(variant.traits);
+  for (const auto& [key, blueprint] : workload.blueprints) {
+    add(blueprint.pods);
+    KeepCommon(selector, blueprint.selector);
+    own_labels.insert(blueprint.labels.begin(), blueprint.labels.end());
+  }
+  if (workload.blueprints.empty()) all.limits.Tighten(workload.orphans);
+  if (!all.limits.mistake.empty())
+    LogWarning("exempt, since an annotation can't be read", {{"workload", name}, {"why", all.limits.mistake}});
+
+  Labels labels = {{"namespace", workload.name_space}};  // of two with one key, the first stays
+  if (!cluster_.name().empty()) labels.emplace("cluster", cluster_.name());
+  labels.insert(pod_labels->begin(), pod_labels->end());
+  labels.merge(own_labels);
+
+  pb::Workload described;
+  described.set_name(name);
+  described.mutable_labels()->insert(labels.begin(), labels.end());
+  if (all.limits.budget_ppm) described.set_budget_ppm(*all.limits.budget_ppm);
+  described.set_longest_request_ms(all.limits.longest_request_ms);
+  routes_.Describe(described, all.ports);
+  AddPorts(all.ports, *described.mutable_ports());
+  described.mutable_probe_ports()->Assign(all.probe_ports.begin(), all.probe_ports.end());
+  pb::Workload::Kubernetes& details = *described.mutable_kubernetes();
+  details.set_cluster(cluster_.name());
+  details.set_namespace_name(workload.name_space);
+  details.set_kind(workload.kind);
+  details.set_host_network(all.host_network);
+  details.mutable_pod_labels()->insert(pod_labels->begin(), pod_labels->end());
+  if (selector) details.mutable_selector()->insert(selector->begin(), selector->end());
+  return described;
+}
+
+pb::SourceReport Estate::TakeChanges(Micros vouched) {
+  for (auto news = news_.begin(); news != news_.end();)
+    news = Settle(news->first, news->second, vouched) ? news_.erase(news) : std::next(news);
+  for (; !ended_makers_.empty() && ended_makers_.front().first <= vouched; ended_makers_.pop_front())
+    RemoveMaker(ended_makers_.front().second);
+  changed_workloads_.merge(routes_.Settle([this](const std::string& uid) {
+    const auto pod = pods_.find(uid);
+    return pod == pods_.end() ? nullptr : &pod->second.workload->first;
+  }));
+  for (const std::string& name : std::exchange(changed_workloads_, {})) {
+    const auto workload = workloads_.find(name);
+    if (workload == workloads_.end()) continue;
+    if (workload->second.blueprints.empty() && workload->second.variants.empty()) {
+      workloads_.erase(workload);
+      report_.add_gone_workloads(name);
+    } else {
+      *report_.add_workloads() = Describe(name, workload->second);
+    }
+  }
+  for (auto& [name, host] : std::exchange(changed_hosts_, {})) {
+    if (host) {
+      *report_.add_hosts() = std::move(*host);
+    } else {
+      report_.add_gone_hosts(name);
+    }
+  }
+  return std::exchange(report_, {});
+}
+
+}  // namespace ripplemap::kubernetes

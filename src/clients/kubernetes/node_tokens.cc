@@ -1,0 +1,59 @@
+#include "clients/kubernetes/node_tokens.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "clients/kubernetes/cluster_watch.h"
+#include "clients/kubernetes/estate.h"
+
+namespace ripplemap::kubernetes {
+namespace {
+
+constexpr std::string_view kAudience = "ripplemap";
+constexpr Micros kPatience = 5 * kSecond;
+
+ApiRequest ReviewOf(const std::string& token) {
+  nlohmann::json review = {{"apiVersion", "authentication.k8s.io/v1"}, {"kind", "TokenReview"}};
+  review["spec"] = {{"token", token}, {"audiences", nlohmann::json::array({kAudience})}};
+  return {.method = "POST",
+          .path = "/apis/authentication.k8s.io/v1/tokenreviews",
+          .body = review.dump(),
+          .patience = kPatience};
+}
+
+TokenHolder HolderIn(const Json& verdict, const pb::KubernetesCluster& cluster) {
+  if (std::ranges::count(verdict["audiences"].Items(), kAudience, &Json::Text) == 0)
+    throw TokenRefused("the token's audience is not {:?}", kAudience);
+  const std::string account = fmt::format("system:serviceaccount:{}:ripplemap-agent", cluster.own_namespace());
+  if (verdict["user"]["username"].Text() != account)
+    throw TokenRefused("the token is that of {:?}, not of {:?}", verdict["user"]["username"].Text(), account);
+  const std::vector<Json> nodes = verdict["user"]["extra"]["authentication.kubernetes.io/node-name"].Items();
+  if (nodes.size() != 1 || nodes[0].Text().empty()) throw TokenRefused("the token is bound to no node");
+  return {MapName(cluster, nodes[0].Text()), cluster.site()};
+}
+
+}  // namespace
+
+TokenHolder ReviewNodeToken(const std::vector<pb::KubernetesCluster>& clusters, const std::string& token) {
+  if (clusters.empty()) throw TokenRefused("the controllers watch no Kubernetes cluster");
+  if (token.empty() || !std::ranges::all_of(token, absl::ascii_isgraph))
+    throw TokenRefused("that is not a service account's token");
+  std::string silence;
+  for (const pb::KubernetesCluster& cluster : clusters) {
+    try {
+      JsonParser parser;
+      const Json verdict = parser.Parse(ApiClient(AccessTo(cluster)).Call(ReviewOf(token)))["status"];
+      if (verdict["authenticated"].IsTrue()) return HolderIn(verdict, cluster);
+    } catch (const TokenRefused&) {
+      throw;
+    } catch (const Error& error) {
+      silence = error.what();
+    }
+  }
+  if (!silence.empty()) throw Error("{}", silence);
+  throw TokenRefused("no Kubernetes cluster that the controllers watch accepts the token");
+}
+
+}  // namespace ripplemap::kubernetes

@@ -1,0 +1,163 @@
+#include "clients/kubernetes/objects.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <array>
+
+#include "engine/catalog/budget_share.h"
+#include "plumbing/base/error.h"
+
+namespace ripplemap::kubernetes {
+namespace {
+
+constexpr const char* kBudget = "ripplemap.io/budget";
+constexpr const char* kLongestRequest = "ripplemap.io/longest-request";
+
+constexpr std::array kRevisionHashes = {"pod-template-hash", "rollouts-pod-template-hash"};
+constexpr std::array kJobNames = {"job-name", "batch.kubernetes.io/job-name"};
+constexpr std::array kOtherPassingLabels = {"controller-revision-hash",
+                                            "pod-template-generation",
+                                            "controller-uid",
+                                            "batch.kubernetes.io/controller-uid",
+                                            "batch.kubernetes.io/job-completion-index",
+                                            "apps.kubernetes.io/pod-index",
+                                            "statefulset.kubernetes.io/pod-name"};
+
+std::string Without(std::string_view name, const std::string& suffix) {
+  if (name.ends_with(suffix)) name.remove_suffix(suffix.size());
+  return std::string(name);
+}
+
+// A sidecar may be an init container.
+std::vector<Json> AllContainers(const Json& parent, std::string_view usual, std::string_view initial) {
+  std::vector<Json> all = parent[usual].Items();
+  for (const Json& container : parent[initial].Items()) all.push_back(container);
+  return all;
+}
+
+std::vector<Json> ContainersOf(const Json& pod) { return AllContainers(pod["spec"], "containers", "initContainers"); }
+
+void AddProbePorts(const Json& container, std::set<uint32_t>& ports) {
+  for (const char* probe : {"livenessProbe", "readinessProbe", "startupProbe"}) {
+    for (const char* method : {"httpGet", "tcpSocket", "grpc"}) {
+      const Json port = container[probe][method]["port"];
+      if (port.Number() > 0) ports.insert(port.Number());
+      if (port.Text().empty()) continue;
+      for (const Json& named : container["ports"].Items()) {
+        if (named["name"].Text() == port.Text()) ports.insert(named["containerPort"].Number());
+      }
+    }
+  }
+}
+
+uint32_t ParseLongestRequest(const std::string& text) {
+  absl::Duration longest;
+  if (!absl::ParseDuration(text, &longest) || longest < absl::Milliseconds(1) || longest > absl::Hours(1))
+    throw Error("{}: {:?} is not between 1ms and 1h", kLongestRequest, text);
+  return static_cast<uint32_t>(absl::ToInt64Milliseconds(longest));
+}
+
+}  // namespace
+
+Port PortIn(const Json& entry, std::string_view field) {
+  return {static_cast<uint32_t>(entry[field].Number()), entry["protocol"].Text() == "UDP"};
+}
+
+void Limits::Tighten(const Limits& other) {
+  if (other.budget_ppm) budget_ppm = std::min(*other.budget_ppm, budget_ppm.value_or(kFullBudgetPpm));
+  longest_request_ms = std::max(longest_request_ms, other.longest_request_ms);
+  if (mistake.empty()) mistake = other.mistake;
+}
+
+Limits LimitsOf(const Json& object) {
+  const Json annotations = object["metadata"]["annotations"];
+  Limits limits;
+  try {
+    if (annotations[kBudget].Exists()) limits.budget_ppm = ParseBudgetShare(kBudget, annotations[kBudget].String());
+    if (annotations[kLongestRequest].Exists())
+      limits.longest_request_ms = ParseLongestRequest(annotations[kLongestRequest].String());
+  } catch (const Error& error) {
+    return {.budget_ppm = 0, .mistake = error.what()};
+  }
+  return limits;
+}
+
+Traits TraitsOf(const Json& pod, std::string_view workload) {
+  Traits traits{.labels = pod["metadata"]["labels"].Pairs(),
+                .limits = LimitsOf(pod),
+                .host_network = pod["spec"]["hostNetwork"].IsTrue()};
+  std::erase_if(traits.labels, [&](const auto& label) {
+    const auto among = [&](const auto& keys) { return std::ranges::count(keys, label.first) > 0; };
+    return among(kRevisionHashes) || among(kOtherPassingLabels) || (among(kJobNames) && label.second != workload);
+  });
+  for (const Json& container : ContainersOf(pod)) {
+    for (const Json& port : container["ports"].Items()) traits.ports.insert(PortIn(port, "containerPort"));
+    AddProbePorts(container, traits.probe_ports);
+  }
+  return traits;
+}
+
+Maker MakerOf(const Json& object, std::string_view kind) {
+  const Json metadata = object["metadata"];
+  for (const Json& owner : metadata["ownerReferences"].Items()) {
+    if (!owner["controller"].IsTrue()) continue;
+    Maker maker{owner["kind"].String(), owner["name"].String()};
+    if (maker.kind == "Node") return {"StaticPod", Without(metadata["name"].Text(), "-" + maker.name)};
+    if (maker.kind != "ReplicaSet") return maker;
+    // This spares us a watch of the ReplicaSets, of which each Deployment keeps ten.
+    for (const char* hash : kRevisionHashes) {
+      const std::string name = Without(maker.name, "-" + metadata["labels"][hash].String());
+      if (name != maker.name) return {hash == kRevisionHashes[0] ? "Deployment" : "Rollout", name};
+    }
+    return maker;
+  }
+  const std::string prefix = Without(metadata["generateName"].Text(), "-");
+  return {std::string(kind), prefix.empty() ? metadata["name"].String() : prefix};
+}
+
+Json ConditionOf(const Json& object, std::string_view type) {
+  for (const Json& condition : object["status"]["conditions"].Items()) {
+    if (condition["type"].Text() == type) return condition;
+  }
+  return Json(simdjson::NO_SUCH_FIELD);
+}
+
+bool IsReady(const Json& object) { return ConditionOf(object, "Ready")["status"].Text() == "True"; }
+
+std::vector<std::string> OwnAddressesOf(const Json& pod) {
+  std::vector<std::string> addresses;
+  if (pod["spec"]["hostNetwork"].IsTrue()) return addresses;
+  for (const Json& address : pod["status"]["podIPs"].Items()) addresses.push_back(address["ip"].String());
+  return addresses;
+}
+
+std::set<Port> HostPortsOf(const Json& pod) {
+  const char* field = pod["spec"]["hostNetwork"].IsTrue() ? "containerPort" : "hostPort";
+  std::set<Port> ports;
+  for (const Json& container : ContainersOf(pod)) {
+    for (const Json& port : container["ports"].Items()) {
+      if (port[field].Number() > 0) ports.insert(PortIn(port, field));
+    }
+  }
+  return ports;
+}
+
+Micros StartOf(const Json& pod) {
+  const Micros start = pod["status"]["startTime"].Time();
+  return start != 0 ? start : pod["metadata"]["creationTimestamp"].Time();
+}
+
+Micros EndOf(const Json& pod, Micros now) {
+  const std::string_view phase = pod["status"]["phase"].Text();
+  if (phase != "Succeeded" && phase != "Failed") return 0;
+  Micros end = 0;
+  for (const Json& container : AllContainers(pod["status"], "containerStatuses", "initContainerStatuses")) {
+    const Micros finished = container["state"]["terminated"]["finishedAt"].Time();
+    if (finished <= 0) return now;
+    end = std::max(end, finished + kSecond);  // the API drops the fraction
+  }
+  return end != 0 ? end : now;
+}
+
+}  // namespace ripplemap::kubernetes

@@ -1,0 +1,17 @@
+// Keeps the folders that `init` writes as Secrets, one for each folder, so that a node is given only the keys
+// of its own pods.
+#pragma once
+
+#include "proto/cluster.pb.h"
+#include "roles/chart/release.h"
+
+namespace ripplemap::chart {
+
+// Writes the Secrets, or brings them up to date. Keys are kept, and configs follow `cluster`.
+void StoreFolders(Release& release, const pb::Cluster& cluster);
+
+// Agents can't start without the Secret that has the authority's certificate. These write and delete it.
+void AdmitAgents(Release& release);
+void BarAgents(Release& release);
+
+}  // namespace ripplemap::chart
