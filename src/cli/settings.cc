@@ -1,7 +1,6 @@
 // The commands that change the settings: pause, resume, budget and false-rate.
 #include <CLI/App.hpp>
 #include <CLI/Validators.hpp>
-#include <cmath>
 #include <optional>
 
 #include "cli/cluster_option.h"
@@ -17,19 +16,8 @@ struct SettingsOptions {
   std::optional<double> false_rate;
 };
 
-uint32_t ParseShare(const std::string& share) {
-  if (share == "exempt") return 0;
-  if (share == "full") return kFullBudgetPpm;
-  double percent = 0;
-  const bool parsed =
-      share.ends_with('%') && CLI::detail::lexical_cast(share.substr(0, share.size() - 1), percent);
-  const bool in_range = percent >= 0 && percent * kPpmPerPercent <= kFullBudgetPpm;
-  if (!parsed || !in_range) throw Error("share: \"{}\" is not exempt, full, or between 0% and 2%", share);
-  return static_cast<uint32_t>(std::lround(percent * kPpmPerPercent));
-}
-
 void SetBudget(const SettingsOptions& options) {
-  const uint32_t ppm = ParseShare(options.share);
+  const uint32_t ppm = ParseBudgetShare("share", options.share);
   pb::SettingsChange change;
   (*change.mutable_budget_ppm())[options.service] = ppm;
   const pb::Settings settings = ConnectToCluster(options.config)->ChangeSettings(change);

@@ -1,5 +1,5 @@
 find_package(OpenSSL REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(simdjson REQUIRED)
-ripple_library(kubernetes DEPS base catalog config_proto lease_proto absl::time OpenSSL::SSL simdjson::simdjson
+ripple_library(kubernetes DEPS base catalog_file config_proto lease_proto absl::time OpenSSL::SSL simdjson::simdjson
   nlohmann_json::nlohmann_json TEST_DEPS kubernetes_testing)

@@ -181,9 +181,19 @@ void Estate::Leave(const Pod& pod) {
   changed_workloads_.insert(pod.workload->first);
 }
 
+const Maker& Estate::WorkloadOf(const PodNews& news) const {
+  const auto uid = uids_.find(Key(news.name_space, news.maker));
+  const auto maker = uid == uids_.end() ? makers_.end() : makers_.find(uid->second);
+  return maker == makers_.end() ? news.maker : maker->second.workload;
+}
+
 bool Estate::AwaitsMaker(const PodNews& news) const {
-  return (IsFollowed(news.maker) && !uids_.contains(Key(news.name_space, news.maker))) ||
-         !uids_.contains(Key("", {"Namespace", news.name_space}));
+  const auto awaited = [&](std::string_view name_space, const Maker& object) {
+    return IsFollowed(object) && !uids_.contains(Key(name_space, object));
+  };
+  const Maker& workload = WorkloadOf(news);
+  return awaited("", {"Namespace", news.name_space}) || awaited(news.name_space, news.maker) ||
+         (workload.kind == "CronJob" && awaited(news.name_space, workload));
 }
 
 bool Estate::AwaitsMakers() const {
@@ -191,13 +201,12 @@ bool Estate::AwaitsMakers() const {
 }
 
 bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
-  const auto maker = uids_.find(Key(news.name_space, news.maker));
   const bool is_new = !pods_.contains(uid);
   if (is_new && news.first_heard > vouched && AwaitsMaker(news)) return false;
 
   Pod& pod = pods_[uid];
   const Pod before = std::move(pod);
-  pod.workload = is_new ? Touch(news.name_space, maker == uids_.end() ? news.maker : makers_.at(maker->second).workload)
+  pod.workload = is_new ? Touch(news.name_space, WorkloadOf(news))
                         : before.workload;
   std::list<Variant>& variants = pod.workload->second.variants;
   pod.variant = std::ranges::find(variants, news.traits, &Variant::traits);
@@ -214,7 +223,7 @@ bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
   if (!is_new) Continue(before.instance, pod.instance, news.first_heard);
   if (is_new || pod.instance.SerializeAsString() != before.instance.SerializeAsString())
     *report_.add_instances() = pod.instance;
-  if (news.deleted) Leave(pods_.extract(uid).mapped());
+  if (news.deleted) reported_dead_.push_back(uid);
   return true;
 }
 
@@ -286,6 +295,8 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
 }
 
 pb::SourceReport Estate::TakeChanges(Micros vouched) {
+  // Only now, so that even the briefest pod's workload was described.
+  for (const std::string& uid : std::exchange(reported_dead_, {})) Leave(pods_.extract(uid).mapped());
   for (auto news = news_.begin(); news != news_.end();)
     news = Settle(news->first, news->second, vouched) ? news_.erase(news) : std::next(news);
   for (; !ended_makers_.empty() && ended_makers_.front().first <= vouched; ended_makers_.pop_front())

@@ -100,6 +100,7 @@ class Estate {
   void RemoveMaker(const std::string& uid);
 
   Workloads::iterator Touch(const std::string& name_space, const Maker& maker);
+  const Maker& WorkloadOf(const PodNews& news) const;
   bool AwaitsMaker(const PodNews& news) const;
   // Returns false to keep the news back.
   bool Settle(const std::string& uid, PodNews& news, Micros vouched);
@@ -118,6 +119,7 @@ class Estate {
   absl::flat_hash_map<std::string, std::string> uids_;  // of nodes, namespaces and makers, by their keys
   // They are kept until the pods have been followed that far, since they name those.
   std::deque<std::pair<Micros, std::string>> ended_makers_;
+  std::vector<std::string> reported_dead_;
   Workloads workloads_;
   Routes routes_;
   std::map<std::string, std::optional<pb::SourceHost>> changed_hosts_;

@@ -1,11 +1,10 @@
 #include "clients/kubernetes/objects.h"
 
-#include <absl/time/time.h>
-
 #include <algorithm>
 #include <array>
 
 #include "engine/catalog/budget_share.h"
+#include "formats/catalog_file/text.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap::kubernetes {
@@ -52,10 +51,9 @@ void AddProbePorts(const Json& container, std::set<uint32_t>& ports) {
 }
 
 uint32_t ParseLongestRequest(const std::string& text) {
-  absl::Duration longest;
-  if (!absl::ParseDuration(text, &longest) || longest < absl::Milliseconds(1) || longest > absl::Hours(1))
-    throw Error("{}: {:?} is not between 1ms and 1h", kLongestRequest, text);
-  return static_cast<uint32_t>(absl::ToInt64Milliseconds(longest));
+  pb::Catalog::Service service;
+  SetLongestRequest(text, service);
+  return service.longest_request_ms();
 }
 
 }  // namespace

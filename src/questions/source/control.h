@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/catalog/budget_share.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/time.h"
 #include "proto/controller.pb.h"
@@ -72,8 +73,6 @@ inline constexpr Micros kRevisionPoll = 200 * kMillisecond;
 inline constexpr Micros kCommandSpread = 200 * kMillisecond;
 
 inline constexpr uint32_t kNewestVersion = 0;
-inline constexpr uint32_t kFullBudgetPpm = 20'000;
-inline constexpr double kPpmPerPercent = 10'000;
 inline constexpr uint32_t kMaxVersionsListed = 1000;
 
 // All that operators can ask of a cluster. Every controller implements it, and so does the client that

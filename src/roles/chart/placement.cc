@@ -18,7 +18,7 @@ const Candidate* NextNode(const std::vector<Candidate>& nodes, const Choices& ch
   for (const Candidate* node : chosen) {
     if (node != nullptr) ++servers[node->zone];
   }
-  const auto rank = [&](const Candidate& node) { return std::pair(servers[node.zone], node.zone.empty()); };
+  const auto rank = [&](const Candidate& node) { return std::pair(node.zone.empty(), servers[node.zone]); };
   const Candidate* best = nullptr;
   for (const Candidate& node : nodes) {
     if (node.usable && std::ranges::count(chosen, &node) == 0 && (best == nullptr || rank(node) < rank(*best)))

@@ -1,0 +1,271 @@
+#include "clients/kubernetes/estate.h"
+
+#include <gmock/gmock.h>
+
+#include "clients/kubernetes/testing/samples.h"
+
+namespace ripplemap::kubernetes {
+namespace {
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+using testing::Pair;
+using testing::UnorderedElementsAre;
+
+pb::KubernetesCluster Cluster(const std::string& name = "") {
+  pb::KubernetesCluster cluster;
+  cluster.set_name(name);
+  cluster.set_site("east");
+  cluster.set_own_namespace("ripplemap");
+  cluster.add_exempt_namespaces("bank-*");
+  return cluster;
+}
+
+Object Annotated(Object object, const std::string& value, const std::string& key = "ripplemap.io/budget") {
+  object["metadata"]["annotations"][key] = value;
+  return object;
+}
+
+// Applies the reports as the leader does.
+class EstateTest : public testing::Test {
+ protected:
+  EstateTest() { Put("Namespace", Named("shop", "")); }
+
+  void Put(std::string_view kind, const Object& object) { estate_->Put(kind, JsonParser().Parse(object.dump()), now_); }
+  void Remove(std::string_view kind, const std::string& uid) { estate_->Remove(kind, uid, now_); }
+
+  pb::SourceReport Take(Micros lag = kSecond) {
+    pb::SourceReport report = estate_->TakeChanges(now_ - lag);
+    for (const pb::Workload& workload : report.workloads()) workloads_[workload.name()] = workload;
+    for (const pb::WorkloadInstance& instance : report.instances()) instances_[instance.id()] = instance;
+    for (const std::string& name : report.gone_workloads()) workloads_.erase(name);
+    for (const std::string& id : report.gone_instances()) instances_.at(id).set_end_us(now_);
+    return report;
+  }
+
+  // -1 for none.
+  int BudgetOf(const std::string& name) {
+    Take(0);
+    return workloads_.at(name).has_budget_ppm() ? static_cast<int>(workloads_.at(name).budget_ppm()) : -1;
+  }
+
+  std::vector<std::string> RoutesTo(const std::string& name) {
+    Take(0);
+    std::vector<std::string> routes;
+    for (const pb::Workload::Shared& shared : workloads_.at(name).shared())
+      routes.push_back(shared.address() + ":" + std::to_string(shared.port()) + ">" + std::to_string(shared.target_port()));
+    return routes;
+  }
+
+  Micros now_ = 1000 * kSecond;
+  std::optional<Estate> estate_{Cluster()};
+  std::map<std::string, pb::Workload> workloads_;
+  std::map<std::string, pb::WorkloadInstance> instances_;
+};
+
+TEST_F(EstateTest, ARolloutKeepsTheWorkload) {
+  Object deployment = SampleDeployment("orders");
+  deployment["metadata"]["labels"]["team"] = "pay";
+  Put("Deployment", deployment);
+  Put("Pod", PodOf("orders", "old"));
+  Take();
+  Put("Pod", PodOf("orders", "new", "10.1.0.3", "5b8d7"));
+  Remove("Pod", "old");
+  Take();
+  ASSERT_THAT(workloads_, ElementsAre(Key("shop/orders")));
+  EXPECT_THAT(workloads_["shop/orders"].labels(),
+              UnorderedElementsAre(Pair("app", "orders"), Pair("team", "pay"), Pair("namespace", "shop")));
+  EXPECT_THAT(workloads_["shop/orders"].kubernetes().selector(), ElementsAre(Pair("app", "orders")));
+  EXPECT_EQ(instances_["old"].end_us(), now_);
+  EXPECT_EQ(instances_["new"].workload(), "shop/orders");
+  EXPECT_EQ(instances_["new"].start_us(), 100 * kSecond);
+  EXPECT_THAT(instances_["new"].addresses(), ElementsAre("10.1.0.3"));
+
+  Put("Pod", PodOf("orders", "new", "10.1.0.3", "5b8d7"));
+  EXPECT_EQ(Take().ByteSizeLong(), 0);
+}
+
+TEST_F(EstateTest, NamesPodsOfEveryMake) {
+  Put("Pod", MadeBy(SamplePod("db-0"), "StatefulSet", "db"));
+  Put("Pod", MadeBy(SamplePod("log-x2k4z"), "DaemonSet", "log"));
+  Put("Job", Named("backup-20270108"));
+  Put("Pod", MadeBy(SamplePod("backup-20270108-x2k4z"), "Job", "backup-20270108"));
+  Put("Pod", MadeBy(SamplePod("plain-x2k4z"), "ReplicaSet", "plain"));
+  Put("Pod", SamplePod("debug"));
+  Object generated = SamplePod("runner-x2k4z");
+  generated["metadata"]["generateName"] = "runner-";
+  Put("Pod", generated);
+  Put("Pod", Annotated(MadeBy(SamplePod("etcd-node1"), "Node", "node1"), "hash", "kubernetes.io/config.mirror"));
+  Put("Pod", Named("unscheduled"));
+  Take(0);
+  EXPECT_THAT(workloads_, ElementsAre(Key("shop/backup-20270108"), Key("shop/db"), Key("shop/debug"), Key("shop/etcd"),
+                                      Key("shop/log"), Key("shop/plain"), Key("shop/runner")));
+  EXPECT_EQ(instances_["etcd-node1"].pod_uid(), "hash");
+}
+
+TEST_F(EstateTest, ARunOfACronJobHasItsNameAndExemptionInAnyOrder) {
+  Object pod = MadeBy(SamplePod("run"), "Job", "report-29990391");
+  pod["metadata"]["labels"]["job-name"] = "report-29990391";
+  const std::vector<std::function<void()>> streams = {
+      [&] { Put("Pod", pod); },
+      [&] {
+        Put("Job", MadeBy(Named("report-29990391"), "CronJob", "report"));
+        Remove("Job", "report-29990391");
+      },
+      [&] { Put("CronJob", Annotated(Named("report"), "exempt")); }, [&] { Put("Namespace", Named("shop", "")); }};
+  std::array order = {0, 1, 2, 3};
+  do {
+    estate_.emplace(Cluster());
+    instances_.clear();
+    workloads_.clear();
+    for (const int stream : order) {
+      streams[stream]();
+      Take();
+      EXPECT_TRUE(instances_.empty() || workloads_["shop/report"].has_budget_ppm());
+    }
+    EXPECT_THAT(workloads_, ElementsAre(Key("shop/report")));
+    EXPECT_EQ(instances_["run"].workload(), "shop/report");
+  } while (std::ranges::next_permutation(order).found);
+
+  Remove("Pod", "run");
+  Take(0);
+  EXPECT_THAT(workloads_, ElementsAre(Key("shop/report")));
+  Remove("CronJob", "report");
+  Take(0);
+  EXPECT_THAT(workloads_, IsEmpty());
+}
+
+TEST_F(EstateTest, TheStrictestBudgetHoldsUntilTheLastPodEnds) {
+  Put("Deployment", SampleDeployment("orders"));
+  Put("Pod", PodOf("orders", "a"));
+  EXPECT_EQ(BudgetOf("shop/orders"), -1);
+  Put("Namespace", Annotated(Named("shop", ""), "1%"));
+  EXPECT_EQ(BudgetOf("shop/orders"), 10'000);
+  Put("Pod", Annotated(PodOf("orders", "b"), "0.5%"));
+  EXPECT_EQ(BudgetOf("shop/orders"), 5'000);
+  Remove("Pod", "b");
+  EXPECT_EQ(BudgetOf("shop/orders"), 10'000);
+  Put("Deployment", Annotated(SampleDeployment("orders"), "exempt"));
+  EXPECT_EQ(BudgetOf("shop/orders"), 0);
+  Remove("Deployment", "orders");
+  EXPECT_EQ(BudgetOf("shop/orders"), 0);
+}
+
+TEST_F(EstateTest, AnAnnotationThatCannotBeReadExempts) {
+  for (const char* value : {"Exempt!", "", "3%", "nan%", "-1%"}) {
+    Put("Deployment", Annotated(SampleDeployment("orders"), value));
+    EXPECT_EQ(BudgetOf("shop/orders"), 0) << value;
+  }
+  Put("Deployment", Annotated(SampleDeployment("orders"), "long", "ripplemap.io/longest-request"));
+  EXPECT_EQ(BudgetOf("shop/orders"), 0);
+  Put("Deployment", Annotated(SampleDeployment("orders"), "5s", "ripplemap.io/longest-request"));
+  EXPECT_EQ(BudgetOf("shop/orders"), -1);
+  EXPECT_EQ(workloads_["shop/orders"].longest_request_ms(), 5000);
+}
+
+TEST_F(EstateTest, SomeNamespacesAreExemptWhateverTheyAsk) {
+  for (const std::string name_space : {"kube-system", "ripplemap", "bank-eu"}) {
+    Put("Deployment", Annotated(Named(name_space + "-app", name_space), "full"));
+    EXPECT_EQ(BudgetOf(name_space + "/" + name_space + "-app"), 0);
+  }
+}
+
+TEST_F(EstateTest, AFinishedPodKeepsItsAddressUntilItsEnd) {
+  Object pod = SamplePod("once");
+  Put("Pod", pod);
+  Take();
+  pod["status"].erase("podIPs");
+  pod["status"]["phase"] = "Succeeded";
+  pod["status"]["containerStatuses"][0]["state"]["terminated"]["finishedAt"] = "1970-01-01T00:01:45Z";
+  Put("Pod", pod);
+  Take();
+  Remove("Pod", "once");
+  Take();
+  EXPECT_EQ(instances_["once"].end_us(), 106 * kSecond);
+  EXPECT_THAT(instances_["once"].addresses(), ElementsAre("10.1.0.2"));
+}
+
+TEST_F(EstateTest, APodThatComesAndGoesBetweenReportsIsReported) {
+  Put("Pod", SamplePod("brief"));
+  Remove("Pod", "brief");
+  const pb::SourceReport report = Take();
+  EXPECT_EQ(instances_["brief"].end_us(), now_);
+  EXPECT_EQ(report.workloads_size(), 1);
+  Take();
+  EXPECT_THAT(workloads_, IsEmpty());
+}
+
+TEST_F(EstateTest, ANewAddressIsANewLease) {
+  Put("Pod", SamplePod("db"));
+  Take();
+  Put("Pod", SamplePod("db", "10.1.0.9"));
+  const pb::WorkloadInstance second = Take().instances().at(0);
+  EXPECT_EQ(instances_["db"].end_us(), now_);
+  EXPECT_THAT(instances_["db"].addresses(), ElementsAre("10.1.0.2"));
+  EXPECT_EQ(second.pod_uid(), "db");
+  EXPECT_EQ(second.start_us(), now_ - kKubeletLag);
+  Put("Pod", SamplePod("db", "10.1.0.9"));
+  EXPECT_EQ(Take().ByteSizeLong(), 0);
+}
+
+TEST_F(EstateTest, APodOnTheHostsNetworkHasOnlyItsPorts) {
+  Object pod = SamplePod("dns", "10.0.0.1");
+  pod["spec"]["hostNetwork"] = true;
+  Object& sidecar = pod["spec"]["initContainers"][0];
+  sidecar["ports"] = {{{"containerPort", 53}, {"protocol", "UDP"}}, {{"containerPort", 81}, {"name", "health"}}};
+  sidecar["livenessProbe"]["httpGet"]["port"] = "health";
+  Put("Pod", pod);
+  Take();
+  EXPECT_THAT(instances_["dns"].addresses(), IsEmpty());
+  ASSERT_EQ(instances_["dns"].host_ports_size(), 2);
+  EXPECT_TRUE(instances_["dns"].host_ports(0).udp());
+  EXPECT_THAT(workloads_["shop/dns"].probe_ports(), ElementsAre(81));
+}
+
+TEST_F(EstateTest, AServiceLeadsToTheWorkloadsOfItsEndpoints) {
+  Object service = Named("front");
+  service["spec"]["clusterIPs"][0] = "10.96.0.5";
+  service["spec"]["ports"][0] = {{"name", "web"}, {"port", 80}, {"nodePort", 30080}};
+  Object slice = Named("front-x2k4z");
+  slice["metadata"]["labels"]["kubernetes.io/service-name"] = "front";
+  slice["ports"][0] = {{"name", "web"}, {"port", 8080}};
+  slice["endpoints"][0]["targetRef"] = {{"kind", "Pod"}, {"uid", "blue"}};
+  Put("EndpointSlice", slice);
+  Take();
+  Put("Pod", SamplePod("blue"));
+  Put("Pod", SamplePod("green"));
+  Put("Service", service);
+  EXPECT_THAT(RoutesTo("shop/blue"), ElementsAre(":30080>8080", "10.96.0.5:80>8080"));
+
+  slice["endpoints"][0]["targetRef"]["uid"] = "green";
+  Put("EndpointSlice", slice);
+  EXPECT_THAT(RoutesTo("shop/blue"), IsEmpty());
+  service["metadata"]["uid"] = "successor";
+  service["spec"]["clusterIPs"][0] = "None";
+  Put("Service", service);
+  Remove("Service", "front");
+  EXPECT_THAT(RoutesTo("shop/green"), ElementsAre(":30080>8080"));
+  Remove("Service", "successor");
+  EXPECT_THAT(RoutesTo("shop/green"), IsEmpty());
+}
+
+TEST_F(EstateTest, ANamedClusterPrefixesItsNamesAndASilentNodeIsInDoubt) {
+  estate_.emplace(Cluster("west"));
+  Object node = SampleNode("node1");
+  Put("Node", node);
+  Put("Pod", SamplePod("db"));
+  const pb::SourceHost host = Take(0).hosts().at(0);
+  EXPECT_EQ(host.name(), "west/node1");
+  EXPECT_THAT(host.addresses(), ElementsAre("10.0.0.1"));
+  EXPECT_EQ(host.doubt(), "");
+  EXPECT_EQ(instances_["db"].host(), "west/node1");
+  EXPECT_EQ(instances_["db"].workload(), "west/shop/db");
+  node["status"]["conditions"][0]["status"] = "Unknown";
+  Put("Node", node);
+  EXPECT_NE(Take().hosts().at(0).doubt(), "");
+  Remove("Node", "node1");
+  EXPECT_THAT(Take().gone_hosts(), ElementsAre("west/node1"));
+}
+
+}  // namespace
+}  // namespace ripplemap::kubernetes
