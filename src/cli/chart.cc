@@ -17,12 +17,14 @@ struct HookOptions {
 
 void RunHook(const HookOptions& options) {
   chart::Release release(kubernetes::AccessFromPod(), options.name_space);
-  if (options.hook == "prepare") return Prepare(release, LoadCluster(ClusterFile(options.files)), options.volumes);
+  if (options.hook == "prepare")
+    return Prepare(release, LoadCluster(ClusterFile(options.files)), options.volumes);
   if (options.hook == "restore") return Restore(release);
   if (options.hook == "roll") return Roll(release);
   if (options.hook == "save") return Save(release);
   if (options.hook == "clear")
-    return Clear(release, ReadFile(options.files / "sweeper.yaml"), ReadFile(options.files / "data-sweeper.yaml"));
+    return Clear(release, ReadFile(options.files / "sweeper.yaml"),
+                 ReadFile(options.files / "data-sweeper.yaml"));
   throw Error("the chart has no hook {:?}", options.hook);
 }
 

@@ -104,7 +104,8 @@ class ApiClient::Impl {
     tls.set_verify_mode(asio::ssl::verify_peer);
     stream_.emplace(io_, tls);
     stream_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.host));
-    if (!Address::Parse(endpoint_.host)) SSL_set_tlsext_host_name(stream_->native_handle(), endpoint_.host.c_str());
+    if (!Address::Parse(endpoint_.host))
+      SSL_set_tlsext_host_name(stream_->native_handle(), endpoint_.host.c_str());
     buffer_.clear();
     buffer_.reserve(kPiece);
 
@@ -143,7 +144,8 @@ class ApiClient::Impl {
       body.data = piece_.data();
       body.size = piece_.size();
       stream_->next_layer().expires_after(std::chrono::microseconds(request.patience));
-      const ErrorCode error = Await([&](auto done) { http::async_read_some(*stream_, buffer_, *answer_, done); });
+      const ErrorCode error =
+          Await([&](auto done) { http::async_read_some(*stream_, buffer_, *answer_, done); });
       if (error != http::error::need_buffer) Check(error);
       take({piece_.data(), piece_.size() - body.size});
     }

@@ -28,7 +28,8 @@ class Refusal : public Error {
   static constexpr int kGone = 410;
   static constexpr int kTimeout = 504;
 
-  Refusal(int status, std::string_view why) : Error("the API server says {}: {}", status, why), status_(status) {}
+  Refusal(int status, std::string_view why)
+      : Error("the API server says {}: {}", status, why), status_(status) {}
   int status() const { return status_; }
 
  private:

@@ -21,7 +21,8 @@ TEST(ApiClient, KeepsTheUrlsPrefixAndEscapesQueries) {
 
 TEST(ApiClient, RefusesAServerThatTheAuthorityDoesNotVouchFor) {
   const MockApi misnamed(Echo, "127.0.0.2");
-  EXPECT_THAT([&] { ApiClient(misnamed.access()).Call({.path = "/"}); }, FailsWith("certificate verify failed"));
+  EXPECT_THAT([&] { ApiClient(misnamed.access()).Call({.path = "/"}); },
+              FailsWith("certificate verify failed"));
   const MockApi server(Echo);
   ApiAccess access = server.access();
   access.authority_file = misnamed.access().authority_file;

@@ -64,7 +64,8 @@ class Findings {
     if (!problems_.empty()) {
       report.set_problem(problems_.begin()->second);
     } else if (clock_.Now() - *slowest > 3 * Follower::kRound) {
-      report.set_problem(fmt::format("the watch of {}s is behind", kResources[slowest - vouched_.begin()].kind));
+      report.set_problem(
+          fmt::format("the watch of {}s is behind", kResources[slowest - vouched_.begin()].kind));
     }
     return report;
   }

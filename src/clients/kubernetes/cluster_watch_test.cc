@@ -12,7 +12,8 @@ TEST(ClusterWatch, ReportsNothingUntilEveryKindIsListedAndSaysWhatStopsIt) {
   std::atomic<Stage> stage = kForbidden;
   const MockApi server([&](const httplib::Request& request, httplib::Response& response) {
     if (stage == kDown) return Refuse(response, 503, "shutting down");
-    if (stage == kForbidden && request.path.ends_with("/jobs")) return Refuse(response, 403, "jobs is forbidden");
+    if (stage == kForbidden && request.path.ends_with("/jobs"))
+      return Refuse(response, 403, "jobs is forbidden");
     if (request.has_param("watch")) return;
     response.body = ListOf({});
     if (request.path.ends_with("/pods")) response.body = ListOf({SamplePod("db")});

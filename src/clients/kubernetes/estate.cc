@@ -9,8 +9,8 @@
 namespace ripplemap::kubernetes {
 namespace {
 
-// Kubernetes reserves the prefix. Add-ons, such as network plugins and meshes, take the suffix by custom, but so
-// may anyone, so they are listed.
+// Kubernetes reserves the prefix. Add-ons, such as network plugins and meshes, take the suffix by custom, but
+// so may anyone, so they are listed.
 constexpr std::array kSystemNamespaces = {"kube-*",       "openshift-*",    "calico-system",
                                           "istio-system", "metallb-system", "tigera-operator"};
 
@@ -94,14 +94,16 @@ void Estate::PutNode(const Json& node) {
       if (address["type"].Text() == type) host.add_addresses(address["address"].String());
     }
   }
-  if (ConditionOf(node, "Ready")["status"].Text() == "Unknown") host.set_doubt("its kubelet has stopped reporting");
+  if (ConditionOf(node, "Ready")["status"].Text() == "Unknown")
+    host.set_doubt("its kubelet has stopped reporting");
 }
 
 void Estate::PutNamespace(const Json& name_space) {
   NoteName("Namespace", name_space);
   namespace_limits_[name_space["metadata"]["uid"].String()] = LimitsOf(name_space);
   const std::string prefix = MapName(cluster_, name_space["metadata"]["name"].String() + "/");
-  for (auto in = workloads_.lower_bound(prefix); in != workloads_.end() && in->first.starts_with(prefix); ++in)
+  for (auto in = workloads_.lower_bound(prefix); in != workloads_.end() && in->first.starts_with(prefix);
+       ++in)
     changed_workloads_.insert(in->first);
 }
 
@@ -206,8 +208,7 @@ bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
 
   Pod& pod = pods_[uid];
   const Pod before = std::move(pod);
-  pod.workload = is_new ? Touch(news.name_space, WorkloadOf(news))
-                        : before.workload;
+  pod.workload = is_new ? Touch(news.name_space, WorkloadOf(news)) : before.workload;
   std::list<Variant>& variants = pod.workload->second.variants;
   pod.variant = std::ranges::find(variants, news.traits, &Variant::traits);
   if (pod.variant == variants.end()) {
@@ -269,7 +270,8 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   }
   if (workload.blueprints.empty()) all.limits.Tighten(workload.orphans);
   if (!all.limits.mistake.empty())
-    LogWarning("exempt, since an annotation can't be read", {{"workload", name}, {"why", all.limits.mistake}});
+    LogWarning("exempt, since an annotation can't be read",
+               {{"workload", name}, {"why", all.limits.mistake}});
 
   Labels labels = {{"namespace", workload.name_space}};  // of two with one key, the first stays
   if (!cluster_.name().empty()) labels.emplace("cluster", cluster_.name());

@@ -31,7 +31,9 @@ class EstateTest : public testing::Test {
  protected:
   EstateTest() { Put("Namespace", Named("shop", "")); }
 
-  void Put(std::string_view kind, const Object& object) { estate_->Put(kind, JsonParser().Parse(object.dump()), now_); }
+  void Put(std::string_view kind, const Object& object) {
+    estate_->Put(kind, JsonParser().Parse(object.dump()), now_);
+  }
   void Remove(std::string_view kind, const std::string& uid) { estate_->Remove(kind, uid, now_); }
 
   pb::SourceReport Take(Micros lag = kSecond) {
@@ -53,7 +55,8 @@ class EstateTest : public testing::Test {
     Take(0);
     std::vector<std::string> routes;
     for (const pb::Workload::Shared& shared : workloads_.at(name).shared())
-      routes.push_back(shared.address() + ":" + std::to_string(shared.port()) + ">" + std::to_string(shared.target_port()));
+      routes.push_back(shared.address() + ":" + std::to_string(shared.port()) + ">" +
+                       std::to_string(shared.target_port()));
     return routes;
   }
 
@@ -95,11 +98,13 @@ TEST_F(EstateTest, NamesPodsOfEveryMake) {
   Object generated = SamplePod("runner-x2k4z");
   generated["metadata"]["generateName"] = "runner-";
   Put("Pod", generated);
-  Put("Pod", Annotated(MadeBy(SamplePod("etcd-node1"), "Node", "node1"), "hash", "kubernetes.io/config.mirror"));
+  Put("Pod",
+      Annotated(MadeBy(SamplePod("etcd-node1"), "Node", "node1"), "hash", "kubernetes.io/config.mirror"));
   Put("Pod", Named("unscheduled"));
   Take(0);
-  EXPECT_THAT(workloads_, ElementsAre(Key("shop/backup-20270108"), Key("shop/db"), Key("shop/debug"), Key("shop/etcd"),
-                                      Key("shop/log"), Key("shop/plain"), Key("shop/runner")));
+  EXPECT_THAT(workloads_,
+              ElementsAre(Key("shop/backup-20270108"), Key("shop/db"), Key("shop/debug"), Key("shop/etcd"),
+                          Key("shop/log"), Key("shop/plain"), Key("shop/runner")));
   EXPECT_EQ(instances_["etcd-node1"].pod_uid(), "hash");
 }
 
@@ -112,7 +117,8 @@ TEST_F(EstateTest, ARunOfACronJobHasItsNameAndExemptionInAnyOrder) {
         Put("Job", MadeBy(Named("report-29990391"), "CronJob", "report"));
         Remove("Job", "report-29990391");
       },
-      [&] { Put("CronJob", Annotated(Named("report"), "exempt")); }, [&] { Put("Namespace", Named("shop", "")); }};
+      [&] { Put("CronJob", Annotated(Named("report"), "exempt")); },
+      [&] { Put("Namespace", Named("shop", "")); }};
   std::array order = {0, 1, 2, 3};
   do {
     estate_.emplace(Cluster());
@@ -212,7 +218,8 @@ TEST_F(EstateTest, APodOnTheHostsNetworkHasOnlyItsPorts) {
   Object pod = SamplePod("dns", "10.0.0.1");
   pod["spec"]["hostNetwork"] = true;
   Object& sidecar = pod["spec"]["initContainers"][0];
-  sidecar["ports"] = {{{"containerPort", 53}, {"protocol", "UDP"}}, {{"containerPort", 81}, {"name", "health"}}};
+  sidecar["ports"] = {{{"containerPort", 53}, {"protocol", "UDP"}},
+                      {{"containerPort", 81}, {"name", "health"}}};
   sidecar["livenessProbe"]["httpGet"]["port"] = "health";
   Put("Pod", pod);
   Take();

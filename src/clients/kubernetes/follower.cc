@@ -15,7 +15,7 @@ constexpr const char* kQuorumRead = "/api/v1/namespaces/kube-system";
 }  // namespace
 
 std::string ListAll(ApiClient& api, const std::string& path, const std::function<void(const Json&)>& take,
- std::string_view label_selector) {
+                    std::string_view label_selector) {
   JsonParser parser;
   const std::string first = fmt::format("{}?limit={}&labelSelector={}", path, kPage, Escaped(label_selector));
   for (std::string next = first;;) {
@@ -68,8 +68,9 @@ void Follower::Watch() {
   std::optional<Micros> caught_up;  // these count from the start
   Micros waiting_since = 0;
   JsonParser parser;
-  const std::string query = fmt::format("?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}",
-                                        kRound / kSecond, Escaped(version_));
+  const std::string query =
+      fmt::format("?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}",
+                  kRound / kSecond, Escaped(version_));
   api_.CallForLines({.path = path_ + query, .patience = kPatience}, [&](std::string_view line) {
     const Json event = parser.Parse(line);
     const std::string_view type = event["type"].Text();
@@ -99,8 +100,9 @@ void Follower::Watch() {
 // After etcd is restored from a backup, a watch from a later version waits in silence.
 bool Follower::ServerKnowsVersion() {
   try {
-    api_.Call({.path = path_ + "?limit=1&resourceVersionMatch=NotOlderThan&resourceVersion=" + Escaped(version_),
-               .patience = kPatience});
+    api_.Call(
+        {.path = path_ + "?limit=1&resourceVersionMatch=NotOlderThan&resourceVersion=" + Escaped(version_),
+         .patience = kPatience});
     return true;
   } catch (const Refusal& refusal) {
     if (refusal.status() != Refusal::kTimeout && refusal.status() != Refusal::kGone) throw;

@@ -13,7 +13,7 @@ namespace ripplemap::kubernetes {
 
 // Hands over every object of a collection as it is now, a page at a time. Returns the list's version.
 std::string ListAll(ApiClient& api, const std::string& path, const std::function<void(const Json&)>& take,
- std::string_view label_selector = "");
+                    std::string_view label_selector = "");
 
 // Follows one collection, such as /api/v1/pods, by list and watch, and knows up to when it has every change.
 // The API has no heartbeat, so each watch lasts only a few seconds, and its orderly end is the sign of life.

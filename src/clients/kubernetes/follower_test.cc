@@ -57,12 +57,13 @@ class FollowerTest : public testing::Test {
   ApiClient api_{server_.access()};
   std::set<std::string> present_;
   Micros vouched_ = 0;
-  Follower follower_{api_,
-                     "/api/v1/pods",
-                     {.put = [this](const Json& object) { present_.insert(object["metadata"]["uid"].String()); },
-                      .remove = [this](const std::string& uid) { present_.erase(uid); },
-                      .vouch = [this](Micros time) { vouched_ = time; }},
-                     clock_};
+  Follower follower_{
+      api_,
+      "/api/v1/pods",
+      {.put = [this](const Json& object) { present_.insert(object["metadata"]["uid"].String()); },
+       .remove = [this](const std::string& uid) { present_.erase(uid); },
+       .vouch = [this](Micros time) { vouched_ = time; }},
+      clock_};
 };
 
 TEST_F(FollowerTest, AQuietWatchVouchesForItsTime) {
@@ -73,7 +74,8 @@ TEST_F(FollowerTest, AQuietWatchVouchesForItsTime) {
 }
 
 TEST_F(FollowerTest, AWatchThatIsBusyToItsEndVouchesOnlyWithABookmark) {
-  Step({{WatchFrom("10"), EventOf("ADDED", Named("c"), "11") + EventOf("DELETED", Named("a"), "12"), Follower::kRound}});
+  Step({{WatchFrom("10"), EventOf("ADDED", Named("c"), "11") + EventOf("DELETED", Named("a"), "12"),
+         Follower::kRound}});
   EXPECT_THAT(present_, ElementsAre("b", "c"));
   EXPECT_EQ(vouched_, kStart);
   Step({{WatchFrom("12"), EventOf("BOOKMARK", {}, "20"), Follower::kRound}, quorum_});
@@ -95,7 +97,8 @@ TEST_F(FollowerTest, AServerThatIsCutOffFromEtcdVouchesForNothing) {
 TEST_F(FollowerTest, ListsAgainAfterGoneInEitherForm) {
   Step({{WatchFrom("10"), EventOf("ERROR", {{"code", 410}}, "")}});
   EXPECT_THAT(present_, ElementsAre("a", "b"));
-  Step({{"labelSelector=", ListOf({Named("b")}, "30", "x/y=")}, {"&continue=x%2Fy%3D", ListOf({Named("c")}, "30")}});
+  Step({{"labelSelector=", ListOf({Named("b")}, "30", "x/y=")},
+        {"&continue=x%2Fy%3D", ListOf({Named("c")}, "30")}});
   EXPECT_THAT(present_, ElementsAre("b", "c"));
   Step({{WatchFrom("30"), "", 0, 410}});
   Step({{"labelSelector=", ListOf({}, "40")}});
@@ -104,7 +107,8 @@ TEST_F(FollowerTest, ListsAgainAfterGoneInEitherForm) {
 
 TEST_F(FollowerTest, AListWhoseTokenExpiresRemovesNothingAndStartsOver) {
   Step({{WatchFrom("10"), "", kSecond, 410}});
-  EXPECT_THROW(Step({{"labelSelector=", ListOf({Named("c")}, "30", "next")}, {"continue=next", "", 0, 410}}), Refusal);
+  EXPECT_THROW(Step({{"labelSelector=", ListOf({Named("c")}, "30", "next")}, {"continue=next", "", 0, 410}}),
+               Refusal);
   EXPECT_THAT(present_, ElementsAre("a", "b", "c"));
   EXPECT_EQ(vouched_, kStart);
   Step({{"labelSelector=", ListOf({Named("a")}, "40")}});

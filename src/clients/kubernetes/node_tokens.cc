@@ -26,7 +26,8 @@ ApiRequest ReviewOf(const std::string& token) {
 TokenHolder HolderIn(const Json& verdict, const pb::KubernetesCluster& cluster) {
   if (std::ranges::count(verdict["audiences"].Items(), kAudience, &Json::Text) == 0)
     throw TokenRefused("the token's audience is not {:?}", kAudience);
-  const std::string account = fmt::format("system:serviceaccount:{}:ripplemap-agent", cluster.own_namespace());
+  const std::string account =
+      fmt::format("system:serviceaccount:{}:ripplemap-agent", cluster.own_namespace());
   if (verdict["user"]["username"].Text() != account)
     throw TokenRefused("the token is that of {:?}, not of {:?}", verdict["user"]["username"].Text(), account);
   const std::vector<Json> nodes = verdict["user"]["extra"]["authentication.kubernetes.io/node-name"].Items();

@@ -28,7 +28,8 @@ TEST(NodeTokens, OnlyAnAgentsTokenNamesANode) {
 }
 
 TEST(NodeTokens, AClusterThatIsDownRefusesNothingAndKeepsNoOthersNodeOut) {
-  const MockApi down([](const httplib::Request&, httplib::Response& response) { Refuse(response, 503, "down"); });
+  const MockApi down(
+      [](const httplib::Request&, httplib::Response& response) { Refuse(response, 503, "down"); });
   const MockApi server(Review);
   std::vector clusters = {down.cluster(), server.cluster()};
   clusters[1].set_name("west");

@@ -35,7 +35,9 @@ std::vector<Json> AllContainers(const Json& parent, std::string_view usual, std:
   return all;
 }
 
-std::vector<Json> ContainersOf(const Json& pod) { return AllContainers(pod["spec"], "containers", "initContainers"); }
+std::vector<Json> ContainersOf(const Json& pod) {
+  return AllContainers(pod["spec"], "containers", "initContainers");
+}
 
 void AddProbePorts(const Json& container, std::set<uint32_t>& ports) {
   for (const char* probe : {"livenessProbe", "readinessProbe", "startupProbe"}) {
@@ -52,7 +54,7 @@ void AddProbePorts(const Json& container, std::set<uint32_t>& ports) {
 
 uint32_t ParseLongestRequest(const std::string& text) {
   pb::Catalog::Service service;
-  SetLongestRequest(text, service);
+  catalog_file::SetLongestRequest(text, service);
   return service.longest_request_ms();
 }
 
@@ -72,7 +74,8 @@ Limits LimitsOf(const Json& object) {
   const Json annotations = object["metadata"]["annotations"];
   Limits limits;
   try {
-    if (annotations[kBudget].Exists()) limits.budget_ppm = ParseBudgetShare(kBudget, annotations[kBudget].String());
+    if (annotations[kBudget].Exists())
+      limits.budget_ppm = ParseBudgetShare(kBudget, annotations[kBudget].String());
     if (annotations[kLongestRequest].Exists())
       limits.longest_request_ms = ParseLongestRequest(annotations[kLongestRequest].String());
   } catch (const Error& error) {
@@ -87,7 +90,8 @@ Traits TraitsOf(const Json& pod, std::string_view workload) {
                 .host_network = pod["spec"]["hostNetwork"].IsTrue()};
   std::erase_if(traits.labels, [&](const auto& label) {
     const auto among = [&](const auto& keys) { return std::ranges::count(keys, label.first) > 0; };
-    return among(kRevisionHashes) || among(kOtherPassingLabels) || (among(kJobNames) && label.second != workload);
+    return among(kRevisionHashes) || among(kOtherPassingLabels) ||
+           (among(kJobNames) && label.second != workload);
   });
   for (const Json& container : ContainersOf(pod)) {
     for (const Json& port : container["ports"].Items()) traits.ports.insert(PortIn(port, "containerPort"));

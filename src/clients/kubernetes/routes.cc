@@ -33,7 +33,8 @@ void Routes::PutService(const Json& service) {
     if (port["protocol"].Text() == "SCTP") continue;
     for (const std::string& address : addresses)
       entry.fronts.push_back({port["name"].String(), address, PortIn(port, "port")});
-    if (port["nodePort"].Number() > 0) entry.fronts.push_back({port["name"].String(), "", PortIn(port, "nodePort")});
+    if (port["nodePort"].Number() > 0)
+      entry.fronts.push_back({port["name"].String(), "", PortIn(port, "nodePort")});
   }
   Touch(entry);
 }
@@ -43,7 +44,8 @@ void Routes::PutSlice(const Json& slice) {
   const std::string uid = metadata["uid"].String();
   Remove(uid);
   Slice& entry = slices_[uid];
-  entry.service = metadata["namespace"].String() + "/" + metadata["labels"]["kubernetes.io/service-name"].String();
+  entry.service =
+      metadata["namespace"].String() + "/" + metadata["labels"]["kubernetes.io/service-name"].String();
   for (const Json& port : slice["ports"].Items()) entry.ports[port["name"].String()] = port["port"].Number();
   for (const Json& endpoint : slice["endpoints"].Items()) {
     const Json target = endpoint["targetRef"];
@@ -114,7 +116,8 @@ void Routes::Describe(pb::Workload& workload, std::set<Port>& ports) const {
     const Slice& slice = slices_.at(uid);
     for (const Front& front : services_.at(slice.service).fronts) {
       const auto target = slice.ports.find(front.port_name);
-      if (target != slice.ports.end() && target->second != 0) routes.emplace(front.address, front.port, target->second);
+      if (target != slice.ports.end() && target->second != 0)
+        routes.emplace(front.address, front.port, target->second);
     }
   }
   for (const auto& [address, port, target] : routes) {

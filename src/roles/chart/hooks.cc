@@ -30,8 +30,9 @@ Pods ListPods(Release& release, std::string_view components) {
     pods[metadata["name"].String()] = {metadata["uid"].String(),
                                        kubernetes::IsReady(pod) && !metadata["deletionTimestamp"].Exists()};
   };
-  kubernetes::ListAll(release.api(), release.Path("pods"), note,
-                      fmt::format("app.kubernetes.io/name=ripplemap,app.kubernetes.io/component in ({})", components));
+  kubernetes::ListAll(
+      release.api(), release.Path("pods"), note,
+      fmt::format("app.kubernetes.io/name=ripplemap,app.kubernetes.io/component in ({})", components));
   return pods;
 }
 
@@ -62,7 +63,8 @@ void Replace(Release& release, const Pods& some, const Pods& all) {
       return now[late].ready && (!some.contains(late) || now[late].uid != old.second.uid);
     });
   });
-  if (!healthy) throw Error("{} is not healthy, so no further server is restarted: see its log and /healthz", late);
+  if (!healthy)
+    throw Error("{} is not healthy, so no further server is restarted: see its log and /healthz", late);
 }
 
 }  // namespace

@@ -8,8 +8,8 @@ namespace ripplemap::chart {
 // Before an install or an upgrade: places the servers, unless `volumes` has no folder, and makes their keys.
 void Prepare(Release& release, pb::Cluster cluster, const LocalVolumes& volumes);
 
-// After an install: carries on from the backup that an uninstall left, if any. Agents wait for that, since the
-// backup has the budgets and the pause.
+// After an install: carries on from the backup that an uninstall left, if any. Agents wait for that, since
+// the backup has the budgets and the pause.
 void Restore(Release& release);
 
 // After an upgrade: restarts the servers, each once all the others are healthy.

@@ -81,13 +81,15 @@ TEST_F(HooksTest, AServerWhoseNodeIsGoneGetsAnother) {
   AddNode("node4", "zone2");
   AddNode("node5", "zone1");
   Install();
-  EXPECT_EQ(release_.Get(kFirstVolume).value()["metadata"]["annotations"]["ripplemap.io/node"].Text(), "node5");
+  EXPECT_EQ(release_.Get(kFirstVolume).value()["metadata"]["annotations"]["ripplemap.io/node"].Text(),
+            "node5");
 }
 
 TEST_F(HooksTest, AReleaseDoesNotTakeAnothersVolumes) {
   Install();
   Release other(server_.access(), "other");
-  EXPECT_THAT([&] { Prepare(other, cluster_, {.folder = "/data"}); }, FailsWith("in the namespace ripplemap"));
+  EXPECT_THAT([&] { Prepare(other, cluster_, {.folder = "/data"}); },
+              FailsWith("in the namespace ripplemap"));
 }
 
 TEST_F(HooksTest, ABackupComesBackWholeAndAgentsWaitForIt) {

@@ -18,7 +18,8 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
   const TemporaryFolder root;
   // The authority is stored first, so that a run that is cut short leaves no key that nothing vouches for.
   std::vector<fs::path> folders = {root.path() / "authority"};
-  for (const char* role : {"reader", "operator"}) folders.push_back(ClientConfigFile(root.path(), role).parent_path());
+  for (const char* role : {"reader", "operator"})
+    folders.push_back(ClientConfigFile(root.path(), role).parent_path());
   for (const pb::Cluster::Node& node : cluster.nodes())
     folders.push_back(NodeConfigFile(root.path(), node.name()).parent_path());
 
@@ -37,7 +38,8 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
 }
 
 void AdmitAgents(Release& release) {
-  release.WriteSecret(kTrustSecret, {{kAuthorityFile, release.ReadSecret(SecretOf("reader"))[kAuthorityFile]}});
+  release.WriteSecret(kTrustSecret,
+                      {{kAuthorityFile, release.ReadSecret(SecretOf("reader"))[kAuthorityFile]}});
 }
 
 void BarAgents(Release& release) { release.Delete(release.Path("secrets", kTrustSecret)); }

@@ -21,7 +21,8 @@ const Candidate* NextNode(const std::vector<Candidate>& nodes, const Choices& ch
   const auto rank = [&](const Candidate& node) { return std::pair(node.zone.empty(), servers[node.zone]); };
   const Candidate* best = nullptr;
   for (const Candidate& node : nodes) {
-    if (node.usable && std::ranges::count(chosen, &node) == 0 && (best == nullptr || rank(node) < rank(*best)))
+    if (node.usable && std::ranges::count(chosen, &node) == 0 &&
+        (best == nullptr || rank(node) < rank(*best)))
       best = &node;
   }
   return best;
@@ -54,8 +55,10 @@ std::vector<Seat> PlaceServers(const std::vector<Candidate>& nodes, const std::v
   for (const Candidate*& node : chosen) {
     if (node == nullptr) node = trial != nullptr ? trial : NextNode(nodes, chosen);
     if (node == nullptr) {
-      throw Error("{} servers need a node each, but only {} nodes are ready, untainted and match servers.nodeSelector",
-                  before.size(), usable);
+      throw Error(
+          "{} servers need a node each, but only {} nodes are ready, untainted and match "
+          "servers.nodeSelector",
+          before.size(), usable);
     }
   }
   const bool by_zone = ZonesAreMachines(chosen, voters);

@@ -16,8 +16,9 @@ TEST(Placement, CopiesGoToDifferentZones) {
 }
 
 TEST(Placement, WithUnderThreeZonesTheyGoToDifferentNodes) {
-  EXPECT_EQ(PlaceServers({{"a1", "a", true}, {"a2", "a", true}, {"a3", "a", true}, {"b1", "b", true}}, kNew, 3),
-            (Seats{{"a1", "a1"}, {"b1", "b1"}, {"a2", "a2"}}));
+  EXPECT_EQ(
+      PlaceServers({{"a1", "a", true}, {"a2", "a", true}, {"a3", "a", true}, {"b1", "b", true}}, kNew, 3),
+      (Seats{{"a1", "a1"}, {"b1", "b1"}, {"a2", "a2"}}));
   EXPECT_EQ(PlaceServers({{"x", "", true}, {"y", "", true}, {"z", "", true}}, kNew, 3),
             (Seats{{"x", "x"}, {"y", "y"}, {"z", "z"}}));
 }
@@ -25,8 +26,11 @@ TEST(Placement, WithUnderThreeZonesTheyGoToDifferentNodes) {
 TEST(Placement, AServerMovesOnlyIfItsNodeIsGone) {
   EXPECT_EQ(PlaceServers({{"w", "", true}, {"x", "", true}, {"y", "", false}}, {"gone", "w", "y"}, 3),
             (Seats{{"x", "x"}, {"w", "w"}, {"y", "y"}}));
-  EXPECT_THAT([] { PlaceServers({{"w", "", true}, {"y", "", true}}, {"gone", "w", "y"}, 3); },
-              FailsWith("3 servers need a node each, but only 2"));
+  EXPECT_THAT(
+      [] {
+        PlaceServers({{"w", "", true}, {"y", "", true}}, {"gone", "w", "y"}, 3);
+      },
+      FailsWith("3 servers need a node each, but only 2"));
 }
 
 TEST(Placement, TooSmallAClusterIsATrialOnOneNode) {

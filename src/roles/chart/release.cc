@@ -14,7 +14,8 @@ Release::Release(const kubernetes::ApiAccess& access, std::string name_space)
     : api_(access), name_space_(std::move(name_space)) {}
 
 std::string Release::Path(std::string_view collection, std::string_view name, std::string_view group) const {
-  return fmt::format("/{}/namespaces/{}/{}{}{}", group, name_space_, collection, name.empty() ? "" : "/", name);
+  return fmt::format("/{}/namespaces/{}/{}{}{}", group, name_space_, collection, name.empty() ? "" : "/",
+                     name);
 }
 
 std::optional<std::string> Release::CallIfFound(const kubernetes::ApiRequest& request) {

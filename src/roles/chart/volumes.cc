@@ -86,7 +86,8 @@ void ProvideVolumes(Release& release, const LocalVolumes& volumes, pb::Cluster& 
     if (!before[i].empty()) DeleteVolume(release, i);
     CreateVolume(release, i, seats[i].node, volumes.folder);
   }
-  for (pb::Cluster::Node& node : *cluster.mutable_nodes()) node.set_machine(seats[servers[node.address()]].machine);
+  for (pb::Cluster::Node& node : *cluster.mutable_nodes())
+    node.set_machine(seats[servers[node.address()]].machine);
 }
 
 void DeleteVolumes(Release& release) {

@@ -89,6 +89,7 @@ spec:
           resources: {{ get $servers.resources . | default dict | toJson }}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: tmp, mountPath: /tmp}
             - {name: {{ . }}, mountPath: /etc/ripplemap/node}
             {{- if eq . "controller" }}
             - {name: account, mountPath: /var/run/secrets/kubernetes.io/serviceaccount}
@@ -98,6 +99,7 @@ spec:
             {{- end }}
         {{- end }}
       volumes:
+        - {name: tmp, emptyDir: {}}
         {{- range $roles }}
         - {name: {{ . }}, secret: {secretName: ripplemap-{{ . }}-{{ $number }}}}
         {{- end }}

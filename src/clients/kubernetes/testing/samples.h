@@ -42,8 +42,8 @@ inline Object SampleDeployment(const std::string& name) {
   return deployment;
 }
 
-inline Object PodOf(const std::string& deployment, const std::string& name, const std::string& address = "10.1.0.2",
-                    const std::string& hash = "7d9f8") {
+inline Object PodOf(const std::string& deployment, const std::string& name,
+                    const std::string& address = "10.1.0.2", const std::string& hash = "7d9f8") {
   Object pod = MadeBy(SamplePod(name, address), "ReplicaSet", deployment + "-" + hash);
   pod["metadata"]["labels"] = {{"app", deployment}, {"pod-template-hash", hash}};
   return pod;

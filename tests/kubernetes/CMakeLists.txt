@@ -1,0 +1,1 @@
+ripple_python_test(kubernetes CORES 4)

@@ -1,0 +1,110 @@
+"""A lab with the estate in it, and Ripplemap installed as a user would."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from estate import truth
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+CHART = ROOT / "packaging/helm/ripplemap"
+NODES = ("node1", "node2", "node3")
+OUTSIDE = "10.200.0.1"
+
+
+class Trial:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.environment = {**os.environ, "LAB_DIR": str(folder)}
+        self.installed_at = time.time()
+
+    def run(self, *command: str | Path, text: str = "") -> str:
+        done = subprocess.run(command, env=self.environment, input=text, capture_output=True, text=True)
+        if done.returncode != 0:
+            raise ChildProcessError(f"{' '.join(map(str, command))}: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def on(self, machine: str, *command: str | Path, text: str = "") -> str:
+        return self.run(HERE / "lab/on", machine, *command, text=text)
+
+    def kubectl(self, *arguments: str, text: str = "") -> str:
+        return self.on("control", "kubectl", *arguments, text=text)
+
+    def helm(self, *arguments: str | Path) -> None:
+        self.on("control", "helm", "-n", "ripplemap", *arguments)
+
+    def ripplemap(self, *arguments: str) -> str:
+        return self.kubectl("-n", "ripplemap", "exec", "deploy/ripplemap-cli", "--", "ripplemap", *arguments)
+
+    def install(self) -> None:
+        self.installed_at = time.time()
+        self.helm("install", "ripplemap", CHART, "--create-namespace", "--set", "image.pullPolicy=Never")
+
+    def map(self) -> truth.Map:
+        return dict(json.loads(self.ripplemap("map")))
+
+    def pods(self, *selection: str) -> list[dict[str, Any]]:
+        return list(json.loads(self.kubectl("get", "pods", "-A", "-o", "json", *selection))["items"])
+
+    def roll(self, namespace: str, *workloads: str) -> None:
+        self.kubectl("-n", namespace, "rollout", "restart", *workloads)
+        for workload in workloads:
+            self.kubectl("-n", namespace, "rollout", "status", workload, "--timeout=120s")
+
+    def marked_records(self, since: float) -> list[dict[str, Any]]:
+        """The agents' records that have a hold in them."""
+        age = f"{time.time() - since:.0f}s"
+        records = map(json.loads, self.ripplemap("flows", "query", "--all", "--partial", "--from", age).splitlines())
+        return [one for one in records if one.get("marks") or one.get("trial", {}).get("marked")]
+
+    def wait_until_none(self, what: str, deadline: float, left: Callable[[], object]) -> None:
+        """Waits until `left` returns something empty. A command that fails in it is tried again."""
+        while True:
+            try:
+                missing = left()
+            except ChildProcessError as failure:
+                missing = failure
+            if time.time() > deadline:
+                raise TimeoutError(f"{what}: {missing}")
+            if not missing:
+                print(f"No {what}, {time.time() - self.installed_at:.0f} s after helm install", flush=True)
+                return
+            time.sleep(2)
+
+    def show_state(self) -> None:
+        logs = ("-n", "ripplemap", "logs", "-l", "app.kubernetes.io/name=ripplemap", "--all-containers", "--tail=15")
+        with contextlib.suppress(ChildProcessError):
+            print(self.kubectl("get", "pods", "-A", "-o", "wide"), self.kubectl(*logs), file=sys.stderr)
+            print(self.ripplemap("status"), self.ripplemap("coverage"), file=sys.stderr)
+
+
+@contextlib.contextmanager
+def new_trial(link: str = "vxlan") -> Iterator[Trial]:
+    """Ripplemap's image is on the nodes, but nothing of it is installed yet."""
+    with tempfile.TemporaryDirectory(prefix="ripplemap-kubernetes-") as folder, contextlib.ExitStack() as ending:
+        trial = Trial(Path(folder) / "lab")
+        trial.environment.setdefault("LAB_LINK", link)
+        image = Path(folder) / "image.tar"
+        trial.run(HERE / "lab/install")
+        trial.run(ROOT / "scripts/image", image)
+        try:
+            trial.run(HERE / "lab/up")
+            trial.run(HERE / "lab/load", image)
+            trial.run(HERE / "estate/deploy")
+            outsider = [trial.folder / "app", f"-rate={truth.OUTSIDE_RATE}", "10.200.0.13:30080"]
+            ending.enter_context(subprocess.Popen([HERE / "lab/on", "control", *outsider], env=trial.environment,
+                                                  stderr=subprocess.DEVNULL))
+            yield trial
+        except Exception:
+            trial.show_state()
+            raise
+        finally:
+            trial.run(HERE / "lab/down")
