@@ -5,30 +5,36 @@ import unittest
 from pathlib import Path
 
 from estate import truth
-from trial import new_trial
+from exempt import ExemptPods
+from trial import Trial, new_trial
+
+VXLAN_PORT = 8472
 
 
 @unittest.skipUnless(Path("/sys/fs/cgroup/cpuset").is_dir(), "the lab needs cgroup v1 controllers")
 class KubernetesTest(unittest.TestCase):
     def test_an_install_maps_the_estate_and_follows_a_rollout(self) -> None:
         with new_trial() as trial:
-
-            def true_map() -> truth.Map:
-                graph = trial.map()
-                self.assertEqual(truth.falsehoods(graph), set())
-                return graph
-
-            def addresses(app: str) -> set[str]:
-                return {pod["status"].get("podIP") for pod in trial.pods("-l", f"app={app}")} - {None}
-
-            def held_ends(since: float, *ends: str) -> set[str]:
-                return {record[end] for record in trial.marked_records(since) for end in ends}
-
+            exempt = ExemptPods(trial)
             trial.install()
-            start = trial.installed_at
-            trial.wait_until_none("calls are unlisted", start + 120, lambda: truth.CALLS - truth.listed(true_map()))
-            trial.wait_until_none("calls are unproved", start + 300, lambda: truth.PROVABLE - truth.proved(true_map()))
+            trial.wait_until_mapped()
             self.assertIn("one-machine trial", trial.ripplemap("status"))
+            self.check_coverage(trial)
+
+            trial.roll("shop", "deployment/orders")
+            rolled_at = time.time()
+            new = {pod["status"]["podIP"] for pod in trial.pods("-l", "app=orders")
+                   if "deletionTimestamp" not in pod["metadata"]}
+            trial.wait_until_none("new pod is untested", rolled_at + 120,
+                                  lambda: new - {record["dst"] for record in trial.marked_records(rolled_at)})
+            self.assertEqual(truth.PROVABLE - truth.proved(trial.true_map()), set())
+            self.assertEqual(exempt.among(trial.marked_records(trial.installed_at)), [])
+
+    def check_coverage(self, trial: Trial) -> None:
+        """Probes, the NodePort's masquerading and the tunnels are not in it."""
+        entries = json.loads(trial.ripplemap("coverage", "--format", "json", "--limit", "1000"))["unexplained"]
+        self.assertEqual([one for one in entries if one.get("to") and not one.get("from")], [])
+        self.assertEqual([one for one in entries if one.get("port") == VXLAN_PORT], [])
 
 
 if __name__ == "__main__":

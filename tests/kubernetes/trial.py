@@ -8,6 +8,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,6 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 CHART = ROOT / "packaging/helm/ripplemap"
 NODES = ("node1", "node2", "node3")
-OUTSIDE = "10.200.0.1"
 
 
 class Trial:
@@ -59,6 +59,30 @@ class Trial:
         for workload in workloads:
             self.kubectl("-n", namespace, "rollout", "status", workload, "--timeout=120s")
 
+    def pass_address(self, node: str, giver: str, taker: str) -> str:
+        """Has the only pod of one Deployment end on the node, and the next pod of another take its address."""
+
+        def move(workload: str, to: str) -> str:
+            namespace, name = workload.split("/")
+            template = {"metadata": {"annotations": {"moved": str(time.time())}}, "spec": {"nodeName": to}}
+            self.kubectl("-n", namespace, "patch", "deployment", name, "-p", json.dumps({"spec": {"template": template}}))
+            self.kubectl("-n", namespace, "rollout", "status", "deployment", name, "--timeout=120s")
+            while len(pods := self.pods("-l", f"app={name}")) > 1:
+                time.sleep(0.2)
+            return str(pods[0]["status"]["podIP"])
+
+        while True:  # a run of the CronJob may get there first
+            address = move(giver, node)
+            move(giver, NODES[NODES.index(node) - 1])
+            (self.folder / node / "lib/cni/networks/lab/last_reserved_ip.0").write_text(str(ip_address(address) - 1))
+            if move(taker, node) == address:
+                return address
+
+    def traces(self) -> list[str]:
+        """What Ripplemap has on the nodes."""
+        look = "ip link | grep -o 'rmap-[a-z0-9-]*'; find /run /var/lib /etc -maxdepth 1 -name '*ripplemap*' -newer /etc/hosts"
+        return [f"{node}: {trace}" for node in NODES for trace in self.on(node, "sh", "-c", look).split()]
+
     def marked_records(self, since: float) -> list[dict[str, Any]]:
         """The agents' records that have a hold in them."""
         age = f"{time.time() - since:.0f}s"
@@ -78,6 +102,16 @@ class Trial:
                 print(f"No {what}, {time.time() - self.installed_at:.0f} s after helm install", flush=True)
                 return
             time.sleep(2)
+
+    def true_map(self) -> truth.Map:
+        graph = self.map()
+        assert not truth.falsehoods(graph), truth.falsehoods(graph)
+        return graph
+
+    def wait_until_mapped(self) -> None:
+        start = self.installed_at
+        self.wait_until_none("call is unlisted", start + 120, lambda: truth.CALLS - truth.listed(self.true_map()))
+        self.wait_until_none("call is unproved", start + 300, lambda: truth.PROVABLE - truth.proved(self.true_map()))
 
     def show_state(self) -> None:
         logs = ("-n", "ripplemap", "logs", "-l", "app.kubernetes.io/name=ripplemap", "--all-containers", "--tail=15")
