@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "engine/catalog/program_names.h"
+#include "plumbing/base/address.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::kubernetes {
@@ -35,6 +36,26 @@ void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrField<pb
     pb::WorkloadPort& entry = *list.Add();
     entry.set_port(port.number);
     entry.set_udp(port.udp);
+  }
+}
+
+// Most network plugins give a node's overlay and its bridge the first two addresses of its range. Calico ignores
+// that range, and says what its tunnels have.
+void AddPodNetwork(const Json& node, pb::SourceHost& host) {
+  bool calico = false;
+  for (const auto& [key, value] : node["metadata"]["annotations"].Pairs()) {
+    if (!key.starts_with("projectcalico.org/")) continue;
+    calico = true;
+    if (key.ends_with("Addr") && Address::Parse(value)) host.add_gateways(value);
+  }
+  if (calico) return;
+  for (const Json& range : node["spec"]["podCIDRs"].Items()) {
+    std::optional<Address> address = Address::Parse(range.Text().substr(0, range.Text().find('/')));
+    if (!address) continue;
+    host.add_pod_ranges(range.String());
+    host.add_gateways(address->ToString());
+    ++address->bytes.back();
+    host.add_gateways(address->ToString());
   }
 }
 
@@ -94,6 +115,7 @@ void Estate::PutNode(const Json& node) {
       if (address["type"].Text() == type) host.add_addresses(address["address"].String());
     }
   }
+  AddPodNetwork(node, host);
   if (ConditionOf(node, "Ready")["status"].Text() == "Unknown")
     host.set_doubt("its kubelet has stopped reporting");
 }

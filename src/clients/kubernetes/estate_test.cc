@@ -256,6 +256,17 @@ TEST_F(EstateTest, AServiceLeadsToTheWorkloadsOfItsEndpoints) {
   EXPECT_THAT(RoutesTo("shop/green"), IsEmpty());
 }
 
+TEST_F(EstateTest, ANodesGatewaysDependOnItsNetworkPlugin) {
+  Object node = SampleNode("node1");
+  node["spec"]["podCIDRs"][0] = "10.1.5.0/24";
+  Put("Node", node);
+  EXPECT_THAT(Take().hosts().at(0).gateways(), ElementsAre("10.1.5.0", "10.1.5.1"));
+  Put("Node", Annotated(node, "10.1.77.64", "projectcalico.org/IPv4VXLANTunnelAddr"));
+  const pb::SourceHost host = Take().hosts().at(0);
+  EXPECT_THAT(host.gateways(), ElementsAre("10.1.77.64"));
+  EXPECT_THAT(host.pod_ranges(), IsEmpty());
+}
+
 TEST_F(EstateTest, ANamedClusterPrefixesItsNamesAndASilentNodeIsInDoubt) {
   estate_.emplace(Cluster("west"));
   Object node = SampleNode("node1");
