@@ -58,6 +58,7 @@ void AgentSession::ReadIfRoom() {
 }
 
 grpc::Status AgentSession::OnMessage() try {
+  if (grpc::Status status = Authorize(context_, {Role::kAgent}); !status.ok()) return status;
   heard_at_ = SystemClock().Steady();
   agent_sent_at_ = incoming_.sent_at_us();
   const uint64_t serial = incoming_.serial();
