@@ -2,6 +2,7 @@ ripple_program(ripplemap DEPS
   agent
   api
   base
+  chart
   cluster
   collector_server
   control_client

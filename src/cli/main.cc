@@ -14,6 +14,7 @@ void AddInitCommand(CLI::App& app);
 void AddJoinCommands(CLI::App& app);
 void AddUpCommand(CLI::App& app);
 void AddServeCommand(CLI::App& app);
+void AddChartCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddMapCommand(CLI::App& app);
 void AddVerifyCommand(CLI::App& app);
@@ -43,6 +44,7 @@ int main(int argc, char** argv) {
   ripplemap::AddVerifyCommand(app);
   ripplemap::AddSettingsCommands(app);
   ripplemap::AddBackupCommands(app);
+  ripplemap::AddChartCommand(app);
   CLI::App& flows = *app.add_subcommand("flows", "Read flow records")->require_subcommand(1);
   ripplemap::AddFlowsDecodeCommand(flows);
   ripplemap::AddFlowsQueryCommand(flows);

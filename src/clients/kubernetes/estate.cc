@@ -39,8 +39,8 @@ void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrField<pb
   }
 }
 
-// Most network plugins give a node's overlay and its bridge the first two addresses of its range. Calico ignores
-// that range, and says what its tunnels have.
+// Most network plugins give a node's overlay and its bridge the first two addresses of its range. Calico
+// ignores that range, and says what its tunnels have.
 void AddPodNetwork(const Json& node, pb::SourceHost& host) {
   bool calico = false;
   for (const auto& [key, value] : node["metadata"]["annotations"].Pairs()) {

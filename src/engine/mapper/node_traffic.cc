@@ -21,9 +21,11 @@ bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen) {
   const FlowKey& key = seen.key;
   if (!IsNode(catalog, seen.host)) return false;
   if (key.service == kNoService && key.socket.udp) {
-    return std::ranges::count(kTunnelPorts, key.socket.port) > 0 && IsNode(catalog, catalog.FindHost(key.socket.address));
+    return std::ranges::count(kTunnelPorts, key.socket.port) > 0 &&
+           IsNode(catalog, catalog.FindHost(key.socket.address));
   }
-  return key.service != kNoService && catalog.WorkloadOf(key.service) != nullptr && key.owner_services.empty() &&
+  return key.service != kNoService && catalog.WorkloadOf(key.service) != nullptr &&
+         key.owner_services.empty() &&
          std::ranges::count(catalog.WorkloadOf(key.service)->probe_ports(), key.socket.port) > 0 &&
          std::ranges::any_of(kKubelets, [&](const char* name) { return key.owner_name.starts_with(name); });
 }
@@ -32,7 +34,8 @@ bool CameByNodePort(const Catalog& catalog, const SeenEntries::Seen& seen) {
   const FlowKey& key = seen.key;
   const pb::Workload* workload = catalog.WorkloadOf(key.service);
   const auto leads_here = [&](const pb::Workload::Shared& shared) {
-    return shared.address().empty() && shared.target_port() == key.socket.port && shared.udp() == key.socket.udp;
+    return shared.address().empty() && shared.target_port() == key.socket.port &&
+           shared.udp() == key.socket.udp;
   };
   if (workload == nullptr || std::ranges::none_of(workload->shared(), leads_here)) return false;
   if (!IsNode(catalog, seen.host)) return seen.host == kNoHost;

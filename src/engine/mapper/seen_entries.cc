@@ -42,6 +42,7 @@ const char* RemedyFor(const Seen& seen, Sensor sensor) {
     return "This caller has too many servers to list each. `ripplemap flows query` shows them.";
   if (key.service == kNoService) return "Add the server to the catalog.";
   if (seen.doubt != Doubt::kConfirmed) return RemedyFor(seen.doubt);
+  if (key.owner_name == kNodePortOwner) return "None is needed: these calls come in at a NodePort.";
   if (seen.host == kNoHost) return "Add the client to the catalog.";
   if (key.side != Side::kCalls)
     return "Only the server recorded these calls. Check the agent on the client's host.";
@@ -67,9 +68,9 @@ std::string_view TransportOf(const Seen& seen, uint32_t open_connections) {
 
 void NameClient(const Catalog& catalog, const Seen& seen, pb::Unexplained& entry) {
   const FlowKey& key = seen.key;
+  entry.set_owner(key.owner_name);
   if (seen.host == kNoHost) return entry.set_client_address(key.client.ToString());
   entry.set_host(catalog.host(seen.host).name());
-  entry.set_owner(key.owner_name);
   if (key.caller() != kNoService) entry.set_from(catalog.service(key.caller()).name());
   for (const ServiceId id : key.owner_unknown() ? catalog.ServicesOn(seen.host) : key.owner_services) {
     if (id != key.service) entry.add_candidates(catalog.service(id).name());

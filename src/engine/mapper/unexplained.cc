@@ -5,7 +5,9 @@
 #include <set>
 
 #include "engine/catalog/pods.h"
+#include "engine/catalog/transport.h"
 #include "engine/catalog/unlisted.h"
+#include "engine/mapper/node_traffic.h"
 #include "engine/mapper/seen_entries.h"
 
 namespace ripplemap {
@@ -65,6 +67,7 @@ class Lister {
 
   void Add(Seen seen, ServiceId service, const Flow& flow, HostId recorder) {
     seen.key.service = service;
+    if (IsProbeOrTunnel(catalog_, seen)) return;
     entries_.Add(std::move(seen), flow, inventory_.host(recorder), sources_.now);
   }
 
@@ -136,7 +139,10 @@ class Lister {
     const FlowKey& key = seen.key;
     if (key.service != kNoService) {
       for (const ServiceId heir : sources_.heirs.OfCalls(key.service, key.socket, server)) {
-        if (!IsListedByClient(seen, heir)) Add(seen, heir, flow, recorder);
+        Seen named = seen;
+        if (CameByNodePort(catalog_, seen)) named.key.owner_name = kNodePortOwner;
+        if (!named.key.owner_unknown() || !IsListedByClient(seen, heir))
+          Add(std::move(named), heir, flow, recorder);
       }
       return;
     }

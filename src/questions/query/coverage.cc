@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/transport.h"
 #include "questions/query/outlook.h"
 #include "questions/source/map_summary.h"
 
@@ -13,6 +14,7 @@ namespace {
 void AddObstacles(const Graph& graph, pb::Coverage& coverage) {
   auto& obstacles = *coverage.mutable_obstacles();
   for (const Channel& channel : graph.unexplained()) {
+    if (IsByNodePort(*channel.traffic)) continue;
     const Outlook outlook = OutlookOf(graph, channel);
     if (outlook.obstacle.empty()) {
       coverage.set_provable_count(coverage.provable_count() + 1);
@@ -44,7 +46,8 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
   if (summary.has_proved_share()) coverage.set_explained_share(summary.proved_share());
   AddObstacles(graph, coverage);
 
-  pb::Unknowns unknowns = FindUnknowns(graph, {}, limit);
+  const auto is_gap = [](const Channel& channel) { return !IsByNodePort(*channel.traffic); };
+  pb::Unknowns unknowns = FindUnknowns(graph, {.unexplained = is_gap}, limit);
   coverage.set_untested_count(unknowns.untested_count());
   coverage.set_unresolved_count(unknowns.unresolved_count());
   coverage.set_unexplained_count(unknowns.unexplained_count());

@@ -1,6 +1,6 @@
-// What it costs to watch 110,000 pods of 11,000 Deployments, and then to see a tenth of them replaced at once.
-// The mock API server is a child process, whose cost doesn't count. Its pods are copies of a real one with three
-// containers.
+// What it costs to watch 110,000 pods of 11,000 Deployments, and then to see a tenth of them replaced at
+// once. The mock API server is a child process, whose cost doesn't count. Its pods are copies of a real one
+// with three containers.
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -18,12 +18,15 @@ constexpr int kNodes = 5'000;
 constexpr int kReplaced = kPods / 10;
 constexpr int kPage = 500;
 
-std::string AddressOf(int number) { return fmt::format("10.{}.{}.{}", number >> 16, number >> 8 & 255, number & 255); }
+std::string AddressOf(int number) {
+  return fmt::format("10.{}.{}.{}", number >> 16, number >> 8 & 255, number & 255);
+}
 
 Object Pod(int number) {
   static const Object kSample = Object::parse(ReadFile(SAMPLE_POD));
   Object pod = kSample;
-  pod.merge_patch(PodOf(fmt::format("app-{}", number % kWorkloads), fmt::format("{:036}", number), AddressOf(kNodes + number)));
+  pod.merge_patch(PodOf(fmt::format("app-{}", number % kWorkloads), fmt::format("{:036}", number),
+                        AddressOf(kNodes + number)));
   pod["spec"]["nodeName"] = fmt::format("node{}", number % kNodes);
   return pod;
 }
@@ -42,15 +45,19 @@ std::vector<std::string> Pages(int count, const std::function<Object(int)>& make
   const std::map<std::string, std::vector<std::string>> lists = {
       {"/api/v1/pods", Pages(kPods, Pod)},
       {"/api/v1/namespaces", {ListOf({Named("shop", "")})}},
-      {"/api/v1/nodes", Pages(kNodes, [](int i) { return SampleNode(fmt::format("node{}", i), AddressOf(i)); })},
-      {"/apis/apps/v1/deployments", Pages(kWorkloads, [](int i) { return SampleDeployment(fmt::format("app-{}", i)); })}};
+      {"/api/v1/nodes",
+       Pages(kNodes, [](int i) { return SampleNode(fmt::format("node{}", i), AddressOf(i)); })},
+      {"/apis/apps/v1/deployments",
+       Pages(kWorkloads, [](int i) { return SampleDeployment(fmt::format("app-{}", i)); })}};
   std::string events;
-  for (int i = 0; i < kReplaced; ++i) events += EventOf("ADDED", Pod(kPods + i), "2") + EventOf("DELETED", Pod(i), "2");
+  for (int i = 0; i < kReplaced; ++i)
+    events += EventOf("ADDED", Pod(kPods + i), "2") + EventOf("DELETED", Pod(i), "2");
 
   const MockApi server([&](const httplib::Request& request, httplib::Response& response) {
     if (request.has_param("watch")) {
       SleepFor(Follower::kRound);
-      if (request.path == "/api/v1/pods" && request.get_param_value("resourceVersion") == "1") response.body = events;
+      if (request.path == "/api/v1/pods" && request.get_param_value("resourceVersion") == "1")
+        response.body = events;
     } else if (lists.contains(request.path)) {
       response.body = lists.at(request.path)[std::atoi(request.get_param_value("continue").c_str())];
     } else {

@@ -15,6 +15,7 @@
 #include "roles/controller/archive/watched_disk.h"
 #include "roles/controller/server/membership.h"
 #include "roles/controller/server/services.h"
+#include "roles/controller/server/watched_clusters.h"
 
 namespace ripplemap {
 namespace controller {
@@ -87,9 +88,14 @@ void Run(const Node& node) {
     parts.peers[peer.name()] = std::make_shared<WatchedChannel>(peer, Role::kController, node.credentials);
   }
   parts.certificates = [&] { return node.keyring.expiries(); };
+  std::ranges::move(KubernetesSources(config), std::back_inserter(parts.leader.sources));
   Controller controller(std::move(parts));
   const ControllerServices services(controller, *replica);
-  Membership membership({.node = node, .controller = controller, .archive = archive, .sites = sites});
+  Membership membership({.node = node,
+                         .controller = controller,
+                         .archive = archive,
+                         .sites = sites,
+                         .review = std::bind_front(ReviewKubernetesToken, std::cref(config))});
   std::vector<grpc::Service*> served = services.All();
   served.push_back(membership.service());
   const RpcServer server(config.listen(), node.credentials, served);
