@@ -15,11 +15,6 @@ inline constexpr std::string_view kUnix = "unix";
 
 inline bool IsUdp(std::string_view transport) { return transport.starts_with("udp"); }
 
-// The `owner` of calls that a node passed on from a NodePort. They are there so that perimeters admit them,
-// and are no gap in the map.
-inline constexpr std::string_view kNodePortOwner = "a NodePort's client";
-inline bool IsByNodePort(const pb::Unexplained& traffic) { return traffic.owner() == kNodePortOwner; }
-
 // Maps from before `doubt` have it only in `transport`.
 inline pb::Doubt DoubtOf(const pb::Unexplained& traffic) {
   if (traffic.doubt() != pb::CONFIRMED) return traffic.doubt();

@@ -5,11 +5,17 @@
 
 namespace ripplemap {
 
-// A kubelet's call to one of its pods, or the overlay's packets between two nodes.
-bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen);
+inline constexpr const char* kNodePortOwner = "a NodePort's client";
+
+// A kubelet's call to one of its pods, or the overlay's packets between two nodes. `recorded` says that the
+// client's host has an agent at work.
+bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen, bool recorded);
 
 // Whether a client that a pod recorded came in at a NodePort. It then has a node's address, or one that is
 // not in the catalog, such as that of a node's overlay.
 bool CameByNodePort(const Catalog& catalog, const SeenEntries::Seen& seen);
+
+// Whether it came by a NodePort, or is that of a node's own programs or of Ripplemap's pods.
+bool IsExpected(const Catalog& catalog, const SeenEntries::Seen& seen);
 
 }  // namespace ripplemap

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/catalog/transport.h"
+#include "engine/mapper/node_traffic.h"
 #include "engine/mapper/rounding.h"
 
 namespace ripplemap {
@@ -42,7 +43,6 @@ const char* RemedyFor(const Seen& seen, Sensor sensor) {
     return "This caller has too many servers to list each. `ripplemap flows query` shows them.";
   if (key.service == kNoService) return "Add the server to the catalog.";
   if (seen.doubt != Doubt::kConfirmed) return RemedyFor(seen.doubt);
-  if (key.owner_name == kNodePortOwner) return "None is needed: these calls come in at a NodePort.";
   if (seen.host == kNoHost) return "Add the client to the catalog.";
   if (key.side != Side::kCalls)
     return "Only the server recorded these calls. Check the agent on the client's host.";
@@ -131,7 +131,8 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   entry.set_open_connections(open_connections);
   entry.set_requests_per_s(Rounded(rate.per_s()));
   if (open_connections == 0) entry.set_connections_per_s(entry.requests_per_s());
-  entry.set_remedy(RemedyFor(seen, parts.front().recorder->sensor));
+  entry.set_expected(IsExpected(catalog, seen));
+  entry.set_remedy(entry.expected() ? "None is needed." : RemedyFor(seen, parts.front().recorder->sensor));
 }
 
 void SeenEntries::Write(const Catalog& catalog, pb::Map& map) && {

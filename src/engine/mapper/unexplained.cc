@@ -5,7 +5,6 @@
 #include <set>
 
 #include "engine/catalog/pods.h"
-#include "engine/catalog/transport.h"
 #include "engine/catalog/unlisted.h"
 #include "engine/mapper/node_traffic.h"
 #include "engine/mapper/seen_entries.h"
@@ -67,7 +66,7 @@ class Lister {
 
   void Add(Seen seen, ServiceId service, const Flow& flow, HostId recorder) {
     seen.key.service = service;
-    if (IsProbeOrTunnel(catalog_, seen)) return;
+    if (IsProbeOrTunnel(catalog_, seen, inventory_.IsWatched({&recorder, 1}, sources_.now))) return;
     entries_.Add(std::move(seen), flow, inventory_.host(recorder), sources_.now);
   }
 

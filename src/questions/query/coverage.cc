@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "engine/catalog/transport.h"
 #include "questions/query/outlook.h"
 #include "questions/source/map_summary.h"
 
@@ -14,7 +13,7 @@ namespace {
 void AddObstacles(const Graph& graph, pb::Coverage& coverage) {
   auto& obstacles = *coverage.mutable_obstacles();
   for (const Channel& channel : graph.unexplained()) {
-    if (IsByNodePort(*channel.traffic)) continue;
+    if (channel.traffic->expected()) continue;
     const Outlook outlook = OutlookOf(graph, channel);
     if (outlook.obstacle.empty()) {
       coverage.set_provable_count(coverage.provable_count() + 1);
@@ -46,7 +45,7 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
   if (summary.has_proved_share()) coverage.set_explained_share(summary.proved_share());
   AddObstacles(graph, coverage);
 
-  const auto is_gap = [](const Channel& channel) { return !IsByNodePort(*channel.traffic); };
+  const auto is_gap = [](const Channel& channel) { return !channel.traffic->expected(); };
   pb::Unknowns unknowns = FindUnknowns(graph, {.unexplained = is_gap}, limit);
   coverage.set_untested_count(unknowns.untested_count());
   coverage.set_unresolved_count(unknowns.unresolved_count());

@@ -6,8 +6,6 @@
 #include <string_view>
 #include <utility>
 
-#include "engine/catalog/transport.h"
-
 namespace ripplemap {
 namespace {
 
@@ -15,7 +13,7 @@ void AddProgress(const pb::Map& map, pb::ClusterStatus::MapSummary& summary) {
   absl::flat_hash_set<std::pair<std::string_view, std::string_view>> seen;
   double unproved = 0;
   for (const pb::Unexplained& traffic : map.unexplained()) {
-    if (traffic.to().empty() || !traffic.client_address().empty() || IsByNodePort(traffic)) continue;
+    if (traffic.to().empty() || !traffic.client_address().empty() || traffic.expected()) continue;
     unproved += RateOf(traffic);
     if (!traffic.from().empty() && traffic.from() != traffic.to()) seen.emplace(traffic.from(), traffic.to());
   }
@@ -70,7 +68,7 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   summary.set_precedes(count("precedes"));
   summary.set_stale(std::ranges::count(map.edges(), true, &pb::Edge::stale));
   summary.set_unresolved(map.unresolved_size());
-  summary.set_unexplained(map.unexplained_size() - std::ranges::count_if(map.unexplained(), IsByNodePort));
+  summary.set_unexplained(std::ranges::count(map.unexplained(), false, &pb::Unexplained::expected));
   summary.set_untested(map.untested_size());
   summary.set_false_rate(map.false_rate());
   AddProgress(map, summary);
