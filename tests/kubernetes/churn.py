@@ -1,5 +1,8 @@
-"""Half an hour of rollouts, scaling, evictions, reused addresses and a stopped API server, and then an upgrade
-and an uninstall. Exits with 0 only if the map stayed true. Run it as root: python3 -B tests/kubernetes/churn.py"""
+"""Half an hour of rollouts, scaling, evictions, reused addresses and a stopped API server, and then
+an upgrade and an uninstall. Exits with 0 only if the map stayed true.
+
+Run it as root: python3 -B tests/kubernetes/churn.py
+"""
 
 import argparse
 import contextlib
@@ -15,8 +18,14 @@ from estate import truth
 from exempt import ExemptPods
 from trial import CHART, HERE, NODES, Trial, new_trial
 
-SHOP = ("deployment/storefront", "deployment/orders", "deployment/search", "deployment/shopper",
-        "statefulset/stock", "daemonset/cache")
+SHOP = (
+    "deployment/storefront",
+    "deployment/orders",
+    "deployment/search",
+    "deployment/shopper",
+    "statefulset/stock",
+    "daemonset/cache",
+)
 RATE_TOLERANCE = 0.1
 
 
@@ -54,7 +63,13 @@ def stop_api_server(trial: Trial, dice: random.Random) -> None:
     trial.kubectl("-n", "pay", "rollout", "status", "deployment", "--timeout=180s")
 
 
-EVENTS: tuple[Callable[[Trial, random.Random], None], ...] = (roll, scale, evict, reuse_address, stop_api_server)
+EVENTS: tuple[Callable[[Trial, random.Random], None], ...] = (
+    roll,
+    scale,
+    evict,
+    reuse_address,
+    stop_api_server,
+)
 
 
 class Judge:
@@ -86,8 +101,12 @@ class Judge:
         for pair in (pair for pair, error in errors.items() if error > RATE_TOLERANCE):
             self.note(f"wrong rate of {pair}")
         self.worst_rate = max([self.worst_rate, *errors.values()])
-        self.counts.update(maps=1, known_rates=len(errors), unknown_rates=len(truth.PROVABLE - set(errors)),
-                           stale_edges=len(truth.PROVABLE - truth.proved(graph)))
+        self.counts.update(
+            maps=1,
+            known_rates=len(errors),
+            unknown_rates=len(truth.PROVABLE - set(errors)),
+            stale_edges=len(truth.PROVABLE - truth.proved(graph)),
+        )
 
     def read_holds(self, since: float) -> None:
         records = self.trial.marked_records(since)
@@ -144,7 +163,9 @@ def main() -> int:
         reader.join()
         print(trial.ripplemap("status"), trial.ripplemap("coverage"), dict(judge.counts), flush=True)
         upgrade_and_reinstall(trial, judge)
-    print(json.dumps({**judge.counts, "worst_rate_error": round(judge.worst_rate, 3), "faults": judge.faults}))
+    print(
+        json.dumps({**judge.counts, "worst_rate_error": round(judge.worst_rate, 3), "faults": judge.faults})
+    )
     return 1 if judge.faults or not judge.counts["records_with_holds"] else 0
 
 

@@ -34,8 +34,15 @@ class ExemptPods:
         assert exempt & {sandbox for _, sandbox in terms}
 
         def is_exempt(end: str, start: float) -> bool:
-            holders = {sandbox for (address, sandbox), (first, last) in terms.items()
-                       if address == end and first < start + SPAN_SECONDS and start <= last}
+            holders = {
+                sandbox
+                for (address, sandbox), (first, last) in terms.items()
+                if address == end and first < start + SPAN_SECONDS and start <= last
+            }
             return bool(holders) and holders <= exempt
 
-        return [one for one in records if any(is_exempt(one[end], one["span"] * SPAN_SECONDS) for end in ("src", "dst"))]
+        return [
+            one
+            for one in records
+            if any(is_exempt(one[end], one["span"] * SPAN_SECONDS) for end in ("src", "dst"))
+        ]

@@ -1,5 +1,6 @@
 """Ripplemap on real Kubernetes, from `helm install` with no catalog. Needs root."""
 
+import json
 import time
 import unittest
 from pathlib import Path
@@ -23,16 +24,24 @@ class KubernetesTest(unittest.TestCase):
 
             trial.roll("shop", "deployment/orders")
             rolled_at = time.time()
-            new = {pod["status"]["podIP"] for pod in trial.pods("-l", "app=orders")
-                   if "deletionTimestamp" not in pod["metadata"]}
-            trial.wait_until_none("new pod is untested", rolled_at + 120,
-                                  lambda: new - {record["dst"] for record in trial.marked_records(rolled_at)})
+            new = {
+                pod["status"]["podIP"]
+                for pod in trial.pods("-l", "app=orders")
+                if "deletionTimestamp" not in pod["metadata"]
+            }
+            trial.wait_until_none(
+                "new pod is untested",
+                rolled_at + 120,
+                lambda: new - {record["dst"] for record in trial.marked_records(rolled_at)},
+            )
             self.assertEqual(truth.PROVABLE - truth.proved(trial.true_map()), set())
             self.assertEqual(exempt.among(trial.marked_records(trial.installed_at)), [])
 
     def check_coverage(self, trial: Trial) -> None:
         """Probes, the NodePort's masquerading and the tunnels are not in it."""
-        entries = json.loads(trial.ripplemap("coverage", "--format", "json", "--limit", "1000"))["unexplained"]
+        entries = json.loads(trial.ripplemap("coverage", "--format", "json", "--limit", "1000"))[
+            "unexplained"
+        ]
         self.assertEqual([one for one in entries if one.get("to") and not one.get("from")], [])
         self.assertEqual([one for one in entries if one.get("port") == VXLAN_PORT], [])
 

@@ -65,7 +65,15 @@ class Trial:
         def move(workload: str, to: str) -> str:
             namespace, name = workload.split("/")
             template = {"metadata": {"annotations": {"moved": str(time.time())}}, "spec": {"nodeName": to}}
-            self.kubectl("-n", namespace, "patch", "deployment", name, "-p", json.dumps({"spec": {"template": template}}))
+            self.kubectl(
+                "-n",
+                namespace,
+                "patch",
+                "deployment",
+                name,
+                "-p",
+                json.dumps({"spec": {"template": template}}),
+            )
             self.kubectl("-n", namespace, "rollout", "status", "deployment", name, "--timeout=120s")
             while len(pods := self.pods("-l", f"app={name}")) > 1:
                 time.sleep(0.2)
@@ -74,19 +82,24 @@ class Trial:
         while True:  # a run of the CronJob may get there first
             address = move(giver, node)
             move(giver, NODES[NODES.index(node) - 1])
-            (self.folder / node / "lib/cni/networks/lab/last_reserved_ip.0").write_text(str(ip_address(address) - 1))
+            (self.folder / node / "lib/cni/networks/lab/last_reserved_ip.0").write_text(
+                str(ip_address(address) - 1)
+            )
             if move(taker, node) == address:
                 return address
 
     def traces(self) -> list[str]:
         """What Ripplemap has on the nodes."""
-        look = "ip link | grep -o 'rmap-[a-z0-9-]*'; find /run /var/lib /etc -maxdepth 1 -name '*ripplemap*' -newer /etc/hosts"
+        look = "ip link | grep -o 'rmap-[a-z0-9-]*'; "
+        look += "find /run /var/lib /etc -maxdepth 1 -name '*ripplemap*' -newer /etc/hosts"
         return [f"{node}: {trace}" for node in NODES for trace in self.on(node, "sh", "-c", look).split()]
 
     def marked_records(self, since: float) -> list[dict[str, Any]]:
         """The agents' records that have a hold in them."""
         age = f"{time.time() - since:.0f}s"
-        records = map(json.loads, self.ripplemap("flows", "query", "--all", "--partial", "--from", age).splitlines())
+        records = map(
+            json.loads, self.ripplemap("flows", "query", "--all", "--partial", "--from", age).splitlines()
+        )
         return [one for one in records if one.get("marks") or one.get("trial", {}).get("marked")]
 
     def wait_until_none(self, what: str, deadline: float, left: Callable[[], object]) -> None:
@@ -110,11 +123,23 @@ class Trial:
 
     def wait_until_mapped(self) -> None:
         start = self.installed_at
-        self.wait_until_none("call is unlisted", start + 120, lambda: truth.CALLS - truth.listed(self.true_map()))
-        self.wait_until_none("call is unproved", start + 300, lambda: truth.PROVABLE - truth.proved(self.true_map()))
+        self.wait_until_none(
+            "call is unlisted", start + 120, lambda: truth.CALLS - truth.listed(self.true_map())
+        )
+        self.wait_until_none(
+            "call is unproved", start + 300, lambda: truth.PROVABLE - truth.proved(self.true_map())
+        )
 
     def show_state(self) -> None:
-        logs = ("-n", "ripplemap", "logs", "-l", "app.kubernetes.io/name=ripplemap", "--all-containers", "--tail=15")
+        logs = (
+            "-n",
+            "ripplemap",
+            "logs",
+            "-l",
+            "app.kubernetes.io/name=ripplemap",
+            "--all-containers",
+            "--tail=15",
+        )
         with contextlib.suppress(ChildProcessError):
             print(self.kubectl("get", "pods", "-A", "-o", "wide"), self.kubectl(*logs), file=sys.stderr)
             print(self.ripplemap("status"), self.ripplemap("coverage"), file=sys.stderr)
@@ -123,7 +148,9 @@ class Trial:
 @contextlib.contextmanager
 def new_trial(link: str = "vxlan") -> Iterator[Trial]:
     """Ripplemap's image is on the nodes, but nothing of it is installed yet."""
-    with tempfile.TemporaryDirectory(prefix="ripplemap-kubernetes-") as folder, contextlib.ExitStack() as ending:
+    with tempfile.TemporaryDirectory(
+        prefix="ripplemap-kubernetes-"
+    ) as folder, contextlib.ExitStack() as ending:
         trial = Trial(Path(folder) / "lab")
         trial.environment.setdefault("LAB_LINK", link)
         image = Path(folder) / "image.tar"
@@ -134,8 +161,11 @@ def new_trial(link: str = "vxlan") -> Iterator[Trial]:
             trial.run(HERE / "lab/load", image)
             trial.run(HERE / "estate/deploy")
             outsider = [trial.folder / "app", f"-rate={truth.OUTSIDE_RATE}", "10.200.0.13:30080"]
-            ending.enter_context(subprocess.Popen([HERE / "lab/on", "control", *outsider], env=trial.environment,
-                                                  stderr=subprocess.DEVNULL))
+            ending.enter_context(
+                subprocess.Popen(
+                    [HERE / "lab/on", "control", *outsider], env=trial.environment, stderr=subprocess.DEVNULL
+                )
+            )
             yield trial
         except Exception:
             trial.show_state()

@@ -55,9 +55,8 @@ bool CameByNodePort(const Catalog& catalog, const SeenEntries::Seen& seen) {
   };
   if (std::ranges::none_of(WorkloadOrEmpty(catalog, key.service).shared(), leads_here)) return false;
   if (!IsNode(catalog, seen.host)) return seen.host == kNoHost;
-  const std::string client = key.client.first.ToString();
-  const pb::SourceHost& node = *catalog.NodeOf(seen.host);
-  return std::ranges::count(node.addresses(), client) + std::ranges::count(node.gateways(), client) > 0;
+  return std::ranges::count(catalog.OwnAddresses(seen.host), key.client.first) > 0 ||
+         std::ranges::count(catalog.NodeOf(seen.host)->gateways(), key.client.first.ToString()) > 0;
 }
 
 bool IsExpected(const Catalog& catalog, const SeenEntries::Seen& seen) {

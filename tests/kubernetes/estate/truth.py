@@ -45,7 +45,9 @@ def proved(graph: Map) -> set[Pair]:
 
 
 def listed(graph: Map) -> set[Pair]:
-    seen = {(call["from"], call["to"]) for call in graph["unexplained"] if call.get("from") and call.get("to")}
+    seen = {
+        (call["from"], call["to"]) for call in graph["unexplained"] if call.get("from") and call.get("to")
+    }
     return seen | set(edges(graph))
 
 
