@@ -60,7 +60,7 @@ class Trial:
             self.kubectl("-n", namespace, "rollout", "status", workload, "--timeout=120s")
 
     def pass_address(self, node: str, giver: str, taker: str) -> str:
-        """Has the only pod of one Deployment end on the node, and the next pod of another take its address."""
+        """Has one Deployment's only pod end on the node, and another's next pod take its address."""
 
         def move(workload: str, to: str) -> str:
             namespace, name = workload.split("/")

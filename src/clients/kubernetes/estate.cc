@@ -229,7 +229,7 @@ bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
   if (is_new && news.first_heard > vouched && AwaitsMaker(news)) return false;
 
   Pod& pod = pods_[uid];
-  const Pod before = std::move(pod);
+  const Pod before = std::exchange(pod, {});
   pod.workload = is_new ? Touch(news.name_space, WorkloadOf(news)) : before.workload;
   std::list<Variant>& variants = pod.workload->second.variants;
   pod.variant = std::ranges::find(variants, news.traits, &Variant::traits);

@@ -16,7 +16,7 @@ std::vector<Json> Json::Items() const {
   simdjson::dom::array array;
   if (value_.get(array) != simdjson::SUCCESS) return items;
   items.reserve(array.size());
-  for (auto item = array.begin(); item != array.end(); ++item) items.emplace_back(*item);
+  for (const simdjson::dom::element item : array) items.emplace_back(simdjson::dom::element(item));
   return items;
 }
 
