@@ -1,61 +1,109 @@
 // What a pulse may hold. One coin decides for all of an instance's requests in a slot of time, but the hard
-// counts bind each hold, as they do a single trial's. Plain C, like budget.h.
+// counts bind each hold, as they do a single trial's. Plain C, like budget.h. engine/pulse/pulser.h decides
+// whether a slot is marked.
 //
-//   if (!SlotIsAffordable(...)) ...  // at the slot's first request, before the coin is read: no trial
-//   if (marked && SlotHoldPays(...)) ...  // for each request in the slot: hold it
-//
-// Pulses and single trials spend one account. A pulse's `ppm` is the level of spending at which it stops, so
-// a lower one keeps the rest for single trials. A slot's odds must be no higher than that share.
+// A burst has more requests than the host has lanes. So a request may ride in a lane that another has just
+// taken, and leave with it.
 #pragma once
 
 #include "engine/budget/trial.h"
 
-enum { kMostDebt = 20 * kCreditPerHold };
+enum {
+  // Pulses come by chance, so a client's holds of both kinds may run ahead of its 2% by this many of the
+  // largest.
+  kPulsesInAdvance = 7,
+  kSingleHoldsInAdvance = kMaxCredit / kCreditPerHold + 1,
 
-// How much of what a budget has seen comes in so much time, on average.
-RIPPLE_INLINE uint32_t SeenIn(const struct Budget* budget, uint64_t time_us) {
-  return (uint32_t)(budget->in_window.seen * time_us / kBudgetMinuteUs);
-}
+  kLaneSeats = 8,
+  // A request takes a lane of its own, unless riding would come within this much of its hold.
+  kWorthALaneUs = 100,
+  kMostShortfallUs = 750,
+  kNoFit = 1 << 20,
+};
 
-// Whether the account could pay for the slot's first request, and for twice what an average slot brings. It
-// reads nothing that this slot's coin can move.
-RIPPLE_INLINE bool SlotIsAffordable(const struct Account* account, struct BudgetTime now, uint32_t ppm,
-                                    uint32_t slot_us, uint32_t longest_request_us, struct Load first) {
-  const uint64_t twice_us = 2 * (uint64_t)slot_us;
-  const uint32_t messages = SeenIn(&account->messages, twice_us);
-  // Each connection that the slot meets costs a request, and a busy one earns one in each longest request.
-  first.requests += Least(messages, SeenIn(&account->requests, twice_us + longest_request_us));
-  first.messages += messages;
-  first.bytes += SeenIn(&account->bytes, twice_us);
-  return AccountCovers(account, now, ppm, first);
-}
-
+// A request in a marked slot, whose connection is rested.
 struct SlotHold {
   uint32_t ppm;
-  uint32_t slot_us;
-  uint32_t hold_us;
-  uint32_t room_us;  // as in Injector
-  uint32_t longest_request_us;
+  uint32_t hold_us;        // as the coin has it
+  uint32_t door;           // as in Lane; never 0
+  uint32_t largest_pulse;  // in holds, of late
+  uint32_t lane;           // from FindLane()
   struct Load cost;
 };
 
-// Returns whether a request in a marked slot may be held, and if so charges for it. It may not if the slot
-// has brought more than was saved, or its connection has had all that one request may. That only weakens the
-// pulse: the slot stays a marked trial.
-//
-// A pulse aims at nobody, since every client's chance is the slot's odds. So it needs no credit, but it does
-// use it up, and single trials then leave that client alone.
-RIPPLE_INLINE bool SlotHoldPays(struct Account* account, int32_t* credit, struct Connection* connection,
-                                struct BudgetTime now, const struct SlotHold* hold) {
-  const uint32_t held_us = ConnectionHeldUs(connection, now.steady);
-  if (held_us + hold->hold_us > hold->room_us) return false;
-  // A connection's messages in one slot earn one request at most, so they cost one.
-  struct Load cost = hold->cost;
-  if (now.steady < connection->paid_until) cost.requests = 0;
-  if (!AccountCovers(account, now, hold->ppm, cost)) return false;
-  AccountCharge(account, credit, cost);
-  if (*credit < -kMostDebt) *credit = -kMostDebt;
-  if (cost.requests > 0) connection->paid_until = now.steady + hold->slot_us;
-  ConnectionNoteHold(connection, now.steady, hold->longest_request_us, hold->hold_us, hold->room_us);
-  return true;
+struct Ride {
+  uint16_t hold_us;  // 0 if the request is not held
+  uint8_t lane;
+  uint8_t seat;  // 0 for the request that takes the lane
+};
+
+// For how long the lane would hold a request from this door, or 0 if it can't.
+RIPPLE_INLINE uint32_t LaneOffer(const struct Lane* lane, uint32_t length_us, uint32_t door, uint64_t now) {
+  if (!LaneIsBusy(lane, now)) return length_us;
+  const uint64_t gone_us = now > lane->claimed_at ? now - lane->claimed_at : 1;
+  return lane->door == door && lane->riders < kLaneSeats && gone_us < length_us ? length_us - gone_us : 0;
 }
+
+// Lower is better. A longer hold tells more than a shorter one. A host that can't bear the longest shortens
+// all alike.
+RIPPLE_INLINE uint32_t Misfit(const struct Injector* injector, const struct SlotHold* hold,
+                              uint32_t offer_us) {
+  const uint32_t longest_us = LongestHoldOn(injector);
+  const uint32_t wanted_us = hold->hold_us + longest_us - kLongestHoldUs;
+  if (offer_us == 0 || offer_us > longest_us || offer_us + kMostShortfallUs < wanted_us) return kNoFit;
+  return offer_us > wanted_us ? (offer_us - wanted_us) / 2 : wanted_us - offer_us;
+}
+
+// The best lane has the lowest. Its remainder by kLaneCount is the lane.
+RIPPLE_INLINE uint32_t RankOfLane(const struct Injector* injector, const struct SlotHold* hold, uint32_t lane,
+                                  uint64_t now) {
+  const uint32_t length_us = HoldOfLane(lane);
+  const uint32_t offer_us =
+      LaneOffer(&injector->lanes[IndexBelow(lane, kLaneCount)], length_us, hold->door, now);
+  return (Misfit(injector, hold, offer_us) + (offer_us == length_us ? kWorthALaneUs : 0)) * kLaneCount + lane;
+}
+
+// Linux 6.1's verifier can't follow this, so the BPF program has a loop of its own.
+RIPPLE_INLINE uint32_t FindLane(const struct Injector* injector, const struct SlotHold* hold, uint64_t now) {
+  uint32_t best = UINT32_MAX;
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane)
+    best = Least(best, RankOfLane(injector, hold, lane, now));
+  return best % kLaneCount;
+}
+
+// Fails if the lane doesn't fit, or another CPU has taken the place.
+RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotHold* hold, uint64_t now) {
+  const struct Ride none = {0, 0, 0};
+  struct Ride ride = {0, (uint8_t)hold->lane, 0};
+  struct Lane* lane = &injector->lanes[IndexBelow(ride.lane, kLaneCount)];
+  ride.hold_us = LaneOffer(lane, HoldOfLane(ride.lane), hold->door, now);
+  if (Misfit(injector, hold, ride.hold_us) == kNoFit) return none;
+  if (ride.hold_us < HoldOfLane(ride.lane)) {
+    ride.seat = __sync_fetch_and_add(&lane->riders, 1);
+    return ride.seat < kLaneSeats ? ride : none;
+  }
+  if (!LaneReserve(lane, ride.hold_us, now)) return none;
+  LaneClaim(lane, now);
+  return ride;
+}
+
+// Charges for the request if it gets a ride. It gets none if the slot has brought more than was saved or than
+// the line takes, or its client has had too many. That only weakens the pulse: the slot stays a marked trial.
+RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, uint32_t* debt,
+                                      struct BudgetTime now, const struct SlotHold* hold) {
+  struct Ride ride = {0, 0, 0};
+  const uint32_t advance =
+      kPulsesInAdvance * (hold->largest_pulse > 1 ? hold->largest_pulse : 1) - kSingleHoldsInAdvance;
+  if (!InjectorMayHold(injector, now.steady) || *debt > (advance - 1) * kCreditPerHold ||
+      !AccountCovers(account, now, hold->ppm, hold->cost))
+    return ride;
+  ride = TakeRide(injector, hold, now.steady);
+  if (ride.hold_us == 0) return ride;
+  int32_t credit = 0;
+  AccountCharge(account, &credit, hold->cost);
+  *debt -= credit;
+  return ride;
+}
+
+// A client pays for pulses with the credit that single trials leave unused, so they never lack any for it.
+RIPPLE_INLINE void DebtRepay(uint32_t* debt, uint32_t unused_credit) { *debt -= Least(*debt, unused_credit); }
