@@ -99,7 +99,8 @@ class Judge:
             self.note(f"lost {pair}")
         errors = truth.rate_errors(graph)
         for pair in (pair for pair, error in errors.items() if error > RATE_TOLERANCE):
-            self.note(f"wrong rate of {pair}")
+            self.note(f"a rate of {truth.edges(graph)[pair]['calls_per_s']} for {pair}")
+            self.counts["wrong_rates"] += 1
         self.worst_rate = max([self.worst_rate, *errors.values()])
         self.counts.update(
             maps=1,

@@ -49,7 +49,7 @@ class Trial:
         self.helm("install", "ripplemap", CHART, "--create-namespace", "--set", "image.pullPolicy=Never")
 
     def map(self) -> truth.Map:
-        return dict(json.loads(self.ripplemap("map")))
+        return dict(json.loads(self.ripplemap("map", "--current-rates")))
 
     def pods(self, *selection: str) -> list[dict[str, Any]]:
         return list(json.loads(self.kubectl("get", "pods", "-A", "-o", "json", *selection))["items"])

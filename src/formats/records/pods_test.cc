@@ -43,6 +43,28 @@ TEST(Pods, AServicesContainersAndReplicasAreOneOwner) {
   EXPECT_THAT(span.owners[span.channels[0].owner].services, ElementsAre(kWeb));
 }
 
+TEST(Pods, AConnectionThatHasSentNothingIsNamedByItsAddress) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->mutable_workloads(kWeb)->add_probe_ports(8080);
+  const auto callers = [&](const char* client, uint32_t requests) {
+    const Batch batch{.header = {.sensor = Sensor::kOwners},
+                      .channels = {{.client = Address::Parse(client).value(),
+                                    .server = Address::Parse("10.244.1.6").value(),
+                                    .server_port = 8080,
+                                    .request_count = requests}}};
+    const HostSpan span = ResolveHostSpan(Catalog(data).During(0, kSpanLength), kN1, 0, {&batch, 1});
+    std::vector<std::vector<ServiceId>> found;
+    for (const Channel& channel : span.channels) {
+      const auto& services = span.owners[channel.owner].services;
+      found.emplace_back(services.begin(), services.end());
+    }
+    return found;
+  };
+  EXPECT_THAT(callers("10.244.1.5", 0), ElementsAre(ElementsAre(kWeb)));
+  EXPECT_THAT(callers("10.244.1.5", 1), ElementsAre(IsEmpty()));
+  EXPECT_THAT(callers("10.244.1.1", 0), IsEmpty()) << "the end of a probe";
+}
+
 TEST(Pods, OneThatEndedBeforeItShowedAnAddressIsNamed) {
   const HostSpan span = Resolved(kN1, 500, {{.command = "wget", .pod = "j"}});
   EXPECT_THAT(span.owners[span.channels.at(0).owner].services, ElementsAre(kJob));

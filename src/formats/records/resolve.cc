@@ -207,6 +207,28 @@ class SpanBuilder {
       result_.unlisted_sources.emplace(parties.service, path.client);
   }
 
+  // The kernel names a connection's owner only once that sends something. Until then, as for a subscription
+  // or a pool that is older than the agent, a pod's address names it. With no request, nothing is proved by
+  // that.
+  uint32_t OwnerOfSilent(const Path& path) {
+    const ServiceId lessee = path.inbound ? kNoService : catalog_.FindLessee(path.client, result_.host);
+    if (lessee == kNoService || !catalog_.WhyUnvouched(lessee).empty()) return kUnknownOwner;
+    const auto found = std::ranges::find_if(result_.owners, [&](const Owner& owner) {
+      return owner.services.size() == 1 && owner.services[0] == lessee;
+    });
+    const uint32_t place = found - result_.owners.begin();
+    if (place == result_.owners.size()) result_.owners.push_back({.services = {lessee}});
+    return place;
+  }
+
+  // Whether it goes from a node itself to a probed port of one of its pods.
+  bool IsProbes(const Path& path, const Parties& parties) const {
+    const pb::Workload* workload = catalog_.WorkloadOf(parties.service);
+    return workload != nullptr && !path.inbound && parties.server == result_.host &&
+           std::ranges::count(workload->probe_ports(), path.server_port) > 0 &&
+           !IsPodAddress(catalog_, path.client, result_.host);
+  }
+
   // The record must stay where it is until Build returns.
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
     const Doubt doubt = DoubtOfChannel(record);
@@ -236,8 +258,10 @@ class SpanBuilder {
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
       for (const ChannelRecord& record : batches_[batch].channels) {
         const Path path = PathOf(record, record.udp, record.inbound);
-        const uint32_t owner = owners_.Find(batch, record.owner);
+        const bool silent = record.owner == 0 && record.request_count == 0;
+        const uint32_t owner = silent ? OwnerOfSilent(path) : owners_.Find(batch, record.owner);
         with_messages_.try_emplace(path, false);
+        if (silent && IsProbes(path, PartiesOf(path))) continue;
         AddChannel(record, path, PartiesOf(path), owner);
         if (!record.udp && !record.requests.empty() &&
             record.requests.back().at - record.requests.front().at > kWholeSpan / 2)
@@ -296,7 +320,7 @@ class SpanBuilder {
                         : inbound          ? OtherTraffic::Kind::kOpen
                                            : OtherTraffic::Kind::kProbe;
       const Doubt doubt = kind == OtherTraffic::Kind::kProbe ? Doubt::kNoMessage : Doubt::kConfirmed;
-      AddOther(kind, path, parties, kUnknownOwner, doubt).count += count;
+      AddOther(kind, path, parties, OwnerOfSilent(path), doubt).count += count;
     });
   }
 
