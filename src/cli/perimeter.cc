@@ -4,10 +4,12 @@
 
 #include "cli/question.h"
 #include "formats/catalog_file/text.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/printable.h"
 #include "questions/perimeter/question.h"
 #include "questions/perimeter/suggest.h"
+#include "questions/traffic/lease_history.h"
 
 namespace ripplemap {
 namespace {
@@ -79,6 +81,17 @@ void PrintAnswer(const Options& options, const query::Graph& graph, const perime
   if (may_cut || answer.comparison().added() > 0) throw CLI::RuntimeError(kNeedsReviewExitCode);
 }
 
+// A dry run may go further back than the leases of one version do.
+query::Graph LoadGraph(const Options& options) {
+  query::Graph graph = options.LoadGraph();
+  const Micros from = SystemClock().Now() - options.traffic.last_s * kSecond;
+  if (!options.dry_run || graph.map().catalog().leases().kept_from_us() <= from) return graph;
+  const auto map = std::make_shared<pb::Map>(graph.map());
+  if (const std::optional<pb::Leases> leases = traffic::LeasesSince(*options.source.Open(), from))
+    *map->mutable_catalog()->mutable_leases() = *leases;
+  return query::Graph(map);
+}
+
 void RunPerimeter(const Options& options) {
   const bool rules = options.format == "nftables" || options.format == "kubernetes" ||
                      options.format == "review" || !options.out.empty();
@@ -86,7 +99,7 @@ void RunPerimeter(const Options& options) {
   if (dry_run && rules) throw Error("a dry run prints a table, JSON or CSV, not rules");
   if (!options.out.empty() && options.format != "nftables" && options.format != "table")
     throw Error("--out writes only nftables rules");
-  const query::Graph graph = options.LoadGraph();
+  const query::Graph graph = LoadGraph(options);
   perimeter::Question question = options.question;
   question.against = Joined(options.against);
   question.noted = Joined(options.noted);

@@ -13,9 +13,6 @@ std::vector<std::string> Limits(const Perimeter& perimeter, const std::string& n
                   "--prune-allowlist=networking.k8s.io/v1/NetworkPolicy",
                   name),
       "No policy guards pods on their node's network, nor any pod against its own node."};
-  if (perimeter.request().egress)
-    limits.emplace_back(
-        "Calls to the cluster's DNS, at the pods with the label k8s-app=kube-dns, always pass.");
   const auto watched = [&](const auto& member) { return perimeter.clusters().RunsInPods(member.first); };
   if (std::ranges::all_of(perimeter.members(), watched)) return limits;
   limits.insert(
@@ -23,6 +20,9 @@ std::vector<std::string> Limits(const Perimeter& perimeter, const std::string& n
       {"Services are matched as pods. A caller that runs outside the cluster needs its host reviewed.",
        "A service with no namespace label is guarded only in the namespace in which this is applied.",
        "A policy closes every port of its pods that no policy opens, such as one for metrics."});
+  if (perimeter.request().egress)
+    limits.emplace_back(
+        "It also cuts calls to DNS, unless they were recorded or another policy allows them.");
   for (const query::Channel& channel : perimeter.graph().unexplained()) {
     const auto server =
         channel.to == kNoService ? Address::Parse(channel.traffic->server_address()) : std::nullopt;

@@ -242,7 +242,7 @@ class PolicyWriter {
               Json::array({Port(to.port, to.udp)}), rules);
     }
     // A pod whose connections last may look up no name for days, and then need to.
-    AddRule("to", PodPeers({kClusterDns}), DnsPorts(), rules);
+    if (clusters_.RunsInPods(id)) AddRule("to", PodPeers({kClusterDns}), DnsPorts(), rules);
     return rules;
   }
 
