@@ -34,8 +34,10 @@ void Print(const pb::Catalog& catalog, const std::string& format) {
 }
 
 std::string Size(const pb::Catalog& catalog) {
-  return fmt::format("{} on {}", query::Count(catalog.services_size(), "service"),
-                     query::Count(catalog.hosts_size(), "host"));
+  return fmt::format(
+      "{} on {}{}", query::Count(catalog.services_size(), "service"),
+      query::Count(catalog.hosts_size(), "host"),
+      catalog.adopt().empty() ? "" : ", and " + query::Count(catalog.adopt_size(), "rule") + " for adoption");
 }
 
 void Check(const Options& options) {
@@ -86,6 +88,7 @@ void Apply(const Options& options) {
     if (!service.retired() && service.source().empty() && wanted.FindService(service.name()) == kNoService)
       dropped.push_back(service.name());
   }
+  if (data.adopt().empty() && !current.adopt().empty()) dropped.emplace_back("the rules for adoption");
   if (!dropped.empty() && !options.retire) {
     throw Error("{} lacks {}; add --retire to retire them", options.file, fmt::join(dropped, ", "));
   }

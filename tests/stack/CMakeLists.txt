@@ -2,3 +2,4 @@
 ripple_python_test(stack CORES 4)
 ripple_python_test(identity CORES 2)
 ripple_python_test(workloads CORES 2)
+ripple_python_test(joining CORES 2)

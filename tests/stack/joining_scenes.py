@@ -1,5 +1,6 @@
 """Hosts join a cluster that has no catalog. Run as `joining_scenes.py SCENE`, as root."""
 
+import json
 import os
 import ssl
 import sys
@@ -46,6 +47,13 @@ class Estate:
     def refuse(self, host: str, words: str, *arguments: str) -> None:
         self.expect_end(host, self.join(host, *arguments), words)
 
+    def map(self) -> Any:
+        return json.loads(self.cluster.command("map"))
+
+    def pairs(self, *lists: str) -> set[str]:
+        newest = self.map()
+        return {f"{row.get('from')} {row.get('to')}" for name in lists for row in newest[name]}
+
     def reporting(self) -> int:
         return sum(site.get("hosts_reporting", 0) for site in self.cluster.ask("status").get("sites", []))
 
@@ -65,7 +73,7 @@ def keys() -> None:
     brief = estate.token("--for=1s")
     agent = estate.join("web", token)
     address = estate.network.addresses["web"]
-    estate.wait_for("its address is listed", lambda: address in estate.cluster.command("catalog", "show"))
+    estate.wait_for("its address is listed", lambda: address in str(estate.map()["catalog"]["hosts"]))
     estate.wait_for("it reports", lambda: estate.reporting() == 1)
     secret = Path("/etc/netns/web/ripplemap/agent/key.pem").read_text().splitlines()[2]
     holders = run("grep", "-rlF", "-e", secret, "/etc/netns", "/var/lib/ripplemap", CLUSTER).split()
@@ -120,6 +128,36 @@ def renewal() -> None:
     for host in ("web", "late"):
         estate.join(host, estate.token())
     estate.wait_for("it starts again with its renewal, and another joins", lambda: estate.reporting() == 2)
+
+
+def adoption() -> None:
+    estate = Estate(["app", "data", "users"])
+    network, cluster = estate.network, estate.cluster
+    app, data = network.addresses["app"], network.addresses["data"]
+    network.start("data", "postgres", *RELAY, ":5001")
+    network.add_container("data", "cache", published_port=5002, port=6379)
+    network.start_container("data", "cache", "sh", "-c", 'hostname cache && exec "$@"', "sh", *RELAY, ":6379")
+    network.start("app", "orders", *RELAY, ":8001", f"{data}:5001", f"{data}:5002")
+    network.start("app", "mailer", *RELAY, "-", f"{data}:5002")
+    network.start("users", "users", *RELAY, "-", f"{app}:8001")
+    token = estate.token()
+
+    began = time.monotonic()
+    for host in ("app", "data"):
+        estate.join(host, token)
+    calls = {"orders postgres", "orders cache", "mailer cache"}
+    estate.wait_for("every call is on the map", lambda: calls <= estate.pairs("edges", "unexplained"), began)
+    estate.wait_for("both earn a budget", lambda: cluster.agent_totals(["app", "data"])["requests"] > 3000)
+    assert cluster.agent_totals(["app", "data"])["holds"] == 0 and not estate.pairs("edges")
+
+    Path("/run/cmdb.csv").write_text("Application;Server;Port;Team\r\nledger;DATA.example.com;5001;pay\r\n")
+    Path("/run/rules.yaml").write_text("adopt: [{cmdb: cmdb.csv}, {host: '*', holds: allow}]")
+    cluster.command("catalog", "apply", "/run/rules.yaml")
+    proved = {"orders ledger", "orders cache"}
+    estate.wait_for("calls are proved once a rule allows holds", lambda: proved <= estate.pairs("edges"))
+    assert estate.pairs("edges") <= proved | {"mailer cache"}
+    labels = {service["name"]: service.get("labels") for service in estate.map()["catalog"]["services"]}
+    assert labels["ledger"] == {"team": "pay"}, labels
 
 
 if __name__ == "__main__":

@@ -27,13 +27,15 @@ const std::map<std::string, std::set<std::string>> kColumns = {
     {"holds", {"holds"}},
     {"longest_request", {"longestrequest"}},
     {"labels", {"labels", "label", "tags"}},
-    {"skip", {"address", "addresses", "ip", "ips", "ipaddress", "ipaddresses", "site", "datacenter", "datacentre"}},
+    {"skip",
+     {"address", "addresses", "ip", "ips", "ipaddress", "ipaddresses", "site", "datacenter", "datacentre"}},
 };
 
 // "" for a label's column.
 std::string FieldOf(const std::string& title) {
   if (title.empty() || title.starts_with('#')) return "skip";
-  const auto column = std::ranges::find_if(kColumns, [&](const auto& one) { return one.second.contains(FoldTitle(title)); });
+  const auto column =
+      std::ranges::find_if(kColumns, [&](const auto& one) { return one.second.contains(FoldTitle(title)); });
   return column == kColumns.end() ? "" : column->first;
 }
 
@@ -53,7 +55,8 @@ void CheckHeader(const CsvRow& header) {
   for (const std::string& title : header) {
     const std::string field = FieldOf(title);
     if (!field.empty() && field != "skip" && !titles.emplace(field, title).second)
-      throw Error("columns \"{}\" and \"{}\" mean the same; start one's title with # to skip it", titles[field], title);
+      throw Error("columns \"{}\" and \"{}\" mean the same; start one's title with # to skip it",
+                  titles[field], title);
   }
 }
 
@@ -78,7 +81,8 @@ void ReadRow(const CsvRow& header, const CsvRow& row, pb::Catalog& catalog) {
     if (auto cell = fields.extract(field)) AddLabel(key, cell.mapped(), labelled);
   };
   // "Unit" may well mean a business unit.
-  if (fields.contains("port") && std::ranges::count(header, "unit", FoldTitle) > 0) make_label("unit", "unit");
+  if (fields.contains("port") && std::ranges::count(header, "unit", FoldTitle) > 0)
+    make_label("unit", "unit");
   const auto choosers = std::ranges::count_if(fields, Chooses, &Fields::value_type::first);
   if (choosers == 0 && !fields.contains("holds")) return;  // it runs nowhere that we watch
   // A host's name for itself is not that of its every program.
@@ -102,7 +106,8 @@ void SetField(const std::string& field, const std::string& text, Rule& rule) {
   } else {
     SetProgramField(field, text, service);
     CheckCanMatch(service.program());
-    Rule::GetReflection()->SetString(&rule, Rule::descriptor()->FindFieldByName(field), ProgramField(service, field));
+    Rule::GetReflection()->SetString(&rule, Rule::descriptor()->FindFieldByName(field),
+                                     ProgramField(service, field));
   }
 }
 
@@ -144,8 +149,14 @@ Tree WriteRule(const Rule& rule) {
   pb::Catalog::Service service;
   service.set_longest_request_ms(rule.longest_request_ms());
   const std::array<std::string, kRuleFields.size()> texts = {
-      rule.host(), rule.unit(), rule.container(), rule.command(), rule.port() == 0 ? "" : std::to_string(rule.port()),
-      rule.name(), kHolds.at(rule.holds()), LongestRequestField(service)};
+      rule.host(),
+      rule.unit(),
+      rule.container(),
+      rule.command(),
+      rule.port() == 0 ? "" : std::to_string(rule.port()),
+      rule.name(),
+      kHolds.at(rule.holds()),
+      LongestRequestField(service)};
   Tree entry = Tree::object();
   for (size_t i = 0; i < texts.size(); ++i) {
     if (!texts[i].empty()) entry[kRuleFields[i]] = texts[i];
@@ -158,8 +169,9 @@ Tree WriteRule(const Rule& rule) {
 void ReadCmdb(const std::string& text, pb::Catalog& catalog) {
   CsvRow header;
   const int before = catalog.adopt_size();
-  if (!ReadRows(text, IsHeader, [&](const CsvRow& titles) { CheckHeader(header = titles); },
-                [&](const CsvRow& row) { ReadRow(header, row, catalog); }))
+  if (!ReadRows(
+          text, IsHeader, [&](const CsvRow& titles) { CheckHeader(header = titles); },
+          [&](const CsvRow& row) { ReadRow(header, row, catalog); }))
     throw Error("found no header row with a column of hosts, units, containers or ports, and one more");
   if (catalog.adopt_size() == before) throw Error("no row names a host, a unit, a container or a port");
 }

@@ -14,7 +14,8 @@ inline constexpr std::array<const char*, 8> kRuleFields = {"host", "unit", "cont
 
 // Adds the rules that one entry or row stands for: one for each of its hosts and ports. `fields` has the text
 // of some of kRuleFields, and `rule` has the rest.
-void AddRules(const std::map<std::string, std::string>& fields, pb::Catalog::AdoptionRule rule, pb::Catalog& catalog);
+void AddRules(const std::map<std::string, std::string>& fields, pb::Catalog::AdoptionRule rule,
+              pb::Catalog& catalog);
 Tree WriteRule(const pb::Catalog::AdoptionRule& rule);
 
 // `text` is from DecodeText.

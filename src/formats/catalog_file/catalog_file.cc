@@ -66,12 +66,12 @@ std::string LikelyCause(const std::string& text, CatalogFormat format) {
   return "";
 }
 
-pb::Catalog ReadText(const std::string& text, CatalogFormat format) {
+pb::Catalog ReadText(const std::string& text, CatalogFormat format, const std::filesystem::path& folder) {
   using namespace catalog_file;
   try {
     if (format == CatalogFormat::kCsv) return ReadSheet(text);
     const std::string plain = WithoutNoBreaks(text);
-    return ReadTree(format == CatalogFormat::kJson ? ParseJson(plain) : ParseYaml(plain));
+    return ReadTree(format == CatalogFormat::kJson ? ParseJson(plain) : ParseYaml(plain), folder);
   } catch (const Error& error) {
     throw Error("{}{}", error.what(), LikelyCause(text, format));
   }
@@ -119,6 +119,7 @@ pb::Catalog WithoutSources(pb::Catalog catalog) {
 
 // A sheet's rows can't say everything that the other formats can.
 std::string WriteSheetExactly(const pb::Catalog& catalog) {
+  if (!catalog.adopt().empty()) throw Error("CSV can't hold rules for adoption, so use YAML or JSON");
   std::string text = catalog_file::WriteSheet(catalog);
   const auto wanted = FactsOf(catalog);
   if (wanted.empty()) return text;
@@ -135,14 +136,16 @@ std::string WriteSheetExactly(const pb::Catalog& catalog) {
 
 pb::Catalog LoadCatalogFile(const std::filesystem::path& file) {
   const std::string bytes = ReadFile(file, kMaxBytes);
-  return catalog_file::Within(file.string(), [&] { return ParseCatalog(bytes, FormatOf(file)); });
+  return catalog_file::Within(file.string(), [&] {
+    return ParseCatalog(bytes, FormatOf(file), std::filesystem::absolute(file).parent_path());
+  });
 }
 
-pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format) {
+pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format, const std::filesystem::path& folder) {
   using namespace catalog_file;
   const std::string text = DecodeText(bytes);
   if (Trim(text).empty()) throw Error("the catalog is empty");
-  pb::Catalog data = ReadText(text, format);
+  pb::Catalog data = ReadText(text, format, folder);
   ShortenPorts(data);
   CheckSpellings(data);
   for (const pb::Catalog::Service& service : data.services())

@@ -15,8 +15,9 @@ enum class CatalogFormat { kYaml, kJson, kCsv };
 // with entries in the file's order and version 0. Throws Error naming the file, the field and the cause.
 pb::Catalog LoadCatalogFile(const std::filesystem::path& file);
 
-// The same for a file's bytes. Errors don't name a file.
-pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format);
+// The same for a file's bytes. Errors don't name a file. It may name a CMDB's export only if it has a folder.
+pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format,
+                         const std::filesystem::path& folder = {});
 
 // Text that ParseCatalog reads back as a catalog with the same meaning, less its retired entries.
 std::string FormatCatalog(const pb::Catalog& catalog, CatalogFormat format);

@@ -40,27 +40,6 @@ CsvRow Tidy(CsvRow row) {
   return row;
 }
 
-// What a spreadsheet saves in place of a formula that failed. Each program and language has its own words,
-// in capitals, and nearly all end in ! or ?.
-bool IsFormulaError(const std::string& cell) {
-  static const std::set<std::string> kUnmarked = {
-      "#N/A",        "#N/B",         "#N/D", "#NV",       "#I/T",
-      "#Н/Д",        "#Δ/Υ",         "#YOK", "#HIÁNYZIK", "#NENÍ_K_DISPOZICI",
-      "#NEDOSTUPNÝ", "#GETTING_DATA"};
-  if (!cell.starts_with('#')) return false;
-  const auto is_prose = [](char letter) { return letter == ' ' || absl::ascii_islower(letter); };
-  const bool marked = cell.size() > 2 && (cell.ends_with('!') || cell.ends_with('?'));
-  if (!marked) return kUnmarked.contains(cell);
-  // French has a space before the mark.
-  const std::string word = cell.substr(0, cell.size() - (cell[cell.size() - 2] == ' ' ? 2 : 1));
-  return word.back() != '#' && std::ranges::none_of(word, is_prose);
-}
-
-// Titles that differ only in case or punctuation mean the same, unless they say how the column is to be read.
-std::string FoldTitle(const std::string& title) {
-  return title.starts_with('#') || title.starts_with(kLabelPrefix) ? "" : FoldKey(title);
-}
-
 std::optional<Column> ColumnOf(const std::string& title) {
   for (int column = 0; column < kColumnCount; ++column) {
     if (std::ranges::count(kTitles[column], FoldTitle(title)) > 0) return static_cast<Column>(column);
@@ -70,13 +49,9 @@ std::optional<Column> ColumnOf(const std::string& title) {
 
 bool IsHeader(const CsvRow& row) {
   std::set<std::optional<Column>> columns;
-  for (const std::string& cell : Tidy(row)) columns.insert(ColumnOf(cell));
+  for (const std::string& cell : row) columns.insert(ColumnOf(cell));
   columns.erase(std::nullopt);
   return columns.size() >= 3;
-}
-
-std::string LabelKey(const std::string& title) {
-  return title.starts_with(kLabelPrefix) ? title.substr(kLabelPrefix.size()) : absl::AsciiStrToLower(title);
 }
 
 // "Unit" may well mean a business unit, so these columns name a program only where nothing else can identify
@@ -112,14 +87,7 @@ class SheetReader {
   }
 
   void Read(CsvRow row) {
-    if (row.empty() || row == header_) return;
-    if (row[0].starts_with('#') && !IsFormulaError(row[0])) return;
-    if (row.size() > header_.size()) {
-      throw Error("has {} cells but the header has {}; quote cells that hold a list", row.size(),
-                  header_.size());
-    }
     row_ = std::move(row);
-    row_.resize(header_.size());
     for (size_t i = 0; i < row_.size(); ++i) {
       if (i != place_[kPort]) row_[i] = WithoutNoBreaks(row_[i]);
     }
@@ -217,11 +185,37 @@ class SheetReader {
 
 }  // namespace
 
-pb::Catalog ReadSheet(const std::string& text) {
+// What a spreadsheet saves in place of a formula that failed. Each program and language has its own words,
+// in capitals, and nearly all end in ! or ?.
+bool IsFormulaError(const std::string& cell) {
+  static const std::set<std::string> kUnmarked = {
+      "#N/A",        "#N/B",         "#N/D", "#NV",       "#I/T",
+      "#Н/Д",        "#Δ/Υ",         "#YOK", "#HIÁNYZIK", "#NENÍ_K_DISPOZICI",
+      "#NEDOSTUPNÝ", "#GETTING_DATA"};
+  if (!cell.starts_with('#')) return false;
+  const auto is_prose = [](char letter) { return letter == ' ' || absl::ascii_islower(letter); };
+  const bool marked = cell.size() > 2 && (cell.ends_with('!') || cell.ends_with('?'));
+  if (!marked) return kUnmarked.contains(cell);
+  // French has a space before the mark.
+  const std::string word = cell.substr(0, cell.size() - (cell[cell.size() - 2] == ' ' ? 2 : 1));
+  return word.back() != '#' && std::ranges::none_of(word, is_prose);
+}
+
+// Titles that differ only in case or punctuation mean the same, unless they say how the column is to be read.
+std::string FoldTitle(const std::string& title) {
+  return title.starts_with('#') || title.starts_with(kLabelPrefix) ? "" : FoldKey(title);
+}
+
+std::string LabelKey(const std::string& title) {
+  return title.starts_with(kLabelPrefix) ? title.substr(kLabelPrefix.size()) : absl::AsciiStrToLower(title);
+}
+
+bool ReadRows(const std::string& text, bool (*is_header)(const CsvRow&), const TakeRow& take_header,
+              const TakeRow& take_row) {
   for (const char delimiter : {',', ';', '\t', '|'}) {
     const Csv csv = ParseCsv(text, delimiter);
     const std::vector<CsvRow>& rows = csv.rows;
-    const auto header = std::ranges::find_if(rows, IsHeader);
+    const auto header = std::ranges::find_if(rows, is_header, Tidy);
     if (header == rows.end()) continue;
     if (csv.misquoted != 0) {
       throw Error(
@@ -229,12 +223,30 @@ pb::Catalog ReadSheet(const std::string& text) {
           csv.misquoted);
     }
     const auto place = [&](auto row) { return fmt::format("row {}", row - rows.begin() + 1); };
-    SheetReader reader = Within(place(header), [&] { return SheetReader(Tidy(*header)); });
-    for (auto row = header + 1; row != rows.end(); ++row)
-      Within(place(row), [&] { reader.Read(Tidy(*row)); });
-    return reader.Finish();
+    const CsvRow titles = Tidy(*header);
+    Within(place(header), [&] { take_header(titles); });
+    for (auto next = header + 1; next != rows.end(); ++next) {
+      CsvRow row = Tidy(*next);
+      if (row.empty() || row == titles || (row[0].starts_with('#') && !IsFormulaError(row[0]))) continue;
+      if (row.size() > titles.size()) {
+        throw Error("{}: has {} cells but the header has {}; quote cells that hold a list", place(next),
+                    row.size(), titles.size());
+      }
+      row.resize(titles.size());
+      Within(place(next), [&] { take_row(row); });
+    }
+    return true;
   }
-  throw Error("found no header row with the columns service, port, host and address");
+  return false;
+}
+
+pb::Catalog ReadSheet(const std::string& text) {
+  std::unique_ptr<SheetReader> reader;
+  ReadRows(
+      text, IsHeader, [&](const CsvRow& titles) { reader = std::make_unique<SheetReader>(titles); },
+      [&](const CsvRow& row) { reader->Read(row); });
+  if (!reader) throw Error("found no header row with the columns service, port, host and address");
+  return reader->Finish();
 }
 
 std::string WriteSheet(const pb::Catalog& data) {

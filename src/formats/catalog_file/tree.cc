@@ -3,13 +3,16 @@
 #include <functional>
 #include <map>
 
+#include "formats/catalog_file/adoption.h"
 #include "formats/catalog_file/ports.h"
 #include "formats/catalog_file/text.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemap::catalog_file {
 namespace {
 
 constexpr int kFormat = 1;
+constexpr size_t kMaxCmdbBytes = 64 * kMebibyte;
 
 struct Field {
   std::string name;
@@ -166,9 +169,34 @@ void ReadService(const Tree& entry, pb::Catalog::Service& service) {
   ReadFields(entry, fields);
 }
 
+void ReadRule(const Tree& entry, const std::filesystem::path& folder, pb::Catalog& catalog) {
+  pb::Catalog::AdoptionRule rule;
+  pb::Catalog::Service labelled;
+  std::map<std::string, std::string> texts;
+  std::string cmdb;
+  std::vector<Field> fields;
+  std::ranges::transform(kRuleFields, std::back_inserter(fields), [&](const char* field) -> Field {
+    return {field, FoldKey(field), false, [&texts, field](auto& v) {
+              std::string& list = texts[field];
+              for (const Tree& item : Items(v)) list += (list.empty() ? "" : "\n") + Text(item);
+            }};
+  });
+  fields.push_back({"labels", "tags", false, [&](auto& v) { ReadLabels(v, labelled); }});
+  fields.push_back({"ignore", "ignore", false, [&](auto& v) { rule.set_ignore(ReadFlag(v)); }});
+  fields.push_back({"cmdb", "cmdb", false, [&](auto& v) { cmdb = Text(v); }});
+  ReadFields(entry, fields);
+  *rule.mutable_labels() = labelled.labels();
+  if (cmdb.empty()) return AddRules(texts, rule, catalog);
+  if (!texts.empty() || rule.ByteSizeLong() > 0) throw Error("cmdb: must be alone in its entry");
+  if (folder.empty())
+    throw Error("cmdb: only a file can name another; `ripplemap catalog show FILE` joins them");
+  const std::string bytes = ReadFile(folder / cmdb, kMaxCmdbBytes);
+  Within(cmdb, [&] { ReadCmdb(DecodeText(bytes), catalog); });
+}
+
 }  // namespace
 
-pb::Catalog ReadTree(const Tree& tree) {
+pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   pb::Catalog catalog;
   const auto host = [&](const Tree& entry) { ReadHost(entry, *catalog.add_hosts()); };
   const auto service = [&](const Tree& entry) { ReadService(entry, *catalog.add_services()); };
@@ -176,8 +204,12 @@ pb::Catalog ReadTree(const Tree& tree) {
     if (value != kFormat && value != std::to_string(kFormat))
       throw Error("this release reads format {} only", kFormat);
   };
-  ReadFields(tree, {{"hosts", "hosts", true, [&](auto& v) { ReadEntries(v, host); }},
+  const auto adopt = [&](const Tree& rules) {
+    ReadEntries(Items(rules), [&](const Tree& entry) { ReadRule(entry, folder, catalog); });
+  };
+  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt"), [&](auto& v) { ReadEntries(v, host); }},
                     {"services", "services", false, [&](auto& v) { ReadEntries(v, service); }},
+                    {"adopt", "adopt", false, adopt},
                     {"format", "format", false, format}});
   return catalog;
 }
@@ -205,6 +237,7 @@ Tree WriteTree(const pb::Catalog& catalog) {
     if (!labels.empty()) entry["labels"] = labels;
     tree["services"].push_back(std::move(entry));
   }
+  for (const auto& rule : catalog.adopt()) tree["adopt"].push_back(WriteRule(rule));
   return tree;
 }
 

@@ -1,6 +1,7 @@
 // Catalogs in YAML and JSON, which share one shape. Each reader throws Error.
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -15,7 +16,8 @@ Tree ParseYaml(const std::string& text);
 Tree ParseJson(const std::string& text);
 std::string EmitYaml(const Tree& tree);
 
-pb::Catalog ReadTree(const Tree& tree);
+// `folder` is where the files that it names are. With none, it may name no file.
+pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder);
 Tree WriteTree(const pb::Catalog& catalog);
 
 }  // namespace ripplemap::catalog_file

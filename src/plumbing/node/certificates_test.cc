@@ -32,5 +32,32 @@ TEST(Certificates, ThePagesIsShortLivedAndWarnsBeforeItExpires) {
   EXPECT_THAT(ExpiryWarnings(expiries, end), ElementsAre(StartsWith("page.pem has expired")));
 }
 
+TEST(Certificates, ARenewalIsUsedAtOnceAndAfterARestartUntilTheKeyIsReplaced) {
+  const TemporaryFolder folder;
+  const Authority authority;
+  pb::Config config;
+  config.set_data_dir(folder.path() / "data");
+  config.mutable_tls()->set_certificate(folder.path() / "node.pem");
+  const Holder holder{{Role::kAgent, "a"}, 1};
+  const std::string request = KeyRequest(NewKey());
+  const std::string first = authority.Certify(holder, request, kHour);
+  const std::string renewed = authority.Certify(holder, request, kDay);
+  WriteFile(config.tls().certificate(), first);
+
+  Keyring keyring(config);
+  const Credentials::Files followed = keyring.Follow(config.tls()).followed.value_or(Credentials::Files());
+  const Micros half = ValidityOf(first).issued + kHour / 2;
+  EXPECT_THAT(keyring.Due(half - 1), testing::IsEmpty());
+  EXPECT_THAT(keyring.Due(half), ElementsAre(first));
+  keyring.Take(renewed);
+  keyring.Take(authority.Issue(holder.identity).certificate);
+  EXPECT_EQ(ReadFile(followed.certificate), renewed);
+  EXPECT_EQ(Keyring(config).Follow(config.tls()).certificate, renewed);
+
+  const std::string replacement = authority.Issue(holder.identity, {}, kHour).certificate;
+  WriteFile(config.tls().certificate(), replacement);
+  EXPECT_EQ(Keyring(config).Follow(config.tls()).certificate, replacement);
+}
+
 }  // namespace
 }  // namespace ripplemap

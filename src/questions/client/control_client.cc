@@ -9,6 +9,7 @@
 
 #include "plumbing/base/clock.h"
 #include "plumbing/config/config.h"
+#include "plumbing/node/check_ins.h"
 #include "proto/controller.grpc.pb.h"
 #include "questions/client/failover.h"
 #include "questions/client/highest_version.h"
@@ -233,6 +234,7 @@ uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credent
 
 std::unique_ptr<Control> ConnectToCluster(const std::string& config_file) {
   const pb::Config config = LoadClientConfig(config_file);
+  RenewInPlace(config);
   const Credentials credentials = LoadCredentials(config.tls());
   return ConnectToControllers(
       config, credentials,

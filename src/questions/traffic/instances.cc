@@ -66,11 +66,6 @@ class Finder {
     return program;
   }
 
-  static std::string NameOf(const pb::Catalog::Program& program) {
-    return program.container() + std::string(absl::StripSuffix(program.unit(), std::string(kServiceUnit))) +
-           program.command();
-  }
-
   bool IsOnHost(const Address& address) const {
     return address.IsLoopback() || known_.FindHost(address) == id_;
   }
@@ -147,7 +142,10 @@ class Finder {
   }
 
   void AddServer(const OwnerRecord& owner) {
-    Instance instance = {.name = NameOf(ProgramOf(owner)), .command = owner.command};
+    Instance instance = {.name = NameOf(ProgramOf(owner)),
+                         .command = owner.command,
+                         .unit = owner.unit,
+                         .container = owner.container};
     bool serves = false;
     bool listed = false;
     for (const Destination& socket : SocketsOf(owner)) {
@@ -173,7 +171,11 @@ class Finder {
     if (name.empty() || owner.command == kOwnCommand || std::ranges::any_of(known_.ServicesOn(id_), runs))
       return;
     if (programs_.insert(name).second)
-      instances_.push_back({.name = name, .command = owner.command, .program = program});
+      instances_.push_back({.name = name,
+                            .command = owner.command,
+                            .program = program,
+                            .unit = owner.unit,
+                            .container = owner.container});
   }
 
   // Exporters tell no owners, and an agent none of a server that never replies.
@@ -217,6 +219,11 @@ class Finder {
 };
 
 }  // namespace
+
+std::string NameOf(const pb::Catalog::Program& program) {
+  return program.container() + std::string(absl::StripSuffix(program.unit(), std::string(kServiceUnit))) +
+         program.command();
+}
 
 std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host,
                                     const std::set<Address>& routed) {

@@ -15,7 +15,12 @@ struct Instance {
   std::set<Destination> sockets;  // an address is all zero unless one is needed to tell it from another's
   bool shares_a_port = false;     // with another service on the host
   pb::Catalog::Program program;   // set if it has no sockets
+  std::string unit;               // as in OwnerRecord
+  std::string container;
 };
+
+// A service's name, from that of its unit, container or command.
+std::string NameOf(const pb::Catalog::Program& program);
 
 // Those that `known` lacks, no two with the same socket. `known` must have the host, with its addresses.
 // A container with a published port keeps its own address only if that is in `routed`.

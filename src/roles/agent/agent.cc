@@ -24,6 +24,7 @@
 #include "roles/agent/permit.h"
 #include "roles/agent/recorder.h"
 #include "roles/agent/spool.h"
+#include "roles/agent/surveyor.h"
 
 namespace ripplemap {
 namespace {
@@ -106,7 +107,11 @@ class Agent {
             {.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
              .source = record_flows_ ? Source::kAgent : Source::kInjector,
              .sensor = sensor_,
-             .sink = [this](std::string batch) { spool_.Send(std::move(batch)); },
+             .sink =
+                 [this](std::string batch) {
+                   surveyor_.Add(batch);
+                   spool_.Send(std::move(batch));
+                 },
              .caller = [this](uint32_t id) { return owners_.Caller(id); },
              .server = [this](const Destination& to) { return owners_.Server(to.address, to.port, to.udp); },
              .is_hosts = [this](const Address& address) { return owners_.IsHosts(address); },
@@ -327,6 +332,7 @@ class Agent {
   const bool record_flows_;
   const Sensor sensor_;
   Spool spool_;
+  Surveyor surveyor_{node_};
   Datapath datapath_;
   Programs& programs_;
   HoldWatchdog watchdog_;

@@ -35,11 +35,13 @@ void Survey::Add(std::span<const Batch> batches, const std::set<Address>& addres
     Note({.unit = found.unit, .container = found.container, .command = found.command}, found.sockets, now);
 
   for (Entry& entry : entries_) {
-    // An idle server is still listed with its ports. Which of the host's are published for it shows only in calls.
+    // An idle server is still listed with its ports. Which of the host's are published for it shows only in
+    // calls.
     for (const OwnerRecord& owner : seen.owners) {
       if (!IsSameProgram(owner, entry.owner)) continue;
       for (auto& [socket, times] : entry.sockets) {
-        if (!owner.container.empty() || std::ranges::count(owner.listeners, socket.port, &Destination::port) > 0)
+        if (!owner.container.empty() ||
+            std::ranges::count(owner.listeners, socket.port, &Destination::port) > 0)
           entry.seen.last = times.last = now;
       }
     }
@@ -49,15 +51,15 @@ void Survey::Add(std::span<const Batch> batches, const std::set<Address>& addres
     return entry.serves ? entry.sockets.empty() : now - entry.seen.last > kCallerLinger;
   });
   while (entries_.size() > kMostPrograms) {
-    entries_.erase(std::ranges::min_element(entries_, {}, [](const Entry& entry) {
-      return std::pair(entry.serves, entry.seen.last);
-    }));
+    entries_.erase(std::ranges::min_element(
+        entries_, {}, [](const Entry& entry) { return std::pair(entry.serves, entry.seen.last); }));
   }
 }
 
 void Survey::Note(const OwnerRecord& owner, const std::set<Destination>& sockets, Micros now) {
   const auto shares_a_socket = [&](const Entry& entry) {
-    return std::ranges::any_of(sockets, [&](const Destination& socket) { return entry.sockets.contains(socket); });
+    return std::ranges::any_of(sockets,
+                               [&](const Destination& socket) { return entry.sockets.contains(socket); });
   };
   // A moment in which a port's owner is unknown takes it from nobody.
   if (IsSameProgram(owner, {}) && std::ranges::any_of(entries_, [&](const Entry& entry) {
@@ -103,10 +105,12 @@ pb::Sighted Survey::Describe(const Entry& entry) const {
   if (entry.seen.last - entry.seen.first < kRipe) return program;
 
   // A unit in which several servers run side by side, as a supervisor's, names none of them.
-  const bool shares_unit = entry.owner.container.empty() && std::ranges::any_of(entries_, [&](const Entry& other) {
-    return &other != &entry && other.serves && other.owner.container.empty() && other.owner.unit == entry.owner.unit &&
-           (!entry.serves || (other.seen.first < entry.seen.last && entry.seen.first < other.seen.last));
-  });
+  const bool shares_unit =
+      entry.owner.container.empty() && std::ranges::any_of(entries_, [&](const Entry& other) {
+        return &other != &entry && other.serves && other.owner.container.empty() &&
+               other.owner.unit == entry.owner.unit &&
+               (!entry.serves || (other.seen.first < entry.seen.last && entry.seen.first < other.seen.last));
+      });
   const pb::Catalog::Program lasting = LastingNameOf(entry.owner);
   const std::string& command = entry.owner.command;
   if (!lasting.container().empty() || (!lasting.unit().empty() && !shares_unit)) {

@@ -10,12 +10,12 @@
 
 namespace ripplemap {
 
-// Finds a host's programs in its own records, as `catalog discover` does, and keeps those that last. Times are
-// steady. Not thread-safe.
+// Finds a host's programs in its own records, as `catalog discover` does, and keeps those that last. Times
+// are steady. Not thread-safe.
 class Survey {
  public:
-  // A program or a port is reported once it has been seen twice, this far apart. That leaves out one-off jobs,
-  // and the ports that a server opens for single transfers.
+  // A program or a port is reported once it has been seen twice, this far apart. That leaves out one-off
+  // jobs, and the ports that a server opens for single transfers.
   static constexpr Micros kRipe = 10 * kSecond;
   static constexpr Micros kEphemeralPortRipe = kMinute;
   // A port is gone this long after its program last had it. Only its calls show a program without ports.

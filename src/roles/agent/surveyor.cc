@@ -41,7 +41,8 @@ Surveyor::~Surveyor() = default;
 void Surveyor::Add(const std::string& batch) {
   if (!node_.check_ins.adopts()) return;
   const absl::MutexLock lock(&mutex_);
-  for (; bytes_ + batch.size() > kMostBytes && !batches_.empty(); batches_.pop_front()) bytes_ -= batches_.front().size();
+  for (; bytes_ + batch.size() > kMostBytes && !batches_.empty(); batches_.pop_front())
+    bytes_ -= batches_.front().size();
   bytes_ += batches_.emplace_back(batch).size();
 }
 
@@ -57,7 +58,8 @@ void Surveyor::Step() {
   for (const auto& [index, link] : links) {
     const bool is_outward = link.up && !link.to_container && !IsPrivateBridge(index, links);
     for (const Address& address : link.addresses) {
-      if (addresses.insert(address).second && is_outward && !address.IsLoopback() && addresses.size() <= kMostAddresses)
+      if (addresses.insert(address).second && is_outward && !address.IsLoopback() &&
+          addresses.size() <= kMostAddresses)
         report.add_addresses(address.ToString());
     }
   }

@@ -28,6 +28,13 @@ void LowerBudget(uint32_t ppm, pb::Workload& workload) {
   workload.set_budget_ppm(workload.has_budget_ppm() ? std::min(ppm, workload.budget_ppm()) : ppm);
 }
 
+bool SharesASocket(const pb::WorkloadInstance& instance, const pb::Sighted& program) {
+  return std::ranges::find_first_of(instance.addresses(), program.addresses()) !=
+             instance.addresses().end() ||
+         std::ranges::find_first_of(instance.host_ports(), program.ports(), MessageDifferencer::Equals) !=
+             instance.host_ports().end();
+}
+
 // Whether the operator's file has the program, or one of its sockets.
 bool IsListed(const ListedCatalog& listed, HostId host, const pb::Sighted& program) {
   for (const ServiceId service : listed.ServicesOn(host)) {
@@ -90,7 +97,6 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   }
   pb::SourceReport report;
   report.set_source(kAgentsSource);
-  report.set_whole(is_first_);
   report.set_vouched_until_us(now);
   for (auto& [name, host] : hosts_) {
     const bool silent = now - host.heard_at > kDoubtAfter;
@@ -113,7 +119,8 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   const bool has_place = !program.program().unit().empty() || !program.program().container().empty();
   // Any other caller may be somebody's shell command.
   const bool is_service = serves || has_place || (!rule.command().empty() && !program.command().empty());
-  if (!is_service || rule.ignore() || (host.key().empty() && !verdict) || IsListed(catalog_.listed(), id, program))
+  if (!is_service || rule.ignore() || (host.key().empty() && !verdict) ||
+      IsListed(catalog_.listed(), id, program))
     return std::nullopt;
 
   const std::string wanted = rule.name().empty() ? program.name() : rule.name();
@@ -155,8 +162,10 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
       wanted.erase(before->first);
       const pb::Workload& former = services_.at(before->second.wish.name()).told;
       if (placed)
-        (*placed->wish.mutable_labels())[kBudgetOf] += fmt::format("; {}; {}", former.name(), LabelOf(former, kBudgetOf));
+        (*placed->wish.mutable_labels())[kBudgetOf] +=
+            fmt::format("; {}; {}", former.name(), LabelOf(former, kBudgetOf));
     }
+    std::erase_if(wanted, [&](const auto& other) { return SharesASocket(other.second.instance, program); });
     if (placed) wanted[placed->instance.id()] = *placed;
   }
   SetInstances(host, std::move(wanted), report);
@@ -172,7 +181,8 @@ void Adopter::SetInstances(Host& host, std::map<std::string, Placed> wanted, pb:
   for (const auto& [id, placed] : host.placed) {
     services_[placed.wish.name()].wishes[id] = &placed.wish;
     changed_services_.insert(placed.wish.name());
-    if (is_first_ || !before.contains(id) || !MessageDifferencer::Equals(before.at(id).instance, placed.instance))
+    if (is_first_ || !before.contains(id) ||
+        !MessageDifferencer::Equals(before.at(id).instance, placed.instance))
       *report.add_instances() = placed.instance;
   }
 }
@@ -192,7 +202,9 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
     if (wish->has_budget_ppm()) LowerBudget(wish->budget_ppm(), workload);
     AddBudgetNames(*wish, budget_names);
   }
-  std::erase_if(budget_names, [&](const std::string& other) { return other == name || !policy_.budget_ppm().contains(other); });
+  std::erase_if(budget_names, [&](const std::string& other) {
+    return other == name || !policy_.budget_ppm().contains(other);
+  });
   for (const std::string& other : budget_names) LowerBudget(policy_.budget_ppm().at(other), workload);
   labels.erase(kBudgetOf);
   if (!budget_names.empty()) labels[kBudgetOf] = fmt::to_string(fmt::join(budget_names, "; "));
@@ -202,13 +214,15 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
     absl::ParseTime(absl::RFC3339_sec, LabelOf(workload, kGoneSince), &since, nullptr);
     labels[kGoneSince] = absl::FormatTime(absl::RFC3339_sec, since, absl::UTCTimeZone());
     const ServiceId id = catalog_.FindService(name);
-    if (now - absl::ToUnixMicros(since) > kRetireAfter || (id != kNoService && catalog_.service(id).source().empty())) {
+    if (now - absl::ToUnixMicros(since) > kRetireAfter ||
+        (id != kNoService && catalog_.service(id).source().empty())) {
       report.add_gone_workloads(name);
       services_.erase(name);
       return;
     }
   }
-  if (is_first_ || !MessageDifferencer::Equals(workload, service.told)) *report.add_workloads() = service.told = workload;
+  if (is_first_ || !MessageDifferencer::Equals(workload, service.told))
+    *report.add_workloads() = service.told = workload;
 }
 
 std::map<std::string, std::vector<std::string>> Adopter::AwardAddresses() const {
@@ -244,7 +258,7 @@ std::map<std::string, std::vector<std::string>> Adopter::AwardAddresses() const 
 
 void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
   std::map<std::string, std::vector<std::string>> awarded = AwardAddresses();
-  corrections_.clear();
+  silences_.clear();
   for (HostId id = 0; id < catalog_.host_count(); ++id) {
     const auto found = hosts_.find(catalog_.host(id).name());
     if (found == hosts_.end()) continue;
@@ -253,9 +267,11 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     if (entry.source() == kAgentsSource) {
       *entry.mutable_addresses() = {awarded[entry.name()].begin(), awarded[entry.name()].end()};
       if (host.report && !host.silent) entry.clear_silent_since_us();
-      if (entry.silent_since_us() == 0 && now - host.heard_at > kEndAfter) entry.set_silent_since_us(host.heard_at);
+      if (entry.silent_since_us() == 0 && now - host.heard_at > kEndAfter)
+        entry.set_silent_since_us(host.heard_at);
       entry.set_retired(entry.silent_since_us() != 0 && now - entry.silent_since_us() > kRetireAfter);
-      if (!MessageDifferencer::Equals(entry, catalog_.host(id))) corrections_[id] = entry;
+      if (entry.silent_since_us() != catalog_.host(id).silent_since_us())
+        silences_[entry.name()] = entry.silent_since_us();
     }
     if (entry.retired() || !MayAdoptOn(entry, catalog_.data())) {
       if (!std::exchange(host.told, "").empty()) report.add_gone_hosts(entry.name());
@@ -265,8 +281,10 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     node.set_name(entry.name());
     node.set_site(entry.site());
     *node.mutable_addresses() = entry.addresses();
-    if (host.silent && !host.placed.empty()) node.set_doubt("its agent no longer reaches the controllers' join port");
-    if (std::exchange(host.told, node.SerializeAsString()) != node.SerializeAsString()) *report.add_hosts() = node;
+    if (host.silent && !host.placed.empty())
+      node.set_doubt("its agent no longer reaches the controllers' join port");
+    if (std::exchange(host.told, node.SerializeAsString()) != node.SerializeAsString())
+      *report.add_hosts() = node;
   }
 }
 

@@ -34,8 +34,8 @@ class Adopter {
   // The first report is whole, and the others have what has changed.
   pb::SourceReport Step(const Catalog& catalog, const pb::Policy& policy, Micros now);
 
-  // The catalog's entries of hosts that should be otherwise, as of the last step.
-  const std::map<HostId, pb::Catalog::Host>& corrections() const { return corrections_; }
+  // By host, each `silent_since_us` that the catalog should have and doesn't, as of the last step.
+  const std::map<std::string, Micros>& silences() const { return silences_; }
 
  private:
   // An instance, and what it asks of its service.
@@ -68,7 +68,7 @@ class Adopter {
   pb::Policy policy_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, Service> services_;
-  std::map<HostId, pb::Catalog::Host> corrections_;
+  std::map<std::string, Micros> silences_;
   std::set<std::string> changed_hosts_;
   std::set<std::string> changed_services_;
   bool hosts_are_due_ = true;

@@ -8,6 +8,7 @@
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
 #include "plumbing/pki/revocations.h"
+#include "roles/controller/members/adopter.h"
 
 namespace ripplemap::controller {
 namespace {

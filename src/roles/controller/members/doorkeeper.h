@@ -15,14 +15,6 @@
 
 namespace ripplemap::controller {
 
-// Of the hosts that have joined, and of the services that are adopted.
-inline constexpr const char* kAgentsSource = "agents";
-
-// A host with a key from `init` is surveyed only if the catalog has rules.
-inline bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog) {
-  return !host.key().empty() || (host.source().empty() && !catalog.adopt().empty());
-}
-
 struct VouchedHost {
   std::string name;
   std::string site;

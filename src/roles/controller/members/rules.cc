@@ -14,7 +14,9 @@ namespace ripplemap::controller {
 namespace {
 using Rule = AdoptionRules::Rule;
 
-std::string ShortName(const std::string& host) { return absl::AsciiStrToLower(host.substr(0, host.find('.'))); }
+std::string ShortName(const std::string& host) {
+  return absl::AsciiStrToLower(host.substr(0, host.find('.')));
+}
 
 std::string HostKey(const std::string& host) { return "host " + ShortName(host); }
 std::string UnitKey(const std::string& unit) {
@@ -23,7 +25,9 @@ std::string UnitKey(const std::string& unit) {
 std::string PortKey(uint32_t port) { return absl::StrCat("port ", port); }
 
 std::string KeyOf(const Rule& rule) {
-  const auto is_exact = [](const std::string& text) { return !text.empty() && text.find('*') == std::string::npos; };
+  const auto is_exact = [](const std::string& text) {
+    return !text.empty() && text.find('*') == std::string::npos;
+  };
   if (is_exact(rule.host())) return HostKey(rule.host());
   if (is_exact(rule.unit())) return UnitKey(rule.unit());
   return rule.port() != 0 ? PortKey(rule.port()) : "";
@@ -49,13 +53,15 @@ bool Fits(const Rule& rule, const std::string& host, const pb::Sighted& program)
   names[2].set_command(rule.command());
   return (rule.host().empty() || FitsHost(rule.host(), host)) &&
          (rule.port() == 0 || PortsOf(program).contains(rule.port())) &&
-         std::ranges::all_of(names, [&](const auto& name) { return name.ByteSizeLong() == 0 || Names(name, program); });
+         std::ranges::all_of(
+             names, [&](const auto& name) { return name.ByteSizeLong() == 0 || Names(name, program); });
 }
 
 }  // namespace
 
 bool Names(const pb::Catalog::Program& listed, const pb::Sighted& program) {
-  return IsProgram(listed, {.unit = program.unit(), .container = program.container(), .command = program.command()});
+  return IsProgram(listed,
+                   {.unit = program.unit(), .container = program.container(), .command = program.command()});
 }
 
 AdoptionRules::AdoptionRules(const pb::Catalog& catalog) : catalog_(catalog) {

@@ -3,6 +3,7 @@
 #include <list>
 #include <mutex>
 
+#include "engine/catalog/lease_index.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
 #include "plumbing/tasks/repeater.h"
@@ -14,6 +15,10 @@ namespace {
 
 constexpr Micros kPause = 500 * kMillisecond;
 constexpr Micros kTimeout = 10 * kSecond;
+
+bool HasHadAgentsSource(const Catalog& catalog) {
+  return catalog.leases() && catalog.leases()->sources.contains(kAgentsSource);
+}
 
 void NoteSilences(const std::map<std::string, Micros>& silences, pb::Catalog& catalog) {
   for (pb::Catalog::Host& host : *catalog.mutable_hosts()) {
@@ -32,15 +37,16 @@ LeaseSource AgentsSource(std::map<std::string, std::shared_ptr<WatchedChannel>> 
     // Whatever can wait has a thread, since detectors wait for this one.
     std::list<Repeater> helpers;
     for (const auto& controller : controllers) {
-      helpers.emplace_back(kSecond, [&, link = controller.second, cursor = pb::HostNews::Cursor()](
-                                        const std::stop_token& end) mutable {
+      helpers.emplace_back(kSecond, [&, link = controller.second,
+                                     cursor = pb::HostNews::Cursor()](const std::stop_token& end) mutable {
         const auto context = Within(kTimeout);
         const std::stop_callback cancel(end, [&] { context->TryCancel(); });
         pb::HostNews news;
         if (!pb::Membership::Stub(link->channel()).GetHostNews(context.get(), cursor, &news).ok()) return;
         cursor = news.cursor();
         const std::scoped_lock lock(mutex);
-        for (const auto& host : news.hosts()) adopter.Hear(host.name(), host.report(), sink.Now() - host.age_us());
+        for (const auto& host : news.hosts())
+          adopter.Hear(host.name(), host.report(), sink.Now() - host.age_us());
       });
     }
     helpers.emplace_back(kMinute, [&](const std::stop_token&) {
@@ -58,7 +64,8 @@ LeaseSource AgentsSource(std::map<std::string, std::shared_ptr<WatchedChannel>> 
       const pb::Policy budgets = policy();
       const std::scoped_lock lock(mutex);
       pb::SourceReport report = adopter.Step(*sink.catalog(), budgets, sink.Now());
-      if (!has_spoken && report.hosts().empty() && report.workloads().empty() && !HasHadAgentsSource(*sink.catalog()))
+      if (!has_spoken && report.hosts().empty() && report.workloads().empty() &&
+          !HasHadAgentsSource(*sink.catalog()))
         continue;
       report.set_whole(!std::exchange(has_spoken, true));
       sink.Report(std::move(report));

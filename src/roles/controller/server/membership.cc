@@ -7,6 +7,7 @@
 #include "plumbing/node/keyring.h"
 #include "plumbing/pki/revocations.h"
 #include "proto/membership.grpc.pb.h"
+#include "roles/controller/members/adopter.h"
 #include "roles/controller/server/serve.h"
 
 namespace ripplemap::controller {

@@ -13,6 +13,7 @@
 #include "questions/api/server.h"
 #include "roles/controller/archive/remote_replica.h"
 #include "roles/controller/archive/watched_disk.h"
+#include "roles/controller/members/source.h"
 #include "roles/controller/server/membership.h"
 #include "roles/controller/server/services.h"
 #include "roles/controller/server/watched_clusters.h"
@@ -89,7 +90,14 @@ void Run(const Node& node) {
   }
   parts.certificates = [&] { return node.keyring.expiries(); };
   std::ranges::move(KubernetesSources(config), std::back_inserter(parts.leader.sources));
+  std::atomic<SettingsEditor*> editor = nullptr;  // it may lead before its constructor has returned
+  parts.leader.sources.push_back(AgentsSource(
+      parts.peers, [&] { return NewestSettings(replica->Describe()).settings().policy(); },
+      [&](const auto& edit) {
+        if (editor != nullptr) editor.load()->Amend(edit);
+      }));
   Controller controller(std::move(parts));
+  editor = &controller.editor();
   const ControllerServices services(controller, *replica);
   Membership membership({.node = node,
                          .controller = controller,

@@ -1,0 +1,81 @@
+#include "roles/agent/survey.h"
+
+#include <gmock/gmock.h>
+
+namespace ripplemap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const Address kOwn = Address::FromV4(0x0a000001);
+const Address kFar = Address::FromV4(0x0a000002);
+
+OwnerRecord Server(const std::string& unit, const std::string& command, uint16_t port) {
+  return {.unit = unit, .command = command, .listeners = {{.port = port}}};
+}
+
+class Surveying : public testing::Test {
+ protected:
+  // If they are busy, each server is called in each span, and each of the others calls.
+  std::vector<std::string> Watch(Micros time, const std::vector<OwnerRecord>& owners, bool busy = true) {
+    Batch batch;
+    batch.header.piece.host = "h";
+    batch.owners = owners;
+    for (uint32_t i = 0; busy && i < owners.size(); ++i) {
+      if (owners[i].listeners.empty())
+        batch.channels.push_back({.client = kOwn, .server = kFar, .server_port = 1, .owner = i + 1});
+      for (const ListenerRecord& listener : owners[i].listeners)
+        batch.channels.push_back(
+            {.client = kFar, .server = kOwn, .server_port = listener.port, .inbound = true});
+    }
+    for (const Micros end = now_ + time; now_ < end; now_ += kSpanLength)
+      survey_.Add({&batch, 1}, {kOwn}, now_);
+    std::vector<std::string> lines;
+    for (const pb::Sighted& program : survey_.Programs()) {
+      lines.push_back(program.name());
+      for (const pb::WorkloadPort& port : program.ports()) lines.back() += " " + std::to_string(port.port());
+    }
+    return lines;
+  }
+
+  Survey survey_{"h"};
+  Micros now_ = 0;
+};
+
+TEST_F(Surveying, AServerStaysWhileItIsIdleAndGoesAfterItEnds) {
+  const OwnerRecord web = Server("web.service", "nginx", 80);
+  EXPECT_THAT(Watch(10 * kSecond, {web}), IsEmpty());
+  EXPECT_THAT(Watch(5 * kSecond, {web}), ElementsAre("web 80"));
+  EXPECT_THAT(Watch(kHour, {web}, /*busy=*/false), ElementsAre("web 80"));
+  EXPECT_THAT(Watch(2 * kMinute, {}), IsEmpty());
+}
+
+TEST_F(Surveying, ASupervisorsServersStayApart) {
+  EXPECT_THAT(Watch(kMinute, {Server("pm.service", "python3", 81),
+                              Server("pm.service", "python3", 82),
+                              Server("pm.service", "redis", 83),
+                              {.unit = "pm.service", .command = "curl"}}),
+              ElementsAre("curl", "h-81 81", "h-82 82", "redis-83 83"));
+  for (const pb::Sighted& program : survey_.Programs()) EXPECT_FALSE(program.has_program());
+}
+
+TEST_F(Surveying, AUnitKeepsItsNameOnANewPortAndLosesAPortToAnother) {
+  Watch(kMinute, {Server("shop.service", "java", 80)});
+  EXPECT_THAT(Watch(15 * kSecond, {Server("shop.service", "node", 81), Server("new.service", "java", 80)}),
+              ElementsAre("new 80", "shop 81"));
+}
+
+TEST_F(Surveying, OneOffJobsAndPortsOfSingleTransfersAreLeftOut) {
+  OwnerRecord ftp = Server("ftp.service", "vsftpd", 21);
+  ftp.listeners.emplace_back();
+  for (uint16_t port = 40'000; port < 40'020; ++port) {
+    ftp.listeners.back().port = port;
+    Watch(10 * kSecond, {ftp, {.unit = "run-" + std::to_string(port) + ".service", .command = "curl"}});
+  }
+  EXPECT_THAT(Watch(30 * kSecond, {ftp, {.unit = "mailer.service", .command = "ruby"}}),
+              ElementsAre("ftp 21", "mailer"));
+}
+
+}  // namespace
+}  // namespace ripplemap
