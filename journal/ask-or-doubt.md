@@ -39,7 +39,8 @@ A flow that is being dropped costs two more events for each datagram. We did not
 ## Doubts that are short
 
 The agent left out any doubted flow of under 2 s, and counted its datagrams as lost. That keeps a new agent from listing its first replies as calls. With the new doubts, each TFTP transfer would have spoiled its span.
-So a flow that is in doubt by how it began is listed however short it is.
+So a flow that is in doubt by how it began is listed however short it is. On a real cluster, each of two such transfers gave two entries in doubt, beside the confirmed call to port 69.
+A busy TFTP server therefore fills its own limits with them.
 
 ## Exporters
 

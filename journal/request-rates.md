@@ -74,6 +74,8 @@ The same two simulated hours, on one mesh file:
 | a version for each moved rate | 544 |
 | now | 104 |
 
+Eight hours gave 172, so a map that has settled gets about 11 an hour. On real processes, one client went from 20 to 26 requests a second. The current rate read 26 after about 85 s, with no new version for it.
+
 A second cause went in the same change, and we did not measure it apart: a quiet service asked for a version whenever it went 3 minutes without a trial, though the map says nothing of that.
 
 **Cost.** A shard writes all its moved rates each time, not only the newest. An API server keeps one more indexed map. Neither was measured at 40,000 services.

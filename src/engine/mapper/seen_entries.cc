@@ -40,7 +40,7 @@ const char* RemedyFor(const Seen& seen, Sensor sensor) {
   const FlowKey& key = seen.key;
   if (key.service == kNoService && key.socket.port == 0 && key.path.empty())
     return "This caller has too many servers to list each. `ripplemap flows query` shows them.";
-  if (key.service == kNoService) return "Add the server to the catalog.";
+  if (key.service == kNoService && seen.doubt != Doubt::kDirection) return "Add the server to the catalog.";
   if (seen.doubt != Doubt::kConfirmed) return RemedyFor(seen.doubt);
   if (seen.host == kNoHost) return "Add the client to the catalog.";
   if (key.side != Side::kCalls)
