@@ -28,15 +28,16 @@ class WorkloadsTest(unittest.TestCase):
         }
         self.assertEqual(dict(zip(expected, strangers(*expected), strict=True)), expected)
 
-
-class LongOptionsTest(unittest.TestCase):
-    def setUp(self) -> None:
-        # Played here, so that a broken scene is an error and not the expected failure.
-        self.found = strangers((f"{LONG_OPTIONS} shop.py", f"{LONG_OPTIONS} billing.py"))
-
-    @unittest.expectedFailure
     def test_scripts_that_both_come_after_long_options_are_told_apart(self) -> None:
-        self.assertEqual(self.found, [True])
+        many = " ".join([LONG_OPTIONS] * 10)
+        path = "-X " + ":".join(f"key=/opt/libraries/library-{number}.jar" for number in range(1000))
+        expected = {
+            (f"{LONG_OPTIONS} shop.py", f"{LONG_OPTIONS} billing.py"): True,
+            (f"{many} shop.py", f"{many} billing.py"): True,
+            (f"{path} shop.py {many}", f"{path} billing.py {many}"): True,
+            ("shop.py", f"{many} {path} shop.py"): False,
+        }
+        self.assertEqual(strangers(*expected), list(expected.values()))
 
 
 if __name__ == "__main__":

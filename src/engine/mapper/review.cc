@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "engine/catalog/budgets.h"
-#include "engine/catalog/pods.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/stats/bets.h"
@@ -37,7 +36,12 @@ class Review {
     const std::span<const HostId> hosts = sources_.catalog.HostsOf(from);
     const bool leased = sources_.catalog.service(from).leased();
     sighting.complete = !leased || !hosts.empty();  // a job is silent between its runs
-    for (const HostId id : HostsLately(sources_.catalog, from)) {
+    absl::btree_set<HostId> recorders(hosts.begin(), hosts.end());
+    for (const HostId id :
+         leased ? sources_.inventory.HostsIn(SectionOfService(from)) : std::vector<HostId>()) {
+      if (!sources_.catalog.host(id).retired()) recorders.insert(id);
+    }
+    for (const HostId id : recorders) {
       const HostTraffic& host = sources_.inventory.host(id);
       const bool left = leased && !std::ranges::binary_search(hosts, id);
       sighting.complete &= left || HasDayOfRecords(from, id);

@@ -23,10 +23,12 @@ class Lister {
     const HostId host = HeirOfHost(catalog_, recorder);
     const HostTraffic& traffic = inventory_.host(recorder);
     const ServiceId service = section == SectionOfService(IdOf(section)) ? IdOf(section) : kNoService;
-    if (host != kNoHost && HasRecords(recorder)) {
+    // A pod's calls are its workload's, whatever becomes of its node.
+    const HostId client = host == kNoHost && RunsInPods(catalog_, service) ? recorder : host;
+    if (client != kNoHost && HasRecords(recorder)) {
       for (const auto& [key, flow] : traffic.flows()) {
         if (key.side != Side::kCalls) break;
-        if (key.caller() == service) AddCalls(recorder, host, key, flow);
+        if (key.caller() == service) AddCalls(recorder, client, key, flow);
       }
     }
     std::set<Destination> answering;

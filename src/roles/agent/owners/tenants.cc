@@ -13,7 +13,8 @@
 namespace ripplemap {
 namespace {
 
-constexpr int kTenantsFormat = 1;
+constexpr int kTenantsFormat = 2;
+constexpr int kFormatWithCutLines = 1;
 constexpr size_t kMostTenants = 16;  // of one socket. The catalog's pattern may fit any number
 // An operator may apply the catalog ahead of the deployment that it describes.
 constexpr Micros kTimeToLeave = kHour;
@@ -38,7 +39,8 @@ Tenants::Tenants(std::filesystem::path file) : file_(std::move(file)) {
 
 void Tenants::Load() {
   const auto saved = nlohmann::json::parse(ReadFile(file_));
-  if (saved.at("format") != kTenantsFormat) throw Error("it is in another format");
+  const bool lines_were_cut = saved.at("format") == kFormatWithCutLines;
+  if (saved.at("format") != kTenantsFormat && !lines_were_cut) throw Error("it is in another format");
   for (const auto& entry : saved.at("sockets")) {
     Socket socket = {.service = entry.at("service"),
                      .listed = {ReadAddress(entry.at("address")), entry.at("port"), entry.at("udp")},
@@ -47,6 +49,9 @@ void Tenants::Load() {
                      .exact = entry.at("exact")};
     for (const auto& tenant : entry.at("tenants"))
       socket.tenants.push_back({tenant.at("place"), tenant.at("program")});
+    // Its script may be known now, which would make it a stranger at its own socket.
+    if (lines_were_cut)
+      std::erase_if(socket.tenants, [](const Workload& tenant) { return tenant.program.ends_with('?'); });
     sockets_.emplace(socket.service, std::move(socket));
   }
 }

@@ -2,6 +2,7 @@
 // roles/agent/owners/ makes owners of them.
 #pragma once
 
+#include "roles/agent/kernel/bpf/owner_arguments.h"
 #include "roles/agent/kernel/bpf/roles.h"
 
 enum { kResightingSeconds = 5 };
@@ -117,11 +118,10 @@ RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender, uint32_t owner,
   NameCgroups(BPF_CORE_READ(process, cgroups, dfl_cgrp), sighting->cgroups);
   NameCgroups(MemoryCgroupOf(process), sighting->memory_cgroups);
   BPF_CORE_READ_STR_INTO(&sighting->hostname, process, nsproxy, uts_ns, name.nodename);
-  const uint64_t arguments = BPF_CORE_READ(process, mm, arg_start);
-  uint64_t bytes = BPF_CORE_READ(process, mm, arg_end) - arguments;
-  if (bytes > kArgumentBytes) bytes = kArgumentBytes;
+  const struct ArgumentReader* reader = GetArgumentReader();
   sighting->argument_bytes =
-      bpf_probe_read_user(sighting->arguments, bytes, (void*)arguments) == 0 ? bytes : 0;
+      AbridgeArguments(BPF_CORE_READ(process, mm, arg_start), BPF_CORE_READ(process, mm, arg_end));
+  if (reader) bpf_probe_read_kernel(sighting->arguments, kArgumentBytes, reader->kept);
   const bool yes = true;
   if (sender->in_container) bpf_map_update_elem(&container_networks, &sender->network, &yes, BPF_ANY);
   bpf_ringbuf_submit(sighting, BPF_RB_NO_WAKEUP);

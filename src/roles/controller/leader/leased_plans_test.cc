@@ -1,0 +1,58 @@
+#include <gmock/gmock.h>
+
+#include "engine/catalog/lease_book.h"
+#include "engine/catalog/test_leases.h"
+#include "plumbing/base/packed_addresses.h"
+#include "questions/source/packing.h"
+#include "roles/controller/leader/plan_board.h"
+#include "roles/controller/leader/plan_merger.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+
+class LeasedPlans : public testing::Test {
+ protected:
+  LeasedPlans() {
+    book_.Apply(PodCatalog().leases());
+    merger_.SetCatalog(*book_.catalog());
+    board_.Post(1, book_.catalog(), merger_.TakePlans());
+    board_.Vouch({}, clock_.Steady());
+    board_.MakePush("");
+  }
+
+  pb::PlanRenewal After(const std::string& leases) {
+    const std::shared_ptr<const Catalog> before = book_.catalog();
+    book_.Apply(FromText<pb::Leases>(R"(sources { name: "k" })" + leases));
+    merger_.FollowLeases(*book_.catalog(), CompareLeases(*before, *book_.catalog()).hosts);
+    board_.Post(1, book_.catalog(), merger_.TakePlans());
+    return board_.MakeRenewal("").value_or(pb::PlanRenewal());
+  }
+
+  ManualClock clock_{kHour};
+  LeaseBook book_{Catalog(PodCatalog())};
+  PlanMerger merger_{1};
+  PlanBoard board_{clock_};
+};
+
+TEST_F(LeasedPlans, ANewPodResendsOnlyItsHostsPlan) {
+  const pb::PlanRenewal renewal =
+      After(R"(instances { id: "w3" pod_uid: "w3" source: "k" workload: "web" host: "n1" })");
+  ASSERT_EQ(renewal.changed_size(), 1);
+  EXPECT_EQ(ParseMessage<pb::HostPlan>(renewal.changed().at("n1")).instances(0).leases_size(), 3);
+}
+
+TEST_F(LeasedPlans, AnExemptPodIsSparedEverywhereAndItsNeighboursAreNot) {
+  const pb::PlanRenewal renewal =
+      After(R"(workloads { name: "orders" source: "k" kubernetes {} budget_ppm: 0 }
+      instances { id: "o2" pod_uid: "o2" source: "k" workload: "orders" host: "n1" addresses: "10.244.1.9" })");
+  ASSERT_EQ(renewal.changed_size(), 3);
+  const auto plan = ParseMessage<pb::HostPlan>(renewal.changed().at("n1"));
+  EXPECT_EQ(plan.instances(0).budget_ppm(), kFullBudgetPpm);
+  EXPECT_EQ(plan.instances(1).budget_ppm(), 0U);
+  EXPECT_THAT(UnpackAddresses(plan.spared_clients()),
+              testing::ElementsAre(Address::Parse("10.0.0.1"), Address::Parse("10.244.1.9")));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller
