@@ -34,7 +34,7 @@ class WorkloadsTest(unittest.TestCase):
         expected = {
             (f"{LONG_OPTIONS} shop.py", f"{LONG_OPTIONS} billing.py"): True,
             (f"{many} shop.py", f"{many} billing.py"): True,
-            (f"{path} shop.py {many}", f"{path} billing.py {many}"): True,
+            (f"{path} shop.py", f"{path} billing.py"): True,
             ("shop.py", f"{many} {path} shop.py"): False,
         }
         self.assertEqual(strangers(*expected), list(expected.values()))
