@@ -100,6 +100,7 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
   }
   TakeAddressesFromSources(merged);
   *merged.mutable_adopt() = wanted.adopt();
+  const ListedCatalog throws_if_a_sources_host_has_gone(merged);
   if (current.version() > 0 && google::protobuf::util::MessageDifferencer::Equals(merged, current))
     return merged;
   return NextVersion(current, std::move(merged));

@@ -18,7 +18,7 @@ template <typename Entries>
 absl::flat_hash_set<std::string> NamesOf(const Entries& entries, bool retired) {
   absl::flat_hash_set<std::string> names;
   for (const auto& entry : entries) {
-    if (entry.retired() == retired) names.insert(entry.name());
+    if (entry.retired() == retired && entry.source().empty()) names.insert(entry.name());
   }
   return names;
 }
@@ -50,7 +50,9 @@ void JoinEntries(const Entries& earlier, const Entries& later, Entries& entries,
     const auto taken = NamesOf(entries, /*retired=*/false);
     Entries offered;
     for (const auto& entry : from) {
-      if (entry.retired() || taken.contains(entry.name()) || except.contains(entry.name())) continue;
+      if (entry.retired() || !entry.source().empty() || taken.contains(entry.name()) ||
+          except.contains(entry.name()))
+        continue;
       wanted.insert(entry.name());
       *offered.Add() = entry;
     }
@@ -61,6 +63,19 @@ void JoinEntries(const Entries& earlier, const Entries& later, Entries& entries,
   offer(later, {});
   for (const auto& entry : entries) wanted.erase(entry.name());
   joined.left_out.insert(joined.left_out.end(), wanted.begin(), wanted.end());
+}
+
+// A source tells of its services again, but a host that has joined since is known only to the catalog.
+void AddSourcesHosts(const pb::Catalog& saved, const pb::Catalog& present, pb::Catalog& catalog) {
+  absl::flat_hash_set<std::string> known;
+  for (const pb::Catalog::Host& host : catalog.hosts()) known.insert(host.name());
+  google::protobuf::RepeatedPtrField<pb::Catalog::Host> offered;
+  for (const pb::Catalog::Host& host : present.hosts()) {
+    if (!host.source().empty() && !known.contains(host.name())) *offered.Add() = host;
+  }
+  if (offered.empty()) return;
+  AddThoseThatFit(offered, *catalog.mutable_hosts(), catalog);
+  catalog = NextVersion(saved, std::move(catalog));
 }
 
 // Drops the entries that a new cluster only began with, where the saved ones differ. One that both have
@@ -101,9 +116,11 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
     DropLeftovers(first->hosts(), saved.hosts(), *later.mutable_hosts(), joined);
     DropLeftovers(first->services(), saved.services(), *later.mutable_services(), joined);
   }
+  *joined.catalog.mutable_adopt() = (later.adopt().empty() ? earlier : later).adopt();
   JoinEntries(earlier.hosts(), later.hosts(), *joined.catalog.mutable_hosts(), joined);
   JoinEntries(earlier.services(), later.services(), *joined.catalog.mutable_services(), joined);
   joined.catalog = MergeCatalog(saved, joined.catalog);
+  AddSourcesHosts(saved, present, joined.catalog);
   if (later.has_applied()) *joined.catalog.mutable_applied() = later.applied();
   if (present.recovered() > saved.recovered()) *joined.catalog.mutable_recovered() = present.recovered();
   return joined;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/catalog/test_leases.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/testing/fakes.h"
 
@@ -23,6 +24,20 @@ std::vector<std::string> Services(const pb::Catalog& catalog) {
     if (!service.retired()) names.push_back(service.name());
   }
   return names;
+}
+
+TEST(JoinCatalogs, WhatANewClustersSourcesGaveUndoesNoneOfTheBackupsFile) {
+  pb::Catalog file = SmallCatalog(2);
+  file.add_adopt()->set_unit("shop");
+  const auto present = FromText<pb::Catalog>(R"(version: 2 applied { seconds: 2 }
+      hosts { name: "h0" source: "agents" } hosts { name: "new" source: "agents" key: "k" }
+      services { name: "s1" source: "agents" leased: true })");
+  const Catalog joined(JoinCatalogs(Applied(file, 1), present).catalog);
+  EXPECT_THAT(joined.HostsOf(0), ElementsAre(0));
+  EXPECT_THAT(joined.HostsOf(1), ElementsAre(1));
+  ASSERT_EQ(joined.FindHost("new"), 2U);
+  EXPECT_EQ(joined.host(2).key(), "k");
+  EXPECT_EQ(joined.data().adopt_size(), 1);
 }
 
 TEST(JoinCatalogs, AClashCostsOnlyTheEarlierEntry) {

@@ -32,7 +32,11 @@ class Controllers : public testing::Test {
                                  {},
                                  [] {
                                    return Founding{SmallCatalog(2), 1e-4};
-                                 }}}),
+                                 },
+                                 {},
+                                 0,
+                                 {},
+                                 test.sources_}}),
           services(controller, *replica),
           server("127.0.0.1:0", test.authority_.Issue({Role::kController, test.machines_.members[i].name}),
                  services.All()) {}
@@ -191,6 +195,7 @@ class Controllers : public testing::Test {
   FakeEtcd etcd_;
   Registry registry_{etcd_};
   pb::Config config_;
+  std::vector<LeaseSource> sources_;  // from the next start
   std::array<std::unique_ptr<Running>, 3> running_;
 };
 
