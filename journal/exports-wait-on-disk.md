@@ -71,3 +71,17 @@ We are at half of nfcapd, and the target is twice. At a million records a second
 ## Deleted
 
 The limit of 67 million waiting records and its cause `too many records`; the outbox's bound and `export_dropped_batches_total`; the file for each span with its adoption of late pieces' files; the news that each open piece kept of what it had logged; the rule that a gap voids templates.
+
+## The stall
+
+We traced the placing thread's writes with 1,500 exporters at about 3.7 million records a second, on busy cores. The slowest took 0.12 s, and the collector had 330 MiB at the end, yet 4% of the records were lost, all at the socket.
+So in that run it was not the disk: the receiving thread didn't come back within the 35 ms or so that the socket held. We didn't trace why, and the earlier stall of seconds did not recur.
+
+No thread can promise that on a shared machine, so the kernel now holds more. It deals the port's datagrams at random to 32 sockets, and its stamps restore their order.
+Its default, a socket for each sender, needs no sorting but does nothing for one router. A forced buffer or a real-time priority would need privileges that collectors don't have.
+
+| a million records a second, one run each | one socket | 32 sockets |
+| --- | --- | --- |
+| A router for 20 s, with the collector stopped three times for 0.7 s | 9.0% lost, and no span complete | None lost, and all complete |
+| 1,500 exporters for 60 s, both runs at once on four cores | None lost, in 33.4 CPU seconds | None lost, in 35.2 |
+| 1,500 exporters for 300 s, beside both runs of the first row | Not run | None lost. 0.07% of the spans were incomplete, and we didn't find out why |

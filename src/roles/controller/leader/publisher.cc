@@ -176,6 +176,8 @@ void Publisher::Publish(Edition edition) {
     draft.head.mutable_map()->mutable_leases()->Assign(edition.leases.begin(), edition.leases.end());
     std::ranges::move(edition.lease_blobs, std::back_inserter(draft.blobs));
   }
+  if (head().map().has_unread_since() && !edition.caught_up)
+    *draft.head.mutable_map()->mutable_unread_since() = head().map().unread_since();
   if (edition.changes && head().has_map() && head().shards_size() != draft.head.shards_size()) {
     // Shards of a new split have no earlier parts to compare theirs with.
     pb::StoredMap parts = draft.head.map();

@@ -204,6 +204,42 @@ class Sharding : public testing::Test {
   uint32_t calls_ = 0;
 };
 
+TEST_F(Sharding, ARestoredMapIsMarkedUntilEveryHostsPastIsReadAgainAndSaved) {
+  const auto end_past = [&](HostId host) {
+    pb::HostReport report;
+    report.set_host(host);
+    pb::SyncRequest request;
+    request.set_term(head().term());
+    request.set_clock_us(clock_.Now());
+    pb::DividedReport& late = *request.add_late_reports() = detector::DivideReport(report, 3);
+    late.set_late(true);
+    late.set_ends_past(true);
+    rounds_->dispatcher().Sync("d1", request);
+  };
+  const auto pass_two_checkpoints = [&] {
+    const Micros until = clock_.Steady() + 2 * ShardDriver::kCheckpointPeriod;
+    return ComesTo([&] { return clock_.Steady() > until; });
+  };
+  for (const HostId host : all_) end_past(host);
+  ASSERT_TRUE(pass_two_checkpoints());
+  rounds_.reset();
+  pb::Head restored = head();
+  restored.set_term(restored.term() + 1);
+  restored.mutable_map()->mutable_unread_since()->set_seconds(1);
+  ASSERT_TRUE(registry_.Install(registry_.Read(), Registered<pb::Head>::Of(restored)));
+
+  Elect(3);
+  for (HostId host = 1; host < kHosts; ++host) end_past(host);
+  Report(all_);
+  ASSERT_TRUE(pass_two_checkpoints());
+  ASSERT_GT(head().version(), restored.version());
+  EXPECT_TRUE(ReadNewestMap(archive_, head()).has_unread_since());
+  end_past(0);
+  Step();
+  EXPECT_TRUE(head().map().has_unread_since());
+  EXPECT_TRUE(ComesTo([&] { return !head().map().has_unread_since(); }));
+}
+
 TEST_F(Sharding, NoCheckpointBeginsWhileAnotherShardIsStillAtItsRound) {
   ASSERT_TRUE(ComesTo([&] { return link(0).checkpoints > 0 && ShardsKeepUp(); }));
   link(1).holds_rounds = true;

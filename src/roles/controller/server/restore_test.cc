@@ -253,6 +253,19 @@ TEST_F(Recovery, AnExemptionThatWasLiftedAfterARenameStaysLifted) {
   EXPECT_EQ(BudgetOf(Stored().settings().policy(), "ledger"), kFullBudgetPpm);
 }
 
+TEST_F(Recovery, ARestoredMapSaysFromWhenItMayLackCalls) {
+  const google::protobuf::Timestamp saved = registry_.Read().head.value.written();
+  for (int restores = 0; restores < 2; ++restores) {
+    MemoryDisk folder;
+    BackUp(folder);
+    Found();
+    Restore(folder);
+    Publish({"b"});
+    Archive archive(machines_.members, nullptr);
+    EXPECT_EQ(ReadNewestMap(archive, registry_.Read().head.value).unread_since().seconds(), saved.seconds());
+  }
+}
+
 TEST_F(Recovery, ALostReleaseDoesNotLetABackupReplaceALiveMap) {
   BackUp(backup_);
   Publish({"b", "c"});
