@@ -10,3 +10,5 @@ State: fixed
 A fixed wait would be wrong after a long outage. Refusing to write rules would block them for as long as any site is down.
 
 **Tests.** `Recovery.ARestoredMapSaysFromWhenItMayLackCalls`, `Sharding.ARestoredMapIsMarkedUntil...` and `PerimeterTest.AMapThatWasJustRestored...`. `start-afresh` sets no mark.
+
+On real processes, a client that first called after the backup was missing for 15 s after the restore. The warning stood throughout, and went once the client was listed.
