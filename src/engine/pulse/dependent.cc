@@ -7,67 +7,160 @@ namespace ripplemap {
 namespace {
 
 // Strengths of a lead.
-constexpr double kOpenAt = 2;
-constexpr double kCloseAt = 1;
-constexpr size_t kMostOpenTests = 32;
+const double kOpenAt = K("open", 2);
+const double kCloseAt = K("close", 0.5);
+constexpr size_t kMostOpenTests = 128;
 constexpr double kLostAt = -4;  // of the statistic
 constexpr double kPromisingAt = 5;
 constexpr Micros kScreenHalfLife = 12 * kHour;
-constexpr float kLateMemory = 0.8;       // for each slot
-constexpr float kFadeOfLargest = 0.998;  // for each span
+// A study goes on measuring the gain after its proof, and is stored again when the interval is this much
+// narrower.
+constexpr double kNarrower = 0.8;
 
 }  // namespace
 
+void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
+  std::map<ServiceId, Pair> pairs;
+  for (const auto& [service, via, steps] : candidates) {
+    if (service == id_) continue;
+    Pair& pair = pairs[service];
+    pair.routes.try_emplace(via);
+    pair.routes.try_emplace(kNoService);
+    pair.through_outsider |= via == kNoService;
+  }
+  for (auto& [service, old] : pairs_) {
+    if (!old.study && !pairs.contains(service)) continue;
+    Pair& pair = pairs[service];
+    pair.study = std::move(old.study);
+    for (auto& [via, route] : old.routes) {
+      if (pair.study || pair.routes.contains(via)) pair.routes[via] = std::move(route);
+    }
+  }
+  pairs_ = std::move(pairs);
+}
+
+bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
+  const auto is_untimed = [&](const auto& route) { return !streams_.contains(route.first); };
+  return untimed_pools_ || pair.through_outsider || (untimed_calls_ && std::ranges::any_of(pair.routes, is_untimed)) || K("whole", 0);
+}
+
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
-  may_call_ |= sums.may_call;
-  if (!may_call_) return;
-  screen_.Add(sums, board);
-  Latencies latencies{.sums = sums, .largest_excess = largest_excess_};
-  for (size_t slot = 2; slot < sums.slots.size(); ++slot) {
-    usual_late_ += (1 - kLateMemory) * (sums.slots[slot - 2].late - usual_late_);
-    latencies.usual_late[slot] = usual_late_;
+  untimed_calls_ |= sums.untimed_calls;
+  untimed_pools_ |= sums.untimed_pools;
+  std::map<ServiceId, StreamView> views;
+  for (const Stream& stream : sums.streams) views.try_emplace(stream.callee, stream, streams_[stream.callee]);
+  for (auto& [service, pair] : pairs_) {
+    const PulseTrials& trials = board.TrialsOf(service);
+    if (trials.odds == 0) continue;
+    const bool untimed = NeedsWholeLatencies(pair);
+    if (pair.study) pair.study->meter.AddSpan(sums, trials, untimed);
+    for (auto& [via, route] : pair.routes) {
+      const auto view = views.find(via);
+      // That a stream is empty may be the work of a coin, so its span counts like any other.
+      if (route.tester) route.tester->Add(view == views.end() ? StreamView::Empty() : view->second, trials);
+      if (view == views.end()) continue;
+      if (pair.study) pair.study->meter.AddStream(via, via == service, view->second, trials);
+      if (via == kNoService ? untimed : K("whole", 0) < 2) route.lead.Add(view->second.stream(), trials);
+    }
   }
-  for (auto& [dependency, test] : tests_) test.tester.Add(latencies, board.TrialsOf(dependency));
-  largest_excess_ *= kFadeOfLargest;
-  for (const SlotSum& sum : sums.slots)
-    largest_excess_ = std::max(largest_excess_, std::abs(sum.earlier_excess + sum.arrived_excess));
 }
 
-uint32_t Dependent::FollowLeads(Micros now) {
-  if (std::abs(now - faded_) >= kScreenHalfLife) {
-    screen_.Fade();
-    faded_ = now;
+uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
+  if (pair.study && pair.study->proof) return 0;
+  uint32_t opened = 0;
+  bool tested = false;
+  for (auto& [via, route] : pair.routes) {
+    if (route.tester) {
+      const double statistic = route.tester->Statistic();
+      if (statistic < kLostAt) route.lead = {};
+      if (statistic < kPromisingAt && route.lead.strength() < kCloseAt) route.tester.reset();
+    } else if (route.lead.strength() >= kOpenAt && room > 0) {
+      route.tester = std::make_unique<RouteTester>(route.lead);
+      ++opened;
+      --room;
+    }
+    tested |= route.tester != nullptr;
   }
-  const std::span<const Screen::Lead> leads = screen_.leads();
-  size_t open = 0;
-  std::erase_if(tests_, [&](const auto& entry) {
-    const auto& [dependency, test] = entry;
-    if (test.claimed) return false;
-    const double statistic = test.tester.Statistic();
-    if (statistic >= kPromisingAt) return false;
-    if (statistic < kLostAt) screen_.Forget(dependency);
-    const bool closed = leads[dependency].strength() < kCloseAt;
-    open += closed ? 0 : 1;
-    return closed;
-  });
-  std::vector<ServiceId> best;
-  for (ServiceId id = 0; id < leads.size(); ++id) {
-    if (leads[id].strength() >= kOpenAt && id != id_ && !tests_.contains(id)) best.push_back(id);
-  }
-  std::ranges::stable_sort(best, std::greater(), [&](ServiceId id) { return leads[id].strength(); });
-  best.resize(std::min(best.size(), kMostOpenTests - std::min(open, kMostOpenTests)));
-  for (const ServiceId id : best) tests_.emplace(id, Test{.tester = DependsTester(leads[id]), .opened = now});
-  return static_cast<uint32_t>(best.size());
+  if (tested && !pair.study) pair.study = std::make_unique<Study>(Study{.opened = now});
+  if (!tested && pair.study && !pair.study->published) pair.study.reset();
+  return opened;
 }
 
-void Dependent::Retest(ServiceId dependency, Micros now) {
-  tests_.at(dependency) = {
-      .tester = DependsTester(screen_.leads()[dependency]), .opened = now, .claimed = true};
+std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, const Rules& rules) {
+  Study& study = *pair.study;
+  const Gain old = study.published.value_or(Gain{});
+  Finding finding{.opened = study.opened};
+  if (study.proof) {
+    if (now - study.measured < (now - study.opened) / 8) return std::nullopt;
+    study.measured = now;
+    finding.gain = study.meter.Measure();
+    if (!finding.gain || finding.gain->high - finding.gain->low >= kNarrower * (old.high - old.low))
+      return std::nullopt;
+  } else {
+    double highest = 0;
+    const RouteTester* passed = nullptr;
+    for (const auto& [via, route] : pair.routes) {
+      if (!route.tester) continue;
+      const double statistic = route.tester->Statistic();
+      highest = std::max(highest, statistic);
+      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove)) passed = route.tester.get();
+    }
+    if (passed == nullptr) {
+      // A new test must bound the gain below this, to remove the edge.
+      const double bar = std::max(old.low, old.estimate / 4);
+      finding.record.set_threshold(rules.to_remove);
+      const bool gone = study.published && highest <= 0 && study.meter.SawNearlyAll() &&
+                        study.meter.StoreGainBelow(bar, rules.to_remove, finding.record);
+      return gone ? std::optional(std::move(finding)) : std::nullopt;
+    }
+    finding.gain = study.meter.Measure();
+    if (!finding.gain) return std::nullopt;
+    study.proof.emplace().set_threshold(rules.to_prove);
+    passed->StoreProof(rules.to_prove, *study.proof);
+    study.proved = now;
+    for (auto& [via, route] : pair.routes) route.tester.reset();
+  }
+  study.published = finding.gain;
+  finding.proved = study.proved;
+  finding.record = *study.proof;
+  return finding;
+}
+
+Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
+  Findings findings;
+  const bool fades = std::abs(now - faded_) >= kScreenHalfLife;
+  if (fades) faded_ = now;
+  size_t room = kMostOpenTests;
+  for (auto& [service, pair] : pairs_) {
+    for (auto& [via, route] : pair.routes) {
+      if (fades) route.lead.Fade();
+      room -= route.tester && room > 0 ? 1 : 0;
+    }
+    if (!pair.study) continue;
+    if (pair.study->proof && now - pair.study->proved >= rules.retest_after) {
+      *pair.study = {.opened = now, .published = pair.study->published};
+    } else if (std::optional<Finding> finding = Conclude(pair, now, rules)) {
+      finding->dependency = service;
+      if (!finding->gain) Forget(service);
+      findings.list.push_back(*std::move(finding));
+    }
+  }
+  for (auto& [service, pair] : pairs_) findings.opened += FollowLeads(pair, now, room);
+  return findings;
+}
+
+void Dependent::Reopen(ServiceId dependency, const Gain& published, Micros now) {
+  Pair& pair = pairs_[dependency];
+  pair.routes.try_emplace(kNoService);
+  if (!pair.study) pair.study = std::make_unique<Study>(Study{.opened = now});
+  pair.study->published = published;
 }
 
 void Dependent::Forget(ServiceId dependency) {
-  tests_.erase(dependency);
-  screen_.Forget(dependency);
+  const auto found = pairs_.find(dependency);
+  if (found == pairs_.end()) return;
+  found->second.study.reset();
+  for (auto& [via, route] : found->second.routes) route = {};
 }
 
 }  // namespace ripplemap

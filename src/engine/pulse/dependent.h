@@ -1,45 +1,86 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
-#include "engine/pulse/depends_tester.h"
+#include "engine/pulse/gain_meter.h"
+#include "engine/pulse/route_tester.h"
 
 namespace ripplemap {
 
-// All that is asked about one service's dependencies: a screen of every other service, and tests of the best
-// leads. It shares nothing with other services', so the work divides by this service.
+// All that is asked about one service's dependencies: a screen of the routes that seen calls suggest, and tests
+// of the best leads. It shares nothing with other services', so the work divides by this service.
 class Dependent {
  public:
-  struct Test {
-    DependsTester tester;
+  // A service to which a chain of seen calls may lead.
+  struct Candidate {
+    ServiceId service = kNoService;
+    ServiceId via = kNoService;  // the chain's first callee
+    uint32_t steps = 0;          // of the shortest such chain
+  };
+  struct Rules {
+    double to_prove = 0;  // thresholds
+    double to_remove = 0;
+    Micros retest_after = 0;  // a proof
+  };
+  struct Finding {
+    ServiceId dependency = kNoService;
+    pb::TestRecord record;     // with only its parts and its threshold
+    std::optional<Gain> gain;  // none if the edge is to be removed
     Micros opened = 0;
-    Micros proved = 0;
-    Micros measured = 0;
-    double threshold = 0;  // that it passed
-    bool claimed = false;  // by this test or an earlier one
+    Micros proved = 0;  // earlier than now, if only the gain is new
+  };
+  struct Findings {
+    std::vector<Finding> list;
+    uint32_t opened = 0;  // tests
   };
 
   explicit Dependent(ServiceId id) : id_(id) {}
 
-  ServiceId id() const { return id_; }
+  // Give it the spans in order. There may be gaps.
   void Add(const SlotSums& sums, const PulseBoard& board);
-  // Drops tests that lead nowhere, and opens others. Returns how many it opened.
-  uint32_t FollowLeads(Micros now);
-  // Begins the test of a proved pair again.
-  void Retest(ServiceId dependency, Micros now);
-  // For a pair that is no longer claimed.
+  // The nearest first.
+  void SetCandidates(const std::vector<Candidate>& candidates);
+  // Ends the tests that are decided, drops those that lead nowhere, and opens others.
+  Findings Review(Micros now, const Rules& rules);
+  // Says that the map has this edge. Its retest begins, unless a test of the pair is under way.
+  void Reopen(ServiceId dependency, const Gain& published, Micros now);
+  // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 
-  std::map<ServiceId, Test>& tests() { return tests_; }
-  const std::map<ServiceId, Test>& tests() const { return tests_; }
-
  private:
+  struct Route {
+    Lead lead;
+    std::unique_ptr<RouteTester> tester;
+  };
+  // What is kept of a pair while it has a test or an edge.
+  struct Study {
+    Micros opened = 0;
+    GainMeter meter;
+    std::optional<pb::TestRecord> proof;  // once it has this, only the gain is measured
+    Micros proved = 0;
+    Micros measured = 0;
+    std::optional<Gain> published;  // by this study or an earlier one
+  };
+  struct Pair {
+    // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be timed.
+    std::map<ServiceId, Route> routes;
+    bool through_outsider = false;
+    std::unique_ptr<Study> study;
+  };
+
+  bool NeedsWholeLatencies(const Pair& pair) const;
+  static std::optional<Finding> Conclude(Pair& pair, Micros now, const Rules& rules);
+  static uint32_t FollowLeads(Pair& pair, Micros now, size_t& room);
+
   ServiceId id_;
-  Screen screen_;
-  std::map<ServiceId, Test> tests_;
-  bool may_call_ = false;
-  float usual_late_ = 0;
-  float largest_excess_ = 0;
+  std::map<ServiceId, StreamPast> streams_;  // by callee
+  std::map<ServiceId, Pair> pairs_;          // by dependency
+  bool untimed_calls_ = false;
+  bool untimed_pools_ = false;
   Micros faded_ = 0;
 };
 

@@ -5,45 +5,53 @@
 
 namespace ripplemap {
 
-// The usual latencies of some requests, and what each latency says about a hold further down.
+// The usual times of some remainders, and what each time says about a hold further down.
 // A wrong law costs power, and can't make a false claim likelier.
 class LatencyLaw {
  public:
-  static constexpr int kBins = 640;  // from 31 µs wide at the start, up to 2 s
+  static constexpr int kBins = 288;  // from 125 µs wide at the start, up to 2 s
   using Curve = std::array<float, kBins>;
 
   struct Reading {
     float score = 0;   // the log likelihood ratio of "some requests are held" to "none is", less its mean
-    float late = 0;    // the same with its mean, where that is positive
+    float late = 0;    // the same, where that is positive
     float excess = 0;  // milliseconds over the mean. The slowest few are cut short
+    float slower = 0;  // the same for the call
+  };
+  // Scores like Reading::score, for a time that may have changed in any way.
+  struct Change {
+    float late = 0;
+    float early = 0;
   };
 
   // Takes effect with a later Refit().
-  void Learn(float latency_us);
+  void Learn(float time_us, float call_us, float weight);
   // Does nothing unless much has been learned since the last fit, and at least `fewest` in all.
   void Refit(double fewest);
 
-  // How many latencies the present fit rests on; 0 before the first.
+  // How many times the present fit rests on; 0 before the first.
   double fitted() const { return fitted_; }
-  Reading Read(float latency_us) const;
-  // The mean score of requests that all take a hold longer.
+  Reading Read(float time_us, float call_us) const;
+  Change ReadChange(float time_us) const;
+  // The mean score of remainders that all take a hold longer.
   float full_shift() const { return full_shift_; }
-  // From the lowest score to the highest.
-  float range() const { return range_; }
+  float call_ms() const { return call_ms_; }
 
  private:
   int ChooseSmoothing() const;
 
-  std::array<Curve, 2> halves_{};  // counts of alternate latencies
-  Curve log_ratio_{};
+  std::array<Curve, 2> halves_{};  // counts of alternate times
+  Curve later_{};                  // scores
+  Curve earlier_{};
   uint64_t learned_ = 0;
   double counted_ = 0;  // less what has faded
+  double calls_ms_ = 0;
   double fitted_ = 0;
-  float mean_ratio_ = 0;
+  int reach_ = 0;  // of the smoothing, in bins
   float full_shift_ = 0;
-  float range_ = 0;
   float mean_ms_ = 0;
-  float longest_ms_ = 0;
+  float call_ms_ = 0;
+  float longest_ms_ = 2000;
 };
 
 }  // namespace ripplemap

@@ -2,89 +2,156 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <numeric>
+
+#include "engine/span/scatter.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr double kFewestForOwnLaw = 1000;
-constexpr double kFewestForLaw = 30;
-// Rhythms at different phases partly cancel, and those whose periods are nearly in proportion count as one.
-constexpr double kLinesUnderstate = 2.5;
-constexpr size_t kMostClientLaws = 32;
+constexpr Offset kCoarsestTick = 2000;
+const double kFewestForLaw = K("fewest", 16);
+const double kFewestForKind = K("fewkind", 100);
+constexpr float kFewestToLearnKind = 8;
+constexpr size_t kMostLaws = 256;
+constexpr size_t kMostKinds = 4096;
+constexpr float kFade = 0.998;  // for each span
+constexpr float kForgottenAt = 0.01;
 
-// Other work that a pulse moves can get in a request's way. The gap at its start and the rush at its end each
-// last for a hold, so that comes to a small share of a slot.
-constexpr double kContention = 0.03;
+// A stream while it is being summed.
+struct OpenStream {
+  StreamTotals totals;
+  std::array<SlotSum, kSlotsPerSpan> slots{};
 
-void Add(const Exchange& exchange, const LatencyLaw& law, SlotSums& sums) {
-  const LatencyLaw::Reading reading = law.Read(exchange.latency);
-  const double start = (exchange.came + exchange.held) / kSlotUs;
-  const double length = std::max(exchange.latency, 1.F) / kSlotUs;
-  const auto first = static_cast<int>(start);
-  for (int slot = first; slot < kSlotsPerSpan && slot < start + length; ++slot) {
-    const auto share = static_cast<float>(
-        (std::min<double>(start + length, slot + 1) - std::max<double>(start, slot)) / length);
-    sums.slots[slot] += {.weight = share,
-                         .score = share * reading.score,
-                         .late = share * reading.late,
-                         .arrived_excess = slot == first ? reading.excess : 0,
-                         .earlier_excess = slot == first ? 0 : reading.excess};
+  void Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at);
+  Stream Close(ServiceId callee) const;
+};
+
+void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at) {
+  const LatencyLaw::Reading reading = law.Read(remainder.time, remainder.call_time);
+  const float weight = remainder.weight;
+  if (remainder.overlapped) {
+    totals.explicable += weight * reading.late;
+    return;
   }
+  const bool whole = remainder.callee == kNoService;
+  const double start = (remainder.start - static_cast<float>(first_slot_at)) / kSlotUs;
+  const double length = std::max(law.call_ms() * kMillisecond * K("spread", 1), 1.F) / kSlotUs;
+  const auto first = static_cast<int>(std::floor(start));
+  for (int slot = std::max(first, 0); slot < kSlotsPerSpan && slot < start + length; ++slot) {
+    const auto share =
+        static_cast<float>((std::min<double>(start + length, slot + 1) - std::max<double>(start, slot)) / length);
+    const float part = weight * share;
+    slots[slot] += {.weight = part,
+                    .score = part * reading.score,
+                    .late = part * reading.late,
+                    .excess = whole ? 0 : part * reading.excess,
+                    .slower = whole ? 0 : part * reading.slower};
+    totals.focused += part * share;
+  }
+  const double end = start + remainder.time / kSlotUs;
+  for (int slot = std::max(first - 1, 0); whole && slot < kSlotsPerSpan && slot < end + 1; ++slot)
+    slots[slot].excess += reading.excess;
+  totals += {.weight = weight,
+             .full_shift = weight * law.full_shift(),
+             .sure = weight * weight,
+             .unshared = weight / static_cast<float>(remainder.together),
+             .repeated = static_cast<float>(remainder.repeated),
+ .continued = static_cast<float>(remainder.continued)};
+  if (!remainder.moved) return;
+  const LatencyLaw::Change change = law.ReadChange(remainder.time);
+  totals += {.moved_shift = weight * law.full_shift(),
+             .moved_late = weight * change.late,
+             .moved_early = weight * change.early};
+}
+
+Stream OpenStream::Close(ServiceId callee) const {
+  Stream stream{.callee = callee, .totals = totals};
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot].weight > 0 || slots[slot].excess != 0) stream.slots.emplace_back(slot, slots[slot]);
+  }
+  return stream;
+}
+
+// Adds each request's whole latency, and returns how many those were.
+double AddLatencies(std::span<const Exchange> requests, float until, std::vector<Remainder>& remainders) {
+  double timed = 0;
+  for (const Exchange& request : requests) {
+    if (request.start >= until || request.end == Exchange::kNever) continue;
+    ++timed;
+    const float latency = request.end - request.start;
+    if (latency < K("quick", 0)) continue;
+    remainders.push_back(
+        {.start = request.start, .time = latency, .call_time = latency, .kind = request.peer, .moved = request.moved});
+  }
+  return timed;
 }
 
 }  // namespace
 
 SlotSums SlotSummer::Sum(const Served& served) {
-  const auto [exchanges, share, overlapped] = finder_.Find(served);
-  SlotSums sums{.requests = static_cast<double>(served.log.requests)};
-  double range = 0;
-  if (law_.fitted() > 0) {
-    sums.timed = share * sums.requests;
-    for (const Exchange& exchange : exchanges) {
-      if (exchange.came < 0) continue;
-      const LatencyLaw& law = LawOf(exchange.client);
-      Add(exchange, law, sums);
-      sums.full_shift += law.full_shift();
-      range += law.range();
+  const Channel& channel = served.channel;
+  SlotSums sums{.requests = static_cast<double>(served.log.requests), .untimed_calls = served.untimed_calls, .untimed_pools = served.untimed_calls && served.sensor == Sensor::kConnections};
+  for (size_t i = 0; i < channel.requests.size() && tick_ != 1; ++i)
+    tick_ = std::gcd(tick_, channel.requests[i].at - channel.requests[0].at);
+  if (tick_ == 0 || tick_ > kCoarsestTick || channel.requests.empty()) return sums;
+  if (served.calls.empty() && !served.untimed_calls) {
+    sums.timed = sums.requests;
+    return sums;
+  }
+
+  const std::vector<Exchange> requests = ExchangesOf(channel, served.sensor, tick_);
+  std::vector<CallsTo> calls;
+  Offset recorded_until = channel.recorded_until;
+  for (const Channel* out : served.calls) {
+    calls.push_back({out->service, out->owner != kUnknownOwner, ExchangesOf(*out, served.sensor, tick_)});
+    recorded_until = std::min(recorded_until, out->recorded_until);
+  }
+  std::vector<Remainder> remainders;
+  const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
+  sums.timed = sums.requests * AddLatencies(requests, until, remainders) / static_cast<double>(requests.size()) *
+               channel.recorded_until / kWholeSpan;
+
+  std::map<ServiceId, OpenStream> streams;
+  for (const Remainder& remainder : remainders) {
+    if (remainder.weight == 0) continue;
+    const uint64_t key = Scatter(uint64_t{remainder.callee} << 32 | remainder.family);
+    LatencyLaw* of_family = LawOf(key, remainder.weight, 0);
+    LatencyLaw* of_kind = LawOf(Scatter(key + remainder.kind), remainder.weight, kFewestToLearnKind);
+    const LatencyLaw* law = of_kind != nullptr && of_kind->fitted() >= kFewestForKind ? of_kind : of_family;
+    if (law != nullptr && law->fitted() > 0) streams[remainder.callee].Add(remainder, *law, served.first_slot_at);
+    for (LatencyLaw* learner : {of_family, of_kind}) {
+      if (learner != nullptr && !remainder.moved && !remainder.overlapped && (learner == of_kind || law == of_family || !K("rest", 0)))
+        learner->Learn(remainder.time, remainder.call_time, remainder.weight);
     }
   }
-  LearnRhythms(exchanges);
-  // A request that misses a tick, or is paired anew, can get any score. Requests that come at random miss as
-  // many ticks with a hold as without. But if some are in step, others may be so at phases that cancel their
-  // line.
-  const double arrears = std::max(arrivals_.TakeArrears(), answers_.TakeArrears());
-  const double in_step = std::max(arrivals_.seen(), answers_.seen()) * range + arrears * law_.range();
-  const double upset = (arrivals_.seen() > 0 ? kLinesUnderstate * in_step : 0) + overlapped * law_.range();
-  sums.explicable = std::max(upset, std::max(kContention, arrivals_.hidden()) * sums.full_shift);
-  Learn(exchanges);
+  for (const auto& [callee, stream] : streams) sums.streams.push_back(stream.Close(callee));
+  EndSpan();
   return sums;
 }
 
-const LatencyLaw& SlotSummer::LawOf(HostId client) const {
-  const auto found = client_laws_.find(client);
-  return found != client_laws_.end() && found->second->fitted() > 0 ? *found->second : law_;
-}
-
-void SlotSummer::LearnRhythms(std::span<const Exchange> exchanges) {
-  std::vector<float> times;
-  for (const Exchange& exchange : exchanges) times.push_back(exchange.came);
-  arrivals_.Add(times);
-  times.clear();
-  for (const Exchange& exchange : exchanges)
-    times.push_back(exchange.came + exchange.held + exchange.latency);
-  answers_.Add(times);
-}
-
-void SlotSummer::Learn(std::span<const Exchange> exchanges) {
-  for (const Exchange& exchange : exchanges) {
-    law_.Learn(exchange.latency);
-    auto found = client_laws_.find(exchange.client);
-    if (found == client_laws_.end() && client_laws_.size() < kMostClientLaws)
-      found = client_laws_.emplace(exchange.client, std::make_unique<LatencyLaw>()).first;
-    if (found != client_laws_.end()) found->second->Learn(exchange.latency);
+LatencyLaw* SlotSummer::LawOf(uint64_t key, float weight, float fewest) {
+  if (kinds_.size() >= kMostKinds && !kinds_.contains(key)) return nullptr;
+  Kind& kind = kinds_[key];
+  kind.recent += weight;
+  // Half of the room is kept for families.
+  if (kind.law == nullptr && kind.recent >= fewest && laws_ < (fewest > 0 ? kMostLaws / 2 : kMostLaws)) {
+    kind.law = std::make_unique<LatencyLaw>();
+    ++laws_;
   }
-  law_.Refit(kFewestForLaw);
-  for (const auto& [client, law] : client_laws_) law->Refit(kFewestForOwnLaw);
+  return kind.law.get();
+}
+
+void SlotSummer::EndSpan() {
+  absl::erase_if(kinds_, [](const auto& entry) { return entry.second.recent < kForgottenAt; });
+  laws_ = 0;
+  for (auto& [key, kind] : kinds_) {
+    kind.recent *= kFade;
+    if (kind.law == nullptr) continue;
+    kind.law->Refit(kFewestForLaw);
+    ++laws_;
+  }
 }
 
 }  // namespace ripplemap

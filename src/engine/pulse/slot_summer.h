@@ -4,30 +4,32 @@
 
 #include <memory>
 
-#include "engine/pulse/exchanges.h"
 #include "engine/pulse/latency_law.h"
-#include "engine/pulse/rhythm.h"
+#include "engine/pulse/remainders.h"
 #include "engine/pulse/slots.h"
 
 namespace ripplemap {
 
-// A host's part: turns what one instance served into sums by slot, whose size doesn't grow with its traffic.
-// Give it the spans in order. It keeps nothing that can't be learned again.
+// A host's part: turns what one instance served into sums by callee and slot, whose size has a bound however
+// busy it is. Give it the spans in order. It keeps nothing that can't be learned again.
 class SlotSummer {
  public:
   // Scores the span by what earlier ones taught, and then learns from it.
   SlotSums Sum(const Served& served);
 
  private:
-  const LatencyLaw& LawOf(HostId client) const;
-  void LearnRhythms(std::span<const Exchange> exchanges);
-  void Learn(std::span<const Exchange> exchanges);
+  struct Kind {
+    float recent = 0;                 // its remainders, which fade
+    std::unique_ptr<LatencyLaw> law;  // once they are enough
+  };
 
-  ExchangeFinder finder_;
-  Rhythm arrivals_;
-  Rhythm answers_;
-  LatencyLaw law_;
-  absl::flat_hash_map<HostId, std::unique_ptr<LatencyLaw>> client_laws_;
+  LatencyLaw* LawOf(uint64_t key, float weight, float fewest);
+  void EndSpan();
+
+  RemainderFinder finder_;
+  absl::flat_hash_map<uint64_t, Kind> kinds_;  // and families
+  size_t laws_ = 0;
+  Offset tick_ = 0;  // of the records' clock
 };
 
 }  // namespace ripplemap

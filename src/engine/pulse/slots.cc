@@ -1,6 +1,9 @@
 #include "engine/pulse/slots.h"
 
 #include <algorithm>
+#include <bit>
+#include <functional>
+#include <iterator>
 
 namespace ripplemap {
 namespace {
@@ -9,24 +12,46 @@ namespace {
 constexpr uint16_t kFirstTrialSlot = 2;
 constexpr uint16_t kLastTrialSlot = kSlotsPerSpan - 2;
 
-}  // namespace
-
-SlotSum& SlotSum::operator+=(const SlotSum& other) {
-  weight += other.weight;
-  score += other.score;
-  late += other.late;
-  arrived_excess += other.arrived_excess;
-  earlier_excess += other.earlier_excess;
-  return *this;
+template <typename Sums>
+Sums Added(const Sums& one, const Sums& other) {
+  auto floats = std::bit_cast<FloatsOf<Sums>>(one);
+  std::ranges::transform(floats, std::bit_cast<FloatsOf<Sums>>(other), floats.begin(), std::plus());
+  return std::bit_cast<Sums>(floats);
 }
 
+// Both lists are sorted by `key`. Items with the same key become one, by `add`.
+template <typename Item>
+void Merge(std::vector<Item>& into, const std::vector<Item>& others, auto key, auto add) {
+  std::vector<Item> merged;
+  merged.reserve(into.size() + others.size());
+  auto own = into.begin();
+  for (const Item& other : others) {
+    for (; own != into.end() && (*own).*key <= other.*key; ++own) merged.push_back(std::move(*own));
+    if (!merged.empty() && merged.back().*key == other.*key) {
+      add(merged.back(), other);
+    } else {
+      merged.push_back(other);
+    }
+  }
+  std::move(own, into.end(), std::back_inserter(merged));
+  into = std::move(merged);
+}
+
+}  // namespace
+
+SlotSum& SlotSum::operator+=(const SlotSum& other) { return *this = Added(*this, other); }
+StreamTotals& StreamTotals::operator+=(const StreamTotals& other) { return *this = Added(*this, other); }
+
 SlotSums& SlotSums::operator+=(const SlotSums& other) {
-  for (size_t slot = 0; slot < slots.size(); ++slot) slots[slot] += other.slots[slot];
+  using Slot = std::pair<uint8_t, SlotSum>;
   requests += other.requests;
   timed += other.timed;
-  full_shift += other.full_shift;
-  may_call |= other.may_call;
-  explicable += other.explicable;
+  untimed_calls |= other.untimed_calls;
+  untimed_pools |= other.untimed_pools;
+  Merge(streams, other.streams, &Stream::callee, [](Stream& stream, const Stream& more) {
+    stream.totals += more.totals;
+    Merge(stream.slots, more.slots, &Slot::first, [](Slot& slot, const Slot& same) { slot.second += same.second; });
+  });
   return *this;
 }
 
@@ -52,7 +77,10 @@ PulseTrials TrialsOf(std::span<const PulseLog* const> logs) {
   }
   for (uint16_t slot = kFirstTrialSlot; slot <= kLastTrialSlot; ++slot) {
     slots[slot].slot = slot;
-    if (tried[slot]) trials.slots.push_back(slots[slot]);
+    if (!tried[slot]) continue;
+    trials.slots.push_back(slots[slot]);
+    trials.tried[slot] = true;
+    trials.marked[slot] = slots[slot].marked;
   }
   return trials;
 }

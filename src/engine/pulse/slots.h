@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "engine/pulse/coin.h"
@@ -43,39 +44,72 @@ struct PulseLog {
   std::vector<Mark> marks;  // by rising slot
 };
 
-// All that one instance served, however busy it was. It never leaves the host.
+// What one instance served, and the calls that it may have made. It never leaves the host.
 struct Served {
   Sensor sensor = Sensor::kConnections;
   // Its trials are all the holds on its requests.
   Channel channel;
+  std::vector<const Channel*> calls;
+  bool untimed_calls = false;  // it also made calls whose messages aren't recorded
   PulseLog log;
   Offset first_slot_at = 0;
 };
 
-// The requests of one service that were open in one slot. The sums of its instances add.
+// The remainders, as in remainders.h, whose calls were under way in one slot. Each counts by the share of its
+// call that lies in the slot.
 struct SlotSum {
-  // In these, a request counts by the share of its time that lies in the slot.
   float weight = 0;
-  float score = 0;  // which is 0 on average
-  float late = 0;   // the scores of those that look late, which are never negative
-  // Milliseconds over the usual latency, of those that arrived in the slot, and of those that came earlier.
-  float arrived_excess = 0;
-  float earlier_excess = 0;
+  float score = 0;   // which is 0 on average
+  float late = 0;    // the scores of those that look late, which are never negative
+  float excess = 0;  // milliseconds over the usual remainder
+  float slower = 0;  // and over the usual time of the call itself
 
   SlotSum& operator+=(const SlotSum& other);
 };
 
+// Sums over the same remainders, whatever their slots.
+struct StreamTotals {
+  float weight = 0;
+  float full_shift = 0;  // what the scores would gain if each remainder took a hold longer
+  float explicable = 0;  // what they could gain without a dependency, by requests that no longer overlap
+  // The control: requests whose arrival the service's own holds moved.
+  float moved_shift = 0;  // their part of `full_shift`
+  float moved_late = 0;   // their scores for being late
+  float moved_early = 0;  // and for being early
+  // For the gain. Each of these is at most `weight`, and less where the remainders...
+  float sure = 0;       // may belong to other requests,
+  float focused = 0;    // are spread over slots,
+  float unshared = 0;   // or count in other streams too.
+  // Calls that came right after another, and have no remainder of their own.
+  float repeated = 0;   // on another connection
+  float continued = 0;  // on the same one, as after a handshake
+
+  StreamTotals& operator+=(const StreamTotals& other);
+};
+
+// What follows a service's calls to one callee.
+struct Stream {
+  // The stream of kNoService has whole latencies, as if each request were one long call. Its `excess` counts
+  // in full in each slot of a request, and in one more on each side.
+  ServiceId callee = kNoService;
+  StreamTotals totals;
+  std::vector<std::pair<uint8_t, SlotSum>> slots;  // those that have any, in order
+};
+
+// The sums of a service's instances add.
 struct SlotSums {
-  std::array<SlotSum, kSlotsPerSpan> slots{};
-  double requests = 0;    // without the turns of handshakes
-  double timed = 0;       // those of them that are in the sums
-  double full_shift = 0;  // what the scores would gain if each request took a hold longer
-  // The most that the scores could gain without a dependency, if every slot were marked.
-  double explicable = 0;
-  bool may_call = false;  // see PossibleCallers()
+  double requests = 0;          // without the turns of handshakes
+  double timed = 0;             // those of them that are in the sums
+  bool untimed_calls = false;   // as in Served
+  bool untimed_pools = false;   // even some of those to a callee that has a stream
+  std::vector<Stream> streams;  // by rising callee
 
   SlotSums& operator+=(const SlotSums& other);
 };
+
+// For a struct of floats and nothing else.
+template <typename Sums>
+using FloatsOf = std::array<float, sizeof(Sums) / sizeof(float)>;
 
 // One service's trials.
 struct PulseTrials {
@@ -91,6 +125,8 @@ struct PulseTrials {
   double requests = 0;
   PulseCosts costs;  // of all its instances
   std::vector<Slot> slots;
+  std::bitset<kSlotsPerSpan> tried;  // the same slots, by number
+  std::bitset<kSlotsPerSpan> marked;
 
   double chance() const { return odds / double{kPulseOddsScale}; }
 };

@@ -1,0 +1,238 @@
+#include "engine/pulse/remainders.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "engine/pulse/slots.h"
+#include "engine/span/scatter.h"
+
+namespace ripplemap {
+namespace {
+
+const float kTogetherUs = K("together", 130);
+constexpr float kRightAfterUs = 400;
+const float kLeastWeight = K("leastw", 0.1);  // of the likeliest request's
+const size_t kMostWork = K("work", 200'000);  // calls times the requests that were open, in a span
+const float kMostOvertaken = K("overtaken", 0.1);
+constexpr float kFewestToBeAwaited = 5;
+constexpr float kFade = 0.999;  // for each span
+constexpr float kLongestRequestUs = 2'000'000;
+constexpr float kJustBeforeUs = 2 * kPulseHoldUs;
+
+// Two ages to an octave, of the time plus this.
+constexpr float kAgeUnitUs = 500;
+constexpr int kDroppedBits = 22;
+constexpr int kBitsOfOne = std::bit_cast<int>(1.F);
+const int kAgesInKind = K("agekind", 4);
+size_t AgeOf(float us) { return (std::bit_cast<int>(1 + us / kAgeUnitUs) - kBitsOfOne) >> kDroppedBits; }
+float StartOfAge(size_t age) {
+  return kAgeUnitUs * (std::bit_cast<float>(kBitsOfOne + static_cast<int>(age << kDroppedBits)) - 1);
+}
+
+}  // namespace
+
+class RemainderFinder::Sweep {
+ public:
+  Sweep(RemainderFinder& finder, std::span<const CallsTo> lists, std::vector<Remainder>& out) : out_(out) {
+    for (const CallsTo& list : lists) {
+      Habits& habits = finder.habits_[list.callee];
+      for (const Exchange& exchange : list.exchanges)
+        calls_.push_back({exchange, list.callee, list.owned, &habits});
+    }
+    std::ranges::stable_sort(calls_, {}, &Call::start);
+  }
+
+  float Run(std::span<const Exchange> requests, float until) {
+    auto next = requests.begin();
+    size_t work = 0;
+    for (std::span<Call> rest = calls_; !rest.empty() && rest[0].start < until;) {
+      const std::span<Call> step = TakeStep(rest);
+      const float now = step[0].start;
+      for (; next != requests.end() && next->start <= now; ++next) open_.push_back(&*next);
+      std::erase_if(open_, [&](const Exchange* request) {
+        return request->end <= now || now - request->start >= kLongestRequestUs;
+      });
+      work += open_.size() * step.size();
+      if (work > kMostWork) until = now;
+      Add(step);
+    }
+    EndLoneRequest(false);
+    return until;
+  }
+
+ private:
+  struct Call : Exchange {
+    ServiceId callee;
+    bool owned;
+    Habits* habits;
+    bool joined = false;  // to an earlier call
+  };
+  // Calls that began together.
+  struct Step {
+    std::span<Call> calls;
+    uint64_t callees = 0;  // a hash of the set
+    uint16_t count = 0;    // of callees
+    size_t first_out = 0;  // its remainders
+    size_t end_out = 0;
+  };
+  struct Uncounted {
+    uint16_t repeated = 0;
+    uint16_t continued = 0;
+  };
+
+  static bool HasRemainders(const Call& call, std::span<const Call> step) {
+    return !call.continues && !call.joined && &*std::ranges::find(step, call.callee, &Call::callee) == &call;
+  }
+
+  static std::span<Call> TakeStep(std::span<Call>& rest) {
+    constexpr size_t kMostTogether = 64;
+    size_t size = 1;
+    while (size < std::min(rest.size(), kMostTogether) && rest[0].owned && rest[size].owned &&
+           rest[size].start - rest[size - 1].start < kTogetherUs) {
+      ++size;
+    }
+    return std::exchange(rest, rest.subspan(size)).first(size);
+  }
+
+  // A lone request's calls to one callee, each right after the last, count as one long call.
+  void Join(Call& call) {
+    constexpr size_t kStepsBack = 4;
+    for (const Step& step : std::span(lone_steps_).last(std::min(lone_steps_.size(), kStepsBack))) {
+      for (Call& earlier : step.calls) {
+        if (earlier.callee != call.callee || call.start < earlier.end || call.start > earlier.end + kRightAfterUs) continue;
+        earlier.end = call.end;
+        call.joined = true;
+        return;
+      }
+    }
+  }
+
+  void Add(std::span<Call> calls) {
+    const Exchange* lone = open_.size() == 1 && calls[0].owned && K("lone", 1) ? open_[0] : nullptr;
+    if (lone != lone_) EndLoneRequest(std::ranges::count(open_, lone_) > 0);
+    lone_ = lone;
+    if (open_.empty()) return;
+    Step step{.calls = calls, .first_out = out_.size()};
+    for (Call& call : calls) {
+      Join(call);
+      if (call.continues) ++uncounted_[call.callee].continued;
+      if (call.joined && !call.continues) ++uncounted_[call.callee].repeated;
+      if (!HasRemainders(call, calls)) continue;
+      step.callees += Scatter(call.callee);
+      ++step.count;
+    }
+    for (const Call& call : calls) {
+      if (HasRemainders(call, calls)) Share(call, step);
+    }
+    step.end_out = out_.size();
+    if (lone_ != nullptr && step.count > 0) lone_steps_.push_back(step);
+  }
+
+  void Share(const Call& call, const Step& step) {
+    Habits& habits = *call.habits;
+    Uncounted& uncounted = uncounted_[call.callee];
+    const auto rate_of = [&](const Exchange* request) { return habits.rate[AgeOf(call.start - request->start)] + 1e-12F; };
+    float total = 0;
+    float most = 0;
+    for (const Exchange* request : open_) {
+      total += rate_of(request);
+      most = std::max(most, rate_of(request));
+    }
+    for (const Exchange* request : open_) {
+      const size_t age = AgeOf(call.start - request->start);
+      const float weight = rate_of(request) / total;
+      habits.calls[age] += weight;
+      const bool overlapped = call.start < request->sure_from && K("sure", 1);
+      if (rate_of(request) < kLeastWeight * most || request->end == Exchange::kNever ||
+          (overlapped && request->end - request->sure_from > kJustBeforeUs)) {
+        continue;
+      }
+      uint64_t kind = Scatter(age / kAgesInKind);
+      if (K("kstep", 1)) kind = Scatter(kind + step.callees);
+      if (K("kpeer", 0)) kind = Scatter(kind + call.peer);
+      if (K("kclient", 0)) kind = Scatter(kind + request->peer);
+      out_.push_back({.callee = call.callee,
+                      .start = call.start,
+                      .time = request->end - call.start,
+                      .call_time = std::min(call.end, request->end + kJustBeforeUs) - call.start,
+                      .weight = weight,
+                      .kind = kind,
+                      .together = step.count,
+                      .repeated = std::exchange(uncounted.repeated, 0),
+                      .continued = std::exchange(uncounted.continued, 0),
+                      .moved = request->moved,
+                      .overlapped = overlapped});
+    }
+  }
+
+  // Goes back from the answer, and takes each step's time off the remainders of those before it.
+  void EndLoneRequest(bool has_company) {
+    if (lone_ == nullptr || has_company || lone_->end == Exchange::kNever) return lone_steps_.clear();
+    float next_step = lone_->end;
+    float later = 0;
+    uint64_t later_steps = 0;
+    bool regular = true;
+    for (; !lone_steps_.empty(); lone_steps_.pop_back()) {
+      const Step& step = lone_steps_.back();
+      const float start = step.calls[0].start;
+      float end = start;
+      for (const Call& call : step.calls) {
+        if (call.joined) continue;
+        ++(call.end <= next_step ? call.habits->in_time : call.habits->overtaken);
+        if (call.habits->awaited) end = std::max(end, call.end);
+      }
+      // A hold on a call that isn't waited for after all can take it past the next step. That may only ever
+      // lose a remainder, and never lengthen one.
+      regular &= end <= next_step;
+      for (size_t i = step.first_out; i < step.end_out; ++i) {
+        const Call& own = *std::ranges::find(step.calls, out_[i].callee, &Call::callee);
+        // Only the first of a row of calls is sure to be held, so the others are taken off too.
+        const bool in_time = own.habits->awaited && K("row", 1);
+        out_[i].time -= later + (in_time ? own.end - own.start - out_[i].call_time : 0);
+        out_[i].family = 1;
+        if (K("klater", 0)) out_[i].kind += later_steps;
+        if (!regular) out_[i].weight = 0;
+      }
+      later += end - start;
+      later_steps += end > start;
+      next_step = start;
+    }
+  }
+
+  std::vector<Remainder>& out_;
+  std::vector<Call> calls_;
+  std::vector<const Exchange*> open_;
+  std::map<ServiceId, Uncounted> uncounted_;
+  const Exchange* lone_ = nullptr;
+  std::vector<Step> lone_steps_;
+};
+
+float RemainderFinder::Find(std::span<const Exchange> requests, std::span<const CallsTo> calls, float until,
+                            std::vector<Remainder>& remainders) {
+  until = Sweep(*this, calls, remainders).Run(requests, until);
+  for (const Exchange& request : requests) {
+    if (request.start >= until) break;
+    const float life = std::min(std::min(request.end, until) - request.start, kLongestRequestUs);
+    for (size_t age = 0; StartOfAge(age) < life; ++age)
+      open_us_[age] += std::min(life, StartOfAge(age + 1)) - StartOfAge(age);
+  }
+  Learn();
+  return until;
+}
+
+void RemainderFinder::Learn() {
+  for (float& time : open_us_) time *= kFade;
+  const float all_us = std::reduce(open_us_.begin(), open_us_.end()) + 1;
+  for (auto& [callee, habits] : habits_) {
+    for (float& count : habits.calls) count *= kFade;
+    // Each age starts with one call at the mean rate.
+    const float us_for_call = all_us / (std::reduce(habits.calls.begin(), habits.calls.end()) + 1);
+    for (size_t age = 0; age < kAges; ++age) habits.rate[age] = (habits.calls[age] + 1) / (open_us_[age] + us_for_call);
+    habits.in_time *= kFade;
+    habits.overtaken *= kFade;
+    habits.awaited = habits.in_time >= kFewestToBeAwaited && habits.overtaken <= kMostOvertaken * habits.in_time;
+  }
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,113 @@
+#include "engine/pulse/route_tester.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/stats/bets.h"
+
+namespace ripplemap {
+namespace {
+
+// A lead was chosen for being high, and its effect on the late requests alone is smaller still.
+const double kTrustInLead = K("trust", 0.7);
+const double kLateShareOfLead = K("latelead", 0.4);
+
+// Few pairs fool the proof, so the other tests need less. The check needs more as the proof grows, or a
+// fooled pair would have all the time in the world for a fluke.
+const double kCheckThreshold = K("check", 5);
+constexpr double kCheckGrowth = 0.1;
+const double kMarginThreshold = K("margin", 2);  // standard errors, on each side of the margin
+const double kControlThreshold = K("control", 2);
+// D's holds may move the same requests further than A's own do.
+const double kFurtherThanOwn = K("further", 1.25);
+// Other work that a pulse moves can get in a request's way. The gap at its start and the rush at its end each
+// last for a hold, so that comes to a small share of a slot.
+const double kContention = K("contention", 0.03);
+
+pb::TestRecord::Part& AddPart(const char* name, double threshold, pb::TestRecord& record) {
+  pb::TestRecord::Part& part = *record.add_parts();
+  part.set_name(name);
+  part.set_threshold(threshold);
+  return part;
+}
+
+void StoreBet(const Bettor& bettor, pb::TestRecord::Part& part) {
+  bettor.tally().Store(*part.mutable_tally());
+  part.set_statistic(StatisticOf(part));
+}
+
+void StoreExcess(const EffectSums& sums, double margin, pb::TestRecord::Part& part) {
+  part.set_bet(pb::TestRecord::EXCEEDS);
+  sums.Store(*part.mutable_effect());
+  part.set_margin(margin);
+  part.set_statistic(StatisticOf(part));
+}
+
+}  // namespace
+
+RouteTester::RouteTester(const Lead& lead)
+    : proof_(kTrustInLead * lead.score + K("p0", 0.5), lead.marked_weight + 1),
+      check_(kLateShareOfLead * lead.score + K("p0", 0.5), lead.marks + 1) {}
+
+void RouteTester::Add(const StreamView& at_a, const PulseTrials& at_d) {
+  const auto sham = static_cast<float>(-at_d.chance() / (1 - at_d.chance()));
+  double effect = 0;
+  double marked_weight = 0;
+  for (const PulseTrials::Slot& trial : at_d.slots) {
+    const SlotSum& sum = at_a[trial.slot];
+    check_.Bet(at_a[trial.slot - 1].late + sum.late, {.guide = at_a.UsualLate(trial.slot)}, trial.marked);
+    if (sum.weight == 0) continue;
+    const Bettor::Context context{.guide = sum.weight, .size = sum.weight};
+    proof_.Bet(sum.score, context, trial.marked);
+    effect += (trial.marked ? 1 : sham) * proof_.Residual(sum.score, context);
+    marked_weight += trial.marked ? sum.weight : 0;
+  }
+  proof_.EndSpan(at_d.odds);
+  check_.EndSpan(at_d.odds);
+  const StreamTotals& totals = at_a.totals();
+  if (totals.weight == 0) return;
+  totals_ += totals;
+  // A request can lie in several slots, but in only one span.
+  shifted_.Add(effect, marked_weight * totals.full_shift / totals.weight);
+  not_late_.Add(-totals.moved_late, totals.moved_shift);
+  not_early_.Add(-totals.moved_early, totals.moved_shift);
+}
+
+double RouteTester::Statistic() const { return RippleStatistic(proof_.tally()); }
+
+double RouteTester::CheckThreshold(double threshold) const {
+  return std::clamp(kCheckThreshold + kCheckGrowth * (Statistic() - threshold), kCheckThreshold, threshold);
+}
+
+double RouteTester::Margin(double by_moves) const {
+  return kFurtherThanOwn * by_moves * (K("dilute", 1) ? totals_.focused / totals_.weight : 1) + totals_.explicable / totals_.full_shift * K("explicable", 1) +
+         kContention * totals_.focused / totals_.weight;
+}
+
+// A share that the control stays clearly under, while the pulses are clearly over its margin.
+std::optional<double> RouteTester::BoundOnMoves() const {
+  constexpr double kStep = 0.9;
+  constexpr double kLeast = 1e-3;
+  for (double share = 2; share > kLeast; share *= kStep) {
+    if (shifted_.Exceeds(Margin(share)) < kMarginThreshold) continue;
+    if (std::min(not_late_.Exceeds(-share), not_early_.Exceeds(-share)) < kControlThreshold) break;
+    return share;
+  }
+  return std::nullopt;
+}
+
+bool RouteTester::RulesOutMovedArrivals(double threshold) const {
+  return totals_.full_shift > 0 && RippleStatistic(check_.tally()) >= CheckThreshold(threshold) && BoundOnMoves();
+}
+
+void RouteTester::StoreProof(double threshold, pb::TestRecord& record) const {
+  const double share = BoundOnMoves().value();
+  StoreBet(proof_, AddPart("answers follow the pulses", threshold, record));
+  StoreBet(check_, AddPart("late answers are added, and not just moved", CheckThreshold(threshold), record));
+  StoreExcess(shifted_, Margin(share),
+              AddPart("more are late than moved arrivals, overlaps and queues explain", kMarginThreshold, record));
+  StoreExcess(not_late_, -share, AddPart("moving an arrival makes few answers late", kControlThreshold, record));
+  StoreExcess(not_early_, -share, AddPart("moving an arrival makes few answers early", kControlThreshold, record));
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "engine/pulse/bettor.h"
+#include "engine/pulse/screen.h"
+#include "engine/pulse/stream_view.h"
+#include "engine/stats/effect.h"
+
+namespace ripplemap {
+
+// One test of whether D's pulses delay A's answers, in one of A's streams. docs/internals/pulses.md gives the
+// argument.
+class RouteTester {
+ public:
+  explicit RouteTester(const Lead& lead);
+
+  void Add(const StreamView& at_a, const PulseTrials& at_d);
+
+  // The log of the e-value against "D's pulses change nothing in the stream".
+  double Statistic() const;
+  // Whether the change is more than moved arrivals can explain.
+  bool RulesOutMovedArrivals(double threshold) const;
+  // The share of the stream's remainders that a pulse seems to make a hold longer.
+  const EffectSums& shifted() const { return shifted_; }
+
+  // Gives `record` the parts that its statistic is computed from. Moved arrivals must be ruled out.
+  void StoreProof(double threshold, pb::TestRecord& record) const;
+
+ private:
+  double CheckThreshold(double threshold) const;
+  double Margin(double by_moves) const;
+  std::optional<double> BoundOnMoves() const;
+
+  Bettor proof_;
+  Bettor check_;
+  // Each of these is a score, over what it would be if all remainders were a hold longer.
+  EffectSums shifted_;    // in D's marked slots
+  EffectSums not_late_;   // negated, of the requests that A's own holds moved
+  EffectSums not_early_;  // and the same for being a hold shorter
+  StreamTotals totals_;
+};
+
+}  // namespace ripplemap
