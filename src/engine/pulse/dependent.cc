@@ -9,6 +9,7 @@ namespace {
 // Strengths of a lead.
 const double kOpenAt = K("open", 2);
 const double kCloseAt = K("close", 0.5);
+constexpr double kSlowerAt = 2.5;
 constexpr size_t kMostOpenTests = 128;
 constexpr double kLostAt = -4;  // of the statistic
 constexpr double kPromisingAt = 5;
@@ -56,11 +57,15 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
     if (pair.study) pair.study->meter.AddSpan(sums, trials, untimed);
     for (auto& [via, route] : pair.routes) {
       const auto view = views.find(via);
-      // That a stream is empty may be the work of a coin, so its span counts like any other.
-      if (route.tester) route.tester->Add(view == views.end() ? StreamView::Empty() : view->second, trials);
       if (view == views.end()) continue;
+      if (route.tester) route.tester->Add(view->second, trials);
       if (pair.study) pair.study->meter.AddStream(via, via == service, view->second, trials);
-      if (via == kNoService ? untimed : K("whole", 0) < 2) route.lead.Add(view->second.stream(), trials);
+      if (via == kNoService ? untimed : K("whole", 0) < 2) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
+    }
+    if (!pair.study || pair.study->proof) continue;
+    for (const auto& [callee, view] : views) {
+      const auto value = pair.routes.contains(callee) ? &SlotSum::excess : &SlotSum::slower;
+      pair.study->added_ms[callee].Add(view.stream(), value, trials);
     }
   }
 }
@@ -86,6 +91,17 @@ uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
   return opened;
 }
 
+// If the time is lost in calls to a service that leads nowhere near the dependency, then it is lost in a queue,
+// behind other work that the pulses moved.
+bool Dependent::EntersElsewhere(const Pair& pair, ServiceId via) {
+  const std::map<ServiceId, Lead>& added = pair.study->added_ms;
+  const float at_answers = added.contains(via) ? added.at(via).score : 0;
+  return K("veto", 1) && std::ranges::any_of(added, [&](const auto& entry) {
+    const auto& [callee, lead] = entry;
+    return !pair.routes.contains(callee) && lead.strength() >= kSlowerAt && lead.score >= at_answers / 3;
+  });
+}
+
 std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, const Rules& rules) {
   Study& study = *pair.study;
   const Gain old = study.published.value_or(Gain{});
@@ -103,7 +119,7 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
       if (!route.tester) continue;
       const double statistic = route.tester->Statistic();
       highest = std::max(highest, statistic);
-      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove)) passed = route.tester.get();
+      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) && !EntersElsewhere(pair, via)) passed = route.tester.get();
     }
     if (passed == nullptr) {
       // A new test must bound the gain below this, to remove the edge.

@@ -60,6 +60,8 @@ class Dependent {
   struct Study {
     Micros opened = 0;
     GainMeter meter;
+    // By callee: to the answers in the stream of each route, and to the calls themselves in the others.
+    std::map<ServiceId, Lead> added_ms;
     std::optional<pb::TestRecord> proof;  // once it has this, only the gain is measured
     Micros proved = 0;
     Micros measured = 0;
@@ -73,6 +75,7 @@ class Dependent {
   };
 
   bool NeedsWholeLatencies(const Pair& pair) const;
+  static bool EntersElsewhere(const Pair& pair, ServiceId via);
   static std::optional<Finding> Conclude(Pair& pair, Micros now, const Rules& rules);
   static uint32_t FollowLeads(Pair& pair, Micros now, size_t& room);
 

@@ -99,12 +99,12 @@ double GainMeter::Scale(const Part& part) const {
 double GainMeter::HighScale(const Part& part, bool whole) const {
   const StreamTotals& totals = part.totals;
   const double seen = whole ? 1 : WideFocus(totals) * totals.sure / totals.weight;
-  return Scale(part) / seen / std::min(Paid(), 1 - kModelSlack) * (1 + totals.continued / totals.weight);
+  return Scale(part) / seen / std::min(Paid(), 1 - kModelSlack) * (1 + (totals.repeated + totals.continued) / totals.weight);
 }
 
 GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) const {
   const StreamTotals& totals = part.totals;
-  const double calls = totals.weight / timed_at_a_;
+  const double calls = (totals.weight + totals.repeated) / timed_at_a_;
   const double sure = totals.sure / totals.weight;
   const double focus = whole ? 1 : Focus(totals);
   const double scale = Scale(part) * std::pow(Paid(), K("paidpow", 0.5));
@@ -120,7 +120,7 @@ GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) c
   if (part.direct) {
     if (part.passed.exposure() > 0 && part.passed.Variance() < 0.1) estimate = Pooled(estimate, Scaled(part.passed, calls, 0.02 + 1 - sure));
     reading.low = std::min(std::max(reading.low, part.passed.Low(error) * calls * (1 - kModelSlack)), calls * (1 - kModelSlack));
-    const double most = (totals.weight + totals.continued + 3 * std::sqrt(totals.weight)) / timed_at_a_ / (1 - kModelSlack);
+    const double most = (totals.weight + totals.repeated + totals.continued + 3 * std::sqrt(totals.weight)) / timed_at_a_ / (1 - kModelSlack);
     reading.high = std::min(reading.high, most);
   }
   if (!whole) estimate = Pooled(estimate, {K("prior", 0.2) * calls, std::pow(K("priorsd", 0.5) * calls, 2)});

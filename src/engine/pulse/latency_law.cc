@@ -172,6 +172,7 @@ void LatencyLaw::Refit(double fewest) {
   later_ = Centred(LogRatio(all, reach_, true), all);
   earlier_ = Centred(LogRatio(all, reach_, false), all);
   full_shift_ = std::max(0.F, MeanAfterHold(later_, all));
+  range_ = std::ranges::max(later_) - std::ranges::min(later_);
 
   int bin = kBins - 1;
   for (double slower = all[bin]; bin > 0 && slower <= kSlowest * counted_; slower += all[bin]) --bin;

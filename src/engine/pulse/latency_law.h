@@ -35,6 +35,8 @@ class LatencyLaw {
   Change ReadChange(float time_us) const;
   // The mean score of remainders that all take a hold longer.
   float full_shift() const { return full_shift_; }
+  // From the lowest score to the highest.
+  float range() const { return range_; }
   float call_ms() const { return call_ms_; }
 
  private:
@@ -49,6 +51,7 @@ class LatencyLaw {
   double fitted_ = 0;
   int reach_ = 0;  // of the smoothing, in bins
   float full_shift_ = 0;
+  float range_ = 0;
   float mean_ms_ = 0;
   float call_ms_ = 0;
   float longest_ms_ = 2000;

@@ -14,11 +14,12 @@ const float kTogetherUs = K("together", 130);
 constexpr float kRightAfterUs = 400;
 const float kLeastWeight = K("leastw", 0.1);  // of the likeliest request's
 const size_t kMostWork = K("work", 200'000);  // calls times the requests that were open, in a span
-const float kMostOvertaken = K("overtaken", 0.1);
+const float kPromptUs = K("prompt", 2000);
+const float kMostlyInTime = K("intime", 0.7);
 constexpr float kFewestToBeAwaited = 5;
 constexpr float kFade = 0.999;  // for each span
 constexpr float kLongestRequestUs = 2'000'000;
-constexpr float kJustBeforeUs = 2 * kPulseHoldUs;
+constexpr float kOverrunUs = 2 * kPulseHoldUs;
 
 // Two ages to an octave, of the time plus this.
 constexpr float kAgeUnitUs = 500;
@@ -145,7 +146,7 @@ class RemainderFinder::Sweep {
       habits.calls[age] += weight;
       const bool overlapped = call.start < request->sure_from && K("sure", 1);
       if (rate_of(request) < kLeastWeight * most || request->end == Exchange::kNever ||
-          (overlapped && request->end - request->sure_from > kJustBeforeUs)) {
+          (overlapped && !request->IsNearlySure())) {
         continue;
       }
       uint64_t kind = Scatter(age / kAgesInKind);
@@ -155,7 +156,7 @@ class RemainderFinder::Sweep {
       out_.push_back({.callee = call.callee,
                       .start = call.start,
                       .time = request->end - call.start,
-                      .call_time = std::min(call.end, request->end + kJustBeforeUs) - call.start,
+                      .call_time = std::min(call.end, request->end + kOverrunUs) - call.start,
                       .weight = weight,
                       .kind = kind,
                       .together = step.count,
@@ -171,31 +172,28 @@ class RemainderFinder::Sweep {
     if (lone_ == nullptr || has_company || lone_->end == Exchange::kNever) return lone_steps_.clear();
     float next_step = lone_->end;
     float later = 0;
-    uint64_t later_steps = 0;
     bool regular = true;
     for (; !lone_steps_.empty(); lone_steps_.pop_back()) {
       const Step& step = lone_steps_.back();
+      for (size_t i = step.first_out; i < step.end_out; ++i) {
+        out_[i].time -= later;
+        out_[i].family = later > 0 || K("fam", 0) ? 1 : 0;
+        if (!regular) out_[i].weight = 0;
+      }
       const float start = step.calls[0].start;
+      const bool prompt = std::ranges::any_of(
+          step.calls, [&](const Call& call) { return call.end <= next_step && call.end > next_step - kPromptUs; });
       float end = start;
       for (const Call& call : step.calls) {
         if (call.joined) continue;
-        ++(call.end <= next_step ? call.habits->in_time : call.habits->overtaken);
+        ++call.habits->lone;
+        call.habits->in_time += prompt && call.end <= next_step ? 1 : 0;
         if (call.habits->awaited) end = std::max(end, call.end);
       }
       // A hold on a call that isn't waited for after all can take it past the next step. That may only ever
       // lose a remainder, and never lengthen one.
       regular &= end <= next_step;
-      for (size_t i = step.first_out; i < step.end_out; ++i) {
-        const Call& own = *std::ranges::find(step.calls, out_[i].callee, &Call::callee);
-        // Only the first of a row of calls is sure to be held, so the others are taken off too.
-        const bool in_time = own.habits->awaited && K("row", 1);
-        out_[i].time -= later + (in_time ? own.end - own.start - out_[i].call_time : 0);
-        out_[i].family = 1;
-        if (K("klater", 0)) out_[i].kind += later_steps;
-        if (!regular) out_[i].weight = 0;
-      }
       later += end - start;
-      later_steps += end > start;
       next_step = start;
     }
   }
@@ -230,8 +228,8 @@ void RemainderFinder::Learn() {
     const float us_for_call = all_us / (std::reduce(habits.calls.begin(), habits.calls.end()) + 1);
     for (size_t age = 0; age < kAges; ++age) habits.rate[age] = (habits.calls[age] + 1) / (open_us_[age] + us_for_call);
     habits.in_time *= kFade;
-    habits.overtaken *= kFade;
-    habits.awaited = habits.in_time >= kFewestToBeAwaited && habits.overtaken <= kMostOvertaken * habits.in_time;
+    habits.lone *= kFade;
+    habits.awaited = habits.in_time >= kFewestToBeAwaited && habits.in_time >= kMostlyInTime * habits.lone;
   }
 }
 

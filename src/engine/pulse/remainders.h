@@ -50,8 +50,8 @@ class RemainderFinder {
   struct Habits {
     ByAge calls{};
     ByAge rate{};        // as it was before this span
-    float in_time = 0;   // calls of lone requests that had ended before their next step,
-    float overtaken = 0;  // and those that hadn't
+    float lone = 0;     // calls of lone requests
+    float in_time = 0;  // those that had ended when the next step came, which it did promptly
     bool awaited = false;
   };
   class Sweep;

@@ -9,8 +9,6 @@
 #include <numeric>
 #include <utility>
 
-#include "plumbing/base/time.h"
-
 namespace ripplemap {
 namespace {
 
@@ -53,13 +51,13 @@ bool AreKin(double lower, double higher) {
 
 }  // namespace
 
-void Rhythm::Add(std::span<const float> times) {
+void Rhythm::Add(SpanId span, std::span<const float> times) {
+  if (std::exchange(window_, span / kSpansInWindow) != span / kSpansInWindow) {
+    AddWindow();
+    times_.clear();
+  }
   for (const float time : times)
-    times_.push_back(static_cast<float>(spans_ * kSpanLength) + std::max(time, 0.F));
-  if (++spans_ < kSpansInWindow) return;
-  AddWindow();
-  times_.clear();
-  spans_ = 0;
+    times_.push_back(static_cast<float>(span % kSpansInWindow * kSpanLength) + std::max(time, 0.F));
 }
 
 double Rhythm::TakeArrears() { return std::exchange(arrears_, 0); }

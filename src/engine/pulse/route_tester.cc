@@ -20,6 +20,8 @@ const double kMarginThreshold = K("margin", 2);  // standard errors, on each sid
 const double kControlThreshold = K("control", 2);
 // D's holds may move the same requests further than A's own do.
 const double kFurtherThanOwn = K("further", 1.25);
+// Where the margin is passed even with this share, the control is not asked.
+constexpr double kWorstShare = 4;
 // Other work that a pulse moves can get in a request's way. The gap at its start and the rush at its end each
 // last for a hold, so that comes to a small share of a slot.
 const double kContention = K("contention", 0.03);
@@ -80,14 +82,15 @@ double RouteTester::CheckThreshold(double threshold) const {
 }
 
 double RouteTester::Margin(double by_moves) const {
-  return kFurtherThanOwn * by_moves * (K("dilute", 1) ? totals_.focused / totals_.weight : 1) + totals_.explicable / totals_.full_shift * K("explicable", 1) +
-         kContention * totals_.focused / totals_.weight;
+  const double share = (kFurtherThanOwn * by_moves * totals_.controlled_shift + totals_.explicable * K("explicable", 1)) / totals_.full_shift;
+  return (share + kContention) * totals_.focused / totals_.weight;
 }
 
 // A share that the control stays clearly under, while the pulses are clearly over its margin.
 std::optional<double> RouteTester::BoundOnMoves() const {
   constexpr double kStep = 0.9;
   constexpr double kLeast = 1e-3;
+  if (shifted_.Exceeds(Margin(kWorstShare)) >= kMarginThreshold) return kWorstShare;
   for (double share = 2; share > kLeast; share *= kStep) {
     if (shifted_.Exceeds(Margin(share)) < kMarginThreshold) continue;
     if (std::min(not_late_.Exceeds(-share), not_early_.Exceeds(-share)) < kControlThreshold) break;
@@ -106,6 +109,7 @@ void RouteTester::StoreProof(double threshold, pb::TestRecord& record) const {
   StoreBet(check_, AddPart("late answers are added, and not just moved", CheckThreshold(threshold), record));
   StoreExcess(shifted_, Margin(share),
               AddPart("more are late than moved arrivals, overlaps and queues explain", kMarginThreshold, record));
+  if (share == kWorstShare) return;
   StoreExcess(not_late_, -share, AddPart("moving an arrival makes few answers late", kControlThreshold, record));
   StoreExcess(not_early_, -share, AddPart("moving an arrival makes few answers early", kControlThreshold, record));
 }

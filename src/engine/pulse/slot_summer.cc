@@ -18,10 +18,14 @@ constexpr size_t kMostLaws = 256;
 constexpr size_t kMostKinds = 4096;
 constexpr float kFade = 0.998;  // for each span
 constexpr float kForgottenAt = 0.01;
+const float kFewestMoved = K("fewmoved", 0.001);  // of the requests
+// Rhythms at different phases partly cancel, and those whose periods are nearly in proportion count as one.
+constexpr double kLinesUnderstate = 2.5;
 
 // A stream while it is being summed.
 struct OpenStream {
   StreamTotals totals;
+  float range = 0;  // of the scores, over all remainders
   std::array<SlotSum, kSlotsPerSpan> slots{};
 
   void Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at);
@@ -59,6 +63,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset f
              .unshared = weight / static_cast<float>(remainder.together),
              .repeated = static_cast<float>(remainder.repeated),
  .continued = static_cast<float>(remainder.continued)};
+  range += weight * law.range();
   if (!remainder.moved) return;
   const LatencyLaw::Change change = law.ReadChange(remainder.time);
   totals += {.moved_shift = weight * law.full_shift(),
@@ -74,16 +79,26 @@ Stream OpenStream::Close(ServiceId callee) const {
   return stream;
 }
 
-// Adds each request's whole latency, and returns how many those were.
-double AddLatencies(std::span<const Exchange> requests, float until, std::vector<Remainder>& remainders) {
+// Adds the whole latency of each request that may have made a call. Returns how many requests were timed.
+double AddLatencies(std::span<const Exchange> requests, float until, bool untimed_calls,
+                    std::vector<Remainder>& remainders) {
+  const size_t of_calls = remainders.size();
+  size_t next = 0;
   double timed = 0;
   for (const Exchange& request : requests) {
     if (request.start >= until || request.end == Exchange::kNever) continue;
-    ++timed;
+    const bool overlapped = request.sure_from > request.start && K("sure", 1);
+    timed += overlapped ? 0 : 1;
+    while (next < of_calls && remainders[next].start < request.start) ++next;
+    const bool has_call = untimed_calls || (next < of_calls && remainders[next].start < request.end);
+    if (!has_call || (overlapped && !request.IsNearlySure())) continue;
     const float latency = request.end - request.start;
-    if (latency < K("quick", 0)) continue;
-    remainders.push_back(
-        {.start = request.start, .time = latency, .call_time = latency, .kind = request.peer, .moved = request.moved});
+    remainders.push_back({.start = request.start,
+                          .time = latency,
+                          .call_time = latency,
+                          .kind = request.peer,
+                          .moved = request.moved,
+                          .overlapped = overlapped});
   }
   return timed;
 }
@@ -110,7 +125,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
   }
   std::vector<Remainder> remainders;
   const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
-  sums.timed = sums.requests * AddLatencies(requests, until, remainders) / static_cast<double>(requests.size()) *
+  sums.timed = sums.requests * AddLatencies(requests, until, served.untimed_calls, remainders) / static_cast<double>(requests.size()) *
                channel.recorded_until / kWholeSpan;
 
   std::map<ServiceId, OpenStream> streams;
@@ -126,9 +141,34 @@ SlotSums SlotSummer::Sum(const Served& served) {
         learner->Learn(remainder.time, remainder.call_time, remainder.weight);
     }
   }
-  for (const auto& [callee, stream] : streams) sums.streams.push_back(stream.Close(callee));
+  FollowRhythm(served.span, requests, remainders);
+  const auto latencies = static_cast<double>(std::ranges::count(remainders, kNoService, &Remainder::callee));
+  const double in_step = rhythm_ ? rhythm_->seen() + rhythm_->TakeArrears() / std::max(latencies, 1.0) : 0;
+  for (auto& [callee, stream] : streams) {
+    StreamTotals& totals = stream.totals;
+    if (rhythm_) {
+      totals.explicable += static_cast<float>(
+          std::max(kLinesUnderstate * in_step * stream.range, rhythm_->hidden() * totals.full_shift));
+    } else {
+      totals.controlled_shift = totals.full_shift;
+    }
+    sums.streams.push_back(stream.Close(callee));
+  }
   EndSpan();
   return sums;
+}
+
+void SlotSummer::FollowRhythm(SpanId span, std::span<const Exchange> requests, std::span<const Remainder> remainders) {
+  requests_ = kFade * requests_ + static_cast<float>(requests.size());
+  moved_ = kFade * moved_ + static_cast<float>(std::ranges::count(requests, true, &Exchange::moved));
+  if (moved_ > 2 * kFewestMoved * requests_) rhythm_.reset();
+  if (moved_ < kFewestMoved * requests_ && !rhythm_) rhythm_.emplace();
+  if (!rhythm_) return;
+  std::vector<float> arrivals;
+  for (const Remainder& remainder : remainders) {
+    if (remainder.callee == kNoService) arrivals.push_back(remainder.start);
+  }
+  rhythm_->Add(span, arrivals);
 }
 
 LatencyLaw* SlotSummer::LawOf(uint64_t key, float weight, float fewest) {

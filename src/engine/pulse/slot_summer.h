@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 
 #include "engine/pulse/latency_law.h"
 #include "engine/pulse/remainders.h"
+#include "engine/pulse/rhythm.h"
 #include "engine/pulse/slots.h"
 
 namespace ripplemap {
@@ -24,11 +26,16 @@ class SlotSummer {
   };
 
   LatencyLaw* LawOf(uint64_t key, float weight, float fewest);
+  void FollowRhythm(SpanId span, std::span<const Exchange> requests, std::span<const Remainder> remainders);
   void EndSpan();
 
   RemainderFinder finder_;
   absl::flat_hash_map<uint64_t, Kind> kinds_;  // and families
   size_t laws_ = 0;
+  // Only an instance that holds too few of its own requests for a control needs this.
+  std::optional<Rhythm> rhythm_ = Rhythm();
+  float requests_ = 0;  // these fade
+  float moved_ = 0;
   Offset tick_ = 0;  // of the records' clock
 };
 

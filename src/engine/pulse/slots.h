@@ -44,15 +44,16 @@ struct PulseLog {
   std::vector<Mark> marks;  // by rising slot
 };
 
-// What one instance served, and the calls that it may have made. It never leaves the host.
+// What one instance served, as far as its channels were recorded.
 struct Served {
+  SpanId span = 0;
   Sensor sensor = Sensor::kConnections;
   // Its trials are all the holds on its requests.
   Channel channel;
-  std::vector<const Channel*> calls;
-  bool untimed_calls = false;  // it also made calls whose messages aren't recorded
   PulseLog log;
   Offset first_slot_at = 0;
+  std::vector<const Channel*> calls;  // the host's outbound channels that may be its own
+  bool untimed_calls = false;         // it may have made others, which have no messages
 };
 
 // The remainders, as in remainders.h, whose calls were under way in one slot. Each counts by the share of its
@@ -71,9 +72,10 @@ struct SlotSum {
 struct StreamTotals {
   float weight = 0;
   float full_shift = 0;  // what the scores would gain if each remainder took a hold longer
-  float explicable = 0;  // what they could gain without a dependency, by requests that no longer overlap
+  float explicable = 0;  // the most that they could gain by overlaps, and by ticks where there is no control
   // The control: requests whose arrival the service's own holds moved.
-  float moved_shift = 0;  // their part of `full_shift`
+  float controlled_shift = 0;  // the part of `full_shift` at instances that have such requests
+  float moved_shift = 0;       // and that of the requests themselves
   float moved_late = 0;   // their scores for being late
   float moved_early = 0;  // and for being early
   // For the gain. Each of these is at most `weight`, and less where the remainders...

@@ -34,13 +34,6 @@ StreamView::StreamView(const Stream& stream, StreamPast& past)
   }
 }
 
-const StreamView& StreamView::Empty() {
-  static const Stream stream;
-  static StreamPast past;
-  static const StreamView view(stream, past);
-  return view;
-}
-
 float StreamView::Wide(size_t slot) const {
   if (whole_) return Narrow(slot);
   return Damping(slot) * (slots_[slot - 1].excess + slots_[slot].excess + slots_[slot + 1].excess);

@@ -24,8 +24,6 @@ class StreamView {
   // Adds the span to `past`, of which the view copies the earlier state. Keeps `stream`.
   StreamView(const Stream& stream, StreamPast& past);
 
-  static const StreamView& Empty();
-
   const Stream& stream() const { return stream_; }
   const StreamTotals& totals() const { return stream_.totals; }
   const StreamPast& past() const { return past_; }
