@@ -49,7 +49,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
   untimed_calls_ |= sums.untimed_calls;
   untimed_pools_ |= sums.untimed_pools;
   std::map<ServiceId, StreamView> views;
-  for (const Stream& stream : sums.streams) views.try_emplace(stream.callee, stream, streams_[stream.callee]);
+  for (const CallStream& stream : sums.streams) views.try_emplace(stream.callee, stream, streams_[stream.callee]);
   for (auto& [service, pair] : pairs_) {
     const PulseTrials& trials = board.TrialsOf(service);
     if (trials.odds == 0) continue;

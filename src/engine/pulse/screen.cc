@@ -2,7 +2,7 @@
 
 namespace ripplemap {
 
-void Lead::Add(const Stream& stream, float SlotSum::*value, const PulseTrials& trials) {
+void Lead::Add(const CallStream& stream, float SlotSum::*value, const PulseTrials& trials) {
   if (trials.slots.empty()) return;
   const auto chance = static_cast<float>(trials.chance());
   for (const auto& [slot, sum] : stream.slots) {

@@ -30,7 +30,7 @@ struct Lead {
   float marked_weight = 0;
   float marks = 0;
 
-  void Add(const Stream& stream, float SlotSum::*value, const PulseTrials& trials);
+  void Add(const CallStream& stream, float SlotSum::*value, const PulseTrials& trials);
   // Halves the weight of all that was added.
   void Fade() { *this = {score / 2, variance / 4, marked_weight / 2, marks / 2}; }
   // In standard errors.

@@ -29,7 +29,7 @@ struct OpenStream {
   std::array<SlotSum, kSlotsPerSpan> slots{};
 
   void Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at);
-  Stream Close(ServiceId callee) const;
+  CallStream Close(ServiceId callee) const;
 };
 
 void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at) {
@@ -71,8 +71,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset f
              .moved_early = weight * change.early};
 }
 
-Stream OpenStream::Close(ServiceId callee) const {
-  Stream stream{.callee = callee, .totals = totals};
+CallStream OpenStream::Close(ServiceId callee) const {
+  CallStream stream{.callee = callee, .totals = totals};
   for (size_t slot = 0; slot < slots.size(); ++slot) {
     if (slots[slot].weight > 0 || slots[slot].excess != 0) stream.slots.emplace_back(slot, slots[slot]);
   }

@@ -48,7 +48,7 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
   timed += other.timed;
   untimed_calls |= other.untimed_calls;
   untimed_pools |= other.untimed_pools;
-  Merge(streams, other.streams, &Stream::callee, [](Stream& stream, const Stream& more) {
+  Merge(streams, other.streams, &CallStream::callee, [](CallStream& stream, const CallStream& more) {
     stream.totals += more.totals;
     Merge(stream.slots, more.slots, &Slot::first, [](Slot& slot, const Slot& same) { slot.second += same.second; });
   });

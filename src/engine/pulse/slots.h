@@ -90,7 +90,7 @@ struct StreamTotals {
 };
 
 // What follows a service's calls to one callee.
-struct Stream {
+struct CallStream {
   // The stream of kNoService has whole latencies, as if each request were one long call. Its `excess` counts
   // in full in each slot of a request, and in one more on each side.
   ServiceId callee = kNoService;
@@ -104,7 +104,7 @@ struct SlotSums {
   double timed = 0;             // those of them that are in the sums
   bool untimed_calls = false;   // as in Served
   bool untimed_pools = false;   // even some of those to a callee that has a stream
-  std::vector<Stream> streams;  // by rising callee
+  std::vector<CallStream> streams;  // by rising callee
 
   SlotSums& operator+=(const SlotSums& other);
 };

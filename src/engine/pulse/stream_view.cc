@@ -12,7 +12,7 @@ constexpr float kFade = 0.998;      // for each span
 
 }  // namespace
 
-StreamView::StreamView(const Stream& stream, StreamPast& past)
+StreamView::StreamView(const CallStream& stream, StreamPast& past)
     : stream_(stream),
       past_(past),
       whole_(stream.callee == kNoService),

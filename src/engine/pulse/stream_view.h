@@ -22,9 +22,9 @@ struct StreamPast {
 class StreamView {
  public:
   // Adds the span to `past`, of which the view copies the earlier state. Keeps `stream`.
-  StreamView(const Stream& stream, StreamPast& past);
+  StreamView(const CallStream& stream, StreamPast& past);
 
-  const Stream& stream() const { return stream_; }
+  const CallStream& stream() const { return stream_; }
   const StreamTotals& totals() const { return stream_.totals; }
   const StreamPast& past() const { return past_; }
   const SlotSum& operator[](size_t slot) const { return slots_[slot]; }
@@ -39,7 +39,7 @@ class StreamView {
   float Wide(size_t slot) const;
 
  private:
-  const Stream& stream_;
+  const CallStream& stream_;
   StreamPast past_;
   bool whole_;
   float fullest_;

@@ -12,24 +12,25 @@ namespace ripplemap {
 namespace {
 
 // It rises when a release changes what a slot, a log or a sum means.
-constexpr uint32_t kMethod = 1;
+constexpr uint32_t kMethod = 2;
 constexpr int kNumbersPerMark = 4;
 
 using SlotSet = std::bitset<kSlotsPerSpan>;
-using Floats = std::array<float, sizeof(SlotSum) / sizeof(float)>;
+using Floats = FloatsOf<SlotSum>;
 using Halves = std::array<uint16_t, std::tuple_size_v<Floats>>;
 
-auto TotalsOf(auto& sums) {
-  return std::array{&sums.requests, &sums.timed, &sums.full_shift, &sums.explicable};
-}
 auto CostsOf(auto& log) {
   return std::array{&log.costs.earned, &log.costs.slots, &log.costs.marks, &log.costs.charged};
+}
+
+bool AreFinite(const auto& numbers) {
+  return std::ranges::all_of(numbers, [](float number) { return std::isfinite(number); });
 }
 
 bool ReadNumbers(const google::protobuf::RepeatedField<float>& numbers, const auto& places) {
   if (std::cmp_not_equal(numbers.size(), places.size())) return false;
   for (int i = 0; i < numbers.size(); ++i) *places[i] = numbers[i];
-  return std::ranges::all_of(numbers, [](float number) { return std::isfinite(number); });
+  return AreFinite(numbers);
 }
 
 std::string BytesOf(const SlotSet& slots) {
@@ -48,6 +49,44 @@ SlotSet SlotsOf(std::string_view bytes) {
 
 bool Parse(std::string_view bytes, auto& packed) {
   return packed.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && packed.method() == kMethod;
+}
+
+void Pack(const CallStream& stream, pb::PackedSums::Stream& packed) {
+  packed.set_callee(stream.callee);
+  for (const float total : std::bit_cast<FloatsOf<StreamTotals>>(stream.totals)) packed.add_totals(total);
+  SlotSet busy;
+  for (const auto& [slot, sum] : stream.slots) {
+    Halves halves;
+    std::ranges::transform(std::bit_cast<Floats>(sum), halves.begin(), [](float number) {
+      return static_cast<uint16_t>((std::bit_cast<uint32_t>(number) + 0x8000) >> 16);
+    });
+    busy[slot] = true;
+    packed.mutable_slots()->append(reinterpret_cast<const char*>(halves.data()), sizeof halves);
+  }
+  packed.set_busy(BytesOf(busy));
+}
+
+std::optional<CallStream> Unpack(const pb::PackedSums::Stream& packed) {
+  const SlotSet busy = SlotsOf(packed.busy());
+  FloatsOf<StreamTotals> totals;
+  if (std::cmp_not_equal(packed.totals_size(), totals.size()) || !AreFinite(packed.totals()) ||
+      packed.slots().size() != busy.count() * sizeof(Halves)) {
+    return std::nullopt;
+  }
+  std::ranges::copy(packed.totals(), totals.begin());
+  CallStream stream{.callee = packed.callee(), .totals = std::bit_cast<StreamTotals>(totals)};
+  stream.slots.reserve(busy.count());
+  const char* next = packed.slots().data();
+  for (size_t slot = 0; slot < busy.size(); ++slot) {
+    if (!busy[slot]) continue;
+    Halves halves;
+    std::memcpy(halves.data(), std::exchange(next, next + sizeof halves), sizeof halves);
+    Floats floats;
+    std::ranges::transform(halves, floats.begin(), [](uint32_t half) { return std::bit_cast<float>(half << 16); });
+    if (!AreFinite(floats)) return std::nullopt;
+    stream.slots.emplace_back(slot, std::bit_cast<SlotSum>(floats));
+  }
+  return stream;
 }
 
 }  // namespace
@@ -90,37 +129,25 @@ std::optional<PulseLog> UnpackLog(std::string_view bytes) {
 std::string Pack(const SlotSums& sums) {
   pb::PackedSums packed;
   packed.set_method(kMethod);
-  for (const double* total : TotalsOf(sums)) packed.add_totals(static_cast<float>(*total));
-  SlotSet busy;
-  for (size_t slot = 0; slot < busy.size(); ++slot) {
-    Halves halves;
-    std::ranges::transform(std::bit_cast<Floats>(sums.slots[slot]), halves.begin(), [](float sum) {
-      return static_cast<uint16_t>((std::bit_cast<uint32_t>(sum) + 0x8000) >> 16);
-    });
-    busy[slot] = halves != Halves{};
-    if (busy[slot])
-      packed.mutable_slots()->append(reinterpret_cast<const char*>(halves.data()), sizeof halves);
-  }
-  packed.set_busy(BytesOf(busy));
+  packed.set_requests(static_cast<float>(sums.requests));
+  packed.set_timed(static_cast<float>(sums.timed));
+  packed.set_untimed_calls(sums.untimed_calls);
+  packed.set_untimed_pools(sums.untimed_pools);
+  for (const CallStream& stream : sums.streams) Pack(stream, *packed.add_streams());
   return packed.SerializeAsString();
 }
 
 std::optional<SlotSums> UnpackSums(std::string_view bytes) {
   pb::PackedSums packed;
-  SlotSums sums;
-  if (!Parse(bytes, packed) || !ReadNumbers(packed.totals(), TotalsOf(sums))) return std::nullopt;
-  const SlotSet busy = SlotsOf(packed.busy());
-  if (packed.slots().size() != busy.count() * sizeof(Halves)) return std::nullopt;
-  const char* next = packed.slots().data();
-  for (size_t slot = 0; slot < busy.size(); ++slot) {
-    if (!busy[slot]) continue;
-    Halves halves;
-    std::memcpy(halves.data(), std::exchange(next, next + sizeof halves), sizeof halves);
-    Floats floats;
-    std::ranges::transform(halves, floats.begin(),
-                           [](uint32_t half) { return std::bit_cast<float>(half << 16); });
-    if (!std::ranges::all_of(floats, [](float sum) { return std::isfinite(sum); })) return std::nullopt;
-    sums.slots[slot] = std::bit_cast<SlotSum>(floats);
+  if (!Parse(bytes, packed) || !AreFinite(std::array{packed.requests(), packed.timed()})) return std::nullopt;
+  SlotSums sums{.requests = packed.requests(),
+                .timed = packed.timed(),
+                .untimed_calls = packed.untimed_calls(),
+                .untimed_pools = packed.untimed_pools()};
+  for (const pb::PackedSums::Stream& one : packed.streams()) {
+    std::optional<CallStream> stream = Unpack(one);
+    if (!stream || (!sums.streams.empty() && stream->callee <= sums.streams.back().callee)) return std::nullopt;
+    sums.streams.push_back(*std::move(stream));
   }
   return sums;
 }
