@@ -1,8 +1,6 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/engine/sharded_method.h"
 
 namespace ripplemesh {
@@ -31,33 +29,18 @@ const pb::Edge* Find(const Outcome& outcome, const std::string& claim) {
   return found == outcome.map.edges().end() ? nullptr : &*found;
 }
 
-bool HasManyShards(const Client& client) { return client.name.starts_with("many-shards"); }
-
 class Deceptive : public testing::TestWithParam<const char*> {};
 
 // Each scene also has a true pair, so doubting everything doesn't pass.
 TEST_P(Deceptive, GivesNoFalseClaim) {
-  Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
-  std::erase_if(mesh.clients, HasManyShards);  // a known issue
+  const Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
   const Outcome outcome = Pulse(mesh, 30 * kMinute);
   EXPECT_GE(outcome.score.gains.Recall(0).value(), 0.4);
 }
 
 INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
-                                         "traps-hidden-ticks"));
-
-TEST(KnownIssue, WorkInLockstepAtASharedQueuePassesForADependency) {
-  const Mesh mesh = Load("meshes/pulse-traps-queues.json");
-  EXPECT_NONFATAL_FAILURE(Pulse(mesh, 60 * kMinute), "job-ahead-a depends job-ahead-d");
-}
-
-// The seed draws the ticks' phases, and few seeds make them cancel enough.
-TEST(KnownIssue, ManyTicksWithOnePeriodCanPassForADependency) {
-  Mesh mesh = Load("meshes/pulse-traps-hidden-ticks.json");
-  std::erase_if(mesh.clients, std::not_fn(HasManyShards));
-  EXPECT_NONFATAL_FAILURE(Pulse(mesh, 60 * kMinute, {.seed = 77}), "many-shards-a depends many-shards-d");
-}
+                                         "traps-hidden-ticks", "traps-queues"));
 
 TEST(Depends, ProvesAChainWithItsGains) {
   const Outcome outcome = Pulse(Load("tests/engine/chain.json"), 30 * kMinute);

@@ -1,6 +1,5 @@
 pkg_check_modules(kissfft REQUIRED IMPORTED_TARGET GLOBAL kissfft-float)
 ripple_library(engine_pulse DEPS engine_stats budget pulse_proto absl::flat_hash_map PkgConfig::kissfft TBB::tbb)
-target_compile_options(engine_pulse PRIVATE -include /tmp/pulses/knob.h)
 # No agent has the coin yet, so this is all that keeps it fit for BPF.
 find_program(BPF_COMPILER clang REQUIRED)
 add_test(NAME engine_pulse.PulseCoin.CompilesForBpf

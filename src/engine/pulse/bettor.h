@@ -27,6 +27,9 @@ class Bettor {
   float Residual(float value, Context context) const { return value - level_ - slope_ * context.guide; }
   const Tally& tally() const { return tally_; }
 
+  // Only between spans.
+  void serialize(auto& archive) { archive(shams_, effect_, marked_size_, level_, slope_, stake_, toll_, tally_); }
+
  private:
   struct Shams {
     double count = 0;
@@ -36,6 +39,8 @@ class Bettor {
     double guide_squares = 0;
     double products = 0;
     double value_squares = 0;
+
+    void serialize(auto& archive) { archive(count, size, guides, values, guide_squares, products, value_squares); }
   };
 
   void Refit();

@@ -7,9 +7,8 @@ namespace ripplemap {
 namespace {
 
 // Strengths of a lead.
-const double kOpenAt = K("open", 2);
-const double kCloseAt = K("close", 0.5);
-constexpr double kSlowerAt = 2.5;
+constexpr double kOpenAt = 2;
+constexpr double kCloseAt = 0.5;
 constexpr size_t kMostOpenTests = 128;
 constexpr double kLostAt = -4;  // of the statistic
 constexpr double kPromisingAt = 5;
@@ -42,7 +41,7 @@ void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
 
 bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
   const auto is_untimed = [&](const auto& route) { return !streams_.contains(route.first); };
-  return untimed_pools_ || pair.through_outsider || (untimed_calls_ && std::ranges::any_of(pair.routes, is_untimed)) || K("whole", 0);
+  return untimed_pools_ || pair.through_outsider || (untimed_calls_ && std::ranges::any_of(pair.routes, is_untimed));
 }
 
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
@@ -60,13 +59,11 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
       if (view == views.end()) continue;
       if (route.tester) route.tester->Add(view->second, trials);
       if (pair.study) pair.study->meter.AddStream(via, via == service, view->second, trials);
-      if (via == kNoService ? untimed : K("whole", 0) < 2) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
+      if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
     }
     if (!pair.study || pair.study->proof) continue;
-    for (const auto& [callee, view] : views) {
-      const auto value = pair.routes.contains(callee) ? &SlotSum::excess : &SlotSum::slower;
-      pair.study->added_ms[callee].Add(view.stream(), value, trials);
-    }
+    for (const auto& [callee, view] : views)
+      pair.study->doubts.Add(view.stream(), pair.routes.contains(callee), trials);
   }
 }
 
@@ -91,17 +88,6 @@ uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
   return opened;
 }
 
-// If the time is lost in calls to a service that leads nowhere near the dependency, then it is lost in a queue,
-// behind other work that the pulses moved.
-bool Dependent::EntersElsewhere(const Pair& pair, ServiceId via) {
-  const std::map<ServiceId, Lead>& added = pair.study->added_ms;
-  const float at_answers = added.contains(via) ? added.at(via).score : 0;
-  return K("veto", 1) && std::ranges::any_of(added, [&](const auto& entry) {
-    const auto& [callee, lead] = entry;
-    return !pair.routes.contains(callee) && lead.strength() >= kSlowerAt && lead.score >= at_answers / 3;
-  });
-}
-
 std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, const Rules& rules) {
   Study& study = *pair.study;
   const Gain old = study.published.value_or(Gain{});
@@ -119,7 +105,7 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
       if (!route.tester) continue;
       const double statistic = route.tester->Statistic();
       highest = std::max(highest, statistic);
-      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) && !EntersElsewhere(pair, via)) passed = route.tester.get();
+      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) && !study.doubts.StandAgainst(via, *route.tester)) passed = route.tester.get();
     }
     if (passed == nullptr) {
       // A new test must bound the gain below this, to remove the edge.

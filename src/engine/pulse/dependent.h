@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/pulse/doubts.h"
 #include "engine/pulse/gain_meter.h"
 #include "engine/pulse/route_tester.h"
 
@@ -51,31 +52,40 @@ class Dependent {
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 
+  // All of its state but the faintest leads.
+  std::string Save() const;
+  // Returns false, and changes nothing, if the bytes are malformed or another release's.
+  bool Load(std::string_view bytes);
+
  private:
   struct Route {
     Lead lead;
     std::unique_ptr<RouteTester> tester;
+
+    void serialize(auto& archive) { archive(lead, tester); }
   };
   // What is kept of a pair while it has a test or an edge.
   struct Study {
     Micros opened = 0;
     GainMeter meter;
-    // By callee: to the answers in the stream of each route, and to the calls themselves in the others.
-    std::map<ServiceId, Lead> added_ms;
+    Doubts doubts;
     std::optional<pb::TestRecord> proof;  // once it has this, only the gain is measured
     Micros proved = 0;
     Micros measured = 0;
     std::optional<Gain> published;  // by this study or an earlier one
+
+    void serialize(auto& archive) { archive(opened, meter, doubts, proof, proved, measured, published); }
   };
   struct Pair {
     // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be timed.
     std::map<ServiceId, Route> routes;
     bool through_outsider = false;
     std::unique_ptr<Study> study;
+
+    void serialize(auto& archive) { archive(routes, through_outsider, study); }
   };
 
   bool NeedsWholeLatencies(const Pair& pair) const;
-  static bool EntersElsewhere(const Pair& pair, ServiceId via);
   static std::optional<Finding> Conclude(Pair& pair, Micros now, const Rules& rules);
   static uint32_t FollowLeads(Pair& pair, Micros now, size_t& room);
 

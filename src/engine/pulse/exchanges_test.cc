@@ -5,34 +5,35 @@
 namespace ripplemap {
 namespace {
 
-Served WithMessages(std::vector<Message> requests, std::vector<Message> replies) {
-  return {
-      .sensor = Sensor::kRequests,
-      .channel = {.peers = {{.host = 3}}, .requests = std::move(requests), .replies = std::move(replies)}};
+std::vector<Exchange> Paired(std::vector<Message> requests, std::vector<Message> replies, std::vector<Trial> holds = {}) {
+  const Channel channel{.peers = {{.host = 3}}, .requests = std::move(requests), .replies = std::move(replies), .trials = std::move(holds)};
+  return ExchangesOf(channel, Sensor::kRequests, 1);
 }
 
-TEST(ExchangeFinder, TimesARequestFromTheEndOfItsOwnHold) {
-  Served served = WithMessages({{.at = 1000, .name = 5, .connection = 1}, {.at = 1001, .connection = 2}},
-                               {{.at = 2001, .connection = 2}, {.at = 4500, .connection = 1}});
-  served.channel.trials = {{.at = 1000, .name = 5, .coin = {.marked = true, .held_us = 2500}}};
-  const std::vector<Exchange> exchanges = ExchangeFinder().Find(served).exchanges;
+constexpr Trial kHoldAt1000{.at = 1000, .coin = {.marked = true, .held_us = 2500}};
+
+TEST(Exchanges, StartWhenTheirOwnHoldEnds) {
+  const auto exchanges = Paired({{.at = 1000, .connection = 1}, {.at = 1001, .connection = 2}},
+                                {{.at = 2001, .connection = 2}, {.at = 4500, .connection = 1}}, {kHoldAt1000});
   ASSERT_EQ(exchanges.size(), 2);
-  for (const Exchange& exchange : exchanges) EXPECT_NEAR(exchange.latency, 1000, 1);
+  for (const Exchange& exchange : exchanges) EXPECT_EQ(exchange.end - exchange.start, 1000);
+  EXPECT_FALSE(exchanges[0].moved);
+  EXPECT_TRUE(exchanges[1].moved);
 }
 
-TEST(ExchangeFinder, LeavesOutAConnectionThatOverlappedBefore) {
-  ExchangeFinder finder;
-  const auto found = finder.Find(WithMessages({{.at = 10}, {.at = 511}}, {{.at = 900}, {.at = 1900}}));
-  EXPECT_TRUE(found.exchanges.empty());
-  EXPECT_GT(found.overlapped, 0);
-  const Served in_turn = WithMessages({{.at = 10}, {.at = 1011}}, {{.at = 900}, {.at = 1900}});
-  EXPECT_TRUE(finder.Find(in_turn).exchanges.empty());
-  EXPECT_EQ(ExchangeFinder().Find(in_turn).exchanges.size(), 2);
+TEST(Exchanges, AHeldHandshakeMovesTheRequestBehindItAndNoLaterOne) {
+  const auto exchanges = Paired({{.at = 1000}, {.at = 3800}, {.at = 9000}}, {{.at = 3600}, {.at = 8000}}, {kHoldAt1000});
+  ASSERT_EQ(exchanges.size(), 3);
+  EXPECT_TRUE(exchanges[1].moved && exchanges[1].continues);
+  EXPECT_FALSE(exchanges[2].moved || exchanges[2].continues);
+  EXPECT_EQ(exchanges[2].end, Exchange::kNever);
 }
 
-TEST(ExchangeFinder, FindsNoneByACoarseClock) {
-  const Served served = WithMessages({{.at = 10'000}, {.at = 40'000}}, {{.at = 20'000}, {.at = 50'000}});
-  EXPECT_TRUE(ExchangeFinder().Find(served).exchanges.empty());
+TEST(Exchanges, ThatOverlapAreSureOnlyFromTheLatestRequest) {
+  const auto exchanges = Paired({{.at = 10}, {.at = 511}}, {{.at = 900}, {.at = 19'000}});
+  ASSERT_EQ(exchanges.size(), 2);
+  for (const Exchange& exchange : exchanges) EXPECT_EQ(exchange.sure_from, 511);
+  EXPECT_FALSE(exchanges[0].IsNearlySure());
 }
 
 }  // namespace

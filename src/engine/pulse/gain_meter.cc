@@ -11,9 +11,12 @@ namespace {
 constexpr double kNearlyAll = 0.7;
 constexpr double kError = 0.025;  // on each side
 // Holds in different slots needn't add up as they would if all were made at once.
-const double kModelSlack = K("slack", 0.1);
+constexpr double kModelSlack = 0.1;
 constexpr float kLongestHoldMs = 3;
-const double kErrorOfScore = K("scoreerr", 0.3);
+constexpr double kErrorOfScore = 0.3;
+// A stream that is too noisy to tell is taken to pass on about this share of a hold.
+constexpr double kUsualShare = 0.2;
+constexpr double kSpreadOfShare = 0.5;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 struct Estimate {
@@ -107,7 +110,7 @@ GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) c
   const double calls = (totals.weight + totals.repeated) / timed_at_a_;
   const double sure = totals.sure / totals.weight;
   const double focus = whole ? 1 : Focus(totals);
-  const double scale = Scale(part) * std::pow(Paid(), K("paidpow", 0.5));
+  const double scale = Scale(part) * std::sqrt(Paid());
   const double roughness = kModelSlack + (1 - Paid()) / 2 + (1 - sure);
   // As if all that A waits for were held in each marked slot.
   const double least_scale = part.in_trials / timed_at_a_ * requests_at_d_ / expected_marked_;
@@ -123,7 +126,7 @@ GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) c
     const double most = (totals.weight + totals.repeated + totals.continued + 3 * std::sqrt(totals.weight)) / timed_at_a_ / (1 - kModelSlack);
     reading.high = std::min(reading.high, most);
   }
-  if (!whole) estimate = Pooled(estimate, {K("prior", 0.2) * calls, std::pow(K("priorsd", 0.5) * calls, 2)});
+  if (!whole) estimate = Pooled(estimate, {kUsualShare * calls, std::pow(kSpreadOfShare * calls, 2)});
   reading.estimate = part.direct ? std::min(estimate.value, calls) : estimate.value;
   reading.variance = estimate.variance;
   return reading;

@@ -12,6 +12,8 @@ struct Gain {
   double estimate = 0;
   double low = 0;
   double high = 0;
+
+  void serialize(auto& archive) { archive(estimate, low, high); }
 };
 
 // Measures how much of a hold at D reaches A's answers, both stream by stream and in whole latencies.
@@ -30,6 +32,10 @@ class GainMeter {
   // If the gain is shown to be below `gain` at this threshold, gives `record` the parts that show it.
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
+  void serialize(auto& archive) {
+    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, trials_, marks_, untimed_);
+  }
+
  private:
   // The ratios are milliseconds added to a remainder for each one of a hold.
   struct Part {
@@ -40,6 +46,8 @@ class GainMeter {
     EffectSums wide;       // and in those on both sides
     EffectSums passed;     // of a direct call: for each millisecond that is added to the call itself
     EffectSums scored;     // a rough figure with less noise, from the scores
+
+    void serialize(auto& archive) { archive(direct, totals, in_trials, narrow, wide, passed, scored); }
   };
   struct Reading {
     double estimate = 0;

@@ -15,11 +15,14 @@ using Curve = LatencyLaw::Curve;
 constexpr int kBins = LatencyLaw::kBins;
 
 constexpr float kHoldMs = (kPulseHoldUs + 100) / kMillisecond;  // timers run a little late
-const float kShareHeld = K("share", 0.5);
-const float kLargestRatio = K("ratio", 30);
+constexpr float kShareHeld = 0.5;
+constexpr float kLargestRatio = 30;
 constexpr double kGrowthBetweenFits = 1.8;
 constexpr double kMostCounted = 50'000;  // then the counts are halved, so that the law follows a change
-const double kSlowest = K("slowest", 0.03);        // the share whose excess is cut short
+constexpr double kSlowest = 0.03;        // the share whose excess is cut short
+
+// A finer curve must beat a smoother one by about this many standard errors.
+constexpr double kWorthLessSmoothing = 0.5;
 
 struct Shift {
   float holds;
@@ -56,7 +59,7 @@ class Mover {
       const float ms = MiddleOf(bin) + by_ms;
       const float place = std::max(PlaceOf(ms) - 0.5F, 0.F);
       const float upper = place - std::floor(place);
-      if (ms > 0 || K("reflect", 0)) taps_[bin] = {static_cast<int>(place), 1 - upper, upper};
+      if (ms > 0) taps_[bin] = {static_cast<int>(place), 1 - upper, upper};
     }
   }
 
@@ -106,8 +109,8 @@ Curve LogRatio(const Curve& counts, int reach, bool later) {
     float shifted = 0;
     for (size_t i = 0; i < kShifts.size(); ++i) shifted += kShifts[i].share * movers[i](usual, bin);
     if (shifted == usual[bin]) continue;  // far from all times
-    const float a_request = K("floor", 0.5) / (static_cast<float>(2 * reach + 1) * WidthOf(bin));
-    const float ratio = std::min((shifted + a_request) / (usual[bin] + a_request), kLargestRatio);
+    const float half_a_request = 0.5F / (static_cast<float>(2 * reach + 1) * WidthOf(bin));
+    const float ratio = std::min((shifted + half_a_request) / (usual[bin] + half_a_request), kLargestRatio);
     log_ratio[bin] = std::log(1 - kShareHeld + kShareHeld * ratio);
   }
   return log_ratio;
@@ -159,7 +162,7 @@ int LatencyLaw::ChooseSmoothing() const {
     }
     // A score that is nearly certain gains nothing by being more so.
     const double power = gained / std::sqrt(squares + gained * gained / 20);
-    if (power > most + K("parsimony", 0.5) / std::sqrt(counted_)) std::tie(most, best) = std::pair(power, reach);
+    if (power > most + kWorthLessSmoothing / std::sqrt(counted_)) std::tie(most, best) = std::pair(power, reach);
   }
   return best;
 }
@@ -176,7 +179,7 @@ void LatencyLaw::Refit(double fewest) {
 
   int bin = kBins - 1;
   for (double slower = all[bin]; bin > 0 && slower <= kSlowest * counted_; slower += all[bin]) --bin;
-  longest_ms_ = EdgeOf(bin + 1) + K("room", 3) * kHoldMs;
+  longest_ms_ = EdgeOf(bin + 1) + kShifts.back().holds * kHoldMs;
   mean_ms_ = MeanOver(all, [&](int each) { return std::min(MiddleOf(each), longest_ms_); });
   call_ms_ = static_cast<float>(calls_ms_ / counted_);
 
@@ -190,9 +193,14 @@ LatencyLaw::Reading LatencyLaw::Read(float time_us, float call_us) const {
   const float ms = time_us / kMillisecond;
   const float score = ValueAt(later_, ms);
   return {.score = score,
-          .late = std::max(score - K("latecut", 0.25) * full_shift_, 0.F),
+          .late = std::max(score, 0.F),
           .excess = std::min(ms, longest_ms_) - mean_ms_,
           .slower = std::min(call_us / kMillisecond, longest_ms_) - call_ms_};
+}
+
+float LatencyLaw::RiseAt(float time_us) const {
+  const float ms = time_us / kMillisecond;
+  return ValueAt(later_, ms + kHoldMs) - ValueAt(later_, ms);
 }
 
 LatencyLaw::Change LatencyLaw::ReadChange(float time_us) const {

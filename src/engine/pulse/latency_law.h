@@ -33,6 +33,8 @@ class LatencyLaw {
   double fitted() const { return fitted_; }
   Reading Read(float time_us, float call_us) const;
   Change ReadChange(float time_us) const;
+  // What the score of this time would gain by a hold.
+  float RiseAt(float time_us) const;
   // The mean score of remainders that all take a hold longer.
   float full_shift() const { return full_shift_; }
   // From the lowest score to the highest.

@@ -10,12 +10,12 @@
 namespace ripplemap {
 namespace {
 
-const float kTogetherUs = K("together", 130);
+constexpr float kTogetherUs = 130;
 constexpr float kRightAfterUs = 400;
-const float kLeastWeight = K("leastw", 0.1);  // of the likeliest request's
-const size_t kMostWork = K("work", 200'000);  // calls times the requests that were open, in a span
-const float kPromptUs = K("prompt", 2000);
-const float kMostlyInTime = K("intime", 0.7);
+constexpr float kLeastWeight = 0.1;  // of the likeliest request's
+constexpr size_t kMostWork = 200'000;  // calls times the requests that were open, in a span
+constexpr float kPromptUs = 2000;
+constexpr float kMostlyInTime = 0.7;
 constexpr float kFewestToBeAwaited = 5;
 constexpr float kFade = 0.999;  // for each span
 constexpr float kLongestRequestUs = 2'000'000;
@@ -25,7 +25,6 @@ constexpr float kOverrunUs = 2 * kPulseHoldUs;
 constexpr float kAgeUnitUs = 500;
 constexpr int kDroppedBits = 22;
 constexpr int kBitsOfOne = std::bit_cast<int>(1.F);
-const int kAgesInKind = K("agekind", 4);
 size_t AgeOf(float us) { return (std::bit_cast<int>(1 + us / kAgeUnitUs) - kBitsOfOne) >> kDroppedBits; }
 float StartOfAge(size_t age) {
   return kAgeUnitUs * (std::bit_cast<float>(kBitsOfOne + static_cast<int>(age << kDroppedBits)) - 1);
@@ -38,8 +37,15 @@ class RemainderFinder::Sweep {
   Sweep(RemainderFinder& finder, std::span<const CallsTo> lists, std::vector<Remainder>& out) : out_(out) {
     for (const CallsTo& list : lists) {
       Habits& habits = finder.habits_[list.callee];
-      for (const Exchange& exchange : list.exchanges)
-        calls_.push_back({exchange, list.callee, list.owned, &habits});
+      std::vector<float> ends;
+      for (const Exchange& exchange : list.exchanges) ends.push_back(exchange.end);
+      std::ranges::sort(ends);
+      auto end = ends.begin();
+      for (const Exchange& exchange : list.exchanges) {
+        while (end != ends.end() && *end < exchange.start - kRightAfterUs) ++end;
+        const bool follows = exchange.continues || (list.owned && end != ends.end() && *end <= exchange.start);
+        calls_.push_back({exchange, list.callee, list.owned, follows, &habits});
+      }
     }
     std::ranges::stable_sort(calls_, {}, &Call::start);
   }
@@ -66,6 +72,7 @@ class RemainderFinder::Sweep {
   struct Call : Exchange {
     ServiceId callee;
     bool owned;
+    bool follows;  // a reply from the same callee, so that a hold there may have moved its start
     Habits* habits;
     bool joined = false;  // to an earlier call
   };
@@ -83,7 +90,7 @@ class RemainderFinder::Sweep {
   };
 
   static bool HasRemainders(const Call& call, std::span<const Call> step) {
-    return !call.continues && !call.joined && &*std::ranges::find(step, call.callee, &Call::callee) == &call;
+    return !call.follows && &*std::ranges::find(step, call.callee, &Call::callee) == &call;
   }
 
   static std::span<Call> TakeStep(std::span<Call>& rest) {
@@ -110,15 +117,15 @@ class RemainderFinder::Sweep {
   }
 
   void Add(std::span<Call> calls) {
-    const Exchange* lone = open_.size() == 1 && calls[0].owned && K("lone", 1) ? open_[0] : nullptr;
+    const Exchange* lone = open_.size() == 1 && calls[0].owned ? open_[0] : nullptr;
     if (lone != lone_) EndLoneRequest(std::ranges::count(open_, lone_) > 0);
     lone_ = lone;
     if (open_.empty()) return;
     Step step{.calls = calls, .first_out = out_.size()};
     for (Call& call : calls) {
-      Join(call);
+      if (call.follows) Join(call);
       if (call.continues) ++uncounted_[call.callee].continued;
-      if (call.joined && !call.continues) ++uncounted_[call.callee].repeated;
+      if (call.follows && !call.continues) ++uncounted_[call.callee].repeated;
       if (!HasRemainders(call, calls)) continue;
       step.callees += Scatter(call.callee);
       ++step.count;
@@ -144,25 +151,20 @@ class RemainderFinder::Sweep {
       const size_t age = AgeOf(call.start - request->start);
       const float weight = rate_of(request) / total;
       habits.calls[age] += weight;
-      const bool overlapped = call.start < request->sure_from && K("sure", 1);
+      const bool overlapped = call.start < request->sure_from;
       if (rate_of(request) < kLeastWeight * most || request->end == Exchange::kNever ||
           (overlapped && !request->IsNearlySure())) {
         continue;
       }
-      uint64_t kind = Scatter(age / kAgesInKind);
-      if (K("kstep", 1)) kind = Scatter(kind + step.callees);
-      if (K("kpeer", 0)) kind = Scatter(kind + call.peer);
-      if (K("kclient", 0)) kind = Scatter(kind + request->peer);
       out_.push_back({.callee = call.callee,
-                      .start = call.start,
+                      .request = request, .start = call.start,
                       .time = request->end - call.start,
                       .call_time = std::min(call.end, request->end + kOverrunUs) - call.start,
                       .weight = weight,
-                      .kind = kind,
+                      .kind = step.callees,
                       .together = step.count,
                       .repeated = std::exchange(uncounted.repeated, 0),
                       .continued = std::exchange(uncounted.continued, 0),
-                      .moved = request->moved,
                       .overlapped = overlapped});
     }
   }
@@ -177,7 +179,7 @@ class RemainderFinder::Sweep {
       const Step& step = lone_steps_.back();
       for (size_t i = step.first_out; i < step.end_out; ++i) {
         out_[i].time -= later;
-        out_[i].family = later > 0 || K("fam", 0) ? 1 : 0;
+        out_[i].family = later > 0 ? 1 : 0;
         if (!regular) out_[i].weight = 0;
       }
       const float start = step.calls[0].start;

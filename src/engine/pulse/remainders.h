@@ -14,6 +14,7 @@ namespace ripplemap {
 // request was alone in its process, the time of its later calls is taken off too.
 struct Remainder {
   ServiceId callee = kNoService;
+  const Exchange* request = nullptr;
   float start = 0;  // of the call. Times are in microseconds
   float time = 0;
   float call_time = 0;
@@ -23,7 +24,6 @@ struct Remainder {
   uint16_t together = 1;  // callees that were called at once
   uint16_t repeated = 0;  // as in StreamTotals
   uint16_t continued = 0;
-  bool moved = false;  // as in Exchange
   // Another request came on its connection just before the answer. It doesn't count, but would if a hold had
   // moved that one.
   bool overlapped = false;

@@ -23,7 +23,7 @@ Rhythm Heard(const std::vector<double>& periods_us, int each) {
       for (int i = 0; i < 5 * each; ++i)
         times.push_back(static_cast<float>(std::ceil((start + in_span(random)) / period) * period - start));
     }
-    rhythm.Add(times);
+    rhythm.Add(span, times);
   }
   return rhythm;
 }

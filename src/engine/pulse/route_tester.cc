@@ -9,22 +9,23 @@ namespace ripplemap {
 namespace {
 
 // A lead was chosen for being high, and its effect on the late requests alone is smaller still.
-const double kTrustInLead = K("trust", 0.7);
-const double kLateShareOfLead = K("latelead", 0.4);
+constexpr double kTrustInLead = 0.7;
+constexpr double kLateShareOfLead = 0.4;
+constexpr double kFirstGuess = 0.5;  // of the effect on one remainder
 
 // Few pairs fool the proof, so the other tests need less. The check needs more as the proof grows, or a
 // fooled pair would have all the time in the world for a fluke.
-const double kCheckThreshold = K("check", 5);
+constexpr double kCheckThreshold = 5;
 constexpr double kCheckGrowth = 0.1;
-const double kMarginThreshold = K("margin", 2);  // standard errors, on each side of the margin
-const double kControlThreshold = K("control", 2);
+constexpr double kMarginThreshold = 2;  // standard errors, on each side of the margin
+constexpr double kControlThreshold = 2;
 // D's holds may move the same requests further than A's own do.
-const double kFurtherThanOwn = K("further", 1.25);
+constexpr double kFurtherThanOwn = 1.25;
 // Where the margin is passed even with this share, the control is not asked.
 constexpr double kWorstShare = 4;
 // Other work that a pulse moves can get in a request's way. The gap at its start and the rush at its end each
 // last for a hold, so that comes to a small share of a slot.
-const double kContention = K("contention", 0.03);
+constexpr double kContention = 0.03;
 
 pb::TestRecord::Part& AddPart(const char* name, double threshold, pb::TestRecord& record) {
   pb::TestRecord::Part& part = *record.add_parts();
@@ -48,8 +49,8 @@ void StoreExcess(const EffectSums& sums, double margin, pb::TestRecord::Part& pa
 }  // namespace
 
 RouteTester::RouteTester(const Lead& lead)
-    : proof_(kTrustInLead * lead.score + K("p0", 0.5), lead.marked_weight + 1),
-      check_(kLateShareOfLead * lead.score + K("p0", 0.5), lead.marks + 1) {}
+    : proof_(kTrustInLead * lead.score + kFirstGuess, lead.marked_weight + 1),
+      check_(kLateShareOfLead * lead.score + kFirstGuess, lead.marks + 1) {}
 
 void RouteTester::Add(const StreamView& at_a, const PulseTrials& at_d) {
   const auto sham = static_cast<float>(-at_d.chance() / (1 - at_d.chance()));
@@ -82,7 +83,7 @@ double RouteTester::CheckThreshold(double threshold) const {
 }
 
 double RouteTester::Margin(double by_moves) const {
-  const double share = (kFurtherThanOwn * by_moves * totals_.controlled_shift + totals_.explicable * K("explicable", 1)) / totals_.full_shift;
+  const double share = (kFurtherThanOwn * by_moves * totals_.controlled_shift + totals_.explicable) / totals_.full_shift;
   return (share + kContention) * totals_.focused / totals_.weight;
 }
 

@@ -13,7 +13,7 @@ namespace ripplemap {
 // argument.
 class RouteTester {
  public:
-  explicit RouteTester(const Lead& lead);
+  explicit RouteTester(const Lead& lead = {});
 
   void Add(const StreamView& at_a, const PulseTrials& at_d);
 
@@ -21,11 +21,13 @@ class RouteTester {
   double Statistic() const;
   // Whether the change is more than moved arrivals can explain.
   bool RulesOutMovedArrivals(double threshold) const;
-  // The share of the stream's remainders that a pulse seems to make a hold longer.
-  const EffectSums& shifted() const { return shifted_; }
+  // What the scores of whole latencies should gain, for each remainder in a marked slot.
+  double ForecastOfLatencies() const { return shifted_.ratio() * totals_.whole_shift / totals_.focused; }
 
   // Gives `record` the parts that its statistic is computed from. Moved arrivals must be ruled out.
   void StoreProof(double threshold, pb::TestRecord& record) const;
+
+  void serialize(auto& archive) { archive(proof_, check_, shifted_, not_late_, not_early_, totals_); }
 
  private:
   double CheckThreshold(double threshold) const;

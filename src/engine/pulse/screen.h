@@ -35,6 +35,8 @@ struct Lead {
   void Fade() { *this = {score / 2, variance / 4, marked_weight / 2, marks / 2}; }
   // In standard errors.
   float strength() const { return score / std::sqrt(variance + 1e-6F); }
+
+  void serialize(auto& archive) { archive(score, variance, marked_weight, marks); }
 };
 
 }  // namespace ripplemap

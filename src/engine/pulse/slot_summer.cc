@@ -11,16 +11,21 @@ namespace ripplemap {
 namespace {
 
 constexpr Offset kCoarsestTick = 2000;
-const double kFewestForLaw = K("fewest", 16);
-const double kFewestForKind = K("fewkind", 100);
+constexpr double kFewestForLaw = 16;
+constexpr double kFewestForKind = 100;
 constexpr float kFewestToLearnKind = 8;
 constexpr size_t kMostLaws = 256;
 constexpr size_t kMostKinds = 4096;
 constexpr float kFade = 0.998;  // for each span
 constexpr float kForgottenAt = 0.01;
-const float kFewestMoved = K("fewmoved", 0.001);  // of the requests
+constexpr float kFewestMoved = 0.001;  // of the requests
 // Rhythms at different phases partly cancel, and those whose periods are nearly in proportion count as one.
 constexpr double kLinesUnderstate = 2.5;
+
+// The times are in slots.
+float ShareIn(int slot, double start, double end) {
+  return static_cast<float>((std::min<double>(end, slot + 1) - std::max<double>(start, slot)) / (end - start));
+}
 
 // A stream while it is being summed.
 struct OpenStream {
@@ -28,11 +33,11 @@ struct OpenStream {
   float range = 0;  // of the scores, over all remainders
   std::array<SlotSum, kSlotsPerSpan> slots{};
 
-  void Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at);
+  void Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise, Offset first_slot_at);
   CallStream Close(ServiceId callee) const;
 };
 
-void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at) {
+void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise, Offset first_slot_at) {
   const LatencyLaw::Reading reading = law.Read(remainder.time, remainder.call_time);
   const float weight = remainder.weight;
   if (remainder.overlapped) {
@@ -41,11 +46,10 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset f
   }
   const bool whole = remainder.callee == kNoService;
   const double start = (remainder.start - static_cast<float>(first_slot_at)) / kSlotUs;
-  const double length = std::max(law.call_ms() * kMillisecond * K("spread", 1), 1.F) / kSlotUs;
+  const double length = std::max(whole ? remainder.time : law.call_ms() * kMillisecond, 1.F) / kSlotUs;
   const auto first = static_cast<int>(std::floor(start));
   for (int slot = std::max(first, 0); slot < kSlotsPerSpan && slot < start + length; ++slot) {
-    const auto share =
-        static_cast<float>((std::min<double>(start + length, slot + 1) - std::max<double>(start, slot)) / length);
+    const float share = ShareIn(slot, start, start + length);
     const float part = weight * share;
     slots[slot] += {.weight = part,
                     .score = part * reading.score,
@@ -57,14 +61,17 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset f
   const double end = start + remainder.time / kSlotUs;
   for (int slot = std::max(first - 1, 0); whole && slot < kSlotsPerSpan && slot < end + 1; ++slot)
     slots[slot].excess += reading.excess;
+  const auto slot_of = [&](float time) { return (time - static_cast<float>(first_slot_at)) / kSlotUs; };
+  const float whole_share = ShareIn(first, slot_of(remainder.request->start), slot_of(remainder.request->end + 1));
   totals += {.weight = weight,
              .full_shift = weight * law.full_shift(),
+             .whole_shift = weight * whole_rise * whole_share,
              .sure = weight * weight,
              .unshared = weight / static_cast<float>(remainder.together),
              .repeated = static_cast<float>(remainder.repeated),
  .continued = static_cast<float>(remainder.continued)};
   range += weight * law.range();
-  if (!remainder.moved) return;
+  if (!remainder.request->moved) return;
   const LatencyLaw::Change change = law.ReadChange(remainder.time);
   totals += {.moved_shift = weight * law.full_shift(),
              .moved_late = weight * change.late,
@@ -87,17 +94,16 @@ double AddLatencies(std::span<const Exchange> requests, float until, bool untime
   double timed = 0;
   for (const Exchange& request : requests) {
     if (request.start >= until || request.end == Exchange::kNever) continue;
-    const bool overlapped = request.sure_from > request.start && K("sure", 1);
+    const bool overlapped = request.sure_from > request.start;
     timed += overlapped ? 0 : 1;
     while (next < of_calls && remainders[next].start < request.start) ++next;
     const bool has_call = untimed_calls || (next < of_calls && remainders[next].start < request.end);
     if (!has_call || (overlapped && !request.IsNearlySure())) continue;
     const float latency = request.end - request.start;
-    remainders.push_back({.start = request.start,
+    remainders.push_back({.request = &request, .start = request.start,
                           .time = latency,
                           .call_time = latency,
                           .kind = request.peer,
-                          .moved = request.moved,
                           .overlapped = overlapped});
   }
   return timed;
@@ -129,17 +135,15 @@ SlotSums SlotSummer::Sum(const Served& served) {
                channel.recorded_until / kWholeSpan;
 
   std::map<ServiceId, OpenStream> streams;
-  for (const Remainder& remainder : remainders) {
-    if (remainder.weight == 0) continue;
-    const uint64_t key = Scatter(uint64_t{remainder.callee} << 32 | remainder.family);
-    LatencyLaw* of_family = LawOf(key, remainder.weight, 0);
-    LatencyLaw* of_kind = LawOf(Scatter(key + remainder.kind), remainder.weight, kFewestToLearnKind);
-    const LatencyLaw* law = of_kind != nullptr && of_kind->fitted() >= kFewestForKind ? of_kind : of_family;
-    if (law != nullptr && law->fitted() > 0) streams[remainder.callee].Add(remainder, *law, served.first_slot_at);
-    for (LatencyLaw* learner : {of_family, of_kind}) {
-      if (learner != nullptr && !remainder.moved && !remainder.overlapped && (learner == of_kind || law == of_family || !K("rest", 0)))
-        learner->Learn(remainder.time, remainder.call_time, remainder.weight);
-    }
+  std::vector<float> rises(requests.size());  // of each one's score, if it took a hold longer
+  // The whole latencies come first.
+  for (size_t i = remainders.size(); i-- > 0;) {
+    const Remainder& remainder = remainders[i];
+    const LatencyLaw* law = remainder.weight > 0 ? Learn(remainder) : nullptr;
+    if (law == nullptr) continue;
+    float& rise = rises[remainder.request - requests.data()];
+    if (remainder.callee == kNoService) rise = law->RiseAt(remainder.time);
+    streams[remainder.callee].Add(remainder, *law, rise, served.first_slot_at);
   }
   FollowRhythm(served.span, requests, remainders);
   const auto latencies = static_cast<double>(std::ranges::count(remainders, kNoService, &Remainder::callee));
@@ -169,6 +173,19 @@ void SlotSummer::FollowRhythm(SpanId span, std::span<const Exchange> requests, s
     if (remainder.callee == kNoService) arrivals.push_back(remainder.start);
   }
   rhythm_->Add(span, arrivals);
+}
+
+// Returns the law that earlier spans gave for such remainders, if there is one.
+const LatencyLaw* SlotSummer::Learn(const Remainder& remainder) {
+  const uint64_t key = Scatter(uint64_t{remainder.callee} << 32 | remainder.family);
+  LatencyLaw* of_family = LawOf(key, remainder.weight, 0);
+  LatencyLaw* of_kind = LawOf(Scatter(key + remainder.kind), remainder.weight, kFewestToLearnKind);
+  for (LatencyLaw* law : {of_family, of_kind}) {
+    if (law != nullptr && !remainder.request->moved && !remainder.overlapped)
+      law->Learn(remainder.time, remainder.call_time, remainder.weight);
+  }
+  if (of_kind != nullptr && of_kind->fitted() >= kFewestForKind) return of_kind;
+  return of_family != nullptr && of_family->fitted() > 0 ? of_family : nullptr;
 }
 
 LatencyLaw* SlotSummer::LawOf(uint64_t key, float weight, float fewest) {

@@ -25,6 +25,7 @@ class SlotSummer {
     std::unique_ptr<LatencyLaw> law;  // once they are enough
   };
 
+  const LatencyLaw* Learn(const Remainder& remainder);
   LatencyLaw* LawOf(uint64_t key, float weight, float fewest);
   void FollowRhythm(SpanId span, std::span<const Exchange> requests, std::span<const Remainder> remainders);
   void EndSpan();

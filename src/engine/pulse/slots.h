@@ -72,6 +72,7 @@ struct SlotSum {
 struct StreamTotals {
   float weight = 0;
   float full_shift = 0;  // what the scores would gain if each remainder took a hold longer
+  float whole_shift = 0;  // and what those of their whole latencies would, in the slots of the calls
   float explicable = 0;  // the most that they could gain by overlaps, and by ticks where there is no control
   // The control: requests whose arrival the service's own holds moved.
   float controlled_shift = 0;  // the part of `full_shift` at instances that have such requests
@@ -82,7 +83,7 @@ struct StreamTotals {
   float sure = 0;       // may belong to other requests,
   float focused = 0;    // are spread over slots,
   float unshared = 0;   // or count in other streams too.
-  // Calls that came right after another, and have no remainder of their own.
+  // Calls that came right after a reply from the same callee, and have no remainder of their own.
   float repeated = 0;   // on another connection
   float continued = 0;  // on the same one, as after a handshake
 

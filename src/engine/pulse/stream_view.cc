@@ -7,7 +7,7 @@
 namespace ripplemap {
 namespace {
 
-const float kLateMemory = K("latemem", 0.8);  // for each slot
+constexpr float kLateMemory = 0.8;  // for each slot
 constexpr float kFade = 0.998;      // for each span
 
 }  // namespace

@@ -1,0 +1,83 @@
+// A Dependent as bytes. They can be computed again by testing anew, so no release reads another's.
+#include <algorithm>
+#include <bit>
+#include <cereal/archives/binary.hpp>
+#include <cereal/types/array.hpp>
+#include <cereal/types/map.hpp>
+#include <cereal/types/memory.hpp>
+#include <cereal/types/optional.hpp>
+#include <cereal/types/string.hpp>
+#include <sstream>
+
+#include "engine/pulse/dependent.h"
+#include "plumbing/base/error.h"
+
+namespace cereal {
+
+template <typename Archive, std::derived_from<google::protobuf::Message> Proto>
+void serialize(Archive& archive, Proto& proto) {
+  std::string bytes = proto.SerializeAsString();
+  archive(bytes);
+  if (Archive::is_loading::value && !proto.ParseFromString(bytes)) throw ripplemap::Error("a part is malformed");
+}
+
+}  // namespace cereal
+
+namespace ripplemap {
+namespace {
+
+// It rises with each change of what is saved, or of what that means.
+constexpr uint32_t kLayout = 1;
+constexpr float kFaintestSaved = 1;  // strength of a lead
+
+template <typename Proto, typename Archive, typename Sums>
+void AsProto(Archive& archive, Sums& sums) {
+  Proto proto;
+  sums.Store(proto);
+  archive(proto);
+  if (Archive::is_loading::value) sums = Sums(proto);
+}
+
+template <typename Archive, typename Sums>
+void AsFloats(Archive& archive, Sums& sums) {
+  auto floats = std::bit_cast<FloatsOf<Sums>>(sums);
+  archive(floats);
+  if (Archive::is_loading::value) sums = std::bit_cast<Sums>(floats);
+}
+
+}  // namespace
+
+void serialize(auto& archive, Tally& tally) { AsProto<pb::Tally>(archive, tally); }
+void serialize(auto& archive, EffectSums& sums) { AsProto<pb::Effect>(archive, sums); }
+void serialize(auto& archive, StreamTotals& totals) { AsFloats(archive, totals); }
+void serialize(auto& archive, StreamPast& past) { AsFloats(archive, past); }
+
+std::string Dependent::Save() const {
+  std::ostringstream bytes;
+  cereal::BinaryOutputArchive archive(bytes);
+  archive(kLayout, streams_, untimed_calls_, untimed_pools_, faded_);
+  const auto has_lead = [](const auto& route) { return route.second.lead.strength() >= kFaintestSaved; };
+  for (const auto& [service, pair] : pairs_) {
+    if (pair.study || std::ranges::any_of(pair.routes, has_lead)) archive(service, pair);
+  }
+  archive(kNoService);
+  return std::move(bytes).str();
+}
+
+bool Dependent::Load(std::string_view bytes) try {
+  std::istringstream in{std::string(bytes)};
+  cereal::BinaryInputArchive archive(in);
+  uint32_t layout = 0;
+  archive(layout);
+  if (layout != kLayout) return false;
+  Dependent loaded(id_);
+  ServiceId service = kNoService;
+  archive(loaded.streams_, loaded.untimed_calls_, loaded.untimed_pools_, loaded.faded_, service);
+  for (; service != kNoService; archive(service)) archive(loaded.pairs_[service]);
+  *this = std::move(loaded);
+  return true;
+} catch (const std::exception&) {
+  return false;
+}
+
+}  // namespace ripplemap
