@@ -27,7 +27,6 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros 
     *this = Host{.briefing = briefing, .records_per_s = records_per_s};
   }
   received = assignment.received();
-  swept_at = assignment.swept_at_us();
   unplaced = unplaced || assignment.past_unread() || (received < 0 && next == 0);
   if (received >= next) {
     next = received + 1;
@@ -57,6 +56,7 @@ pb::SyncRequest Workload::MakeRequest() const {
   request.set_term(term_);
   request.set_catalog_version(timeline_ ? timeline_->newest()->data().version() : 0);
   request.set_briefing_serial(briefing_serial_);
+  request.set_lease_serial(lease_serial_);
   size_t bytes = 0;
   for (const auto& [id, host] : hosts_) {
     pb::SyncRequest::Held& held = *request.add_held();
@@ -78,7 +78,10 @@ void Workload::TakeReply(pb::SyncReply reply) {
     std::vector<pb::Catalog> catalogs(reply.earlier_catalogs().begin(), reply.earlier_catalogs().end());
     catalogs.push_back(std::move(*reply.mutable_catalog()));
     timeline = std::make_shared<const CatalogTimeline>(std::move(catalogs), clock_.Now());
+    if (reply.term() != term_) leases_ = LeaseBook();
+    leases_.SetCatalog(*timeline->newest());
   }
+  if (reply.has_leases()) leases_.Apply(reply.leases());
   std::vector<pb::Briefing> briefings;
   for (const std::string& bytes : reply.briefings()) briefings.push_back(JoinBriefings(bytes));
   const std::scoped_lock lock(mutex_);
@@ -88,6 +91,9 @@ void Workload::TakeReply(pb::SyncReply reply) {
   }
   late_.Follow(reply, reply.term() != term_, clock_.Steady());
   if (timeline) timeline_ = std::move(timeline);
+  if (timeline_ && timeline_->newest()->leases() != leases_.catalog()->leases())
+    timeline_ = std::make_shared<const CatalogTimeline>(timeline_->WithLeasesOf(leases_.catalog()));
+  if (reply.has_leases() || reply.term() != term_) lease_serial_ = reply.leases().serial();
   std::map<HostId, Host> assigned;
   for (const pb::SyncReply::Assignment& assignment : reply.assignments()) {
     Host& host = assigned[assignment.host()] = std::move(hosts_[assignment.host()]);
@@ -95,6 +101,7 @@ void Workload::TakeReply(pb::SyncReply reply) {
     host.Follow(assignment, clock_.Now());
   }
   hosts_ = std::move(assigned);
+  swept_at_ = {reply.swept_at_us().begin(), reply.swept_at_us().end()};
   for (pb::Briefing& briefing : briefings) {
     const auto found = hosts_.find(briefing.host());
     if (found != hosts_.end())
@@ -104,6 +111,11 @@ void Workload::TakeReply(pb::SyncReply reply) {
   shards_ = std::max(reply.shards(), 1U);
   lineage_ = reply.lineage();
   briefing_serial_ = reply.briefing_serial();
+}
+
+SpanId Workload::LastNamed() const {
+  const std::scoped_lock lock(mutex_);
+  return timeline_ ? timeline_->LastNamed() : kMaxSpan;
 }
 
 Workload::View Workload::ViewOf(bool backlogged) const {
@@ -122,7 +134,6 @@ Workload::View Workload::ViewOf(bool backlogged) const {
                             .searched = host.searched,
                             .recorded = host.recorded,
                             .silent_for = clock_.Steady() - host.recorded_at,
-                            .swept_at = host.swept_at,
                             .records_per_s = host.records_per_s.value_or(0)});
   }
   return view;
@@ -201,9 +212,15 @@ void Workload::FinishPast(const Cursor& cursor, const std::string& site) {
     late_.EndPast(cursor.host);
 }
 
-void Workload::FinishSweep(const Cursor& cursor, Micros swept_at) {
+Micros Workload::SweptAt(const std::string& site) const {
   const std::scoped_lock lock(mutex_);
-  if (Find(cursor) != nullptr) late_.EndSweep(cursor.host, swept_at);
+  const auto found = swept_at_.find(site);
+  return found == swept_at_.end() ? 0 : found->second;
+}
+
+void Workload::FinishSweep(const Cursor& cursor, const std::string& site, Micros swept_at) {
+  const std::scoped_lock lock(mutex_);
+  if (Find(cursor) != nullptr) late_.EndSweep(cursor.host, site, swept_at);
 }
 
 void Workload::NoteSearched(const Cursor& cursor, SpanId end) {

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "plumbing/base/log.h"
+#include "plumbing/pki/revocations.h"
 #include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
@@ -80,6 +81,7 @@ void Publisher::AdoptSettings(const Estate& estate, Draft& draft) {
   for (const pb::StoredSettings& stray : estate.strays) {
     if (stray.commands().empty()) continue;
     pb::Settings& settings = *stored.mutable_settings();
+    JoinRevocations(stray.revocations(), *stored.mutable_revocations());
     TightenPolicy(stray.settings().policy(), *settings.mutable_policy());
     settings.set_false_rate(std::min(settings.false_rate(), stray.settings().false_rate()));
     settings.set_revision(std::max(settings.revision(), stray.settings().revision()));
@@ -167,9 +169,13 @@ void Publisher::Publish(Edition edition) {
   pb::SavedSpans saved;
   saved.mutable_spans()->Assign(edition.saved_spans.begin(), edition.saved_spans.end());
   saved.mutable_unread_pasts()->Assign(edition.unread_pasts.begin(), edition.unread_pasts.end());
-  saved.mutable_swept_at_us()->Assign(edition.swept_at.begin(), edition.swept_at.end());
+  edition.sweeps.Store(saved);
   draft.head.set_saved_spans(draft.blobs.emplace_back(MakeBlob(kStateBlob, saved.SerializeAsString())).id());
-  if (edition.changes) AssembleMap(draft);
+  if (edition.changes) {
+    AssembleMap(draft);
+    draft.head.mutable_map()->mutable_leases()->Assign(edition.leases.begin(), edition.leases.end());
+    std::ranges::move(edition.lease_blobs, std::back_inserter(draft.blobs));
+  }
   if (edition.changes && head().has_map() && head().shards_size() != draft.head.shards_size()) {
     // Shards of a new split have no earlier parts to compare theirs with.
     pb::StoredMap parts = draft.head.map();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plumbing/base/log.h"
+#include "questions/source/stored_leases.h"
 #include "roles/controller/leader/earlier_catalogs.h"
 #include "roles/controller/shard/pieces.h"
 
@@ -64,19 +65,23 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   const pb::SavedSpans saved = publisher_.ReadSavedSpans();
   next_.saved_spans = {saved.spans().begin(), saved.spans().end()};
   next_.unread_pasts = {saved.unread_pasts().begin(), saved.unread_pasts().end()};
-  next_.swept_at = {saved.swept_at_us().begin(), saved.swept_at_us().end()};
   parts_.board.InheritAddresses(head);
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
   for (HostId id = 0; head.map().has_unread_since() && id < next_.saved_spans.size(); ++id)
     next_.unread_pasts.insert(id);
+  next_.sweeps = Sweeps(saved, *catalog_);
   const uint32_t shards = CountShards(
       head, parts_.shards > 0 ? parts_.shards
                               : ShardsFor(parts_.archive.members().size(), catalog_->service_count()));
   dispatcher_ = std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_,
-                                             next_.saved_spans, shards, next_.unread_pasts, next_.swept_at);
+                                             next_.saved_spans, shards, next_.unread_pasts, next_.sweeps);
   if (const Micros reached = TimeReached(head, next_.saved_spans); reached > 0)
     dispatcher_->clocks().NoteReached(reached);
   parts_.gather_clocks(dispatcher_->clocks());
+  const auto read = [&](const std::string& id) { return parts_.archive.Read(id).data(); };
+  leases_ = std::make_unique<LeaseDesk>(ReadLeases(head.map(), read, *catalog_),
+                                        [this] { return dispatcher_->Now(); });
+  catalog_ = leases_->catalog();
   dispatcher_->SetCatalog(
       catalog_, ReadEarlierCatalogs(parts_.archive, head.settings(), *catalog_, dispatcher_->Now()));
   NoteHead();
@@ -115,7 +120,8 @@ void Rounds::StartShards(uint32_t count, const std::string& leader) {
                                    .time_of_day = [this] { return dispatcher_->Now(); },
                                    .on_news = parts_.wake,
                                    .term = head.term(),
-                                   .shard = shard};
+                                   .shard = shard,
+                                   .leases = *leases_};
     drivers_.push_back(std::make_unique<ShardDriver>(parts, std::move(opening), next_.settings));
   }
   merger_.emplace(count).SetCatalog(*catalog_);
@@ -126,6 +132,7 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   if (parts_.clock.Steady() >= next_rebalance_) {
     next_rebalance_ = parts_.clock.Steady() + kRebalancePeriod;
     dispatcher_->Rebalance();
+    FollowLeases();
     parts_.gather_clocks(dispatcher_->clocks());
   }
   const SpanId span = SpanOf(dispatcher_->Now()) - 1;
@@ -158,12 +165,23 @@ void Rounds::Step(const pb::StoredSettings& settings) {
 
 void Rounds::Adopt(const pb::StoredSettings& settings) {
   if (std::exchange(next_.settings, settings).catalog() != settings.catalog()) {
-    catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings.catalog()));
-    dispatcher_->SetCatalog(catalog_,
-                            ReadEarlierCatalogs(parts_.archive, settings, *catalog_, dispatcher_->Now()));
+    const auto listed = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings.catalog()));
+    dispatcher_->SetCatalog(listed,
+                            ReadEarlierCatalogs(parts_.archive, settings, *listed, dispatcher_->Now()));
+    leases_->SetCatalog(*listed);
+    catalog_ = leases_->catalog();
     merger_->SetCatalog(*catalog_);
   }
   if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
+}
+
+void Rounds::FollowLeases() {
+  leases_->Step();
+  std::shared_ptr<const Catalog> next = leases_->catalog();
+  const LeaseChanges changes = CompareLeases(*catalog_, *next);
+  if (changes.hosts.empty() && changes.services.empty()) return;
+  catalog_ = std::move(next);
+  merger_->FollowLeases(*catalog_, changes.hosts);
 }
 
 bool Rounds::RoundIsDue(SpanId span) const {
@@ -185,7 +203,8 @@ void Rounds::DealOut(std::span<pb::DividedReport> reports) {
       batch.spans.emplace_back(report.host(), report.span());
     }
     if (report.ends_past()) batch.ended_pasts.push_back(report.host());
-    if (report.swept_at_us() > 0) batch.sweeps.emplace_back(report.host(), report.swept_at_us());
+    if (report.swept_at_us() > 0)
+      batch.sweeps.push_back({report.host(), report.swept_site(), report.swept_at_us()});
     batch.bytes += report.shares().data().size();
     size_t shard = 0;
     for (const std::string_view share : Split(report.shares())) AddPiece(share, by_shard[shard++]);
@@ -239,7 +258,6 @@ void Rounds::CollectSaves() {
 void Rounds::SettleBatches() {
   for (HostId id = next_.saved_spans.size(); id < catalog_->host_count(); ++id) next_.unread_pasts.insert(id);
   next_.saved_spans.resize(catalog_->host_count(), -1);
-  next_.swept_at.resize(catalog_->host_count());
   const uint64_t saved = std::ranges::min(saved_batches_);
   if (last_dropped_batch_ > 0 && saved > last_dropped_batch_)
     throw Error("a shard works again, and the reports that it missed must be made anew");
@@ -253,7 +271,7 @@ void Rounds::SettleBatches() {
     if (last_dropped_batch_ == 0) {
       for (const auto& [host, span] : batch.spans) next_.saved_spans[host] = span;
       for (const HostId host : batch.ended_pasts) next_.unread_pasts.erase(host);
-      for (const auto& [host, time] : batch.sweeps) next_.swept_at[host] = time;
+      for (const Sweeps::Sweep& sweep : batch.sweeps) next_.sweeps.Note(sweep);
     }
     for (const auto& driver : drivers_) driver->Forget(batch.number);
     backlog_bytes_ -= batch.bytes;
@@ -282,7 +300,9 @@ void Rounds::Publish() {
   const bool has_map = next_.changes.has_value();
   next_.time = dispatcher_->Now();
   next_.exempt_addresses = parts_.board.AddressesToKeep(*catalog_, next_.settings.settings().policy());
+  if (has_map) next_.leases = lease_layers_.Store(*leases_, next_.lease_blobs);
   publisher_.Publish(next_);
+  next_.lease_blobs.clear();
   next_.packs.Clear();
   next_.changes.reset();
   unpublished_since_.reset();

@@ -3,6 +3,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/map_summary.h"
+#include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/current.h"
 
@@ -13,8 +14,10 @@ constexpr Micros kKeeperPause = 250 * kMillisecond;
 constexpr Micros kLeaderTimeout = 2 * kSecond;
 constexpr const char* kSettingsInDoubt = "too few controllers can confirm the last change of the settings";
 
-LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink> own) {
+LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink> own,
+                      SettingsEditor& editor) {
   LeaderParts leader = parts.leader;
+  leader.amend_catalog = [&editor](const auto& edit) { editor.Amend(edit); };
   for (const auto& [name, channel] : parts.peers) leader.links[name] = RemoteShards(channel);
   leader.links[parts.name] = std::move(own);
   return leader;
@@ -60,7 +63,7 @@ Controller::Controller(Parts parts)
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
       shards_(std::make_shared<LocalShards>(archive_, parts_.leader.clock, parts_.leader.metrics,
                                             parts_.own_traffic)),
-      elector_(parts_.name, WithLinks(parts_, shards_)),
+      elector_(parts_.name, WithLinks(parts_, shards_, editor_)),
       keeper_thread_(kKeeperPause, [this](const std::stop_token&) { KeepReplica(); }) {
   elector_.ages().Note(NewestSettings(parts_.replica.Describe()));
 }
@@ -130,10 +133,18 @@ std::shared_ptr<ServedMap> Controller::FindMap(uint32_t version) {
   return maps_.Get(*stored);
 }
 
+std::shared_ptr<ServedMap> Controller::FindCurrentMap() {
+  const pb::Head head = ConfirmedHead();
+  return head.has_map() ? maps_.Get(WithCurrentRates(head)) : FindMap(kNewestVersion);
+}
+
 std::shared_ptr<const pb::Map> Controller::GetMap(uint32_t version) { return FindMap(version)->Parsed(); }
 
 pb::VersionList Controller::ListVersions(uint32_t before, uint32_t limit) {
-  return history_.ListVersions(ConfirmedHead(), before, limit);
+  const pb::Head head = ConfirmedHead();
+  pb::VersionList list = history_.ListVersions(head, before, limit);
+  list.set_rates_id(RatesId(head));
+  return list;
 }
 
 std::vector<pb::TestRecord> Controller::GetTests(std::span<const std::string> experiments) {
@@ -230,7 +241,7 @@ pb::ClusterStatus Controller::GetStatus() {
   } else if (!secured) {
     AddProblem("this status", fmt::format("unconfirmed: {}", kSettingsInDoubt), status);
   }
-  for (const std::string& warning : ExpiryWarnings(parts_.certificates, parts_.leader.clock.Now()))
+  for (const std::string& warning : ExpiryWarnings(parts_.certificates(), parts_.leader.clock.Now()))
     AddProblem("controller " + parts_.name, warning, status);
   status.set_leader(snapshot.leader());
   status.set_term(head.term());

@@ -50,24 +50,31 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
       std::async(std::launch::async, [&archive, part = saved_.map()] { return MapWriter(archive, part); });
   saved_.set_state_catalog(from.empty() ? first.settings().catalog() : from[0].state_catalog());
   catalog_ = catalogs_.Get(saved_.state_catalog());
+  leases_.SetCatalog(*catalog_);
+  if (first.has_leases()) leases_.Apply(first.leases());
   std::vector<std::string> states;
   for (const pb::SavedShard& shard : from)
     std::ranges::move(ReadState(archive_, shard), std::back_inserter(states));
   StartMapper(states);
   writer_ = reading.get();
+  rates_ = RateWriter(archive_, saved_.rates());
   if (saved_.has_map()) mapper_->KeepDrawnMap();
 }
 
 void Shard::StartMapper(const std::vector<std::string>& states) {
   auto& secret = options_.pulse_secret.emplace();
   if (getentropy(secret.data(), sizeof secret) != 0) throw Error("the kernel gave no secret for the pulses");
-  mapper_ = std::make_unique<Mapper>(catalog_, options_);
+  mapper_ = std::make_unique<Mapper>(leases_.catalog(), options_);
   if (!states.empty()) mapper_->Restore(std::vector<std::string_view>(states.begin(), states.end()));
 }
 
 pb::ShardReply Shard::Step(const pb::ShardRequest& request) {
   pb::ShardReply reply;
   if (request.has_settings()) Adopt(request.settings());
+  if (request.has_leases() && !request.has_opening()) {
+    leases_.Apply(request.leases());
+    mapper_->SetCatalog(leases_.catalog());
+  }
   if (!request.batches().empty()) Absorb(request.batches());
   if (request.has_round_at_us()) RunRound(request.round_at_us(), reply);
   if (request.save()) *reply.mutable_release() = Save(request.checkpoint());
@@ -79,7 +86,8 @@ void Shard::Adopt(const pb::StoredSettings& settings) {
   if (settings.catalog() != saved_.state_catalog()) {
     catalog_ = catalogs_.Get(settings.catalog());
     saved_.set_state_catalog(settings.catalog());
-    mapper_->SetCatalog(catalog_);
+    leases_.SetCatalog(*catalog_);
+    mapper_->SetCatalog(leases_.catalog());
     saved_.clear_state();  // which was saved under the last catalog
   }
   if (settings.settings().false_rate() != options_.false_rate) {
@@ -114,6 +122,7 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   const Micros start = SystemClock().Steady();
   RoundResult result = mapper_->Decide(now);
   version_due_ |= result.version_due;
+  rates_due_ |= result.rates_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
   for (PlanShare& share : result.shares) plans_[share.host] = std::move(share.bytes);
   for (const pb::Briefing& briefing : result.briefings)
@@ -134,15 +143,21 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
 pb::ShardRelease Shard::Save(bool checkpoint) {
   pb::ShardRelease release;
   std::vector<pb::Blob> blobs;
+  // Records count as read once a checkpoint has them, so the map must have their calls by then.
+  if (checkpoint && mapper_->HastenVersion()) version_due_ = true;
   if (std::exchange(version_due_, false)) {
     mapper_->DrawChanges([this](SectionKey key, pb::Map& section) {
       own_traffic_.RemoveFrom(section);
       writer_.Set(key, section);
+      rates_.Erase(key);
     });
     *release.mutable_changes() = writer_.Commit(blobs);
     *saved_.mutable_map() = writer_.part();
     *saved_.mutable_summary() = writer_.Summary();
   }
+  if (std::exchange(rates_due_, false) || checkpoint)
+    mapper_->DrawRates([this](SectionKey key, const pb::Map& section) { rates_.Set(key, section); });
+  saved_.set_rates(rates_.Commit(blobs));
   *release.mutable_packs() = AddTests(std::exchange(tests_, {}), blobs);
   SaveEvidence(checkpoint, blobs);
   archive_.Write(std::move(blobs));
@@ -166,7 +181,7 @@ void Shard::HandOver(pb::ShardReply& reply) {
   if (!plans_.empty()) MoveSome(plans_, *reply.mutable_plans());
   if (!briefings_.empty()) MoveSome(briefings_, *reply.mutable_briefings());
   reply.set_more(!plans_.empty() || !briefings_.empty());
-  reply.set_has_map(version_due_);
+  reply.set_has_map(version_due_ || rates_due_);
 }
 
 }  // namespace ripplemap::controller

@@ -4,10 +4,12 @@
 #include <memory>
 #include <vector>
 
+#include "engine/catalog/lease_book.h"
 #include "engine/mapper/mapper.h"
 #include "plumbing/metrics/metrics.h"
 #include "proto/leader.pb.h"
 #include "roles/controller/archive/map_writer.h"
+#include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/archive/release.h"
 #include "roles/controller/shard/catalog_cache.h"
 #include "roles/controller/shard/own_traffic.h"
@@ -40,13 +42,16 @@ class Shard {
   Metrics& metrics_;
   const OwnTraffic& own_traffic_;
   MapperOptions options_;
-  std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<const Catalog> catalog_;  // without the leases
+  LeaseBook leases_;
   std::unique_ptr<Mapper> mapper_;
   pb::SavedShard saved_;  // but with the catalog now in use
   MapWriter writer_;
+  RateWriter rates_;
   size_t state_bytes_ = 0;
   // These are stored with the first state that rests on them.
   bool version_due_ = false;
+  bool rates_due_ = false;
   std::vector<pb::TestRecord> tests_;
   // Those that the leader has yet to get.
   std::map<HostId, std::string> plans_;
