@@ -28,7 +28,9 @@ class Bettor {
   const Tally& tally() const { return tally_; }
 
   // Only between spans.
-  void serialize(auto& archive) { archive(shams_, effect_, marked_size_, level_, slope_, stake_, toll_, tally_); }
+  void serialize(auto& archive) {
+    archive(shams_, effect_, marked_size_, level_, slope_, stake_, toll_, tally_);
+  }
 
  private:
   struct Shams {
@@ -40,7 +42,9 @@ class Bettor {
     double products = 0;
     double value_squares = 0;
 
-    void serialize(auto& archive) { archive(count, size, guides, values, guide_squares, products, value_squares); }
+    void serialize(auto& archive) {
+      archive(count, size, guides, values, guide_squares, products, value_squares);
+    }
   };
 
   void Refit();

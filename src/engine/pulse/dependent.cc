@@ -41,14 +41,16 @@ void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
 
 bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
   const auto is_untimed = [&](const auto& route) { return !streams_.contains(route.first); };
-  return untimed_pools_ || pair.through_outsider || (untimed_calls_ && std::ranges::any_of(pair.routes, is_untimed));
+  return untimed_pools_ || pair.through_outsider ||
+         (untimed_calls_ && std::ranges::any_of(pair.routes, is_untimed));
 }
 
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
   untimed_calls_ |= sums.untimed_calls;
   untimed_pools_ |= sums.untimed_pools;
   std::map<ServiceId, StreamView> views;
-  for (const CallStream& stream : sums.streams) views.try_emplace(stream.callee, stream, streams_[stream.callee]);
+  for (const CallStream& stream : sums.streams)
+    views.try_emplace(stream.callee, stream, streams_[stream.callee]);
   for (auto& [service, pair] : pairs_) {
     const PulseTrials& trials = board.TrialsOf(service);
     if (trials.odds == 0) continue;
@@ -105,7 +107,9 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
       if (!route.tester) continue;
       const double statistic = route.tester->Statistic();
       highest = std::max(highest, statistic);
-      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) && !study.doubts.StandAgainst(via, *route.tester)) passed = route.tester.get();
+      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) &&
+          !study.doubts.StandAgainst(via, *route.tester))
+        passed = route.tester.get();
     }
     if (passed == nullptr) {
       // A new test must bound the gain below this, to remove the edge.

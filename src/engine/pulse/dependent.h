@@ -12,8 +12,8 @@
 
 namespace ripplemap {
 
-// All that is asked about one service's dependencies: a screen of the routes that seen calls suggest, and tests
-// of the best leads. It shares nothing with other services', so the work divides by this service.
+// All that is asked about one service's dependencies: a screen of the routes that seen calls suggest, and
+// tests of the best leads. It shares nothing with other services', so the work divides by this service.
 class Dependent {
  public:
   // A service to which a chain of seen calls may lead.
@@ -77,7 +77,8 @@ class Dependent {
     void serialize(auto& archive) { archive(opened, meter, doubts, proof, proved, measured, published); }
   };
   struct Pair {
-    // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be timed.
+    // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be
+    // timed.
     std::map<ServiceId, Route> routes;
     bool through_outsider = false;
     std::unique_ptr<Study> study;

@@ -27,8 +27,8 @@ bool Doubts::StandAgainst(ServiceId via, const RouteTester& tester) const {
          (via != kNoService && LeavesLatenciesAlone(route->second, tester));
 }
 
-// If the time is lost in calls to a service that leads nowhere near the dependency, then it is lost in a queue,
-// behind other work that the pulses moved.
+// If the time is lost in calls to a service that leads nowhere near the dependency, then it is lost in a
+// queue, behind other work that the pulses moved.
 bool Doubts::EntersElsewhere(const Signs& route) const {
   return std::ranges::any_of(signs_, [&](const auto& entry) {
     const Signs& other = entry.second;

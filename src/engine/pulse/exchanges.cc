@@ -25,13 +25,15 @@ struct OnConnection {
 float Dithered(const Message& message, Offset tick, uint64_t end) {
   if (tick == 1) return static_cast<float>(message.at);
   const uint64_t bits = Scatter(uint64_t{message.name} << 1 | end);
-  return static_cast<float>(message.at) + static_cast<float>(bits >> 40) * 0x1p-24F * static_cast<float>(tick);
+  return static_cast<float>(message.at) +
+         static_cast<float>(bits >> 40) * 0x1p-24F * static_cast<float>(tick);
 }
 
 void Follow(const Exchange& last, Exchange& next) {
   if (last.end == Exchange::kNever) return;
   next.continues = next.start - last.end < kAtOnceUs;
-  next.moved |= last.moved && last.end - last.start < kLongestTurnUs && next.start - last.end < kLongestRoundTripUs;
+  next.moved |=
+      last.moved && last.end - last.start < kLongestTurnUs && next.start - last.end < kLongestRoundTripUs;
 }
 
 }  // namespace

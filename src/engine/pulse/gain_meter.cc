@@ -102,7 +102,8 @@ double GainMeter::Scale(const Part& part) const {
 double GainMeter::HighScale(const Part& part, bool whole) const {
   const StreamTotals& totals = part.totals;
   const double seen = whole ? 1 : WideFocus(totals) * totals.sure / totals.weight;
-  return Scale(part) / seen / std::min(Paid(), 1 - kModelSlack) * (1 + (totals.repeated + totals.continued) / totals.weight);
+  return Scale(part) / seen / std::min(Paid(), 1 - kModelSlack) *
+         (1 + (totals.repeated + totals.continued) / totals.weight);
 }
 
 GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) const {
@@ -121,9 +122,12 @@ GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) c
   if (!whole) estimate = Pooled(estimate, Scaled(part.scored, scale / focus, kErrorOfScore));
   estimate.variance += std::pow(roughness * estimate.value, 2);
   if (part.direct) {
-    if (part.passed.exposure() > 0 && part.passed.Variance() < 0.1) estimate = Pooled(estimate, Scaled(part.passed, calls, 0.02 + 1 - sure));
-    reading.low = std::min(std::max(reading.low, part.passed.Low(error) * calls * (1 - kModelSlack)), calls * (1 - kModelSlack));
-    const double most = (totals.weight + totals.repeated + totals.continued + 3 * std::sqrt(totals.weight)) / timed_at_a_ / (1 - kModelSlack);
+    if (part.passed.exposure() > 0 && part.passed.Variance() < 0.1)
+      estimate = Pooled(estimate, Scaled(part.passed, calls, 0.02 + 1 - sure));
+    reading.low = std::min(std::max(reading.low, part.passed.Low(error) * calls * (1 - kModelSlack)),
+                           calls * (1 - kModelSlack));
+    const double most = (totals.weight + totals.repeated + totals.continued + 3 * std::sqrt(totals.weight)) /
+                        timed_at_a_ / (1 - kModelSlack);
     reading.high = std::min(reading.high, most);
   }
   if (!whole) estimate = Pooled(estimate, {kUsualShare * calls, std::pow(kSpreadOfShare * calls, 2)});
@@ -153,7 +157,8 @@ GainMeter::Reading GainMeter::ReadStreams(double error) const {
 
 std::optional<Gain> GainMeter::Measure() const {
   const auto found = parts_.find(kNoService);
-  if (held_ == 0 || timed_at_a_ == 0 || found == parts_.end() || found->second.totals.weight == 0) return std::nullopt;
+  if (held_ == 0 || timed_at_a_ == 0 || found == parts_.end() || found->second.totals.weight == 0)
+    return std::nullopt;
   const Reading whole = Read(found->second, true, kError / 2);
   Reading streams = ReadStreams(kError / 2);
   if (untimed_) streams.variance = streams.high = kInfinity;
@@ -161,7 +166,10 @@ std::optional<Gain> GainMeter::Measure() const {
   const double high = std::min(whole.high, streams.high);
   if (!(high > low) || std::isinf(high)) return std::nullopt;
   const Estimate both = Pooled({whole.estimate, whole.variance}, {streams.estimate, streams.variance});
-  return Gain{.estimate = std::clamp(untimed_ ? std::max(both.value, streams.estimate) : both.value, low, high), .low = low, .high = high};
+  return Gain{
+      .estimate = std::clamp(untimed_ ? std::max(both.value, streams.estimate) : both.value, low, high),
+      .low = low,
+      .high = high};
 }
 
 bool GainMeter::SawNearlyAll() const {

@@ -19,8 +19,8 @@ struct Gain {
 // Measures how much of a hold at D reaches A's answers, both stream by stream and in whole latencies.
 class GainMeter {
  public:
-  // For each span in which D had requests, call this, and then AddStream() for the whole latencies and for each
-  // callee that may lead to D.
+  // For each span in which D had requests, call this, and then AddStream() for the whole latencies and for
+  // each callee that may lead to D.
   void AddSpan(const SlotSums& at_a, const PulseTrials& at_d, bool untimed_calls);
   void AddStream(ServiceId callee, bool direct, const StreamView& at_a, const PulseTrials& at_d);
 
@@ -33,7 +33,8 @@ class GainMeter {
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
-    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, trials_, marks_, untimed_);
+    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, trials_,
+            marks_, untimed_);
   }
 
  private:

@@ -92,7 +92,8 @@ Curve Density(Curve counts, int reach) {
     for (int bin = 0; bin < kBins; ++bin) {
       const int first = std::max(0, bin - reach);
       const int end = std::min(kBins, bin + reach + 1);
-      counts[bin] = static_cast<float>(sums[end] - sums[first]) / (EdgeOf(end) - EdgeOf(first)) * WidthOf(bin);
+      counts[bin] =
+          static_cast<float>(sums[end] - sums[first]) / (EdgeOf(end) - EdgeOf(first)) * WidthOf(bin);
     }
   }
   for (int bin = 0; bin < kBins; ++bin) counts[bin] /= WidthOf(bin);
@@ -162,7 +163,8 @@ int LatencyLaw::ChooseSmoothing() const {
     }
     // A score that is nearly certain gains nothing by being more so.
     const double power = gained / std::sqrt(squares + gained * gained / 20);
-    if (power > most + kWorthLessSmoothing / std::sqrt(counted_)) std::tie(most, best) = std::pair(power, reach);
+    if (power > most + kWorthLessSmoothing / std::sqrt(counted_))
+      std::tie(most, best) = std::pair(power, reach);
   }
   return best;
 }

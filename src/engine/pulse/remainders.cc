@@ -12,7 +12,7 @@ namespace {
 
 constexpr float kTogetherUs = 130;
 constexpr float kRightAfterUs = 400;
-constexpr float kLeastWeight = 0.1;  // of the likeliest request's
+constexpr float kLeastWeight = 0.1;    // of the likeliest request's
 constexpr size_t kMostWork = 200'000;  // calls times the requests that were open, in a span
 constexpr float kPromptUs = 2000;
 constexpr float kMostlyInTime = 0.7;
@@ -43,7 +43,8 @@ class RemainderFinder::Sweep {
       auto end = ends.begin();
       for (const Exchange& exchange : list.exchanges) {
         while (end != ends.end() && *end < exchange.start - kRightAfterUs) ++end;
-        const bool follows = exchange.continues || (list.owned && end != ends.end() && *end <= exchange.start);
+        const bool follows =
+            exchange.continues || (list.owned && end != ends.end() && *end <= exchange.start);
         calls_.push_back({exchange, list.callee, list.owned, follows, &habits});
       }
     }
@@ -108,7 +109,9 @@ class RemainderFinder::Sweep {
     constexpr size_t kStepsBack = 4;
     for (const Step& step : std::span(lone_steps_).last(std::min(lone_steps_.size(), kStepsBack))) {
       for (Call& earlier : step.calls) {
-        if (earlier.callee != call.callee || call.start < earlier.end || call.start > earlier.end + kRightAfterUs) continue;
+        if (earlier.callee != call.callee || call.start < earlier.end ||
+            call.start > earlier.end + kRightAfterUs)
+          continue;
         earlier.end = call.end;
         call.joined = true;
         return;
@@ -140,7 +143,9 @@ class RemainderFinder::Sweep {
   void Share(const Call& call, const Step& step) {
     Habits& habits = *call.habits;
     Uncounted& uncounted = uncounted_[call.callee];
-    const auto rate_of = [&](const Exchange* request) { return habits.rate[AgeOf(call.start - request->start)] + 1e-12F; };
+    const auto rate_of = [&](const Exchange* request) {
+      return habits.rate[AgeOf(call.start - request->start)] + 1e-12F;
+    };
     float total = 0;
     float most = 0;
     for (const Exchange* request : open_) {
@@ -157,7 +162,8 @@ class RemainderFinder::Sweep {
         continue;
       }
       out_.push_back({.callee = call.callee,
-                      .request = request, .start = call.start,
+                      .request = request,
+                      .start = call.start,
                       .time = request->end - call.start,
                       .call_time = std::min(call.end, request->end + kOverrunUs) - call.start,
                       .weight = weight,
@@ -183,8 +189,9 @@ class RemainderFinder::Sweep {
         if (!regular) out_[i].weight = 0;
       }
       const float start = step.calls[0].start;
-      const bool prompt = std::ranges::any_of(
-          step.calls, [&](const Call& call) { return call.end <= next_step && call.end > next_step - kPromptUs; });
+      const bool prompt = std::ranges::any_of(step.calls, [&](const Call& call) {
+        return call.end <= next_step && call.end > next_step - kPromptUs;
+      });
       float end = start;
       for (const Call& call : step.calls) {
         if (call.joined) continue;
@@ -228,7 +235,8 @@ void RemainderFinder::Learn() {
     for (float& count : habits.calls) count *= kFade;
     // Each age starts with one call at the mean rate.
     const float us_for_call = all_us / (std::reduce(habits.calls.begin(), habits.calls.end()) + 1);
-    for (size_t age = 0; age < kAges; ++age) habits.rate[age] = (habits.calls[age] + 1) / (open_us_[age] + us_for_call);
+    for (size_t age = 0; age < kAges; ++age)
+      habits.rate[age] = (habits.calls[age] + 1) / (open_us_[age] + us_for_call);
     habits.in_time *= kFade;
     habits.lone *= kFade;
     habits.awaited = habits.in_time >= kFewestToBeAwaited && habits.in_time >= kMostlyInTime * habits.lone;

@@ -18,9 +18,9 @@ struct Remainder {
   float start = 0;  // of the call. Times are in microseconds
   float time = 0;
   float call_time = 0;
-  float weight = 1;     // the chance that the call is this request's
-  uint32_t family = 0;  // those of one callee and family are somewhat alike,
-  uint64_t kind = 0;    // and those of one kind more so
+  float weight = 1;       // the chance that the call is this request's
+  uint32_t family = 0;    // those of one callee and family are somewhat alike,
+  uint64_t kind = 0;      // and those of one kind more so
   uint16_t together = 1;  // callees that were called at once
   uint16_t repeated = 0;  // as in StreamTotals
   uint16_t continued = 0;
@@ -39,8 +39,8 @@ struct CallsTo {
 // that were open when it began, by what earlier spans showed of the ages at which requests make it.
 class RemainderFinder {
  public:
-  // Adds to `remainders`, and returns the time up to which it has. That is before `until` only for a span that
-  // would cost too much.
+  // Adds to `remainders`, and returns the time up to which it has. That is before `until` only for a span
+  // that would cost too much.
   float Find(std::span<const Exchange> requests, std::span<const CallsTo> calls, float until,
              std::vector<Remainder>& remainders);
 
@@ -49,7 +49,7 @@ class RemainderFinder {
   using ByAge = std::array<float, kAges>;
   struct Habits {
     ByAge calls{};
-    ByAge rate{};        // as it was before this span
+    ByAge rate{};       // as it was before this span
     float lone = 0;     // calls of lone requests
     float in_time = 0;  // those that had ended when the next step came, which it did promptly
     bool awaited = false;

@@ -83,7 +83,8 @@ double RouteTester::CheckThreshold(double threshold) const {
 }
 
 double RouteTester::Margin(double by_moves) const {
-  const double share = (kFurtherThanOwn * by_moves * totals_.controlled_shift + totals_.explicable) / totals_.full_shift;
+  const double share =
+      (kFurtherThanOwn * by_moves * totals_.controlled_shift + totals_.explicable) / totals_.full_shift;
   return (share + kContention) * totals_.focused / totals_.weight;
 }
 
@@ -101,18 +102,22 @@ std::optional<double> RouteTester::BoundOnMoves() const {
 }
 
 bool RouteTester::RulesOutMovedArrivals(double threshold) const {
-  return totals_.full_shift > 0 && RippleStatistic(check_.tally()) >= CheckThreshold(threshold) && BoundOnMoves();
+  return totals_.full_shift > 0 && RippleStatistic(check_.tally()) >= CheckThreshold(threshold) &&
+         BoundOnMoves();
 }
 
 void RouteTester::StoreProof(double threshold, pb::TestRecord& record) const {
   const double share = BoundOnMoves().value();
   StoreBet(proof_, AddPart("answers follow the pulses", threshold, record));
   StoreBet(check_, AddPart("late answers are added, and not just moved", CheckThreshold(threshold), record));
-  StoreExcess(shifted_, Margin(share),
-              AddPart("more are late than moved arrivals, overlaps and queues explain", kMarginThreshold, record));
+  StoreExcess(
+      shifted_, Margin(share),
+      AddPart("more are late than moved arrivals, overlaps and queues explain", kMarginThreshold, record));
   if (share == kWorstShare) return;
-  StoreExcess(not_late_, -share, AddPart("moving an arrival makes few answers late", kControlThreshold, record));
-  StoreExcess(not_early_, -share, AddPart("moving an arrival makes few answers early", kControlThreshold, record));
+  StoreExcess(not_late_, -share,
+              AddPart("moving an arrival makes few answers late", kControlThreshold, record));
+  StoreExcess(not_early_, -share,
+              AddPart("moving an arrival makes few answers early", kControlThreshold, record));
 }
 
 }  // namespace ripplemap

@@ -18,7 +18,8 @@ template <typename Archive, std::derived_from<google::protobuf::Message> Proto>
 void serialize(Archive& archive, Proto& proto) {
   std::string bytes = proto.SerializeAsString();
   archive(bytes);
-  if (Archive::is_loading::value && !proto.ParseFromString(bytes)) throw ripplemap::Error("a part is malformed");
+  if (Archive::is_loading::value && !proto.ParseFromString(bytes))
+    throw ripplemap::Error("a part is malformed");
 }
 
 }  // namespace cereal

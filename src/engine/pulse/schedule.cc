@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kMostOdds = double{kBudgetMaxPpm} / int{kBudgetPpmScale} * int{kPulseOddsScale};
 constexpr double kLeastOdds = kMostOdds / 32;
-constexpr double kShareForPulses = 0.6;
+constexpr double kShareForPulses = 0.8;
 constexpr int kSpansBetweenChanges = 12;
 constexpr double kFade = 0.9;  // with each change
 

@@ -24,7 +24,8 @@ constexpr double kLinesUnderstate = 2.5;
 
 // The times are in slots.
 float ShareIn(int slot, double start, double end) {
-  return static_cast<float>((std::min<double>(end, slot + 1) - std::max<double>(start, slot)) / (end - start));
+  return static_cast<float>((std::min<double>(end, slot + 1) - std::max<double>(start, slot)) /
+                            (end - start));
 }
 
 // A stream while it is being summed.
@@ -37,7 +38,8 @@ struct OpenStream {
   CallStream Close(ServiceId callee) const;
 };
 
-void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise, Offset first_slot_at) {
+void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise,
+                     Offset first_slot_at) {
   const LatencyLaw::Reading reading = law.Read(remainder.time, remainder.call_time);
   const float weight = remainder.weight;
   if (remainder.overlapped) {
@@ -62,14 +64,15 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
   for (int slot = std::max(first - 1, 0); whole && slot < kSlotsPerSpan && slot < end + 1; ++slot)
     slots[slot].excess += reading.excess;
   const auto slot_of = [&](float time) { return (time - static_cast<float>(first_slot_at)) / kSlotUs; };
-  const float whole_share = ShareIn(first, slot_of(remainder.request->start), slot_of(remainder.request->end + 1));
+  const float whole_share =
+      ShareIn(first, slot_of(remainder.request->start), slot_of(remainder.request->end + 1));
   totals += {.weight = weight,
              .full_shift = weight * law.full_shift(),
              .whole_shift = weight * whole_rise * whole_share,
              .sure = weight * weight,
              .unshared = weight / static_cast<float>(remainder.together),
              .repeated = static_cast<float>(remainder.repeated),
- .continued = static_cast<float>(remainder.continued)};
+             .continued = static_cast<float>(remainder.continued)};
   range += weight * law.range();
   if (!remainder.request->moved) return;
   const LatencyLaw::Change change = law.ReadChange(remainder.time);
@@ -100,7 +103,8 @@ double AddLatencies(std::span<const Exchange> requests, float until, bool untime
     const bool has_call = untimed_calls || (next < of_calls && remainders[next].start < request.end);
     if (!has_call || (overlapped && !request.IsNearlySure())) continue;
     const float latency = request.end - request.start;
-    remainders.push_back({.request = &request, .start = request.start,
+    remainders.push_back({.request = &request,
+                          .start = request.start,
                           .time = latency,
                           .call_time = latency,
                           .kind = request.peer,
@@ -113,7 +117,9 @@ double AddLatencies(std::span<const Exchange> requests, float until, bool untime
 
 SlotSums SlotSummer::Sum(const Served& served) {
   const Channel& channel = served.channel;
-  SlotSums sums{.requests = static_cast<double>(served.log.requests), .untimed_calls = served.untimed_calls, .untimed_pools = served.untimed_calls && served.sensor == Sensor::kConnections};
+  SlotSums sums{.requests = static_cast<double>(served.log.requests),
+                .untimed_calls = served.untimed_calls,
+                .untimed_pools = served.untimed_calls && served.sensor == Sensor::kConnections};
   for (size_t i = 0; i < channel.requests.size() && tick_ != 1; ++i)
     tick_ = std::gcd(tick_, channel.requests[i].at - channel.requests[0].at);
   if (tick_ == 0 || tick_ > kCoarsestTick || channel.requests.empty()) return sums;
@@ -131,8 +137,8 @@ SlotSums SlotSummer::Sum(const Served& served) {
   }
   std::vector<Remainder> remainders;
   const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
-  sums.timed = sums.requests * AddLatencies(requests, until, served.untimed_calls, remainders) / static_cast<double>(requests.size()) *
-               channel.recorded_until / kWholeSpan;
+  sums.timed = sums.requests * AddLatencies(requests, until, served.untimed_calls, remainders) /
+               static_cast<double>(requests.size()) * channel.recorded_until / kWholeSpan;
 
   std::map<ServiceId, OpenStream> streams;
   std::vector<float> rises(requests.size());  // of each one's score, if it took a hold longer
@@ -162,7 +168,8 @@ SlotSums SlotSummer::Sum(const Served& served) {
   return sums;
 }
 
-void SlotSummer::FollowRhythm(SpanId span, std::span<const Exchange> requests, std::span<const Remainder> remainders) {
+void SlotSummer::FollowRhythm(SpanId span, std::span<const Exchange> requests,
+                              std::span<const Remainder> remainders) {
   requests_ = kFade * requests_ + static_cast<float>(requests.size());
   moved_ = kFade * moved_ + static_cast<float>(std::ranges::count(requests, true, &Exchange::moved));
   if (moved_ > 2 * kFewestMoved * requests_) rhythm_.reset();

@@ -50,7 +50,8 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
   untimed_pools |= other.untimed_pools;
   Merge(streams, other.streams, &CallStream::callee, [](CallStream& stream, const CallStream& more) {
     stream.totals += more.totals;
-    Merge(stream.slots, more.slots, &Slot::first, [](Slot& slot, const Slot& same) { slot.second += same.second; });
+    Merge(stream.slots, more.slots, &Slot::first,
+          [](Slot& slot, const Slot& same) { slot.second += same.second; });
   });
   return *this;
 }

@@ -74,18 +74,18 @@ struct SlotSum {
 // Sums over the same remainders, whatever their slots.
 struct StreamTotals {
   float weight = 0;
-  float full_shift = 0;  // what the scores would gain if each remainder took a hold longer
+  float full_shift = 0;   // what the scores would gain if each remainder took a hold longer
   float whole_shift = 0;  // and what those of their whole latencies would, in the slots of the calls
-  float explicable = 0;  // the most that they could gain by overlaps, and by ticks where there is no control
+  float explicable = 0;   // the most that they could gain by overlaps, and by ticks where there is no control
   // The control: requests whose arrival the service's own holds moved.
   float controlled_shift = 0;  // the part of `full_shift` at instances that have such requests
   float moved_shift = 0;       // and that of the requests themselves
-  float moved_late = 0;   // their scores for being late
-  float moved_early = 0;  // and for being early
+  float moved_late = 0;        // their scores for being late
+  float moved_early = 0;       // and for being early
   // For the gain. Each of these is at most `weight`, and less where the remainders...
-  float sure = 0;       // may belong to other requests,
-  float focused = 0;    // are spread over slots,
-  float unshared = 0;   // or count in other streams too.
+  float sure = 0;      // may belong to other requests,
+  float focused = 0;   // are spread over slots,
+  float unshared = 0;  // or count in other streams too.
   // Calls that came right after a reply from the same callee, and have no remainder of their own.
   float repeated = 0;   // on another connection
   float continued = 0;  // on the same one, as after a handshake
@@ -104,10 +104,10 @@ struct CallStream {
 
 // The sums of a service's instances add.
 struct SlotSums {
-  double requests = 0;          // without the turns of handshakes
-  double timed = 0;             // those of them that are in the sums
-  bool untimed_calls = false;   // as in Served
-  bool untimed_pools = false;   // even some of those to a callee that has a stream
+  double requests = 0;              // without the turns of handshakes
+  double timed = 0;                 // those of them that are in the sums
+  bool untimed_calls = false;       // as in Served
+  bool untimed_pools = false;       // even some of those to a callee that has a stream
   std::vector<CallStream> streams;  // by rising callee
 
   SlotSums& operator+=(const SlotSums& other);

@@ -82,7 +82,8 @@ std::optional<CallStream> Unpack(const pb::PackedSums::Stream& packed) {
     Halves halves;
     std::memcpy(halves.data(), std::exchange(next, next + sizeof halves), sizeof halves);
     Floats floats;
-    std::ranges::transform(halves, floats.begin(), [](uint32_t half) { return std::bit_cast<float>(half << 16); });
+    std::ranges::transform(halves, floats.begin(),
+                           [](uint32_t half) { return std::bit_cast<float>(half << 16); });
     if (!AreFinite(floats)) return std::nullopt;
     stream.slots.emplace_back(slot, std::bit_cast<SlotSum>(floats));
   }
@@ -146,7 +147,8 @@ std::optional<SlotSums> UnpackSums(std::string_view bytes) {
                 .untimed_pools = packed.untimed_pools()};
   for (const pb::PackedSums::Stream& one : packed.streams()) {
     std::optional<CallStream> stream = Unpack(one);
-    if (!stream || (!sums.streams.empty() && stream->callee <= sums.streams.back().callee)) return std::nullopt;
+    if (!stream || (!sums.streams.empty() && stream->callee <= sums.streams.back().callee))
+      return std::nullopt;
     sums.streams.push_back(*std::move(stream));
   }
   return sums;
