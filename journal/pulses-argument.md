@@ -1,7 +1,8 @@
 # Why a `depends` edge can be believed
 
-This was written before any tuning, to be attacked, and then mended three times. The first version is in commit 8cc478fd. [reviewing-the-pulses.md](reviewing-the-pulses.md) has the attacks,
-and [pulses.md](pulses.md) the measurements. Section 1 is a theorem, 2 is one but for a small term, and 3 is a bound under stated assumptions.
+This is written to be attacked. It is the fifth version: the first is in commit 8cc478fd, and the fourth, which scored whole latencies, in ed6b9256.
+[reviewing-the-pulses.md](reviewing-the-pulses.md) has the attacks on the earlier ones, and [pulses.md](pulses.md) the measurements.
+Section 1 is a theorem, 2 is one but for small terms, 3 is an experiment under stated assumptions, and 4 is a safety net with no bound.
 
 ## The experiment
 
@@ -9,22 +10,34 @@ Time is cut into slots of 20.08 ms (249 to a span, so that no round period keeps
 `Z(D,t)`, with odds p, from a keyed hash of D, t and p. It also gives the hold's length, 2.25 to 2.75 ms. At its first request of the slot, each instance
 asks its account whether it can pay, and only then reads the coin. The slot is a **trial** of D if any instance said yes.
 
-Each request at A has an arrival `a` and a latency `x`, both taken after A's own hold. Its score `ψ(x)` is the log likelihood ratio of "some
-requests are a hold later" to "usual", under a law learned from earlier spans. It is spread over the slots that the request was open in, by the share
-of its time in each. `Y(A,t)` is the sum for slot t.
+## What is measured
 
-## What a hold at D can do to A without a dependency
+A **remainder** is the time from the start of one of A's calls, to a callee B, until the answer to a request that was open then. A's remainders for B are one **stream**.
+A **route** is a stream and a service D, where B is D or seen calls lead from B to D. Each route is tested by itself, and one that passes proves the pair.
+
+- Nothing is traced. Where several requests are open, the call is shared among them by their ages alone. No reply's time enters those weights.
+- A call that starts within 0.4 ms of a reply from the same callee has no remainder, since a hold there would move its start.
+- Where the request is alone in a known process from the call on, the time of its **later** steps is taken off. That covers only callees whose calls, in earlier spans, mostly ended
+  within 2 ms before the next step. If such a call outlasts its step, the remainder is dropped. The time of the call itself is never taken off, and never decides whether it counts.
+- On a connection with overlapping requests, an answer counts only if all requests that it could belong to had come before the call.
+- Where some calls can't be timed (a Unix socket, a server outside the catalog, a pool under flow records), whole latencies are a stream too.
+
+A remainder's score `ψ` is the centred log likelihood ratio of "half are a hold longer" to "usual", under a law learned from earlier spans. It is spread over the slots that a call
+of the usual length would cover. `Y(t)` is the stream's sum for slot t.
+
+## What a hold at D can do to a stream without a dependency
 
 | way | example | answered by |
 | --- | --- | --- |
-| nothing | most pairs | 1, the proof |
-| **flux:** arrivals cross the window's edge, or are lost from a closed loop, and those that move aren't typical | D calls A's fast endpoint; a client calls D and then A; cycles; clock error | 2, the check |
-| **phase:** a moved request meets something else at A, or below it | a timer or a closed loop in step with a group commit | 3, the margin |
-| **pairing:** a reply is given to the wrong request | multiplexed connections | withheld, and 3 |
-| **contention:** other work is moved into the way of an unmoved request | D's callee shares a queue with A | 3 for unrelated traffic; else only stated |
+| nothing | most routes | 1, the proof |
+| **flux:** remainders cross the window's edge or are lost, and those that do aren't typical | a client calls D and then A; closed loops; clock error; a dropped remainder | 2, the check |
+| **phase:** a moved request meets something else at A, or below it | a timer or a closed loop in step with a group commit | 3, the control |
+| **pairing:** a moved request no longer overlaps another | multiplexed connections | 3, the margin |
+| **contention:** other work is moved into the way of an unmoved request | D's caller shares a disk with A | 3 for unrelated traffic, 4 for lockstep |
+| **moved calls:** a background call starts later or takes longer, so remainders change and latencies don't | work after a reply, beside the next request | 4 |
 | **participation:** who takes part depends on earlier coins | a spent budget | the filtration |
 
-An edge needs all three. Each is a test that must be *passed*, since a fast false signal outruns "we saw no sign of trouble". A service that is never seen to call anything is not tested at all.
+An edge must *pass* 1 to 3, since a fast false signal outruns "we saw no sign of trouble".
 
 ## The filtration
 
@@ -32,65 +45,76 @@ Order the coins by the moment when some instance first reads them. `F` holds all
 own randomness. Whether t is a trial is settled before any instance acts on `Z(D,t)`: the first yes comes at a moment that the coin can't have moved, and later
 ones change nothing. So it is in `F`, however it depends on earlier coins, budgets or skew between instances. That needs the answers of *all* of D's instances,
 so a span in which one is missing, or in which they disagree on the odds, has no trials. How many instances took part, and how many requests were held, do see the coin, and
-no bet reads them. A hold that the account refuses inside a marked slot only weakens the mark. Laws, stakes and baselines come from earlier spans, or from slots before t−1.
+no bet reads them. A hold that the account refuses inside a marked slot only weakens the mark. Laws, weights, stakes and baselines come from earlier spans, or from slots before t−1.
 
-Pairs are first screened, by any means. A test opens for a promising pair, and bets only on *later* coins. So the screen can't bias it, and only opened tests are counted in the threshold.
+Routes are first screened, by any means. A test opens for a promising one, and bets only on *later* coins. So the screen can't bias it, and only opened tests are counted in the threshold.
 
 ## 1. The proof
 
-Null: D's coins change nothing in A's records. Then the score s of slot t is in `F`, the factor `exp(sZ)/(1−p+p·exp(s))` has mean 1, and Ville's inequality
-bounds the chance of ever reaching the threshold, as for `calls`. This pays for the number of pairs. It says only that *something* at A moved.
-Call a false pair **fooled** if its records do move. There are few of those, so the remaining tests need a lower threshold τ: F pairs that flux fools give at most F·exp(−τ) false claims, with τ = 5.
-F is not known, and so **the promise of 1 in 10,000 is proved only for pairs whose records don't move.** For the others it is measured.
+Null: D's coins change nothing in the stream. Then the score s of slot t is in `F`, the factor `exp(sZ)/(1−p+p·exp(s))` has mean 1, and Ville's inequality
+bounds the chance of ever reaching the threshold, as for `calls`. This pays for the number of routes. It says only that *something* moved.
+Call a false route **fooled** if its stream does move. There are few of those, so the remaining tests have lower thresholds.
+Their number is not known, and so **the promise of 1 in 10,000 is proved only for routes whose streams don't move.** For the others it is measured.
 
 ## 2. The check, against flux
 
-Null: each request's latency is what it would have been, and a hold only makes arrivals later, or removes them. Which requests move, how far, and how predictably is left open.
+Null: each remainder keeps its length, weight and law, and a hold only makes calls start later, or removes remainders. Which ones move, how far, and how predictably is left open.
 
-The check scores each request by `max(ψ, 0)`, **not centred**, times the share of its time that lies in slots t−1 and t. No arrival before D's slot can move, and if clocks differ by
-under a slot, that moment is after the start of A's slot t−1. From there on, a request's share can only fall as its arrival gets later. So the marked score is at most the sham's,
-request by request, and for `s(marked) ≤ s(sham)` the factor's mean is at most 1. Centring can't do this: it is right only if the moved requests are typical.
-The price is the noise of the count and of one more slot. The check must reach τ, and more as the proof grows, so a late fluke doesn't do.
+The check scores each remainder by `max(ψ, 0)`, **not centred**, times its share in slots t−1 and t. Nothing before D's slot can move, and if clocks differ by
+under a slot, that moment is after the start of A's slot t−1. From there on, a share can only fall as the call gets later. So the marked score is at most the sham's,
+remainder by remainder, and then the factor's mean is at most 1. The check must reach 5, and more as the proof grows, so a late fluke doesn't do.
 
-Not exact: when A's clock is behind, the next coin can also lower this slot's score. That is a term in p², between neighbouring slots. The clocks that matter are A's latest
-and D's earliest, with A's timestamp resolution, and nothing checks them. Assumed: no arrival gets *earlier*, as one can behind a queue that a held request has left, and none is added, as a retry is.
+Not exact: when A's clock is behind, the next coin can also lower this slot's score, which is a term in p². A span in which the stream is empty is skipped.
+Assumed: no call gets *earlier*, as one can behind a queue that a held request has left, and none is added, as a retry is.
 
-## 3. The margin, against phase, pairing and contention
+## 3. The control and the margin
 
-Let a request's latency be any function of its own randomness and of the time on some steady clock. A class of requests whose arrivals have no spectral line is uniform in that clock's phase,
-before a move and after, so its latencies keep their law. Only requests that are **in step** with the clock can change, and a share q of them can change the mean score by at most q times the score's range.
-Each instance measures q from all of its traffic, which is fifty times the data that the marks give. So this bound isn't outrun, and it needs no holds at A.
+A's own holds move the arrivals of its requests by the same 2.5 ms, on coins of their own, and are taken off the times. So they show by experiment what a moved arrival does to this very stream.
+Those requests are scored twice, for being a hold late and for being a hold early. A request in step with a tick is always one or the other: it misses the tick, or it waits less for it.
+Each effect is given as a share of what it would be if every remainder were a hold longer. There must be a share m such that
 
-Each span, each instance adds up what could be explained without a dependency. It is the larger of:
+- both effects of A's own holds are 2 standard errors under m, and
+- the effect of D's pulses is 2 standard errors over 1.25 m, plus 3% for contention, plus all the late scores of answers that another request overlapped by under two holds.
 
-- the score's whole range, 2.5 times for each request that is in step, since lines understate them, and once for each that overlapped on a connection that was read;
-- one hold's worth of score for the share that a line in the noise could hide, or for 3% of the requests if that is more.
+These are normal approximations that are looked at often, so they protect only routes that are clearly on the wrong side. If the pulses clear even m = 4, the control isn't asked.
 
-That is scaled by the share of D's requests that were held, and the pulses must add 2.5 standard errors more. This is a normal approximation that is looked at often, so it protects only
-pairs that are clearly under the bound, and the bound is meant to be generous.
+An instance that holds under 0.1% of its own requests has no control. For its part of the stream, the margin has a bound from the spectrum of its arrivals instead: requests with no
+spectral line are uniform in any tick's phase, before a move and after. Those in step may gain the score's whole range, 2.5 times over, and the share that a line in the noise could hide may gain one hold's worth.
 
-- **In step** is the sum over families of clear lines, in 20 s windows, of the arrivals or of the answers, whichever is more. The answers' lines count only if the arrivals have one too: they are there to catch phases that cancel.
-  When the estimate rises, the rise is charged for all earlier requests too, so that a new job can't hide in the average.
-- **Pairing.** A connection on which over 5% of requests overlapped, in earlier spans, is left out whole. On the others the overlapped requests are dropped, which does see the coin, and so each is charged.
-- **Contention.** For unrelated traffic a pulse is a steady shift, with a gap at its start and a bunch at its end. Their effect is of the order of hold/slot, and partly cancels. The 3% is a judgement, and no bound.
+Assumed:
 
-Conceded, each with a scene that fools it:
+- A's own holds move the same requests as D's do, or others like them. Changes of different requests don't cancel in both scores, as they do when they are spread evenly over a tick and D moves only some.
+- D's holds gain at most 1.25 times what one own hold does, late or early, even where several add up. An own hold that makes answers *far* later than a hold scores near 0 both ways.
+- Without a control: a tick is steady for 20 s, and lines of different phases don't cancel.
 
-1. Work in lockstep with A's request at a shared queue (`job-ahead`). A really is slower, with gain 1, by an arrival that didn't move. No test of latencies can tell that from a wait.
-2. Many ticks with one period and different phases, whose lines cancel in both spectra (`many-shards`, on some seeds).
+## 4. Two doubts
 
-Also assumed: a tick is steady for 20 s; a class in step that is too small to show a line gains no more than a hold's worth of score; D's held requests are typical of its others.
+Each can hold an edge back, but only where the other streams are quiet enough to speak. So noise defeats them, and they promise nothing.
+
+- **The time enters elsewhere.** If D's pulses lengthen A's calls to a service from which no seen call leads to D, by a third of what they add to the answers, then the time is lost in a queue.
+- **Latencies are left alone.** The stream's effect forecasts one in the scores of whole latencies. If none at all is likelier than that forecast, only the remainders moved.
+
+Conceded:
+
+1. Work in lockstep with A's request at a shared queue, if the queue's service also has a seen path to D, or its calls' times are much noisier than the answers', or the queue is inside A. A really is slower, by an arrival that didn't move.
+2. A background sequence of calls in lockstep with a request, which makes remainders look a hold longer, where whole latencies are too noisy to contradict it.
+3. A moved request that changes whether an unmoved one is alone, and so the law that it is read by, where that makes it look late and whole latencies are again too noisy.
+
 So the edge's exact meaning is: *small delays at D delay A's answers, and not by moving A's arrivals.*
 
 ## The gain
 
-Each marked slot adds A's excess latency over all requests that were open in it, less p times that of every trial. That is a martingale around the true added time, and an empirical Bernstein bound makes it a confidence sequence.
-It is divided by the time held at D, and scaled by D's requests for each of A's. The lower bound reads slot t, and the upper one slots t−1 to t+1, so clock error only widens the interval.
-The requests that A waits for may be held more often than D's others. So the lower bound takes them all to have been held in every marked slot, and the upper one is raised by the share that went unpaid, each by at least 15%.
-Not covered: holds in different slots that don't add up, as in parallel branches; instances of D that never take part; the slowest 0.5% of latencies and slots beyond the largest seen, which are clipped; and the small
-dependence between neighbouring slots that share a long request.
+Each marked slot adds its remainders' excess over their usual length, less p times that of every trial. That is a martingale around the true added time, and an empirical Bernstein bound makes it a confidence sequence.
+It is kept for every stream that may lead to D, and for whole latencies, and the tighter bound on each side is published. The error of 5% is split among them.
+The lower bound reads slot t, and the upper one slots t−1 to t+1, so clock error only widens the interval.
+
+- The requests that A waits for may be held more often than D's others. So the lower bound takes them all to have been held in every marked slot, and the upper one is raised by the share that went unpaid. Each has 10% of slack.
+- A direct call can't pass on more than its hold, so the count of calls bounds its part from above. Its own lengthening shows how much of it was held, which bounds it from below without D's logs.
+
+Not covered: holds in different slots that don't add up, as in parallel branches; instances of D that never take part; requests that can't be timed and are unlike the others; the slowest 3% of remainders, which are clipped;
+repeated calls on one connection further down, of which only the first is held.
 
 ## Removal
 
-A retest removes an edge when its own statistic is at most 0 and the upper bound excludes the old `gain_low` at the lowest threshold. The upper bound is the weak side, so 70% of A's requests must have been timed
-and 70% of D's held in marked slots. A clock that is off by more than a slot would still remove a true edge. A cluster must check its clocks before it counts a span.
+A retest removes an edge when no route's statistic is above 0, and the upper bound from whole latencies excludes the old `gain_low` at the lowest threshold. The upper bound is the weak side, so 70% of A's requests must have been timed
+and 70% of D's held in marked slots. A clock that is off by more than a slot would still remove a true edge, so the cluster checks its clocks before it counts a span.
