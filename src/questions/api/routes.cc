@@ -207,7 +207,7 @@ class RouteTable {
         [](const Arguments&, const Graph& graph) { return Json(graph.map()); });
     Ask("export", "The map for other graph tools.",
         {{"format", "The file format.", kText, false, {"dot", "graphml"}},
-         {"kind", "Any of calls and seen (the default), reaches and precedes.", kList}},
+         {"kind", "Any of calls and seen (the default), depends, reaches and precedes.", kList}},
         nullptr, Export);
   }
 

@@ -6,6 +6,7 @@
 #include <queue>
 #include <tuple>
 
+#include "questions/query/call_path.h"
 #include "questions/source/map_summary.h"
 
 namespace ripplemap::query {
@@ -76,7 +77,7 @@ struct Step {
   Standing standing;
   const pb::Edge* edge = nullptr;
   double calls_per_s = 0;
-  bool gap = false;  // it is a `reaches` edge
+  bool gap = false;  // it is a `depends` or `reaches` edge
 };
 
 // The best path has the strongest weakest step. Then it prefers mapped calls, services that are measured to
@@ -89,6 +90,7 @@ struct Route {
   double calls_per_s = 0;
   ServiceId next = kNoService;
   bool ends_at_next = false;
+  const pb::Edge* leap = nullptr;     // its first step, if that is no call
   const Channel* unlisted = nullptr;  // its only step, if that goes to a port that no service lists
   bool stale = false;
 
@@ -163,9 +165,10 @@ class Spread {
     for (const Arc& arc : graph_.Incoming(failed)) {
       if (arc.kind == Kind::kPrecedes) continue;
       const pb::Edge*& proof = impacts_[arc.other].proof;
-      const bool better = proof == nullptr || std::pair(proof->stale(), proof->kind() != "calls") >
-                                                  std::pair(arc.edge->stale(), arc.kind != Kind::kCalls);
-      if (better) proof = arc.edge;
+      const auto rank = [](const pb::Edge& edge) {
+        return std::tuple(edge.stale(), !edge.has_gain(), -edge.gain(), edge.kind() != "calls");
+      };
+      if (proof == nullptr || rank(*arc.edge) < rank(*proof)) proof = arc.edge;
     }
   }
 
@@ -198,8 +201,9 @@ class Spread {
            to, onward);
     }
     for (const Arc& arc : graph_.Incoming(to)) {
-      if (arc.kind != Kind::kReaches || !open(arc.other)) continue;
-      Take({.caller = arc.other, .standing = Standing::kProved, .edge = arc.edge, .gap = true}, to, onward);
+      if ((arc.kind != Kind::kReaches && arc.kind != Kind::kDepends) || !open(arc.other)) continue;
+      const Standing standing = arc.kind == Kind::kDepends ? Standing::kWaits : Standing::kProved;
+      Take({.caller = arc.other, .standing = standing, .edge = arc.edge, .gap = true}, to, onward);
     }
   }
 
@@ -211,6 +215,7 @@ class Spread {
     route.steps += 1;
     route.calls_per_s = step.calls_per_s;
     route.next = to;
+    route.leap = step.gap ? step.edge : nullptr;
     route.stale |= step.edge != nullptr && (step.edge->stale() || step.edge->waits().stale());
     if (impact.route && impact.route->cost() <= route.cost()) return;
     impact.route = route;
@@ -231,15 +236,27 @@ void DescribeHit(const Graph& graph, const Spread& spread, ServiceId id, pb::Bla
   hit.set_basis(impact.proof ? "measured" : "possible");
   hit.add_path(graph.name(id));
   for (const Route* route = &*impact.route;; route = &*spread[route->next].route) {
+    if (route->leap != nullptr) {
+      const std::vector<ServiceId> calls =
+          route->leap->has_gain()
+              ? ShortestCallPath(graph, graph.Find(route->leap->from()), route->next, Standing::kSeen)
+              : std::vector<ServiceId>();
+      for (size_t i = 1; i + 1 < calls.size(); ++i) hit.add_path(graph.name(calls[i]));
+      if (calls.empty()) hit.set_path_has_gaps(true);
+    }
     hit.add_path(route->unlisted ? ServerOf(*route->unlisted->traffic) : graph.name(route->next));
     if (route->unlisted || route->ends_at_next) break;
   }
-  hit.set_path_has_gaps(impact.route->gaps > 0);
   hit.set_calls_per_s(impact.route->calls_per_s);
   if (impact.share() > 0) hit.set_share(impact.share());
   if (hit.has_share() && graph.requests_per_s(id) > 0)
     hit.set_requests_per_s(hit.share() * graph.requests_per_s(id));
   if (impact.proof) hit.set_experiment(impact.proof->experiment());
+  if (impact.proof && impact.proof->has_gain()) {
+    hit.set_gain(impact.proof->gain());
+    hit.set_gain_low(impact.proof->gain_low());
+    hit.set_gain_high(impact.proof->gain_high());
+  }
   hit.set_stale(impact.route->stale);
 }
 

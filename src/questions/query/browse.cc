@@ -172,6 +172,17 @@ uint32_t ListSeen(const Graph& graph, ServiceId id, bool incoming, size_t limit,
   return count;
 }
 
+uint32_t ListDepends(std::span<const Arc> arcs, size_t limit,
+                     google::protobuf::RepeatedPtrField<pb::Edge>& out) {
+  std::vector<const pb::Edge*> edges;
+  for (const Arc& arc : arcs) {
+    if (arc.kind == Kind::kDepends) edges.push_back(arc.edge);
+  }
+  std::ranges::stable_sort(edges, std::greater(), &pb::Edge::gain);
+  for (size_t i = 0; i < std::min(limit, edges.size()); ++i) *out.Add() = *edges[i];
+  return edges.size();
+}
+
 void AddOrder(std::span<const Arc> arcs, size_t limit, pb::ServiceView& view) {
   for (const Arc& arc : arcs) {
     if (arc.kind != Kind::kPrecedes) continue;
@@ -195,6 +206,8 @@ pb::ServiceView ViewService(const Graph& graph, const std::string& name, size_t 
   view.set_callee_count(ListProved(graph.Callees(id), limit, *view.mutable_callees()));
   view.set_seen_caller_count(ListSeen(graph, id, /*incoming=*/true, limit, *view.mutable_seen_callers()));
   view.set_seen_callee_count(ListSeen(graph, id, /*incoming=*/false, limit, *view.mutable_seen_callees()));
+  view.set_dependent_count(ListDepends(graph.Incoming(id), limit, *view.mutable_dependents()));
+  view.set_dependency_count(ListDepends(graph.Outgoing(id), limit, *view.mutable_dependencies()));
   AddOrder(graph.Incoming(id), limit, view);
   AddOrder(graph.Outgoing(id), limit, view);
   ServiceSet self(graph.size());

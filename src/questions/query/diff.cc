@@ -15,8 +15,9 @@ namespace {
 constexpr double kNotableRateFactor = 2;
 
 // In the order in which they are listed.
-enum Type { kRemoved, kMissing, kAdded, kWaits, kStale, kFresh, kRate };
-constexpr const char* kTypeNames[] = {"removed", "missing", "added", "waits", "stale", "fresh", "rate"};
+enum Type { kRemoved, kMissing, kAdded, kWaits, kStale, kFresh, kRate, kGain };
+constexpr const char* kTypeNames[] = {"removed", "missing", "added", "waits",
+                                      "stale",   "fresh",   "rate",  "gain"};
 
 struct Change {
   Type type;
@@ -75,6 +76,8 @@ class Differ {
       changes_.push_back({.type = edge.waits().stale() ? kStale : kFresh, .edge = &edge, .of_wait = true});
     const auto [low, high] = std::minmax({earlier.calls_per_request(), edge.calls_per_request()});
     if (low > 0 && high >= low * kNotableRateFactor) changes_.push_back({kRate, &edge, &earlier});
+    if (edge.gain_low() > earlier.gain_high() || edge.gain_high() < earlier.gain_low())
+      changes_.push_back({kGain, &edge, &earlier});
   }
 
   void AddGone(const pb::Edge& edge, const std::string& kind) {
@@ -111,7 +114,10 @@ std::string Detail(const Change& change) {
     case kRate:
       return fmt::format("{:.3g} to {:.3g} calls a request", change.earlier->calls_per_request(),
                          change.edge->calls_per_request());
+    case kGain:
+      return fmt::format("the gain was {}, and is {}", GainText(*change.earlier), GainText(*change.edge));
     case kAdded:
+      if (change.edge->has_gain()) return "the gain is " + GainText(*change.edge);
       break;
   }
   return "";

@@ -17,6 +17,8 @@ constexpr uint32_t kInputsFormat = 2;
 std::string_view Finding(const std::string& kind) {
   if (kind == "waits")
     return "When replies from {1} were held, the answers of {0} came later, so a slow {1} slows them.";
+  if (kind == "depends")
+    return "While a pulse held the requests to {1}, the answers of {0} came later, so a slow {1} slows them.";
   if (kind == "reaches")
     return "When requests to {0} were held, calls to {1} came later, so they lead there.";
   if (kind == "precedes")
@@ -27,7 +29,8 @@ std::string_view Finding(const std::string& kind) {
 
 std::string Inputs(const pb::TestRecord& test) {
   if (test.parts().empty()) return "";
-  if (test.format() < kInputsFormat) return " Each part of the test had to pass a threshold of its own.";
+  if (test.format() < kInputsFormat || test.kind() == "depends")
+    return " Each part of the test had to pass a threshold of its own.";
   const auto strongest = std::ranges::max_element(test.parts(), {}, &pb::TestRecord::Part::statistic);
   if (test.parts_size() == 1) return fmt::format(" It found that {}.", strongest->name());
   return fmt::format(" The clearest of the {} effects that it looked for is that {}.", test.parts_size(),
@@ -44,11 +47,19 @@ std::string ExplainGrounds(std::string_view grounds) {
   return "a newer test showed its absence";
 }
 
+std::string GainText(const pb::Edge& edge) {
+  return fmt::format("{:.2f} ({:.2f} to {:.2f})", edge.gain(), edge.gain_low(), edge.gain_high());
+}
+
 std::string ExplainTest(const pb::TestRecord& test) {
   if (!test.grounds().empty()) {
     return fmt::format("The claim \"{} {} {}\" was removed: {}{}.", test.from(), test.kind(), test.to(),
                        ExplainGrounds(test.grounds()),
                        test.catalog() == 0 ? "" : fmt::format(", as of catalog {}", test.catalog()));
+  }
+  if (test.outcome() == "removed" && test.kind() == "depends") {
+    return fmt::format("Pulses at {} no longer delayed the answers of {}, so the edge was removed.",
+                       test.to(), test.from());
   }
   if (test.outcome() == "removed") {
     return fmt::format(

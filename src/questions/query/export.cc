@@ -10,6 +10,7 @@
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/printable.h"
+#include "questions/query/explanation.h"
 #include "questions/query/seen_calls.h"
 #include "questions/query/unknowns.h"
 
@@ -18,8 +19,8 @@ namespace {
 
 std::vector<const pb::Edge*> EdgesOf(const Graph& graph, std::span<const std::string> kinds) {
   for (const std::string& kind : kinds) {
-    if (kind != "calls" && kind != "reaches" && kind != "precedes" && kind != "seen") {
-      throw Error("kind: \"{}\" is not calls, seen, reaches or precedes", kind);
+    if (kind != "calls" && kind != "depends" && kind != "reaches" && kind != "precedes" && kind != "seen") {
+      throw Error("kind: \"{}\" is not calls, seen, depends, reaches or precedes", kind);
     }
   }
   std::vector<const pb::Edge*> edges;
@@ -130,10 +131,11 @@ std::string ToDot(const Graph& graph, std::span<const std::string> kinds) {
   for (const std::string& name : OtherNodes(graph, seen))
     dot += fmt::format("  {} [label={}, shape=ellipse];\n", DotString(name), DotLabel(name));
   for (const pb::Edge* edge : EdgesOf(graph, kinds)) {
-    dot += fmt::format("  {} -> {} [kind={}, experiment={}, statistic=\"{:.4g}\", style={}, color={}];\n",
+    dot += fmt::format("  {} -> {} [kind={}, experiment={}, statistic=\"{:.4g}\", style={}, color={}{}];\n",
                        DotString(edge->from()), DotString(edge->to()), edge->kind(),
                        DotString(edge->experiment()), edge->statistic(), DotStyle(*edge),
-                       edge->stale() ? "gray" : "black");
+                       edge->stale() ? "gray" : "black",
+                       edge->has_gain() ? ", label=" + DotString(GainText(*edge)) : "");
   }
   for (const SeenCall& call : seen) {
     dot += fmt::format("  {} -> {} [kind=seen, doubt={}, style=dashed, color=gray, arrowhead={}];\n",
@@ -167,6 +169,10 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
     writer.Set(element, "waits", "boolean", edge->has_waits() ? "true" : "false");
     writer.Set(element, "waits_stale", "boolean", edge->waits().stale() ? "true" : "false");
     writer.Set(element, "stale", "boolean", edge->stale() ? "true" : "false");
+    if (!edge->has_gain()) continue;
+    writer.Set(element, "gain", edge->gain());
+    writer.Set(element, "gain_low", edge->gain_low());
+    writer.Set(element, "gain_high", edge->gain_high());
   }
   for (const SeenCall& call : seen) {
     const pugi::xml_node element = writer.AddEdge(call.Caller(graph), call.Server(graph), "seen");

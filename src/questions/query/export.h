@@ -10,7 +10,7 @@ namespace ripplemap::query {
 
 inline const std::vector<std::string> kDefaultExportKinds = {"calls", "seen"};
 
-// Both throw Error for a kind that is not calls, seen, reaches or precedes.
+// Both throw Error for a kind that is not calls, seen, depends, reaches or precedes.
 std::string ToDot(const Graph& graph, std::span<const std::string> kinds);
 std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds);
 

@@ -13,6 +13,7 @@ namespace {
 
 Kind KindOf(const pb::Edge& edge) {
   if (edge.kind() == "calls") return Kind::kCalls;
+  if (edge.kind() == "depends") return Kind::kDepends;
   return edge.kind() == "reaches" ? Kind::kReaches : Kind::kPrecedes;
 }
 
@@ -55,7 +56,6 @@ Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog
     nodes_.push_back({&service});
   }
   for (const pb::Edge& edge : map_->edges()) {
-    if (edge.kind() == "depends") continue;  // only simulated maps have them, and no question reads them
     const ServiceId from = Intern(edge.from());
     const ServiceId to = Intern(edge.to());
     nodes_[from].outgoing.push_back({to, KindOf(edge), &edge});

@@ -16,7 +16,7 @@
 
 namespace ripplemap::query {
 
-enum class Kind : uint8_t { kCalls, kReaches, kPrecedes };
+enum class Kind : uint8_t { kCalls, kReaches, kPrecedes, kDepends };
 
 // One end's view of an edge.
 struct Arc {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "questions/query/call_path.h"
 #include "questions/query/explanation.h"
 #include "questions/query/unknowns.h"
 
@@ -18,22 +19,6 @@ using google::protobuf::Timestamp;
 constexpr const char* kCallVerdicts[] = {"The answers of {} wait for {}. ",
                                          "No test has shown that {} waits for {}. ",
                                          "{} is seen to call {}, but no experiment has proved it yet. "};
-
-std::vector<ServiceId> ShortestCallPath(const Graph& graph, ServiceId from, ServiceId to) {
-  std::vector<ServiceId> next(graph.size(), kNoService);
-  for (std::deque<ServiceId> queue = {to}; !queue.empty(); queue.pop_front()) {
-    if (next[from] != kNoService) break;
-    for (const Call& call : graph.Callers(queue.front())) {
-      if (call.edge == nullptr || next[call.other] != kNoService) continue;
-      next[call.other] = queue.front();
-      queue.push_back(call.other);
-    }
-  }
-  if (from == to || next[from] == kNoService) return {};
-  std::vector<ServiceId> path = {from};
-  while (path.back() != to) path.push_back(next[path.back()]);
-  return path;
-}
 
 // `source` is an edge, its wait, a removal or a test.
 void AddEvent(const auto& source, const std::string& kind, const std::string& outcome, const Timestamp* at,
@@ -87,7 +72,12 @@ std::string Verdict(const pb::Why& why, const Call* call, const pb::Map& map) {
   };
   std::string verdict = claim("calls", "{} calls {}");
   if (verdict.empty()) verdict = claim("reaches", "Requests to {} lead to {}, but no direct call is proved");
-  if (call != nullptr) verdict += say(kCallVerdicts[static_cast<size_t>(call->standing)]);
+  const auto depends = std::ranges::find(why.edges(), "depends", &pb::Edge::kind);
+  if (depends != why.edges().end())
+    verdict += claim("depends", "{0} depends on {1}: each millisecond of delay at {1} adds " +
+                                    GainText(*depends) + " ms to its mean latency");
+  if (call != nullptr && (call->standing == Standing::kSeen || depends == why.edges().end()))
+    verdict += say(kCallVerdicts[static_cast<size_t>(call->standing)]);
   if (call != nullptr && call->edge != nullptr && call->edge->waits().stale())
     verdict += "That wait is stale: it has not been confirmed lately. ";
   verdict += claim("precedes", "Some calls to {1} wait for an answer from {0}");
@@ -119,7 +109,7 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
   for (const Arc& arc : graph.Outgoing(a)) {
     if (arc.other == b) *why.add_edges() = *arc.edge;
   }
-  for (const ServiceId id : ShortestCallPath(graph, a, b)) why.add_path(graph.name(id));
+  for (const ServiceId id : ShortestCallPath(graph, a, b, Standing::kProved)) why.add_path(graph.name(id));
   AddHistory(graph.map(), std::move(tests), why);
 
   pb::Unknowns& unknowns = *why.mutable_unknowns() = FindUnknowns(

@@ -50,7 +50,7 @@ std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
 Table EdgeTable(std::string title) {
   return {std::move(title),
           {"from", "to", "kind", "calls_per_request", "lag_ms", "statistic", "threshold", "stale",
-           "experiment", "waits", "calls_per_s"}};
+           "experiment", "waits", "calls_per_s", "gain", "gain_low", "gain_high"}};
 }
 
 std::vector<Cell> EdgeRow(const pb::Edge& edge) {
@@ -66,7 +66,10 @@ std::vector<Cell> EdgeRow(const pb::Edge& edge) {
           edge.waits().stale() ? "stale"
           : edge.has_waits()   ? "yes"
                                : "",
-          Positive(edge.calls_per_s())};
+          Positive(edge.calls_per_s()),
+          Number(If(edge.has_gain(), edge.gain())),
+          Number(If(edge.has_gain(), edge.gain_low())),
+          Number(If(edge.has_gain(), edge.gain_high()))};
 }
 
 std::string DescribeFailure(const pb::BlastRadius& answer) {
@@ -84,7 +87,8 @@ std::vector<std::string> Summary(const pb::BlastRadius& answer) {
     if (count > 0) lines.push_back(fmt::format("  {} {}.", Count(count, noun), rest));
   };
   if (answer.scope() != "service") add(answer.down_count(), "service", "with no instance left (down)");
-  add(answer.waits_count(), "service", "proved to wait for it, directly or at each step of a chain (waits)");
+  add(answer.waits_count(), "service",
+      "proved to wait for it, end to end or at each step of a chain (waits)");
   add(answer.calls_count(), "service", "proved to call it or its callers, but not shown to wait (calls)");
   add(answer.seen_count(), "service", "seen to call it or its callers, without proof yet (seen)");
   add(answer.suspect_count(), "service",
@@ -176,12 +180,13 @@ Report Describe(const pb::BlastRadius& answer) {
   Report report = {.summary = Summary(answer), .unknowns = Lines(answer.unknowns())};
   Table table = {"Affected",
                  {"service", "dependence", "basis", "share", "requests_per_s", "calls_per_s", "stale",
-                  "experiment", "path"}};
+                  "experiment", "path", "gain"}};
   for (const auto& hit : answer.affected()) {
     table.rows.push_back({hit.service(), hit.dependence(), hit.basis(),
                           Percent(If(hit.has_share(), hit.share())), Positive(hit.requests_per_s()),
                           Positive(hit.calls_per_s()), Flag(hit.stale()), hit.experiment(),
-                          Join(hit.path(), " -> ") + (hit.path_has_gaps() ? " (with unmapped steps)" : "")});
+                          Join(hit.path(), " -> ") + (hit.path_has_gaps() ? " (with unmapped steps)" : ""),
+                          Number(If(hit.has_gain(), hit.gain()))});
   }
   for (const auto& failed : answer.failed()) {
     if (answer.scope() == "service" || failed.share() < 1) continue;

@@ -64,6 +64,7 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   if (map.has_published()) *summary.mutable_published() = map.published();
   summary.set_services(std::ranges::count(map.catalog().services(), false, &pb::Catalog::Service::retired));
   summary.set_calls(count("calls"));
+  summary.set_depends(count("depends"));
   summary.set_reaches(count("reaches"));
   summary.set_precedes(count("precedes"));
   summary.set_stale(std::ranges::count(map.edges(), true, &pb::Edge::stale));
@@ -77,6 +78,7 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
 
 void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::MapSummary& whole) {
   whole.set_calls(whole.calls() + part.calls());
+  whole.set_depends(whole.depends() + part.depends());
   whole.set_reaches(whole.reaches() + part.reaches());
   whole.set_precedes(whole.precedes() + part.precedes());
   whole.set_stale(whole.stale() + part.stale());

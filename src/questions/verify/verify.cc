@@ -19,6 +19,8 @@ using Claim = pb::Verification::Claim;
 constexpr double kRelativeTolerance = 1e-6;
 constexpr size_t kTestsAtOnce = 1000;
 
+bool IsSame(double a, double b) { return std::abs(a - b) <= kRelativeTolerance * std::max(1.0, std::abs(a)); }
+
 // `entry` is an edge or a removal, and `test` has the figures.
 template <typename Entry, typename Test>
 void AddClaim(const Entry& entry, const std::string& kind, const Test& test, const char* outcome,
@@ -75,7 +77,15 @@ void Check(const pb::TestRecord& test, Claim& claim) {
   if (on_grounds) claim.set_outcome(test.grounds());
 }
 
-void CheckSome(Control& source, std::span<Claim* const> claims) {
+void CheckGain(const pb::TestRecord& test, const pb::Edge& edge) {
+  if (!IsSame(edge.gain(), test.gain().estimate()) || !IsSame(edge.gain_low(), test.gain().low()) ||
+      !IsSame(edge.gain_high(), test.gain().high()))
+    throw Error("its test has another gain");
+}
+
+// `gains` has the edges that have one, by experiment.
+void CheckSome(Control& source, std::span<Claim* const> claims,
+               const std::map<std::string, const pb::Edge*>& gains) {
   std::vector<std::string> experiments;
   for (const Claim* claim : claims) experiments.push_back(claim->experiment());
   const std::map<std::string, pb::TestRecord> tests = FetchTests(source, std::move(experiments));
@@ -84,6 +94,8 @@ void CheckSome(Control& source, std::span<Claim* const> claims) {
     if (found == tests.end()) continue;
     try {
       Check(found->second, *claim);
+      if (const auto edge = gains.find(claim->experiment()); edge != gains.end())
+        CheckGain(found->second, *edge->second);
       CheckFoundations(found->second, tests);
       claim->clear_failure();
     } catch (const Error& error) {
@@ -97,7 +109,9 @@ void CheckSome(Control& source, std::span<Claim* const> claims) {
 pb::Verification Verify(Control& source, const pb::Map& map, const ClaimFilter& filter) {
   pb::Verification result;
   result.set_version(map.version());
+  std::map<std::string, const pb::Edge*> gains;
   for (const pb::Edge& edge : map.edges()) {
+    if (edge.kind() == "depends") gains[edge.experiment()] = &edge;
     AddClaim(edge, edge.kind(), edge, "confirmed", filter, result);
     if (edge.has_waits()) AddClaim(edge, "waits", edge.waits(), "confirmed", filter, result);
   }
@@ -106,7 +120,7 @@ pb::Verification Verify(Control& source, const pb::Map& map, const ClaimFilter& 
   std::vector<Claim*> claims;
   for (Claim& claim : *result.mutable_claims()) claims.push_back(&claim);
   for (size_t first = 0; first < claims.size(); first += kTestsAtOnce) {
-    CheckSome(source, std::span(claims).subspan(first, std::min(kTestsAtOnce, claims.size() - first)));
+    CheckSome(source, std::span(claims).subspan(first, std::min(kTestsAtOnce, claims.size() - first)), gains);
   }
   result.set_failed(result.claims_size() - std::ranges::count(result.claims(), "", &Claim::failure));
   return result;

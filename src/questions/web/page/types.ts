@@ -1,6 +1,7 @@
 // The parts of the API's answers that the page reads. proto/answers.proto defines them.
 
-export interface Edge {
+export interface Gain { gain?: number; gain_low?: number; gain_high?: number }
+export interface Edge extends Gain {
   from: string; to: string; kind: string; experiment: string; statistic: number; threshold: number;
   calls_per_request: number; lag_ms: number; first_confirmed?: string; last_confirmed?: string; stale: boolean;
   calls_per_s: number; waits?: { experiment: string; statistic: number };
@@ -16,7 +17,7 @@ export interface Gaps {
     from?: string; owner: string; requests_per_s: number;
   }[];
 }
-export interface Hit {
+export interface Hit extends Gain {
   service: string; basis: string; path: string[]; path_has_gaps: boolean; share?: number; requests_per_s?: number;
   stale: boolean; dependence: string; calls_per_s: number;
 }
@@ -38,6 +39,7 @@ export interface Answers {
     service: { name: string; hosts: string[]; labels: Record<string, string> };
     requests_per_s: number; callers: Edge[]; callees: Edge[]; order: Edge[];
     caller_count: number; callee_count: number; order_count: number; ports: number[];
+    dependents: Edge[]; dependencies: Edge[]; dependent_count: number; dependency_count: number;
     seen_callers: SeenCall[]; seen_callees: SeenCall[]; seen_caller_count: number; seen_callee_count: number;
   };
   "blast-radius": Answer & {

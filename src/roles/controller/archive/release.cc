@@ -84,7 +84,8 @@ void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs
     stamp(summary);
     stamp(*head.mutable_summary());
     stamp(*head.mutable_map());
-    summary.set_edges(head.summary().calls() + head.summary().reaches() + head.summary().precedes());
+    summary.set_edges(head.summary().calls() + head.summary().depends() + head.summary().reaches() +
+                      head.summary().precedes());
     summary.set_unresolved(head.summary().unresolved());
     *release.mutable_map() = head.map();
   }

@@ -1,6 +1,7 @@
 import { get } from "../api";
 import { Child, Fragment, h } from "../dom";
 import { count, known, number } from "../format";
+import { GAIN_MEANING, gainText } from "../gain";
 import { link } from "../links";
 import { badge, card, csvButton, heading, meter, MOST_ROWS, names, serviceLink, table, unknowns } from "../parts";
 import { Answers } from "../types";
@@ -18,7 +19,7 @@ export function affectedCard(blast: Answers["blast-radius"]): HTMLElement {
   const line = (tone: string, total: number, meaning: Child) =>
     total > 0 && <p class="more">{badge(tone)} {number(total)}: {meaning}</p>;
   const legend = [
-    line("waits", waits_count, "proved to wait at every step. A delay shows who waits, not who has a fallback."),
+    line("waits", waits_count, "proved to wait, end to end or at every step. A delay shows who waits, not who has a fallback."),
     line("calls", calls_count, "every call is proved, but not shown to be waited for. They may fail too."),
     line("seen", seen_count, "some call on the way is recorded, but not yet proved."),
   ];
@@ -27,12 +28,13 @@ export function affectedCard(blast: Answers["blast-radius"]): HTMLElement {
     line("other", blast.other_client_count, ["clients not known to be services. ", names(others, String)]),
   ];
   const measured = blast.affected.length > 0 &&
-    <p class="more">A row is measured if an experiment followed the whole way, and possible if calls only chain there.</p>;
+    <p class="more">A row is measured if an experiment followed the whole way, and possible if calls only chain there. {GAIN_MEANING}</p>;
   const unknownOnly = blast.affected.length === 0 && blast.suspect_count + blast.other_client_count > 0;
   return card("Blast radius", csvButton("blast-radius", { name, scope, version }), legend, measured, !unknownOnly && table(blast.affected, [
     ["Service", (hit) => serviceLink(hit.service)],
     ["Dependence", (hit) => [badge(hit.dependence), hit.stale && badge("stale")]],
     ["Basis", (hit) => badge(hit.basis)],
+    ["Gain", gainText, "number"],
     ["Share of its requests that wait", (hit) => (hit.share === undefined ? "unknown" : meter(hit.share))],
     ["Requests that wait", (hit) => (hit.requests_per_s === undefined ? "unknown" : `${number(hit.requests_per_s)}/s`), "number"],
     ["Calls on the first step", (hit) => known(hit.calls_per_s, "/s"), "number"],

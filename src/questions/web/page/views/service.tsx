@@ -2,6 +2,7 @@ import { get } from "../api";
 import { allCalls, Call, callLegend } from "../calls";
 import { Fragment, h } from "../dom";
 import { known, number } from "../format";
+import { GAIN_MEANING, gainText } from "../gain";
 import { link } from "../links";
 import { neighbourhood } from "../neighbourhood";
 import { badge, card, evidenceLink, heading, hostLink, MOST_ROWS, names, serviceLink, table, unknowns } from "../parts";
@@ -17,6 +18,15 @@ function edgeTable(edges: Call[], end: "from" | "to", total: number): HTMLElemen
     ["Lag", (edge) => known(edge.lag_ms, " ms"), "number"],
     ["", (edge) => evidenceLink(edge.from, edge.to), "number"],
   ], { total, first: 6 });
+}
+
+function dependencyCard({ dependencies, dependency_count }: Answers["service"]): HTMLElement | false {
+  const meaning = <p class="more">Delays at these services are proved to reach its answers. {GAIN_MEANING}</p>;
+  return dependency_count > 0 && card(`Depends on (${number(dependency_count)})`, null, meaning, table(dependencies, [
+    ["Service", (edge) => [serviceLink(edge.to), edge.stale && badge("stale")]],
+    ["Gain", gainText, "number"],
+    ["", (edge) => <a href={link("why", { from: edge.from, to: edge.to, experiment: edge.experiment })}>Evidence</a>, "number"],
+  ], { total: dependency_count, first: 6 }));
 }
 
 function orderCard({ order, order_count }: Answers["service"]): HTMLElement | false {
@@ -50,6 +60,7 @@ export const serviceView: Viewer = async (params) => {
       {card("Direct calls", [hint, <a href={link("perimeter", { service: name })}>Perimeter</a>],
         callLegend(), neighbourhood(answer, callers, callees))}
       {affectedCard(blast)}
+      {dependencyCard(answer)}
       <div class="columns">
         {card(`Callers (${number(caller_count)})`, null, edgeTable(callers, "from", caller_count))}
         {card(`Callees (${number(callee_count)})`, null, edgeTable(callees, "to", callee_count))}

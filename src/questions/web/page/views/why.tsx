@@ -2,6 +2,7 @@ import { get } from "../api";
 import { progressChart, timingChart } from "../charts";
 import { Fragment, h } from "../dom";
 import { known, number, time } from "../format";
+import { gainText } from "../gain";
 import { relink } from "../links";
 import { badge, card, figures, heading, hostLink, names, serviceLink, table, unknowns } from "../parts";
 import { Answers, Edge, Test } from "../types";
@@ -9,12 +10,15 @@ import { pathLinks } from "./blast_radius";
 import { Viewer } from "./view";
 
 function edgeFigures(edge: Edge): HTMLElement {
-  return figures(
-    ["Evidence (log e-value)", number(edge.statistic)],
-    ["Threshold", known(edge.threshold)],
+  const measures: [string, string][] = edge.kind === "depends" ? [["Gain", gainText(edge)]] : [
     ["Calls", known(edge.calls_per_s, "/s")],
     ["Calls a request", known(edge.calls_per_request)],
     ["Lag", known(edge.lag_ms, " ms")],
+  ];
+  return figures(
+    ["Evidence (log e-value)", number(edge.statistic)],
+    ["Threshold", known(edge.threshold)],
+    ...measures,
     ["Last confirmed", <small>{time(edge.last_confirmed)}</small>],
   );
 }
@@ -43,7 +47,8 @@ function historyCard({ history }: Answers["why"]): HTMLElement {
 
 export const whyView: Viewer = async (params) => {
   const why = await get("why", { from: params.get("from"), to: params.get("to") });
-  const edge = why.edges.find(({ kind }) => kind === "calls") ?? why.edges[0];
+  const edge = why.edges.find((one) => one.experiment === params.get("experiment")) ??
+    why.edges.find(({ kind }) => kind === "calls") ?? why.edges[0];
   const experiment = params.get("experiment") ?? edge?.experiment ?? why.tests[why.tests.length - 1]?.experiment;
   const test = why.tests.find((stored) => stored.experiment === experiment);
   const body = (
