@@ -6,6 +6,7 @@
 #include "mesh/cli/sensor_option.h"
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/lab/sandbox.h"
+#include "mesh/run/flow_exporters.h"
 #include "mesh/run/live_mesh.h"
 #include "mesh/run/progress.h"
 #include "mesh/run/rolling_upgrade.h"
@@ -29,6 +30,7 @@ struct RunOptions {
   uint64_t seed = 1;
   std::vector<uint32_t> snapshots;
   bool placebo = false;
+  bool softflowd = false;
   std::string sensor;
   LabOptions lab;
 };
@@ -41,6 +43,8 @@ void Run(const RunOptions& options) {
                            mesh.services.size(), mesh.hosts.size(), (out / "logs").string())
             << std::flush;
   LiveMesh live(mesh, options.seed, out, {}, options.lab);
+  std::vector<ripplemap::Process> exporters;
+  if (options.softflowd) exporters = RecordWithSoftflowd(live, out);
   if (options.placebo) live.NeutralizeInjectors();
   MapWatcher watcher(live.control(), mesh, out, options.snapshots);
   const Micros start = live.StartTraffic(options.seconds);
@@ -89,6 +93,8 @@ void AddRunCommand(CLI::App& app) {
   command->add_option("--seed", options->seed, "Seeds the traffic; the agents' coins stay secret");
   command->add_option("--snapshots", options->snapshots, "Also save the map at these seconds")
       ->delimiter(',');
+  command->add_flag("--softflowd", options->softflowd,
+                    "Record with softflowd, and let the agents only inject");
   command->add_flag("--placebo", options->placebo, "Let the agents log marks, but hold nothing");
   command
       ->add_option("--upgrade-from", options->lab.older_program,

@@ -23,9 +23,10 @@ Progress::~Progress() { out_ << (terminal_ ? kClearLine : "") << std::endl; }
 void Progress::Show(double now_s, std::span<const ripplemap::pb::Edge> added, const MapScore& score) {
   if (terminal_) out_ << kClearLine;
   for (const ripplemap::pb::Edge& edge : added) {
-    if (edge.kind() != kKindNames[kCalls]) continue;
-    out_ << fmt::format("{:5.0f} s  {:<44} statistic {:.1f}\n", now_s, edge.from() + " calls " + edge.to(),
-                        edge.statistic());
+    if (edge.kind() != kKindNames[kCalls] && !edge.has_gain()) continue;
+    out_ << fmt::format("{:5.0f} s  {:<44} statistic {:.1f}{}\n", now_s,
+                        edge.from() + " " + edge.kind() + " " + edge.to(), edge.statistic(),
+                        edge.has_gain() ? fmt::format(", gain {:.2f}", edge.gain()) : "");
   }
   if (terminal_ || now_s >= next_status_s_) {
     next_status_s_ += kStatusPeriodS;

@@ -6,6 +6,8 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+import yaml  # type: ignore[import]
+
 from network import Network
 from sandbox import as_user, retry, run
 
@@ -13,6 +15,7 @@ MACHINES = ["ripple1", "ripple2", "ripple3"]
 NODE_COUNTS = {"etcd": 3, "controller": 3, "collector": 3, "detector": 2}
 SITE = "main"
 AGENT_METRICS_PORT = 7400
+SOFTFLOWD = "softflowd -d -N -i any -v 10 -A micro -t tcp.fin=1 -t tcp.rst=1 -t maxlife=5 -t expint=1"
 PACKAGING = Path(__file__).resolve().parents[2] / "packaging"
 
 
@@ -33,10 +36,17 @@ def install(source: Path) -> None:
         Path("/etc/ripplemap").mkdir(exist_ok=True)
 
 
+def configure(node: Path, role: str, settings: dict[str, Any]) -> None:
+    config = yaml.safe_load((node / "config.yaml").read_text())
+    config[role] = (config.get(role) or {}) | settings
+    (node / "config.yaml").write_text(yaml.safe_dump(config))
+
+
 class Deployment:
     """A cluster that starts paused. Nodes get the users and folders that their systemd units give them."""
 
-    def __init__(self, network: Network, catalog: dict[str, Any]) -> None:
+    def __init__(self, network: Network, catalog: dict[str, Any], exports: bool = False) -> None:
+        """With `exports`, softflowd records each host, and the agents only inject."""
         self.hosts: list[str] = [host["name"] for host in catalog["hosts"]]
         self._network = network
         self._folder = Path("/run/ripplemap-cluster")
@@ -46,6 +56,8 @@ class Deployment:
         roles = [f"--{role}={','.join(places[:count])}" for role, count in NODE_COUNTS.items()]
         init = ["init", "--catalog", catalog_file, "--out", self._folder, "--metrics-address=0.0.0.0"]
         run("ripplemap", *init, *roles)
+        if exports:
+            self._export_flows()
         for role, count in NODE_COUNTS.items():
             for number, machine in enumerate(MACHINES[:count], start=1):
                 name = f"{role}-{number}"
@@ -72,6 +84,16 @@ class Deployment:
             for name in totals:
                 totals[name] += int(float(values[f"ripplemap_agent_{name}_total"]))
         return totals
+
+    def _export_flows(self) -> None:
+        addresses = self._network.addresses
+        listen = f"{addresses[MACHINES[0]]}:4739"
+        exporters = [{"address": addresses[host], "delay_seconds": 10} for host in self.hosts]
+        settings = {"flow_exports": {"listen": listen, "exporters": exporters}}
+        configure(self._folder / "nodes/collector-1", "collector", settings)
+        for host in self.hosts:
+            configure(self._folder / "agents" / host, "agent", {"inject_only": True})
+            self._network.start(host, "softflowd", *SOFTFLOWD.split(), "-n", listen, "-c", f"/run/{host}.ctl")
 
     def _serve(self, host: str, name: str, files: Path, user: str, *privileges: str) -> None:
         installed = Path("/etc/netns", host, "ripplemap", name)

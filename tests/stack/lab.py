@@ -4,13 +4,14 @@ import argparse
 import json
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from deployment import MACHINES, Deployment, install
 from kills import kill_in_turn
 from measures import false_alarms, latency, read_visits, score_map
-from network import Network
+from network import Network, Process
 from perimeter import enforce_perimeter
 from sandbox import enter_sandbox
 from software import Shop
@@ -58,14 +59,20 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> tuple[list[Any
     return timeline, periods
 
 
-def measure(options: argparse.Namespace) -> dict[str, Any]:
+def open_shop(options: argparse.Namespace, exports: bool) -> tuple[Network, Shop, Process, Deployment]:
+    """Starts the shop, its users, and Ripplemap."""
     network = Network([host["name"] for host in STACK["hosts"]] + MACHINES, options.out / "logs", PLAIN_HOSTS)
     shop = Shop(network)
     gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
     browse = [sys.executable, "-B", SOURCE / "users.py", gateway, options.load]
     users = network.start(USERS_HOST, "users", *browse)
     install(options.ripplemap.resolve())
-    deployment = Deployment(network, catalog(network.addresses))
+    deployment = Deployment(network, catalog(network.addresses), exports)
+    return network, shop, users, deployment
+
+
+def measure(options: argparse.Namespace) -> dict[str, Any]:
+    network, shop, users, deployment = open_shop(options, exports=False)
     hogs = [network.start(USERS_HOST, f"hog{n}", "sha256sum", "/dev/zero") for n in range(options.hogs)]
     time.sleep(WARM_UP_S)
 
@@ -96,14 +103,13 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     }
 
 
-def main() -> None:
-    options = parse_arguments()
+def run_in_sandbox(make_report: Callable[[argparse.Namespace], object], options: argparse.Namespace) -> None:
     enter_sandbox()
     for folder in ("logs", "maps"):
         (options.out / folder).mkdir(parents=True)
-    report = measure(options)
+    report = make_report(options)
     (options.out / "report.json").write_text(json.dumps(report, indent=2) + "\n")
 
 
 if __name__ == "__main__":
-    main()
+    run_in_sandbox(measure, parse_arguments())

@@ -5,6 +5,8 @@ import os
 import shutil
 import signal
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -123,6 +125,17 @@ class Shop:
             # Each PostgreSQL backend has a process group of its own, and SIGQUIT ends them all at once.
             os.killpg(process.pid, signal.SIGQUIT if name in stack.DATABASES else signal.SIGKILL)
             process.wait()
+
+    @contextmanager
+    def frozen(self, name: str) -> Iterator[None]:
+        stopped = [process.pid for process in self._processes[name]]
+        for pid in stopped:
+            os.kill(pid, signal.SIGSTOP)
+            pairs = [line.split() for line in run("ps", "-e", "-o", "ppid=,pid=").splitlines()]
+            stopped += [int(child) for parent, child in pairs if int(parent) == pid]
+        yield
+        for pid in reversed(stopped):
+            os.kill(pid, signal.SIGCONT)
 
     def failing(self) -> dict[str, str]:
         """The services that fail a request of their own now, each with its error."""

@@ -318,9 +318,12 @@ class SpanBuilder {
 
   void AddConnections() {
     const LoneTrials lone_trials = MatchLoneTrials(result_.span, batches_);
-    if (std::ranges::any_of(batches_,
-                            [](const Batch& batch) { return batch.header.source == Source::kExporter; }))
-      result_.first_slot_at = ExporterLead(lone_trials);
+    exporter_lead_ = ExporterLead(lone_trials);
+    for (const Batch& batch : batches_) {
+      if (batch.header.source != Source::kInjector) continue;
+      const auto error = static_cast<Offset>(std::clamp(batch.header.clock_error, -kMinute, kMinute));
+      result_.first_slot_at = exporter_lead_ ? std::optional(*exporter_lead_ + error) : std::nullopt;
+    }
     ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header) {
       AddConnections(flows, inbound, header, lone_trials);
     });
@@ -347,7 +350,7 @@ class SpanBuilder {
       const auto lone = inbound && !lone_trials.empty() ? lone_trials.find(&flow) : lone_trials.end();
       const FlowRecord& opening = lone == lone_trials.end() ? flow : *lone->second;
       const Message request = {
-          .at = offset(opening.start) + (&opening == &flow ? 0 : result_.first_slot_at.value_or(0)),
+          .at = offset(opening.start) + (&opening == &flow ? 0 : exporter_lead_.value_or(0)),
           .name = ConnectionName(parties.server, flow.ends.client_port),
           .connection = flow.ends.client_port};
       record.requests.push_back(request);
@@ -451,6 +454,7 @@ class SpanBuilder {
   std::span<const Batch> batches_;
   HostOwners owners_;
   HostSpan result_;
+  std::optional<Offset> exporter_lead_;
   std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
   std::deque<ChannelRecord> made_;                                 // from connections
   absl::flat_hash_map<Path, bool> with_messages_;  // whether a new or open connection was recorded too

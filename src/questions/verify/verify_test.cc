@@ -63,6 +63,15 @@ TEST_F(Verifying, ATestFailsWithOneThatItRestsOn) {
   EXPECT_EQ(Failure(), "it rests on the test e-0, which is not stored");
 }
 
+TEST_F(Verifying, AGainMustBeThatOfItsTest) {
+  edge_.set_kind("depends");
+  test_.set_kind("depends");
+  edge_.set_gain_high(2);
+  EXPECT_EQ(Failure(), "its test has another gain");
+  test_.mutable_gain()->set_high(2);
+  EXPECT_EQ(Failure(), "");
+}
+
 TEST_F(Verifying, WaitsNeedsATestOfItsOwn) {
   edge_.mutable_waits()->set_experiment("e-1");
   EXPECT_EQ(Run().claims(1).failure(), "its test confirmed a calls b");

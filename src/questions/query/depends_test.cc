@@ -1,0 +1,62 @@
+// How each answer shows a `depends` edge.
+#include <gmock/gmock.h>
+
+#include "questions/query/blast_radius.h"
+#include "questions/query/browse.h"
+#include "questions/query/diff.h"
+#include "questions/query/export.h"
+#include "questions/query/test_maps.h"
+#include "questions/query/why.h"
+
+namespace ripplemap::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+pb::Map ChainWithGain(double gain) {
+  pb::Map map;
+  AddEdge(map, "web", "orders");
+  AddSeen(map, "orders", "store");
+  pb::Edge& edge = AddEdge(map, "web", "store", "depends");
+  edge.set_experiment("e-9");
+  edge.set_gain(gain);
+  edge.set_gain_low(gain - 0.25);
+  edge.set_gain_high(gain + 0.25);
+  return map;
+}
+
+TEST(Depends, MakesAHitMeasuredThoughNoStepIsProvedToWait) {
+  const pb::BlastRadius::Hit hit = FindBlastRadius(GraphOf(ChainWithGain(1)), "store").affected(0);
+  EXPECT_THAT(hit.path(), ElementsAre("web", "orders", "store"));
+  EXPECT_EQ(hit.dependence() + " " + hit.basis() + " " + hit.experiment(), "waits measured e-9");
+  EXPECT_EQ(hit.gain_low(), 0.75);
+  EXPECT_FALSE(hit.path_has_gaps());
+}
+
+TEST(Depends, NeedsNoCallAndIsNone) {
+  pb::Map map = ChainWithGain(1);
+  map.clear_unexplained();
+  EXPECT_TRUE(FindBlastRadius(GraphOf(map), "store").affected(0).path_has_gaps());
+  const pb::ServiceView view = ViewService(GraphOf(map), "store", 10);
+  EXPECT_EQ(view.dependent_count(), 1);
+  EXPECT_EQ(view.caller_count(), 0);
+}
+
+TEST(Depends, IsExplainedAndExportedWithItsInterval) {
+  const Graph graph = GraphOf(ChainWithGain(1));
+  EXPECT_EQ(ExplainPair(graph, "web", "store", {}).verdict(),
+            "web depends on store: each millisecond of delay at store adds 1.00 (0.75 to 1.25) ms to its "
+            "mean latency.");
+  EXPECT_THAT(ToGraphMl(graph, std::vector<std::string>{"depends"}), HasSubstr(">1.25<"));
+}
+
+TEST(Depends, HasChangedOnlyIfTheIntervalsPart) {
+  const Graph before = GraphOf(ChainWithGain(1));
+  EXPECT_EQ(FindDiff(before, GraphOf(ChainWithGain(1.4)), 10).change_count(), 0);
+  EXPECT_EQ(FindDiff(before, GraphOf(ChainWithGain(2)), 10).changes(0).detail(),
+            "the gain was 1.00 (0.75 to 1.25), and is 2.00 (1.75 to 2.25)");
+}
+
+}  // namespace
+}  // namespace ripplemap::query

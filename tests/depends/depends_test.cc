@@ -1,0 +1,85 @@
+// Pulses on a whole cluster, with real processes and agents.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "mesh/deploy/map_watcher.h"
+#include "mesh/lab/sandbox.h"
+#include "mesh/model/mesh_file.h"
+#include "mesh/run/flow_exporters.h"
+#include "questions/verify/verify.h"
+#include "tests/main/run_folder.h"
+
+namespace ripplemesh {
+namespace {
+
+constexpr double kPatienceSeconds = 600;
+
+class Pulses : public testing::Test {
+ protected:
+  void Start() {
+    EnterLab(folder_.path());
+    live_ = std::make_unique<LiveMesh>(mesh_, 1, folder_.path());
+    watcher_ = std::make_unique<MapWatcher>(live_->control(), mesh_, folder_.path(), std::vector<uint32_t>());
+  }
+
+  std::set<std::string> Edges() const {
+    std::set<std::string> edges;
+    for (const ripplemap::pb::Edge& edge : watcher_->map().edges()) {
+      if (edge.kind() == "depends") edges.insert(edge.from() + " on " + edge.to());
+    }
+    return edges;
+  }
+
+  // `meddle` is called after each look at the map.
+  void ExpectTheChain(const std::function<void()>& meddle = [] {}) {
+    const std::set<std::string> chain = {"front on orders", "front on store", "orders on store"};
+    watcher_->Follow(live_->StartTraffic(kPatienceSeconds), kPatienceSeconds, [&](double, const auto&) {
+      meddle();
+      return !std::ranges::includes(Edges(), chain) && !Interrupted();
+    });
+    EXPECT_EQ(Edges(), chain);
+    for (const ripplemap::pb::Edge& edge : watcher_->map().edges()) {
+      if (edge.kind() != "depends") continue;
+      EXPECT_LT(edge.gain_low(), 1) << edge.DebugString();
+      EXPECT_GT(edge.gain_high(), 1) << edge.DebugString();
+    }
+    for (const Json& version : watcher_->history()["versions"]) EXPECT_EQ(version["false_claims"], 0);
+    EXPECT_EQ(ripplemap::Verify(live_->control(), watcher_->map(), {}).failed(), 0);
+  }
+
+  Mesh mesh_ = LoadMesh(SOURCE_DIR "/tests/depends/mesh.json");
+  ripplemap::RunFolder folder_;
+  std::unique_ptr<LiveMesh> live_;
+  std::unique_ptr<MapWatcher> watcher_;
+};
+
+TEST_F(Pulses, ProveAChainButNoCallThatIsNotWaitedFor) {
+  Start();
+  ExpectTheChain();
+}
+
+// The first proved call comes while the tests of `depends` are open.
+TEST_F(Pulses, GoOnWhenADetectorAndTheLeaderAreKilled) {
+  Start();
+  bool killed = false;
+  ExpectTheChain([&] {
+    if (watcher_->map().edges().empty() || std::exchange(killed, true)) return;
+    const ripplemap::pb::ClusterStatus status = live_->control().GetStatus();
+    const auto busiest =
+        std::ranges::max_element(status.detectors(), {}, &ripplemap::pb::ClusterStatus::Detector::hosts);
+    live_->crew().Find(busiest->name()).program.Kill();
+    live_->crew().Find(status.leader()).program.Kill();
+  });
+}
+
+TEST_F(Pulses, NeedOnlySoftflowdsRecords) {
+  for (Host& host : mesh_.hosts) host.clock = {};
+  mesh_.hosts[0].clock.offset_ms = 300;  // the agent's clock, against its exporter's
+  Start();
+  const std::vector<ripplemap::Process> exporters = RecordWithSoftflowd(*live_, folder_.path());
+  ExpectTheChain();
+}
+
+}  // namespace
+}  // namespace ripplemesh
