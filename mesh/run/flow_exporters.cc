@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "mesh/lab/sandbox.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
 #include "plumbing/config/yaml.h"
