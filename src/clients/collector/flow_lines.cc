@@ -29,6 +29,10 @@ void AddStart(const Endpoints& ends, Micros start, const Coin& coin, Json& line)
   line["src_port"] = ends.client_port;
   line["start"] = absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixMicros(start), absl::UTCTimeZone());
   if (!coin.flipped()) return;
+  if (coin.odds == kOddsOfPulse) {
+    line["pulse"] = {{"hold_us", coin.hold_us}, {"held_us", coin.held_us}};
+    return;
+  }
   line["trial"] = {{"odds", coin.odds / kOddsScale}, {"hold_us", coin.hold_us}, {"marked", coin.marked}};
 }
 

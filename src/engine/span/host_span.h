@@ -105,7 +105,7 @@ struct Channel {
   std::vector<Message> replies;
   // On the requests of an inbound channel. In 0.3.0's batches, also on the replies of an outbound one.
   std::vector<Trial> trials;
-  std::vector<Trial> pulsed;  // the recorded requests that pulses held
+  std::vector<Trial> pulsed;  // the requests that pulses held
 };
 
 constexpr uint32_t ConnectionName(HostId server, uint16_t client_port) { return server << 16 | client_port; }

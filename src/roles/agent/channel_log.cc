@@ -16,7 +16,9 @@ void SortByTime(std::vector<Item>& items) {
 }  // namespace
 
 Coin CoinOf(const Event& event) {
-  return {.odds = event.odds, .hold_us = event.hold_us, .marked = event.marked != 0};
+  return {.odds = event.odds == 0 && event.marked != 0 ? kOddsOfPulse : event.odds,
+          .hold_us = event.hold_us,
+          .marked = event.marked != 0};
 }
 
 ChannelLog::Key ChannelLog::KeyOf(const Event& event) {
@@ -51,7 +53,7 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   const bool request = event.kind == kEventRequest;
   entry.delivered |= !(record.udp && record.inbound && request && event.before_nat != 0);
   const bool listed = record.recorded_until == kWholeSpan || at < record.recorded_until;
-  const bool has_trial = event.odds != 0 && request == record.inbound;
+  const bool has_trial = (event.odds != 0 || event.marked != 0) && request == record.inbound;
   if ((listed || has_trial) && ++messages_ > kMaxMessages) return false;
   if (request) {
     ++record.request_count;

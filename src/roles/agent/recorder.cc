@@ -7,7 +7,9 @@
 #include <limits>
 #include <utility>
 
+#include "engine/pulse/wire.h"
 #include "formats/records/seal_time.h"
+#include "proto/analysis.pb.h"
 #include "roles/agent/kernel/wire_address.h"
 
 namespace ripplemap {
@@ -65,6 +67,9 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
     case kEventRequest:
     case kEventReply:
       return AddMessage(event, clocks);
+    case kEventSlot:
+    case kEventPulse:
+      return pulses_.Add(event);
     case kEventStart:
       return AddStart(event, clocks);
     case kEventEstablished:
@@ -300,6 +305,20 @@ void Recorder::WriteOwned(SpanId span) {
   }
 }
 
+void Recorder::WritePulses(SpanId span) {
+  const auto logs = pulses_.Take(span, [this](uint64_t time_ns) { return HeldUs(time_ns); });
+  const std::optional<Micros> ahead = options_.ahead_of_leader();
+  if (!ahead || spool_full_) return;
+  pb::HostPulses pulses;
+  pulses.set_clock_ahead_us(*ahead);
+  for (const auto& [service, log] : logs) {
+    pb::HostPulses::Instance& instance = *pulses.add_instances();
+    instance.set_service(service);
+    instance.set_log(Pack(log));
+  }
+  SpanFor(span).writer.AddPulses(pulses.SerializeAsString());
+}
+
 template <typename Record>
 void Recorder::Write(SpanId span, Record record, uint64_t count) {
   if (span < next_seal_.span) return;  // it was written as still open, or is older than this boot
@@ -359,6 +378,7 @@ void Recorder::SealNext() {
   write_marks(open.marked_flows);
   write_marks(open.marked_replies);
   WriteOwned(span);
+  WritePulses(span);
   open.writer.Close(open.seal);
   totals_.incomplete_spans += open.seal.lossy() ? 1 : 0;
   last_sealed_ = std::move(open.channels);

@@ -16,6 +16,7 @@
 #include "roles/agent/doubted_flows.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/open_connections.h"
+#include "roles/agent/pulse_logs.h"
 
 namespace ripplemap {
 
@@ -38,6 +39,9 @@ class Recorder {
     std::function<bool(uint32_t id)> is_agent;
     // Those to list at each seal, though no record names them. It may be unset.
     std::function<std::vector<OwnerRecord>()> other_owners;
+    // As in Spool, of the injector's clock. Without an answer, a span's pulses can't be tested, and are left
+    // out.
+    std::function<std::optional<Micros>()> ahead_of_leader = [] { return std::nullopt; };
   };
   struct Totals {
     uint64_t records = 0;
@@ -110,6 +114,7 @@ class Recorder {
   void WriteFlow(const OpenFlow& flow);
   void WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns);
   void WriteOwned(SpanId span);
+  void WritePulses(SpanId span);
   // Gives a listed owner's number.
   using OwnerNumbers = std::function<uint32_t(const OwnerRecord*)>;
   std::vector<ChannelRecord> TakeDoubted(SpanId span, const OwnerNumbers& number_of);
@@ -125,6 +130,7 @@ class Recorder {
   Thinning thinning_;
   std::map<SpanId, OpenSpan> spans_;
   DoubtedFlows doubted_;
+  PulseLogs pulses_;
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
   struct Release {
