@@ -70,7 +70,10 @@ def truths(mesh: Json) -> dict[str, set[tuple[str, str]]]:
     ]
     named = [(a, b, wait) for a, b, wait in made if mesh["services"][a][0] != mesh["shared"]]
     calls = {(a, b) for a, b, _ in named}
-    return {"calls": calls, "reaches": calls, "waits": {(a, b) for a, b, wait in named if wait}}
+    waits = depends = {(a, b) for a, b, wait in named if wait}
+    while longer := {(a, d) for a, b in depends for c, d in waits if b == c} - depends:
+        depends = depends | longer
+    return {"calls": calls, "reaches": calls, "waits": waits, "depends": depends}
 
 
 def judge_maps(mesh: Json) -> None:

@@ -49,9 +49,10 @@ void TrafficSummary::AddChannel(const Channel& channel, uint32_t owner) {
       last = &add({.udp = channel.udp}, Doubt::kConfirmed, peer.requests - peer.extra_turns, peer.host);
   }
   if (last == nullptr) return;
-  last->tried |= !channel.trials.empty();
-  last->holds +=
-      std::ranges::count(channel.trials, true, [](const Trial& trial) { return trial.coin.marked; });
+  last->tried |= !channel.trials.empty() || !channel.pulsed.empty();
+  last->holds += channel.pulsed.size() + std::ranges::count(channel.trials, true, [](const Trial& trial) {
+                   return trial.coin.marked;
+                 });
 }
 
 void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {

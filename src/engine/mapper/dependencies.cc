@@ -179,12 +179,17 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
   }
 }
 
-absl::btree_set<ServiceId> Dependencies::TakeChanged() {
+absl::btree_set<ServiceId> Dependencies::TakeChanged(const Catalog& catalog) {
   claims_.TakeReopenedOrSettled();
   absl::btree_set<ServiceId> services;
   for (const ClaimKey key : claims_.TakeChanged()) {
     unsaved_.insert(key);
     services.insert(FromOf(key));
+  }
+  for (const HostId host : spans_.TakeClockNews()) {
+    for (const ServiceId id : catalog.ServicesOn(host)) {
+      if (shard_.Has(id)) services.insert(id);
+    }
   }
   return services;
 }

@@ -38,8 +38,9 @@ class Dependencies {
   const Claims& claims() const { return claims_; }
   PulseSpans& spans() { return spans_; }
   const PulseSpans& spans() const { return spans_; }
-  // The services whose edges have changed since the last call.
-  absl::btree_set<ServiceId> TakeChanged();
+  // The services whose edges have changed, or whose hosts' clocks have gone wrong or right, since the last
+  // call.
+  absl::btree_set<ServiceId> TakeChanged(const Catalog& catalog);
 
   void Store(pb::MapperState::Depends& state) const;
   // Only the claims that have changed since the last call.

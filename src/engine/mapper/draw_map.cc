@@ -58,6 +58,13 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   for (const HostId id : sources.catalog.HostsOf(service)) {
     const HostTraffic& host = sources.inventory.host(id);
     if (host.summarized < sources.now - kLongestUnsummarized) continue;
+    if (const std::optional<Micros> error = sources.pulse_spans.WrongClock(id)) {
+      return Diagnosis{
+          fmt::format("the clock of {} is {} ms from the other hosts', so pulses can't use that host",
+                      sources.catalog.host(id).name(),
+                      Rounded(static_cast<double>(std::abs(*error)) / kMillisecond)),
+          "Synchronize that clock to within 10 ms, as chrony does. Calls are proved meanwhile."};
+    }
     reporting = true;
     if (host.tick_us > kCoarsestTickUs) continue;
     timed = true;

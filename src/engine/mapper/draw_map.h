@@ -4,6 +4,7 @@
 #include "engine/mapper/heirs.h"
 #include "engine/mapper/identities.h"
 #include "engine/mapper/inventory.h"
+#include "engine/mapper/pulse_spans.h"
 #include "proto/map.pb.h"
 #include "proto/plan.pb.h"
 
@@ -19,6 +20,7 @@ struct MapSources {
   const Inventory& inventory;
   const Claims& claims;
   const Claims& depends;
+  const PulseSpans& pulse_spans;
   const Identities& identities;
   double false_rate;
   Micros now;

@@ -190,7 +190,10 @@ struct Mapper::State {
       if (KindOf(key) != ClaimKind::kCalls) continue;
       for (const HostId host : catalog->HostsOf(FromOf(key))) sections.Add(SectionOfHost(host));
     }
-    for (const ServiceId service : dependencies.TakeChanged()) sections.Add(SectionOfService(service));
+    for (const ServiceId service : dependencies.TakeChanged(*catalog)) {
+      sections.Add(SectionOfService(service));
+      pace.Ask(VersionPace::kLater);
+    }
     for (const SectionKey section : inventory.TakeNews()) {
       sections.Add(section);
       pace.Ask(VersionPace::kSoon);
@@ -205,6 +208,7 @@ struct Mapper::State {
             .inventory = inventory,
             .claims = claims,
             .depends = dependencies.claims(),
+            .pulse_spans = dependencies.spans(),
             .identities = identities,
             .false_rate = options.false_rate,
             .now = last_round.value_or(0)};

@@ -87,8 +87,10 @@ void PulseSpans::LeaveOutWrongClocks(std::vector<Part>& parts) {
   std::ranges::nth_element(clocks, median);
   std::erase_if(parts, [&](const Part& part) {
     Host& host = hosts_[part.host];
+    const bool was_wrong = WrongClock(part.host).has_value();
     host.clock_error = part.clock_ahead - *median;
     host.wrong_spans = std::abs(host.clock_error) > kLargestClockError ? host.wrong_spans + 1 : 0;
+    if (was_wrong != WrongClock(part.host).has_value()) clock_news_.push_back(part.host);
     return host.wrong_spans > 0;
   });
 }

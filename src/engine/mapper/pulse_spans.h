@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "engine/mapper/shard.h"
@@ -49,6 +50,8 @@ class PulseSpans {
 
   // How far the host's clock is from the others', if that has kept it out for a while.
   std::optional<Micros> WrongClock(HostId host) const;
+  // The hosts for which that has begun or ended since the last call.
+  std::vector<HostId> TakeClockNews() { return std::exchange(clock_news_, {}); }
 
  private:
   struct Part {
@@ -77,6 +80,7 @@ class PulseSpans {
   std::map<SpanId, Open> open_;
   size_t bytes_ = 0;
   std::map<ServiceId, SpanId> void_until_;
+  std::vector<HostId> clock_news_;
   SpanId last_taken_ = -1;
 };
 
