@@ -13,6 +13,7 @@ void AddGenerateCommand(CLI::App& app);
 void AddMachinesCommand(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 void AddScoreCommand(CLI::App& app);
+void AddReplayCommand(CLI::App& app);
 void AddSweepCommand(CLI::App& app);
 void AddSimulateCommand(CLI::App& app);
 }  // namespace ripplemesh
@@ -31,6 +32,7 @@ int main(int argc, char** argv) {
   ripplemesh::AddMachinesCommand(app);
   ripplemesh::AddRunCommand(app);
   ripplemesh::AddScoreCommand(app);
+  ripplemesh::AddReplayCommand(app);
   ripplemesh::AddSweepCommand(app);
   ripplemesh::AddSimulateCommand(app);
   ripplemap::EndProgram(ripplemap::RunCommandLine(app, argc, argv));

@@ -3,6 +3,7 @@ edges. Writes OUT/report.json. Needs root."""
 
 import argparse
 import json
+import shutil
 import time
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--load", type=float, default=1, help="multiplies the users' request rates")
     parser.add_argument("--softflowd", action="store_true", help="it records, and the agents only inject")
     parser.add_argument("--freeze", nargs="*", default=list(SERVICES), help="the services to freeze")
+    parser.add_argument("--keep-records", action="store_true", help="in OUT, for `ripplemesh replay`")
     return parser.parse_args()
 
 
@@ -58,6 +60,8 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     claims = watch(deployment, options)
     # Their waiting requests would use up the workers of services that need nothing of the frozen one.
     users.terminate()
+    for folder in Path("/var/lib/ripplemap").glob("*/collector-*/**/flows") if options.keep_records else []:
+        shutil.copytree(folder, options.out / "records" / folder.relative_to("/var/lib/ripplemap"))
     suffering = freeze_in_turn(shop, options.freeze)
     proved = {pair for pair in claims if pair[1] in options.freeze}
     indirect = suffering - CALLS - RECONNECT_LOOKUPS

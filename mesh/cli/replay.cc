@@ -1,0 +1,97 @@
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "engine/analyzer/host_analyzer.h"
+#include "engine/mapper/mapper.h"
+#include "formats/mapfile/map_json.h"
+#include "formats/records/codec.h"
+#include "formats/records/resolve.h"
+#include "plumbing/base/command_line.h"
+#include "plumbing/base/file.h"
+#include "roles/collector/store/log_scan.h"
+
+namespace ripplemesh {
+namespace {
+
+using ripplemap::Batch;
+using ripplemap::SpanId;
+
+struct ReplayOptions {
+  std::string map;
+  std::string records;
+};
+
+using HostBatches = std::map<std::pair<uint64_t, uint32_t>, std::string>;  // by boot and index
+using Records = std::map<SpanId, std::map<std::string, HostBatches>>;
+
+Records ReadLogs(const std::filesystem::path& folder) {
+  Records records;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
+    if (file.path().extension() != ".log") continue;
+    const std::string log = ripplemap::ReadFile(file.path());
+    for (std::string_view rest = log; rest.size() > ripplemap::kMarkerBytes;) {
+      rest.remove_prefix(ripplemap::kMarkerBytes);
+      const size_t length = ripplemap::BatchLength(rest);
+      if (length == 0 || length > rest.size()) break;
+      const ripplemap::BatchHeader header = ripplemap::CheckHead(rest).header;
+      records[header.piece.span][header.piece.host][{header.piece.boot, header.index}] =
+          rest.substr(0, length);
+      rest.remove_prefix(length);
+    }
+  }
+  return records;
+}
+
+// None unless they are complete.
+std::vector<Batch> Decode(const HostBatches& encoded) {
+  std::vector<Batch> batches;
+  size_t sealed = 0;
+  bool recorded = false;
+  for (const auto& [place, bytes] : encoded) {
+    const ripplemap::BatchHeader& header = batches.emplace_back(ripplemap::DecodeForAnalysis(bytes)).header;
+    if (header.seal && !header.seal->lossy()) sealed += header.index + 1;
+    recorded |= header.source != ripplemap::Source::kInjector;
+  }
+  if (!recorded || sealed != batches.size()) batches.clear();
+  return batches;
+}
+
+void Replay(const ReplayOptions& options) {
+  const auto catalog =
+      std::make_shared<const ripplemap::Catalog>(ripplemap::ReadMapFile(options.map).catalog());
+  const Records records = ReadLogs(options.records);
+  std::vector<ripplemap::HostAnalyzer> analyzers(catalog->host_count());
+  ripplemap::Mapper mapper(catalog, {});
+  for (const auto& [span, hosts] : records) {
+    for (const auto& [name, encoded] : hosts) {
+      const ripplemap::HostId host = catalog->FindHost(name);
+      const std::vector<Batch> batches = Decode(encoded);
+      if (host == ripplemap::kNoHost || batches.empty()) continue;
+      mapper.Absorb(analyzers[host].Analyze(*catalog, {}, ResolveHostSpan(*catalog, host, span, batches)));
+    }
+    for (const ripplemap::pb::TestRecord& test : mapper.Decide(ripplemap::SpanStart(span + 1)).tests) {
+      if (test.kind() != "depends") continue;
+      fmt::print("{:5} s  {} depends {}: {}, gain {:.2f} ({:.2f} to {:.2f})\n",
+                 ripplemap::SpanStart(span + 1 - records.begin()->first) / ripplemap::kSecond, test.from(),
+                 test.to(), test.outcome(), test.gain().estimate(), test.gain().low(), test.gain().high());
+    }
+  }
+}
+
+}  // namespace
+
+void AddReplayCommand(CLI::App& app) {
+  auto options = std::make_shared<ReplayOptions>();
+  CLI::App* command =
+      app.add_subcommand("replay", "Test the pulses in stored records again, with this build");
+  command->add_option("map", options->map, "A map file of their cluster, for its catalog")->required();
+  command->add_option("records", options->records, "A folder with the collectors' logs")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command->callback([options] { Replay(*options); });
+}
+
+}  // namespace ripplemesh
