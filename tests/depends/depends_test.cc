@@ -59,6 +59,17 @@ TEST_F(Pulses, ProveAChainButNoCallThatIsNotWaitedFor) {
   ExpectTheChain();
 }
 
+// The chain is usually proved within this time.
+TEST_F(Pulses, ProveNothingIfNothingIsReallyHeld) {
+  constexpr double kSeconds = 100;
+  Start();
+  live_->NeutralizeInjectors();
+  watcher_->Follow(live_->StartTraffic(kSeconds), kSeconds,
+                   [](double, const auto&) { return !Interrupted(); });
+  EXPECT_THAT(Edges(), testing::IsEmpty());
+  EXPECT_GT(live_->Finish(kSeconds)["roles"]["agent"]["counters"]["ripplemap_agent_holds_total"], 100);
+}
+
 // The first proved call comes while the tests of `depends` are open.
 TEST_F(Pulses, GoOnWhenADetectorAndTheLeaderAreKilled) {
   Start();

@@ -20,6 +20,9 @@ constexpr uint64_t kAgeForEachRoundBetween = 120;
 constexpr Micros kLifeOfOldPlan = 3 * kSpanLength;
 // One service's bets on a span take about as long as this many messages take an analyzer.
 constexpr size_t kWorkOfService = 3000;
+constexpr size_t kMostFollowedInRound = 256;
+// Saved tests keep their candidates until every host has told its calls again.
+constexpr Micros kTimeToTellCalls = 2 * kMinute;
 
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
@@ -47,7 +50,6 @@ void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Mi
     const auto is_left = [&](HostId host) { return std::ranges::count(after.ServicesOn(host), id) == 0; };
     if (std::ranges::any_of(before.HostsOf(id), is_left)) spans_.Void(id, SpanOf(applied + kLifeOfOldPlan));
   }
-  if (orders_) orders_->Repeat();
 }
 
 void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until) {
@@ -72,12 +74,14 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     services_.clear();
     claims_lack_tests_ = true;
   }
+  if (rounds_ == 0 && !services_.empty()) calls_known_at_ = sources.now + kTimeToTellCalls;
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
   const auto trusts = [&](ServiceId id, SpanId span) {
     return sources.identities.Trusts(id, SpanStart(span + 1)) && sources.catalog.WhyUnvouched(id).empty();
   };
   while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
     Bet(*std::move(span));
+  if (sources.now >= calls_known_at_ || sources.now < calls_known_at_ - kTimeToTellCalls) FollowCalls();
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
     ReviewTests(sources, records);
@@ -120,10 +124,20 @@ void Dependencies::ReopenClaims(Micros now) {
   }
 }
 
-void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records) {
-  for (auto& [id, service] : services_) {
+// In a large estate some call is new in nearly every round, so the services take turns.
+void Dependencies::FollowCalls() {
+  auto next = services_.upper_bound(last_followed_);
+  for (size_t turns = std::min(services_.size(), kMostFollowedInRound); turns > 0; --turns) {
+    if (next == services_.end()) next = services_.begin();
+    auto& [id, service] = *next++;
+    last_followed_ = id;
     if (std::exchange(service.calls_version, calls_.version()) != calls_.version())
       service.dependent.SetCandidates(calls_.Reach(id));
+  }
+}
+
+void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records) {
+  for (auto& [id, service] : services_) {
     Dependent::Findings findings = service.dependent.Review(
         sources.now, {.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_,
                                                  shard_.count),

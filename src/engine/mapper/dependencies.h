@@ -58,6 +58,7 @@ class Dependencies {
   void Bet(PulseSpans::Joined span);
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
+  void FollowCalls();
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
@@ -73,6 +74,8 @@ class Dependencies {
   uint64_t opened_ = 0;  // tests, ever
   absl::btree_set<ClaimKey> unsaved_;
   bool claims_lack_tests_ = false;
+  ServiceId last_followed_ = kNoService;
+  Micros calls_known_at_ = 0;
   uint64_t rounds_ = 0;
   uint64_t next_review_ = 0;
 };

@@ -30,7 +30,6 @@ std::string PulseOrders::NextSecret() {
 }
 
 void PulseOrders::Give(const Catalog& catalog, Micros now, Planner& planner) {
-  const bool repeat = std::exchange(repeat_, false);
   for (ServiceId id = shard_.index; id < catalog.service_count(); id += shard_.count) {
     auto& [schedule, orders] = services_.try_emplace(id, Service{PulseSchedule(id)}).first->second;
     pb::PulseOrder wanted;
@@ -39,14 +38,12 @@ void PulseOrders::Give(const Catalog& catalog, Micros now, Planner& planner) {
     wanted.set_budget_ppm(schedule.order().budget_ppm);
     // After the clocks are set back, the same slots come again, and need new coins.
     if (!orders.empty() && orders.back().from_span() > wanted.from_span()) orders.clear();
-    const bool changes =
-        orders.empty() || (orders.back().from_span() < SpanOf(now) && Differs(orders.back(), wanted));
-    if (changes) {
-      wanted.set_secret(NextSecret());
-      if (orders.size() == 2) orders.erase(orders.begin());
-      orders.push_back(std::move(wanted));
-    }
-    if (changes || repeat) planner.SetPulses(id, orders, catalog);
+    if (!orders.empty() && (orders.back().from_span() >= SpanOf(now) || !Differs(orders.back(), wanted)))
+      continue;
+    wanted.set_secret(NextSecret());
+    if (orders.size() == 2) orders.erase(orders.begin());
+    orders.push_back(std::move(wanted));
+    planner.SetPulses(id, orders, catalog);
   }
 }
 

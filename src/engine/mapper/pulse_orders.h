@@ -19,8 +19,6 @@ class PulseOrders {
   void Add(std::span<const PulseTrials> trials);
   // Gives the planner the orders that have changed.
   void Give(const Catalog& catalog, Micros now, Planner& planner);
-  // The next Give() gives all of them.
-  void Repeat() { repeat_ = true; }
 
  private:
   struct Service {
@@ -34,7 +32,6 @@ class PulseOrders {
   std::array<uint64_t, 2> secret_;
   uint64_t words_drawn_ = 0;
   std::map<ServiceId, Service> services_;
-  bool repeat_ = false;
 };
 
 }  // namespace ripplemap

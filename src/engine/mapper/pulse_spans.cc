@@ -43,8 +43,9 @@ void PulseSpans::Add(const pb::HostReport& report, Micros now) {
   host.last_span = report.span();
   host.heard = now;
   if (report.untested()) return;
-  host.tested = now;
-  if (report.span() <= last_taken_ || !report.pulses().has_clock_ahead_us()) return;
+  const bool has_clock = report.pulses().has_clock_ahead_us();
+  if (has_clock || !report.pulses().instances().empty()) host.tested = now;
+  if (report.span() <= last_taken_ || !has_clock) return;
   Open& open = open_[report.span()];
   Part& part = open.parts.emplace_back(Part{
       .host = report.host(),

@@ -66,7 +66,7 @@ class PulseSpans {
   struct Host {
     SpanId last_span = -1;
     Micros heard = 0;   // when its last report came
-    Micros tested = 0;  // and the last one of a complete span
+    Micros tested = 0;  // and the last of a complete span, from an agent that can pulse
     Micros clock_error = 0;
     uint32_t wrong_spans = 0;  // in a row
   };

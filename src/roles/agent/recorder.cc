@@ -315,9 +315,10 @@ void Recorder::WriteOwned(SpanId span) {
 void Recorder::WritePulses(SpanId span) {
   const auto logs = pulses_.Take(span, [this](uint64_t time_ns) { return HeldUs(time_ns); });
   const std::optional<Micros> ahead = options_.ahead_of_leader();
-  if (!ahead || spool_full_) return;
+  if (!ahead && logs.empty()) return;
+  if (spool_full_) return Drop(span, logs.size());
   pb::HostPulses pulses;
-  pulses.set_clock_ahead_us(*ahead);
+  if (ahead) pulses.set_clock_ahead_us(*ahead);
   for (const auto& [service, log] : logs) {
     pb::HostPulses::Instance& instance = *pulses.add_instances();
     instance.set_service(service);

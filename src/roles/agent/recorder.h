@@ -39,8 +39,7 @@ class Recorder {
     std::function<bool(uint32_t id)> is_agent;
     // Those to list at each seal, though no record names them. It may be unset.
     std::function<std::vector<OwnerRecord>()> other_owners;
-    // As in Spool, of the injector's clock. Without an answer, a span's pulses can't be tested, and are left
-    // out.
+    // As in Spool, of the injector's clock.
     std::function<std::optional<Micros>()> ahead_of_leader = [] { return std::nullopt; };
   };
   struct Totals {
