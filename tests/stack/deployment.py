@@ -45,7 +45,9 @@ def configure(node: Path, role: str, settings: dict[str, Any]) -> None:
 class Deployment:
     """A cluster that starts paused. Nodes get the users and folders that their systemd units give them."""
 
-    def __init__(self, network: Network, catalog: dict[str, Any], exports: bool = False) -> None:
+    def __init__(
+        self, network: Network, catalog: dict[str, Any], settings: object = None, exports: bool = False
+    ) -> None:
         """With `exports`, softflowd records each host, and the agents only inject."""
         self.hosts: list[str] = [host["name"] for host in catalog["hosts"]]
         self._network = network
@@ -55,7 +57,9 @@ class Deployment:
         places = [f"{SITE}={network.addresses[machine]}" for machine in MACHINES]
         roles = [f"--{role}={','.join(places[:count])}" for role, count in NODE_COUNTS.items()]
         init = ["init", "--catalog", catalog_file, "--out", self._folder, "--metrics-address=0.0.0.0"]
-        run("ripplemap", *init, *roles)
+        description = Path("/run/cluster.json")
+        description.write_text(json.dumps(settings or {}))
+        run("ripplemap", *init, *roles, "--cluster", description)
         if exports:
             self._export_flows()
         for role, count in NODE_COUNTS.items():

@@ -67,7 +67,7 @@ def open_shop(options: argparse.Namespace, exports: bool) -> tuple[Network, Shop
     browse = [sys.executable, "-B", SOURCE / "users.py", gateway, options.load]
     users = network.start(USERS_HOST, "users", *browse)
     install(options.ripplemap.resolve())
-    deployment = Deployment(network, catalog(network.addresses), exports)
+    deployment = Deployment(network, catalog(network.addresses), exports=exports)
     return network, shop, users, deployment
 
 

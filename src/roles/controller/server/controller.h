@@ -32,12 +32,13 @@ class Controller final : public Control {
     LeaderParts leader;
     std::map<std::string, std::shared_ptr<WatchedChannel>> peers;  // the controllers, by name
     OwnTraffic own_traffic;
-    Expiries certificates;
+    std::function<Expiries()> certificates = [] { return Expiries(); };
   };
 
   explicit Controller(Parts parts);
 
   std::shared_ptr<const pb::Map> GetMap(uint32_t version) override;
+  std::shared_ptr<const pb::Map> GetCurrentMap() override { return FindCurrentMap()->Parsed(); }
   pb::VersionList ListVersions(uint32_t before, uint32_t limit) override;
   std::vector<pb::TestRecord> GetTests(std::span<const std::string> experiments) override;
   std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) override;
@@ -53,12 +54,16 @@ class Controller final : public Control {
 
   pb::Revision GetRevision();
   std::shared_ptr<ServedMap> FindMap(uint32_t version);
+  std::shared_ptr<ServedMap> FindCurrentMap();
   pb::Head GetHead();
   pb::RestoreReply Restore(const pb::RestoreRequest& request);
   pb::RestoreReply StartAfresh(const pb::AfreshRequest& request);
   // Throws Unavailable unless this controller leads.
   std::shared_ptr<Leader> leader() const { return elector_.leader(); }
   std::shared_ptr<Leader> LeaderWithLease() const { return elector_.LeaderWithLease(); }
+  SettingsEditor& editor() { return editor_; }
+  // Confirmed settings that turned up after the cluster had gone on without them, or null.
+  std::shared_ptr<const pb::StoredSettings> stray() { return elector_.witnesses().Require().stray; }
   ShardLink& shards() { return *shards_; }
 
  private:
