@@ -38,8 +38,9 @@ class Dependencies {
   const Claims& claims() const { return claims_; }
   PulseSpans& spans() { return spans_; }
   const PulseSpans& spans() const { return spans_; }
-  // The services whose edges have changed since the last call.
-  absl::btree_set<ServiceId> TakeChanged();
+  // The services whose edges have changed, or whose hosts' clocks have gone wrong or right, since the last
+  // call.
+  absl::btree_set<ServiceId> TakeChanged(const Catalog& catalog);
 
   void Store(pb::MapperState::Depends& state) const;
   // Only the claims that have changed since the last call.
@@ -57,6 +58,7 @@ class Dependencies {
   void Bet(PulseSpans::Joined span);
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
+  void FollowCalls();
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
@@ -72,6 +74,8 @@ class Dependencies {
   uint64_t opened_ = 0;  // tests, ever
   absl::btree_set<ClaimKey> unsaved_;
   bool claims_lack_tests_ = false;
+  ServiceId last_followed_ = kNoService;
+  Micros calls_known_at_ = 0;
   uint64_t rounds_ = 0;
   uint64_t next_review_ = 0;
 };

@@ -13,7 +13,7 @@ void AddProgress(const pb::Map& map, pb::ClusterStatus::MapSummary& summary) {
   absl::flat_hash_set<std::pair<std::string_view, std::string_view>> seen;
   double unproved = 0;
   for (const pb::Unexplained& traffic : map.unexplained()) {
-    if (traffic.to().empty() || !traffic.client_address().empty()) continue;
+    if (traffic.to().empty() || !traffic.client_address().empty() || traffic.expected()) continue;
     unproved += RateOf(traffic);
     if (!traffic.from().empty() && traffic.from() != traffic.to()) seen.emplace(traffic.from(), traffic.to());
   }
@@ -64,11 +64,12 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   if (map.has_published()) *summary.mutable_published() = map.published();
   summary.set_services(std::ranges::count(map.catalog().services(), false, &pb::Catalog::Service::retired));
   summary.set_calls(count("calls"));
+  summary.set_depends(count("depends"));
   summary.set_reaches(count("reaches"));
   summary.set_precedes(count("precedes"));
   summary.set_stale(std::ranges::count(map.edges(), true, &pb::Edge::stale));
   summary.set_unresolved(map.unresolved_size());
-  summary.set_unexplained(map.unexplained_size());
+  summary.set_unexplained(std::ranges::count(map.unexplained(), false, &pb::Unexplained::expected));
   summary.set_untested(map.untested_size());
   summary.set_false_rate(map.false_rate());
   AddProgress(map, summary);
@@ -77,6 +78,7 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
 
 void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::MapSummary& whole) {
   whole.set_calls(whole.calls() + part.calls());
+  whole.set_depends(whole.depends() + part.depends());
   whole.set_reaches(whole.reaches() + part.reaches());
   whole.set_precedes(whole.precedes() + part.precedes());
   whole.set_stale(whole.stale() + part.stale());
