@@ -43,8 +43,9 @@ void PulseSpans::Add(const pb::HostReport& report, Micros now) {
   host.last_span = report.span();
   host.heard = now;
   if (report.untested()) return;
-  host.tested = now;
-  if (report.span() <= last_taken_ || !report.pulses().has_clock_ahead_us()) return;
+  const bool has_clock = report.pulses().has_clock_ahead_us();
+  if (has_clock || !report.pulses().instances().empty()) host.tested = now;
+  if (report.span() <= last_taken_ || !has_clock) return;
   Open& open = open_[report.span()];
   Part& part = open.parts.emplace_back(Part{
       .host = report.host(),
@@ -87,8 +88,10 @@ void PulseSpans::LeaveOutWrongClocks(std::vector<Part>& parts) {
   std::ranges::nth_element(clocks, median);
   std::erase_if(parts, [&](const Part& part) {
     Host& host = hosts_[part.host];
+    const bool was_wrong = WrongClock(part.host).has_value();
     host.clock_error = part.clock_ahead - *median;
     host.wrong_spans = std::abs(host.clock_error) > kLargestClockError ? host.wrong_spans + 1 : 0;
+    if (was_wrong != WrongClock(part.host).has_value()) clock_news_.push_back(part.host);
     return host.wrong_spans > 0;
   });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/catalog/transport.h"
+#include "engine/mapper/node_traffic.h"
 #include "engine/mapper/rounding.h"
 
 namespace ripplemap {
@@ -67,9 +68,9 @@ std::string_view TransportOf(const Seen& seen, uint32_t open_connections) {
 
 void NameClient(const Catalog& catalog, const Seen& seen, pb::Unexplained& entry) {
   const FlowKey& key = seen.key;
+  entry.set_owner(key.owner_name);
   if (seen.host == kNoHost) return entry.set_client_address(key.client.ToString());
   entry.set_host(catalog.host(seen.host).name());
-  entry.set_owner(key.owner_name);
   if (key.caller() != kNoService) entry.set_from(catalog.service(key.caller()).name());
   for (const ServiceId id : key.owner_unknown() ? catalog.ServicesOn(seen.host) : key.owner_services) {
     if (id != key.service) entry.add_candidates(catalog.service(id).name());
@@ -130,7 +131,8 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   entry.set_open_connections(open_connections);
   entry.set_requests_per_s(Rounded(rate.per_s()));
   if (open_connections == 0) entry.set_connections_per_s(entry.requests_per_s());
-  entry.set_remedy(RemedyFor(seen, parts.front().recorder->sensor));
+  entry.set_expected(IsExpected(catalog, seen));
+  entry.set_remedy(entry.expected() ? "None is needed." : RemedyFor(seen, parts.front().recorder->sensor));
 }
 
 void SeenEntries::Write(const Catalog& catalog, pb::Map& map) && {

@@ -3,14 +3,16 @@
 #include <span>
 #include <vector>
 
+#include "plumbing/base/time.h"
+
 namespace ripplemap {
 
 // Finds what share of some events are in step with a clock, from the lines in their spectrum. Give it the
-// spans in order.
+// spans in order. There may be gaps.
 class Rhythm {
  public:
   // Times are in microseconds from the start of the span.
-  void Add(std::span<const float> times);
+  void Add(SpanId span, std::span<const float> times);
 
   // By the lines that stand out of the noise.
   double seen() const { return seen_; }
@@ -32,7 +34,7 @@ class Rhythm {
   double ShareOfFamilies(std::span<const Line> lines) const;
 
   std::vector<float> times_;  // of the present window, from its start
-  int spans_ = 0;             // in that window
+  SpanId window_ = 0;
   // These are sums over the windows so far, and fade.
   std::vector<float> power_;  // by frequency
   double windows_ = 0;

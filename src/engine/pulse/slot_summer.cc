@@ -2,89 +2,220 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <numeric>
+
+#include "engine/span/scatter.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr double kFewestForOwnLaw = 1000;
-constexpr double kFewestForLaw = 30;
+constexpr Offset kCoarsestTick = 2000;
+constexpr double kFewestForLaw = 16;
+constexpr double kFewestForKind = 100;
+constexpr float kFewestToLearnKind = 8;
+constexpr size_t kMostLaws = 256;
+constexpr size_t kMostKinds = 4096;
+constexpr float kFade = 0.998;  // for each span
+constexpr float kForgottenAt = 0.01;
+constexpr float kFewestMoved = 0.001;  // of the requests
 // Rhythms at different phases partly cancel, and those whose periods are nearly in proportion count as one.
 constexpr double kLinesUnderstate = 2.5;
-constexpr size_t kMostClientLaws = 32;
 
-// Other work that a pulse moves can get in a request's way. The gap at its start and the rush at its end each
-// last for a hold, so that comes to a small share of a slot.
-constexpr double kContention = 0.03;
+// The times are in slots.
+float ShareIn(int slot, double start, double end) {
+  return static_cast<float>((std::min<double>(end, slot + 1) - std::max<double>(start, slot)) /
+                            (end - start));
+}
 
-void Add(const Exchange& exchange, const LatencyLaw& law, SlotSums& sums) {
-  const LatencyLaw::Reading reading = law.Read(exchange.latency);
-  const double start = (exchange.came + exchange.held) / kSlotUs;
-  const double length = std::max(exchange.latency, 1.F) / kSlotUs;
-  const auto first = static_cast<int>(start);
-  for (int slot = first; slot < kSlotsPerSpan && slot < start + length; ++slot) {
-    const auto share = static_cast<float>(
-        (std::min<double>(start + length, slot + 1) - std::max<double>(start, slot)) / length);
-    sums.slots[slot] += {.weight = share,
-                         .score = share * reading.score,
-                         .late = share * reading.late,
-                         .arrived_excess = slot == first ? reading.excess : 0,
-                         .earlier_excess = slot == first ? 0 : reading.excess};
+// A stream while it is being summed.
+struct OpenStream {
+  StreamTotals totals;
+  float range = 0;  // of the scores, over all remainders
+  std::array<SlotSum, kSlotsPerSpan> slots{};
+
+  void Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise, Offset first_slot_at);
+  CallStream Close(ServiceId callee) const;
+};
+
+void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise,
+                     Offset first_slot_at) {
+  const LatencyLaw::Reading reading = law.Read(remainder.time, remainder.call_time);
+  const float weight = remainder.weight;
+  if (remainder.overlapped) {
+    totals.explicable += weight * reading.late;
+    return;
   }
+  const bool whole = remainder.callee == kNoService;
+  const double start = (remainder.start - static_cast<float>(first_slot_at)) / kSlotUs;
+  const double length = std::max(whole ? remainder.time : law.call_ms() * kMillisecond, 1.F) / kSlotUs;
+  const auto first = static_cast<int>(std::floor(start));
+  for (int slot = std::max(first, 0); slot < kSlotsPerSpan && slot < start + length; ++slot) {
+    const float share = ShareIn(slot, start, start + length);
+    const float part = weight * share;
+    slots[slot] += {.weight = part,
+                    .score = part * reading.score,
+                    .late = part * reading.late,
+                    .excess = whole ? 0 : part * reading.excess,
+                    .slower = whole ? 0 : part * reading.slower};
+    totals.focused += part * share;
+  }
+  const double end = start + remainder.time / kSlotUs;
+  for (int slot = std::max(first - 1, 0); whole && slot < kSlotsPerSpan && slot < end + 1; ++slot)
+    slots[slot].excess += reading.excess;
+  const auto slot_of = [&](float time) { return (time - static_cast<float>(first_slot_at)) / kSlotUs; };
+  const float whole_share =
+      ShareIn(first, slot_of(remainder.request->start), slot_of(remainder.request->end + 1));
+  totals += {.weight = weight,
+             .full_shift = weight * law.full_shift(),
+             .whole_shift = weight * whole_rise * whole_share,
+             .sure = weight * weight,
+             .unshared = weight / static_cast<float>(remainder.together),
+             .repeated = static_cast<float>(remainder.repeated),
+             .continued = static_cast<float>(remainder.continued)};
+  range += weight * law.range();
+  if (!remainder.request->moved) return;
+  const LatencyLaw::Change change = law.ReadChange(remainder.time);
+  totals += {.moved_shift = weight * law.full_shift(),
+             .moved_late = weight * change.late,
+             .moved_early = weight * change.early};
+}
+
+CallStream OpenStream::Close(ServiceId callee) const {
+  CallStream stream{.callee = callee, .totals = totals};
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot].weight > 0 || slots[slot].excess != 0) stream.slots.emplace_back(slot, slots[slot]);
+  }
+  return stream;
+}
+
+// Adds the whole latency of each request that may have made a call. Returns how many requests were timed.
+double AddLatencies(std::span<const Exchange> requests, float until, bool untimed_calls,
+                    std::vector<Remainder>& remainders) {
+  const size_t of_calls = remainders.size();
+  size_t next = 0;
+  double timed = 0;
+  for (const Exchange& request : requests) {
+    if (request.start >= until || request.end == Exchange::kNever) continue;
+    const bool overlapped = request.sure_from > request.start;
+    timed += overlapped ? 0 : 1;
+    while (next < of_calls && remainders[next].start < request.start) ++next;
+    const bool has_call = untimed_calls || (next < of_calls && remainders[next].start < request.end);
+    if (!has_call || (overlapped && !request.IsNearlySure())) continue;
+    const float latency = request.end - request.start;
+    remainders.push_back({.request = &request,
+                          .start = request.start,
+                          .time = latency,
+                          .call_time = latency,
+                          .kind = request.peer,
+                          .overlapped = overlapped});
+  }
+  return timed;
 }
 
 }  // namespace
 
 SlotSums SlotSummer::Sum(const Served& served) {
-  const auto [exchanges, share, overlapped] = finder_.Find(served);
-  SlotSums sums{.requests = static_cast<double>(served.log.requests)};
-  double range = 0;
-  if (law_.fitted() > 0) {
-    sums.timed = share * sums.requests;
-    for (const Exchange& exchange : exchanges) {
-      if (exchange.came < 0) continue;
-      const LatencyLaw& law = LawOf(exchange.client);
-      Add(exchange, law, sums);
-      sums.full_shift += law.full_shift();
-      range += law.range();
-    }
+  const Channel& channel = served.channel;
+  SlotSums sums{.requests = static_cast<double>(served.log.requests),
+                .untimed_calls = served.untimed_calls,
+                .untimed_pools = served.untimed_calls && served.sensor == Sensor::kConnections};
+  for (size_t i = 0; i < channel.requests.size() && tick_ != 1; ++i)
+    tick_ = std::gcd(tick_, channel.requests[i].at - channel.requests[0].at);
+  if (tick_ == 0 || tick_ > kCoarsestTick || channel.requests.empty()) return sums;
+  if (served.calls.empty() && !served.untimed_calls) {
+    sums.timed = sums.requests;
+    return sums;
   }
-  LearnRhythms(exchanges);
-  // A request that misses a tick, or is paired anew, can get any score. Requests that come at random miss as
-  // many ticks with a hold as without. But if some are in step, others may be so at phases that cancel their
-  // line.
-  const double arrears = std::max(arrivals_.TakeArrears(), answers_.TakeArrears());
-  const double in_step = std::max(arrivals_.seen(), answers_.seen()) * range + arrears * law_.range();
-  const double upset = (arrivals_.seen() > 0 ? kLinesUnderstate * in_step : 0) + overlapped * law_.range();
-  sums.explicable = std::max(upset, std::max(kContention, arrivals_.hidden()) * sums.full_shift);
-  Learn(exchanges);
+
+  const std::vector<Exchange> requests = ExchangesOf(channel, served.sensor, tick_);
+  std::vector<CallsTo> calls;
+  Offset recorded_until = channel.recorded_until;
+  for (const Channel* out : served.calls) {
+    calls.push_back({out->service, out->owner != kUnknownOwner, ExchangesOf(*out, served.sensor, tick_)});
+    recorded_until = std::min(recorded_until, out->recorded_until);
+  }
+  std::vector<Remainder> remainders;
+  const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
+  sums.timed = sums.requests * AddLatencies(requests, until, served.untimed_calls, remainders) /
+               static_cast<double>(requests.size()) * channel.recorded_until / kWholeSpan;
+
+  std::map<ServiceId, OpenStream> streams;
+  std::vector<float> rises(requests.size());  // of each one's score, if it took a hold longer
+  // The whole latencies come first.
+  for (size_t i = remainders.size(); i-- > 0;) {
+    const Remainder& remainder = remainders[i];
+    const LatencyLaw* law = remainder.weight > 0 ? Learn(remainder) : nullptr;
+    if (law == nullptr) continue;
+    float& rise = rises[remainder.request - requests.data()];
+    if (remainder.callee == kNoService) rise = law->RiseAt(remainder.time);
+    streams[remainder.callee].Add(remainder, *law, rise, served.first_slot_at);
+  }
+  FollowRhythm(served.span, requests, remainders);
+  const auto latencies = static_cast<double>(std::ranges::count(remainders, kNoService, &Remainder::callee));
+  const double in_step = rhythm_ ? rhythm_->seen() + rhythm_->TakeArrears() / std::max(latencies, 1.0) : 0;
+  for (auto& [callee, stream] : streams) {
+    StreamTotals& totals = stream.totals;
+    if (rhythm_) {
+      totals.explicable += static_cast<float>(
+          std::max(kLinesUnderstate * in_step * stream.range, rhythm_->hidden() * totals.full_shift));
+    } else {
+      totals.controlled_shift = totals.full_shift;
+    }
+    sums.streams.push_back(stream.Close(callee));
+  }
+  EndSpan();
   return sums;
 }
 
-const LatencyLaw& SlotSummer::LawOf(HostId client) const {
-  const auto found = client_laws_.find(client);
-  return found != client_laws_.end() && found->second->fitted() > 0 ? *found->second : law_;
-}
-
-void SlotSummer::LearnRhythms(std::span<const Exchange> exchanges) {
-  std::vector<float> times;
-  for (const Exchange& exchange : exchanges) times.push_back(exchange.came);
-  arrivals_.Add(times);
-  times.clear();
-  for (const Exchange& exchange : exchanges)
-    times.push_back(exchange.came + exchange.held + exchange.latency);
-  answers_.Add(times);
-}
-
-void SlotSummer::Learn(std::span<const Exchange> exchanges) {
-  for (const Exchange& exchange : exchanges) {
-    law_.Learn(exchange.latency);
-    auto found = client_laws_.find(exchange.client);
-    if (found == client_laws_.end() && client_laws_.size() < kMostClientLaws)
-      found = client_laws_.emplace(exchange.client, std::make_unique<LatencyLaw>()).first;
-    if (found != client_laws_.end()) found->second->Learn(exchange.latency);
+void SlotSummer::FollowRhythm(SpanId span, std::span<const Exchange> requests,
+                              std::span<const Remainder> remainders) {
+  requests_ = kFade * requests_ + static_cast<float>(requests.size());
+  moved_ = kFade * moved_ + static_cast<float>(std::ranges::count(requests, true, &Exchange::moved));
+  if (moved_ > 2 * kFewestMoved * requests_) rhythm_.reset();
+  if (moved_ < kFewestMoved * requests_ && !rhythm_) rhythm_.emplace();
+  if (!rhythm_) return;
+  std::vector<float> arrivals;
+  for (const Remainder& remainder : remainders) {
+    if (remainder.callee == kNoService) arrivals.push_back(remainder.start);
   }
-  law_.Refit(kFewestForLaw);
-  for (const auto& [client, law] : client_laws_) law->Refit(kFewestForOwnLaw);
+  rhythm_->Add(span, arrivals);
+}
+
+// Returns the law that earlier spans gave for such remainders, if there is one.
+const LatencyLaw* SlotSummer::Learn(const Remainder& remainder) {
+  const uint64_t key = Scatter(uint64_t{remainder.callee} << 32 | remainder.family);
+  LatencyLaw* of_family = LawOf(key, remainder.weight, 0);
+  LatencyLaw* of_kind = LawOf(Scatter(key + remainder.kind), remainder.weight, kFewestToLearnKind);
+  for (LatencyLaw* law : {of_family, of_kind}) {
+    if (law != nullptr && !remainder.request->moved && !remainder.overlapped)
+      law->Learn(remainder.time, remainder.call_time, remainder.weight);
+  }
+  if (of_kind != nullptr && of_kind->fitted() >= kFewestForKind) return of_kind;
+  return of_family != nullptr && of_family->fitted() > 0 ? of_family : nullptr;
+}
+
+LatencyLaw* SlotSummer::LawOf(uint64_t key, float weight, float fewest) {
+  if (kinds_.size() >= kMostKinds && !kinds_.contains(key)) return nullptr;
+  Kind& kind = kinds_[key];
+  kind.recent += weight;
+  // Half of the room is kept for families.
+  if (kind.law == nullptr && kind.recent >= fewest && laws_ < (fewest > 0 ? kMostLaws / 2 : kMostLaws)) {
+    kind.law = std::make_unique<LatencyLaw>();
+    ++laws_;
+  }
+  return kind.law.get();
+}
+
+void SlotSummer::EndSpan() {
+  absl::erase_if(kinds_, [](const auto& entry) { return entry.second.recent < kForgottenAt; });
+  laws_ = 0;
+  for (auto& [key, kind] : kinds_) {
+    kind.recent *= kFade;
+    if (kind.law == nullptr) continue;
+    kind.law->Refit(kFewestForLaw);
+    ++laws_;
+  }
 }
 
 }  // namespace ripplemap
