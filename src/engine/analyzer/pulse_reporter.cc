@@ -15,7 +15,7 @@ constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 constexpr SpanId kLifeOfFirstSlot = kMinute / kSpanLength;
 
 Served ServedOn(const Channel& channel, const HostSpan& span, Offset first_slot_at) {
-  Served served{.sensor = span.sensor, .channel = channel, .first_slot_at = first_slot_at};
+  Served served{.span = span.span, .sensor = span.sensor, .channel = channel, .first_slot_at = first_slot_at};
   std::vector<Trial>& holds = served.channel.trials;
   holds.clear();
   std::ranges::merge(channel.trials, channel.pulsed, std::back_inserter(holds), {}, &Trial::at, &Trial::at);

@@ -70,7 +70,7 @@ class Instance {
     Load load = {ConnectionCounts(&connection, now.steady, longest_request_us_), 1, message.bytes,
                  SizeClassOf(message.bytes)};
     AccountAdvance(&account_, now, load.size_class);
-    AccountEarn(&account_, &credit_, now, load);
+    DebtRepay(&debt_, AccountEarn(&account_, &credit_, now, load));
     load.requests = 1;
     return in_pulses ? Pulse(connection, now, load) : Try(connection, now, load);
   }
@@ -81,24 +81,27 @@ class Instance {
     const Moment moment = {kTrialOnRequest, RuleWithinLimits(all, kBudgetMaxPpm), cost, random_()};
     const TrialResult result = TrialRun(&injector_, &account_, &credit_, now, &moment);
     if (result.outcome != kTrialMarked) return 0;
-    ConnectionNoteHold(&connection, now.steady, longest_request_us_, result.hold_us, kRoomUs);
+    ConnectionNoteHold(&connection, now.steady, longest_request_us_);
     return result.hold_us;
   }
 
   // With odds that are far too high, so that the counts bind.
   uint32_t Pulse(Connection& connection, BudgetTime now, Load cost) {
     constexpr uint32_t kSlotUs = 5000;
-    if (std::exchange(slot_, now.steady / kSlotUs) != slot_)
-      marked_ = SlotIsAffordable(&account_, now, kBudgetMaxPpm, kSlotUs, longest_request_us_, cost) &&
-                random_() % 2 == 0;
-    const SlotHold hold = {kBudgetMaxPpm, kSlotUs, 2000, kRoomUs, longest_request_us_, cost};
-    return marked_ && SlotHoldPays(&account_, &credit_, &connection, now, &hold) ? hold.hold_us : 0;
+    if (std::exchange(slot_, now.steady / kSlotUs) != slot_) marked_ = random_() % 2 == 0;
+    if (!marked_ || !ConnectionIsRested(&connection, now.steady)) return 0;
+    SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = cost};
+    hold.lane = FindLane(&injector_, &hold, now.steady);
+    const Ride ride = SlotHoldRun(&injector_, &account_, &debt_, now, &hold);
+    if (ride.hold_us != 0) ConnectionNoteHold(&connection, now.steady, longest_request_us_);
+    return ride.hold_us;
   }
 
   const uint32_t longest_request_us_;
   Injector injector_{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = kRoomUs};
   Account account_{};
   int32_t credit_ = 0;
+  uint32_t debt_ = 0;
   std::map<int, Connection> connections_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc51-cpp): the test must repeat
   uint64_t slot_ = 0;
@@ -159,9 +162,11 @@ TEST(Connection, RequestsOfAnyShapeKeepBothLimitsIfNoneIsLongerThanTheSetting) {
 }
 
 TEST(Connection, LongerOnesCountAsSeveralButAreHeldOnceUpToTenTimesTheSetting) {
-  const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond));
-  EXPECT_GT(found.highest_share, 0.02);
-  EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
+  for (const bool in_pulses : {false, true}) {
+    const Findings found = Instance(100 * kMillisecond).Play(Requests(10, 40, 25 * kMillisecond), in_pulses);
+    EXPECT_GT(found.highest_share, 0.02);
+    EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
+  }
 }
 
 TEST(Connection, ShortHeartbeatsPayForNoHoldOnARequest) {

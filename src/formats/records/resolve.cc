@@ -207,6 +207,28 @@ class SpanBuilder {
       result_.unlisted_sources.emplace(parties.service, path.client);
   }
 
+  // The kernel names a connection's owner only once that sends something. Until then, as for a subscription
+  // or a pool that is older than the agent, a pod's address names it. With no request, nothing is proved by
+  // that.
+  uint32_t OwnerOfSilent(const Path& path) {
+    const ServiceId lessee = path.inbound ? kNoService : catalog_.FindLessee(path.client, result_.host);
+    if (lessee == kNoService || !catalog_.WhyUnvouched(lessee).empty()) return kUnknownOwner;
+    const auto found = std::ranges::find_if(result_.owners, [&](const Owner& owner) {
+      return owner.services.size() == 1 && owner.services[0] == lessee;
+    });
+    const uint32_t place = found - result_.owners.begin();
+    if (place == result_.owners.size()) result_.owners.push_back({.services = {lessee}});
+    return place;
+  }
+
+  // Whether it goes from a node itself to a probed port of one of its pods.
+  bool IsProbes(const Path& path, const Parties& parties) const {
+    const pb::Workload* workload = catalog_.WorkloadOf(parties.service);
+    return workload != nullptr && !path.inbound && parties.server == result_.host &&
+           std::ranges::count(workload->probe_ports(), path.server_port) > 0 &&
+           !IsPodAddress(catalog_, path.client, result_.host);
+  }
+
   // The record must stay where it is until Build returns.
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
     const Doubt doubt = DoubtOfChannel(record);
@@ -236,8 +258,10 @@ class SpanBuilder {
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
       for (const ChannelRecord& record : batches_[batch].channels) {
         const Path path = PathOf(record, record.udp, record.inbound);
-        const uint32_t owner = owners_.Find(batch, record.owner);
+        const bool silent = record.owner == 0 && record.request_count == 0;
+        const uint32_t owner = silent ? OwnerOfSilent(path) : owners_.Find(batch, record.owner);
         with_messages_.try_emplace(path, false);
+        if (silent && IsProbes(path, PartiesOf(path))) continue;
         AddChannel(record, path, PartiesOf(path), owner);
         if (!record.udp && !record.requests.empty() &&
             record.requests.back().at - record.requests.front().at > kWholeSpan / 2)
@@ -296,7 +320,7 @@ class SpanBuilder {
                         : inbound          ? OtherTraffic::Kind::kOpen
                                            : OtherTraffic::Kind::kProbe;
       const Doubt doubt = kind == OtherTraffic::Kind::kProbe ? Doubt::kNoMessage : Doubt::kConfirmed;
-      AddOther(kind, path, parties, kUnknownOwner, doubt).count += count;
+      AddOther(kind, path, parties, OwnerOfSilent(path), doubt).count += count;
     });
   }
 
@@ -331,9 +355,12 @@ class SpanBuilder {
 
   void AddConnections() {
     const LoneTrials lone_trials = MatchLoneTrials(result_.span, batches_);
-    if (std::ranges::any_of(batches_,
-                            [](const Batch& batch) { return batch.header.source == Source::kExporter; }))
-      result_.first_slot_at = ExporterLead(lone_trials);
+    exporter_lead_ = ExporterLead(lone_trials);
+    for (const Batch& batch : batches_) {
+      if (batch.header.source != Source::kInjector) continue;
+      const auto error = static_cast<Offset>(std::clamp(batch.header.clock_error, -kMinute, kMinute));
+      result_.first_slot_at = exporter_lead_ ? std::optional(*exporter_lead_ + error) : std::nullopt;
+    }
     ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header) {
       AddConnections(flows, inbound, header, lone_trials);
     });
@@ -360,7 +387,7 @@ class SpanBuilder {
       const auto lone = inbound && !lone_trials.empty() ? lone_trials.find(&flow) : lone_trials.end();
       const FlowRecord& opening = lone == lone_trials.end() ? flow : *lone->second;
       const Message request = {
-          .at = offset(opening.start) + (&opening == &flow ? 0 : result_.first_slot_at.value_or(0)),
+          .at = offset(opening.start) + (&opening == &flow ? 0 : exporter_lead_.value_or(0)),
           .name = ConnectionName(parties.server, flow.ends.client_port),
           .connection = flow.ends.client_port};
       record.requests.push_back(request);
@@ -468,6 +495,7 @@ class SpanBuilder {
   std::span<const Batch> batches_;
   HostOwners owners_;
   HostSpan result_;
+  std::optional<Offset> exporter_lead_;
   OtherTraffic left_out_;
   std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
   std::deque<ChannelRecord> made_;                                 // from connections
