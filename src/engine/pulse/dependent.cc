@@ -8,125 +8,165 @@ namespace {
 
 // Strengths of a lead.
 constexpr double kOpenAt = 2;
-constexpr double kCloseAt = 1;
-constexpr size_t kMostOpenTests = 32;
+constexpr double kCloseAt = 0.5;
+constexpr size_t kMostOpenTests = 128;
 constexpr double kLostAt = -4;  // of the statistic
 constexpr double kPromisingAt = 5;
 constexpr Micros kScreenHalfLife = 12 * kHour;
-constexpr float kLateMemory = 0.8;       // for each slot
-constexpr float kFadeOfLargest = 0.998;  // for each span
-// A test goes on measuring the gain after its proof, and is stored again when the interval is this much
+// A study goes on measuring the gain after its proof, and is stored again when the interval is this much
 // narrower.
-constexpr double kNarrower = 0.75;
+constexpr double kNarrower = 0.8;
 
 }  // namespace
 
+void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
+  std::map<ServiceId, Pair> pairs;
+  for (const auto& [service, via, steps] : candidates) {
+    if (service == id_) continue;
+    Pair& pair = pairs[service];
+    pair.routes.try_emplace(via);
+    pair.routes.try_emplace(kNoService);
+    pair.through_outsider |= via == kNoService;
+  }
+  for (auto& [service, old] : pairs_) {
+    if (!old.study && !pairs.contains(service)) continue;
+    Pair& pair = pairs[service];
+    pair.study = std::move(old.study);
+    for (auto& [via, route] : old.routes) {
+      if (pair.study || pair.routes.contains(via)) pair.routes[via] = std::move(route);
+    }
+  }
+  pairs_ = std::move(pairs);
+}
+
+bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
+  const auto is_untimed = [&](const auto& route) { return !streams_.contains(route.first); };
+  return untimed_pools_ || pair.through_outsider ||
+         (untimed_calls_ && std::ranges::any_of(pair.routes, is_untimed));
+}
+
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
-  screen_.Add(sums, board);
-  Latencies latencies{.sums = sums, .largest_excess = largest_excess_};
-  for (size_t slot = 2; slot < sums.slots.size(); ++slot) {
-    usual_late_ += (1 - kLateMemory) * (sums.slots[slot - 2].late - usual_late_);
-    latencies.usual_late[slot] = usual_late_;
+  untimed_calls_ |= sums.untimed_calls;
+  untimed_pools_ |= sums.untimed_pools;
+  std::map<ServiceId, StreamView> views;
+  for (const CallStream& stream : sums.streams)
+    views.try_emplace(stream.callee, stream, streams_[stream.callee]);
+  for (auto& [service, pair] : pairs_) {
+    const PulseTrials& trials = board.TrialsOf(service);
+    if (trials.odds == 0) continue;
+    const bool untimed = NeedsWholeLatencies(pair);
+    if (pair.study) pair.study->meter.AddSpan(sums, trials, untimed);
+    for (auto& [via, route] : pair.routes) {
+      const auto view = views.find(via);
+      if (view == views.end()) continue;
+      if (route.tester) route.tester->Add(view->second, trials);
+      if (pair.study) pair.study->meter.AddStream(via, via == service, view->second, trials);
+      if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
+    }
+    if (!pair.study || pair.study->proof) continue;
+    for (const auto& [callee, view] : views)
+      pair.study->doubts.Add(view.stream(), pair.routes.contains(callee), trials);
   }
-  for (auto& [dependency, test] : tests_) test.tester.Add(latencies, board.TrialsOf(dependency));
-  largest_excess_ *= kFadeOfLargest;
-  for (const SlotSum& sum : sums.slots)
-    largest_excess_ = std::max(largest_excess_, std::abs(sum.earlier_excess + sum.arrived_excess));
 }
 
-uint32_t Dependent::FollowLeads(Micros now) {
-  if (std::abs(now - faded_) >= kScreenHalfLife) {
-    screen_.Fade();
-    faded_ = now;
+uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
+  if (pair.study && pair.study->proof) return 0;
+  uint32_t opened = 0;
+  bool tested = false;
+  for (auto& [via, route] : pair.routes) {
+    if (route.tester) {
+      const double statistic = route.tester->Statistic();
+      if (statistic < kLostAt) route.lead = {};
+      if (statistic < kPromisingAt && route.lead.strength() < kCloseAt) route.tester.reset();
+    } else if (route.lead.strength() >= kOpenAt && room > 0) {
+      route.tester = std::make_unique<RouteTester>(route.lead);
+      ++opened;
+      --room;
+    }
+    tested |= route.tester != nullptr;
   }
-  const std::span<const Screen::Lead> leads = screen_.leads();
-  size_t open = 0;
-  std::erase_if(tests_, [&](const auto& entry) {
-    const auto& [dependency, test] = entry;
-    if (test.published) return false;
-    const double statistic = test.tester.Statistic();
-    if (statistic >= kPromisingAt) return false;
-    if (statistic < kLostAt) screen_.Forget(dependency);
-    const bool closed = leads[dependency].strength() < kCloseAt;
-    open += closed ? 0 : 1;
-    return closed;
-  });
-  std::vector<ServiceId> best;
-  for (const auto& [id, via, steps] : candidates_) {
-    if (LeadOf(id).strength() >= kOpenAt && id != id_ && !tests_.contains(id) &&
-        std::ranges::count(best, id) == 0)
-      best.push_back(id);
-  }
-  std::ranges::stable_sort(best, std::greater(), [&](ServiceId id) { return leads[id].strength(); });
-  best.resize(std::min(best.size(), kMostOpenTests - std::min(open, kMostOpenTests)));
-  for (const ServiceId id : best) tests_.emplace(id, Test{.tester = DependsTester(leads[id]), .opened = now});
-  return static_cast<uint32_t>(best.size());
+  if (tested && !pair.study) pair.study = std::make_unique<Study>(Study{.opened = now});
+  if (!tested && pair.study && !pair.study->published) pair.study.reset();
+  return opened;
 }
 
-Screen::Lead Dependent::LeadOf(ServiceId service) const {
-  return service < screen_.leads().size() ? screen_.leads()[service] : Screen::Lead{};
-}
-
-std::optional<Dependent::Finding> Dependent::Conclude(Test& test, Micros now, const Rules& rules) {
-  DependsTester& tester = test.tester;
-  const Gain old = test.published.value_or(Gain{});
-  // A new test must bound the gain below this, to remove the edge.
-  const double bar = std::max(old.low, old.estimate / 4);
-  Finding finding{.opened = test.opened};
-  if (tester.settled()) {
-    if (now - test.measured < (now - test.opened) / 8) return std::nullopt;
-    test.measured = now;
-    finding.gain = tester.MeasureGain();
+std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, const Rules& rules) {
+  Study& study = *pair.study;
+  const Gain old = study.published.value_or(Gain{});
+  Finding finding{.opened = study.opened};
+  if (study.proof) {
+    if (now - study.measured < (now - study.opened) / 8) return std::nullopt;
+    study.measured = now;
+    finding.gain = study.meter.Measure();
     if (!finding.gain || finding.gain->high - finding.gain->low >= kNarrower * (old.high - old.low))
       return std::nullopt;
-  } else if (const double statistic = tester.Statistic();
-             statistic >= rules.to_prove && tester.RulesOutMovedArrivals(rules.to_prove)) {
-    finding.gain = tester.MeasureGain();
-    if (!finding.gain) return std::nullopt;
-    tester.Settle();
-    test.threshold = rules.to_prove;
-    test.proved = now;
-  } else if (test.published && statistic <= 0 && tester.SawNearlyAll() &&
-             tester.EvidenceOfGainBelow(bar) >= rules.to_remove) {
-    finding.record.set_threshold(rules.to_remove);
-    tester.StoreGainBelow(bar, finding.record);
-    return finding;
   } else {
-    return std::nullopt;
+    double highest = 0;
+    const RouteTester* passed = nullptr;
+    for (const auto& [via, route] : pair.routes) {
+      if (!route.tester) continue;
+      const double statistic = route.tester->Statistic();
+      highest = std::max(highest, statistic);
+      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) &&
+          !study.doubts.StandAgainst(via, *route.tester))
+        passed = route.tester.get();
+    }
+    if (passed == nullptr) {
+      // A new test must bound the gain below this, to remove the edge.
+      const double bar = std::max(old.low, old.estimate / 4);
+      finding.record.set_threshold(rules.to_remove);
+      const bool gone = study.published && highest <= 0 && study.meter.SawNearlyAll() &&
+                        study.meter.StoreGainBelow(bar, rules.to_remove, finding.record);
+      return gone ? std::optional(std::move(finding)) : std::nullopt;
+    }
+    finding.gain = study.meter.Measure();
+    if (!finding.gain) return std::nullopt;
+    study.proof.emplace().set_threshold(rules.to_prove);
+    passed->StoreProof(rules.to_prove, *study.proof);
+    study.proved = now;
+    for (auto& [via, route] : pair.routes) route.tester.reset();
   }
-  test.published = finding.gain;
-  finding.proved = test.proved;
-  finding.record.set_threshold(test.threshold);
-  tester.StoreProof(test.threshold, finding.record);
+  study.published = finding.gain;
+  finding.proved = study.proved;
+  finding.record = *study.proof;
   return finding;
 }
 
 Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
   Findings findings;
-  for (auto& [dependency, test] : tests_) {
-    if (test.tester.settled() && now - test.proved >= rules.retest_after) {
-      test = {.tester = DependsTester(LeadOf(dependency)), .opened = now, .published = test.published};
-      ++findings.opened;
-    } else if (std::optional<Finding> finding = Conclude(test, now, rules)) {
-      finding->dependency = dependency;
+  const bool fades = std::abs(now - faded_) >= kScreenHalfLife;
+  if (fades) faded_ = now;
+  size_t room = kMostOpenTests;
+  for (auto& [service, pair] : pairs_) {
+    for (auto& [via, route] : pair.routes) {
+      if (fades) route.lead.Fade();
+      room -= route.tester && room > 0 ? 1 : 0;
+    }
+    if (!pair.study) continue;
+    if (pair.study->proof && now - pair.study->proved >= rules.retest_after) {
+      *pair.study = {.opened = now, .published = pair.study->published};
+    } else if (std::optional<Finding> finding = Conclude(pair, now, rules)) {
+      finding->dependency = service;
+      if (!finding->gain) Forget(service);
       findings.list.push_back(*std::move(finding));
     }
   }
-  for (const Finding& finding : findings.list) {
-    if (!finding.gain) Forget(finding.dependency);
-  }
-  findings.opened += FollowLeads(now);
+  for (auto& [service, pair] : pairs_) findings.opened += FollowLeads(pair, now, room);
   return findings;
 }
 
 void Dependent::Reopen(ServiceId dependency, const Gain& published, Micros now) {
-  const Test retest{.tester = DependsTester(LeadOf(dependency)), .opened = now};
-  tests_.try_emplace(dependency, retest).first->second.published = published;
+  Pair& pair = pairs_[dependency];
+  pair.routes.try_emplace(kNoService);
+  if (!pair.study) pair.study = std::make_unique<Study>(Study{.opened = now});
+  pair.study->published = published;
 }
 
 void Dependent::Forget(ServiceId dependency) {
-  tests_.erase(dependency);
-  if (dependency < screen_.leads().size()) screen_.Forget(dependency);
+  const auto found = pairs_.find(dependency);
+  if (found == pairs_.end()) return;
+  found->second.study.reset();
+  for (auto& [via, route] : found->second.routes) route = {};
 }
 
 }  // namespace ripplemap

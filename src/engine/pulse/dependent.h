@@ -1,22 +1,25 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "engine/pulse/depends_tester.h"
+#include "engine/pulse/doubts.h"
+#include "engine/pulse/gain_meter.h"
+#include "engine/pulse/route_tester.h"
 
 namespace ripplemap {
 
-// All that is asked about one service's dependencies: a screen of every other service, and tests of the best
-// leads. It shares nothing with other services', so the work divides by this service.
+// All that is asked about one service's dependencies: a screen of the routes that seen calls suggest, and
+// tests of the best leads. It shares nothing with other services', so the work divides by this service.
 class Dependent {
  public:
-  // A service to which a chain of seen calls may lead. It has an entry for each first callee.
+  // A service to which a chain of seen calls may lead.
   struct Candidate {
     ServiceId service = kNoService;
-    ServiceId via = kNoService;  // the first callee; kNoService for a server outside the catalog
+    ServiceId via = kNoService;  // the chain's first callee
     uint32_t steps = 0;          // of the shortest such chain
   };
   struct Rules {
@@ -41,7 +44,7 @@ class Dependent {
   // Give it the spans in order. There may be gaps.
   void Add(const SlotSums& sums, const PulseBoard& board);
   // The nearest first.
-  void SetCandidates(std::vector<Candidate> candidates) { candidates_ = std::move(candidates); }
+  void SetCandidates(const std::vector<Candidate>& candidates);
   // Ends the tests that are decided, drops those that lead nowhere, and opens others.
   Findings Review(Micros now, const Rules& rules);
   // Says that the map has this edge. Its retest begins, unless a test of the pair is under way.
@@ -49,26 +52,49 @@ class Dependent {
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 
+  // All of its state but the faintest leads.
+  std::string Save() const;
+  // Returns false, and changes nothing, if the bytes are malformed or another release's.
+  bool Load(std::string_view bytes);
+
  private:
-  struct Test {
-    DependsTester tester;
+  struct Route {
+    Lead lead;
+    std::unique_ptr<RouteTester> tester;
+
+    void serialize(auto& archive) { archive(lead, tester); }
+  };
+  // What is kept of a pair while it has a test or an edge.
+  struct Study {
     Micros opened = 0;
+    GainMeter meter;
+    Doubts doubts;
+    std::optional<pb::TestRecord> proof;  // once it has this, only the gain is measured
     Micros proved = 0;
     Micros measured = 0;
-    double threshold = 0;           // that it passed
-    std::optional<Gain> published;  // by this test or an earlier one
+    std::optional<Gain> published;  // by this study or an earlier one
+
+    void serialize(auto& archive) { archive(opened, meter, doubts, proof, proved, measured, published); }
+  };
+  struct Pair {
+    // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be
+    // timed.
+    std::map<ServiceId, Route> routes;
+    bool through_outsider = false;
+    std::unique_ptr<Study> study;
+
+    void serialize(auto& archive) { archive(routes, through_outsider, study); }
   };
 
-  static std::optional<Finding> Conclude(Test& test, Micros now, const Rules& rules);
-  uint32_t FollowLeads(Micros now);
-  Screen::Lead LeadOf(ServiceId service) const;
+  bool NeedsWholeLatencies(const Pair& pair) const;
+  static std::optional<Finding> Conclude(Pair& pair, Micros now, const Rules& rules);
+  static uint32_t FollowLeads(Pair& pair, Micros now, size_t& room);
 
   ServiceId id_;
-  Screen screen_;
-  std::vector<Candidate> candidates_;
-  std::map<ServiceId, Test> tests_;
-  float usual_late_ = 0;
-  float largest_excess_ = 0;
+  std::map<ServiceId, StreamPast> streams_;  // by callee
+  std::map<ServiceId, Pair> pairs_;          // by dependency
+  bool untimed_calls_ = false;
+  bool untimed_pools_ = false;
   Micros faded_ = 0;
 };
 
