@@ -1,5 +1,6 @@
 """Hosts join a cluster that has no catalog. Run as `joining_scenes.py SCENE`, as root."""
 
+import functools
 import json
 import os
 import ssl
@@ -100,7 +101,8 @@ def keys() -> None:
         estate.wait_for(f"{role}-2 has stopped", lambda: f"--new-key {role}-2" in log.read_text())
     estate.cluster.command("revoke", "reader")
     ask = f"ripplemap status --config {CLUSTER}/clients/reader/config.yaml 2>&1 || true"
-    estate.wait_for("a reader is refused", lambda: "reader is revoked" in estate.network.run("web", "sh", "-c", ask))
+    answer = functools.partial(estate.network.run, "web", "sh", "-c", ask)
+    estate.wait_for("a reader is refused", lambda: "reader is revoked" in answer())
     estate.wait_for("the others go on", lambda: estate.reporting() == 1)
 
 
@@ -109,9 +111,10 @@ def renewal() -> None:
     agent = estate.join("web", estate.token())
     estate.wait_for("it reports", lambda: estate.reporting() == 1)
     first = Path("/etc/netns/web/ripplemap/agent/certificate.pem")
-    end = ssl.cert_time_to_seconds(run("openssl", "x509", "-in", first, "-noout", "-enddate").strip().split("=")[1])
+    date = run("openssl", "x509", "-in", first, "-noout", "-enddate").strip().removeprefix("notAfter=")
+    end = ssl.cert_time_to_seconds(date) + 2
     # The command line renews its own as it is used.
-    estate.wait_for("every first certificate has expired", lambda: estate.reporting() and time.time() > end + 2)
+    estate.wait_for("every first certificate has expired", lambda: estate.reporting() and time.time() > end)
 
     for port in (7410, 7412, 7413, 7420, 7440, 7442, 7443):
         authority = CLUSTER / "authority" / ("ripplemap-etcd.pem" if port < 7420 else "ripplemap.pem")
