@@ -36,6 +36,10 @@ class ShardedMethod : public Method {
     }
   }
 
+  void TellMappers(const std::shared_ptr<const ripplemap::Catalog>& catalog) {
+    for (const Shard& shard : shards_) shard.mapper->SetCatalog(catalog);
+  }
+
   bool pulses() const override { return true; }
 
   void Analyze(ripplemap::HostSpan span) override {

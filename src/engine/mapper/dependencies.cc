@@ -22,7 +22,7 @@ constexpr Micros kLifeOfOldPlan = 3 * kSpanLength;
 constexpr size_t kWorkOfService = 3000;
 constexpr size_t kMostFollowedInRound = 256;
 // Saved tests keep their candidates until every host has told its calls again.
-constexpr Micros kTimeToTellCalls = 2 * kMinute;
+constexpr uint64_t kRoundsToTellCalls = 2 * kMinute / kSpanLength;
 
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
@@ -74,14 +74,13 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     services_.clear();
     claims_lack_tests_ = true;
   }
-  if (rounds_ == 0 && !services_.empty()) calls_known_at_ = sources.now + kTimeToTellCalls;
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
   const auto trusts = [&](ServiceId id, SpanId span) {
     return sources.identities.Trusts(id, SpanStart(span + 1)) && sources.catalog.WhyUnvouched(id).empty();
   };
   while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
     Bet(*std::move(span));
-  if (sources.now >= calls_known_at_ || sources.now < calls_known_at_ - kTimeToTellCalls) FollowCalls();
+  FollowCalls();
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
     ReviewTests(sources, records);
@@ -131,6 +130,7 @@ void Dependencies::FollowCalls() {
     if (next == services_.end()) next = services_.begin();
     auto& [id, service] = *next++;
     last_followed_ = id;
+    if (service.loaded && rounds_ < kRoundsToTellCalls) continue;
     if (std::exchange(service.calls_version, calls_.version()) != calls_.version())
       service.dependent.SetCandidates(calls_.Reach(id));
   }
@@ -212,6 +212,11 @@ void Dependencies::Store(pb::MapperState::Depends& state) const {
   state.set_last_span(spans_.last_taken());
   state.set_tests_opened(opened_);
   for (const auto& [key, claim] : claims_.all()) *state.add_claims() = claim;
+  for (const auto& [id, service] : services_) {
+    pb::MapperState::Depends::Tests& tests = *state.add_tests();
+    tests.set_service(id);
+    tests.set_saved(service.dependent.Save());
+  }
 }
 
 void Dependencies::StoreChanges(pb::MapperState::Depends& state) {
@@ -224,6 +229,11 @@ void Dependencies::Load(const pb::MapperState::Depends& state, uint32_t sharers)
   opened_ += (state.tests_opened() + sharers - 1) / sharers;
   for (const Claim& claim : state.claims()) {
     if (shard_.Has(FromOf(claim.key()))) claims_.Load(claim);
+  }
+  for (const pb::MapperState::Depends::Tests& tests : state.tests()) {
+    if (!shard_.Has(tests.service())) continue;
+    Service& service = ServiceAt(tests.service());
+    service.loaded = service.dependent.Load(tests.saved());
   }
   claims_lack_tests_ = true;
 }

@@ -52,6 +52,7 @@ class Dependencies {
   struct Service {
     Dependent dependent;
     std::optional<uint64_t> calls_version;  // that its candidates are from
+    bool loaded = false;
   };
 
   Service& ServiceAt(ServiceId id);
@@ -75,7 +76,6 @@ class Dependencies {
   absl::btree_set<ClaimKey> unsaved_;
   bool claims_lack_tests_ = false;
   ServiceId last_followed_ = kNoService;
-  Micros calls_known_at_ = 0;
   uint64_t rounds_ = 0;
   uint64_t next_review_ = 0;
 };
