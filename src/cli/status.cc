@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/question.h"
+#include "engine/catalog/budget_share.h"
 #include "questions/source/map_summary.h"
 
 namespace ripplemap {
@@ -70,6 +71,7 @@ report::Report Describe(const Status& status) {
   }
   report::Table budgets{"Smaller budgets", {"service", "budget"}};
   for (const auto& [service, ppm] : status.policy().budget_ppm()) {
+    if (ppm == kFullBudgetPpm) continue;
     budgets.rows.push_back({service, ppm == 0 ? "exempt" : fmt::format("{}%", ppm / kPpmPerPercent)});
   }
   std::ranges::sort(budgets.rows, {}, [](const auto& row) { return row.front().text; });
