@@ -1,6 +1,6 @@
 # A leaked certificate works until its authority is replaced
 
-State: open
+State: fixed
 
 **Found by** a reading of `docs/security.md` against the brief (a model).
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** A server checks only that the authority signed a certificate, and which role and name it has.
 
-**Fix.** None was tried: a list of revoked certificates, and a way to spread it, would be a new feature. Replacing the authority shuts the old certificate out, at the cost of a restart of every node.
+**Fix.** `ripplemap revoke`: see [keys that keep themselves](../keys-that-keep-themselves.md).
 
-**Test.** `KnownIssue.ACertificateThatWasReplacedIsRefused`.
+**Test.** `Rpc.ARevokedKeyIsRefusedOnItsOpenConnectionAndAfterRenewalButItsReplacementIsNot`, and the scene `keys` of `tests/stack/joining_scenes.py`.

@@ -63,7 +63,8 @@ class Estate:
         while not holds():
             if time.monotonic() - start > PATIENCE_S:
                 logs = run("tail", "-n", "5", *self.logs.iterdir())
-                raise AssertionError(f"{logs}\n{self.cluster.command('status')}\nnever: {what}")
+                said = "\n".join(self.cluster.command(question) for question in ("status", "coverage"))
+                raise AssertionError(f"{logs}\n{said}\nproved: {self.pairs('edges')}\nnever: {what}")
             time.sleep(0.5)
         print(f"{time.monotonic() - start:5.1f} s  {what}", flush=True)
 
@@ -152,13 +153,16 @@ def adoption() -> None:
     estate.wait_for("every call is on the map", lambda: calls <= estate.pairs("edges", "unexplained"), began)
     estate.wait_for("both earn a budget", lambda: cluster.agent_totals(["app", "data"])["requests"] > 3000)
     assert cluster.agent_totals(["app", "data"])["holds"] == 0 and not estate.pairs("edges")
+    cluster.command("budget", "orders", "full")
+    estate.wait_for("an operator's budget allows holds", lambda: cluster.agent_totals(["app"])["holds"] > 0)
+    assert cluster.agent_totals(["data"])["holds"] == 0
 
     Path("/run/cmdb.csv").write_text("Application;Server;Port;Team\r\nledger;DATA.example.com;5001;pay\r\n")
     Path("/run/rules.yaml").write_text("adopt: [{cmdb: cmdb.csv}, {host: '*', holds: allow}]")
     cluster.command("catalog", "apply", "/run/rules.yaml")
     proved = {"orders ledger", "orders cache"}
     estate.wait_for("calls are proved once a rule allows holds", lambda: proved <= estate.pairs("edges"))
-    assert estate.pairs("edges") <= proved | {"mailer cache"}
+    assert estate.pairs("edges") <= proved | calls
     labels = {service["name"]: service.get("labels") for service in estate.map()["catalog"]["services"]}
     assert labels["ledger"] == {"team": "pay"}, labels
 

@@ -154,6 +154,25 @@ TEST_F(ClusterFolder, AgentsAndClientsKeepTheClustersIdWhenItsAuthorityIsRenewed
   }
 }
 
+TEST_F(ClusterFolder, TurningJoiningOnKeepsEveryKeyAndGivesTheAuthorityOnlyToControllers) {
+  Write();
+  const fs::path key = folder_.path() / "nodes/controller-1/key.pem";
+  const std::string before = ReadFile(key);
+  EXPECT_FALSE(fs::exists(key.parent_path() / "authority.key"));
+  cluster_.set_joining(true);
+  Write();
+  EXPECT_EQ(ReadFile(key), before);
+  for (const char* kind : {"nodes", "agents", "clients"}) {
+    for (const auto& one : fs::directory_iterator(folder_.path() / kind))
+      EXPECT_EQ(fs::exists(one.path() / "authority.key"),
+                one.path().filename().native().starts_with("controller"))
+          << one;
+  }
+  DiscardKeys(folder_.path(), "controller-1");
+  Write();
+  EXPECT_NE(ReadFile(key), before);
+}
+
 TEST_F(ClusterFolder, RefusesToMoveANodeSilently) {
   Write();
   cluster_.mutable_nodes(0)->set_address("10.0.0.2");

@@ -78,6 +78,21 @@ void AddSourcesHosts(const pb::Catalog& saved, const pb::Catalog& present, pb::C
   catalog = NextVersion(saved, std::move(catalog));
 }
 
+// Otherwise a host that has joined again would have only its revoked key, and any token could take its name.
+void TakeLaterKeys(const pb::Catalog& saved, const pb::Catalog& present, pb::Catalog& catalog) {
+  absl::flat_hash_map<std::string, pb::Catalog::Host> joined;
+  for (const pb::Catalog::Host& host : present.hosts()) joined[host.name()] = host;
+  bool changed = false;
+  for (pb::Catalog::Host& host : *catalog.mutable_hosts()) {
+    const pb::Catalog::Host& other = joined[host.name()];
+    if (other.certified_us() <= host.certified_us()) continue;
+    host.set_key(other.key());
+    host.set_certified_us(other.certified_us());
+    changed = true;
+  }
+  if (changed) catalog = NextVersion(saved, std::move(catalog));
+}
+
 // Drops the entries that a new cluster only began with, where the saved ones differ. One that both have
 // changed stays, and is named.
 template <typename Entry>
@@ -121,6 +136,7 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
   JoinEntries(earlier.services(), later.services(), *joined.catalog.mutable_services(), joined);
   joined.catalog = MergeCatalog(saved, joined.catalog);
   AddSourcesHosts(saved, present, joined.catalog);
+  TakeLaterKeys(saved, present, joined.catalog);
   if (later.has_applied()) *joined.catalog.mutable_applied() = later.applied();
   if (present.recovered() > saved.recovered()) *joined.catalog.mutable_recovered() = present.recovered();
   return joined;

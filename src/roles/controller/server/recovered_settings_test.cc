@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "plumbing/pki/revocations.h"
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/settings.h"
@@ -39,6 +40,34 @@ TEST(RecoverSettings, AnExemptionOnOldDisksThatTheBackupHasRenamedPauses) {
   RecoverSettings({present}, archive, renamed, draft, reply);
   EXPECT_TRUE(draft.head.settings().settings().policy().paused());
   EXPECT_THAT(draft.head.settings().pause_reason(), testing::HasSubstr("s0"));
+}
+
+TEST(RecoverSettings, NoRevocationOfEitherClusterIsLostAndNorIsAHostsNewKey) {
+  const FakeMachines machines;
+  Archive archive(machines.members, nullptr);
+  const auto revoke = [](const std::string& name, Micros through, pb::StoredSettings& stored) {
+    *stored.add_revocations() = RevocationOf({{Role::kAgent, name}, through});
+  };
+  const pb::Catalog saved = MergeCatalog({}, First().catalog);
+  pb::Catalog rejoined = saved;
+  rejoined.mutable_hosts(0)->set_key("new");
+  rejoined.mutable_hosts(0)->set_certified_us(9);
+  Draft anew = DraftFounding(First());
+  pb::StoredSettings present = anew.head.settings();
+  archive.Write({SetCatalog(rejoined, present)});
+  revoke("a", 1, present);
+  revoke("b", 8, present);
+  Draft draft = DraftFounding(First());
+  revoke("a", 5, *draft.head.mutable_settings());
+
+  pb::RestoreReply reply;
+  RecoverSettings({present}, archive, saved, draft, reply);
+  archive.Write(draft.blobs);
+  Revocations restored;
+  restored.Add(draft.head.settings().revocations());
+  EXPECT_EQ(restored.Through("agent", "a"), 5);
+  EXPECT_EQ(restored.Through("agent", "b"), 8);
+  EXPECT_EQ(ReadCatalog(archive, draft.head.settings().catalog()).hosts(0).key(), "new");
 }
 
 TEST(RecoverSettings, ANewClusterKeepsOnlyWhatItHasChangedSinceItsFounding) {
