@@ -16,6 +16,7 @@ from collections.abc import Callable
 
 from estate import truth
 from exempt import ExemptPods
+from policy_check import policy_faults
 from trial import CHART, HERE, NODES, Trial, new_trial
 
 SHOP = (
@@ -115,6 +116,13 @@ class Judge:
         for record in self.exempt.among(records):
             self.note(f"the exempt workload was held: {record}")
 
+    def read_policies(self) -> None:
+        try:
+            for fault in policy_faults(self.trial):
+                self.note(fault)
+        except ChildProcessError as refusal:
+            self.note(str(refusal))
+
     def watch(self, stop: threading.Event) -> None:
         while not stop.wait(5):
             with contextlib.suppress(ChildProcessError):  # kubectl needs the API server
@@ -163,6 +171,7 @@ def main() -> int:
         stop.set()
         reader.join()
         print(trial.ripplemap("status"), trial.ripplemap("coverage"), dict(judge.counts), flush=True)
+        judge.read_policies()
         upgrade_and_reinstall(trial, judge)
     print(
         json.dumps({**judge.counts, "worst_rate_error": round(judge.worst_rate, 3), "faults": judge.faults})

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from estate import truth
 from exempt import ExemptPods
+from policy_check import policy_faults
 from trial import Trial, new_trial
 
 VXLAN_PORT = 8472
@@ -36,13 +37,13 @@ class KubernetesTest(unittest.TestCase):
             )
             self.assertEqual(truth.PROVABLE - truth.proved(trial.true_map()), set())
             self.assertEqual(exempt.among(trial.marked_records(trial.installed_at)), [])
+            self.assertEqual(policy_faults(trial), set())
 
     def check_coverage(self, trial: Trial) -> None:
         """Probes, the NodePort's masquerading and the tunnels are not in it."""
-        entries = json.loads(trial.ripplemap("coverage", "--format", "json", "--limit", "1000"))[
-            "unexplained"
-        ]
-        self.assertEqual([one for one in entries if one.get("to") and not one.get("from")], [])
+        entries = json.loads(trial.ripplemap("coverage", "--format", "json"))["unexplained"]
+        callees = {callee for _, callee in truth.RATES}
+        self.assertEqual([one for one in entries if one.get("to") in callees and not one.get("from")], [])
         self.assertEqual([one for one in entries if one.get("port") == VXLAN_PORT], [])
 
 

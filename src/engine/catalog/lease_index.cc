@@ -203,7 +203,15 @@ HostId LeaseIndex::FindHost(const Address& address, HostId seen_on, const LeaseT
     const auto own = std::ranges::find(*list, SourceOf(seen_on), [&](HostId host) { return SourceOf(host); });
     return own != list->end() ? *own : list->size() == 1 ? list->front() : kNoHost;
   }
-  return kNoHost;
+  // Not every node tells its range. An address that is changing hands there, or has just been left, is still
+  // its.
+  const Leases* leases = by_address.Find(address);
+  if (leases == nullptr || time.open()) return kNoHost;
+  std::set<HostId> near;
+  for (const auto& lease : *leases) {
+    if (lease->term.Overlaps({time.start - kMinute, time.end})) near.insert(lease->host);
+  }
+  return near.size() == 1 ? *near.begin() : kNoHost;
 }
 
 ServiceId LeaseIndex::FindAtHostPort(HostId host, const Destination& to, const LeaseTerm& time) const {

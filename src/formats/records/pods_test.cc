@@ -65,6 +65,12 @@ TEST(Pods, AConnectionThatHasSentNothingIsNamedByItsAddress) {
   EXPECT_THAT(callers("10.244.1.1", 0), IsEmpty()) << "the end of a probe";
 }
 
+TEST(Pods, AnAddressThatChangesHandsIsNoOutsiderOnANodeWithNoRange) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->mutable_hosts(kN2)->clear_pod_ranges();
+  EXPECT_EQ(Catalog(data).During(1000 * kSecond, 1005 * kSecond).FindHost(kReused, kN1), kN2);
+}
+
 TEST(Pods, OneThatEndedBeforeItShowedAnAddressIsNamed) {
   const HostSpan span = Resolved(kN1, 500, {{.command = "wget", .pod = "j"}});
   EXPECT_THAT(span.owners[span.channels.at(0).owner].services, ElementsAre(kJob));
