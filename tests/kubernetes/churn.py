@@ -16,7 +16,7 @@ from collections.abc import Callable
 
 from estate import truth
 from exempt import ExemptPods
-from policy_check import policy_faults
+from policy_check import misjudged_pairs
 from trial import CHART, HERE, NODES, Trial, new_trial
 
 SHOP = (
@@ -118,8 +118,8 @@ class Judge:
 
     def read_policies(self) -> None:
         try:
-            for fault in policy_faults(self.trial):
-                self.note(fault)
+            for pair in misjudged_pairs(self.trial):
+                self.note(f"the policies misjudge {pair}")
         except ChildProcessError as refusal:
             self.note(str(refusal))
 

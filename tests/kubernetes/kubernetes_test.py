@@ -7,7 +7,7 @@ from pathlib import Path
 
 from estate import truth
 from exempt import ExemptPods
-from policy_check import policy_faults
+from policy_check import misjudged_pairs
 from trial import Trial, new_trial
 
 VXLAN_PORT = 8472
@@ -37,7 +37,8 @@ class KubernetesTest(unittest.TestCase):
             )
             self.assertEqual(truth.PROVABLE - truth.proved(trial.true_map()), set())
             self.assertEqual(exempt.among(trial.marked_records(trial.installed_at)), [])
-            self.assertEqual(policy_faults(trial), set())
+            self.assertEqual(misjudged_pairs(trial), set())
+            self.assertEqual(misjudged_pairs(trial, "--egress"), set())
 
     def check_coverage(self, trial: Trial) -> None:
         """Probes, the NodePort's masquerading and the tunnels are not in it."""

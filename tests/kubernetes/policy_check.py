@@ -1,4 +1,4 @@
-"""Applies Ripplemap's default policies to the estate, and compares what they admit with its true calls."""
+"""Applies the default policies for the whole estate, and judges every pair of its pods."""
 
 import json
 from itertools import permutations
@@ -7,30 +7,33 @@ from estate import truth
 from policies import Object, Policies
 from trial import Trial
 
-PORTS = {"shop/orders": (15006, "TCP"), "shop/stock": (7000, "TCP"), truth.DNS: (53, "UDP")}
+WORKLOADS = sorted({name for pair in truth.CALLS for name in pair} - {truth.DNS})
+SOCKETS = {truth.DNS: (53, "UDP"), "shop/stock": (7000, "TCP"), "shop/orders": (15006, "TCP")}
 
 
 def workload_of(pod: Object) -> str:
-    return f"{pod['metadata']['namespace']}/{pod['metadata']['labels'].get('app', 'coredns')}"
+    labels = pod["metadata"].get("labels", {})
+    name = labels.get("app", pod["metadata"]["name"].partition("-")[0])
+    return f"{pod['metadata']['namespace']}/{name}"
 
 
-def policy_faults(trial: Trial) -> set[str]:
-    for team in ("shop", "pay"):
-        text = trial.ripplemap(
-            "perimeter", "--label", f"team={team}", "--name", team, "--format", "kubernetes"
-        )
-        trial.kubectl("apply", "-f", "-", text=text)
-    kinds = ("networkpolicies", "namespaces")
-    policies = Policies(
-        *(json.loads(trial.kubectl("get", kind, "-A", "-o", "json"))["items"] for kind in kinds)
-    )
-    pods = [pod for pod in trial.pods("-l", "!app.kubernetes.io/name") if "podIP" in pod["status"]]
-    faults = set()
+def misjudged_pairs(trial: Trial, *options: str) -> set[truth.Pair]:
+    """True calls that are cut, and other pairs that are admitted. A dry run that cuts a record raises."""
+
+    def items(kind: str) -> list[Object]:
+        return list(json.loads(trial.kubectl("get", kind, "-A", "-o", "json"))["items"])
+
+    perimeter = ["perimeter", *WORKLOADS, *options]
+    trial.ripplemap(*perimeter, "--dry-run")
+    trial.kubectl("apply", "-f", "-", text=trial.ripplemap(*perimeter, "--format=kubernetes"))
+    policies = Policies(items("networkpolicies"), items("namespaces"))
+    pods = [pod for pod in items("pods") if pod["status"].get("podIP") and not pod["spec"].get("hostNetwork")]
+    assert set(map(workload_of, pods)) >= {*WORKLOADS, truth.DNS}
+    wrong = set()
     for client, server in permutations(pods, 2):
-        pair = (workload_of(client), workload_of(server))
-        allowed = policies.allow(client, server, *PORTS.get(pair[1], (8080, "TCP")))
-        if pair in truth.CALLS and not allowed:
-            faults.add(f"a policy cuts {pair}")
-        if pair not in truth.CALLS and allowed and pair[1] != truth.DNS:
-            faults.add(f"a policy admits {pair}")
-    return faults
+        pair = workload_of(client), workload_of(server)
+        guarded = pair[1] in WORKLOADS or ("--egress" in options and pair[0] in WORKLOADS)
+        wanted = not guarded or pair in truth.CALLS or pair[1] == truth.DNS
+        if policies.allow(client, server, *SOCKETS.get(pair[1], (8080, "TCP"))) != wanted:
+            wrong.add(pair)
+    return wrong

@@ -10,6 +10,7 @@
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
 #include "engine/mapper/rounding.h"
+#include "engine/mapper/service_rate.h"
 #include "engine/mapper/unexplained.h"
 
 namespace ripplemap {
@@ -122,12 +123,12 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
 
 // 0 if it is unknown.
 double RequestsPerSecond(const MapSources& sources, ServiceId service) {
-  RateSum sum;
+  ServiceRate sum(sources.now);
   for (const HostId id : HostsLately(sources.catalog, service)) {
     const HostTraffic& host = sources.inventory.host(id);
-    host.ForEachFlow(Side::kRequests, service, [&](const FlowKey&, const HostTraffic::Flow& flow) {
-      sum.Add(flow.requests, host.IsCurrent(sources.now));
-    });
+    sum.AddHost(host);
+    host.ForEachFlow(Side::kRequests, service,
+                     [&](const FlowKey&, const HostTraffic::Flow& flow) { sum.Add(flow); });
   }
   return sum.per_s();
 }
@@ -165,14 +166,15 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
 
 // Calls are counted where their owner is the caller alone. Many that may be another's leave the rate unknown.
 void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb::Edge& edge) {
-  RateSum calls;
+  ServiceRate calls(sources.now);
   for (const HostId id : HostsLately(sources.catalog, FromOf(key))) {
     const HostTraffic& host = sources.inventory.host(id);
+    calls.AddHost(host);
     host.ForEachFlow(Side::kCalls, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
       if (flow_key.caller() == FromOf(key)) {
-        calls.Add(flow.requests, host.IsCurrent(sources.now));
+        calls.Add(flow);
       } else if (flow_key.CouldBeFrom(FromOf(key))) {
-        calls.AddPossible(flow.requests);
+        calls.AddPossible(flow);
       }
     });
   }

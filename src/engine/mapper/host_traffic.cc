@@ -8,6 +8,7 @@
 namespace ripplemap {
 namespace {
 
+constexpr Micros kCountsKept = 4 * kMinute;  // ServiceRate's window ends at the slowest host's last summary
 constexpr uint64_t kTicksKept = kSilenceToRemove / kSpanLength;
 // Two summaries.
 constexpr Micros kLongestUncounted = 90 * kSecond;
@@ -127,6 +128,21 @@ HostTraffic::Row& HostTraffic::Add(FlowKey key, const Sighting& sighting, Listen
   flow.unlisted |= sighting.unlisted;
   if (added || before != std::pair(flow.doubt, flow.unlisted)) changed(row.first);
   return row;
+}
+
+void HostTraffic::KeepCounts(uint32_t summary_spans, Micros before, Listener unsettled) {
+  const Micros at = summarized;
+  if (at - before > (summary_spans + 2) * kSpanLength) counted_since = 0;  // too much was missed to guess at
+  const Micros from = counted_since == 0 ? at - summary_spans * kSpanLength : before;
+  if (counted_since == 0) counted_since = from;
+  const auto seconds = static_cast<float>(summary_spans * kSpanSeconds);
+  for (auto& [key, flow] : flows_) {
+    if (key.side == Side::kClient) break;
+    std::erase_if(flow.recent, [&](const Stretch& one) { return one.until < at - kCountsKept; });
+    if (key.service != kNoService && flow.new_requests > 0 && seconds > 0)
+      flow.recent.push_back({from, at, static_cast<float>(flow.new_requests) / seconds});
+    if (!flow.recent.empty() && !flow.requests.settled()) unsettled(key);
+  }
 }
 
 void HostTraffic::EndSummary(uint32_t summary_spans, Listener changed, RateListener moved) {

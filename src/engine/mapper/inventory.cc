@@ -145,7 +145,7 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
 
 void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
   HostTraffic& host = hosts_[id];
-  host.summarized = at;
+  const Micros before = std::exchange(host.summarized, at);
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
   if (std::exchange(host.sees_unix, summary.sees_unix()) != summary.sees_unix()) Note(SectionOfHost(id));
@@ -155,6 +155,10 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
   }
   host.spans += summary.spans();
   AddTraffic(catalog, id, summary, {.at = at, .arrived = at}, /*counted=*/true);
+  if (const pb::SourceHost* node = catalog.NodeOf(id); node != nullptr && node->kubernetes()) {
+    host.KeepCounts(summary.spans(), before,
+                    [&](const FlowKey& key) { NoteMove(key.SectionOn(id), Rate::Change::kMoved); });
+  }
   host.EndSummary(
       summary.spans(), [&](const FlowKey& key) { Note(key.SectionOn(id)); },
       [&](const FlowKey& key, Rate::Change change) { NoteMove(key.SectionOn(id), change); });

@@ -103,8 +103,10 @@ void RateSum::Add(const Rate& rate, bool current) {
   }
 }
 
-double RateSum::per_s() const {
-  return !begun_ && count_ >= kLeastCount && unsure_per_s_ <= kMostUnsure * per_s_ ? per_s_ : 0;
+double RateSum::per_s() const { return begun_ ? 0 : IfSure(count_, per_s_); }
+
+double RateSum::IfSure(double count, double per_s) const {
+  return count >= kLeastCount && unsure_per_s_ <= kMostUnsure * per_s ? per_s : 0;
 }
 
 }  // namespace ripplemap

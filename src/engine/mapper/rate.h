@@ -26,11 +26,15 @@ class Rate {
   double quiet_s() const { return quiet_s_; }
   // False until it has a count from after the traffic began.
   bool measured() const { return stage_ >= kChanged; }
+  // Whether it rests on more than one count since its last change.
+  bool settled() const { return stage_ == kSteady && seconds_ > kLongestCountSeconds; }
 
   void Store(pb::MapperState::Average& stored) const;
   static Rate In(const pb::MapperState::Average& stored);
 
  private:
+  static constexpr float kLongestCountSeconds = 45;
+
   // A count in which the traffic began or changed mixes two rates, so the next one replaces it.
   enum Stage : uint8_t { kUncounted, kBegun, kChanged, kSteady };
 
@@ -56,6 +60,8 @@ class RateSum {
   void AddPossible(const Rate& rate) { Add(rate, /*current=*/false); }
   // 0 if it is unknown: too little was counted, or too much of it is not measured as of now.
   double per_s() const;
+  // Another estimate of what was added, from `count` events, or 0 for the same reasons.
+  double IfSure(double count, double per_s) const;
 
  private:
   double count_ = 0;
