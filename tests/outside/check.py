@@ -11,6 +11,7 @@ import time
 import traceback
 
 import judge
+import upgrade
 from cluster import SITES, sh
 from faults import FAULTS
 from lab import Lab
@@ -34,6 +35,7 @@ parser.add_argument(
     default=0,
     help="milliseconds between the sites' nodes; the faults x_slow_* need it",
 )
+parser.add_argument("--upgrade-from", help="the folder of an older release, which is upgraded before the faults")
 options = parser.parse_args()
 if os.getpid() != 1:  # as process 1 of its own namespaces, it leaves nothing behind however it ends
     os.execvp(
@@ -42,6 +44,7 @@ if os.getpid() != 1:  # as process 1 of its own namespaces, it leaves nothing be
 
 
 source, binary = os.path.dirname(os.path.abspath(__file__)), os.path.abspath(options.binaries + "/ripplemap")
+first = os.path.abspath(options.upgrade_from + "/ripplemap") if options.upgrade_from else binary
 out = options.out or tempfile.mkdtemp(prefix="promises-")
 os.makedirs(out, exist_ok=True)
 os.chdir(out)
@@ -54,13 +57,17 @@ names = [n for n in FAULTS if re.search(options.only, n)] * options.rounds
 if not options.in_order:
     random.shuffle(names)
 
-lab = Lab(binary, options.collectors.split(","), options.round_trip)
+lab = Lab(first, options.collectors.split(","), options.round_trip)
 if problems := lab.settle()[1]:
     sys.exit(f"the cluster did not start: {problems}")
 lab.start_traffic(options.scale, options.turns)
 lab.start_clients(options.scale)
 time.sleep(25)
+if options.upgrade_from:
+    time.sleep(35)
+    older = upgrade.upgrade(lab, binary)
 lab.insist("backup", "backup")
+lab.await_depends(240)  # so that the faults meet some
 for name in names:
     if time.time() > lab.epoch + options.seconds:
         break
@@ -114,6 +121,11 @@ for controller in lab.role("controller"):
         else:
             lab.log("lacks", node=controller, version=version)
 lab.kill(*list(lab.procs))
+if options.upgrade_from:
+    try:
+        upgrade.restore(lab, *older)
+    except Exception:
+        lab.log("abandoned", name="restore", why=traceback.format_exc())
 verdict = judge.main()
 sys.stdout.flush()
 os._exit(verdict)

@@ -24,6 +24,7 @@ HOW = {
     "north": "ppupp",
 }  # to front, mid, sink, db and cache: new, pooled or UDP
 STALLED = re.compile("timers run too late|resting, since a stall")  # the machine's doing, and no fault's
+BUDGETS = {"spared": 0, "frugal": 0.005}  # the shares that these keep to for the whole run
 SINKS = 45  # each front calls a new sink every 20 s, so that experiments never run out
 
 
@@ -41,7 +42,7 @@ def family(pid: int) -> list[int]:
 
 class Cluster:
     def __init__(self, binary: str, collectors: list[str], round_trip: float) -> None:
-        self.round_trip = round_trip
+        self.round_trip, self.command_line = round_trip, binary
         self.binary, self.history, self.lock = (
             binary,
             open("history.jsonl", "w", buffering=1),
@@ -67,6 +68,8 @@ class Cluster:
             "idle": ("north0", 8009, []),
             "talk": ("north2", 8010, [("sink-north-0", 1, "p", 1)]),
             "quiet": ("west0", 8006, [("db", 1, "n", 1), ("cache-north", 1, "p", 1)]),
+            "spared": ("west3", 8011, [("db", 1, "n", 1)]),
+            "frugal": ("north2", 8012, [("db", 1, "n", 1)]),
         }
         for s, (_, to_mid, to_sink, to_db, to_cache) in HOW.items():
             self.services |= {
@@ -267,7 +270,7 @@ class Cluster:
     ) -> subprocess.CompletedProcess:
         try:
             return subprocess.run(
-                [self.binary, *arguments, "--config", f"cl/clients/operator/{view}.yaml"],
+                [self.command_line, *arguments, "--config", f"cl/clients/operator/{view}.yaml"],
                 capture_output=True,
                 text=True,
                 timeout=200,

@@ -51,12 +51,24 @@ def report_recovery(holds: Holds) -> None:
         breach("no node crashes", c["t"], f'{c["node"]} ended with {c["code"]}')
 
 
+def judge_upgrade(rows: np.ndarray) -> None:
+    for e in events["kept"]:
+        figures["compared_across_releases"] += 1
+        if not e["same"]:
+            breach("O an upgrade keeps everything", e["t"], f'{e["what"]}: {e["before"]} became {e["after"]}')
+    for e in events["upgraded"]:
+        figures["upgraded_records"] = e["records"]
+        for delay in ("syn", "request", "reply", "below"):  # the older release held by other rules
+            rows[delay][rows["start"] < e["paused"] * 1e6 + 2e6] = 0
+
+
 def main() -> int:
     for text in open("history.jsonl"):
         events[(event := json.loads(text))["kind"]].append(event)
     mesh, rows = events["mesh"][0], np.fromfile("rows", ROW)
     hosts = {int.from_bytes(socket.inet_aton(a), "big"): h for h, a in mesh["hosts"].items()}
     figures["faults"] = len(events["fault"])
+    judge_upgrade(rows)
     holds = judge_delays(rows, hosts)
     complete = judge_records(rows, hosts)
     judge_seen_calls(mesh, rows, hosts, complete)
@@ -66,12 +78,15 @@ def main() -> int:
     for name in (
         "holds",
         "holds_on_long_requests",
+        "pulses_of_five_or_more",
+        "holds_on_lowered_budgets",
         "acked_records",
         "queries",
         "connections_compared",
         "channel_spans_compared",
         "claims",
         "waits",
+        "depends",
         "reads",
         "confirmed_changes",
     ):

@@ -14,7 +14,14 @@ MINUTE = 60_000_000
 
 LIMIT_US = 5000
 HELD_US = 900  # the shortest hold is 1 ms, and a packet that isn't held takes tens of microseconds
+SLOT_US = 20_080  # a pulse holds all of an instance's requests for this long
 REST = 30  # seconds without holds after one over the limit
+
+
+def burst_sizes(times: list[int]) -> list[int]:
+    """Splits an instance's holds wherever a slot's time passed without one."""
+    gaps = np.flatnonzero(np.diff(np.sort(times)) > SLOT_US) + 1
+    return np.diff([0, *gaps, len(times)]).tolist()
 
 
 def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
@@ -43,6 +50,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
     # Each hold is charged to the instance whose agent made it, and to the request that it delayed.
     holds, suspects, either, by_request, by_client = (collections.defaultdict(list) for _ in range(5))
     overruns = collections.defaultdict(list)
+    shares = collections.defaultdict(lambda: 0.02, {tuple(e["place"]): e["share"] for e in events["lowered"]})
     slow = rows[np.maximum(np.maximum(rows["syn"], rows["request"]), rows["reply"]) > HELD_US]
     for r in (dict(zip(ROW.names, row)) for row in slow.tolist()):
         callee, caller = (hosts[r["dst"]], r["port"]), (hosts.get(r["src"]), r["caller"])
@@ -78,6 +86,8 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
             figures["holds_over_5ms"] += us > LIMIT_US
             if us > LIMIT_US:
                 overruns[callee[0]].append((t + us) / 1e6)
+            if not shares[caller]:
+                breach("A17 an exempt service's calls are spared", t / 1e6, f"{callee} held {caller} {us} us")
             if place == caller:
                 breach(
                     "A6 only the server holds", t / 1e6, f"a reply from {callee} was held {us} us at {place}"
@@ -120,8 +130,13 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 worst[window] = max(
                     worst[window], (n / of, n, of, str(place), time.strftime("%T", time.gmtime(a / 1e6)))
                 )
-                if n > 0.02 * of and window != "60 s from a hold":
+                if n > shares[place] * of and window != "60 s from a hold":
                     breach("B2 2%", t / 1e6, f"{place}: {n} of {of} in the {window}")
+    bursts = {place: burst_sizes(held) for place, held in holds.items()}
+    # Single trials hold at most four of a client's requests in a row.
+    figures["pulses_of_five_or_more"] = sum(size >= 5 for sizes in bursts.values() for size in sizes)
+    figures["largest_pulse"] = max((size for sizes in bursts.values() for size in sizes), default=0)
+    figures["holds_on_lowered_budgets"] = sum(len(holds[tuple(e["place"])]) for e in events["lowered"])
     for (place, src), held in by_client.items():
         if not held:
             continue
@@ -132,12 +147,13 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 & (rows["turn"] == 0)
             ]
         )
-        # Holds, less a fiftieth of the requests, may rise by the four that can be saved, and one on credit.
+        # Holds, less a fiftieth of the requests, may run ahead by seven pulses, and one hold on credit.
+        advance = 7 * max(bursts[place]) + 1.5
         debt = lowest = 0
         for n, t in enumerate(sorted(held)):
             lowest = min(lowest, debt := n - count(seen, 0, t + 5000) / 50)
             figures["most_saved_holds"] = max(figures["most_saved_holds"], round(debt + 1 - lowest, 1))
-            if debt + 1 - lowest > 5.5:
+            if debt + 1 - lowest > advance:
                 breach(
                     "A4 each client",
                     t / 1e6,

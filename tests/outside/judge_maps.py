@@ -11,6 +11,12 @@ import numpy as np
 from history import Json, breach, events, figures
 
 
+def standard_errors(sums: Json, margin: float, bet: str) -> float:
+    """By how much the effect exceeds `margin` times the exposure. A run is too short for a bet on less."""
+    squares = sums["effect_squares"] - 2 * margin * sums["products"] + margin**2 * sums["exposure_squares"]
+    return (sums["effect"] - margin * sums["exposure"]) / math.sqrt(squares) if bet == "EXCEEDS" else math.nan
+
+
 def statistic(part: Json) -> float:
     """The formulas of docs/method.md and proto/evidence.proto."""
     cells = [
@@ -18,6 +24,8 @@ def statistic(part: Json) -> float:
         for c, n in zip(*(part.get("tally", {}).get(f, []) for f in ("cells", "counts")))
     ]
     bet, margin = part.get("bet", "RIPPLE"), part.get("margin", 0)
+    if bet in ("EXCEEDS", "BELOW"):
+        return standard_errors(collections.defaultdict(float, part["effect"]), margin, bet)
     moved = (0.15, 0.4, 0.8, 1), lambda k, p, s, marked: marked * math.log1p(k * math.tanh(s / 2))
     stakes, factor = {
         "RIPPLE": (
@@ -46,7 +54,7 @@ def combined(test: Json) -> float:
     for p in test["parts"]:
         if p.get("weight"):
             inputs[p.get("input", 0)].append((p["weight"], statistic(p)))
-        elif statistic(p) < p.get("threshold", 0) - 1e-6:
+        elif not statistic(p) >= p.get("threshold", 0) - 1e-6:
             return math.nan
 
     def mean(parts: list[tuple[float, float]]) -> float:
@@ -61,7 +69,7 @@ def combined(test: Json) -> float:
 
 
 def truths(mesh: Json) -> dict[str, set[tuple[str, str]]]:
-    """The claims that a real cluster may publish. Services that share a process get none."""
+    """The claims that a real cluster may publish. Services that share a process get only `depends`."""
     made = [
         (a, re.sub(r"-0$", f"-{k}", b), wait)
         for a, (_, _, calls) in mesh["services"].items()
@@ -70,8 +78,9 @@ def truths(mesh: Json) -> dict[str, set[tuple[str, str]]]:
     ]
     named = [(a, b, wait) for a, b, wait in made if mesh["services"][a][0] != mesh["shared"]]
     calls = {(a, b) for a, b, _ in named}
-    waits = depends = {(a, b) for a, b, wait in named if wait}
-    while longer := {(a, d) for a, b in depends for c, d in waits if b == c} - depends:
+    waits = {(a, b) for a, b, wait in named if wait}
+    depends = {(a, b) for a, b, wait in made if wait}
+    while longer := {(a, d) for a, b in depends for c, d in depends if b == c} - depends:
         depends = depends | longer
     return {"calls": calls, "reaches": calls, "waits": waits, "depends": depends}
 
@@ -139,6 +148,8 @@ def judge_maps(mesh: Json) -> None:
             if (identity := (key(claim), claim["experiment"], claim["statistic"])) in judged:
                 continue
             judged.add(identity)
+            if any(r["t"] < e["t"] for e in events["upgraded"]):  # the older release claimed by other rules
+                continue
             figures["claims"] += 1
             figures[claim["kind"]] += 1
             if outcome == "confirmed" and tuple(

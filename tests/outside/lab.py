@@ -13,7 +13,7 @@ from typing import Any
 import grpc
 
 from batch import make_batch, varint
-from cluster import HOW, SINKS, SITES, Cluster
+from cluster import BUDGETS, HOW, SINKS, SITES, Cluster
 from history import Json
 
 LOAD = {"east": (1100, 1100, 1), "west": (700, 20, 25), "north": (120, 120, 1)}  # high rate, low rate, period
@@ -21,6 +21,9 @@ LOAD = {"east": (1100, 1100, 1), "west": (700, 20, 25), "north": (120, 120, 1)} 
 
 class Lab(Cluster):
     def start_traffic(self, scale: float, turns: int) -> None:
+        for name, share in BUDGETS.items():
+            self.insist("budget", name, f"{share:.1%}" if share else "exempt")
+            self.log("lowered", place=self.services[name][:2], share=share)
         self.epoch = time.time()
         self.log(
             "mesh", epoch=self.epoch, hosts=self.hosts, services=self.services, sinks=SINKS, shared="north1"
@@ -56,6 +59,8 @@ class Lab(Cluster):
         time.sleep(1)
         run("north0", "load", "calls/rows", self.hosts["west0"], 8006, 5, 5, 1, "n", 1)
         run("north0", "load", "calls/rows", self.hosts["north2"], 8010, 40, 40, 1, "p", turns)
+        run("west0", "load", "calls/rows", self.hosts["west3"], 8011, 60, 60, 1, "n", 1)
+        run("north0", "load", "calls/rows", self.hosts["north2"], 8012, 150, 150, 1, "n", 1)
         for s in SITES:
             run(
                 f"{s}0",
@@ -93,6 +98,13 @@ class Lab(Cluster):
         self.threads = [threading.Thread(target=repeat, args=job, daemon=True) for job in jobs]
         for thread in self.threads:
             thread.start()
+
+    def await_depends(self, seconds: float) -> None:
+        deadline = time.time() + seconds
+        while time.time() < deadline:
+            if any(e["kind"] == "depends" for e in (self.https(self.leader, "map") or {}).get("edges", [])):
+                return print(f"a depends edge after {time.time() - self.epoch:.0f} s", flush=True)
+            time.sleep(2)
 
     def saw_map(self, via: str, controller: str, began: float, found: Json | None) -> None:
         ended = time.time()

@@ -1,0 +1,100 @@
+"""Upgrades a running cluster by the changelog's steps, and later restores the older release's backup."""
+import json
+import time
+from signal import SIGTERM
+
+from cluster import SITES
+from faults import stands, wipe
+from history import Json
+from lab import Lab
+
+
+def same(lab: Lab, what: str, before: object, after: object) -> None:
+    lab.log("kept", what=what, same=before == after, before=str(before)[:300], after=str(after)[:300])
+
+
+def settings(lab: Lab) -> Json:
+    policy = json.loads(lab.cli("status", "--format", "json").stdout)["policy"]
+    del policy["budget_ppm"]["idle"]  # which a client keeps changing
+    return policy
+
+
+def records(lab: Lab, last_span: int) -> list[Json]:
+    answers = [lab.cli("flows", "query", "--all", "--from", "2h", view=site) for site in SITES]
+    return [r for a in answers for r in map(json.loads, a.stdout.splitlines()) if r["span"] <= last_span]
+
+
+def filled(fields: Json) -> Json:
+    """A later release prints the fields that it adds, though they are empty."""
+    return {name: value for name, value in fields.items() if value and value != "0"}
+
+
+def contents(lab: Lab, version: int) -> Json:
+    """All of a version but the words and doubts of its seen calls, which a release may restate."""
+    found = json.loads(lab.cli("map", "--at", str(version), state=None).stdout or "{}", object_hook=filled)
+    fields = "host", "from", "client_address", "to", "server_address", "port"
+    seen = sorted(str([u.get(f) for f in fields]) for u in found.get("unexplained", []))
+    return {f: found.get(f) for f in ("edges", "removed", "published", "catalog")} | {"seen": seen}
+
+
+def same_versions(lab: Lab, when: str, versions: dict[int, Json]) -> None:
+    for version, before in versions.items():
+        for field, after in contents(lab, version).items():
+            same(lab, f"{field} of version {version} after the {when}", before[field], after)
+
+
+def restart(lab: Lab, *names: str) -> None:
+    lab.kill(*names, how=SIGTERM)
+    lab.start(*names)
+    deadline = time.time() + 15
+    while any(map(lab.sick, names)) and time.time() < deadline:
+        time.sleep(0.1)
+
+
+def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
+    """Returns the settings and some of the versions that the older release's backup has."""
+    lab.insist("false-rate", "5e-5")
+    paused = lab.insist("pause")
+    newest, last_span = max(lab.versions), int(time.time() // 5) - 2
+    versions = {v: contents(lab, v) for v in range(newest, 0, -5)}
+    old_settings, old_records = settings(lab), records(lab, last_span)
+    lab.insist("backup", "older-backup")
+    lab.binary = binary
+    for name in lab.role("etcd") + lab.role("collector"):
+        restart(lab, name)
+    restart(lab, *lab.role("controller"), *lab.role("detector"))
+    for host in lab.hosts:
+        began = time.time()
+        restart(lab, host)
+        lab.log("quiet", hosts=[host], began=began, grace=0, port=None)
+    lab.command_line = binary
+    if problems := lab.settle()[1]:
+        lab.log("unwell", problems=problems)
+    same(lab, "the settings after the upgrade", old_settings, settings(lab))
+    same_versions(lab, "upgrade", versions)
+    fields = sorted({f for r in old_records for f in r})
+    before, after = (
+        sorted(str([r.get(f) for f in fields]) for r in rs) for rs in (old_records, records(lab, last_span))
+    )
+    same(lab, f"{len(before)} records after the upgrade", before, after)
+    stands(lab, paused, paused=True)
+    lab.log("upgraded", paused=paused, records=len(before))
+    lab.insist("resume")
+    return old_settings, versions
+
+
+def restore(lab: Lab, old_settings: Json, versions: dict[int, Json]) -> None:
+    """Starts the stopped servers on empty disks, and gives them the older release's backup."""
+    servers = [n for n in lab.nodes if n not in lab.hosts]
+    wipe(lab, *servers)
+    lab.start(*servers)
+    lab.insist("restore", "older-backup")
+    lab.insist("verify")
+    same(lab, "the settings after the restore", old_settings, settings(lab))
+    same_versions(lab, "restore", versions)
+    old, new = (
+        {(e["from"], e["to"], e["kind"]) for e in found["edges"]}
+        for found in (versions[max(versions)], json.loads(lab.cli("map").stdout))
+    )
+    same(lab, "the edges after the restore", old, old & new)
+    lab.kill(*servers)
