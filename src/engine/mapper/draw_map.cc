@@ -10,7 +10,6 @@
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
 #include "engine/mapper/rounding.h"
-#include "engine/mapper/settling.h"
 #include "engine/mapper/unexplained.h"
 
 namespace ripplemap {
@@ -123,7 +122,6 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
 
 // 0 if it is unknown.
 double RequestsPerSecond(const MapSources& sources, ServiceId service) {
-  if (!HasSettledRates(sources.catalog, service, sources.now)) return 0;
   RateSum sum;
   for (const HostId id : HostsLately(sources.catalog, service)) {
     const HostTraffic& host = sources.inventory.host(id);
@@ -178,7 +176,6 @@ void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb
       }
     });
   }
-  if (!HasSettledRates(sources.catalog, FromOf(key), sources.now)) calls = {};
   edge.set_calls_per_s(Rounded(calls.per_s()));
   edge.set_calls_per_request(requests_per_s > 0 ? Rounded(calls.per_s() / requests_per_s) : 0);
 }

@@ -60,16 +60,6 @@ TEST_F(Moving, AnEdgeStaysFreshAndExplainsTheCallsFromItsOldHost) {
   EXPECT_THAT(map_.unexplained(), IsEmpty());
 }
 
-TEST_F(Moving, ItsRatesAreUnknownUntilEveryHostHasCountedSinceAMove) {
-  Prove();
-  Tell(fmt::format(R"(instances {{ id: "q" source: "k" workload: "front" host: "{}" start_us: {} }})",
-                   catalog_->host(kData).name(), SpanStart(span_)));
-  Pass(kMinute);
-  EXPECT_EQ(map_.edges(0).calls_per_s(), 0);
-  Pass(kMinute);
-  EXPECT_EQ(map_.edges(0).calls_per_s(), 10);
-}
-
 TEST_F(Moving, AVanishedCallGoesThoughNoInstanceLastsADay) {
   Prove();
   flows_[kApp].clear();

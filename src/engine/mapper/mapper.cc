@@ -15,7 +15,6 @@
 #include "engine/mapper/review.h"
 #include "engine/mapper/saved_state.h"
 #include "engine/mapper/sections_due.h"
-#include "engine/mapper/settling.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/mapper/version_pace.h"
 #include "engine/span/believed_span.h"
@@ -55,7 +54,6 @@ struct Mapper::State {
   absl::btree_set<SectionKey> moved;  // whose rates have, since they were drawn
   Micros rates_drawn = 0;
   absl::btree_set<ClaimKey> unsaved;
-  absl::btree_set<ServiceId> unsettled;  // to draw again once their rates are known
   std::optional<Micros> last_round;
   std::optional<Micros> last_review;
 
@@ -83,7 +81,6 @@ struct Mapper::State {
     planner.FollowLeases(*catalog, changes.services, changes.hosts);
     briefer.MakeDue(changes.hosts);
     for (const ServiceId service : changes.services) sections.Add(SectionOfService(service));
-    unsettled.insert(changes.services.begin(), changes.services.end());
     if (!changes.services.empty() || !changes.hosts.empty()) pace.Ask(VersionPace::kSoon);
   }
 
@@ -201,12 +198,6 @@ struct Mapper::State {
   }
 
   bool VersionIsDue(Micros now) {
-    absl::erase_if(unsettled, [&](ServiceId service) {
-      if (!HasSettledRates(*catalog, service, now)) return false;
-      sections.Add(SectionOfService(service));
-      pace.Ask(VersionPace::kSoon);
-      return true;
-    });
     const Claims::Change change = std::max(claims.TakeChange(), dependencies.claims().TakeChange());
     if (change == Claims::Change::kUrgent) pace.Ask(VersionPace::kAtOnce);
     if (change == Claims::Change::kRoutine) pace.Ask(VersionPace::kLater);
