@@ -1,6 +1,6 @@
 # An interpreter's options hid which script had a port
 
-State: fixed, but for scripts that are named after 512 bytes of arguments
+State: fixed
 
 **Found by** an independent tester (a model), on a cluster with agents.
 
@@ -12,9 +12,9 @@ made the service a stranger at its own port, so nothing from or to it was proved
 
 **Fix.** 3575cf6e skips options' values, and drops build numbers and dates. Since b920d7f7, an unknown script matches only another unknown one.
 
-**What stays open.** Two programs of one interpreter that both name their scripts after 512 bytes pass for one, as Java services with long class paths may. A unit or a container's name tells them apart.
+**What stayed open.** Two programs of one interpreter that both named their scripts after 512 bytes passed for one. Long lines are now [abridged, and not cut](../identity-apart-from-place.md#two-workloads-that-passed-for-one).
 
 **What held.** These made no stranger: a binary upgrade of nginx, reloads of HAProxy and gunicorn, `gunicorn` restarted as `python3 -m gunicorn`, and Redis restarted with and without its process title.
 A stranger that came while the agent was dead was noticed, and a call to a stranger was not proved in 50 s.
 
-**Tests.** `tests/stack/workloads_test.py`. Its expected failure is the open case.
+**Tests.** `tests/stack/workloads_test.py`.

@@ -25,6 +25,12 @@ MeshSource::MeshSource(const Mesh& mesh) : book_(ripplemap::Catalog(MeshCatalog(
   pb::Catalog catalog = book_.catalog()->data();
   catalog.clear_services();
   pb::Leases leases;
+  for (const Host& host : mesh.hosts) {
+    pb::SourceHost& node = *leases.add_hosts();
+    node.set_name(host.name);
+    node.set_source(kSource);
+    node.set_kubernetes(true);
+  }
   uint32_t pods = 0;
   for (const Service& service : mesh.services) {
     pb::Catalog::Service& entry = *catalog.add_services();
