@@ -35,7 +35,7 @@ class Adopter {
   pb::SourceReport Step(const Catalog& catalog, const pb::Policy& policy, Micros now);
 
   // By host, each `silent_since_us` that the catalog should have and doesn't, as of the last step.
-  const std::map<std::string, Micros>& silences() const { return silences_; }
+  std::map<std::string, Micros> silences() const { return silences_; }
 
  private:
   // An instance, and what it asks of its service.
