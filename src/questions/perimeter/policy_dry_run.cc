@@ -126,6 +126,14 @@ LeaseTerm TimeOf(const traffic::Traffic& traffic, const traffic::Channel& channe
   return {SpanStart(found->second.first), SpanStart(found->second.last + 1)};
 }
 
+// Not every node tells the API the address from which it probes its pods, but its agent's records show it.
+bool CallsFrom(const traffic::Traffic& traffic, const std::string& node, const Address& address) {
+  const auto host = traffic.hosts.find(node);
+  if (host == traffic.hosts.end()) return false;
+  const auto end = host->second.ends.find(address);
+  return end != host->second.ends.end() && end->second.used_by_host && !host->second.guests.contains(address);
+}
+
 }  // namespace
 
 void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& traffic,
@@ -151,8 +159,11 @@ void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& tr
     if (channel.client.IsLoopback()) continue;
     std::optional<Cut> cut;
     bool checked = false, certain = true;
-    for (const End& client : ends.At(channel.client, 0, time)) {
+    for (End client : ends.At(channel.client, 0, time)) {
       for (const End& server : servers) {
+        if (client.host == kNoHost && server.host != kNoHost &&
+            CallsFrom(traffic, catalog.host(server.host).name(), client.address))
+          client.host = server.host;
         checked |= enforcer.Checks(client, server);
         const bool passes = enforcer.Passes(client, server, channel.udp);
         certain &= !passes && !client.nameless_pod && !server.nameless_pod;

@@ -74,7 +74,8 @@ class WatchedPodsTest : public testing::Test {
     const query::Graph graph = query::GraphOf(map_);
     const traffic::Channel channel = {*Address::Parse(client), *Address::Parse(server), port};
     traffic::Traffic traffic = {.connections = {{channel, 1}},
-                                .recorders = {{channel, {.first = span, .last = span}}}};
+                                .recorders = {{channel, {.first = span, .last = span}}},
+                                .hosts = recorded_};
     pb::Perimeter answer;
     AddDryRun(
         Perimeter(graph, question_.request), question_, [&] { return traffic; }, answer);
@@ -84,6 +85,7 @@ class WatchedPodsTest : public testing::Test {
   }
 
   pb::Map map_;
+  std::map<std::string, traffic::Host> recorded_;
   Question question_ = {.request = {.services = {"shop/api"}}};
 };
 
@@ -97,6 +99,16 @@ TEST_F(WatchedPodsTest, CallersAreAdmittedByLabelAndNamespaceOnPortsThatNobodyDe
 TEST_F(WatchedPodsTest, OnlyAPodsOwnNodeProbesIt) {
   EXPECT_EQ(Try("10.244.2.1", "10.244.2.5"), "passes");
   EXPECT_EQ(Try("10.0.0.1", "10.244.2.5"), "cut");
+}
+
+TEST_F(WatchedPodsTest, ANodesRecordsTellWhereItProbesFrom) {
+  const auto note = [&](int node) {
+    recorded_[map_.catalog().hosts(node).name()].ends[*Address::Parse("169.254.1.1")].used_by_host = true;
+  };
+  note(0);
+  EXPECT_EQ(Try("169.254.1.1", "10.244.2.5"), "cut");
+  note(1);
+  EXPECT_EQ(Try("169.254.1.1", "10.244.2.5"), "passes");
 }
 
 TEST_F(WatchedPodsTest, ACallToAClusterIpIsJudgedAtItsPods) {
