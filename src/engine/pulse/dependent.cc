@@ -48,6 +48,9 @@ bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
   untimed_calls_ |= sums.untimed_calls;
   untimed_pools_ |= sums.untimed_pools;
+  // Where injectors have counted the requests, they have done so as for the other services.
+  const double logged = board.TrialsOf(id_).requests;
+  const double requests = logged > 0 ? logged : sums.requests;
   std::map<ServiceId, StreamView> views;
   for (const CallStream& stream : sums.streams)
     views.try_emplace(stream.callee, stream, streams_[stream.callee]);
@@ -55,7 +58,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
     const PulseTrials& trials = board.TrialsOf(service);
     if (trials.odds == 0) continue;
     const bool untimed = NeedsWholeLatencies(pair);
-    if (pair.study) pair.study->meter.AddSpan(sums, trials, untimed);
+    if (pair.study) pair.study->meter.AddSpan(requests, sums.timed / std::max(sums.requests, 1.0), trials, untimed);
     for (auto& [via, route] : pair.routes) {
       const auto view = views.find(via);
       if (view == views.end()) continue;

@@ -46,9 +46,9 @@ double WideFocus(const StreamTotals& totals) {
 
 }  // namespace
 
-void GainMeter::AddSpan(const SlotSums& at_a, const PulseTrials& at_d, bool untimed_calls) {
-  requests_at_a_ += at_a.requests;
-  timed_at_a_ += at_a.timed;
+void GainMeter::AddSpan(double requests_at_a, double timed_share, const PulseTrials& at_d, bool untimed_calls) {
+  requests_at_a_ += requests_at_a;
+  timed_at_a_ += requests_at_a * timed_share;
   untimed_ = untimed_calls;
   requests_at_d_ += at_d.requests;
   expected_marked_ += at_d.chance() * at_d.requests;
@@ -56,6 +56,7 @@ void GainMeter::AddSpan(const SlotSums& at_a, const PulseTrials& at_d, bool unti
   for (const PulseTrials::Slot& trial : at_d.slots) {
     marked_ += trial.requests;
     held_ += trial.held;
+    held_ms_ += trial.held_ms;
     marks_ += trial.held > 0 ? 1 : 0;
   }
 }
@@ -80,7 +81,7 @@ void GainMeter::AddStream(ServiceId callee, bool direct, const StreamView& at_a,
     const float damping = at_a.Damping(trial.slot);
     const float hold_ms = trial.held > 0 ? std::min(trial.held_ms / trial.held, kLongestHoldMs) : 0;
     const float exposure = damping * sum.weight * hold_ms;
-    part.wide.Add(surprise * std::min(at_a.Wide(trial.slot), highest), exposure);
+    part.wide.Add(surprise * std::min(at_a.Wide(trial.slot), highest), at_d.chance() * damping * sum.weight);
     if (sum.weight == 0 && sum.excess == 0) continue;
     part.in_trials += at_d.chance() * sum.weight;
     part.narrow.Add(surprise * std::clamp(at_a.Narrow(trial.slot), past.lowest_narrow, highest), exposure);
@@ -102,7 +103,7 @@ double GainMeter::Scale(const Part& part) const {
 double GainMeter::HighScale(const Part& part, bool whole) const {
   const StreamTotals& totals = part.totals;
   const double seen = whole ? 1 : WideFocus(totals) * totals.sure / totals.weight;
-  return Scale(part) / seen / std::min(Paid(), 1 - kModelSlack) *
+  return part.in_trials / held_ms_ * requests_at_d_ / timed_at_a_ / seen / std::min(Paid(), 1 - kModelSlack) *
          (1 + (totals.repeated + totals.continued) / totals.weight);
 }
 
@@ -111,7 +112,7 @@ GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) c
   const double calls = (totals.weight + totals.repeated) / timed_at_a_;
   const double sure = totals.sure / totals.weight;
   const double focus = whole ? 1 : Focus(totals);
-  const double scale = Scale(part) * std::sqrt(Paid());
+  const double scale = std::min(Scale(part) * std::pow(Paid(), K("paidpow",0.5)), K("cap",2) * calls);
   const double roughness = kModelSlack + (1 - Paid()) / 2 + (1 - sure);
   // As if all that A waits for were held in each marked slot.
   const double least_scale = part.in_trials / timed_at_a_ * requests_at_d_ / expected_marked_;

@@ -21,7 +21,7 @@ class GainMeter {
  public:
   // For each span in which D had requests, call this, and then AddStream() for the whole latencies and for
   // each callee that may lead to D.
-  void AddSpan(const SlotSums& at_a, const PulseTrials& at_d, bool untimed_calls);
+  void AddSpan(double requests_at_a, double timed_share, const PulseTrials& at_d, bool untimed_calls);
   void AddStream(ServiceId callee, bool direct, const StreamView& at_a, const PulseTrials& at_d);
 
   // Empty while it has no bounds.
@@ -33,7 +33,7 @@ class GainMeter {
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
-    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, trials_,
+    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, held_ms_, trials_,
             marks_, untimed_);
   }
 
@@ -44,7 +44,7 @@ class GainMeter {
     StreamTotals totals;
     double in_trials = 0;  // of the weight
     EffectSums narrow;     // in the marked slot
-    EffectSums wide;       // and in those on both sides
+    EffectSums wide;       // and in those on both sides, but for each remainder that a mark is expected to meet
     EffectSums passed;     // of a direct call: for each millisecond that is added to the call itself
     EffectSums scored;     // a rough figure with less noise, from the scores
 
@@ -70,6 +70,7 @@ class GainMeter {
   double expected_marked_ = 0;  // of those, if all instances always took part
   double marked_ = 0;           // in marked slots, at instances that did
   double held_ = 0;
+  double held_ms_ = 0;
   double trials_ = 0;
   double marks_ = 0;  // that held anything
   bool untimed_ = false;

@@ -11,6 +11,8 @@ struct StreamPast {
   StreamTotals totals;
   float spans = 0;
   float usual_late = 0;
+  float level_products = 0;  // of the level of nearby slots with the score,
+  float level_squares = 0;   // and with itself
   // Limits on a slot's values, as StreamView gives them.
   float lowest_narrow = 0;
   float highest_wide = 0;
@@ -21,7 +23,7 @@ struct StreamPast {
 // One span of a stream, as all tests of it read it.
 class StreamView {
  public:
-  // Adds the span to `past`, of which the view copies the earlier state. Keeps `stream`.
+  // Adds the span to `past`, of which the view copies the earlier state.
   StreamView(const CallStream& stream, StreamPast& past);
 
   const CallStream& stream() const { return stream_; }
@@ -39,7 +41,9 @@ class StreamView {
   float Wide(size_t slot) const;
 
  private:
-  const CallStream& stream_;
+  void TakeOffLevels(StreamPast& past);
+
+  CallStream stream_;
   StreamPast past_;
   bool whole_;
   float fullest_;
