@@ -58,7 +58,8 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
     const PulseTrials& trials = board.TrialsOf(service);
     if (trials.odds == 0) continue;
     const bool untimed = NeedsWholeLatencies(pair);
-    if (pair.study) pair.study->meter.AddSpan(requests, sums.timed / std::max(sums.requests, 1.0), trials, untimed);
+    if (pair.study)
+      pair.study->meter.AddSpan(requests, sums.timed / std::max(sums.requests, 1.0), trials, untimed);
     for (auto& [via, route] : pair.routes) {
       const auto view = views.find(via);
       if (view == views.end()) continue;

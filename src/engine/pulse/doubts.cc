@@ -7,10 +7,17 @@ namespace {
 
 // In standard errors.
 constexpr float kClear = 2.5;
+constexpr float kShown = 2;
 constexpr float kFaint = 1;
+constexpr float kAboutAsNoisy = 4;  // as a ratio of variances
 // A score sees less of a part of a hold than that part.
 constexpr double kShareOfForecast = 0.7;
 constexpr double kLikelierWithout = 0.5;  // as a log likelihood ratio
+
+bool SpeaksAgainst(const Lead& seen, double forecast) {
+  const double effect = kShareOfForecast * forecast;
+  return effect * (effect / 2 - seen.score) > kLikelierWithout * seen.variance;
+}
 
 }  // namespace
 
@@ -19,12 +26,25 @@ void Doubts::Add(const CallStream& stream, bool is_route, const PulseTrials& at_
   if (signs.is_route != is_route) signs = {.is_route = is_route};
   signs.late.Add(stream, &SlotSum::score, at_d);
   signs.added_ms.Add(stream, is_route ? &SlotSum::excess : &SlotSum::slower, at_d);
+  if (is_route) signs.from_arrival_ms.Add(stream, &SlotSum::from_arrival, at_d);
 }
 
 bool Doubts::StandAgainst(ServiceId via, const RouteTester& tester) const {
   const auto route = signs_.find(via);
-  return route == signs_.end() || EntersElsewhere(route->second) ||
-         (via != kNoService && LeavesLatenciesAlone(route->second, tester));
+  if (route == signs_.end() || EntersElsewhere(route->second)) return true;
+  return via != kNoService && (AddsNoTime(route->second) || LeavesLatenciesAlone(route->second, tester));
+}
+
+// A hold on a call that nobody waits for can shorten remainders, and under a law with two peaks that looks
+// late too. It lengthens them if it moves a request, and the call was not that request's. But then the times
+// before and after the call are about equally noisy, so their sum must grow too.
+bool Doubts::AddsNoTime(const Signs& route) {
+  const Lead& from_call = route.added_ms;
+  const Lead& from_arrival = route.from_arrival_ms;
+  if (from_call.strength() < kShown) return true;
+  if (from_arrival.variance > kAboutAsNoisy * from_call.variance)
+    return SpeaksAgainst(from_arrival, from_call.score);
+  return from_arrival.strength() < kShown || from_arrival.score < kShareOfForecast * from_call.score;
 }
 
 // If the time is lost in calls to a service that leads nowhere near the dependency, then it is lost in a
@@ -41,9 +61,7 @@ bool Doubts::EntersElsewhere(const Signs& route) const {
 bool Doubts::LeavesLatenciesAlone(const Signs& route, const RouteTester& tester) const {
   const auto whole = signs_.find(kNoService);
   if (whole == signs_.end()) return true;
-  const Lead& seen = whole->second.late;
-  const double forecast = kShareOfForecast * route.late.marked_weight * tester.ForecastOfLatencies();
-  return forecast * (forecast / 2 - seen.score) > kLikelierWithout * seen.variance;
+  return SpeaksAgainst(whole->second.late, route.late.marked_weight * tester.ForecastOfLatencies());
 }
 
 }  // namespace ripplemap

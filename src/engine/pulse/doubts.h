@@ -6,8 +6,8 @@
 
 namespace ripplemap {
 
-// Looks in a service's other streams for signs that one stream's late remainders are no dependency. These can
-// only hold an edge back, and only as far as those streams' noise lets them.
+// Looks for signs that a stream's late remainders are no dependency, in their times and in the service's
+// other streams. These can only hold an edge back.
 class Doubts {
  public:
   // For each stream of each span. `is_route` says whether its callee may lead to the dependency.
@@ -22,10 +22,12 @@ class Doubts {
     bool is_route = false;
     Lead late;
     Lead added_ms;  // to a route's remainders, or else to the calls themselves
+    Lead from_arrival_ms;
 
-    void serialize(auto& archive) { archive(is_route, late, added_ms); }
+    void serialize(auto& archive) { archive(is_route, late, added_ms, from_arrival_ms); }
   };
 
+  static bool AddsNoTime(const Signs& route);
   bool EntersElsewhere(const Signs& route) const;
   bool LeavesLatenciesAlone(const Signs& route, const RouteTester& tester) const;
 

@@ -13,6 +13,8 @@ constexpr float kAtOnceUs = 250;
 // A turn of a handshake is answered this soon, and the next exchange follows within a round trip.
 constexpr float kLongestTurnUs = 400;
 constexpr float kLongestRoundTripUs = 30'000;
+// An older request without a reply is taken to need none.
+constexpr float kLongestOverlapUs = 500'000;
 constexpr int kNone = -1;
 
 // These are places in the list of exchanges.
@@ -60,6 +62,8 @@ std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset 
     OnConnection& connection = connection_of(request);
     if (sensor == Sensor::kConnections) connection = {};  // a port has one connection at a time
     if (connection.last != kNone) Follow(exchanges[connection.last], exchange);
+    if (connection.open != kNone && exchange.start - exchanges[connection.open].start < kLongestOverlapUs)
+      exchange.overlaps = exchanges[connection.open].overlaps = true;
     open_before.push_back(connection.open);
     connection.last = connection.open = static_cast<int>(exchanges.size());
     exchanges.push_back(exchange);

@@ -17,6 +17,7 @@ struct Exchange {
   HostId peer = kNoHost;
   bool moved = false;      // it was held on this host, or so was the handshake before it
   bool continues = false;  // it follows the last reply on its connection at once
+  bool overlaps = false;   // another on its connection
 
   // Whether holds elsewhere could put the latest of those requests behind the reply.
   bool IsNearlySure() const { return end - sure_from <= 2 * kPulseHoldUs; }

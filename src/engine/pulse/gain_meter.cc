@@ -17,6 +17,9 @@ constexpr double kErrorOfScore = 0.3;
 // A stream that is too noisy to tell is taken to pass on about this share of a hold.
 constexpr double kUsualShare = 0.2;
 constexpr double kSpreadOfShare = 0.5;
+// An estimate makes up for requests that went unheld by at most this factor. They may not have been A's.
+constexpr double kMostMadeUp = 2;
+constexpr double kLargestVarianceOfShare = 0.1;  // beyond it, a ratio of two noisy sums says nothing
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 struct Estimate {
@@ -46,7 +49,8 @@ double WideFocus(const StreamTotals& totals) {
 
 }  // namespace
 
-void GainMeter::AddSpan(double requests_at_a, double timed_share, const PulseTrials& at_d, bool untimed_calls) {
+void GainMeter::AddSpan(double requests_at_a, double timed_share, const PulseTrials& at_d,
+                        bool untimed_calls) {
   requests_at_a_ += requests_at_a;
   timed_at_a_ += requests_at_a * timed_share;
   untimed_ = untimed_calls;
@@ -109,28 +113,29 @@ double GainMeter::HighScale(const Part& part, bool whole) const {
 
 GainMeter::Reading GainMeter::Read(const Part& part, bool whole, double error) const {
   const StreamTotals& totals = part.totals;
+  const double first_calls = totals.weight / timed_at_a_;
   const double calls = (totals.weight + totals.repeated) / timed_at_a_;
   const double sure = totals.sure / totals.weight;
   const double focus = whole ? 1 : Focus(totals);
-  const double scale = std::min(Scale(part) * std::pow(Paid(), K("paidpow",0.5)), K("cap",2) * calls);
+  const double scale = std::min(Scale(part) * std::sqrt(Paid()), kMostMadeUp * calls);
   const double roughness = kModelSlack + (1 - Paid()) / 2 + (1 - sure);
   // As if all that A waits for were held in each marked slot.
   const double least_scale = part.in_trials / timed_at_a_ * requests_at_d_ / expected_marked_;
-  Reading reading{.low = std::max(0.0, part.narrow.Low(error)) * least_scale * (1 - kModelSlack),
+  Reading reading{.low = std::max(0.0, part.narrow.Low(error)) * least_scale,
                   .high = std::max(0.0, part.wide.High(error)) * HighScale(part, whole)};
   if (part.in_trials == 0) reading.high = 0;
   Estimate estimate = Scaled(part.narrow, scale / focus, 0);
   if (!whole) estimate = Pooled(estimate, Scaled(part.scored, scale / focus, kErrorOfScore));
   estimate.variance += std::pow(roughness * estimate.value, 2);
   if (part.direct) {
-    if (part.passed.exposure() > 0 && part.passed.Variance() < 0.1)
-      estimate = Pooled(estimate, Scaled(part.passed, calls, 0.02 + 1 - sure));
-    reading.low = std::min(std::max(reading.low, part.passed.Low(error) * calls * (1 - kModelSlack)),
-                           calls * (1 - kModelSlack));
-    const double most = (totals.weight + totals.repeated + totals.continued + 3 * std::sqrt(totals.weight)) /
-                        timed_at_a_ / (1 - kModelSlack);
-    reading.high = std::min(reading.high, most);
+    if (part.passed.exposure() > 0 && part.passed.Variance() < kLargestVarianceOfShare)
+      estimate = Pooled(estimate, Scaled(part.passed, calls, 1 - sure));
+    reading.low = std::max(reading.low, std::min(part.passed.Low(error), 1.0) * first_calls);
+    const double counted = totals.weight + totals.repeated + totals.continued;
+    reading.high = std::min(reading.high, (counted + 3 * std::sqrt(counted)) / timed_at_a_);
   }
+  // Several remainders of one request may all show the same hold.
+  reading.low *= (1 - kModelSlack) / (whole ? 1 : std::max(first_calls, 1.0));
   if (!whole) estimate = Pooled(estimate, {kUsualShare * calls, std::pow(kSpreadOfShare * calls, 2)});
   reading.estimate = part.direct ? std::min(estimate.value, calls) : estimate.value;
   reading.variance = estimate.variance;
@@ -165,12 +170,13 @@ std::optional<Gain> GainMeter::Measure() const {
   if (untimed_) streams.variance = streams.high = kInfinity;
   const double low = std::max(whole.low, streams.low);
   const double high = std::min(whole.high, streams.high);
-  if (!(high > low) || std::isinf(high)) return std::nullopt;
-  const Estimate both = Pooled({whole.estimate, whole.variance}, {streams.estimate, streams.variance});
-  return Gain{
-      .estimate = std::clamp(untimed_ ? std::max(both.value, streams.estimate) : both.value, low, high),
-      .low = low,
-      .high = high};
+  const double both = Pooled({whole.estimate, whole.variance}, {streams.estimate, streams.variance}).value;
+  const double estimate = std::max({both, low, untimed_ ? streams.estimate : 0});
+  if (!(estimate > 0) || !std::isfinite(high)) return std::nullopt;
+  // The bounds rest on different guesses of what was held, and can nearly meet where one of those is wrong.
+  return Gain{.estimate = estimate,
+              .low = std::min(low, estimate * (1 - kModelSlack)),
+              .high = std::max(high, std::max(estimate, streams.estimate) / (1 - kModelSlack))};
 }
 
 bool GainMeter::SawNearlyAll() const {

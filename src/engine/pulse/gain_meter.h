@@ -33,8 +33,8 @@ class GainMeter {
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
-    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, held_ms_, trials_,
-            marks_, untimed_);
+    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, held_ms_,
+            trials_, marks_, untimed_);
   }
 
  private:
@@ -44,9 +44,9 @@ class GainMeter {
     StreamTotals totals;
     double in_trials = 0;  // of the weight
     EffectSums narrow;     // in the marked slot
-    EffectSums wide;       // and in those on both sides, but for each remainder that a mark is expected to meet
-    EffectSums passed;     // of a direct call: for each millisecond that is added to the call itself
-    EffectSums scored;     // a rough figure with less noise, from the scores
+    EffectSums wide;    // and in those on both sides, but for each remainder that a mark is expected to meet
+    EffectSums passed;  // of a direct call: for each millisecond that is added to the call itself
+    EffectSums scored;  // a rough figure with less noise, from the scores
 
     void serialize(auto& archive) { archive(direct, totals, in_trials, narrow, wide, passed, scored); }
   };

@@ -141,10 +141,11 @@ float MeanAfterHold(const Curve& score, const Curve& counts) {
 
 }  // namespace
 
-void LatencyLaw::Learn(float time_us, float call_us, float weight) {
-  halves_[learned_++ % 2][BinOf(time_us / kMillisecond)] += weight;
-  calls_ms_ += weight * std::min(call_us / kMillisecond, longest_ms_);
-  counted_ += weight;
+void LatencyLaw::Learn(const Remainder& remainder) {
+  halves_[learned_++ % 2][BinOf(remainder.time / kMillisecond)] += remainder.weight;
+  calls_ms_ += remainder.weight * std::min(remainder.call_time / kMillisecond, longest_ms_);
+  ages_ms_ += remainder.weight * remainder.age() / kMillisecond;
+  counted_ += remainder.weight;
 }
 
 // The one with which each half best detects a shift of the other.
@@ -184,20 +185,22 @@ void LatencyLaw::Refit(double fewest) {
   longest_ms_ = EdgeOf(bin + 1) + kShifts.back().holds * kHoldMs;
   mean_ms_ = MeanOver(all, [&](int each) { return std::min(MiddleOf(each), longest_ms_); });
   call_ms_ = static_cast<float>(calls_ms_ / counted_);
+  age_ms_ = static_cast<float>(ages_ms_ / counted_);
 
-  for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2) {
+  for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2, ages_ms_ /= 2) {
     for (Curve& half : halves_) std::ranges::transform(half, half.begin(), [](float n) { return n / 2; });
   }
   fitted_ = counted_;
 }
 
-LatencyLaw::Reading LatencyLaw::Read(float time_us, float call_us) const {
-  const float ms = time_us / kMillisecond;
+LatencyLaw::Reading LatencyLaw::Read(const Remainder& remainder) const {
+  const float ms = remainder.time / kMillisecond;
   const float score = ValueAt(later_, ms);
   return {.score = score,
           .late = std::max(score, 0.F),
           .excess = std::min(ms, longest_ms_) - mean_ms_,
-          .slower = std::min(call_us / kMillisecond, longest_ms_) - call_ms_};
+          .slower = std::min(remainder.call_time / kMillisecond, longest_ms_) - call_ms_,
+          .older = remainder.age() / kMillisecond - age_ms_};
 }
 
 float LatencyLaw::RiseAt(float time_us) const {

@@ -3,6 +3,8 @@
 #include <array>
 #include <cstdint>
 
+#include "engine/pulse/remainders.h"
+
 namespace ripplemap {
 
 // The usual times of some remainders, and what each time says about a hold further down.
@@ -17,6 +19,7 @@ class LatencyLaw {
     float late = 0;    // the same, where that is positive
     float excess = 0;  // milliseconds over the mean. The slowest few are cut short
     float slower = 0;  // the same for the call
+    float older = 0;   // and for the time before it
   };
   // Scores like Reading::score, for a time that may have changed in any way.
   struct Change {
@@ -25,13 +28,13 @@ class LatencyLaw {
   };
 
   // Takes effect with a later Refit().
-  void Learn(float time_us, float call_us, float weight);
+  void Learn(const Remainder& remainder);
   // Does nothing unless much has been learned since the last fit, and at least `fewest` in all.
   void Refit(double fewest);
 
   // How many times the present fit rests on; 0 before the first.
   double fitted() const { return fitted_; }
-  Reading Read(float time_us, float call_us) const;
+  Reading Read(const Remainder& remainder) const;
   Change ReadChange(float time_us) const;
   // What the score of this time would gain by a hold.
   float RiseAt(float time_us) const;
@@ -50,12 +53,14 @@ class LatencyLaw {
   uint64_t learned_ = 0;
   double counted_ = 0;  // less what has faded
   double calls_ms_ = 0;
+  double ages_ms_ = 0;
   double fitted_ = 0;
   int reach_ = 0;  // of the smoothing, in bins
   float full_shift_ = 0;
   float range_ = 0;
   float mean_ms_ = 0;
   float call_ms_ = 0;
+  float age_ms_ = 0;
   float longest_ms_ = 2000;
 };
 

@@ -113,6 +113,7 @@ class RemainderFinder::Sweep {
             call.start > earlier.end + kRightAfterUs)
           continue;
         earlier.end = call.end;
+        earlier.overlaps |= call.overlaps;
         call.joined = true;
         return;
       }
@@ -197,10 +198,12 @@ class RemainderFinder::Sweep {
         if (call.joined) continue;
         ++call.habits->lone;
         call.habits->in_time += prompt && call.end <= next_step ? 1 : 0;
-        if (call.habits->awaited) end = std::max(end, call.end);
+        if (!call.habits->awaited) continue;
+        end = std::max(end, call.end);
+        regular &= !call.overlaps;
       }
-      // A hold on a call that isn't waited for after all can take it past the next step. That may only ever
-      // lose a remainder, and never lengthen one.
+      // A hold on a call that isn't waited for after all can take it past the next step, or past another
+      // reply on its connection. That may only ever lose a remainder, and never lengthen one.
       regular &= end <= next_step;
       later += end - start;
       next_step = start;

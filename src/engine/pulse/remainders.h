@@ -27,6 +27,8 @@ struct Remainder {
   // Another request came on its connection just before the answer. It doesn't count, but would if a hold had
   // moved that one.
   bool overlapped = false;
+
+  float age() const { return start - request->start; }
 };
 
 struct CallsTo {

@@ -27,8 +27,11 @@ void PulseSchedule::Add(const PulseTrials& trials) {
   // Until marks tell otherwise, a slot costs one request.
   const double if_all_marked = costs_.slots * (costs_.charged + 1) / (costs_.marks + 1);
   const bool quiet = std::exchange(requests_, 0) < int{kQuietRequests} * 0.8;
-  const double affordable = (quiet ? kShareIfQuiet : kShareForPulses) * costs_.earned / std::max(if_all_marked, 1.0);
-  order_.odds = static_cast<uint16_t>(std::clamp(affordable * int{kPulseOddsScale}, kLeastOdds, quiet ? int{kQuietChanceInBudgets} * (kMostOdds - 1) : kMostOdds));
+  const double affordable =
+      (quiet ? kShareIfQuiet : kShareForPulses) * costs_.earned / std::max(if_all_marked, 1.0);
+  order_.odds =
+      static_cast<uint16_t>(std::clamp(affordable * int{kPulseOddsScale}, kLeastOdds,
+                                       quiet ? int{kQuietChanceInBudgets} * (kMostOdds - 1) : kMostOdds));
   for (double* sum : {&costs_.earned, &costs_.slots, &costs_.marks, &costs_.charged}) *sum *= kFade;
 }
 

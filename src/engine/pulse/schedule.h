@@ -29,7 +29,7 @@ class PulseSchedule {
   PulseOrder order_;
   int spans_ = 0;
   double requests_ = 0;  // since the last change
-  PulseCosts costs_;  // they fade
+  PulseCosts costs_;     // they fade
 };
 
 }  // namespace ripplemap

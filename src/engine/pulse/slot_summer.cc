@@ -40,7 +40,7 @@ struct OpenStream {
 
 void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise,
                      Offset first_slot_at) {
-  const LatencyLaw::Reading reading = law.Read(remainder.time, remainder.call_time);
+  const LatencyLaw::Reading reading = law.Read(remainder);
   const float weight = remainder.weight;
   if (remainder.overlapped) {
     totals.explicable += weight * reading.late;
@@ -57,7 +57,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
                     .score = part * reading.score,
                     .late = part * reading.late,
                     .excess = whole ? 0 : part * reading.excess,
-                    .slower = whole ? 0 : part * reading.slower};
+                    .slower = whole ? 0 : part * reading.slower,
+                    .from_arrival = whole ? 0 : part * (reading.excess + reading.older)};
     totals.focused += part * share;
   }
   const double end = start + remainder.time / kSlotUs;
@@ -188,8 +189,7 @@ const LatencyLaw* SlotSummer::Learn(const Remainder& remainder) {
   LatencyLaw* of_family = LawOf(key, remainder.weight, 0);
   LatencyLaw* of_kind = LawOf(Scatter(key + remainder.kind), remainder.weight, kFewestToLearnKind);
   for (LatencyLaw* law : {of_family, of_kind}) {
-    if (law != nullptr && !remainder.request->moved && !remainder.overlapped)
-      law->Learn(remainder.time, remainder.call_time, remainder.weight);
+    if (law != nullptr && !remainder.request->moved && !remainder.overlapped) law->Learn(remainder);
   }
   if (of_kind != nullptr && of_kind->fitted() >= kFewestForKind) return of_kind;
   return of_family != nullptr && of_family->fitted() > 0 ? of_family : nullptr;

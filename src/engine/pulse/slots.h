@@ -63,10 +63,11 @@ struct Served {
 // call that lies in the slot.
 struct SlotSum {
   float weight = 0;
-  float score = 0;   // which is 0 on average
-  float late = 0;    // the scores of those that look late, which are never negative
-  float excess = 0;  // milliseconds over the usual remainder
-  float slower = 0;  // and over the usual time of the call itself
+  float score = 0;         // which is 0 on average
+  float late = 0;          // the scores of those that look late, which are never negative
+  float excess = 0;        // milliseconds over the usual remainder
+  float slower = 0;        // and over the usual time of the call itself
+  float from_arrival = 0;  // as `excess`, with the time before the call
 
   SlotSum& operator+=(const SlotSum& other);
 };

@@ -23,7 +23,6 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
   past = std::bit_cast<StreamPast>(floats);
   past.totals += stream.totals;
   ++past.spans;
-  TakeOffLevels(past);
   for (size_t slot = 2; slot + 1 < slots_.size(); ++slot) {
     past.usual_late += (1 - kLateMemory) * (slots_[slot - 2].late + 1e-9F - past.usual_late);
     usual_late_[slot] = past.usual_late;
@@ -33,26 +32,6 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
     past.largest_rest = std::max(past.largest_rest, std::abs(Narrow(slot) - slower));
     past.largest_slower = std::max(past.largest_slower, std::abs(slower));
   }
-}
-
-// A stall or a queue makes the scores of many slots high. The next slots are left out, since a pulse can reach
-// them.
-void StreamView::TakeOffLevels(StreamPast& past) {
-  const float slope = std::clamp(past_.level_products / (past_.level_squares + 1), 0.F, 1.F) * K("level", 1);
-  for (auto& [slot, sum] : stream_.slots) {
-    float score = 0;
-    float weight = 1;
-    for (int near = std::max(0, slot - int(K("reach", 5))); near <= std::min(slot + int(K("reach", 5)), kSlotsPerSpan - 1); ++near) {
-      if (std::abs(near - slot) < K("skip", 2)) continue;
-      score += slots_[near].score;
-      weight += slots_[near].weight;
-    }
-    const float level = sum.weight * score / weight;
-    past.level_products += level * sum.score;
-    past.level_squares += level * level;
-    sum.score -= slope * level;
-  }
-  for (const auto& [slot, sum] : stream_.slots) slots_[slot].score = sum.score;
 }
 
 float StreamView::Wide(size_t slot) const {

@@ -11,8 +11,6 @@ struct StreamPast {
   StreamTotals totals;
   float spans = 0;
   float usual_late = 0;
-  float level_products = 0;  // of the level of nearby slots with the score,
-  float level_squares = 0;   // and with itself
   // Limits on a slot's values, as StreamView gives them.
   float lowest_narrow = 0;
   float highest_wide = 0;
@@ -23,7 +21,7 @@ struct StreamPast {
 // One span of a stream, as all tests of it read it.
 class StreamView {
  public:
-  // Adds the span to `past`, of which the view copies the earlier state.
+  // Adds the span to `past`, of which the view copies the earlier state. Keeps `stream`.
   StreamView(const CallStream& stream, StreamPast& past);
 
   const CallStream& stream() const { return stream_; }
@@ -41,9 +39,7 @@ class StreamView {
   float Wide(size_t slot) const;
 
  private:
-  void TakeOffLevels(StreamPast& past);
-
-  CallStream stream_;
+  const CallStream& stream_;
   StreamPast past_;
   bool whole_;
   float fullest_;
