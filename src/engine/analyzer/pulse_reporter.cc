@@ -33,6 +33,10 @@ Served ServedOn(const Channel& channel, const HostSpan& span, Offset first_slot_
     const bool has_messages = other.kind == OtherTraffic::Kind::kOpen && span.sensor != Sensor::kConnections;
     return may_be_its_call(other) && !has_messages;
   });
+  served.uncounted_requests =
+      span.sensor == Sensor::kConnections && std::ranges::any_of(span.other, [&](const OtherTraffic& other) {
+        return other.inbound && other.kind == OtherTraffic::Kind::kOpen && other.service == channel.service;
+      });
   return served;
 }
 

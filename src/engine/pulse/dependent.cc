@@ -68,6 +68,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
       if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
     }
     if (!pair.study || pair.study->proof) continue;
+    pair.study->missed_requests |= sums.uncounted_requests;
     for (const auto& [callee, view] : views)
       pair.study->doubts.Add(view.stream(), pair.routes.contains(callee), trials);
   }
@@ -119,7 +120,8 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
       // A new test must bound the gain below this, to remove the edge.
       const double bar = std::max(old.low, old.estimate / 4);
       finding.record.set_threshold(rules.to_remove);
-      const bool gone = study.published && highest <= 0 && study.meter.SawNearlyAll() &&
+      const bool gone = study.published && highest <= 0 && !study.missed_requests &&
+                        study.meter.SawNearlyAll() &&
                         study.meter.StoreGainBelow(bar, rules.to_remove, finding.record);
       return gone ? std::optional(std::move(finding)) : std::nullopt;
     }

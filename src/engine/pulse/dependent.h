@@ -69,12 +69,15 @@ class Dependent {
     Micros opened = 0;
     GainMeter meter;
     Doubts doubts;
+    bool missed_requests = false;
     std::optional<pb::TestRecord> proof;  // once it has this, only the gain is measured
     Micros proved = 0;
     Micros measured = 0;
     std::optional<Gain> published;  // by this study or an earlier one
 
-    void serialize(auto& archive) { archive(opened, meter, doubts, proof, proved, measured, published); }
+    void serialize(auto& archive) {
+      archive(opened, meter, doubts, missed_requests, proof, proved, measured, published);
+    }
   };
   struct Pair {
     // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be

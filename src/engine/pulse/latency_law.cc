@@ -208,9 +208,6 @@ float LatencyLaw::RiseAt(float time_us) const {
   return ValueAt(later_, ms + kHoldMs) - ValueAt(later_, ms);
 }
 
-LatencyLaw::Change LatencyLaw::ReadChange(float time_us) const {
-  const float ms = time_us / kMillisecond;
-  return {.late = ValueAt(later_, ms), .early = ValueAt(earlier_, ms)};
-}
+float LatencyLaw::EarlyScore(float time_us) const { return ValueAt(earlier_, time_us / kMillisecond); }
 
 }  // namespace ripplemap

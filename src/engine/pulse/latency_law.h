@@ -21,11 +21,6 @@ class LatencyLaw {
     float slower = 0;  // the same for the call
     float older = 0;   // and for the time before it
   };
-  // Scores like Reading::score, for a time that may have changed in any way.
-  struct Change {
-    float late = 0;
-    float early = 0;
-  };
 
   // Takes effect with a later Refit().
   void Learn(const Remainder& remainder);
@@ -35,7 +30,8 @@ class LatencyLaw {
   // How many times the present fit rests on; 0 before the first.
   double fitted() const { return fitted_; }
   Reading Read(const Remainder& remainder) const;
-  Change ReadChange(float time_us) const;
+  // Like Reading::score, but for being a hold shorter.
+  float EarlyScore(float time_us) const;
   // What the score of this time would gain by a hold.
   float RiseAt(float time_us) const;
   // The mean score of remainders that all take a hold longer.

@@ -20,7 +20,7 @@ constexpr double kCheckGrowth = 0.1;
 constexpr double kMarginThreshold = 2;  // standard errors, on each side of the margin
 constexpr double kControlThreshold = 2;
 // D's holds may move the same requests further than A's own do.
-constexpr double kFurtherThanOwn = 1.25;
+constexpr double kFurtherThanOwn = 1.5;
 // Where the margin is passed even with this share, the control is not asked.
 constexpr double kWorstShare = 4;
 // Other work that a pulse moves can get in a request's way. The gap at its start and the rush at its end each
@@ -56,10 +56,14 @@ void RouteTester::Add(const StreamView& at_a, const PulseTrials& at_d) {
   const auto sham = static_cast<float>(-at_d.chance() / (1 - at_d.chance()));
   double effect = 0;
   double marked_weight = 0;
+  // Where D is quiet, its trials pick out the requests that have to do with it. So the control reads only
+  // those too.
+  SlotSum in_trials;
   for (const PulseTrials::Slot& trial : at_d.slots) {
     const SlotSum& sum = at_a[trial.slot];
     check_.Bet(at_a[trial.slot - 1].late + sum.late, {.guide = at_a.UsualLate(trial.slot)}, trial.marked);
     if (sum.weight == 0) continue;
+    in_trials += sum;
     const Bettor::Context context{.guide = sum.weight, .size = sum.weight};
     proof_.Bet(sum.score, context, trial.marked);
     effect += (trial.marked ? 1 : sham) * proof_.Residual(sum.score, context);
@@ -70,10 +74,11 @@ void RouteTester::Add(const StreamView& at_a, const PulseTrials& at_d) {
   const StreamTotals& totals = at_a.totals();
   if (totals.weight == 0) return;
   totals_ += totals;
+  weight_in_trials_ += in_trials.weight;
   // A request can lie in several slots, but in only one span.
   shifted_.Add(effect, marked_weight * totals.full_shift / totals.weight);
-  not_late_.Add(-totals.moved_late, totals.moved_shift);
-  not_early_.Add(-totals.moved_early, totals.moved_shift);
+  not_late_.Add(-in_trials.moved_late, in_trials.moved_shift);
+  not_early_.Add(-in_trials.moved_early, in_trials.moved_shift);
 }
 
 double RouteTester::Statistic() const { return RippleStatistic(proof_.tally()); }
@@ -83,9 +88,10 @@ double RouteTester::CheckThreshold(double threshold) const {
 }
 
 double RouteTester::Margin(double by_moves) const {
-  const double share =
-      (kFurtherThanOwn * by_moves * totals_.controlled_shift + totals_.explicable) / totals_.full_shift;
-  return (share + kContention) * totals_.focused / totals_.weight;
+  // All that is explicable may lie in the trials.
+  const double explicable = totals_.explicable / totals_.full_shift * totals_.weight / weight_in_trials_;
+  return kFurtherThanOwn * by_moves * totals_.controlled_shift / totals_.full_shift +
+         (explicable + kContention) * totals_.focused / totals_.weight;
 }
 
 // A share that the control stays clearly under, while the pulses are clearly over its margin.
@@ -96,6 +102,10 @@ std::optional<double> RouteTester::BoundOnMoves() const {
   for (double share = 2; share > kLeast; share *= kStep) {
     if (shifted_.Exceeds(Margin(share)) < kMarginThreshold) continue;
     if (std::min(not_late_.Exceeds(-share), not_early_.Exceeds(-share)) < kControlThreshold) break;
+    // A control that has met none of a few sensitive requests looks surer than it is. If they are what the
+    // pulses show, then it is as noisy as those.
+    const double error = std::sqrt(shifted_.Variance() * shifted_.exposure() / not_late_.exposure());
+    if (share + std::min(not_late_.ratio(), not_early_.ratio()) < kControlThreshold * error) break;
     return share;
   }
   return std::nullopt;

@@ -27,7 +27,9 @@ class RouteTester {
   // Gives `record` the parts that its statistic is computed from. Moved arrivals must be ruled out.
   void StoreProof(double threshold, pb::TestRecord& record) const;
 
-  void serialize(auto& archive) { archive(proof_, check_, shifted_, not_late_, not_early_, totals_); }
+  void serialize(auto& archive) {
+    archive(proof_, check_, shifted_, not_late_, not_early_, totals_, weight_in_trials_);
+  }
 
  private:
   double CheckThreshold(double threshold) const;
@@ -41,6 +43,7 @@ class RouteTester {
   EffectSums not_late_;   // negated, of the requests that A's own holds moved
   EffectSums not_early_;  // and the same for being a hold shorter
   StreamTotals totals_;
+  double weight_in_trials_ = 0;
 };
 
 }  // namespace ripplemap

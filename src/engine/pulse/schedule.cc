@@ -1,9 +1,6 @@
 #include "engine/pulse/schedule.h"
 
 #include <algorithm>
-#include <utility>
-
-#include "engine/budget/trial.h"
 
 namespace ripplemap {
 namespace {
@@ -11,7 +8,6 @@ namespace {
 constexpr double kMostOdds = double{kBudgetMaxPpm} / int{kBudgetPpmScale} * int{kPulseOddsScale};
 constexpr double kLeastOdds = kMostOdds / 32;
 constexpr double kShareForPulses = 0.8;
-constexpr double kShareIfQuiet = 0.8;
 constexpr int kSpansBetweenChanges = 12;
 constexpr double kFade = 0.9;  // with each change
 
@@ -22,16 +18,11 @@ PulseSchedule::PulseSchedule(ServiceId service)
 
 void PulseSchedule::Add(const PulseTrials& trials) {
   costs_ += trials.costs;
-  requests_ += trials.requests;
   if (++spans_ % kSpansBetweenChanges != 0) return;
   // Until marks tell otherwise, a slot costs one request.
   const double if_all_marked = costs_.slots * (costs_.charged + 1) / (costs_.marks + 1);
-  const bool quiet = std::exchange(requests_, 0) < int{kQuietRequests} * 0.8;
-  const double affordable =
-      (quiet ? kShareIfQuiet : kShareForPulses) * costs_.earned / std::max(if_all_marked, 1.0);
-  order_.odds =
-      static_cast<uint16_t>(std::clamp(affordable * int{kPulseOddsScale}, kLeastOdds,
-                                       quiet ? int{kQuietChanceInBudgets} * (kMostOdds - 1) : kMostOdds));
+  const double affordable = kShareForPulses * costs_.earned / std::max(if_all_marked, 1.0);
+  order_.odds = static_cast<uint16_t>(std::clamp(affordable * int{kPulseOddsScale}, kLeastOdds, kMostOdds));
   for (double* sum : {&costs_.earned, &costs_.slots, &costs_.marks, &costs_.charged}) *sum *= kFade;
 }
 

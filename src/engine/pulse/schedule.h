@@ -28,8 +28,7 @@ class PulseSchedule {
  private:
   PulseOrder order_;
   int spans_ = 0;
-  double requests_ = 0;  // since the last change
-  PulseCosts costs_;     // they fade
+  PulseCosts costs_;  // they fade
 };
 
 }  // namespace ripplemap

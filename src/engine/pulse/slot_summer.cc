@@ -17,6 +17,7 @@ constexpr float kFewestToLearnKind = 8;
 constexpr size_t kMostLaws = 256;
 constexpr size_t kMostKinds = 4096;
 constexpr float kFade = 0.998;  // for each span
+constexpr uint32_t kSpansUntilCallsEnded = 120;
 constexpr float kForgottenAt = 0.01;
 constexpr float kFewestMoved = 0.001;  // of the requests
 // Rhythms at different phases partly cancel, and those whose periods are nearly in proportion count as one.
@@ -59,6 +60,11 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
                     .excess = whole ? 0 : part * reading.excess,
                     .slower = whole ? 0 : part * reading.slower,
                     .from_arrival = whole ? 0 : part * (reading.excess + reading.older)};
+    if (remainder.request->moved) {
+      slots[slot] += {.moved_shift = part * law.full_shift(),
+                      .moved_late = part * reading.score,
+                      .moved_early = part * law.EarlyScore(remainder.time)};
+    }
     totals.focused += part * share;
   }
   const double end = start + remainder.time / kSlotUs;
@@ -75,11 +81,6 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
              .repeated = static_cast<float>(remainder.repeated),
              .continued = static_cast<float>(remainder.continued)};
   range += weight * law.range();
-  if (!remainder.request->moved) return;
-  const LatencyLaw::Change change = law.ReadChange(remainder.time);
-  totals += {.moved_shift = weight * law.full_shift(),
-             .moved_late = weight * change.late,
-             .moved_early = weight * change.early};
 }
 
 CallStream OpenStream::Close(ServiceId callee) const {
@@ -91,7 +92,7 @@ CallStream OpenStream::Close(ServiceId callee) const {
 }
 
 // Adds the whole latency of each request that may have made a call. Returns how many requests were timed.
-double AddLatencies(std::span<const Exchange> requests, float until, bool untimed_calls,
+double AddLatencies(std::span<const Exchange> requests, float until, bool every_request,
                     std::vector<Remainder>& remainders) {
   const size_t of_calls = remainders.size();
   size_t next = 0;
@@ -101,7 +102,7 @@ double AddLatencies(std::span<const Exchange> requests, float until, bool untime
     const bool overlapped = request.sure_from > request.start;
     timed += overlapped ? 0 : 1;
     while (next < of_calls && remainders[next].start < request.start) ++next;
-    const bool has_call = untimed_calls || (next < of_calls && remainders[next].start < request.end);
+    const bool has_call = every_request || (next < of_calls && remainders[next].start < request.end);
     if (!has_call || (overlapped && !request.IsNearlySure())) continue;
     const float latency = request.end - request.start;
     remainders.push_back({.request = &request,
@@ -120,14 +121,14 @@ SlotSums SlotSummer::Sum(const Served& served) {
   const Channel& channel = served.channel;
   SlotSums sums{.requests = static_cast<double>(served.log.requests),
                 .untimed_calls = served.untimed_calls,
-                .untimed_pools = served.untimed_calls && served.sensor == Sensor::kConnections};
+                .untimed_pools = served.untimed_calls && served.sensor == Sensor::kConnections,
+                .uncounted_requests = served.uncounted_requests};
   for (size_t i = 0; i < channel.requests.size() && tick_ != 1; ++i)
     tick_ = std::gcd(tick_, channel.requests[i].at - channel.requests[0].at);
   if (tick_ == 0 || tick_ > kCoarsestTick || channel.requests.empty()) return sums;
-  if (served.calls.empty() && !served.untimed_calls) {
-    sums.timed = sums.requests;
-    return sums;
-  }
+  // Once the calls have ended, the latencies must be able to show that their dependencies have too.
+  spans_without_calls_ = served.calls.empty() ? spans_without_calls_ + 1 : 0;
+  const bool every_request = served.untimed_calls || spans_without_calls_ > kSpansUntilCallsEnded;
 
   const std::vector<Exchange> requests = ExchangesOf(channel, served.sensor, tick_);
   std::vector<CallsTo> calls;
@@ -138,7 +139,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
   }
   std::vector<Remainder> remainders;
   const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
-  sums.timed = sums.requests * AddLatencies(requests, until, served.untimed_calls, remainders) /
+  sums.timed = sums.requests * AddLatencies(requests, until, every_request, remainders) /
                static_cast<double>(requests.size()) * channel.recorded_until / kWholeSpan;
 
   std::map<ServiceId, OpenStream> streams;

@@ -47,6 +47,7 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
   requests += other.requests;
   timed += other.timed;
   untimed_calls |= other.untimed_calls;
+  uncounted_requests |= other.uncounted_requests;
   untimed_pools |= other.untimed_pools;
   Merge(streams, other.streams, &CallStream::callee, [](CallStream& stream, const CallStream& more) {
     stream.totals += more.totals;

@@ -57,6 +57,7 @@ struct Served {
   Offset first_slot_at = 0;
   std::vector<const Channel*> calls;  // the host's outbound channels that may be its own
   bool untimed_calls = false;         // it may have made others, which have no messages
+  bool uncounted_requests = false;    // it may have served others, on connections that stayed open
 };
 
 // The remainders, as in remainders.h, whose calls were under way in one slot. Each counts by the share of its
@@ -68,6 +69,10 @@ struct SlotSum {
   float excess = 0;        // milliseconds over the usual remainder
   float slower = 0;        // and over the usual time of the call itself
   float from_arrival = 0;  // as `excess`, with the time before the call
+  // The control: those whose request's arrival the service's own holds moved.
+  float moved_shift = 0;  // what their scores would gain if each took a hold longer
+  float moved_late = 0;   // their scores for being late
+  float moved_early = 0;  // and for being early
 
   SlotSum& operator+=(const SlotSum& other);
 };
@@ -78,11 +83,7 @@ struct StreamTotals {
   float full_shift = 0;   // what the scores would gain if each remainder took a hold longer
   float whole_shift = 0;  // and what those of their whole latencies would, in the slots of the calls
   float explicable = 0;   // the most that they could gain by overlaps, and by ticks where there is no control
-  // The control: requests whose arrival the service's own holds moved.
-  float controlled_shift = 0;  // the part of `full_shift` at instances that have such requests
-  float moved_shift = 0;       // and that of the requests themselves
-  float moved_late = 0;        // their scores for being late
-  float moved_early = 0;       // and for being early
+  float controlled_shift = 0;  // the part of `full_shift` at instances that have a control
   // For the gain. Each of these is at most `weight`, and less where the remainders...
   float sure = 0;      // may belong to other requests,
   float focused = 0;   // are spread over slots,
@@ -109,6 +110,7 @@ struct SlotSums {
   double timed = 0;                 // those of them that are in the sums
   bool untimed_calls = false;       // as in Served
   bool untimed_pools = false;       // even some of those to a callee that has a stream
+  bool uncounted_requests = false;  // as in Served
   std::vector<CallStream> streams;  // by rising callee
 
   SlotSums& operator+=(const SlotSums& other);

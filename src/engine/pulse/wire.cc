@@ -11,13 +11,14 @@
 namespace ripplemap {
 namespace {
 
-// It rises when a release changes what a slot, a log or a sum means.
-constexpr uint32_t kMethod = 2;
+// Each rises when a release changes what a slot, or such a message, means.
+constexpr uint32_t kLogMethod = 2;
+constexpr uint32_t kSumsMethod = 3;
 constexpr int kNumbersPerMark = 4;
 
 using SlotSet = std::bitset<kSlotsPerSpan>;
 using Floats = FloatsOf<SlotSum>;
-using Halves = std::array<uint16_t, std::tuple_size_v<Floats>>;
+static_assert(std::tuple_size_v<Floats> <= 16);
 
 auto CostsOf(auto& log) {
   return std::array{&log.costs.earned, &log.costs.slots, &log.costs.marks, &log.costs.charged};
@@ -47,46 +48,58 @@ SlotSet SlotsOf(std::string_view bytes) {
   return slots;
 }
 
-bool Parse(std::string_view bytes, auto& packed) {
-  return packed.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && packed.method() == kMethod;
+bool Parse(std::string_view bytes, uint32_t method, auto& packed) {
+  return packed.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && packed.method() == method;
 }
 
 void Pack(const CallStream& stream, pb::PackedSums::Stream& packed) {
   packed.set_callee(stream.callee);
   for (const float total : std::bit_cast<FloatsOf<StreamTotals>>(stream.totals)) packed.add_totals(total);
   SlotSet busy;
+  std::vector<uint16_t> halves;
   for (const auto& [slot, sum] : stream.slots) {
-    Halves halves;
-    std::ranges::transform(std::bit_cast<Floats>(sum), halves.begin(), [](float number) {
-      return static_cast<uint16_t>((std::bit_cast<uint32_t>(number) + 0x8000) >> 16);
-    });
     busy[slot] = true;
-    packed.mutable_slots()->append(reinterpret_cast<const char*>(halves.data()), sizeof halves);
+    const size_t mask = halves.size();
+    halves.push_back(0);
+    const auto floats = std::bit_cast<Floats>(sum);
+    for (size_t i = 0; i < floats.size(); ++i) {
+      if (floats[i] == 0) continue;
+      halves[mask] |= 1U << i;
+      halves.push_back((std::bit_cast<uint32_t>(floats[i]) + 0x8000) >> 16);
+    }
   }
+  packed.set_slots(halves.data(), halves.size() * sizeof(uint16_t));
   packed.set_busy(BytesOf(busy));
 }
 
 std::optional<CallStream> Unpack(const pb::PackedSums::Stream& packed) {
   const SlotSet busy = SlotsOf(packed.busy());
   FloatsOf<StreamTotals> totals;
-  if (std::cmp_not_equal(packed.totals_size(), totals.size()) || !AreFinite(packed.totals()) ||
-      packed.slots().size() != busy.count() * sizeof(Halves)) {
+  if (std::cmp_not_equal(packed.totals_size(), totals.size()) || !AreFinite(packed.totals())) {
     return std::nullopt;
   }
   std::ranges::copy(packed.totals(), totals.begin());
   CallStream stream{.callee = packed.callee(), .totals = std::bit_cast<StreamTotals>(totals)};
   stream.slots.reserve(busy.count());
-  const char* next = packed.slots().data();
+  const std::string& bytes = packed.slots();
+  size_t read = 0;
+  const auto next = [&] {
+    uint16_t half = 0;
+    if (read + sizeof half <= bytes.size()) std::memcpy(&half, &bytes[read], sizeof half);
+    read += sizeof half;
+    return uint32_t{half};
+  };
   for (size_t slot = 0; slot < busy.size(); ++slot) {
     if (!busy[slot]) continue;
-    Halves halves;
-    std::memcpy(halves.data(), std::exchange(next, next + sizeof halves), sizeof halves);
-    Floats floats;
-    std::ranges::transform(halves, floats.begin(),
-                           [](uint32_t half) { return std::bit_cast<float>(half << 16); });
+    const uint32_t mask = next();
+    Floats floats{};
+    for (size_t i = 0; i < floats.size(); ++i) {
+      if ((mask >> i & 1) != 0) floats[i] = std::bit_cast<float>(next() << 16);
+    }
     if (!AreFinite(floats)) return std::nullopt;
     stream.slots.emplace_back(slot, std::bit_cast<SlotSum>(floats));
   }
+  if (read != bytes.size()) return std::nullopt;
   return stream;
 }
 
@@ -94,7 +107,7 @@ std::optional<CallStream> Unpack(const pb::PackedSums::Stream& packed) {
 
 std::string Pack(const PulseLog& log) {
   pb::PackedLog packed;
-  packed.set_method(kMethod);
+  packed.set_method(kLogMethod);
   packed.set_odds(log.odds);
   packed.set_coin_id(log.coin_id);
   packed.set_requests(log.requests);
@@ -109,7 +122,8 @@ std::string Pack(const PulseLog& log) {
 
 std::optional<PulseLog> UnpackLog(std::string_view bytes) {
   pb::PackedLog packed;
-  if (!Parse(bytes, packed) || packed.odds() >= kPulseOddsScale || packed.marks_size() % kNumbersPerMark != 0)
+  if (!Parse(bytes, kLogMethod, packed) || packed.odds() >= kPulseOddsScale ||
+      packed.marks_size() % kNumbersPerMark != 0)
     return std::nullopt;
   PulseLog log;
   log.odds = static_cast<uint16_t>(packed.odds());
@@ -129,22 +143,25 @@ std::optional<PulseLog> UnpackLog(std::string_view bytes) {
 
 std::string Pack(const SlotSums& sums) {
   pb::PackedSums packed;
-  packed.set_method(kMethod);
+  packed.set_method(kSumsMethod);
   packed.set_requests(static_cast<float>(sums.requests));
   packed.set_timed(static_cast<float>(sums.timed));
   packed.set_untimed_calls(sums.untimed_calls);
   packed.set_untimed_pools(sums.untimed_pools);
+  packed.set_uncounted_requests(sums.uncounted_requests);
   for (const CallStream& stream : sums.streams) Pack(stream, *packed.add_streams());
   return packed.SerializeAsString();
 }
 
 std::optional<SlotSums> UnpackSums(std::string_view bytes) {
   pb::PackedSums packed;
-  if (!Parse(bytes, packed) || !AreFinite(std::array{packed.requests(), packed.timed()})) return std::nullopt;
+  if (!Parse(bytes, kSumsMethod, packed) || !AreFinite(std::array{packed.requests(), packed.timed()}))
+    return std::nullopt;
   SlotSums sums{.requests = packed.requests(),
                 .timed = packed.timed(),
                 .untimed_calls = packed.untimed_calls(),
-                .untimed_pools = packed.untimed_pools()};
+                .untimed_pools = packed.untimed_pools(),
+                .uncounted_requests = packed.uncounted_requests()};
   for (const pb::PackedSums::Stream& one : packed.streams()) {
     std::optional<CallStream> stream = Unpack(one);
     if (!stream || (!sums.streams.empty() && stream->callee <= sums.streams.back().callee))
