@@ -1,0 +1,104 @@
+#include "engine/pulse/dependent.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "engine/pulse/slot_summer.h"
+#include "engine/pulse/wire.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr ServiceId kCaller = 0;
+constexpr ServiceId kCallee = 1;
+constexpr uint16_t kOdds = 1311;
+constexpr Offset kHoldUs = 2500;
+
+// A request comes in each slot, and makes a call that may be held.
+class Scene {
+ public:
+  explicit Scene(bool waits) : waits_(waits) {}
+
+  // Returns the span's sums as they are shipped.
+  std::string Run(Dependent& dependent) {
+    Channel out{.service = kCallee, .owner = 1, .peers = {{.host = 2}}};
+    Served served{.span = span_++,
+                  .sensor = Sensor::kOwners,
+                  .channel = {.peers = {{.host = 3}}},
+                  .log = {.requests = kSlotsPerSpan},
+                  .calls = {&out}};
+    PulseLog log{.odds = kOdds, .requests = kSlotsPerSpan};
+    log.took_part.set();
+    for (uint16_t slot = 0; slot < kSlotsPerSpan; ++slot) {
+      Offset now = static_cast<Offset>(slot * kSlotUs) + Below(1000);
+      served.channel.requests.push_back({.at = now});
+      if (Flip()) {
+        served.channel.trials.push_back({.at = now, .coin = {.marked = true, .held_us = kHoldUs}});
+        now += kHoldUs;
+      }
+      const Offset held = Flip() ? kHoldUs : 0;
+      if (held > 0) log.marks.push_back({.slot = slot, .requests = 1, .held = 1, .held_us = kHoldUs});
+      out.requests.push_back({.at = now + 200});
+      out.replies.push_back({.at = now + 900 + held});
+      served.channel.replies.push_back({.at = now + 1000 + Below(800) + (waits_ ? held : 0)});
+    }
+    std::string packed = Pack(summer_.Sum(served));
+    dependent.Add(UnpackSums(packed).value(),
+                  PulseBoard({{}, TrialsOf(std::array<const PulseLog*, 1>{&log})}));
+    return packed;
+  }
+
+ private:
+  Offset Below(uint32_t limit) { return static_cast<Offset>(random_() % limit); }
+  bool Flip() { return Below(kPulseOddsScale) < kOdds; }
+
+  bool waits_;
+  SpanId span_ = 0;
+  std::mt19937 random_{1};
+  SlotSummer summer_;
+};
+
+std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts) {
+  Scene scene(waits);
+  Dependent dependent(kCaller);
+  for (SpanId span = 0; span < 100; ++span) {
+    dependent.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}});
+    scene.Run(dependent);
+    const auto findings =
+        dependent.Review(SpanStart(span), {.to_prove = 200, .to_remove = 12, .retest_after = kDay});
+    if (!findings.list.empty()) return findings.list[0];
+    if (!restarts) continue;
+    const std::string saved = std::exchange(dependent, Dependent(kCaller)).Save();
+    EXPECT_FALSE(dependent.Load(saved.substr(0, saved.size() - 1)));
+    EXPECT_TRUE(dependent.Load(saved));
+  }
+  return std::nullopt;
+}
+
+TEST(Dependent, ProvesAWaitWithItsGain) {
+  const Gain gain = FirstFinding(true, false).value().gain.value();
+  EXPECT_NEAR(gain.estimate, 1, 0.1);
+  EXPECT_TRUE(gain.low < 1 && gain.high > 1);
+}
+
+TEST(Dependent, ClaimsNothingOfACallThatIsNotWaitedFor) { EXPECT_FALSE(FirstFinding(false, false)); }
+
+TEST(Dependent, LosesNothingBySavingAndLoading) {
+  const Dependent::Finding steady = FirstFinding(true, false).value();
+  const Dependent::Finding restarted = FirstFinding(true, true).value();
+  EXPECT_EQ(restarted.record.DebugString(), steady.record.DebugString());
+  EXPECT_EQ(restarted.gain.value().high, steady.gain.value().high);
+}
+
+TEST(PackedSums, AreRefusedIfAStreamIsCutShort) {
+  Scene scene(true);
+  Dependent dependent(kCaller);
+  scene.Run(dependent);
+  const std::string packed = scene.Run(dependent);
+  EXPECT_EQ(Pack(UnpackSums(packed).value()), packed);
+  EXPECT_FALSE(UnpackSums(packed.substr(0, packed.size() - 1)));
+}
+
+}  // namespace
+}  // namespace ripplemap
