@@ -25,7 +25,13 @@ struct HostAnalyzer::State {
   TrafficSummary traffic;
   Sightings sightings;
   PulseReporter pulses;
-  std::map<ServiceId, ServiceTests> services;
+  // Of the owners that a service has to itself, and of those that it is the first to share.
+  struct Tests {
+    explicit Tests(ServiceId service) : alone(service, false), shared(service, true) {}
+    ServiceTests alone;
+    ServiceTests shared;
+  };
+  std::map<ServiceId, Tests> services;
   uint32_t spans = 0;
   std::string sent_wishes;
 
@@ -41,13 +47,15 @@ struct HostAnalyzer::State {
     std::vector<pb::HostReport> parts(here.size());
     SplitWork(here.size(), messages, [&](size_t i) {
       if (!catalog.WhyUnvouched(here[i]).empty()) return;
-      std::vector<const Channel*> channels;
+      std::vector<const Channel*> alone;
+      std::vector<const Channel*> shared;
       for (const Channel& channel : span.channels) {
         const std::vector<ServiceId>& owner = span.owners[channel.owner].services;
-        if (owner.size() == 1 && owner.front() == here[i] && catalog.WhyUnvouched(channel.service).empty())
-          channels.push_back(&channel);
+        if (!owner.empty() && owner.front() == here[i] && catalog.WhyUnvouched(channel.service).empty())
+          (owner.size() == 1 ? alone : shared).push_back(&channel);
       }
-      services.at(here[i]).Analyze(span.span, channels, maker, briefing, parts[i]);
+      services.at(here[i]).alone.Analyze(span.span, alone, maker, briefing, parts[i]);
+      services.at(here[i]).shared.Analyze(span.span, shared, maker, briefing, parts[i]);
     });
     for (pb::HostReport& part : parts) {
       for (pb::Relay& relay : *part.mutable_relays()) *report.add_relays() = std::move(relay);
@@ -59,7 +67,10 @@ struct HostAnalyzer::State {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
-    for (const auto& [service, tests] : services) tests.AddWishes(wishes);
+    for (const auto& [service, tests] : services) {
+      tests.alone.AddWishes(wishes);
+      tests.shared.AddWishes(wishes);
+    }
     std::string bytes = wishes.SerializeAsString();
     if (bytes != sent_wishes || report.has_summary()) *report.mutable_wishes() = std::move(wishes);
     sent_wishes = std::move(bytes);

@@ -27,7 +27,7 @@ void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels
   history_.Add(span, channels);
   questions_.Update(history_, [&](ServiceId callee, Ask ask) {
     return ask == Ask::kRelay ? std::ranges::count(briefing.relay_to(), callee) > 0
-                              : !IsSettled(briefing, ClaimFor(service_, {callee, ask}));
+                              : !only_relays_ && !IsSettled(briefing, ClaimFor(service_, {callee, ask}));
   });
   relay_tests_.Analyze(span, briefing, report);
   const auto& open = questions_.open();
@@ -38,7 +38,8 @@ void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels
   size_t messages = 0;
   for (const Channel* channel : channels) {
     const bool own = channel->service == service_;
-    if (own != channel->inbound || !(all || own || open.contains({channel->service, Ask::kWaits}))) continue;
+    if ((own && !channel->inbound) || (!own && channel->inbound && !only_relays_)) continue;
+    if (!(all || own || open.contains({channel->service, Ask::kWaits}))) continue;
     used.push_back(channel);
     messages += MessagesIn(*channel);
   }

@@ -8,9 +8,14 @@ namespace ripplemap {
 
 // One service on one host, where it has an owner to itself. It asks what the mapper has not settled, reports
 // the evidence, and wishes for the marks that its tests need.
+//
+// An owner with several services proves nothing of its own, since no call is known to be one service's. But
+// its holds move the requests of its quiet callees as well as any, so it relays them, in its first one's
+// name.
 class ServiceTests {
  public:
-  explicit ServiceTests(ServiceId service) : service_(service), questions_(service), relay_tests_(service) {}
+  ServiceTests(ServiceId service, bool only_relays)
+      : service_(service), only_relays_(only_relays), questions_(service), relay_tests_(service) {}
 
   // `channels` are all of the owner's in the span, and may be none.
   void Analyze(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
@@ -24,6 +29,7 @@ class ServiceTests {
   double requests_per_s() const { return history_.PerSecond(KeyOf(service_, true)); }
 
   ServiceId service_;
+  bool only_relays_;
   ChannelHistory history_;
   Questions questions_;
   RelayTests relay_tests_;
