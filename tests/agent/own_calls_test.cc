@@ -1,5 +1,5 @@
 // The clients that a plan says may be passing an instance's own calls back.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "plumbing/base/packed_addresses.h"
 #include "tests/agent/rig/load_process.h"
@@ -62,15 +62,6 @@ TEST_F(OwnCallsTest, LoopbackStandsForEveryProxyOnTheHost) {
 TEST_F(OwnCallsTest, APlanMaySayThatAnyClientCouldBeOne) {
   Plan(nullptr, true);
   EXPECT_FALSE(Count(kClient, TestNetwork::kServerV4));
-}
-
-using KnownIssueOfOwnCalls = OwnCallsTest;
-
-// This program answers for the instance, and calls it. A plan says so only a span or two later.
-TEST_F(KnownIssueOfOwnCalls, TheFirstOnesAreTrialsLikeAnyOther) {
-  Plan(nullptr);
-  const bool count = Count(kServer, "127.0.0.1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(count), "");
 }
 
 TEST_F(OwnCallsTest, WhatSuchAClientEarnedBeforeItWasKnownIsForgottenOnce) {

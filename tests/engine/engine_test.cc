@@ -105,6 +105,17 @@ TEST(EngineTest, ProvesAQuietServicesCallByItsCallersHolds) {
   EXPECT_THAT(MapTruthfully(mesh, 600 * kMinute, {.placebo = true}).tests, IsEmpty());
 }
 
+TEST(EngineTest, ASharedProcessProvesNothingOfItsOwnButRelaysItsHolds) {
+  Mesh mesh = Load("tests/engine/quiet.json");
+  Service neighbour = mesh.services[2];
+  neighbour.name = "neighbour";
+  neighbour.hosts = mesh.services[0].hosts;
+  neighbour.process = mesh.services[0].process = "both";
+  mesh.services.push_back(neighbour);
+  EXPECT_THAT(MapTruthfully(mesh, 90 * kMinute).Edges("calls"), ElementsAre("quiet calls log"));
+  EXPECT_THAT(MapTruthfully(mesh, 90 * kMinute, {.placebo = true}).tests, IsEmpty());
+}
+
 TEST(EngineTest, OnlyACallIsPublishedAsAReach) {
   EXPECT_THAT(MapTruthfully(Load("tests/engine/gateway.json"), 15 * kMinute).Edges("reaches"),
               ElementsAre("billing reaches gateway", "gateway reaches index", "gateway reaches ledger",

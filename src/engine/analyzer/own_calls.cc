@@ -78,6 +78,20 @@ std::set<Client> OwnClients(ServiceId service, const Catalog& catalog, const Hos
   return own;
 }
 
+// An unknown owner's calls are left out: those of a neighbour may well lead to the service.
+void AddListedProxies(ServiceId service, const Catalog& catalog, const HostSpan& span,
+                      ReturningCalls& returning, std::set<Client>& own) {
+  for (const Channel& requests : span.channels) {
+    if (!requests.inbound || requests.service != service) continue;
+    for (const Channel& calls : span.channels) {
+      if (calls.inbound || calls.service == service || calls.owner == kUnknownOwner ||
+          !MayBe(service, calls.owner, span) || !returning.Add(calls, requests))
+        continue;
+      for (const HostId host : catalog.HostsOf(calls.service)) own.emplace(host, Address());
+    }
+  }
+}
+
 }  // namespace
 
 bool OwnCalls::Add(const Catalog& catalog, const HostSpan& span) {
@@ -87,7 +101,9 @@ bool OwnCalls::Add(const Catalog& catalog, const HostSpan& span) {
     std::map<Client, SpanId> clients = std::move(last_seen_[service]);
     std::erase_if(clients,
                   [&](const auto& entry) { return span.span > entry.second + kMemory / kSpanLength; });
-    for (const Client& client : OwnClients(service, catalog, span)) {
+    std::set<Client> own = OwnClients(service, catalog, span);
+    AddListedProxies(service, catalog, span, returning_, own);
+    for (const Client& client : own) {
       const bool fits =
           client.first != kNoHost || clients.contains(client) ||
           std::distance(clients.lower_bound(kEveryClient), clients.end()) < ptrdiff_t{kMostAddresses};

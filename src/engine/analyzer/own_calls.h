@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "engine/analyzer/returning_calls.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
 
@@ -25,6 +26,7 @@ class OwnCalls {
   using Client = std::pair<HostId, Address>;
 
   std::map<ServiceId, std::map<Client, SpanId>> last_seen_;
+  ReturningCalls returning_;
 };
 
 }  // namespace ripplemap

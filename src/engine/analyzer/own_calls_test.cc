@@ -65,6 +65,30 @@ TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
   EXPECT_EQ(Next(), "");
 }
 
+// `front` calls `store`, and the store's host calls `front`, in every span.
+class CallingEachOther : public FindingOwnCalls {
+ protected:
+  std::string WithRequestsAfter(Offset lag) {
+    Channel calls{.service = kStore, .owner = kFronts, .peers = {{.host = kData}}};
+    Channel requests{.inbound = true, .service = kFront, .owner = kFronts, .peers = {{.host = kData}}};
+    for (Offset at = 100'000; at < 4'900'000; at += 300'000) {
+      calls.requests.push_back({.at = at});
+      calls.replies.push_back({.at = at + 2000});
+      requests.requests.push_back({.at = at + lag});
+    }
+    span_.channels = {calls, requests};
+    return Next();
+  }
+};
+
+TEST_F(CallingEachOther, AListedServiceThatCallsBackBeforeItAnswersPassesOwnCalls) {
+  EXPECT_EQ(WithRequestsAfter(700), "data");
+}
+
+TEST_F(CallingEachOther, OneThatCallsBeforeOrAfterDoesNot) {
+  for (int span = 0; span < 100; ++span) ASSERT_EQ(WithRequestsAfter(span < 50 ? -500 : 2500), "");
+}
+
 TEST_F(FindingOwnCalls, ACallToItselfMayComeBackOnAnyOfItsHostsAndIsRememberedForAWhile) {
   Calls(kFronts, kFront, kEdge);
   EXPECT_EQ(Next(), "app edge");

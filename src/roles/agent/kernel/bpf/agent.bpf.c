@@ -6,6 +6,7 @@
 #include "roles/agent/kernel/bpf/groups.h"
 #include "roles/agent/kernel/bpf/injector.h"
 #include "roles/agent/kernel/bpf/jumbo.h"
+#include "roles/agent/kernel/bpf/new_callees.h"
 #include "roles/agent/kernel/bpf/passage.h"
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
@@ -71,7 +72,8 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   }
   FollowPlan(visit, flow);
   if (visit->from_client && StartsMessage(visit)) NoteExtraTurn(visit, flow);
-  if (flow->instance != 0) {
+  if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
+  if (flow->instance != 0 && !ClientIsNewCallee(visit, flow)) {
     NoteJumbo(skb, visit);
     TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
   }

@@ -169,6 +169,7 @@ RIPPLE_INLINE void LearnOwner(struct __sk_buff* skb, const struct Visit* visit, 
   if (flow->serves && flow->owner_tries == kMaxOwnerTries) return;
   flow->owner_tries += flow->serves;
   flow->owner = OwnerOfSender(skb, &visit->packet.tuple);
+  if (flow->owner != 0) flow->process = bpf_get_current_task_btf()->tgid;
 }
 
 RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {

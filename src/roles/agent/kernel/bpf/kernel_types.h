@@ -154,6 +154,7 @@ struct list_head {
 };
 
 struct task_struct {
+  int tgid;
   struct list_head children;
   struct list_head sibling;
   struct task_struct* group_leader;

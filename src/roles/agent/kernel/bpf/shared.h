@@ -218,10 +218,12 @@ struct Flow {
   uint64_t start_ns;       // of its SYN; 0 if that was not seen
   uint64_t since_us;       // when it was established
   uint64_t held_at_us;     // when the lane of its latest hold was claimed
+  uint64_t noted_us;       // see NoteSender()
   uint32_t identity;       // its SYN's sequence number, or its UDP socket's cookie
   uint32_t reported_span;  // the low bits of the last in which its datagrams were said to arrive
   uint32_t round_trip_us;
   uint32_t owner;
+  uint32_t process;  // the ID of the one that the owner was learned from
   uint32_t rules_version;
   uint32_t instance;  // whose account it uses; 0 if it neither earns nor is held
   uint32_t longest_request_us;
