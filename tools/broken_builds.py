@@ -69,7 +69,7 @@ FLAWS = {
     "no-budget": flaw(
         "budget",
         r"[1-9]\d* holds over 2%",
-        (TRIAL, "!AccountCovers(account, now, moment->rule.budget_ppm, moment->cost)", "0"),
+        (TRIAL, "!AccountCovers(account, now, moment->rule.budget_ppm, needed)", "0"),
         (TRIAL, "!CreditCovers(*credit, moment->cost.requests)", "0"),
         NO_CAP_ON_CHANCE,
     ),
