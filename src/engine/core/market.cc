@@ -61,7 +61,8 @@ Bid BidFor(const Demand& demand) {
       continue;
     const double seconds = std::max(10.0, static_cast<double>(need.age) / kSecond / 8);
     bid.value += priority.weight * information;
-    bid.marks_per_s = std::max(bid.marks_per_s, std::min(kNatsForProof / information / seconds, supply));
+    bid.marks_per_s = std::max(
+        bid.marks_per_s, need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply));
     bid.long_holds |= long_holds;
   }
   return bid;
@@ -69,12 +70,14 @@ Bid BidFor(const Demand& demand) {
 
 // A mark is made only while the instance has spent less than this. Each step down in value takes off a
 // twentieth, so the injector's one count serves the most useful marks first, whichever host asks. The limit
-// always allows two holds a minute, if `per_s` messages earn them. Marks with no value get half of the
-// budget.
+// always allows two holds a minute, if `per_s` messages earn them. Marks with no value leave a tenth of
+// the budget, or more if that is under two holds a minute, up to a half.
 uint32_t LimitPpm(double value, double per_s) {
-  if (value == 0) return kBudgetMaxPpm / 2;
+  const double two_holds = 2 / (60 * per_s * kBudget);
+  if (value == 0)
+    return kBudgetMaxPpm / 10 * static_cast<uint32_t>(10 - std::clamp(std::ceil(10 * two_holds), 1.0, 5.0));
   const double steps = std::clamp(std::floor(-std::log(value) / std::log(kValueStep)) - 1, 0.0, 5.0);
-  const double spare = std::floor(20 * (1 - 2 / (60 * per_s * kBudget)));
+  const double spare = std::floor(20 * (1 - two_holds));
   return kBudgetMaxPpm / 20 * static_cast<uint32_t>(20 - std::clamp(spare, 0.0, steps));
 }
 

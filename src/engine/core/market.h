@@ -19,6 +19,7 @@ struct Need {
   double information = 0;       // nats for each mark
   double long_information = 0;  // the same with long holds
   Micros age = 0;               // of its claim's question
+  bool takes_all = false;       // of the input's budget, however soon its own test would end
 };
 
 // One of a service's inputs on one host.

@@ -15,9 +15,9 @@ namespace {
 // A mark is made for a relay only if about one in a thousand would reach the callee.
 constexpr double kLeastInformationToRelay = 0.003;
 
-// A relay ranks with the waits.
+// A relay ranks with the calls, since it serves one.
 ClaimKey ClaimFor(ServiceId service, Questions::Key key) {
-  return ClaimOf(service, key.second == Ask::kCalls ? ClaimKind::kCalls : ClaimKind::kWaits, key.first);
+  return ClaimOf(service, key.second == Ask::kWaits ? ClaimKind::kWaits : ClaimKind::kCalls, key.first);
 }
 
 }  // namespace
@@ -92,7 +92,7 @@ bool ServiceTests::WantsRelays(ServiceId callee, Micros age) const {
   if (own == nullptr || !NeedsRelays(requests_per_s())) return false;
   const double information =
       age < kTrialPeriod ? own->Information(kLongHold) : relay_tests_.Information(callee);
-  return CanFinish(ClaimKind::kWaits, information * requests_per_s());
+  return CanFinish(ClaimKind::kCalls, information * requests_per_s());
 }
 
 void ServiceTests::AddWishes(pb::Wishes& wishes) const {
@@ -108,11 +108,12 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
       const auto channel = channels.find(test.pair.first);
       if (channel == channels.end() || std::ranges::count(inputs, channel->first) > 0) continue;
       inputs.push_back(channel->first);
-      // A relay's own test is soon won, but the callee's goes on, so it doesn't age.
+      // A relay's own test is soon won, but the callee's goes on, so it doesn't age, and has no use for less.
       const Need need{.claim = ClaimFor(service_, key),
                       .information = test.tester->Information(kUsualHold, test.reading),
                       .long_information = test.tester->Information(kLongHold, test.reading),
-                      .age = ask == Ask::kRelay ? kYouth : question.age};
+                      .age = ask == Ask::kRelay ? kYouth : question.age,
+                      .takes_all = ask == Ask::kRelay};
       if (ask == Ask::kRelay && need.long_information < kLeastInformationToRelay) continue;
       Demand& demand = demands[channel->first];
       demand.input = channel->first;

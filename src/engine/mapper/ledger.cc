@@ -51,7 +51,11 @@ Ledger::Part& Ledger::PartFor(const pb::Evidence& evidence, Question& question) 
   // One input's weights are at most 1/3, 1/6, 1/10 and so on, which add up to 1. A part that proves nothing
   // costs about its weight in nats, so the later ones of a question with many get less.
   const auto rank = static_cast<double>(same_input.size());
-  const double weight = 2 / ((rank + 2) * (rank + 3)) / (1 + static_cast<double>(question.parts.size()) / 8);
+  // A wait has only one test.
+  const double weight =
+      KindOf(evidence.claim()) == ClaimKind::kWaits
+          ? 0.95 * std::pow(0.05, rank)
+          : 2 / ((rank + 2) * (rank + 3)) / (1 + static_cast<double>(question.parts.size()) / 8);
   const auto after = std::ranges::upper_bound(question.parts, evidence.input(), {}, &Part::input);
   return *question.parts.insert(after, {.input = evidence.input(),
                                         .output = evidence.output(),
