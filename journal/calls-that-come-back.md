@@ -25,7 +25,9 @@ A pulse holds both nearly always, since they fall in one slot, and two holds mak
 | **Ask whether requests from the callee's host fall within the open calls** | Chosen |
 
 `analyzer/returning_calls` looks at 16 calls a span, and compares each with four nearby stretches of its length. Two services that call each other for their own reasons show no excess.
-On three generated meshes of 100 services, an hour proved 857 calls with it and 854 without, so it spares few clients in vain. It is a test on samples, and no bound.
+On three generated meshes of 100 services, an hour proved 857 calls with it and 854 without, so it spares few clients in vain.
+Four meshes of traps then lost waits, because a job in the service's process called it through another service. No request waits for such a call, so a call now counts only if it lies within one.
+It is a test on samples, and no bound.
 
 ## What no observer could tell
 

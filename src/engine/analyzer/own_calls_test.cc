@@ -68,13 +68,17 @@ TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
 // `front` calls `store`, and the store's host calls `front`, in every span.
 class CallingEachOther : public FindingOwnCalls {
  protected:
-  std::string WithRequestsAfter(Offset lag) {
+  std::string WithRequestsAfter(Offset lag, bool for_user = true) {
     Channel calls{.service = kStore, .owner = kFronts, .peers = {{.host = kData}}};
     Channel requests{.inbound = true, .service = kFront, .owner = kFronts, .peers = {{.host = kData}}};
+    requests.peers.push_back({.host = kEdge});
     for (Offset at = 100'000; at < 4'900'000; at += 300'000) {
       calls.requests.push_back({.at = at});
       calls.replies.push_back({.at = at + 2000});
+      if (for_user) requests.requests.push_back({.at = at - 1000, .connection = 1, .peer = 1});
       requests.requests.push_back({.at = at + lag});
+      requests.replies.push_back({.at = at + lag + 100});
+      if (for_user) requests.replies.push_back({.at = at + 3000, .connection = 1, .peer = 1});
     }
     span_.channels = {calls, requests};
     return Next();
@@ -83,6 +87,10 @@ class CallingEachOther : public FindingOwnCalls {
 
 TEST_F(CallingEachOther, AListedServiceThatCallsBackBeforeItAnswersPassesOwnCalls) {
   EXPECT_EQ(WithRequestsAfter(700), "data");
+}
+
+TEST_F(CallingEachOther, AJobsCallsThatComeBackAreOrdinaryRequests) {
+  EXPECT_EQ(WithRequestsAfter(700, false), "");
 }
 
 TEST_F(CallingEachOther, OneThatCallsBeforeOrAfterDoesNot) {

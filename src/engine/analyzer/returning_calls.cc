@@ -28,6 +28,21 @@ const Message* FirstBetween(const std::vector<Message>& messages, Offset from, O
   return nullptr;
 }
 
+const Message* ReplyTo(const Message& request, const Channel& channel, Offset until) {
+  return FirstBetween(channel.replies, request.at, until, [&](const Message& reply) {
+    return reply.connection == request.connection && reply.peer == request.peer;
+  });
+}
+
+// Whether some request was open from before the call until after its reply. If none was, the call is a job's,
+// and no request waits for what it brings back.
+bool IsWithinRequest(const Message& call, const Message& reply, const Channel& served) {
+  const auto end = std::ranges::upper_bound(served.requests, call.at, {}, &Message::at);
+  const auto first = end - std::min(kLongestSearch, end - served.requests.begin());
+  return std::any_of(std::reverse_iterator(end), std::reverse_iterator(first),
+                     [&](const Message& request) { return ReplyTo(request, served, reply.at) == nullptr; });
+}
+
 }  // namespace
 
 bool ReturningCalls::Add(const Channel& calls, const Channel& requests) {
@@ -36,9 +51,7 @@ bool ReturningCalls::Add(const Channel& calls, const Channel& requests) {
   for (size_t i = 0; i < calls.requests.size(); i += 1 + calls.requests.size() / kCallsInSpan) {
     const Message& call = calls.requests[i];
     const HostId server = calls.peers[call.peer].host;
-    const Message* reply = FirstBetween(calls.replies, call.at, end, [&](const Message& message) {
-      return message.connection == call.connection && message.peer == call.peer;
-    });
+    const Message* reply = ReplyTo(call, calls, end);
     if (reply == nullptr || server == kNoHost) continue;
     const Offset length = reply->at - call.at;
     if (call.at + kShifts.front() * length < 0 || reply->at + kShifts.back() * length > end) continue;
@@ -50,6 +63,7 @@ bool ReturningCalls::Add(const Channel& calls, const Channel& requests) {
       return FirstBetween(requests.requests, from + 1, from + length, is_servers) != nullptr ? 1.0F : 0.0F;
     };
     ++counts.calls;
+    if (!IsWithinRequest(call, *reply, requests)) continue;
     counts.with_request += has_request(0);
     for (const double shift : kShifts) counts.by_chance += has_request(shift) / kShifts.size();
   }

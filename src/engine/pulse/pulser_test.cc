@@ -145,6 +145,39 @@ TEST_F(PulserTest, TakesNoPartWithoutALeaseOrRoomOrAfterALostBudget) {
   EXPECT_NEAR(parts, 100, 3);
 }
 
+TEST_F(PulserTest, IsAllowedWhatSingleTrialsLeaveAndAShareInAnyCase) {
+  Earn(5500);
+  const auto allowance = [&](uint32_t single_holds_in_span) {
+    SlotNote note{};
+    for (int span = 0; span < 200; ++span) {
+      account_.single_holds = single_holds_in_span;
+      PulserEnters(&pulser_, pulser_.slot + kSlotsPerSpan);
+      PulserNote(&pulser_, &rules_.latest, &account_, TimeOf(kFirstSlot), &note);
+    }
+    return note.allowance / double{kCrowdScale};
+  };
+  EXPECT_EQ(allowance(0), 110);
+  EXPECT_NEAR(allowance(2), 110 - 1.5 * 24, 2);
+  EXPECT_EQ(allowance(9), 30);
+  EXPECT_NEAR(allowance(0), 110, 1);
+}
+
+TEST_F(PulserTest, SingleTrialsThatTakeAllTheyCanLeaveRoomForASlot) {
+  Earn(5000);
+  Send(SlotFrom(kFirstSlot, false), 5);
+  ASSERT_TRUE(TakesPart());
+  SlotNote note{};
+  PulserNote(&pulser_, &rules_.latest, &account_, TimeOf(pulser_.slot), &note);
+  const Moment moment{.rule = {kTrialChanceScale, kTrialMaxOdds, kBudgetMaxPpm, kLongestHoldUs},
+                      .cost = {.requests = 1}};
+  for (int i = 0; i < 200; ++i) {
+    Injector idle = injector_;
+    TrialRun(&idle, &account_, &(credit_ = 0), TimeOf(pulser_.slot, 10000), &moment);
+  }
+  EXPECT_GT(account_.requests.in_window.held, 80);
+  EXPECT_TRUE(TakesPart());
+}
+
 TEST_F(PulserTest, AnOrderWaitsForItsSpan) {
   Earn(10000);
   rules_ = PulseRulesOf(PlanWith(500, kSpan + 2, PlanWith(300, kSpan + 1)));
