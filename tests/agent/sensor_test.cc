@@ -112,12 +112,13 @@ TEST_F(PacketTest, AResetCompletesAConnectionOnlyIfItAcknowledgesTheServersAnswe
 
 TEST_F(PacketTest, OnlyANewConnectionsPromptTurnsAreExtra) {
   Frame request = NewRequest();
+  uint16_t bytes = 100;
   const auto is_extra = [&] {
     path_.Receive(request);
     const bool extra = path_.Events().back().extra_turn;
     const Frame reply = request.Answer(kData, 100);
     path_.Send(reply);
-    request = reply.Answer(kData, 100);
+    request = reply.Answer(kData, ++bytes);  // one as long as the last would be a request
     return extra;
   };
   // A stall of the test's own looks like a client's pause.

@@ -33,7 +33,7 @@ TEST(EngineTest, FallsIntoNoTrap) {
 }
 
 TEST(EngineTest, FallsIntoNoHardTrap) {
-  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.93, .waits = 0.83});
+  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.93, .waits = 0.85});
 }
 
 TEST(EngineTest, FallsIntoNoTrapOfOwners) {
