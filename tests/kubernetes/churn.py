@@ -120,7 +120,7 @@ class Judge:
         try:
             for pair in misjudged_pairs(self.trial):
                 self.note(f"the policies misjudge {pair}")
-        except ChildProcessError as refusal:
+        except (ChildProcessError, AssertionError) as refusal:
             self.note(str(refusal))
 
     def watch(self, stop: threading.Event) -> None:

@@ -24,7 +24,11 @@ def misjudged_pairs(trial: Trial, *options: str) -> set[truth.Pair]:
         return list(json.loads(trial.kubectl("get", kind, "-A", "-o", "json"))["items"])
 
     perimeter = ["perimeter", *WORKLOADS, *options]
-    trial.ripplemap(*perimeter, "--dry-run")
+    # It also exits with 3 for a record whose address two pods have had, which it can't judge.
+    dry_run = ("sh", "-c", 'ripplemap "$@" --dry-run --format=json || [ $? = 3 ]', "sh", *perimeter)
+    verdicts = json.loads(trial.as_operator(*dry_run))["dry_run"]
+    print("The dry run can't judge:", verdicts.get("unknown"))
+    assert int(verdicts["guarded_connections"]) > 0 and not verdicts.get("blocked"), verdicts
     trial.kubectl("apply", "-f", "-", text=trial.ripplemap(*perimeter, "--format=kubernetes"))
     policies = Policies(items("networkpolicies"), items("namespaces"))
     pods = [pod for pod in items("pods") if pod["status"].get("podIP") and not pod["spec"].get("hostNetwork")]

@@ -41,8 +41,11 @@ class Trial:
     def helm(self, *arguments: str | Path) -> None:
         self.on("control", "helm", "-n", "ripplemap", *arguments)
 
+    def as_operator(self, *command: str) -> str:
+        return self.kubectl("-n", "ripplemap", "exec", "deploy/ripplemap-cli", "--", *command)
+
     def ripplemap(self, *arguments: str) -> str:
-        return self.kubectl("-n", "ripplemap", "exec", "deploy/ripplemap-cli", "--", "ripplemap", *arguments)
+        return self.as_operator("ripplemap", *arguments)
 
     def install(self) -> None:
         self.installed_at = time.time()

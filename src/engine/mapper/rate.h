@@ -28,6 +28,8 @@ class Rate {
   bool measured() const { return stage_ >= kChanged; }
   // Whether it rests on more than one count since its last change.
   bool settled() const { return stage_ == kSteady && seconds_ > kLongestCountSeconds; }
+  // Whether it rests on less than one usual count, so that a hiccup may be all of it.
+  bool brief() const { return seconds_ < kLongestCountSeconds; }
 
   void Store(pb::MapperState::Average& stored) const;
   static Rate In(const pb::MapperState::Average& stored);

@@ -18,11 +18,12 @@ void ServiceRate::Add(const HostTraffic::Flow& flow) {
   averages_.Add(flow.requests, host_->IsCurrent(now_));
   if (flow.recent.empty() || !host_->IsCurrent(now_)) return;
   lately_used_.push_back(&flow);
+  brief_ |= flow.requests.brief();
   settled_ &= flow.requests.settled();
 }
 
 double ServiceRate::per_s() const {
-  if (settled_ || reporting_hosts_ < 2) return averages_.per_s();
+  if (settled_ || (reporting_hosts_ < 2 && !brief_)) return averages_.per_s();
   const Micros from = std::max(counted_since_, counted_until_ - kWindow);
   if (counted_until_ - from < kShortestWindow) return 0;
   double count = 0;

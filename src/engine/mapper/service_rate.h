@@ -30,6 +30,7 @@ class ServiceRate {
   Micros counted_until_ = std::numeric_limits<Micros>::max();
   std::vector<const HostTraffic::Flow*> lately_used_;
   bool settled_ = true;
+  bool brief_ = false;
 };
 
 }  // namespace ripplemap

@@ -12,12 +12,16 @@ constexpr ServiceId kBilling = 2;
 constexpr int kSpansOfSummary = 9;
 constexpr int kChange = 100;
 
+Catalog NodeCatalog() {
+  pb::Catalog data = PodCatalog();
+  for (pb::SourceHost& node : *data.mutable_leases()->mutable_hosts()) node.set_kubernetes(true);
+  return Catalog(data);
+}
+
 // The rate after each span from the change on. The second host's summaries come `skew` spans after the
 // first's.
 std::vector<double> Rates(int skew, const std::function<uint32_t(HostId, int span)>& per_s) {
-  pb::Catalog data = PodCatalog();
-  for (pb::SourceHost& node : *data.mutable_leases()->mutable_hosts()) node.set_kubernetes(true);
-  const Catalog catalog(data);
+  const Catalog catalog = NodeCatalog();
   Inventory inventory(Shard{});
   inventory.Resize(catalog.host_count());
   std::array<uint32_t, 2> counts{};
@@ -51,6 +55,23 @@ TEST(ServiceRate, StaysWithinATenthWhileAPodMoves) {
       EXPECT_LE(high, 44) << skew << " " << move;
     }
   }
+}
+
+TEST(ServiceRate, AHiccupInAShortSummaryIsNotTheRate) {
+  const Catalog catalog = NodeCatalog();
+  Inventory inventory(Shard{});
+  inventory.Resize(catalog.host_count());
+  Micros now = SpanStart(kFirstSpan);
+  for (const auto& [spans, count] : {std::pair(9, 1800), {9, 1800}, {9, 1800}, {1, 100}}) {
+    pb::HostSummary summary;
+    summary.set_spans(spans);
+    *summary.add_flows() = CallsBy({kWeb}, kBilling, count);
+    inventory.Absorb(catalog, 0, summary, now += spans * kSpanLength);
+  }
+  ServiceRate rate(now);
+  rate.AddHost(inventory.host(0));
+  rate.Add(inventory.host(0).flows().begin()->second);
+  EXPECT_NEAR(rate.per_s(), 40, 1);
 }
 
 TEST(ServiceRate, FollowsAChangeOnAllHosts) {

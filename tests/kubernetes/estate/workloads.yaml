@@ -7,6 +7,16 @@ apiVersion: v1
 kind: Namespace
 metadata: {name: pay}
 ---
+apiVersion: v1
+kind: LimitRange
+metadata: {name: requests, namespace: shop}
+spec: {limits: [{type: Container, defaultRequest: {cpu: 100m}}]}
+---
+apiVersion: v1
+kind: LimitRange
+metadata: {name: requests, namespace: pay}
+spec: {limits: [{type: Container, defaultRequest: {cpu: 100m}}]}
+---
 # A worker with no port.
 apiVersion: apps/v1
 kind: Deployment
