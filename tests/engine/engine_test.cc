@@ -33,7 +33,7 @@ TEST(EngineTest, FallsIntoNoTrap) {
 }
 
 TEST(EngineTest, FallsIntoNoHardTrap) {
-  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.93, .waits = 0.83});
+  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.93, .waits = 0.85});
 }
 
 TEST(EngineTest, FallsIntoNoTrapOfOwners) {
@@ -103,6 +103,17 @@ TEST(EngineTest, ProvesAQuietServicesCallByItsCallersHolds) {
   EXPECT_THAT(MapTruthfully(mesh, 90 * kMinute).Edges("calls"),
               ElementsAre("front calls quiet", "quiet calls log"));
   EXPECT_THAT(MapTruthfully(mesh, 600 * kMinute, {.placebo = true}).tests, IsEmpty());
+}
+
+TEST(EngineTest, ASharedProcessProvesNothingOfItsOwnButRelaysItsHolds) {
+  Mesh mesh = Load("tests/engine/quiet.json");
+  Service neighbour = mesh.services[2];
+  neighbour.name = "neighbour";
+  neighbour.hosts = mesh.services[0].hosts;
+  neighbour.process = mesh.services[0].process = "both";
+  mesh.services.push_back(neighbour);
+  EXPECT_THAT(MapTruthfully(mesh, 90 * kMinute).Edges("calls"), ElementsAre("quiet calls log"));
+  EXPECT_THAT(MapTruthfully(mesh, 90 * kMinute, {.placebo = true}).tests, IsEmpty());
 }
 
 TEST(EngineTest, OnlyACallIsPublishedAsAReach) {
