@@ -28,16 +28,19 @@ None of the others was built.
 
 ## Measured
 
-`tests/stack/joining_scenes.py adoption`, on two shared cores: all three calls were on the map 39.1, 39.8 and 40.7 s after `join`, against a target of 120 s.
-In the first run two calls were proved 14.6 s after a rule allowed holds. The second failed at that step: every role stalled for about 95 s, while the machine was short of memory and its load was over 500.
+`tests/stack/joining_scenes.py adoption`, on two shared cores: all three calls were on the map 39.1, 39.8, 40.7, 36.0 and 37.3 s after `join`, against a target of 120 s.
+In four of those runs two calls were proved 15 to 22 s after a rule allowed holds. The second run failed at that step: every role stalled for about 95 s, while the machine was short of memory and its load was over 500.
 
 With the agents running first and a rule that allows holds, four new servers, two of them `python3` in no unit, were named and two calls proved 29 s after they started, in two runs.
 
 Of 46 variants of a CMDB's export, 36 read the same, 4 differed as they should, and 6 were refused with their cause: control characters in a name, and no rows.
 
+A model that tried the product as a user exempted the unit `postgresql` where `postgresql@15-main` ran, and a later rule held it in silence. So `catalog apply` now refuses a new exemption that fits nothing, unless it is given `--ahead`.
+
 ## Not done
 
 - The survey's cost on a busy host was not measured. It reads about 256 KiB of batches in a span at most.
 - The leader goes through all hosts at each catalog version, and each check-in carries the whole survey. At 15,000 hosts both should be by change.
-- Calls from before an adoption stay as rows of an unlisted program, such as `mailer.service`, with a remedy that no longer applies. They were still there after 100 s. The table of seen calls should give them to the instance.
+- Calls from before an adoption stay as rows of an unlisted program, such as `mailer.service`. Their remedy says so only for a unit or a container. They were still there after 100 s. The table of seen calls should give them to the instance.
+- Nothing tells when an exemption ceases to fit, as when its unit is renamed, and the API doesn't check new ones.
 - A lease can't give a port at one address of a host.

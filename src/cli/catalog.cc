@@ -8,6 +8,7 @@
 #include "questions/query/unknowns.h"
 #include "questions/traffic/catalog_history.h"
 #include "questions/traffic/discover.h"
+#include "roles/controller/members/rules.h"
 
 namespace ripplemap {
 namespace {
@@ -17,6 +18,7 @@ struct Options {
   std::string config;
   std::string format = "yaml";
   bool retire = false;
+  bool ahead = false;
   std::vector<std::string> heirs;  // OLD=NEW
   std::vector<std::string> heirless;
   TrafficSource traffic;
@@ -72,6 +74,30 @@ std::vector<Bequest> BequestsOf(const Options& options) {
   return bequests;
 }
 
+// A slip in an exemption would have another rule hold the service.
+void CheckExemptions(const pb::Catalog& wanted, const pb::Catalog& current, Control& control) {
+  using Rule = pb::Catalog::AdoptionRule;
+  if (std::ranges::count(wanted.adopt(), Rule::EXEMPT, &Rule::holds) == 0) return;
+  const auto subject = [](const Rule& rule) {
+    std::vector<std::string> words = {rule.host(), rule.unit(), rule.container(),
+                                      rule.port() == 0 ? "" : std::to_string(rule.port())};
+    std::erase(words, "");
+    return fmt::to_string(fmt::join(words, " "));
+  };
+  std::set<std::string> idle;
+  const std::shared_ptr<const pb::Map> map = control.GetMap(kNewestVersion);
+  for (const Rule& rule : controller::AdoptionRules(wanted).IdleExemptions(map->catalog().leases()))
+    idle.insert(subject(rule));
+  for (const Rule& rule : current.adopt()) {
+    if (rule.holds() == Rule::EXEMPT) idle.erase(subject(rule));
+  }
+  if (idle.empty()) return;
+  throw Error(
+      "no adopted service fits the exemption of {}; compare it with `ripplemap coverage`, or add --ahead if "
+      "the service is yet to come",
+      report::Names(std::vector(idle.begin(), idle.end())).text);
+}
+
 void Apply(const Options& options) {
   const std::vector<Bequest> bequests = BequestsOf(options);
   const pb::Catalog data = LoadCatalogFile(options.file);
@@ -92,6 +118,7 @@ void Apply(const Options& options) {
   if (!dropped.empty() && !options.retire) {
     throw Error("{} lacks {}; add --retire to retire them", options.file, fmt::join(dropped, ", "));
   }
+  if (!options.ahead) CheckExemptions(data, current, *control);
   const pb::Catalog applied = control->ApplyCatalogOn({.revision = revision, .bequests = bequests}, data);
   std::cout << fmt::format("Catalog version {}: {}\n", applied.version(), Size(data));
 }
@@ -138,6 +165,7 @@ void AddCatalogCommand(CLI::App& app) {
         ->check(CLI::IsMember({"yaml", "json", "csv"}))
         ->capture_default_str();
   }
+  apply->add_flag("--ahead", options->ahead, "Accept new exemptions that no adopted service fits yet");
   apply->add_flag("--retire", options->retire, "Retire the hosts and services that the file lacks");
   apply
       ->add_option("--heir", options->heirs,

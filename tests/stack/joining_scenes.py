@@ -157,12 +157,19 @@ def adoption() -> None:
     estate.wait_for("an operator's budget allows holds", lambda: cluster.agent_totals(["app"])["holds"] > 0)
     assert cluster.agent_totals(["data"])["holds"] == 0
 
+    config = f"--config={CLUSTER}/clients/operator/config.yaml"
+    for unit, words in (("postgresql", "no adopted service fits"), ("postgres", "Catalog version")):
+        Path("/run/rules.yaml").write_text(f"adopt: [{{unit: {unit}, holds: exempt}}]")
+        said = network.run("users", "sh", "-c", f"ripplemap catalog apply /run/rules.yaml {config} 2>&1 || :")
+        assert words in said, said
+
     Path("/run/cmdb.csv").write_text("Application;Server;Port;Team\r\nledger;DATA.example.com;5001;pay\r\n")
     Path("/run/rules.yaml").write_text("adopt: [{cmdb: cmdb.csv}, {host: '*', holds: allow}]")
     cluster.command("catalog", "apply", "/run/rules.yaml")
     proved = {"orders ledger", "orders cache"}
     estate.wait_for("calls are proved once a rule allows holds", lambda: proved <= estate.pairs("edges"))
     assert estate.pairs("edges") <= proved | calls
+    assert "Add the program" not in cluster.command("coverage")
     labels = {service["name"]: service.get("labels") for service in estate.map()["catalog"]["services"]}
     assert labels["ledger"] == {"team": "pay"}, labels
 

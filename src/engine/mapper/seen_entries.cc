@@ -37,7 +37,13 @@ const char* RemedyFor(Doubt doubt) {
   }
 }
 
-const char* RemedyFor(const Seen& seen, Sensor sensor) {
+bool IsAdoptedSince(const Catalog& catalog, const Seen& seen) {
+  return std::ranges::any_of(catalog.InstancesOn(seen.host), [&](const auto& lease) {
+    return lease->data.unit() == seen.key.owner_name || lease->data.container() == seen.key.owner_name;
+  });
+}
+
+const char* RemedyFor(const Catalog& catalog, const Seen& seen, Sensor sensor) {
   const FlowKey& key = seen.key;
   if (key.service == kNoService && key.socket.port == 0 && key.path.empty())
     return "This caller has too many servers to list each. `ripplemap flows query` shows them.";
@@ -50,6 +56,8 @@ const char* RemedyFor(const Seen& seen, Sensor sensor) {
   if (key.caller() != kNoService) return "A call needs a few delayed requests or replies to be proved.";
   if (!key.owner_services.empty())
     return "Run these services as separate processes, so that their calls can be told apart.";
+  if (!key.owner_unknown() && IsAdoptedSince(catalog, seen))
+    return "The program made these calls before it was adopted. Its later ones are listed as its service's.";
   if (!key.owner_unknown()) return "Add the program to the catalog if it is a service.";
   if (sensor != Sensor::kOwners)
     return "Run the agent on this host with its default sensor, so that it names the caller.";
@@ -132,7 +140,8 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   entry.set_requests_per_s(Rounded(rate.per_s()));
   if (open_connections == 0) entry.set_connections_per_s(entry.requests_per_s());
   entry.set_expected(IsExpected(catalog, seen));
-  entry.set_remedy(entry.expected() ? "None is needed." : RemedyFor(seen, parts.front().recorder->sensor));
+  entry.set_remedy(entry.expected() ? "None is needed."
+                                    : RemedyFor(catalog, seen, parts.front().recorder->sensor));
 }
 
 void SeenEntries::Write(const Catalog& catalog, pb::Map& map) && {

@@ -92,6 +92,14 @@ TEST_F(Adopting, TheFirstRuleCountsButAnExemptionAlwaysDoes) {
   EXPECT_TRUE(Service("db-a").has_budget_ppm() && Service("db-a").budget_ppm() == 0);
 }
 
+TEST_F(Adopting, AnExemptionThatFitsNothingIsFound) {
+  const auto file =
+      FromText<pb::Catalog>(R"(adopt { unit: "db" holds: EXEMPT } adopt { unit: "bd" holds: ALLOW }
+                                             adopt { host: "b" port: 5432 holds: EXEMPT })");
+  EXPECT_THAT(AdoptionRules(file).IdleExemptions(desk_.Since(0).value_or(pb::Leases())),
+              ElementsAre(testing::Property(&AdoptionRules::Rule::port, 5432U)));
+}
+
 TEST_F(Adopting, AnOperatorsBudgetFollowsAServiceThroughRenamesAndFailovers) {
   Apply(R"(adopt { unit: "db" name: "ledger" })");
   (*policy_.mutable_budget_ppm())["ledger"] = 100;

@@ -68,7 +68,8 @@ AdoptionRules::AdoptionRules(const pb::Catalog& catalog) : catalog_(catalog) {
   for (int i = 0; i < catalog.adopt_size(); ++i) by_key_[KeyOf(catalog.adopt(i))].push_back(i);
 }
 
-std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sighted& program) const {
+std::set<int, std::greater<>> AdoptionRules::Fitting(const std::string& host,
+                                                     const pb::Sighted& program) const {
   std::vector<std::string> keys = {"", HostKey(host), UnitKey(program.unit())};
   for (const uint32_t port : PortsOf(program)) keys.push_back(PortKey(port));
   std::set<int, std::greater<>> last_first;
@@ -76,10 +77,32 @@ std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sigh
     if (const auto found = by_key_.find(key); found != by_key_.end())
       last_first.insert(found->second.begin(), found->second.end());
   }
-  std::optional<Rule> verdict;
-  for (const int position : last_first) {
+  std::erase_if(last_first, [&](int position) { return !Fits(catalog_.adopt(position), host, program); });
+  return last_first;
+}
+
+std::vector<Rule> AdoptionRules::IdleExemptions(const pb::Leases& leases) const {
+  std::set<int, std::greater<>> used;
+  for (const pb::WorkloadInstance& instance : leases.instances()) {
+    pb::Sighted program;
+    program.set_unit(instance.unit());
+    program.set_container(instance.container());
+    *program.mutable_ports() = instance.host_ports();
+    if (instance.pod_uid().empty()) used.merge(Fitting(instance.host(), program));
+  }
+  std::vector<Rule> idle;
+  for (int position = 0; position < catalog_.adopt_size(); ++position) {
     const Rule& rule = catalog_.adopt(position);
-    if (!Fits(rule, host, program)) continue;
+    if (rule.holds() == Rule::EXEMPT && rule.command().empty() && !used.contains(position))
+      idle.push_back(rule);
+  }
+  return idle;
+}
+
+std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sighted& program) const {
+  std::optional<Rule> verdict;
+  for (const int position : Fitting(host, program)) {
+    const Rule& rule = catalog_.adopt(position);
     Rule& sum = verdict ? *verdict : verdict.emplace();
     const bool exempt = sum.holds() == Rule::EXEMPT;
     sum.MergeFrom(rule);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,8 +22,13 @@ class AdoptionRules {
   // What the rules that fit say together, or nothing if none does. For each field and label the first to set
   // it counts, but an exemption counts wherever it stands. Its name has {host} and {name} filled in.
   std::optional<Rule> Judge(const std::string& host, const pb::Sighted& program) const;
+  // The exemptions that fit none of these instances, as a misspelt one doesn't. A lease seldom has its
+  // program's command, so a rule that names one is left out.
+  std::vector<Rule> IdleExemptions(const pb::Leases& leases) const;
 
  private:
+  std::set<int, std::greater<>> Fitting(const std::string& host, const pb::Sighted& program) const;
+
   const pb::Catalog& catalog_;
   // Positions, by the one thing that a program must have for the rule to fit; "" if there is none.
   absl::flat_hash_map<std::string, std::vector<int>> by_key_;
