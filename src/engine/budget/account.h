@@ -38,7 +38,7 @@ struct Account {
   // A Pulser shares the budget with single trials through these.
   uint64_t reserved_until;  // by BudgetTime::steady
   uint32_t reserved;        // holds that single trials leave unspent
-  uint32_t single_holds;    // since the Pulser last looked
+  uint32_t single_holds;    // since the Pulser last looked. Those of the most urgent rules count twice
 };
 
 RIPPLE_INLINE uint32_t SizeClassOf(uint32_t bytes) {

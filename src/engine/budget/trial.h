@@ -212,7 +212,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
     return result;
   }
   AccountCharge(account, credit, moment->cost);
-  ++account->single_holds;
+  account->single_holds += moment->rule.budget_ppm >= kBudgetMaxPpm ? 2 : 1;
   LaneClaim(lane, now.steady);
   result.outcome = kTrialMarked;
   return result;

@@ -18,7 +18,7 @@ enum {
   // journal/sharing-the-budget.md has the recall at other values of these.
   kSinglesRoomPercent = 150,
   kFewHolds = 10,
-  kLeastPulsePercent = 30,
+  kLeastPulsePercent = 20,
   kReservedSlots = 2,
   kHoldsForEachReserved = 8,
 };

@@ -158,7 +158,7 @@ TEST_F(PulserTest, IsAllowedWhatSingleTrialsLeaveAndAShareInAnyCase) {
   };
   EXPECT_EQ(allowance(0), 110);
   EXPECT_NEAR(allowance(2), 110 - 1.5 * 24, 2);
-  EXPECT_EQ(allowance(9), 30);
+  EXPECT_EQ(allowance(9), 20);
   EXPECT_NEAR(allowance(0), 110, 1);
 }
 
