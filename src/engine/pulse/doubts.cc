@@ -9,10 +9,14 @@ namespace {
 constexpr float kClear = 2.5;
 constexpr float kShown = 2;
 constexpr float kFaint = 1;
-constexpr float kAboutAsNoisy = 4;  // as a ratio of variances
+constexpr float kAboutAsSharp = 0.5;
 // A score sees less of a part of a hold than that part.
 constexpr double kShareOfForecast = 0.7;
 constexpr double kLikelierWithout = 0.5;  // as a log likelihood ratio
+
+bool BearsOut(const Lead& seen, double forecast) {
+  return seen.strength() >= kShown && seen.score >= forecast / 2;
+}
 
 bool SpeaksAgainst(const Lead& seen, double forecast) {
   const double effect = kShareOfForecast * forecast;
@@ -25,34 +29,41 @@ void Doubts::Add(const CallStream& stream, bool is_route, const PulseTrials& at_
   Signs& signs = signs_[stream.callee];
   if (signs.is_route != is_route) signs = {.is_route = is_route};
   signs.late.Add(stream, &SlotSum::score, at_d);
-  signs.added_ms.Add(stream, is_route ? &SlotSum::excess : &SlotSum::slower, at_d);
-  if (is_route) signs.from_arrival_ms.Add(stream, &SlotSum::from_arrival, at_d);
+  if (is_route) {
+    signs.rank.Add(stream, &SlotSum::rank, at_d);
+    signs.arrival_rank.Add(stream, &SlotSum::arrival_rank, at_d);
+  } else {
+    signs.added_ms.Add(stream, &SlotSum::slower, at_d);
+  }
 }
 
 bool Doubts::StandAgainst(ServiceId via, const RouteTester& tester) const {
   const auto route = signs_.find(via);
-  if (route == signs_.end() || EntersElsewhere(route->second)) return true;
-  return via != kNoService && (AddsNoTime(route->second) || LeavesLatenciesAlone(route->second, tester));
+  if (route == signs_.end() || EntersElsewhere(route->second, tester)) return true;
+  return via != kNoService &&
+         (AddsNoTime(route->second, tester) || LeavesLatenciesAlone(route->second, tester));
 }
 
 // A hold on a call that nobody waits for can shorten remainders, and under a law with two peaks that looks
 // late too. It lengthens them if it moves a request, and the call was not that request's. But then the times
 // before and after the call are about equally noisy, so their sum must grow too.
-bool Doubts::AddsNoTime(const Signs& route) {
-  const Lead& from_call = route.added_ms;
-  const Lead& from_arrival = route.from_arrival_ms;
-  if (from_call.strength() < kShown) return true;
-  if (from_arrival.variance > kAboutAsNoisy * from_call.variance)
-    return SpeaksAgainst(from_arrival, from_call.score);
-  return from_arrival.strength() < kShown || from_arrival.score < kShareOfForecast * from_call.score;
+bool Doubts::AddsNoTime(const Signs& route, const RouteTester& tester) {
+  const StreamTotals& totals = tester.totals();
+  const double for_each = tester.ShiftedShare() * totals.rank_shift / totals.weight;
+  if (!BearsOut(route.rank, for_each * route.rank.marked_weight)) return true;
+  const double sharpness = totals.arrival_rank_shift / totals.rank_shift;
+  const double forecast = sharpness * route.rank.score;
+  if (sharpness < kAboutAsSharp) return SpeaksAgainst(route.arrival_rank, forecast);
+  return !BearsOut(route.arrival_rank, forecast);
 }
 
 // If the time is lost in calls to a service that leads nowhere near the dependency, then it is lost in a
 // queue, behind other work that the pulses moved.
-bool Doubts::EntersElsewhere(const Signs& route) const {
+bool Doubts::EntersElsewhere(const Signs& route, const RouteTester& tester) const {
+  const double at_answers_ms = tester.ShiftedShare() * route.late.marked_weight * kPulseHoldUs / kMillisecond;
   return std::ranges::any_of(signs_, [&](const auto& entry) {
     const Signs& other = entry.second;
-    return !other.is_route && other.added_ms.score >= route.added_ms.score / 3 &&
+    return !other.is_route && other.added_ms.score >= at_answers_ms / 3 &&
            other.added_ms.strength() >= (other.late.strength() >= kClear ? kFaint : kClear);
   });
 }
@@ -61,7 +72,8 @@ bool Doubts::EntersElsewhere(const Signs& route) const {
 bool Doubts::LeavesLatenciesAlone(const Signs& route, const RouteTester& tester) const {
   const auto whole = signs_.find(kNoService);
   if (whole == signs_.end()) return true;
-  return SpeaksAgainst(whole->second.late, route.late.marked_weight * tester.ForecastOfLatencies());
+  const double for_each = tester.ShiftedShare() * tester.totals().whole_shift / tester.totals().focused;
+  return SpeaksAgainst(whole->second.late, route.late.marked_weight * for_each);
 }
 
 }  // namespace ripplemap

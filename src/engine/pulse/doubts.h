@@ -21,14 +21,15 @@ class Doubts {
   struct Signs {
     bool is_route = false;
     Lead late;
-    Lead added_ms;  // to a route's remainders, or else to the calls themselves
-    Lead from_arrival_ms;
+    Lead added_ms;  // to the calls themselves, unless it is a route
+    Lead rank;
+    Lead arrival_rank;
 
-    void serialize(auto& archive) { archive(is_route, late, added_ms, from_arrival_ms); }
+    void serialize(auto& archive) { archive(is_route, late, added_ms, rank, arrival_rank); }
   };
 
-  static bool AddsNoTime(const Signs& route);
-  bool EntersElsewhere(const Signs& route) const;
+  static bool AddsNoTime(const Signs& route, const RouteTester& tester);
+  bool EntersElsewhere(const Signs& route, const RouteTester& tester) const;
   bool LeavesLatenciesAlone(const Signs& route, const RouteTester& tester) const;
 
   std::map<ServiceId, Signs> signs_;  // by callee

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "engine/pulse/slots.h"
@@ -139,12 +140,26 @@ float MeanAfterHold(const Curve& score, const Curve& counts) {
   return MeanOver(counts, [&](int bin) { return by_a_hold(score, bin); });
 }
 
+// About the share of the times that are shorter. It is flat over a sharp peak, rises behind it, and falls a
+// little before it.
+Curve Ranks(const Curve& counts) {
+  static const Mover back(-kHoldMs / 2);
+  static const Mover ahead(kHoldMs / 2);
+  constexpr float kShareAhead = 0.25;
+  Curve below;
+  std::partial_sum(counts.begin(), counts.end(), below.begin());
+  Curve ranks;
+  for (int bin = 0; bin < kBins; ++bin)
+    ranks[bin] = std::lerp(back(below, bin), ahead(below, bin), kShareAhead) / below.back();
+  return Centred(ranks, counts);
+}
+
 }  // namespace
 
 void LatencyLaw::Learn(const Remainder& remainder) {
   halves_[learned_++ % 2][BinOf(remainder.time / kMillisecond)] += remainder.weight;
   calls_ms_ += remainder.weight * std::min(remainder.call_time / kMillisecond, longest_ms_);
-  ages_ms_ += remainder.weight * remainder.age() / kMillisecond;
+  from_arrival_[BinOf((remainder.age() + remainder.time) / kMillisecond)] += remainder.weight;
   counted_ += remainder.weight;
 }
 
@@ -185,10 +200,14 @@ void LatencyLaw::Refit(double fewest) {
   longest_ms_ = EdgeOf(bin + 1) + kShifts.back().holds * kHoldMs;
   mean_ms_ = MeanOver(all, [&](int each) { return std::min(MiddleOf(each), longest_ms_); });
   call_ms_ = static_cast<float>(calls_ms_ / counted_);
-  age_ms_ = static_cast<float>(ages_ms_ / counted_);
+  ranks_ = Ranks(all);
+  arrival_ranks_ = Ranks(from_arrival_);
+  rank_shift_ = MeanAfterHold(ranks_, all);
+  arrival_rank_shift_ = MeanAfterHold(arrival_ranks_, from_arrival_);
 
-  for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2, ages_ms_ /= 2) {
-    for (Curve& half : halves_) std::ranges::transform(half, half.begin(), [](float n) { return n / 2; });
+  for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2) {
+    for (Curve* counts : {&halves_.front(), &halves_.back(), &from_arrival_})
+      std::ranges::transform(*counts, counts->begin(), [](float n) { return n / 2; });
   }
   fitted_ = counted_;
 }
@@ -200,7 +219,8 @@ LatencyLaw::Reading LatencyLaw::Read(const Remainder& remainder) const {
           .late = std::max(score, 0.F),
           .excess = std::min(ms, longest_ms_) - mean_ms_,
           .slower = std::min(remainder.call_time / kMillisecond, longest_ms_) - call_ms_,
-          .older = remainder.age() / kMillisecond - age_ms_};
+          .rank = ValueAt(ranks_, ms),
+          .arrival_rank = ValueAt(arrival_ranks_, ms + remainder.age() / kMillisecond)};
 }
 
 float LatencyLaw::RiseAt(float time_us) const {

@@ -19,7 +19,8 @@ class LatencyLaw {
     float late = 0;    // the same, where that is positive
     float excess = 0;  // milliseconds over the mean. The slowest few are cut short
     float slower = 0;  // the same for the call
-    float older = 0;   // and for the time before it
+    float rank = 0;    // as in SlotSum
+    float arrival_rank = 0;
   };
 
   // Takes effect with a later Refit().
@@ -36,6 +37,8 @@ class LatencyLaw {
   float RiseAt(float time_us) const;
   // The mean score of remainders that all take a hold longer.
   float full_shift() const { return full_shift_; }
+  float rank_shift() const { return rank_shift_; }
+  float arrival_rank_shift() const { return arrival_rank_shift_; }
   // From the lowest score to the highest.
   float range() const { return range_; }
   float call_ms() const { return call_ms_; }
@@ -46,17 +49,20 @@ class LatencyLaw {
   std::array<Curve, 2> halves_{};  // counts of alternate times
   Curve later_{};                  // scores
   Curve earlier_{};
+  Curve from_arrival_{};  // counts
+  Curve ranks_{};
+  Curve arrival_ranks_{};
   uint64_t learned_ = 0;
   double counted_ = 0;  // less what has faded
   double calls_ms_ = 0;
-  double ages_ms_ = 0;
   double fitted_ = 0;
   int reach_ = 0;  // of the smoothing, in bins
   float full_shift_ = 0;
   float range_ = 0;
   float mean_ms_ = 0;
   float call_ms_ = 0;
-  float age_ms_ = 0;
+  float rank_shift_ = 0;
+  float arrival_rank_shift_ = 0;
   float longest_ms_ = 2000;
 };
 

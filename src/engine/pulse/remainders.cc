@@ -17,7 +17,8 @@ constexpr size_t kMostWork = 200'000;  // calls times the requests that were ope
 constexpr float kPromptUs = 2000;
 constexpr float kMostlyInTime = 0.7;
 constexpr float kFewestToBeAwaited = 5;
-constexpr float kFade = 0.999;  // for each span
+constexpr float kMoreThanHoldsMake = 0.1;  // a share of the calls
+constexpr float kFade = 0.999;             // for each span
 constexpr float kLongestRequestUs = 2'000'000;
 constexpr float kOverrunUs = 2 * kPulseHoldUs;
 
@@ -75,7 +76,8 @@ class RemainderFinder::Sweep {
     bool owned;
     bool follows;  // a reply from the same callee, so that a hold there may have moved its start
     Habits* habits;
-    bool joined = false;  // to an earlier call
+    bool joined = false;    // to an earlier call
+    bool extended = false;  // by a later one
   };
   // Calls that began together.
   struct Step {
@@ -114,7 +116,7 @@ class RemainderFinder::Sweep {
           continue;
         earlier.end = call.end;
         earlier.overlaps |= call.overlaps;
-        call.joined = true;
+        call.joined = earlier.extended = true;
         return;
       }
     }
@@ -187,7 +189,9 @@ class RemainderFinder::Sweep {
       for (size_t i = step.first_out; i < step.end_out; ++i) {
         out_[i].time -= later;
         out_[i].family = later > 0 ? 1 : 0;
-        if (!regular) out_[i].weight = 0;
+        // A hold can bring a reply just before another call by chance, whose time would then stay in.
+        const auto is_chance = [](const Call& call) { return call.extended && !call.habits->comes_in_rows; };
+        if (!regular || std::ranges::any_of(step.calls, is_chance)) out_[i].weight = 0;
       }
       const float start = step.calls[0].start;
       const bool prompt = std::ranges::any_of(step.calls, [&](const Call& call) {
@@ -197,6 +201,7 @@ class RemainderFinder::Sweep {
       for (const Call& call : step.calls) {
         if (call.joined) continue;
         ++call.habits->lone;
+        call.habits->extended += call.extended ? 1 : 0;
         call.habits->in_time += prompt && call.end <= next_step ? 1 : 0;
         if (!call.habits->awaited) continue;
         end = std::max(end, call.end);
@@ -242,6 +247,8 @@ void RemainderFinder::Learn() {
       habits.rate[age] = (habits.calls[age] + 1) / (open_us_[age] + us_for_call);
     habits.in_time *= kFade;
     habits.lone *= kFade;
+    habits.extended *= kFade;
+    habits.comes_in_rows = habits.extended > kMoreThanHoldsMake * (habits.lone + kFewestToBeAwaited);
     habits.awaited = habits.in_time >= kFewestToBeAwaited && habits.in_time >= kMostlyInTime * habits.lone;
   }
 }

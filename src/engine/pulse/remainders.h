@@ -51,10 +51,12 @@ class RemainderFinder {
   using ByAge = std::array<float, kAges>;
   struct Habits {
     ByAge calls{};
-    ByAge rate{};       // as it was before this span
-    float lone = 0;     // calls of lone requests
-    float in_time = 0;  // those that had ended when the next step came, which it did promptly
+    ByAge rate{};        // as it was before this span
+    float lone = 0;      // calls of lone requests
+    float in_time = 0;   // those that had ended when the next step came, which it did promptly
+    float extended = 0;  // those that another followed at once
     bool awaited = false;
+    bool comes_in_rows = false;
   };
   class Sweep;
 

@@ -90,8 +90,8 @@ double RouteTester::CheckThreshold(double threshold) const {
 double RouteTester::Margin(double by_moves) const {
   // All that is explicable may lie in the trials.
   const double explicable = totals_.explicable / totals_.full_shift * totals_.weight / weight_in_trials_;
-  return kFurtherThanOwn * by_moves * totals_.controlled_shift / totals_.full_shift +
-         (explicable + kContention) * totals_.focused / totals_.weight;
+  const double moves = kFurtherThanOwn * by_moves * totals_.controlled_shift / totals_.full_shift;
+  return (moves + explicable + kContention) * totals_.focused / totals_.weight;
 }
 
 // A share that the control stays clearly under, while the pulses are clearly over its margin.

@@ -21,8 +21,9 @@ class RouteTester {
   double Statistic() const;
   // Whether the change is more than moved arrivals can explain.
   bool RulesOutMovedArrivals(double threshold) const;
-  // What the scores of whole latencies should gain, for each remainder in a marked slot.
-  double ForecastOfLatencies() const { return shifted_.ratio() * totals_.whole_shift / totals_.focused; }
+  // Of the remainders in marked slots, the share that seem to take a hold longer.
+  double ShiftedShare() const { return shifted_.ratio(); }
+  const StreamTotals& totals() const { return totals_; }
 
   // Gives `record` the parts that its statistic is computed from. Moved arrivals must be ruled out.
   void StoreProof(double threshold, pb::TestRecord& record) const;

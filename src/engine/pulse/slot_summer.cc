@@ -59,7 +59,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
                     .late = part * reading.late,
                     .excess = whole ? 0 : part * reading.excess,
                     .slower = whole ? 0 : part * reading.slower,
-                    .from_arrival = whole ? 0 : part * (reading.excess + reading.older)};
+                    .rank = whole ? 0 : part * reading.rank,
+                    .arrival_rank = whole ? 0 : part * reading.arrival_rank};
     if (remainder.request->moved) {
       slots[slot] += {.moved_shift = part * law.full_shift(),
                       .moved_late = part * reading.score,
@@ -76,6 +77,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
   totals += {.weight = weight,
              .full_shift = weight * law.full_shift(),
              .whole_shift = weight * whole_rise * whole_share,
+             .rank_shift = weight * law.rank_shift(),
+             .arrival_rank_shift = weight * law.arrival_rank_shift(),
              .sure = weight * weight,
              .unshared = weight / static_cast<float>(remainder.together),
              .repeated = static_cast<float>(remainder.repeated),

@@ -64,11 +64,13 @@ struct Served {
 // call that lies in the slot.
 struct SlotSum {
   float weight = 0;
-  float score = 0;         // which is 0 on average
-  float late = 0;          // the scores of those that look late, which are never negative
-  float excess = 0;        // milliseconds over the usual remainder
-  float slower = 0;        // and over the usual time of the call itself
-  float from_arrival = 0;  // as `excess`, with the time before the call
+  float score = 0;   // which is 0 on average
+  float late = 0;    // the scores of those that look late, which are never negative
+  float excess = 0;  // milliseconds over the usual remainder
+  float slower = 0;  // and over the usual time of the call itself
+  // Unlike a score, a rank among the usual times can only fall if a time gets shorter.
+  float rank = 0;
+  float arrival_rank = 0;  // with the time before the call
   // The control: those whose request's arrival the service's own holds moved.
   float moved_shift = 0;  // what their scores would gain if each took a hold longer
   float moved_late = 0;   // their scores for being late
@@ -82,7 +84,9 @@ struct StreamTotals {
   float weight = 0;
   float full_shift = 0;   // what the scores would gain if each remainder took a hold longer
   float whole_shift = 0;  // and what those of their whole latencies would, in the slots of the calls
-  float explicable = 0;   // the most that they could gain by overlaps, and by ticks where there is no control
+  float rank_shift = 0;   // and their ranks
+  float arrival_rank_shift = 0;
+  float explicable = 0;  // the most that they could gain by overlaps, and by ticks where there is no control
   float controlled_shift = 0;  // the part of `full_shift` at instances that have a control
   // For the gain. Each of these is at most `weight`, and less where the remainders...
   float sure = 0;      // may belong to other requests,
