@@ -12,6 +12,7 @@ constexpr float kFaint = 1;
 constexpr float kAboutAsSharp = 0.5;
 // A score sees less of a part of a hold than that part.
 constexpr double kShareOfForecast = 0.7;
+constexpr double kShareElsewhere = 0.15;
 constexpr double kLikelierWithout = 0.5;  // as a log likelihood ratio
 
 bool BearsOut(const Lead& seen, double forecast) {
@@ -63,7 +64,7 @@ bool Doubts::EntersElsewhere(const Signs& route, const RouteTester& tester) cons
   const double at_answers_ms = tester.ShiftedShare() * route.late.marked_weight * kPulseHoldUs / kMillisecond;
   return std::ranges::any_of(signs_, [&](const auto& entry) {
     const Signs& other = entry.second;
-    return !other.is_route && other.added_ms.score >= at_answers_ms / 3 &&
+    return !other.is_route && other.added_ms.score >= kShareElsewhere * at_answers_ms &&
            other.added_ms.strength() >= (other.late.strength() >= kClear ? kFaint : kClear);
   });
 }

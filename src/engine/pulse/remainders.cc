@@ -184,6 +184,7 @@ class RemainderFinder::Sweep {
     float next_step = lone_->end;
     float later = 0;
     bool regular = true;
+    bool swapped = false;  // replies may be
     for (; !lone_steps_.empty(); lone_steps_.pop_back()) {
       const Step& step = lone_steps_.back();
       for (size_t i = step.first_out; i < step.end_out; ++i) {
@@ -191,7 +192,9 @@ class RemainderFinder::Sweep {
         out_[i].family = later > 0 ? 1 : 0;
         // A hold can bring a reply just before another call by chance, whose time would then stay in.
         const auto is_chance = [](const Call& call) { return call.extended && !call.habits->comes_in_rows; };
-        if (!regular || std::ranges::any_of(step.calls, is_chance)) out_[i].weight = 0;
+        const bool too_long = swapped || std::ranges::any_of(step.calls, is_chance);
+        out_[i].dropped = too_long || !regular;
+        if (too_long) out_[i].time = 0;
       }
       const float start = step.calls[0].start;
       const bool prompt = std::ranges::any_of(step.calls, [&](const Call& call) {
@@ -205,7 +208,7 @@ class RemainderFinder::Sweep {
         call.habits->in_time += prompt && call.end <= next_step ? 1 : 0;
         if (!call.habits->awaited) continue;
         end = std::max(end, call.end);
-        regular &= !call.overlaps;
+        swapped |= call.overlaps;
       }
       // A hold on a call that isn't waited for after all can take it past the next step, or past another
       // reply on its connection. That may only ever lose a remainder, and never lengthen one.

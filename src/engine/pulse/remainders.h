@@ -27,6 +27,8 @@ struct Remainder {
   // Another request came on its connection just before the answer. It doesn't count, but would if a hold had
   // moved that one.
   bool overlapped = false;
+  // A hold may have upset what is taken off. Then `time` is only a lower bound, and only its rank counts.
+  bool dropped = false;
 
   float age() const { return start - request->start; }
 };

@@ -25,7 +25,7 @@ class Remainders : public testing::Test {
   std::vector<Remainder> OfFirstCall() {
     std::vector<Remainder> found;
     finder_.Find(requests_, calls_, kSpanLength, found);
-    std::erase_if(found, [](const Remainder& one) { return one.callee != kFirst || one.weight == 0; });
+    std::erase_if(found, [](const Remainder& one) { return one.callee != kFirst || one.dropped; });
     return found;
   }
 

@@ -54,13 +54,13 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
   for (int slot = std::max(first, 0); slot < kSlotsPerSpan && slot < start + length; ++slot) {
     const float share = ShareIn(slot, start, start + length);
     const float part = weight * share;
+    if (!whole) slots[slot] += {.rank = part * reading.rank, .arrival_rank = part * reading.arrival_rank};
+    if (remainder.dropped) continue;
     slots[slot] += {.weight = part,
                     .score = part * reading.score,
                     .late = part * reading.late,
                     .excess = whole ? 0 : part * reading.excess,
-                    .slower = whole ? 0 : part * reading.slower,
-                    .rank = whole ? 0 : part * reading.rank,
-                    .arrival_rank = whole ? 0 : part * reading.arrival_rank};
+                    .slower = whole ? 0 : part * reading.slower};
     if (remainder.request->moved) {
       slots[slot] += {.moved_shift = part * law.full_shift(),
                       .moved_late = part * reading.score,
@@ -68,6 +68,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
     }
     totals.focused += part * share;
   }
+  if (remainder.dropped) return;
   const double end = start + remainder.time / kSlotUs;
   for (int slot = std::max(first - 1, 0); whole && slot < kSlotsPerSpan && slot < end + 1; ++slot)
     slots[slot].excess += reading.excess;
@@ -89,7 +90,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
 CallStream OpenStream::Close(ServiceId callee) const {
   CallStream stream{.callee = callee, .totals = totals};
   for (size_t slot = 0; slot < slots.size(); ++slot) {
-    if (slots[slot].weight > 0 || slots[slot].excess != 0) stream.slots.emplace_back(slot, slots[slot]);
+    if (slots[slot].weight > 0 || slots[slot].excess != 0 || slots[slot].rank != 0)
+      stream.slots.emplace_back(slot, slots[slot]);
   }
   return stream;
 }
@@ -150,7 +152,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
   // The whole latencies come first.
   for (size_t i = remainders.size(); i-- > 0;) {
     const Remainder& remainder = remainders[i];
-    const LatencyLaw* law = remainder.weight > 0 ? Learn(remainder) : nullptr;
+    const LatencyLaw* law = Learn(remainder);
     if (law == nullptr) continue;
     float& rise = rises[remainder.request - requests.data()];
     if (remainder.callee == kNoService) rise = law->RiseAt(remainder.time);
@@ -193,7 +195,8 @@ const LatencyLaw* SlotSummer::Learn(const Remainder& remainder) {
   LatencyLaw* of_family = LawOf(key, remainder.weight, 0);
   LatencyLaw* of_kind = LawOf(Scatter(key + remainder.kind), remainder.weight, kFewestToLearnKind);
   for (LatencyLaw* law : {of_family, of_kind}) {
-    if (law != nullptr && !remainder.request->moved && !remainder.overlapped) law->Learn(remainder);
+    if (law != nullptr && !remainder.request->moved && !remainder.overlapped && !remainder.dropped)
+      law->Learn(remainder);
   }
   if (of_kind != nullptr && of_kind->fitted() >= kFewestForKind) return of_kind;
   return of_family != nullptr && of_family->fitted() > 0 ? of_family : nullptr;
