@@ -63,6 +63,8 @@ TEST_F(Remainders, ShareACallAmongOpenRequestsAndThenLeaveNothingOut) {
 
 TEST_F(Remainders, SkipACallThatAHoldOnTheOneBeforeWouldMove) {
   calls_[0].exchanges = {From(1, 3), From(3.2, 5)};
+  EXPECT_TRUE(OfFirstCall().empty()) << "such a row may be chance, until it is a habit";
+  for (int span = 0; span < 10; ++span) OfFirstCall();
   EXPECT_EQ(OfFirstCall().size(), 1);
 }
 
