@@ -288,8 +288,7 @@ Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
 // What runs ahead into the next span is kept, since that span's limit is not yet known.
 void Region::Note(const Task* call, const Link::End& end, bool reply, Nanos now) {
   const Nanos into_span = now - span_start_;
-  const bool summed = pulsers_.enabled() && &end == &links_[call->link].server;
-  if (!summed && into_span >= end.recorded_until * kNanosPerMicro && into_span < kNanosPerSpan) return;
+  if (into_span >= end.recorded_until * kNanosPerMicro && into_span < kNanosPerSpan) return;
   log_.At(now).messages[end.host % kLogShards].Append(
       {.message = {.at = OffsetIn(now, now),
                    .name = NameOf(call, reply),
