@@ -25,7 +25,7 @@ def kill_in_turn(shop: Shop, deployment: Deployment, services: Iterable[str]) ->
         errors = shop.failing()
         failed = errors.keys() - {service}
         # A starved machine times out for a moment. What the kill has caused goes on.
-        passing = failed - named
+        passing = failed - named - waiting_for(service)
         for _ in range(MORE_PROBES):
             if passing:
                 passing -= shop.failing().keys()
