@@ -5,16 +5,25 @@ The files beside this one each record a design decision, with the options that l
 
 ## Decisions since 0.3.1
 
+- [Adopting services](adoption.md)
 - [An address is no identity](an-address-is-no-identity.md)
+- [Direction and delivery: ask the kernel, or say that it is in doubt](ask-or-doubt.md)
 - [Two things that only the operator knows](asking-the-operator.md)
+- [Calls that come back](calls-that-come-back.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
+- [A chart that needs no volumes, and loses and leaves nothing](helm-chart.md)
+- [Identity apart from place](identity-apart-from-place.md)
+- [Joining, renewal and revocation](keys-that-keep-themselves.md)
+- [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
 - [A budget with one assumption](one-assumption.md)
 - [One keeper of the control state](one-keeper.md)
 - [One table of seen calls](one-table-of-seen-calls.md)
 - [Only the kernel names a caller](only-the-kernel-names-a-caller.md)
 - [The outside check of the redesigns](outside-check-of-the-redesigns.md)
+- [Policies by label](policies-by-label.md)
 - [Why a `depends` edge can be believed](pulses-argument.md)
+- [Pulses in the kernel](pulses-in-the-kernel.md)
 - [Pulses: what was tried, and what it gained](pulses.md)
 - [Checks that are quick enough to run](quick-checks.md)
 - [Reviewing the pulses](reviewing-the-pulses.md)
@@ -23,49 +32,31 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
-- [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
-- [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
-- [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
-- [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
-- [A version from 0.3.1 prints its one-way senders as confirmed](bugs/old-versions-call-doubts-confirmed.md)
-- [A leaked certificate works until its authority is replaced](bugs/one-certificate-cannot-be-revoked.md)
-- [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
-- [A silent exporter's last records are missing from queries for 5 minutes](bugs/silent-exporters-last-records-wait.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
-- [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
-- [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
 
 ## Partly fixed
 
-- [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
-- [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
-- [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
-- [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
-- [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
-- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
-- [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
-- [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
-- [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
-- [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [Other sites went on holding replies for a site that had lost its collectors](bugs/replies-held-for-a-site-without-collectors.md)
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
-- [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
-- [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
 - [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 
 ## Closed as a stated limit
 
+- [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
+- [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
+- [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
+- [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
@@ -104,12 +95,14 @@ The files beside this one each record a design decision, with the options that l
 - [A worker whose command has a slash never got its calls](bugs/command-with-a-slash.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
 - [Settings commands kept a new leader from taking over](bugs/commands-starve-takeover.md)
+- [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A container behind `docker-proxy` was no service](bugs/container-behind-docker-proxy.md)
 - [Calls to an unlisted container were proved as calls to its host's service](bugs/container-taken-for-hosts-service.md)
 - [A pool to or from a container was listed as new connections](bugs/containers-pools-listed-as-tcp.md)
 - [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
+- [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [A collector's crash lost the exported calls of UDP clients on low ports](bugs/crash-loses-low-port-clients.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
@@ -118,9 +111,11 @@ The files beside this one each record a design decision, with the options that l
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
 - [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
+- [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
 - [A disk error could end a collector, or leave its ledger unsaved](bugs/disk-errors-in-upkeep.md)
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
+- [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
 - [`status` said "dropped records" until the agent restarted](bugs/dropped-records-warning-stays.md)
 - [A dry run said that calls to an unlisted container would be blocked](bugs/dry-run-blocks-calls-to-unlisted-container.md)
 - [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
@@ -141,10 +136,13 @@ The files beside this one each record a design decision, with the options that l
 - [Exported calls to published ports and shared addresses were dropped](bugs/exported-calls-to-unwatched-addresses.md)
 - [Open connections to unlisted servers were left out of complete spans](bugs/exported-calls-without-a-known-client.md)
 - [A stranger's dropped datagrams were calls on a host with only an exporter](bugs/exported-datagrams-of-strangers.md)
+- [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
 - [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
+- [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
 - [An exported connection on which only the server sent was not stored](bugs/exported-subscriber-dropped.md)
 - [A silent exporter kept its collector at 503](bugs/exporter-keeps-its-collector-unhealthy.md)
+- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
@@ -179,6 +177,7 @@ The files beside this one each record a design decision, with the options that l
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
 - [A detector that was far behind reported a few seconds of lag](bugs/lag-counts-only-what-was-listed.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
+- [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [A restart could take the calls of a host with only late records off the map](bugs/late-only-host-forgotten.md)
 - [A long outage of etcd lost the calls that had been read out of turn](bugs/late-reports-dropped-unsaved.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
@@ -208,11 +207,14 @@ The files beside this one each record a design decision, with the options that l
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
+- [A version from 0.3.1 prints its one-way senders as confirmed](bugs/old-versions-call-doubts-confirmed.md)
 - [Reads of old versions multiplied a controller's memory](bugs/old-versions-fill-memory.md)
 - [One answered query made the rules cut a group's true clients](bugs/one-answer-cuts-groups-clients.md)
+- [A leaked certificate works until its authority is replaced](bugs/one-certificate-cannot-be-revoked.md)
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
 - [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
+- [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
@@ -230,12 +232,14 @@ The files beside this one each record a design decision, with the options that l
 - [The agent could not start on Debian 12's own kernel](bugs/programs-refused-by-linux-6.1.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
 - [`flows query --service` missed the records from before a rename](bugs/query-by-service-misses-renamed.md)
+- [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
 - [`flows query` gave up at once if every collector was slow to list](bugs/query-impatient-when-all-are-slow.md)
 - [With connections alone, a quick service behind a neighbour was proved by luck](bugs/quick-local-callee-proved-by-luck.md)
 - [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
 - [A renamed or newly listed service had too low a rate](bugs/rate-of-a-newly-listed-service.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)
+- [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [A UDP service behind a redirect had no process](bugs/redirected-udp-server-has-no-owner.md)
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
@@ -252,6 +256,7 @@ The files beside this one each record a design decision, with the options that l
 - [After a restore, records from before the last `catalog apply` had no names](bugs/restore-skips-a-catalog-version.md)
 - [After a restore, old records were tested under the wrong names](bugs/restore-tests-with-an-old-catalog.md)
 - [After a restore, an exempt service was held under its older name](bugs/restore-voids-an-exemption.md)
+- [Just after a restore, a perimeter left out a known client](bugs/restored-map-lacks-clients.md)
 - [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
@@ -268,16 +273,19 @@ The files beside this one each record a design decision, with the options that l
 - [The rules guessed wrongly whether a call to a shared address had been translated](bugs/shared-address-taken-for-untranslated.md)
 - [A short connection is assumed to carry one call](bugs/short-connection-used-again.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
+- [A silent exporter's last records are missing from queries for 5 minutes](bugs/silent-exporters-last-records-wait.md)
 - [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
 - [Restarted collectors took their own short retention for the site's](bugs/silent-peers-retention-guessed.md)
 - [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
 - [Records of a host whose clock is behind by more than the retention expired at once](bugs/slow-clock-records-expire-at-once.md)
 - [A collector with a slow disk seemed quick, and drew agents from the others](bugs/slow-disk-seems-quick.md)
 - [A slow `flows query` failed when its oldest minute expired](bugs/slow-query-meets-expiry.md)
+- [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
+- [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
 - [A restart just after a change of the catalog lost the clients of a moved port](bugs/state-named-with-a-newer-catalog.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
@@ -289,8 +297,10 @@ The files beside this one each record a design decision, with the options that l
 - [A transparent proxy's clients were taken for its own host](bugs/transparent-proxy-loses-its-clients.md)
 - [A trial is joined to another owner's reply](bugs/trial-joined-to-another-owners-reply.md)
 - [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
+- [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
 - [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
+- [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
 - [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
 - [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
