@@ -27,6 +27,8 @@ struct Remainder {
   // Another request came on its connection just before the answer. It doesn't count, but would if a hold had
   // moved that one.
   bool overlapped = false;
+  // A hold may have upset what is taken off. Then `time` is only a lower bound, and only its rank counts.
+  bool dropped = false;
 
   float age() const { return start - request->start; }
 };
@@ -51,10 +53,12 @@ class RemainderFinder {
   using ByAge = std::array<float, kAges>;
   struct Habits {
     ByAge calls{};
-    ByAge rate{};       // as it was before this span
-    float lone = 0;     // calls of lone requests
-    float in_time = 0;  // those that had ended when the next step came, which it did promptly
+    ByAge rate{};        // as it was before this span
+    float lone = 0;      // calls of lone requests
+    float in_time = 0;   // those that had ended when the next step came, which it did promptly
+    float extended = 0;  // those that another followed at once
     bool awaited = false;
+    bool comes_in_rows = false;
   };
   class Sweep;
 
