@@ -25,7 +25,7 @@ class Remainders : public testing::Test {
   std::vector<Remainder> OfFirstCall() {
     std::vector<Remainder> found;
     finder_.Find(requests_, calls_, kSpanLength, found);
-    std::erase_if(found, [](const Remainder& one) { return one.callee != kFirst || one.weight == 0; });
+    std::erase_if(found, [](const Remainder& one) { return one.callee != kFirst || one.dropped; });
     return found;
   }
 
@@ -63,6 +63,8 @@ TEST_F(Remainders, ShareACallAmongOpenRequestsAndThenLeaveNothingOut) {
 
 TEST_F(Remainders, SkipACallThatAHoldOnTheOneBeforeWouldMove) {
   calls_[0].exchanges = {From(1, 3), From(3.2, 5)};
+  EXPECT_TRUE(OfFirstCall().empty()) << "such a row may be chance, until it is a habit";
+  for (int span = 0; span < 10; ++span) OfFirstCall();
   EXPECT_EQ(OfFirstCall().size(), 1);
 }
 
