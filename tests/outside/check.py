@@ -35,7 +35,7 @@ parser.add_argument(
     default=0,
     help="milliseconds between the sites' nodes; the faults x_slow_* need it",
 )
-parser.add_argument("--upgrade-from", help="the folder of an older release, which is upgraded before the faults")
+parser.add_argument("--upgrade-from", help="the folder of an older release, to upgrade before the faults")
 options = parser.parse_args()
 if os.getpid() != 1:  # as process 1 of its own namespaces, it leaves nothing behind however it ends
     os.execvp(
