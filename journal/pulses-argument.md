@@ -1,8 +1,8 @@
 # Why a `depends` edge can be believed
 
 This is written to be attacked. It is the fifth version: the first is in commit 8cc478fd, and the fourth, which scored whole latencies, in ed6b9256.
-[reviewing-the-pulses.md](reviewing-the-pulses.md) has the attacks on the earlier ones, and [pulses.md](pulses.md) the measurements.
-Section 1 is a theorem, 2 is one but for small terms, 3 is an experiment under stated assumptions, and 4 is a safety net with no bound.
+[reviewing-the-pulses.md](reviewing-the-pulses.md) has the attacks, and [pulses.md](pulses.md) the measurements.
+Section 1 is a theorem, 2 is one but for small terms, 3 is an experiment under stated assumptions, and 4 is a set of guards with no bound.
 
 ## The experiment
 
@@ -18,7 +18,8 @@ A **route** is a stream and a service D, where B is D or seen calls lead from B 
 - Nothing is traced. Where several requests are open, the call is shared among them by their ages alone. No reply's time enters those weights.
 - A call that starts within 0.4 ms of a reply from the same callee has no remainder, since a hold there would move its start.
 - Where the request is alone in a known process from the call on, the time of its **later** steps is taken off. That covers only callees whose calls, in earlier spans, mostly ended
-  within 2 ms before the next step. If such a call outlasts its step, the remainder is dropped. The time of the call itself is never taken off, and never decides whether it counts.
+  within 2 ms before the next step. If such a call outlasts its step or overlaps another on its connection, the remainder is **dropped**. The time of the call itself is never taken off.
+  Calls to one callee that each follow the last at once count as one, but only if that is the callee's habit. Otherwise the remainder is dropped too.
 - On a connection with overlapping requests, an answer counts only if all requests that it could belong to had come before the call.
 - Where some calls can't be timed (a Unix socket, a server outside the catalog, a pool under flow records), whole latencies are a stream too.
 
@@ -70,11 +71,12 @@ Assumed: no call gets *earlier*, as one can behind a queue that a held request h
 ## 3. The control and the margin
 
 A's own holds move the arrivals of its requests by the same 2.5 ms, on coins of their own, and are taken off the times. So they show by experiment what a moved arrival does to this very stream.
+Only D's trial slots are read, since a quiet D picks out the requests that have to do with it.
 Those requests are scored twice, for being a hold late and for being a hold early. A request in step with a tick is always one or the other: it misses the tick, or it waits less for it.
 Each effect is given as a share of what it would be if every remainder were a hold longer. There must be a share m such that
 
-- both effects of A's own holds are 2 standard errors under m, and
-- the effect of D's pulses is 2 standard errors over 1.25 m, plus 3% for contention, plus all the late scores of answers that another request overlapped by under two holds.
+- both effects of A's own holds are 2 standard errors under m, by their own noise and by that of the pulses' sample, and
+- the effect of D's pulses is 2 standard errors over 1.5 m, plus 3% for contention, plus all the late scores of answers that another request overlapped by under two holds, as if all of those lay in D's trials.
 
 These are normal approximations that are looked at often, so they protect only routes that are clearly on the wrong side. If the pulses clear even m = 4, the control isn't asked.
 
@@ -84,21 +86,25 @@ spectral line are uniform in any tick's phase, before a move and after. Those in
 Assumed:
 
 - A's own holds move the same requests as D's do, or others like them. Changes of different requests don't cancel in both scores, as they do when they are spread evenly over a tick and D moves only some.
-- D's holds gain at most 1.25 times what one own hold does, late or early, even where several add up. An own hold that makes answers *far* later than a hold scores near 0 both ways.
+- D's holds gain at most 1.5 times what one own hold does, late or early, even where several add up. An own hold that makes answers *far* later than a hold scores near 0 both ways.
 - Without a control: a tick is steady for 20 s, and lines of different phases don't cancel.
 
-## 4. Two doubts
+## 4. The doubts
 
-Each can hold an edge back, but only where the other streams are quiet enough to speak. So noise defeats them, and they promise nothing.
+A latency is the request's age at the call, plus the remainder, plus what was taken off. Under the null the latency stays, so a remainder can change only against one of the other two.
 
-- **The time enters elsewhere.** If D's pulses lengthen A's calls to a service from which no seen call leads to D, by a third of what they add to the answers, then the time is lost in a queue.
+- **A later call that is held, or a call that is moved, makes it shorter.** Under a law with two peaks that can score as late. So each remainder also has a rank among the usual times, which can only fall as it gets shorter.
+  A dropped remainder keeps a rank that is no higher than its own would have been. The ranks must rise by 2 standard errors, and by half of what the scores forecast.
+- **A request that is moved under an unmoved call makes it longer.** That call is then not the request's own. So it is independent of the request's noise, and the time from the arrival is about as sharp as the remainder.
+  Where that time is at least half as sharp, its ranks must rise in the same way. Elsewhere they only must not speak against it.
+
+Two more can hold an edge back, but only where the other streams are quiet enough to speak. So noise defeats them, and they promise nothing.
+
+- **The time enters elsewhere.** If D's pulses lengthen A's calls to a service from which no seen call leads to D, by 15% of what they seem to add to the answers, then the time is lost in a queue.
 - **Latencies are left alone.** The stream's effect forecasts one in the scores of whole latencies. If none at all is likelier than that forecast, only the remainders moved.
 
-Conceded:
-
-1. Work in lockstep with A's request at a shared queue, if the queue's service also has a seen path to D, or its calls' times are much noisier than the answers', or the queue is inside A. A really is slower, by an arrival that didn't move.
-2. A background sequence of calls in lockstep with a request, which makes remainders look a hold longer, where whole latencies are too noisy to contradict it.
-3. A moved request that changes whether an unmoved one is alone, and so the law that it is read by, where that makes it look late and whole latencies are again too noisy.
+Conceded: work in lockstep with A's request at a shared queue, if the queue's service also has a seen path to D (`logged-disk`, `one-thread`), or its calls' times are much noisier than the answers' (`own-lock`, on some seeds).
+A really is slower, by an arrival that didn't move. An edge from the queue's service to D, as a condition, would close the first case.
 
 So the edge's exact meaning is: *small delays at D delay A's answers, and not by moving A's arrivals.*
 
@@ -110,6 +116,8 @@ The lower bound reads slot t, and the upper one slots t−1 to t+1, so clock err
 
 - The requests that A waits for may be held more often than D's others. So the lower bound takes them all to have been held in every marked slot, and the upper one is raised by the share that went unpaid. Each has 10% of slack.
 - A direct call can't pass on more than its hold, so the count of calls bounds its part from above. Its own lengthening shows how much of it was held, which bounds it from below without D's logs.
+- Several remainders of one request can show the same hold, so one stream never proves a gain above 1.
+- The bounds rest on different guesses of what was held. Where they nearly meet or cross, the interval is widened to 10% around the estimate.
 
 Not covered: holds in different slots that don't add up, as in parallel branches; instances of D that never take part; requests that can't be timed and are unlike the others; the slowest 3% of remainders, which are clipped;
 repeated calls on one connection further down, of which only the first is held.
@@ -117,4 +125,4 @@ repeated calls on one connection further down, of which only the first is held.
 ## Removal
 
 A retest removes an edge when no route's statistic is above 0, and the upper bound from whole latencies excludes the old `gain_low` at the lowest threshold. The upper bound is the weak side, so 70% of A's requests must have been timed
-and 70% of D's held in marked slots. A clock that is off by more than a slot would still remove a true edge, so the cluster checks its clocks before it counts a span.
+and 70% of D's held in marked slots. Under flow records, A must also have had no connection that stayed open. A clock that is off by more than a slot would still remove a true edge, so the cluster checks its clocks before it counts a span.
