@@ -86,7 +86,7 @@ spectral line are uniform in any tick's phase, before a move and after. Those in
 Assumed:
 
 - A's own holds move the same requests as D's do, or others like them. Changes of different requests don't cancel in both scores, as they do when they are spread evenly over a tick and D moves only some.
-- D's holds gain at most 1.5 times what one own hold does, late or early, even where several add up. An own hold that makes answers *far* later than a hold scores near 0 both ways.
+- D's holds gain at most 1.5 times what one own hold does, late or early, even where several add up. An own hold that makes answers *far* later than a hold counts in full if such times are never seen otherwise, and else scores near 0.
 - Without a control: a tick is steady for 20 s, and lines of different phases don't cancel.
 
 ## 4. The doubts

@@ -17,6 +17,12 @@ constexpr Micros kScreenHalfLife = 12 * kHour;
 // narrower.
 constexpr double kNarrower = 0.8;
 
+bool IsNews(const Gain& gain, const Gain& published) {
+  const double width = published.high - published.low;
+  return gain.high - gain.low < kNarrower * width || gain.estimate < published.low ||
+         gain.estimate > published.high;
+}
+
 }  // namespace
 
 void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
@@ -103,8 +109,7 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
     if (now - study.measured < (now - study.opened) / 8) return std::nullopt;
     study.measured = now;
     finding.gain = study.meter.Measure();
-    if (!finding.gain || finding.gain->high - finding.gain->low >= kNarrower * (old.high - old.low))
-      return std::nullopt;
+    if (!finding.gain || !IsNews(*finding.gain, old)) return std::nullopt;
   } else {
     double highest = 0;
     const RouteTester* passed = nullptr;

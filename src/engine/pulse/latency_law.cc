@@ -191,8 +191,14 @@ void LatencyLaw::Refit(double fewest) {
   for (int bin = 0; bin < kBins; ++bin) all[bin] = halves_[0][bin] + halves_[1][bin];
   reach_ = ChooseSmoothing();
   later_ = Centred(LogRatio(all, reach_, true), all);
-  earlier_ = Centred(LogRatio(all, reach_, false), all);
   full_shift_ = std::max(0.F, MeanAfterHold(later_, all));
+  // A time that is unlike all others, as after a long tick was missed, counts as fully changed.
+  earlier_ = LogRatio(all, reach_, false);
+  const Curve usual = Density(all, reach_);
+  for (int each = 0; each < kBins; ++each) {
+    if (usual[each] == 0) earlier_[each] = std::max(earlier_[each], full_shift_);
+  }
+  earlier_ = Centred(earlier_, all);
   range_ = std::ranges::max(later_) - std::ranges::min(later_);
 
   int bin = kBins - 1;

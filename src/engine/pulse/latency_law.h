@@ -31,7 +31,7 @@ class LatencyLaw {
   // How many times the present fit rests on; 0 before the first.
   double fitted() const { return fitted_; }
   Reading Read(const Remainder& remainder) const;
-  // Like Reading::score, but for being a hold shorter.
+  // Like Reading::score, but for being a hold shorter, or far from all usual times.
   float EarlyScore(float time_us) const;
   // What the score of this time would gain by a hold.
   float RiseAt(float time_us) const;

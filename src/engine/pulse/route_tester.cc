@@ -127,7 +127,7 @@ void RouteTester::StoreProof(double threshold, pb::TestRecord& record) const {
   StoreExcess(not_late_, -share,
               AddPart("moving an arrival makes few answers late", kControlThreshold, record));
   StoreExcess(not_early_, -share,
-              AddPart("moving an arrival makes few answers early", kControlThreshold, record));
+              AddPart("moving an arrival makes few answers early or unusual", kControlThreshold, record));
 }
 
 }  // namespace ripplemap
