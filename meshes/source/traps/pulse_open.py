@@ -1,6 +1,6 @@
 """Scenes that still get a false depends on d. journal/second-review-of-the-pulses.md has the counts."""
 
-from builder import Scene, call, to, together, work
+from builder import Scene, batch, call, to, together, work
 
 
 def logged_disk(s: Scene) -> None:
@@ -25,4 +25,39 @@ def one_thread(s: Scene) -> None:
         "5",
         endpoints={"main": [call("y", reuse=1)], "render": [work(3.5, 0.05)]},
         instant=True, workers=1,
+    )
+
+
+def own_lock(s: Scene) -> None:
+    """a's job calls a back, and that request takes the disk. Here a depends on job is false too."""
+    s.client(call("a"), rate=10)
+    s.service("d", "1", work(0.2, 0.05), instant=True)
+    s.service("db", "2", work(8, 0.7), instant=True)
+    s.service("job", "3", call("d"), call("a/note"), instant=True)
+    s.service("disk", "4", work(3, 0.05), instant=True, workers=1)
+    s.service(
+        "a",
+        "5",
+        endpoints={"main": [call("job", wait=False), work(4.3, 0.05), call("disk")], "note": [call("disk")]},
+        instant=True,
+    )
+
+
+def lookups_then_write(s: Scene) -> None:
+    """Three holds make a write one hold late. One of a's own makes it too late to score."""
+    s.client(call("x/admin"), rate=0.2)
+    s.client(call("x"), call("d", count=3), work(2.3, 0.05), call("a"), rate=12)
+    s.client(call("a/read"), rate=25)
+    s.service("d", "1", work(0.2, 0.05), instant=True)
+    s.service(
+        "x",
+        "2",
+        endpoints={"main": [batch(10)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
+        instant=True,
+    )
+    s.service(
+        "a",
+        "3",
+        endpoints={"main": [call("x"), work(0.1, 0.3)], "read": [call("x/read")]},
+        instant=True, handshake_turns=2,
     )
