@@ -1,1 +1,2 @@
-ripple_python_test(kubernetes CORES 4)
+# A pooled service earns a dozen holds a minute, which prove its calls in time only on quiet cores.
+ripple_python_test(kubernetes TIMED)
