@@ -1,6 +1,8 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/engine/sharded_method.h"
 
 namespace ripplemesh {
@@ -40,7 +42,16 @@ TEST_P(Deceptive, GivesNoFalseClaim) {
 
 INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
-                                         "traps-hidden-ticks", "traps-queues"));
+                                         "traps-hidden-ticks", "traps-queues", "traps-remainders",
+                                         "traps-commits", "traps-mends"));
+
+TEST(KnownIssue, WorkInLockstepAtAQueueThatLeadsToAServicePassesForADependency) {
+  for (const std::string scene : {"logged-disk", "one-thread"}) {
+    Mesh mesh = Load("meshes/pulse-traps-open.json");
+    std::erase_if(mesh.clients, [&](const Client& client) { return !client.name.starts_with(scene); });
+    EXPECT_NONFATAL_FAILURE(Pulse(mesh, 30 * kMinute), "depends " + scene + "-d");
+  }
+}
 
 TEST(Depends, ProvesAChainWithItsGains) {
   const Outcome outcome = Pulse(Load("tests/engine/chain.json"), 30 * kMinute);
