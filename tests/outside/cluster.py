@@ -69,7 +69,8 @@ class Cluster:
             "talk": ("north2", 8010, [("sink-north-0", 1, "p", 1)]),
             "quiet": ("west0", 8006, [("db", 1, "n", 1), ("cache-north", 1, "p", 1)]),
             "spared": ("west3", 8011, [("db", 1, "n", 1)]),
-            "frugal": ("north2", 8012, [("db", 1, "n", 1)]),
+            "patron": ("west2", 8013, [("frugal", 1, "n", 1)]),
+            "frugal": ("north2", 8012, []),
         }
         for s, (_, to_mid, to_sink, to_db, to_cache) in HOW.items():
             self.services |= {

@@ -60,7 +60,7 @@ class Lab(Cluster):
         run("north0", "load", "calls/rows", self.hosts["west0"], 8006, 5, 5, 1, "n", 1)
         run("north0", "load", "calls/rows", self.hosts["north2"], 8010, 40, 40, 1, "p", turns)
         run("west0", "load", "calls/rows", self.hosts["west3"], 8011, 60, 60, 1, "n", 1)
-        run("north0", "load", "calls/rows", self.hosts["north2"], 8012, 150, 150, 1, "n", 1)
+        run("north0", "load", "calls/rows", self.hosts["west2"], 8013, 150, 150, 1, "n", 1)
         for s in SITES:
             run(
                 f"{s}0",
