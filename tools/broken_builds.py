@@ -59,7 +59,7 @@ LEDGER = "src/engine/mapper/ledger.cc"
 LIMITS = "src/roles/controller/leader/plan_limits.cc"
 WITNESSES = "src/roles/controller/leader/witnesses.cc"
 SHORT_DAY = (
-    ("src/engine/mapper/host_traffic.h", "ToRemove = kDay + 10 * kMinute", "ToRemove = 80 * kSecond"),
+    ("src/engine/mapper/host_traffic.h", "ToRemove = kDay + 8 * kMinute", "ToRemove = 80 * kSecond"),
     ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
 )
 UPGRADE_FLAW = "old-records-lost"
@@ -187,7 +187,7 @@ FLAWS = {
     UPGRADE_FLAW: flaw(
         "durability",
         "was complete, and is no longer",
-        ("src/formats/records/codec.cc", "prefix.version == '1' || ", ""),
+        ("src/formats/records/codec.cc", "prefix.version >= '1'", "prefix.version >= '2'"),
         option="--upgrade-from={older}",
     ),
     "blind-heartbeats": flaw(
