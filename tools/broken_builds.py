@@ -278,7 +278,7 @@ FLAWS = {
         "versions",
         "gave version",
         ("src/roles/controller/leader/leader.cc", "CheckNeverLed(parts_.sites);", ""),
-        (WITNESSES, "  return known_;", "  return Precedent();"),
+        (WITNESSES, "  return known;", "  return Precedent();"),
     ),
     "lossy-spans-tested": flaw(
         "no partial data",
