@@ -102,6 +102,7 @@ Two more can hold an edge back, but only where the other streams are quiet enoug
 
 - **The time enters elsewhere.** If D's pulses lengthen A's calls to a service from which no seen call leads to D, by 15% of what they seem to add to the answers, then the time is lost in a queue.
 - **Latencies are left alone.** The stream's effect forecasts one in the scores of whole latencies. If none at all is likelier than that forecast, only the remainders moved.
+  Every request is in those, with or without a call. This is the only guard against a background call that is moved *into* a request, which adds a remainder.
 
 Conceded: work in lockstep with A's request at a shared queue, if the queue's service also has a seen path to D (`logged-disk`, `one-thread`), or its calls' times are much noisier than the answers' (`own-lock`, on some seeds).
 A really is slower, by an arrival that didn't move. An edge from the queue's service to D, as a condition, would close the first case.

@@ -17,7 +17,6 @@ constexpr float kFewestToLearnKind = 8;
 constexpr size_t kMostLaws = 256;
 constexpr size_t kMostKinds = 4096;
 constexpr float kFade = 0.998;  // for each span
-constexpr uint32_t kSpansUntilCallsEnded = 120;
 constexpr float kForgottenAt = 0.01;
 constexpr float kFewestMoved = 0.001;  // of the requests
 // Rhythms at different phases partly cancel, and those whose periods are nearly in proportion count as one.
@@ -96,19 +95,15 @@ CallStream OpenStream::Close(ServiceId callee) const {
   return stream;
 }
 
-// Adds the whole latency of each request that may have made a call. Returns how many requests were timed.
-double AddLatencies(std::span<const Exchange> requests, float until, bool every_request,
-                    std::vector<Remainder>& remainders) {
-  const size_t of_calls = remainders.size();
-  size_t next = 0;
+// Adds the whole latency of each request, even without a call, since a hold can move a call into it. Returns
+// how many requests were timed.
+double AddLatencies(std::span<const Exchange> requests, float until, std::vector<Remainder>& remainders) {
   double timed = 0;
   for (const Exchange& request : requests) {
     if (request.start >= until || request.end == Exchange::kNever) continue;
     const bool overlapped = request.sure_from > request.start;
     timed += overlapped ? 0 : 1;
-    while (next < of_calls && remainders[next].start < request.start) ++next;
-    const bool has_call = every_request || (next < of_calls && remainders[next].start < request.end);
-    if (!has_call || (overlapped && !request.IsNearlySure())) continue;
+    if (overlapped && !request.IsNearlySure()) continue;
     const float latency = request.end - request.start;
     remainders.push_back({.request = &request,
                           .start = request.start,
@@ -118,6 +113,17 @@ double AddLatencies(std::span<const Exchange> requests, float until, bool every_
                           .overlapped = overlapped});
   }
   return timed;
+}
+
+// Leaves out requests that made no call, such as health checks, whose rhythm can't be in any route.
+std::vector<float> ArrivalsThatMatter(std::span<const Remainder> remainders, bool untimed_calls) {
+  std::vector<float> arrivals;
+  for (const Remainder& remainder : remainders) {
+    if (untimed_calls || remainder.callee != kNoService) arrivals.push_back(remainder.request->start);
+  }
+  std::ranges::sort(arrivals);
+  arrivals.erase(std::unique(arrivals.begin(), arrivals.end()), arrivals.end());
+  return arrivals;
 }
 
 }  // namespace
@@ -131,10 +137,6 @@ SlotSums SlotSummer::Sum(const Served& served) {
   for (size_t i = 0; i < channel.requests.size() && tick_ != 1; ++i)
     tick_ = std::gcd(tick_, channel.requests[i].at - channel.requests[0].at);
   if (tick_ == 0 || tick_ > kCoarsestTick || channel.requests.empty()) return sums;
-  // Once the calls have ended, the latencies must be able to show that their dependencies have too.
-  spans_without_calls_ = served.calls.empty() ? spans_without_calls_ + 1 : 0;
-  const bool every_request = served.untimed_calls || spans_without_calls_ > kSpansUntilCallsEnded;
-
   const std::vector<Exchange> requests = ExchangesOf(channel, served.sensor, tick_);
   std::vector<CallsTo> calls;
   Offset recorded_until = channel.recorded_until;
@@ -144,7 +146,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
   }
   std::vector<Remainder> remainders;
   const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
-  sums.timed = sums.requests * AddLatencies(requests, until, every_request, remainders) /
+  sums.timed = sums.requests * AddLatencies(requests, until, remainders) /
                static_cast<double>(requests.size()) * channel.recorded_until / kWholeSpan;
 
   std::map<ServiceId, OpenStream> streams;
@@ -158,9 +160,11 @@ SlotSums SlotSummer::Sum(const Served& served) {
     if (remainder.callee == kNoService) rise = law->RiseAt(remainder.time);
     streams[remainder.callee].Add(remainder, *law, rise, served.first_slot_at);
   }
-  FollowRhythm(served.span, requests, remainders);
-  const auto latencies = static_cast<double>(std::ranges::count(remainders, kNoService, &Remainder::callee));
-  const double in_step = rhythm_ ? rhythm_->seen() + rhythm_->TakeArrears() / std::max(latencies, 1.0) : 0;
+  const std::vector<float> arrivals =
+      rhythm_ ? ArrivalsThatMatter(remainders, served.untimed_calls) : std::vector<float>();
+  FollowRhythm(served.span, requests, arrivals);
+  const auto count = static_cast<double>(arrivals.size());
+  const double in_step = rhythm_ ? rhythm_->seen() + rhythm_->TakeArrears() / std::max(count, 1.0) : 0;
   for (auto& [callee, stream] : streams) {
     StreamTotals& totals = stream.totals;
     if (rhythm_) {
@@ -176,16 +180,12 @@ SlotSums SlotSummer::Sum(const Served& served) {
 }
 
 void SlotSummer::FollowRhythm(SpanId span, std::span<const Exchange> requests,
-                              std::span<const Remainder> remainders) {
+                              std::span<const float> arrivals) {
   requests_ = kFade * requests_ + static_cast<float>(requests.size());
   moved_ = kFade * moved_ + static_cast<float>(std::ranges::count(requests, true, &Exchange::moved));
   if (moved_ > 2 * kFewestMoved * requests_) rhythm_.reset();
   if (moved_ < kFewestMoved * requests_ && !rhythm_) rhythm_.emplace();
   if (!rhythm_) return;
-  std::vector<float> arrivals;
-  for (const Remainder& remainder : remainders) {
-    if (remainder.callee == kNoService) arrivals.push_back(remainder.start);
-  }
   rhythm_->Add(span, arrivals);
 }
 

@@ -27,13 +27,12 @@ class SlotSummer {
 
   const LatencyLaw* Learn(const Remainder& remainder);
   LatencyLaw* LawOf(uint64_t key, float weight, float fewest);
-  void FollowRhythm(SpanId span, std::span<const Exchange> requests, std::span<const Remainder> remainders);
+  void FollowRhythm(SpanId span, std::span<const Exchange> requests, std::span<const float> arrivals);
   void EndSpan();
 
   RemainderFinder finder_;
   absl::flat_hash_map<uint64_t, Kind> kinds_;  // and families
   size_t laws_ = 0;
-  uint32_t spans_without_calls_ = 0;
   // Only an instance that holds too few of its own requests for a control needs this.
   std::optional<Rhythm> rhythm_ = Rhythm();
   float requests_ = 0;  // these fade
