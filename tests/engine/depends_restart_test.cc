@@ -28,13 +28,20 @@ class MeddledMethod : public ShardedMethod {
   int rounds_ = 0;
 };
 
-// No proof is so quick that it would fit between two of these restarts.
 TEST(DependsRestart, OpenTestsOutliveRestartsAndNewSplits) {
+  constexpr int kRoundsBetween = 3 * kRoundsInMinute;
   const Mesh mesh = Load("tests/engine/chain.json");
   MeddledMethod method(mesh, [](int round, ShardedMethod& shards) {
-    if (round % 6 == 0) shards.Restart(1 + round / 12 % 3);
+    if (round % kRoundsBetween == 0) shards.Restart(1 + round / kRoundsBetween / 2 % 3);
   });
-  EXPECT_THAT(MapTruthfully(mesh, method, 60 * kMinute, {}).Edges("depends"), Contains("front depends disk"));
+  const Outcome outcome = MapTruthfully(mesh, method, 60 * kMinute, {});
+  EXPECT_THAT(outcome.Edges("depends"), Contains("front depends disk"));
+  int64_t longest_s = 0;
+  for (const auto& [experiment, test] : outcome.tests) {
+    if (test.kind() == "depends")
+      longest_s = std::max(longest_s, test.concluded().seconds() - test.opened().seconds());
+  }
+  EXPECT_GT(longest_s * ripplemap::kSecond, 3 * kRoundsBetween * ripplemap::kSpanLength);
 }
 
 // From then on the host's records are read as before, so the new test bears the edge out.
