@@ -12,7 +12,7 @@ import numpy as np
 
 from history import ROW, Holds, Json, breach, breaches, events, figures
 from judge_delays import judge_delays
-from judge_maps import judge_maps, judge_seen_calls
+from judge_maps import judge_maps, judge_seen_calls, report_gains
 from judge_records import judge_records
 from judge_settings import judge_settings
 
@@ -74,6 +74,7 @@ def main() -> int:
     judge_seen_calls(mesh, rows, hosts, complete)
     judge_maps(mesh)
     judge_settings()
+    report_gains(mesh)
     report_recovery(holds)
     for name in (
         "holds",

@@ -182,6 +182,21 @@ def judge_maps(mesh: Json) -> None:
     figures.update(reads=len(newest), versions=len(versions))
 
 
+def report_gains(mesh: Json) -> None:
+    """Prints the last map's gains. One interval in 20 may miss, so a miss is no breach."""
+
+    def calls(a: str, d: str) -> float:
+        return sum(chance * (b == d or calls(b, d)) for b, chance, _, wait in mesh["services"][a][2] if wait)
+
+    for e in (events["last"][0]["map"] or {}).get("edges", []):
+        if e["kind"] != "depends" or re.search("sink|gone|renamed", e["from"] + e["to"]):  # those change
+            continue
+        gain, low, high, truth = e["gain"], e["gain_low"], e["gain_high"], calls(e["from"], e["to"])
+        figures["gains"] += 1
+        figures["gains_outside_their_interval"] += not low <= truth <= high
+        print(f'{e["from"]} on {e["to"]}: a gain of {gain:.2f} ({low:.2f} to {high:.2f}), truly {truth}')
+
+
 def judge_seen_calls(
     mesh: Json, rows: np.ndarray, hosts: dict[int, str], complete: set[tuple[str, int]]
 ) -> None:
