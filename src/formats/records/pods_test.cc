@@ -71,6 +71,20 @@ TEST(Pods, AnAddressThatChangesHandsIsNoOutsiderOnANodeWithNoRange) {
   EXPECT_EQ(Catalog(data).During(1000 * kSecond, 1005 * kSecond).FindHost(kReused, kN1), kN2);
 }
 
+TEST(Pods, AnIdleConnectionFromTheNodesAddressIsNoPods) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->mutable_hosts(kN1)->set_kubernetes(true);
+  Batch batch{.header = {.sensor = Sensor::kOwners}};
+  CensusRecord& idle = batch.census.emplace_back();
+  idle.client = Address::Parse("10.0.0.1").value();
+  idle.server = Address::Parse("192.0.2.1").value();
+  idle.server_port = 6443;
+  idle.direction = Direction::kOutbound;
+  const HostSpan span = ResolveHostSpan(Catalog(data).During(0, kSpanLength), kN1, 0, {&batch, 1});
+  ASSERT_EQ(span.other.size(), 1U);
+  EXPECT_EQ(span.owners[span.other[0].owner].name, "the node");
+}
+
 TEST(Pods, OneThatEndedBeforeItShowedAnAddressIsNamed) {
   const HostSpan span = Resolved(kN1, 500, {{.command = "wget", .pod = "j"}});
   EXPECT_THAT(span.owners[span.channels.at(0).owner].services, ElementsAre(kJob));

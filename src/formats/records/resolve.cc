@@ -20,6 +20,8 @@
 namespace ripplemap {
 namespace {
 
+constexpr const char* kNodesOwnName = "the node";
+
 // One end's view of some traffic.
 struct Path {
   Address client;
@@ -211,13 +213,23 @@ class SpanBuilder {
   // or a pool that is older than the agent, a pod's address names it. With no request, nothing is proved by
   // that.
   uint32_t OwnerOfSilent(const Path& path) {
-    const ServiceId lessee = path.inbound ? kNoService : catalog_.FindLessee(path.client, result_.host);
-    if (lessee == kNoService || !catalog_.WhyUnvouched(lessee).empty()) return kUnknownOwner;
+    const pb::SourceHost* node = catalog_.NodeOf(result_.host);
+    if (path.inbound || node == nullptr) return kUnknownOwner;
+    Owner named;
+    const ServiceId lessee = catalog_.FindLessee(path.client, result_.host);
+    if (lessee != kNoService && catalog_.WhyUnvouched(lessee).empty()) {
+      named.services = {lessee};
+    } else if (node->kubernetes() && catalog_.listed().FindHost(path.client, result_.host) == result_.host &&
+               PartiesOf(path).service == kNoService) {
+      named.name = kNodesOwnName;
+    } else {
+      return kUnknownOwner;
+    }
     const auto found = std::ranges::find_if(result_.owners, [&](const Owner& owner) {
-      return owner.services.size() == 1 && owner.services[0] == lessee;
+      return owner.services == named.services && (lessee != kNoService || owner.name == named.name);
     });
     const uint32_t place = found - result_.owners.begin();
-    if (place == result_.owners.size()) result_.owners.push_back({.services = {lessee}});
+    if (place == result_.owners.size()) result_.owners.push_back(named);
     return place;
   }
 
@@ -459,7 +471,10 @@ class SpanBuilder {
           const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
           const Parties parties = PartiesOf(path, idle);
           const Doubt doubt = DoubtOf(entry, path, parties, batches_[batch].header.source);
-          AddOther(kind, path, parties, owners_.Find(batch, entry.owner), doubt).count += entry.count;
+          AddOther(kind, path, parties,
+                   entry.owner == 0 && !entry.udp ? OwnerOfSilent(path) : owners_.Find(batch, entry.owner),
+                   doubt)
+              .count += entry.count;
         });
       }
     }
