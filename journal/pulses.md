@@ -1,10 +1,12 @@
 # Pulses: what was tried, and what it gained
 
+This is the first design, which scored whole latencies (ed6b9256). [Timing answers from the call](timing-from-the-call.md) replaced it, and found that noise loses more than the budget does.
+
 The aim was `depends` edges for 60% of the pairs with a gain from 0.5 in an hour, with no false claim. **The result is sound on nearly every scene, and far short of that recall.**
 [pulses-argument.md](pulses-argument.md) has the argument, and [reviewing-the-pulses.md](reviewing-the-pulses.md) the attacks on it.
 Recall is in percent, of the pairs with a gain from 0.5 / from 0.1. Every figure is one run, and a few claims either way are noise.
 
-## Where it stands
+## Where it stood
 
 These are on fresh seeds, with the final code and a longest request of 250 ms.
 
@@ -66,14 +68,3 @@ The row on replies also changed the pulses' share from 50 to 60%. The cap made `
 - **The arrivals' spectrum alone, at the 90th percentile of the scores** (be3bb6a3), and then **the answers' spectrum with arrivals at one hold's worth** (c8928ce4). Each was fooled within minutes by a small class that owned all the high scores.
 - **Odds by feedback on the account's level** (463b320a). The tests of `calls` keep a busy account full, so the odds fell to their floor. They now follow from what a marked slot costs.
 - **Clients' credits for pulses.** They let a marked slot hold only a small share of a busy service's requests, mostly those of quiet clients, and gains came out up to four times too high.
-
-## Next, in order
-
-1. Give pulses more of the budget. An instance must take part only when it can hold nearly the whole slot, so busy services mark a few slots a minute. Tests of `waits` that go on for hours could yield to pulses, while those of `calls` keep their lead.
-2. Give back the services with traffic in step. The leads are the slope on the hold's length, scoring only answers that leave off the tick, and asking whether any service on the seen path ticks at all.
-3. Score multiplexed connections by their occupancy, which needs no pairing. A fifth of generated services are multiplexed.
-4. Narrow the gain. The mean is ruled by the slowest requests, while the proof reads the sharp ones, so most edges are published with a lower bound of 0.
-5. Open tests at once along seen calls, which skips the screen.
-
-For the cluster, these are missing: messages for `PulseLog`, `SlotSums` and `PulseOrder`; the secret's way to the agents; saving `DependsShard` and following a changed catalog, policy or disputed socket; the hosts of a test record; and a check of the clocks before a span counts.
-A `Rhythm` keeps 64 KB and a law 8 KB, for each instance, and the screen 16 bytes for each pair. Nothing rests a settled service yet, and no upper bound is kept for a pair that shows no effect.
