@@ -43,6 +43,8 @@ We took the factor of 3 for the top rank alone, so that long tests of `waits` do
 | Before, with pulses, as recorded there | 1,102 (77.8%) | 226 |
 | Now, with pulses | 1,120 (79.1%) | 238 |
 
+After a day of seed 7202 below, with pulses, it proved 104 of 135, as 0.3.1 had. No other day was run.
+
 These changes were each tried alone or in pairs on T's first three meshes, for an hour. They have 1,210 calls, of which 0.3.1 proves 870.
 
 | change | before | after | kept |
