@@ -48,6 +48,32 @@ This is one mapper and all analyzers on one thread, for `generate --services 400
 So sums triple what passes through the leader. I had guessed that they would be small beside the evidence. At ten times the size they must go from detectors straight to shards, or settled services must rest.
 `bench pipeline` and `bench rounds` have no pulses yet, so the sizing in the manual lacks this cost.
 
+## On real processes and real servers
+
+`tests/depends` has a chain of three services at 200 requests a second. Its three edges are proved in 72 s, start-up included, in 97 s when a detector and the leader are killed, and in 113 s from softflowd's records. A placebo of 100 s gives none.
+
+**On the 25 real servers the target of 60% was missed by far.** `tests/stack/dependencies.py` maps the shop, and then freezes each service. No run proved a pair that didn't suffer.
+
+| run | statistics | suffering pairs proved | indirect |
+| --- | --- | --- | --- |
+| 12 minutes, `--load 2`, before pulses had a share of the budget | whole latencies | 7 of 92 | 0 of 52 |
+| Its records, replayed | streams for each callee | 13 | 2 |
+| 20 minutes, `--load 1.5` | the same, at 5a98189e | 14 of 96 | 2 of 56 |
+| Its records, replayed | with the stricter control and doubts of 0ec979cb | 8 | 0 |
+
+`ripplemesh replay` gave the same count as the cluster for both runs, with the code that they ran. That shows that the cluster's transport lost no edge, though not that the shared analyzer is right.
+
+Where the other pairs stood in the last row, of the 92 that suffered in the first run: all were candidates, 7 had passed the proof and were held back by the other tests, 13 had a lead of over 4 standard errors, 14 of over 2, and 50 had none.
+**The largest loss is too few marks.** For the median pair, only 33 calls on the best route fell into marked slots in 20 minutes. Pulses held 0.6% of the requests that agents counted, and single trials another 0.6%.
+The prototype, which proved half of its pairs, had all of 2%, and no check or control. The next thing to try is that tests of `waits` yield to pulses.
+
+The machine was also a poor one for this. The shop and the cluster took 2.3 of the four cores, and other tests ran beside them. Twice the services with prefork workers took seconds for up to 90 s, and 326 of 69,416 visits failed.
+I did not find the cause, and made no run without pulses to rule them out. Two shops that ran side by side stalled at the same moments, which points to the machine. One of 8,891 holds lasted 6.2 ms.
+Such stalls ruin the gain: the median `gain_high` was 76, and one estimate was 246 where the truth is 1.
+
+With softflowd there is **no valid measurement** on the real servers. One run with the first statistics had no edge after 11 minutes, and a second collapsed beside another shop and was given up. Only 6 of the shop's 41 calls use new connections.
+Nothing was changed for streams, heartbeats or HTTP/2's control frames, since none gave a false edge. No dependency of the gRPC server was proved, and 15% of its requests overlapped. The queue's consumer is not timed, and no chain through a Unix socket was run.
+
 ## Mistakes
 
 - `RMB2` and `RMB3` differ in one bit, which no checksum covered. The test that flips every bit found it.
