@@ -68,3 +68,8 @@ Once, after `queue` was killed, `payments` and `storefront` failed a probe, and 
 A loop of 75 kills on two crowded cores showed the same thing once: after `mailer` was killed, five services that don't wait for it ran into the probe's timeout of 2 s.
 The test took any failure during a kill for one by the kill. A service that wasn't named now counts if it fails again in any of three more probes, while the victim is still down. A call that is made for 3 requests in 10 escapes those 24 requests once in 5,000 times.
 A failed run now keeps its errors and logs.
+
+## A collector's retention
+
+`RetentionIsEnforcedButNotByOneWrongClock` failed once in about 25 runs on a crowded machine. Its log shows that the collector with the fast clock first heard a peer after the records had come.
+With no agreed time it goes by its own clock, takes the records for late, and keeps them for longer. That is the safe side, and it is meant. The test now waits until the collectors know each other, and demands the same as before.

@@ -1,6 +1,6 @@
 # Strict rules cut a proved caller that is a transparent proxy
 
-State: open
+State: closed: no rule can tell the proxy from its clients, and the answer says so
 
 **Found by** an independent tester of the clients (a model), with HAProxy's `usesrc clientip`.
 
@@ -8,7 +8,7 @@ State: open
 
 **Cause.** The proxy calls from its clients' addresses, and an edge admits only its caller's own.
 
-**Why it is open.** At the server, the proxy's packets have the addresses and ports that its client's own would have. Any rule that admits them admits that client directly, which `--strict` promises not to do unless it is reviewed. The default rules and a reviewed list both admit it.
+**Why it stays.** At the server, the proxy's packets have the addresses and ports that its client's own would have. Any rule that admits them admits that client directly, which `--strict` promises not to do unless it is reviewed. The default rules and a reviewed list both admit it.
 
 **Test.** `test_strict_rules_admit_a_proved_transparent_proxy`, expected to fail.
 

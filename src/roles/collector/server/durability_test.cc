@@ -184,6 +184,7 @@ TEST_F(Durability, NoHeartbeatIsAnsweredWhileTwoIdleDisksHang) {
 }
 
 TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
+  ASSERT_TRUE(AllCaughtUp());  // until it has heard a peer, it can't know that its clock is wrong
   site_.clock(Choice(0)).skew = 2 * kDay;
   site_.clock(Choice(1)).skew = -kMinute;
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - SpanOf(kDay - 2 * kHour), span_}));
