@@ -1,0 +1,42 @@
+# What the lab showed, and rates while pods move
+
+## Every run
+
+All were on four cores of a machine whose load average was 50 to 300. Times count from `helm install`.
+
+| Run | Listed | Proved | Notes |
+| --- | --- | --- | --- |
+| 1 | under 90 s | about 170 s | Clients closed a connection after 20 requests |
+| 2 | 58 s | 250 s | The same. Six minutes of churn, an upgrade, an uninstall and an install lost no edge, and left nothing on the nodes |
+| 3, 4, 5 | 77, 89, 67 s | 136, 149, 91 s | Connections last 200 requests from here on. The machine ran out of memory during the churn of run 4, and that also spoiled one further install |
+| 6 | 86 s | 179 s | Beside another lab on the same cores. 16 minutes of churn, with 13 events |
+| 7, 8, 9 | 49, 89, 88 s | over 300, over 300, and stopped at about 280 s | Beside run 6. From run 8 on, the estate's pods request CPU, which didn't help |
+| 10 | 99 s | 139 s | Alone again, with the program of run 9 |
+
+The CronJob's next run decides when the last call is listed.
+
+I changed the estate after run 2 because a connection's first second earns no hold, so short ones got 5 to 10 holds a minute. Longer ones don't get many more: a client that reuses one connection earns 10 requests a second at most, and so about 12 holds a minute.
+That is why starved cores matter. I first suspected the pulses, which came in between runs 5 and 7, and I ended the churn early to test that. Run 10 cleared them. The test now runs on the cores for timed tests.
+
+## Rates
+
+One eviction made a steady 42 calls a second read 54, 30, 11 and 25 within a minute. The wrong assumption was that hosts' averages add up. Each covers a time of its own, so they do only while each host keeps its share.
+
+| Option | Result |
+| --- | --- |
+| Call a rate unknown for 100 s after its pods change | Under steady churn it would never be known |
+| Have all hosts summarise at the same moment | Exact, but every host would send its summary in the same span. Not built |
+| While any host's average is unsettled, count all hosts over one window of two minutes | Chosen. A whole pod's move stays within 10% in all 81 phases of a unit test. In simulation, with 5% of instances moving each minute, 15 of 993 rates were off by 10 to 25%, against 20 of 999 with none moving |
+
+My first version used the window only if two hosts had the flow. The test caught that the old host can report its drop before the new one has any row, which read 22 for 40.
+Run 6 then gave 30 for 42 on a single host: a new call had cut a summary short, and one stalled span was all of it. Such brief averages now use the window too, which run 6 didn't have.
+
+Run 6's other wrong rates all came within five minutes of a stop of the API server. Once that was back, calls to one service really fell from 40 a second to 1 for a while, by the agents' records.
+The script compares with nominal rates, so it can't judge those minutes. The next step is for the estate to log its own counts, and to run the whole 30 minutes on quiet cores.
+
+## Connections that nobody owned
+
+The kernel names an owner when it first sends. So a pod's connection that was older than the agent, and only closed, stayed on the map for a day with no owner. That put 12 suspects in a blast radius, and no default policy was written.
+A connection with no request proves nothing, so its source address may name it: by the pod's lease, or as the node's own. kube-proxy's idle watch kept egress policies from being written in the same way.
+
+The lab's Nodes have no `podCIDR`, which showed two more gaps. The dry run took 1,156 probes for calls that a policy would cut, and an address that was changing hands was listed as an outside client. The records and the leases now settle both.
