@@ -107,6 +107,9 @@ Two more can hold an edge back, but only where the other streams are quiet enoug
 Conceded: work in lockstep with A's request at a shared queue, if the queue's service also has a seen path to D (`logged-disk`, `one-thread`), or its calls' times are much noisier than the answers' (`own-lock`, on some seeds).
 A really is slower, by an arrival that didn't move. An edge from the queue's service to D, as a condition, would close the first case.
 
+Also conceded: several holds that add up to a missed tick, where jitter makes far-off times usual, so that one own hold scores near 0. `three-lookups` with `--cloud` was false in 6 of 6 runs.
+A control on the ranks should catch it, and is untried.
+
 So the edge's exact meaning is: *small delays at D delay A's answers, and not by moving A's arrivals.*
 
 ## The gain

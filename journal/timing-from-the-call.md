@@ -91,7 +91,8 @@ Its first two rows are of 96d31dd5. The others, and these, are from before the l
 | `random_pulse_traps.py`, seeds 201 to 204, 15 minutes | 13 to 38 | 50, **1** | That is the scene above. No test runs it yet |
 | Seeds 205 to 207, with 96d31dd5 | 23 to 44 | 53, 0 | Only 44 of 53 intervals hold |
 
-Of `pulse-traps-intervals.json`, 28 of 37 intervals hold. No day of 400 services was run, and none from flow records.
+Of `pulse-traps-intervals.json`, 28 of 37 intervals hold. The last attacks left three finds open: `three-lookups` is false with `--cloud`; the edges of `ends` and `ends-below` were not removed in 46 hours; and on real processes, `tls` had 0 to 0.68 for a gain of 1.
+No day of 400 services was run, and none from flow records.
 **On real servers the guards cost much more than in the simulator.** Twenty minutes' records gave 14 of 96 pairs before the mends, and 8 after them. [Pulses in the cluster](pulses-in-the-cluster.md) has that run.
 
 Deleted: the screen of all pairs, `DependsTester`, the history of tangled connections, the answers' spectrum, and the spectrum at every instance that can be held.
