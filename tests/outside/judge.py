@@ -80,7 +80,7 @@ def main() -> int:
         "holds",
         "holds_on_long_requests",
         "pulses_of_five_or_more",
-        "holds_on_lowered_budgets",
+        "pulses_on_lowered_budgets",
         "acked_records",
         "queries",
         "connections_compared",

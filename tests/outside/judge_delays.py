@@ -136,7 +136,9 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
     # Single trials hold at most four of a client's requests in a row.
     figures["pulses_of_five_or_more"] = sum(size >= 5 for sizes in bursts.values() for size in sizes)
     figures["largest_pulse"] = max((size for sizes in bursts.values() for size in sizes), default=0)
-    figures["holds_on_lowered_budgets"] = sum(len(holds[tuple(e["place"])]) for e in events["lowered"])
+    figures["pulses_on_lowered_budgets"] = sum(
+        size >= 3 for e in events["lowered"] for size in bursts.get(tuple(e["place"]), ())
+    )
     for (place, src), held in by_client.items():
         if not held:
             continue
