@@ -17,8 +17,10 @@ constexpr int kPollMs = 100;
 constexpr size_t kMaxConnectionsEach = 16;
 constexpr size_t kLengthPrefix = 4;
 constexpr Micros kGatherTime =
-    4 * kMillisecond;             // waking for every datagram would cost more than decoding it
-constexpr int kMostReads = 1000;  // enough to empty full sockets, while a flood can't keep the taker out
+    4 * kMillisecond;  // waking for every datagram would cost more than decoding it
+// Of datagrams and reads. Only a flood reaches it, which would otherwise keep the taker out. Stopping before
+// the sockets are empty puts datagrams out of order.
+constexpr int kMostSteps = 500'000;
 constexpr int64_t kNanosPerMicro = 1000;
 
 }  // namespace
@@ -98,15 +100,16 @@ std::optional<Receiver::Sender> Receiver::Allowed(const sockaddr_in6& from) {
 void Receiver::ReadDatagrams() {
   std::unique_lock lock(mutex_);
   const size_t before = queued_.entries.size();
+  int steps = 0;
   const DatagramPort::Visitor queue = [&](const sockaddr_in6& from, std::string_view bytes,
                                           int64_t stamp_ns) {
+    ++steps;
     std::optional<Sender> sender = Allowed(from);
     if (!sender) return;
     Queue(*sender, bytes, /*now=*/0);
     queued_.entries.back().stamp_ns = stamp_ns;
   };
-  bool more = true;
-  for (int reads = 0; more && reads < kMostReads && !Full(); ++reads) more = udp_.ReadSome(queue);
+  while (steps < kMostSteps && !Full() && udp_.ReadSome(queue)) ++steps;
   const std::span fresh = std::span(queued_.entries).subspan(before);
   std::ranges::stable_sort(fresh, {}, &Arrivals::Entry::stamp_ns);
   const Micros now = clock_.Now();

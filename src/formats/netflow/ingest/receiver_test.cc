@@ -79,7 +79,8 @@ TEST_F(Receiving, AStallLosesNoneOfMoreDatagramsThanASocketHoldsAndKeepsTheirOrd
     const std::scoped_lock lock(clock_.stall);
     for (const std::string& message : messages) Send(exporter, message);
   }
-  EXPECT_TRUE(Await(messages.size()) == messages);
+  const std::vector<std::string> taken = Await(messages.size());
+  EXPECT_TRUE(taken == messages) << "from " << std::ranges::mismatch(taken, messages).in1 - taken.begin();
 }
 
 TEST_F(Receiving, ASecondCollectorCannotShareThePort) {
