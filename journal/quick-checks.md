@@ -69,6 +69,16 @@ A loop of 75 kills on two crowded cores showed the same thing once: after `maile
 The test took any failure during a kill for one by the kill. A service that wasn't named now counts if it fails again in any of three more probes, while the victim is still down. A call that is made for 3 requests in 10 escapes those 24 requests once in 5,000 times.
 A failed run now keeps its errors and logs.
 
+**Starvation was probably the wrong guess.** The next failure kept its logs: 706 users' requests failed in half a minute, and again only those that led to `payments` and `reviews`. The other pages kept their usual times, and both stalls ended at the same instants.
+Node resolves a name with `AI_ADDRCONFIG`, which `strace` shows to list the host's addresses. PostgreSQL lists the interfaces for each new connection if `pg_hba.conf` says `samenet`, and only `reviews` keeps making those.
+Such listings can wait for one kernel lock that all namespaces share, and which the other tests hold as they make and delete theirs. The shop now needs neither. The lock itself was not traced.
+The test of a datagram that waits for its next hop failed in the same run, and took 14 s. It ran `ip` within the agent's wait of 0.75 s, and now has the neighbour start to answer ARP instead.
+
+## Datagrams out of order
+
+The test of a stalled receiver failed 5 times in 180 under ASan, and that was the product's fault. Its reader stopped after 1,000 reads of the 32 sockets, however few datagrams each gave, and then left earlier ones behind later ones.
+It now counts datagrams, so only a flood stops it before the sockets are empty.
+
 ## A collector's retention
 
 `RetentionIsEnforcedButNotByOneWrongClock` failed once in about 25 runs on a crowded machine. Its log shows that the collector with the fast clock first heard a peer after the records had come.

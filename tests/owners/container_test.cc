@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "mesh/lab/sandbox.h"
 #include "roles/agent/kernel/capture_check.h"
 #include "roles/agent/kernel/open_connections.h"
@@ -169,12 +171,21 @@ TEST_F(ContainerTest, ACallWhoseReplyIsSeenFirstNamesTheRealServer) {
 
 TEST_F(ContainerTest, ADatagramThatWaitsForItsNextHopNamesTheRealServer) {
   AddNatRule("prerouting", "ip daddr 10.96.0.10 udp dport 53 dnat ip to 10.9.0.77:7010");
-  ShellIn(kHost, "echo 100 >/proc/sys/net/ipv4/neigh/wire/mcast_solicit");
+  ShellIn(kHost, "cd /proc/sys/net/ipv4/neigh/wire && echo 1000 >mcast_solicit && echo 20 >retrans_time_ms");
+  ShellIn(TestNetwork::kClient, "ip address add 10.9.0.77/24 dev wire");
+  // The agent waits for under a second, and on a busy machine `ip` can take longer than that.
+  const auto ignore_arp = [](const char* mode) {
+    ripplemesh::VisitNode(TestNetwork::kClient,
+                          [&] { std::ofstream("/proc/sys/net/ipv4/conf/wire/arp_ignore") << mode; });
+  };
+  ignore_arp("8");
   StartAgent();
-  ShellIn("box", "bash -c 'echo ping >/dev/udp/10.96.0.10/53'");
-  ShellIn(kHost, "until ip neighbour | grep -q 10.9.0.77; do sleep 0.02; done");
+  ripplemesh::VisitNode(
+      "box", [] { EXPECT_EQ(send(Connect("10.96.0.10", 53, SOCK_DGRAM).get(), "ping", 4, 0), 4); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
   ReadEvents();
-  ShellIn(kHost, "ip neighbour replace 10.9.0.77 lladdr 02:00:00:00:00:77 dev wire");
+  ASSERT_THAT(Requests(kSideOutbound), ElementsAre());
+  ignore_arp("0");
   ASSERT_TRUE(WatchUntil([&] { return !events_.empty(); }));
   EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.77:7010"));
 }

@@ -1,4 +1,4 @@
-"""Sends a few requests to each service that calls another, and prints as JSON the errors of those that fail."""
+"""Sends a few requests to each service that calls another, and prints the errors as JSON."""
 
 import json
 import ssl

@@ -84,7 +84,8 @@ def create_database(name: str) -> None:
     run(*as_user("postgres"), postgres_program("initdb"), "--no-sync", "--no-locale", folder)
     schema = (SOURCE / "etc/schema.sql").read_text()
     run(*as_user("postgres"), postgres_program("postgres"), "--single", "-D", folder, stdin=schema)
-    (folder / "pg_hba.conf").write_text("host all all samenet trust\n")
+    # With "samenet", each connection would wait for the kernel's one lock on all namespaces' interfaces.
+    (folder / "pg_hba.conf").write_text("host all all all trust\n")
     for file, copy in ((CERTIFICATE, "server.crt"), (KEY, "server.key")):
         run("install", "-o", "postgres", "-m", "600", file, folder / copy)
 

@@ -4,8 +4,9 @@ const {json} = require('stream/consumers');
 const express = require('express');
 const redis = require('redis');
 
-// The default from Node.js 19 on.
-const agent = new http.Agent({keepAlive: true});
+// Keeping alive is the default from Node.js 19 on. With no family, each lookup would list the interfaces,
+// and so wait for a kernel lock that other tests' namespaces share.
+const agent = new http.Agent({keepAlive: true, family: 4});
 
 async function fetchJson(url) {
   const response = await new Promise((resolve, reject) => http.get(url, {agent}, resolve).on('error', reject));
