@@ -25,7 +25,7 @@ class Capture {
   // Passes on the last packets. Returns how many the kernel dropped; an audit with any is void.
   uint64_t Finish();
   // What the time of day did during the capture. Call it after Finish.
-  const std::vector<Stay>& stays() const { return steps_.stays(); }
+  const std::vector<ClockStay>& stays() const { return steps_.stays(); }
 
  private:
   void Read();

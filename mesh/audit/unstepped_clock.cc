@@ -27,9 +27,9 @@ void StepLog::Look(Micros now, Micros step) {
 }
 
 Micros StepLog::StepAt(Micros stamp) const {
-  const Stay& last = stays_.back();
+  const ClockStay& last = stays_.back();
   if (stays_.size() == 1) return last.step;
-  const Stay& before = stays_[stays_.size() - 2];
+  const ClockStay& before = stays_[stays_.size() - 2];
   const Micros time = stamp - last.step;
   return time >= before.until && time <= last.until + kSmallestStep ? last.step : before.step;
 }

@@ -17,7 +17,7 @@ Micros UnsteppedNow();
 Micros ClockStep();
 
 // A stretch of unstepped time in which the time of day was `step` ahead of it.
-struct Stay {
+struct ClockStay {
   Micros from = 0;
   Micros until = 0;
   Micros step = 0;
@@ -33,10 +33,10 @@ class StepLog {
   // that is shorter than that delay may be misplaced.
   Micros StepAt(Micros stamp) const;
   // Each step happened in the gap between two of them.
-  const std::vector<Stay>& stays() const { return stays_; }
+  const std::vector<ClockStay>& stays() const { return stays_; }
 
  private:
-  std::vector<Stay> stays_;
+  std::vector<ClockStay> stays_;
 };
 
 }  // namespace ripplemesh

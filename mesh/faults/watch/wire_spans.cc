@@ -62,7 +62,7 @@ void WireSpans::AddReply(const Segment& reply) {
   }
 }
 
-std::vector<history::WireSpan> WireSpans::Take(const std::string& host, const std::vector<Stay>& stays) {
+std::vector<history::WireSpan> WireSpans::Take(const std::string& host, const std::vector<ClockStay>& stays) {
   std::vector<history::WireSpan> taken;
   const auto add = [&](SpanId span, history::WireSpan entry) {
     entry.set_host(host);

@@ -22,7 +22,7 @@ class WireSpans {
 
   // Each span that the capture saw all of, once for each time that the clock went through it, and each that
   // a step of the clock cut short or skipped.
-  std::vector<history::WireSpan> Take(const std::string& host, const std::vector<Stay>& stays);
+  std::vector<history::WireSpan> Take(const std::string& host, const std::vector<ClockStay>& stays);
 
  private:
   struct LatestRequest {

@@ -57,8 +57,8 @@ class HostTraffic {
     float lately = 0;  // its requests in about the 15 minutes before its last
     Rate requests;
     Rate holds;
-    std::vector<Stretch> recent;   // only of services on a Kubernetes node, and not saved
-    uint32_t untried_spans = 0;  // complete ones since its last trial
+    std::vector<Stretch> recent;  // only of services on a Kubernetes node, and not saved
+    uint32_t untried_spans = 0;   // complete ones since its last trial
     // Of the summary that is being added.
     uint32_t new_requests = 0;
     uint32_t new_holds = 0;

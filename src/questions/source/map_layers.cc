@@ -1,8 +1,7 @@
 #include "questions/source/map_layers.h"
 
 #include <google/protobuf/arena.h>
-#include <tbb/parallel_for.h>
-#include <tbb/task_arena.h>
+#include <tbb/info.h>
 
 #include <algorithm>
 #include <map>
@@ -72,9 +71,8 @@ void AssembleMap(const pb::StoredMap& stored, const FileReader& read, pb::Map& m
     if (map.GetArena() == nullptr) on_heap.emplace_back(parts.back());
   }
   // Callers hold locks, so this thread must take no other work while it waits.
-  tbb::this_task_arena::isolate([&] {
-    tbb::parallel_for(size_t{0}, parts.size(), [&](size_t i) { ParsePart(layers[i], *parts[i]); });
-  });
+  InParallel(parts.size(), tbb::info::default_concurrency(),
+             [&](size_t i) { ParsePart(layers[i], *parts[i]); });
   for (pb::Map* part : parts) MoveInto(*part, map);
   if (!map.mutable_catalog()->ParseFromString(Unpack(read(stored.catalog()))))
     throw Error("a stored catalog is malformed");
