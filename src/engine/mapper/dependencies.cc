@@ -87,7 +87,7 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     ReviewClaims(sources, records);
     calls_.ForgetOld(sources.now);
   }
-  if (orders_) orders_->Give(sources.catalog, sources.now, planner);
+  if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
 }
 
 void Dependencies::Bet(PulseSpans::Joined span) {

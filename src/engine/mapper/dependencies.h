@@ -20,6 +20,7 @@ class Dependencies {
  public:
   struct Sources {
     const Catalog& catalog;
+    const pb::Policy& policy;
     const Identities& identities;
     Micros now = 0;
   };

@@ -314,8 +314,9 @@ RoundResult Mapper::Decide(Micros now) {
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
-  state.dependencies.Decide({.catalog = *state.catalog, .identities = state.identities, .now = now},
-                            state.planner, result.tests);
+  state.dependencies.Decide(
+      {.catalog = *state.catalog, .policy = state.policy, .identities = state.identities, .now = now},
+      state.planner, result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =

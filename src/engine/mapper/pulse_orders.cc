@@ -1,7 +1,11 @@
 #include "engine/mapper/pulse_orders.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
+
+#include "engine/budget/trial.h"
+#include "engine/catalog/budgets.h"
 
 namespace ripplemap {
 namespace {
@@ -11,8 +15,8 @@ constexpr SpanId kNotice = 2;
 // A smaller change of the odds isn't worth new plans for all of a service's hosts.
 constexpr double kSmallestChange = 0.1;
 
-bool Differs(const pb::PulseOrder& given, const pb::PulseOrder& wanted) {
-  return given.budget_ppm() != wanted.budget_ppm() ||
+bool Differs(const pb::PulseOrder& given, const pb::PulseOrder& wanted, uint32_t most_odds) {
+  return given.odds() > most_odds || given.budget_ppm() != wanted.budget_ppm() ||
          std::abs(1.0 * given.odds() - wanted.odds()) > kSmallestChange * given.odds();
 }
 
@@ -29,16 +33,19 @@ std::string PulseOrders::NextSecret() {
   return {reinterpret_cast<const char*>(words.data()), sizeof words};
 }
 
-void PulseOrders::Give(const Catalog& catalog, Micros now, Planner& planner) {
+void PulseOrders::Give(const Catalog& catalog, const pb::Policy& policy, Micros now, Planner& planner) {
   for (ServiceId id = shard_.index; id < catalog.service_count(); id += shard_.count) {
     auto& [schedule, orders] = services_.try_emplace(id, Service{PulseSchedule(id)}).first->second;
     pb::PulseOrder wanted;
     wanted.set_from_span(SpanOf(now) + kNotice);
-    wanted.set_odds(schedule.order().odds);
+    // A busy instance takes no part at odds above its budget.
+    const uint32_t most_odds = OddsForChance(kTrialChanceScale, BudgetOf(policy, catalog, id));
+    wanted.set_odds(std::min<uint32_t>(schedule.order().odds, most_odds));
     wanted.set_budget_ppm(schedule.order().budget_ppm);
     // After the clocks are set back, the same slots come again, and need new coins.
     if (!orders.empty() && orders.back().from_span() > wanted.from_span()) orders.clear();
-    if (!orders.empty() && (orders.back().from_span() >= SpanOf(now) || !Differs(orders.back(), wanted)))
+    if (!orders.empty() &&
+        (orders.back().from_span() >= SpanOf(now) || !Differs(orders.back(), wanted, most_odds)))
       continue;
     wanted.set_secret(NextSecret());
     if (orders.size() == 2) orders.erase(orders.begin());

@@ -18,7 +18,7 @@ class PulseOrders {
   // `trials` is by service.
   void Add(std::span<const PulseTrials> trials);
   // Gives the planner the orders that have changed.
-  void Give(const Catalog& catalog, Micros now, Planner& planner);
+  void Give(const Catalog& catalog, const pb::Policy& policy, Micros now, Planner& planner);
 
  private:
   struct Service {
