@@ -76,6 +76,7 @@ Nothing was changed for streams, heartbeats or HTTP/2's control frames, since no
 
 ## Mistakes
 
+- Orders knew nothing of a lowered budget, and a busy instance takes no part at odds above its budget. So a service with a budget under 1% never pulsed. The outside check found it, and the odds are now capped.
 - `RMB2` and `RMB3` differ in one bit, which no checksum covered. The test that flips every bit found it.
 - On real servers, a quarter of the gateway's and a fifth of the pooler's "requests" are goodbyes that get no answer, and stay open for 2 s beside the real ones. I expected that to matter. Leaving them out gave 13 pairs, as before, so it was not kept.
 
