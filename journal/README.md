@@ -15,6 +15,7 @@ The files beside this one each record a design decision, with the options that l
 - [A chart that needs no volumes, and loses and leaves nothing](helm-chart.md)
 - [Identity apart from place](identity-apart-from-place.md)
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
+- [What the lab showed, and rates while pods move](kubernetes-trials.md)
 - [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
 - [A budget with one assumption](one-assumption.md)
 - [One keeper of the control state](one-keeper.md)
@@ -23,18 +24,21 @@ The files beside this one each record a design decision, with the options that l
 - [The outside check of the redesigns](outside-check-of-the-redesigns.md)
 - [Policies by label](policies-by-label.md)
 - [Why a `depends` edge can be believed](pulses-argument.md)
+- [Taking pulses from the simulator to the cluster](pulses-in-the-cluster.md)
 - [Pulses in the kernel](pulses-in-the-kernel.md)
 - [Pulses: what was tried, and what it gained](pulses.md)
 - [Checks that are quick enough to run](quick-checks.md)
 - [Reviewing the pulses](reviewing-the-pulses.md)
 - [Rules for each host, a trial in the kernel, and doubts that the operator decides](rules-for-each-host.md)
+- [A second review of the pulses](second-review-of-the-pulses.md)
+- [Sharing the budget between calls and pulses](sharing-the-budget.md)
+- [Timing answers from the call](timing-from-the-call.md)
 - [Counting the mapper's work at two sizes](work-at-two-sizes.md)
 
 ## Open
 
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
-- [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
 
 ## Partly fixed
 
@@ -61,6 +65,7 @@ The files beside this one each record a design decision, with the options that l
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
+- [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
 ## Fixed

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "plumbing/tasks/in_parallel.h"
 #include "questions/source/packing.h"
 #include "questions/source/stored_leases.h"
 
