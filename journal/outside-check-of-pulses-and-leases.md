@@ -43,23 +43,23 @@ All had four cores of a shared virtual machine (AMD EPYC, Linux 7.3).
 | 5f29a43c | `--scale 0.25 --seed 1` | Stopped after 14 faults, since a second cluster shared its cores. Another program used up the machine's memory during the first fault, and three calls failed then. One recovery took over a minute |
 | d535e154 | `--scale 0.25 --seed 2` | Stopped after 22 faults. Delays, maps, settings and acknowledged records were judged, with no breach: 5,932 holds, 211 pulses of five or more, and 15 `depends` edges |
 | 0ec979cb | `--scale 0.2 --seed 3`, nine other faults | No breach, by all judgments but the one for pulses on a lower budget, which was added after it |
-FINAL
+| f53eaa84 | `--scale 0.25 --seed 4` | No breach of delays, maps, settings or acknowledged records in its first nine faults |
 
 ## What it found
 
 | Find | State |
 | --- | --- |
-| **A busy service with a budget under 1% is never pulsed.** The first odds are 1%. An agent sits out odds above its budget, and with no marks the schedule takes a slot to cost one request, so it never lowers them enough. `coverage` doesn't say so | STATE1 |
-| **An exemption that fits no program was accepted in silence.** `{unit: postgresql, holds: exempt}` missed `postgresql@15-main`, which a later rule then allowed to be held | STATE2 |
+| **A busy service with a budget under 1% is never pulsed.** The first odds are 1%. An agent sits out odds above its budget, and with no marks the schedule takes a slot to cost one request, so it never lowers them enough. `coverage` doesn't say so | Fixed in 84c5091e, which caps the odds at the budget. The last run then pulsed that service within its 0.5%, and proved its caller to depend on it |
+| **An exemption that fits no program was accepted in silence.** `{unit: postgresql, holds: exempt}` missed `postgresql@15-main`, which a later rule then allowed to be held | `catalog apply` now refuses it without `--ahead` |
 | **An adopted caller's first seconds stay listed as a second flow,** from its unit, even once the call is proved. If another service then takes the callee's port, that flow is listed as going to the new one | Open |
-| **Gains read low.** One of 15 intervals missed: 0 to 0.95, where the truth is 1. Another true gain of 1 was estimated at 0.33. Seven upper bounds were between 17 and 1,021 | STATE3 |
+| **Gains read low.** One of 15 intervals missed: 0 to 0.95, where the truth is 1. Another true gain of 1 was estimated at 0.33. Seven upper bounds were between 17 and 1,021 | Open, and stated in [the manual](../docs/internals/pulses.md) |
 | **Starved controllers hand the lead round.** When all three were short of CPU, each gave way in turn because "its links to the others are slow". That was the recovery of over a minute, and one of 39 s | Open. It was seen only on overloaded cores, and has no test |
 
 ## The upgrade
 
 A running 0.3.1 cluster of 33 nodes moved to b3402ccd, with `--scale 0.05`. etcd's members, the collectors and the agents went one at a time, and the controllers and detectors together, as the changelog says.
 Its 108,459 records, 36 edges, pause, budgets and false rate stayed, and so did the three versions that were compared. No hold began during the pause. Its backup then restored onto empty disks, and `verify` passed.
-The checker did report that the catalogs differed. The new release prints more fields, though they are empty, and the comparison now leaves out empty fields. UPGRADE2
+The checker did report that the catalogs differed. The new release prints more fields, though they are empty, and the comparison now leaves out empty fields. With that, both releases print the same catalog for a saved map. The upgrade itself was not run again.
 
 ## Joining, as a new user
 
@@ -78,10 +78,15 @@ The review read each change. It ran none of these tests.
 | `SlowCommands`, whose fake controller has revision 1000 | Yes. A high revision can refuse nothing, so only the commands' ages can |
 | The outside check's relay under `chrt` | Yes. It changes no judgment, and removes a fault that nobody meant |
 | Four expected failures on datagrams, two on exports, the quick requests and the rereader | Stricter. Each now demands the right answer or a doubt |
-| The server on a high port | Nearly. It demands a doubt of a flow that has lasted 2 s. The old one sent a single datagram, and no test now does |
+| The server on a high port | Nearly. It demands a doubt of a flow that has lasted 2 s. The old one demanded it of a single datagram |
 | A container's own address, the stand-in, and a router's exporter | They pin the same answer as the expected failures did, but call it an assumption. The answer is no better |
 | Seven SYNs, which were a refusal | The verdict changed to a doubt, and is still tested. Three SYNs must still be a refusal |
-| The real stack's kills, which forgive a failure that doesn't last | KILLS |
+| The real stack's kills, which forgive a failure that doesn't last | It was weaker: a true dependent that failed only once was forgiven too. Mended: only a service with no awaited path to the victim is |
+| A collector's retention, and a datagram that waits for its next hop | Yes. Only the setting-up changed, and the second gained an assertion |
+| The fault checker's rule against aiming | **Weaker** for requests: eight of the largest pulses, where it was eight holds. The manual promises seven. The pulses' size is read from the holds that are judged, as in this check. Replies keep the old limit |
+| A pulse on one connection, a service's first own calls, and the two expected failures of `depends` | Stricter. Two other deceptive scenes are new expected failures |
+| A new connection's prompt turns | Yes, for turns of different lengths. Equal ones now count as requests, and have their own test |
+| The pairing of requests and answers | **Weaker.** No unit test shows that a coarse clock gives no times. A connection that overlapped is no longer left out, by design |
 
 Two testers' scripts were adapted, and both originals do contradict later decisions. One needs a budget to be confirmed with one copy, and the other needs `calls` from agents that name no caller.
 The first adapted script now shows only that the pause is in the backup, since the exemption is refused. On 0.3.1 it shows both, and passes. The second is stricter in that the ratio must become known, but it no longer has an edge from before the change of sensor.
