@@ -45,5 +45,5 @@ The wire audit knew a hold by its primers, so it saw no rider. It now counts eac
 With pulses on, `ripplemesh faults --seconds 60 --seed 1` kept every promise through 32 faults, and its longest hold took 2.9 ms. The agent's own audit of pulses passed twice. It failed once, when three timed tests shared
 its one CPU at a load of over 300, as did the audit of single trials. That run's report was not kept.
 
-The fault checker allowed a client eight holds above its 2%, and one honest pulse may have 40. That allowance is now eight of the instance's largest pulses for all holds, and still eight holds for replies, whose rules alone name a client.
-So it is weaker for holds on requests wherever two came within 21 ms.
+The fault checker allowed a client eight holds above its 2%, and one honest pulse may have 40. It now allows eight picks, where a client's requests that are held within 21 ms are one pick.
+All of its holds may come to eight of the instance's largest pulses. The agent bounds a client's debt in holds, not in picks, so in a long run a quiet client of a busy instance could pass eight picks by chance. Two runs of 60 s did not.

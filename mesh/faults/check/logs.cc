@@ -40,11 +40,12 @@ void CheckHoldsAtCallers(const History& events, Finding& finding) {
   }
 }
 
+constexpr Micros kSlot = 21 * ripplemap::kMillisecond;
+
 // The most requests that each instance held within one slot, by host and service.
 using Pulses = std::map<std::pair<std::string, std::string>, double>;
 
 Pulses LargestPulses(const History& events) {
-  constexpr Micros kSlot = 21 * ripplemap::kMillisecond;
   Pulses largest;
   std::map<Pulses::key_type, std::vector<Micros>> recent;
   for (const Event& event : EventsOf(events, Event::kHold)) {
@@ -58,12 +59,13 @@ Pulses LargestPulses(const History& events) {
   return largest;
 }
 
-// A pulse holds many requests at once, so for all holds the allowance is in the instance's largest pulses.
-// Only a rule for replies can single a client out, and those holds get no such room.
-void CheckAiming(const History& events, bool replies_only, Finding& finding) {
+// A pulse holds many requests on one coin. So the allowance is for picks, of which a pulse is one, and all
+// the holds together may come to that many of the instance's largest pulses.
+void CheckAiming(const History& events, bool by_picks, Finding& finding) {
   struct Client {
     uint64_t calls = 0;
     double excess = 0;  // in the worst stretch that ends now
+    Micros pick_ends = 0;
   };
   std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
   Upgrades upgraded = UpgradesOf(events);
@@ -72,13 +74,16 @@ void CheckAiming(const History& events, bool replies_only, Finding& finding) {
     const LoggedHold& hold = event.hold().logged();
     if (hold.payer() != LoggedHold::CALLEE || event.at() < upgraded[event.hold().host()]) continue;
     const double pulse = std::max(1.0, largest[{event.hold().host(), hold.callee()}]);
-    if (replies_only && (!event.hold().reply() || pulse == 1)) continue;
     Client& client = clients[{event.hold().host(), hold.callee(), hold.client_host()}];
+    if (by_picks && !event.hold().reply()) {
+      if (event.at() < client.pick_ends) continue;
+      client.pick_ends = event.at() + kSlot;
+    }
     const uint64_t calls = std::max(client.calls, hold.client_calls());
     client.excess = std::max(0.0, client.excess - kBudgetShare * static_cast<double>(calls - client.calls));
     client.excess += hold.requests();
     client.calls = calls;
-    if (client.excess <= kAimingAllowance * (replies_only ? 1 : pulse)) continue;
+    if (client.excess <= kAimingAllowance * (by_picks ? 1 : pulse)) continue;
     finding.Breach(event.at(), "{} on {} aimed at \"{}\": it held {:.1f} calls more than 2% of its host's",
                    hold.callee(), event.hold().host(), hold.caller(), std::exchange(client.excess, 0));
   }
@@ -112,7 +117,7 @@ void CheckByLogs(const History& events, Finding& finding) {
     finding.Breach(event.at(), "{} of {} holds are in no log", totals.holds_not_found(), holds.size());
   }
   CheckHoldsAtCallers(events, finding);
-  for (const bool replies_only : {false, true}) CheckAiming(events, replies_only, finding);
+  for (const bool by_picks : {false, true}) CheckAiming(events, by_picks, finding);
 }
 
 }  // namespace ripplemesh

@@ -277,15 +277,16 @@ TEST_F(VerdictTest, FindsACalleeThatAimsAtOneClientHoweverLongItWaitedFirst) {
   ExpectBreach(kBudget, "aimed at");
 }
 
-TEST_F(VerdictTest, APulseIsNoAimingAndExcusesNoneOnReplies) {
-  const auto hold = [this](int at, bool reply) {
-    Add(at, fmt::format(
-                "hold {{ host: 'app1' reply: {} logged {{ payer: CALLEE requests: 1 client_calls: {} }} }}",
-                reply, at));
+TEST_F(VerdictTest, APulseIsNoAimingAndExcusesNone) {
+  const auto hold = [this](Micros at, bool reply) {
+    Add(at * ripplemap::kMillisecond,
+        fmt::format(
+            "hold {{ host: 'app1' reply: {} logged {{ payer: CALLEE requests: 1 client_calls: {} }} }}",
+            reply, at));
   };
   for (int i = 0; i < 40; ++i) hold(100, false);
   EXPECT_TRUE(Judge().Kept());
-  for (int i = 1; i <= 17; ++i) hold(100000 + 25 * i, true);
+  for (int i = 1; i <= 17; ++i) hold(100000 + 25 * i, i % 2 == 0);
   ExpectBreach(kBudget, "aimed at");
 }
 
