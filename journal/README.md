@@ -21,6 +21,7 @@ The files beside this one each record a design decision, with the options that l
 - [One keeper of the control state](one-keeper.md)
 - [One table of seen calls](one-table-of-seen-calls.md)
 - [Only the kernel names a caller](only-the-kernel-names-a-caller.md)
+- [The outside check of pulses and leases](outside-check-of-pulses-and-leases.md)
 - [The outside check of the redesigns](outside-check-of-the-redesigns.md)
 - [Policies by label](policies-by-label.md)
 - [Why a `depends` edge can be believed](pulses-argument.md)

@@ -84,3 +84,10 @@ It now counts datagrams, so only a flood stops it before the sockets are empty.
 `RetentionIsEnforcedButNotByOneWrongClock` failed once in about 25 runs on a crowded machine. Its log shows that the collector with the fast clock first heard a peer after the records had come.
 With no agreed time it goes by its own clock, takes the records for late, and keeps them for longer. That is the safe side, and it is meant. The test now waits until the collectors know each other, and demands the same as before.
 It then passed 180 times in 180.
+
+## Cores of their own were not enough
+
+`ReportsEveryConnectionTrialAndLongLivedFlow` failed on its reserved cores, with every count right but its last span marked incomplete. It failed 5 times in 24 while the other system tests ran, and never in 50 once they had ended.
+Beside the owners' tests alone it failed so 3 times in 18, with nothing dropped, and three more runs got "no route to host". The likely cause is again the lock on interfaces: the agent lists them at each seal, and a census that is a second late rightly spoils its span.
+The delay line now has 16 devices and not 8, so each test holds that lock for longer. The test is unchanged, and the timed tests now start when the others have ended. That adds about six minutes to a full run.
+To win those back, move the listing out of the agent's loop, and delete the line's devices in one request.
