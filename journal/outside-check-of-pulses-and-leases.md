@@ -43,7 +43,7 @@ All had four cores of a shared virtual machine (AMD EPYC, Linux 7.3).
 | 5f29a43c | `--scale 0.25 --seed 1` | Stopped after 14 faults, since a second cluster shared its cores. Another program used up the machine's memory during the first fault, and three calls failed then. One recovery took over a minute |
 | d535e154 | `--scale 0.25 --seed 2` | Stopped after 22 faults. Delays, maps, settings and acknowledged records were judged, with no breach: 5,932 holds, 211 pulses of five or more, and 15 `depends` edges |
 | 0ec979cb | `--scale 0.2 --seed 3`, nine other faults | No breach, by all judgments but the one for pulses on a lower budget, which was added after it |
-| f53eaa84 | `--scale 0.25 --seed 4` | No breach of delays, maps, settings or acknowledged records in its first nine faults |
+| f53eaa84 | `--scale 0.25 --seed 4` | **No breach in all 47 faults,** and recovery within 10.2 s. It was stopped after `verify`, and its saved history was then judged. [The manual](../docs/promises.md#the-outside-check) has its figures |
 
 ## What it found
 
@@ -52,7 +52,7 @@ All had four cores of a shared virtual machine (AMD EPYC, Linux 7.3).
 | **A busy service with a budget under 1% is never pulsed.** The first odds are 1%. An agent sits out odds above its budget, and with no marks the schedule takes a slot to cost one request, so it never lowers them enough. `coverage` doesn't say so | Fixed in 84c5091e, which caps the odds at the budget. The last run then pulsed that service within its 0.5%, and proved its caller to depend on it |
 | **An exemption that fits no program was accepted in silence.** `{unit: postgresql, holds: exempt}` missed `postgresql@15-main`, which a later rule then allowed to be held | `catalog apply` now refuses it without `--ahead` |
 | **An adopted caller's first seconds stay listed as a second flow,** from its unit, even once the call is proved. If another service then takes the callee's port, that flow is listed as going to the new one | Open |
-| **Gains read low.** One of 15 intervals missed: 0 to 0.95, where the truth is 1. Another true gain of 1 was estimated at 0.33. Seven upper bounds were between 17 and 1,021 | Open, and stated in [the manual](../docs/internals/pulses.md) |
+| **Gains read low.** One of 15 intervals missed: 0 to 0.95, where the truth is 1. Another true gain of 1 was estimated at 0.33. Seven upper bounds were between 17 and 1,021. In the last run 2 of 10 missed, both ending at 0.94 where the truth is 1. That is more than the promised 1 in 20 | Open, and stated in [the manual](../docs/internals/pulses.md) |
 | **Starved controllers hand the lead round.** When all three were short of CPU, each gave way in turn because "its links to the others are slow". That was the recovery of over a minute, and one of 39 s | Open. It was seen only on overloaded cores, and has no test |
 
 ## The upgrade
