@@ -91,3 +91,8 @@ It then passed 180 times in 180.
 Beside the owners' tests alone it failed so 3 times in 18, with nothing dropped, and three more runs got "no route to host". The likely cause is again the lock on interfaces: the agent lists them at each seal, and a census that is a second late rightly spoils its span.
 The delay line now has 16 devices and not 8, so each test holds that lock for longer. The test is unchanged, and the timed tests now start when the others have ended. That adds about six minutes to a full run.
 To win those back, move the listing out of the agent's loop, and delete the line's devices in one request.
+
+## A change that was not made meanwhile
+
+`ABudgetUndoesNoExemptionMadeMeanwhile` failed once under ThreadSanitizer, and then crashed, since its frozen controller was still making the exemption when the test ended.
+The client waits half a second for that controller, and the exemption had taken longer. So the budget was not the later change, and was rightly accepted. The list now has eleven frozen controllers, each of which holds the client until the other change is done.

@@ -110,9 +110,10 @@ TEST_F(Controllers, APausePassesAStuckController) {
   EXPECT_LT(stuck.given.load(), std::chrono::seconds(5));
 }
 
-// The first controller of a client's list is frozen while another operator acts.
+// The first controllers of a client's list are frozen while another operator acts.
 class SlowCommands : public Controllers {
  protected:
+  static constexpr int kMoreFrozen = 10;
   static constexpr uint64_t kOwnRevision = 1000;  // so high that only the commands' ages can refuse anything
 
   struct Slow final : pb::Controller::Service {
@@ -132,6 +133,11 @@ class SlowCommands : public Controllers {
   std::unique_ptr<Control> SlowClient(std::function<void()> meanwhile) {
     slow_.meanwhile = std::move(meanwhile);
     config_.mutable_controllers(0)->set_address(server_.address());
+    // A client waits only half a second for each, and must reach no real one before `meanwhile` has ended.
+    auto& listed = *config_.mutable_controllers();
+    const int real = listed.size();
+    for (int i = 0; i < kMoreFrozen; ++i) listed.Add()->CopyFrom(listed.Get(0));
+    std::rotate(listed.pointer_begin(), listed.pointer_begin() + real, listed.pointer_end());
     std::unique_ptr<Control> client;
     EXPECT_TRUE(Eventually([&] {  // a client passes over a controller that is slow to connect
       client = Client(Role::kOperator);
