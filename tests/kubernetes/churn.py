@@ -15,6 +15,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from estate import truth
+from estate.calls import TrueCalls
 from exempt import ExemptPods
 from policy_check import misjudged_pairs
 from trial import CHART, HERE, NODES, Trial, new_trial
@@ -79,6 +80,7 @@ class Judge:
     def __init__(self, trial: Trial) -> None:
         self.trial = trial
         self.exempt = ExemptPods(trial)
+        self.calls = TrueCalls(trial.folder)
         self.faults: Counter[str] = Counter()
         self.counts: Counter[str] = Counter()
         self.worst_rate = 0.0

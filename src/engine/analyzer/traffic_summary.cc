@@ -1,6 +1,7 @@
 #include "engine/analyzer/traffic_summary.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "engine/core/insert_once.h"
 
@@ -34,7 +35,7 @@ TrafficSummary::Counts& TrafficSummary::At(const Key& key, Doubt doubt) {
 void TrafficSummary::AddChannel(const Channel& channel, uint32_t owner) {
   const auto add = [&](const Destination& socket, Doubt doubt, uint32_t requests, HostId peer) -> Counts& {
     Counts& counts = At({channel.inbound, channel.service, owner, socket}, doubt);
-    counts.requests += requests;
+    counts.requests[beat_] += requests;
     if (channel.inbound) AddClient(peer, counts.clients);
     return counts;
   };
@@ -62,7 +63,7 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   const bool listed = other.service != kNoService;
   const auto add = [&](bool counted) -> Counts& {
     Counts& counts = At(key, other.doubt);
-    if (counted) (other.kind == kOpen ? counts.open_now : counts.requests) += other.count;
+    if (counted) (other.kind == kOpen ? counts.open_now : counts.requests[beat_]) += other.count;
     return counts;
   };
   if (!listed && !other.inbound) {
@@ -80,8 +81,20 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   }
 }
 
+void TrafficSummary::CountSpan(SpanId span) {
+  if (spans_++ == 0) {
+    first_beat_ = span / kSpansOfBeat;
+    spans_by_beat_ = {};
+    beat_ = 0;
+    has_beats_ = true;
+  }
+  const auto beat = static_cast<size_t>(span / kSpansOfBeat - first_beat_);
+  has_beats_ &= beat >= beat_ && beat < spans_by_beat_.size();
+  if (has_beats_) ++spans_by_beat_[beat_ = beat];
+}
+
 void TrafficSummary::Add(const HostSpan& span) {
-  ++spans_;
+  CountSpan(span.span);
   sensor_ = span.sensor;
   sees_unix_ = span.sees_unix;
   std::vector<uint32_t> owners;
@@ -120,6 +133,8 @@ pb::HostSummary TrafficSummary::Take() {
 
   pb::HostSummary summary;
   summary.set_spans(std::exchange(spans_, 0));
+  const size_t beats = has_beats_ ? beat_ + 1 : 0;
+  summary.mutable_spans_by_beat()->Assign(spans_by_beat_.begin(), spans_by_beat_.begin() + beats);
   summary.set_sensor(static_cast<uint32_t>(sensor_));
   summary.set_sees_unix(sees_unix_);
   for (const Key& key : keys) {
@@ -136,7 +151,9 @@ pb::HostSummary TrafficSummary::Take() {
     flow.set_doubt(static_cast<uint32_t>(counts.doubt));
     flow.set_unlisted(counts.unlisted);
     if (counts.peer != kNoHost) flow.set_peer(counts.peer);
-    flow.set_requests(counts.requests);
+    flow.set_requests(std::reduce(counts.requests.begin(), counts.requests.end()));
+    if (flow.requests() > 0)
+      flow.mutable_requests_by_beat()->Assign(counts.requests.begin(), counts.requests.begin() + beats);
     flow.set_holds(counts.holds);
     flow.set_tried(counts.tried);
     flow.set_open_connections(counts.open_connections);

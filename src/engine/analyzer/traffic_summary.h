@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "engine/span/beat.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
 
@@ -46,13 +47,14 @@ class TrafficSummary {
     bool unlisted = false;
     bool tried = false;
     HostId peer = kNoHost;
-    uint32_t requests = 0;
+    ByBeat requests{};
     uint32_t holds = 0;
     uint32_t open_connections = 0;
     uint32_t open_now = 0;
     std::vector<HostId> clients;  // in rising order
   };
 
+  void CountSpan(SpanId span);
   uint32_t Number(const Owner& owner);
   Counts& At(const Key& key, Doubt doubt);
   void AddChannel(const Channel& channel, uint32_t owner);
@@ -64,6 +66,10 @@ class TrafficSummary {
   Sensor sensor_ = Sensor::kConnections;
   bool sees_unix_ = false;
   uint32_t spans_ = 0;
+  ByBeat spans_by_beat_{};
+  SpanId first_beat_ = 0;
+  size_t beat_ = 0;        // the last span's place in a ByBeat
+  bool has_beats_ = true;  // every span has had a place
   uint32_t summaries_ = 0;
   bool news_ = true;
 };

@@ -10,7 +10,6 @@
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
 #include "engine/mapper/rounding.h"
-#include "engine/mapper/service_rate.h"
 #include "engine/mapper/unexplained.h"
 
 namespace ripplemap {
@@ -123,12 +122,13 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
 
 // 0 if it is unknown.
 double RequestsPerSecond(const MapSources& sources, ServiceId service) {
-  ServiceRate sum(sources.now);
+  RateSum sum;
   for (const HostId id : HostsLately(sources.catalog, service)) {
     const HostTraffic& host = sources.inventory.host(id);
-    sum.AddHost(host);
+    const SpanId until = host.CountedUntil(sources.now);
+    sum.AddHost(until);
     host.ForEachFlow(Side::kRequests, service,
-                     [&](const FlowKey&, const HostTraffic::Flow& flow) { sum.Add(flow); });
+                     [&](const FlowKey&, const HostTraffic::Flow& flow) { sum.Add(flow.requests, until); });
   }
   return sum.per_s();
 }
@@ -166,20 +166,22 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
 
 // Calls are counted where their owner is the caller alone. Many that may be another's leave the rate unknown.
 void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb::Edge& edge) {
-  ServiceRate calls(sources.now);
+  RateSum calls;
   for (const HostId id : HostsLately(sources.catalog, FromOf(key))) {
     const HostTraffic& host = sources.inventory.host(id);
-    calls.AddHost(host);
+    const SpanId until = host.CountedUntil(sources.now);
+    calls.AddHost(until);
     host.ForEachFlow(Side::kCalls, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
       if (flow_key.caller() == FromOf(key)) {
-        calls.Add(flow);
+        calls.Add(flow.requests, until);
       } else if (flow_key.CouldBeFrom(FromOf(key))) {
-        calls.AddPossible(flow);
+        calls.AddPossible(flow.requests);
       }
     });
   }
-  edge.set_calls_per_s(Rounded(calls.per_s()));
-  edge.set_calls_per_request(requests_per_s > 0 ? Rounded(calls.per_s() / requests_per_s) : 0);
+  const double calls_per_s = calls.per_s();
+  edge.set_calls_per_s(Rounded(calls_per_s));
+  edge.set_calls_per_request(requests_per_s > 0 ? Rounded(calls_per_s / requests_per_s) : 0);
 }
 
 void AddWaits(const pb::Edge& test, pb::Edge& call) {

@@ -8,7 +8,9 @@
 namespace ripplemap {
 namespace {
 
-constexpr Micros kCountsKept = 4 * kMinute;  // ServiceRate's window ends at the slowest host's last summary
+constexpr float kHoldsMemorySeconds = 45;
+// A host whose spans are older than this has a wrong clock, and its counts go by their arrival.
+constexpr Micros kOldestCounts = 5 * kMinute;
 constexpr uint64_t kTicksKept = kSilenceToRemove / kSpanLength;
 // Two summaries.
 constexpr Micros kLongestUncounted = 90 * kSecond;
@@ -56,6 +58,11 @@ bool HostTraffic::IsNeverHeld(ServiceId service, absl::FunctionRef<bool(ServiceI
 
 bool HostTraffic::IsCurrent(Micros now) const {
   return summarized != 0 && summarized >= now - kLongestUncounted;
+}
+
+SpanId HostTraffic::CountedUntil(Micros now) const {
+  if (!IsCurrent(now)) return RateSum::kNotCurrent;
+  return counted_until != 0 ? counted_until : SpanOf(summarized);
 }
 
 bool HostTraffic::HasStopped(const Flow& flow) const {
@@ -130,36 +137,21 @@ HostTraffic::Row& HostTraffic::Add(FlowKey key, const Sighting& sighting, Listen
   return row;
 }
 
-void HostTraffic::KeepCounts(uint32_t summary_spans, Micros before, Listener unsettled) {
-  const Micros at = summarized;
-  if (at - before > (summary_spans + 2) * kSpanLength) counted_since = 0;  // too much was missed to guess at
-  const Micros from = counted_since == 0 ? at - summary_spans * kSpanLength : before;
-  if (counted_since == 0) counted_since = from;
-  const auto seconds = static_cast<float>(summary_spans * kSpanSeconds);
-  for (auto& [key, flow] : flows_) {
-    if (key.side == Side::kClient) break;
-    std::erase_if(flow.recent, [&](const Stretch& one) { return one.until < at - kCountsKept; });
-    if (key.service != kNoService && flow.new_requests > 0 && seconds > 0)
-      flow.recent.push_back({from, at, static_cast<float>(flow.new_requests) / seconds});
-    if (!flow.recent.empty() && !flow.requests.settled()) unsettled(key);
-  }
-}
-
-void HostTraffic::EndSummary(uint32_t summary_spans, Listener changed, RateListener moved) {
-  const auto seconds = static_cast<float>(summary_spans * kSpanSeconds);
-  const bool first = spans == summary_spans;
+void HostTraffic::EndSummary(const pb::HostSummary& summary, Listener changed, RateListener moved) {
+  const SpanId until = std::max(last_span + 1, SpanOf(summarized - kOldestCounts));
+  const CountedBeats counted(summary, std::exchange(counted_until, until), until);
   for (auto& [key, flow] : flows_) {
     if (key.side == Side::kWitness) break;
-    const auto requests = static_cast<float>(std::exchange(flow.new_requests, 0));
-    flow.lately += requests;
+    const uint32_t requests = std::exchange(flow.new_requests, 0);
+    flow.lately += static_cast<float>(requests);
     if (requests > 0 || flow.new_connections > 0)
       flow.open_connections = std::exchange(flow.new_connections, 0);
     const bool was_unheld = IsUnheld(flow);
     if (key.side == Side::kRequests) {
-      flow.holds.Add(static_cast<float>(std::exchange(flow.new_holds, 0)), seconds, first);
-      flow.untried_spans = std::exchange(flow.newly_tried, false) ? 0 : flow.untried_spans + summary_spans;
+      flow.holds.Add({static_cast<float>(std::exchange(flow.new_holds, 0)), counted.seconds}, kHoldsMemorySeconds);
+      flow.untried_spans = std::exchange(flow.newly_tried, false) ? 0 : flow.untried_spans + summary.spans();
     }
-    const Rate::Change change = flow.requests.Add(requests, seconds, first);
+    const Rate::Change change = flow.requests.Add(counted, requests, std::exchange(flow.new_by_beat, {}));
     if (change != Rate::Change::kNone) moved(key, change);
     if (IsUnheld(flow) != was_unheld && RequestsPerSecondTo(key.service) >= kSurelyTriedPerSecond)
       changed(key);

@@ -34,12 +34,6 @@ class HostTraffic {
   // Of the sockets that are no service's, in each kind: TCP or UDP, and on ephemeral ports or not.
   static constexpr size_t kMostSockets = 256;
 
-  // What one summary had of a flow.
-  struct Stretch {
-    Micros from = 0;
-    Micros until = 0;
-    float per_s = 0;
-  };
   struct Flow {
     Doubt doubt = Doubt::kConfirmed;   // unless a record of the last day has confirmed it
     Doubt reason = Doubt::kConfirmed;  // the newest record's
@@ -56,11 +50,11 @@ class HostTraffic {
     uint64_t first_tick = 0;
     float lately = 0;  // its requests in about the 15 minutes before its last
     Rate requests;
-    Rate holds;
-    std::vector<Stretch> recent;  // only of services on a Kubernetes node, and not saved
+    Average holds;
     uint32_t untried_spans = 0;   // complete ones since its last trial
     // Of the summary that is being added.
     uint32_t new_requests = 0;
+    ByBeat new_by_beat{};
     uint32_t new_holds = 0;
     uint32_t new_connections = 0;
     bool newly_tried = false;
@@ -97,6 +91,8 @@ class HostTraffic {
   bool IsNeverHeld(ServiceId service, absl::FunctionRef<bool(ServiceId)> is_unproved) const;
   // Whether its counts still come, so that its rates are of now.
   bool IsCurrent(Micros now) const;
+  // For RateSum.
+  SpanId CountedUntil(Micros now) const;
   // How long the host's complete records have been without these calls of its own.
   Micros Silence(const Flow& flow) const {
     return static_cast<Micros>(spans - flow.called_tick) * kSpanLength;
@@ -106,10 +102,8 @@ class HostTraffic {
 
   // Each of these tells `changed` of the rows that a map would now show differently.
   Row& Add(FlowKey key, const Sighting& sighting, Listener changed);
-  // Keeps the rows' new counts for ServiceRate, as those from `before` until `summarized`.
-  void KeepCounts(uint32_t summary_spans, Micros before, Listener unsettled);
   // Turns the rows' new counts into rates, and tells `moved` of those.
-  void EndSummary(uint32_t summary_spans, Listener changed, RateListener moved);
+  void EndSummary(const pb::HostSummary& summary, Listener changed, RateListener moved);
   // Notes that its datagrams reach the service.
   void Confirm(ServiceId service, Listener changed);
   // Erases the witnesses' rows for which `is_spare` is true.
@@ -124,7 +118,7 @@ class HostTraffic {
   Micros heard = 0;    // when its last report came, or the time of a late one
   Micros arrived = 0;  // when any came
   Micros summarized = 0;
-  Micros counted_since = 0;  // how far back `recent` can go
+  SpanId counted_until = 0;  // the span after its last summary, by its own clock. It is not saved
   Micros watched = 0;  // its last summary from an agent that sees requests. An exporter may fill in between
   Micros watched_since = 0;
   bool sees_unix = false;

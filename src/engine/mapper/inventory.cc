@@ -131,6 +131,8 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
                           .late = arrival.late});
       if (counted) {
         row.new_requests += flow.requests();
+        for (int beat = 0; beat < flow.requests_by_beat_size(); ++beat)
+          row.new_by_beat[beat] += flow.requests_by_beat(beat);
         row.new_holds += flow.holds();
         row.newly_tried |= flow.tried();
         row.new_connections += flow.open_connections();
@@ -145,7 +147,7 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
 
 void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
   HostTraffic& host = hosts_[id];
-  const Micros before = std::exchange(host.summarized, at);
+  host.summarized = at;
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
   if (std::exchange(host.sees_unix, summary.sees_unix()) != summary.sees_unix()) Note(SectionOfHost(id));
@@ -155,12 +157,8 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
   }
   host.spans += summary.spans();
   AddTraffic(catalog, id, summary, {.at = at, .arrived = at}, /*counted=*/true);
-  if (const pb::SourceHost* node = catalog.NodeOf(id); node != nullptr && node->kubernetes()) {
-    host.KeepCounts(summary.spans(), before,
-                    [&](const FlowKey& key) { NoteMove(key.SectionOn(id), Rate::Change::kMoved); });
-  }
   host.EndSummary(
-      summary.spans(), [&](const FlowKey& key) { Note(key.SectionOn(id)); },
+      summary, [&](const FlowKey& key) { Note(key.SectionOn(id)); },
       [&](const FlowKey& key, Rate::Change change) { NoteMove(key.SectionOn(id), change); });
   host.BoundClients();
 }

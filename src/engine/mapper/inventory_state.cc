@@ -27,7 +27,9 @@ void StoreRow(const FlowKey& key, const Flow& flow, pb::MapperState::Row& row) {
   row.set_untried_spans(flow.untried_spans);
   row.set_lately(flow.lately);
   if (key.side != Side::kWitness) flow.requests.Store(*row.mutable_requests());
-  if (key.side == Side::kRequests) flow.holds.Store(*row.mutable_holds());
+  if (key.side != Side::kRequests) return;
+  row.mutable_holds()->set_count(flow.holds.count);
+  row.mutable_holds()->set_seconds(flow.holds.seconds);
 }
 
 // `shift` is added to its ticks.
@@ -49,7 +51,7 @@ Flow FlowIn(const pb::MapperState::Row& row, int64_t shift) {
           .first_tick = tick(row.ticks()),
           .lately = row.lately(),
           .requests = Rate::In(row.requests()),
-          .holds = Rate::In(row.holds()),
+          .holds = {row.holds().count(), row.holds().seconds()},
           .untried_spans = row.untried_spans()};
 }
 

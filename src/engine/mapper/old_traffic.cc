@@ -21,11 +21,7 @@ Destination SocketIn(const OldClient& client) {
 
 // It is shown until the first new count replaces it.
 void SetRate(double count, double seconds, pb::MapperState::Average& average) {
-  Rate rate;
-  rate.Add(0, 1, /*whole=*/true);
-  rate.Store(average);
-  average.set_count(static_cast<float>(count));
-  average.set_seconds(static_cast<float>(seconds));
+  Rate::Of({static_cast<float>(count), static_cast<float>(seconds)}).Store(average);
 }
 
 class Converter {

@@ -7,106 +7,180 @@ namespace ripplemap {
 namespace {
 
 // journal/request-rates.md has what these cost and gain.
-constexpr float kLeastChange = 0.06F;  // rounding to two digits adds up to 5%
-constexpr float kLeap = 1.5F;          // as a factor
-constexpr float kDeviations = 3.5F;
+constexpr float kLeap = 1.5F;      // as a factor
 constexpr float kCallsMissed = 7;  // by chance once in a thousand times
-constexpr float kLeastCount = 30;
-constexpr float kMemorySeconds = 900;
+constexpr float kMemorySeconds = 720;
 constexpr float kMemoryCount = 100;  // rare calls are remembered for longer
-constexpr float kNewestScatterWeight = 0.25F;
+constexpr float kNewestScatterWeight = 0.1F;
 constexpr double kMostUnsure = 0.05;
+
+constexpr SpanId kMostSpans = kHour / kSpanLength;
+constexpr float kSpanSeconds = kBeatSeconds / kSpansOfBeat;
+// A stored average whose stage is below this may mix two rates.
+constexpr uint32_t kMeasuredStage = 2;
 
 }  // namespace
 
-void Rate::Restart(float count, float seconds, Stage stage) {
-  count_ = count;
-  seconds_ = seconds;
-  stage_ = stage;
+CountedBeats::CountedBeats(const pb::HostSummary& summary, SpanId before, SpanId until)
+    : seconds(static_cast<float>(summary.spans()) * kSpanSeconds) {
+  const auto& told = summary.spans_by_beat();
+  const SpanId first_told = (until - 1) / kSpansOfBeat + 1 - told.size();
+  const SpanId start = told.empty() ? until - std::min<SpanId>(summary.spans(), kMostSpans)
+                                    : std::min((first_told + 1) * kSpansOfBeat, until) - told[0];
+  goes_on = before <= start && start - before <= kSpansOfBeat;
+  for (SpanId from = goes_on ? before : start - start % kSpansOfBeat; from < until;) {
+    const SpanId beat = from / kSpansOfBeat;
+    const SpanId end = std::min((beat + 1) * kSpansOfBeat, until);
+    Part part = {.spans = static_cast<uint32_t>(end - from), .ends_beat = end % kSpansOfBeat == 0};
+    if (beat >= first_told) {
+      part.place = beat - first_told;
+      part.counted = std::min(told[static_cast<int>(part.place)], part.spans);
+    }
+    parts.push_back(part);
+    from = end;
+  }
 }
 
-void Rate::Continue(float count, float seconds) {
-  const float expected = count_ / seconds_ * seconds;
-  const float variance = std::max(expected, 1.0F) * (1 + seconds / seconds_);
-  const float miss = std::abs(count - expected);
-  // Even a timer's calls fall on either side of a count's end.
-  const float chance = 1 + kDeviations * std::sqrt(scatter_ * variance);
-  // It grows slowly, or the count in which a change begins would hide the change.
-  scatter_ = std::min(
-      {std::lerp(scatter_, miss * miss / variance, kNewestScatterWeight), 2 * scatter_ + 0.01F, 1.0F});
-  if (expected < 1) scatter_ = 1;
-  if (miss > std::max(chance, kLeastChange * expected)) return Restart(count, seconds, kChanged);
-  if (quiet_s_ * count_ / seconds_ > kCallsMissed) return Restart(0, quiet_s_, kSteady);
-  const float kept =
-      std::min(std::max(kMemorySeconds / seconds_, kMemoryCount / std::max(count_, 1.0F)), 1.0F);
-  count_ = count_ * kept + count;
-  seconds_ = seconds_ * kept + seconds;
+void Rate::EndBeat() {
+  if (known_ > 0) {
+    // It grows slowly, or the beat in which a change begins would hide the change.
+    scatter_ = std::min(std::lerp(scatter_, ScatterOf(beats_[0], open_beat_), kNewestScatterWeight),
+                        1.5F * scatter_ + 0.001F);
+  }
+  if (known_ == kBeats) {
+    older_.Add({beats_.back(), kBeatSeconds},
+               std::max(kMemorySeconds, older_.seconds * kMemoryCount / std::max(older_.count, 1.0F)));
+  } else {
+    ++known_;
+  }
+  std::shift_right(beats_.begin(), beats_.end(), 1);
+  beats_[0] = std::exchange(open_beat_, 0);
+}
+
+void Rate::Estimate(Average summary) {
+  const bool has_stopped = quiet_s_ * estimate_.per_s() > kCallsMissed * std::max(scatter_, 1.0F);
+  if (has_stopped) {
+    known_ = static_cast<int8_t>(std::min<float>(known_, quiet_s_ / kBeatSeconds - 1));
+    older_ = {};
+  }
+  estimate_ = SinceLastChange(std::span(beats_).first(std::max<int>(known_, 0)), older_, scatter_);
+  estimate_.changed |= has_stopped;
+  if (estimate_.changed) older_ = {};
+  if (estimate_.seconds == 0) estimate_ = {summary, /*changed=*/true};
 }
 
 bool Rate::Leaps() {
-  if (count_ > 0 && (stage_ != kSteady || count_ < kLeastCount)) return false;
-  const auto now = static_cast<float>(per_s());
+  if (estimate_.count > 0 && !estimate_.sure) return false;
+  const float now = estimate_.per_s();
   if (std::max(now, level_per_s_) <= kLeap * std::min(now, level_per_s_)) return false;
   level_per_s_ = now;
   return true;
 }
 
-Rate::Change Rate::Add(float count, float seconds, bool whole) {
-  if (seconds <= 0) return Change::kNone;
-  const bool was_measured = measured();
-  const bool was_enough = count_ >= kLeastCount;
-  quiet_s_ = count > 0 ? 0 : quiet_s_ + seconds;
-  if (stage_ == kSteady) {
-    Continue(count, seconds);
-  } else {
-    Restart(count, seconds, stage_ == kUncounted && !whole ? kBegun : kSteady);
+Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat) {
+  if (counted.seconds <= 0) return Change::kNone;
+  const Average summary = {static_cast<float>(count), counted.seconds};
+  if (!counted.goes_on) open_beat_ = 0;
+  if (!std::exchange(has_beats_, true)) {
+    // On a host that was counting, the traffic began within this summary.
+    const auto* first = std::ranges::find_if(counted.parts, [&](const CountedBeats::Part& part) {
+      return part.counted > 0 && by_beat[part.place] > 0;
+    });
+    const auto begun = std::min(first + 1, counted.parts.end()) - counted.parts.begin();
+    known_ = static_cast<int8_t>(counted.goes_on ? -std::min<ptrdiff_t>(begun, kBeats) : 0);
+    beats_.fill(counted.goes_on ? 0 : summary.per_s() * kBeatSeconds);
   }
-  const bool enough = count_ >= kLeastCount;
-  const auto now = static_cast<float>(per_s());
-  const float drift = std::max(kLeastChange, std::sqrt(scatter_ / std::max(count_, 1.0F)));
-  const bool moved = (enough || was_enough) && std::abs(now - published_per_s_) > drift * published_per_s_;
+  for (const CountedBeats::Part& part : counted.parts) {
+    if (part.counted > 0) open_beat_ += static_cast<float>(by_beat[part.place]);
+    open_beat_ += static_cast<float>(part.spans - part.counted) * kSpanSeconds * summary.per_s();
+    if (part.ends_beat) EndBeat();
+  }
+  quiet_s_ = count > 0 ? 0 : quiet_s_ + counted.seconds;
+
+  const SteadyAverage before = estimate_;
+  Estimate(summary);
+  const float drift = std::max(kLeastChange, std::sqrt(scatter_ / std::max(estimate_.count, 1.0F)));
+  // While its beats have a change, any sum that it is part of may move with each count.
+  const bool moved =
+      estimate_.changed || before.changed || estimate_.sure != before.sure || (known_ < kBeats && older_.seconds == 0) ||
+      (estimate_.sure && std::abs(estimate_.per_s() - published_per_s_) > drift * published_per_s_);
   const bool leapt = Leaps();
-  if (!leapt && !moved && enough == was_enough && measured() == was_measured) return Change::kNone;
-  published_per_s_ = now;
-  if (leapt) return Change::kLeapt;
-  return measured() ? Change::kMoved : Change::kNone;
+  if (!leapt && !moved) return Change::kNone;
+  published_per_s_ = estimate_.per_s();
+  return leapt ? Change::kLeapt : Change::kMoved;
 }
 
 void Rate::Store(pb::MapperState::Average& stored) const {
-  stored.set_count(count_);
-  stored.set_seconds(seconds_);
+  stored.set_count(estimate_.count);
+  stored.set_seconds(estimate_.seconds);
   stored.set_scatter(scatter_);
   stored.set_quiet_s(quiet_s_);
   stored.set_published_per_s(published_per_s_);
-  stored.set_stage(stage_);
+  stored.set_stage(has_beats_ && (estimate_.sure || !estimate_.changed) ? kMeasuredStage : 0);
+}
+
+Rate Rate::Of(Average average) {
+  Rate rate;
+  rate.older_ = average;
+  rate.estimate_ = SinceLastChange({}, average, rate.scatter_);
+  rate.beats_.fill(average.per_s() * kBeatSeconds);
+  rate.has_beats_ = true;
+  return rate;
 }
 
 Rate Rate::In(const pb::MapperState::Average& stored) {
-  Rate rate;
-  if (!(stored.seconds() > 0)) return rate;
-  rate.Restart(stored.count(), stored.seconds(),
-               static_cast<Stage>(std::min<uint32_t>(stored.stage(), kSteady)));
+  if (!(stored.seconds() > 0)) return {};
+  Rate rate = Of({stored.count(), stored.seconds()});
+  rate.has_beats_ = stored.stage() >= kMeasuredStage;
+  if (!rate.has_beats_) rate.older_ = {};
   rate.scatter_ = stored.scatter();
   rate.quiet_s_ = stored.quiet_s();
   rate.level_per_s_ = rate.published_per_s_ = stored.published_per_s();
   return rate;
 }
 
-void RateSum::Add(const Rate& rate, bool current) {
-  if (!current) {
-    unsure_per_s_ += rate.per_s();
-  } else if (!rate.measured()) {
-    begun_ |= rate.count() > 0;
-  } else {
-    count_ += rate.count();
-    per_s_ += rate.per_s();
-  }
+void RateSum::AddHost(SpanId counted_until) {
+  if (counted_until != kNotCurrent) counted_until_ = std::min(counted_until_, counted_until);
 }
 
-double RateSum::per_s() const { return begun_ ? 0 : IfSure(count_, per_s_); }
+void RateSum::Add(const Rate& rate, SpanId counted_until) {
+  if (counted_until == kNotCurrent || !rate.has_beats_) return AddPossible(rate);
+  AddHost(counted_until);
+  rows_.emplace_back(&rate, counted_until);
+}
 
-double RateSum::IfSure(double count, double per_s) const {
-  return count >= kLeastCount && unsure_per_s_ <= kMostUnsure * per_s ? per_s : 0;
+double RateSum::per_s() const {
+  std::array<float, Rate::kBeats> beats{};
+  int shared = Rate::kBeats;
+  int known = 0;
+  float total = 0;
+  float variance = 0;
+  bool has_older = false;
+  float older_per_s = 0;
+  float older_variance = 0;
+  for (const auto& [rate, until] : rows_) {
+    // An exporter's counts, or those of a host with a slow clock, may be too far behind to wait for.
+    const auto ahead = static_cast<int>(
+        std::min<SpanId>(until / kSpansOfBeat - counted_until_ / kSpansOfBeat, Rate::kBeats / 2));
+    float count = 0;
+    for (int beat = ahead; beat < Rate::kBeats; ++beat) {
+      beats[beat - ahead] += rate->beats_[beat];
+      count += rate->beats_[beat];
+    }
+    shared = std::min(shared, Rate::kBeats - ahead);
+    known = std::max(known, rate->known_ - ahead);
+    total += count;
+    variance += count * rate->scatter_;
+    has_older |= rate->older_.count > 0;
+    const Average older = rate->older_.seconds > 0 ? rate->older_ : rate->estimate_;
+    older_per_s += older.per_s();
+    if (older.count > 0) older_variance += older.per_s() / older.seconds;
+  }
+  // Rows' older averages are over different times, so their sum is worth what its variance says.
+  const float older_s = has_older ? older_per_s / older_variance : 0;
+  const SteadyAverage sum = SinceLastChange(std::span(beats).first(std::min(shared, known)),
+                                            {older_per_s * older_s, older_s}, total > 0 ? variance / total : 1);
+  return sum.sure && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
 }
 
 }  // namespace ripplemap

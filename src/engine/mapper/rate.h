@@ -1,13 +1,37 @@
+// How often something happens: the average since its last change. Hosts count in the same beats, so a change
+// is looked for in the sum of their counts, and traffic that only moves between them has none.
 #pragma once
 
-#include <cstdint>
+#include <absl/container/inlined_vector.h>
 
+#include <array>
+#include <cstdint>
+#include <limits>
+
+#include "engine/mapper/steady.h"
 #include "proto/mapper_state.pb.h"
 
 namespace ripplemap {
 
-// How often something happens: the average since its last change. A count that chance can't explain starts
-// the average again, so the rate follows a change within two counts, and is steady between changes.
+// Where one summary's counts lie among its host's beats.
+struct CountedBeats {
+  // What the summary adds to one beat.
+  struct Part {
+    uint32_t spans = 0;
+    uint32_t counted = 0;  // those of them that ByBeat has at `place`. The others get the summary's average
+    size_t place = 0;
+    bool ends_beat = false;
+  };
+
+  // The host's counts reached up to the span `before`, and now reach up to `until`.
+  CountedBeats(const pb::HostSummary& summary, SpanId before, SpanId until);
+
+  float seconds = 0;     // that the summary counted
+  bool goes_on = false;  // from the one before. If not, the first part begins a beat
+  absl::InlinedVector<Part, std::tuple_size_v<ByBeat>> parts;
+};
+
+// That of one row of one host.
 class Rate {
  public:
   enum class Change : uint8_t {
@@ -16,60 +40,58 @@ class Rate {
     kLeapt,  // it has also begun, stopped, or settled far from where it was
   };
 
-  // Takes the count of the next `seconds`. `whole` says that the traffic can't have begun midway.
-  Change Add(float count, float seconds, bool whole);
+  // Takes each of its host's summaries, from the first that has the row.
+  Change Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat);
 
-  double per_s() const { return seconds_ > 0 ? count_ / seconds_ : 0; }
-  // What the average rests on.
-  double count() const { return count_; }
+  // The best estimate, however little it rests on.
+  double per_s() const { return estimate_.per_s(); }
   // For how long it has counted nothing.
   double quiet_s() const { return quiet_s_; }
-  // False until it has a count from after the traffic began.
-  bool measured() const { return stage_ >= kChanged; }
-  // Whether it rests on more than one count since its last change.
-  bool settled() const { return stage_ == kSteady && seconds_ > kLongestCountSeconds; }
-  // Whether it rests on less than one usual count, so that a hiccup may be all of it.
-  bool brief() const { return seconds_ < kLongestCountSeconds; }
 
+  // Only the average is stored.
   void Store(pb::MapperState::Average& stored) const;
   static Rate In(const pb::MapperState::Average& stored);
+  static Rate Of(Average average);
 
  private:
-  static constexpr float kLongestCountSeconds = 45;
+  friend class RateSum;
+  static constexpr int kBeats = 12;
 
-  // A count in which the traffic began or changed mixes two rates, so the next one replaces it.
-  enum Stage : uint8_t { kUncounted, kBegun, kChanged, kSteady };
-
-  void Restart(float count, float seconds, Stage stage);
-  void Continue(float count, float seconds);
+  void EndBeat();
+  void Estimate(Average summary);
   bool Leaps();
 
-  float count_ = 0;
-  float seconds_ = 0;
-  float scatter_ = 1;  // the variance of its counts, as a share of that of random arrivals
+  std::array<float, kBeats> beats_{};  // the newest first
+  float open_beat_ = 0;
+  Average older_;
+  SteadyAverage estimate_;
+  float scatter_ = 1;  // as for SinceLastChange
   float quiet_s_ = 0;
   float published_per_s_ = 0;
   float level_per_s_ = 0;  // after its last leap
-  Stage stage_ = kUncounted;
+  // How many of the beats are from after the traffic began. The others serve only in sums with older rows.
+  int8_t known_ = 0;
+  bool has_beats_ = false;
 };
 
-// The rate of several flows together, as the map gives it.
+// The rate of several rows together, as the map gives it.
 class RateSum {
  public:
-  // `current` says that its host's counts still come.
-  void Add(const Rate& rate, bool current);
+  static constexpr SpanId kNotCurrent = -1;
+
+  // A host that may have a part in it, though it has no row yet. Its counts reach up to that span.
+  void AddHost(SpanId counted_until);
+  // The rate must outlive this.
+  void Add(const Rate& rate, SpanId counted_until);
   // Adds traffic that may or may not belong to the sum.
-  void AddPossible(const Rate& rate) { Add(rate, /*current=*/false); }
-  // 0 if it is unknown: too little was counted, or too much of it is not measured as of now.
+  void AddPossible(const Rate& rate) { unsure_per_s_ += rate.per_s(); }
+  // 0 if it is unknown: too little was counted since its last change, or too much is not measured as of now.
   double per_s() const;
-  // Another estimate of what was added, from `count` events, or 0 for the same reasons.
-  double IfSure(double count, double per_s) const;
 
  private:
-  double count_ = 0;
-  double per_s_ = 0;
+  absl::InlinedVector<std::pair<const Rate*, SpanId>, 4> rows_;
+  SpanId counted_until_ = std::numeric_limits<SpanId>::max();  // on every host
   double unsure_per_s_ = 0;
-  bool begun_ = false;
 };
 
 }  // namespace ripplemap

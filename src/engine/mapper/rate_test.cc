@@ -3,47 +3,115 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <functional>
 #include <random>
 
+#include "engine/analyzer/traffic_summary.h"
+#include "engine/catalog/test_leases.h"
+#include "engine/mapper/inventory.h"
 #include "engine/mapper/rounding.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr float kWindow = 45;
+constexpr int kSpansOfSummary = 9;
+constexpr int kSpansOfMinute = 12;
+constexpr SpanId kStart = 300'000'000;
 
-// Keeps the rate as it was last published.
+// One call on some hosts, from their spans to its rate as last published.
 class Published {
  public:
-  bool Add(double count) {
-    if (rate_.Add(static_cast<float>(count), kWindow, /*whole=*/false) == Rate::Change::kNone) return false;
+  // How many calls a host has in a span. A negative number is an incomplete span.
+  using Calls = std::function<double(HostId, int span)>;
+
+  // Each host starts `skew` spans after the one before.
+  explicit Published(Calls calls, size_t hosts = 1, int skew = 0)
+      : calls_(std::move(calls)), summaries_(hosts), skew_(skew) {
+    inventory_.Resize(hosts);
+  }
+
+  // Returns whether it was published again.
+  bool Step() {
+    const Micros now = SpanStart(kStart + ++span);
+    for (HostId host = 0; host < summaries_.size(); ++host) Record(host, now);
+    if (inventory_.TakeMoves().empty()) return false;
     RateSum sum;
-    sum.Add(rate_, /*current=*/true);
+    for (HostId host = 0; host < summaries_.size(); ++host) {
+      const SpanId until = inventory_.host(host).CountedUntil(now);
+      sum.AddHost(until);
+      for (const auto& [key, flow] : inventory_.host(host).flows()) sum.Add(flow.requests, until);
+    }
     per_s = Rounded(sum.per_s());
     return true;
   }
+  void RunTo(int end) {
+    while (span < end) Step();
+  }
+  bool IsWrong(double truth) const { return per_s != 0 && std::abs(per_s / truth - 1) > 0.1; }
 
+  int span = 0;
   double per_s = 0;
 
  private:
-  Rate rate_;
+  void Record(HostId host, Micros now) {
+    const double count = calls_(host, span - 1);
+    if (count < 0 || span <= static_cast<int>(host) * skew_) return;
+    HostSpan records = {.host = host, .span = kStart + span - 1, .owners = {{}, {.services = {0}}}};
+    if (count > 0) {
+      records.channels.push_back({.service = 1, .owner = 1});
+      records.channels[0].peers.push_back({.requests = static_cast<uint32_t>(count)});
+    }
+    summaries_[host].Add(records);
+    inventory_.host(host).last_span = records.span;
+    if (summaries_[host].due()) inventory_.Absorb(catalog_, host, summaries_[host].Take(), now);
+  }
+
+  const Catalog catalog_{PodCatalog()};
+  Calls calls_;
+  std::vector<TrafficSummary> summaries_;
+  int skew_;
+  Inventory inventory_{Shard{}};
 };
 
-TEST(Rate, OfATimerIsRightOrUnknownTwoCountsAfterAnyChange) {
+double Arrivals(double per_s, std::mt19937& random) {
+  return per_s > 0 ? std::poisson_distribution(per_s * kSpanSeconds)(random) : 0;
+}
+
+// The shares of 5,000 summaries after which each was so.
+struct Shares {
+  double published = 0;
+  double wrong = 0;
+  double unknown = 0;
+};
+
+Shares Watch(Published rate, double truth) {
+  constexpr int kSummaries = 5000;
+  Shares shares;
+  rate.RunTo(10 * kSpansOfMinute);
+  for (int span = 0; span < kSummaries * kSpansOfSummary; ++span) {
+    shares.published += rate.Step() / double{kSummaries};
+    shares.wrong += rate.IsWrong(truth) / double{kSummaries * kSpansOfSummary};
+    shares.unknown += (rate.per_s == 0) / double{kSummaries * kSpansOfSummary};
+  }
+  std::cout << truth << " a second: published " << shares.published << ", wrong " << shares.wrong
+            << ", unknown " << shares.unknown << '\n';
+  return shares;
+}
+
+TEST(Rate, OfATimerIsRightOrUnknownTwoSummariesAfterAnyChangeAndKnownAfterThree) {
   std::mt19937 random(1);
   std::uniform_real_distribution<double> uniform;
   for (int trial = 0; trial < 5000; ++trial) {
     const double before = std::pow(1000, uniform(random));
     const double after = std::pow(1000, uniform(random));
-    const double changed_at = (20 + uniform(random)) * kWindow;
-    const auto calls = [&](double time) {
-      return std::floor(before * std::min(time, changed_at) + after * std::max(time - changed_at, 0.0));
+    const double change = (20 + uniform(random)) * kSpansOfSummary;
+    const auto calls = [&](double span) {
+      return std::floor(kSpanSeconds * (before * std::min(span, change) + after * std::max(span - change, 0.0)));
     };
-    Published rate;
-    for (int window = 1; window <= 40; ++window) {
-      rate.Add(calls(window * kWindow) - calls((window - 1) * kWindow));
-      if (window < 22) continue;
-      ASSERT_NEAR(rate.per_s, after, 0.1 * after) << "from " << before << " in window " << window;
+    Published rate([&](HostId, int span) { return span < trial % 3 ? -1 : calls(span + 1) - calls(span); });
+    for (rate.RunTo(static_cast<int>(change) + 2 * kSpansOfSummary); rate.span < 40 * kSpansOfSummary; rate.Step()) {
+      ASSERT_FALSE(rate.IsWrong(after)) << rate.per_s << " from " << before << " to " << after << " after " << rate.span - change;
+      ASSERT_TRUE(rate.per_s > 0 || rate.span < change + 3 * kSpansOfSummary) << before << " to " << after;
     }
   }
 }
@@ -51,31 +119,86 @@ TEST(Rate, OfATimerIsRightOrUnknownTwoCountsAfterAnyChange) {
 TEST(Rate, OfRandomArrivalsIsSeldomPublishedAgainAndMostlyRight) {
   std::mt19937 random(2);
   for (const double per_s : {0.5, 3.0, 30.0, 1000.0}) {
-    std::poisson_distribution<int> calls(per_s * kWindow);
-    constexpr int kWindows = 20'000;
-    Published rate;
-    int published = 0;
-    int wrong = 0;
-    for (int window = 0; window < kWindows; ++window) {
-      published += rate.Add(calls(random));
-      wrong += rate.per_s != 0 && std::abs(rate.per_s / per_s - 1) > 0.1;
-    }
-    EXPECT_LT(published, kWindows / 10) << per_s;
-    EXPECT_LT(wrong, kWindows / (per_s < 1 ? 5 : 20)) << per_s;
+    const Shares shares = Watch(Published([&](HostId, int) { return Arrivals(per_s, random); }), per_s);
+    EXPECT_LT(shares.published, 0.1) << per_s;
+    EXPECT_LT(shares.wrong, per_s < 1 ? 0.2 : 0.05) << per_s;
+    EXPECT_LT(shares.unknown, 0.01) << per_s;
+  }
+}
+
+TEST(Rate, OfUnevenTrafficIsItsAverageOrUnknown) {
+  std::mt19937 random(3);
+  for (const double swing : {0.2, 0.5, 1.0}) {
+    std::uniform_real_distribution level(100 * (1 - swing), 100 * (1 + swing));
+    const Shares shares = Watch(Published([&](HostId, int) { return Arrivals(level(random), random); }), 100);
+    EXPECT_LT(shares.wrong, 0.05) << swing;
+    EXPECT_LT(shares.unknown, swing / 2) << swing;
   }
 }
 
 TEST(Rate, OfRareCallsIsUnknownUntilEnoughAreCountedAndOnceTheyStop) {
-  Published rate;
-  const auto pass = [&](int windows, int one_in) {
-    for (int window = 1; window <= windows; ++window) rate.Add(window % one_in == 0);
+  constexpr int kApart = 90;
+  Published rate([](HostId, int span) { return span % kApart == kApart - 1 && span < 100 * kApart; });
+  rate.RunTo(20 * kApart);
+  EXPECT_EQ(rate.per_s, 0);
+  rate.RunTo(100 * kApart);
+  EXPECT_NEAR(rate.per_s * kApart * kSpanSeconds, 1, 0.1);
+  rate.RunTo(108 * kApart);
+  EXPECT_EQ(rate.per_s, 0);
+}
+
+TEST(Rate, StaysExactWhileAPodMoves) {
+  for (int skew = 0; skew < kSpansOfSummary; ++skew) {
+    for (int move = 100; move < 100 + kSpansOfSummary; ++move) {
+      Published rate([&](HostId host, int span) { return (host == 0) == (span < move) ? 200 : 0; }, 2, skew);
+      for (rate.RunTo(90); rate.span < 200; rate.Step()) ASSERT_EQ(rate.per_s, 40) << skew << " " << move << " " << rate.span;
+    }
+  }
+}
+
+TEST(Rate, IsRightWhileAConnectionGoesFromOneReplicaToAnother) {
+  std::mt19937 random(4);
+  HostId serving = 0;
+  const auto calls = [&](HostId host, int) {
+    if (host == 0 && random() % 4 == 0) serving = random() % 3;
+    return Arrivals(host == serving ? 40 : 0, random);
   };
-  pass(200, 10);
-  EXPECT_EQ(rate.per_s, 0);
-  pass(800, 10);
-  EXPECT_NEAR(rate.per_s, 1 / (10 * kWindow), 0.1 / (10 * kWindow));
-  pass(80, 1000);
-  EXPECT_EQ(rate.per_s, 0);
+  const Shares shares = Watch(Published(calls, 3, 4), 40);
+  EXPECT_LT(shares.wrong, 0.001);
+  EXPECT_LT(shares.unknown, 0.05);
+}
+
+TEST(Rate, IsNotLowAfterAnOutage) {
+  std::mt19937 random(5);
+  for (int trial = 0; trial < 500; ++trial) {
+    const int start = 200 + trial % 10;
+    const int end = start + 1 + trial % 24;
+    // Its pods are elsewhere afterwards.
+    const auto calls = [&](HostId host, int span) {
+      return Arrivals((host == 0 ? span < start : span >= end) ? 40 : 0, random);
+    };
+    Published rate(calls, 2, trial % kSpansOfSummary);
+    for (rate.RunTo(start); rate.span < end + 5 * kSpansOfMinute; rate.Step()) {
+      ASSERT_FALSE(rate.IsWrong(40)) << rate.per_s << " in trial " << trial << " at " << rate.span - end;
+      ASSERT_TRUE(rate.per_s > 0 || rate.span < end + 3 * kSpansOfMinute) << trial << " at " << rate.span - end;
+    }
+  }
+}
+
+TEST(Rate, IncompleteSpansDoNotLowerIt) {
+  for (int missed = 1; missed < 30; ++missed) {
+    Published rate([&](HostId host, int span) { return host == 0 && span >= 100 && span < 100 + missed ? -1 : 100; }, 2, 4);
+    for (rate.RunTo(90); rate.span < 200; rate.Step()) ASSERT_FALSE(rate.IsWrong(40)) << missed;
+    EXPECT_EQ(rate.per_s, 40);
+  }
+}
+
+TEST(Rate, FollowsAChangeOnAllHosts) {
+  for (int skew = 0; skew < kSpansOfSummary; ++skew) {
+    Published rate([](HostId, int span) { return span < 100 ? 100 : 300; }, 2, skew);
+    rate.RunTo(100 + 3 * kSpansOfSummary);
+    EXPECT_EQ(rate.per_s, 120);
+  }
 }
 
 }  // namespace

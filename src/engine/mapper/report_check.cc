@@ -1,7 +1,10 @@
 #include "engine/mapper/report_check.h"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
+#include "engine/span/beat.h"
 #include "engine/span/channel_key.h"
 #include "engine/span/claim_key.h"
 #include "engine/span/doubt.h"
@@ -33,7 +36,13 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     Tally::Check(evidence.timing());
   }
   for (const pb::HostSummary* summary : {&report.summary(), &report.sightings()}) {
+    const auto& beats = summary->spans_by_beat();
+    if (std::cmp_greater(beats.size(), ByBeat().size()) ||
+        std::ranges::any_of(beats, [](uint32_t spans) { return spans > kSpansOfBeat; }))
+      throw Error("a report has more beats, or longer ones, than a summary can");
     for (const pb::HostSummary::Flow& flow : summary->flows()) {
+      if (std::cmp_greater(flow.requests_by_beat_size(), ByBeat().size()))
+        throw Error("a report has counts for more beats than a summary can");
       if ((flow.inbound() && flow.client_address().empty()) || !flow.clients().empty() ||
           flow.service() != kNoService)
         service(flow.service());

@@ -95,7 +95,7 @@ void SeenEntries::Add(Seen seen, const HostTraffic::Flow& flow, const HostTraffi
   if (key.service != kNoService) key.socket = {.udp = key.socket.udp};
   if (key.side == Side::kWitness) key.side = Side::kClient;
   if (seen.host != kNoHost) key.client = {};
-  parts_.push_back({std::move(seen), port, &flow, &recorder, recorder.IsCurrent(now)});
+  parts_.push_back({std::move(seen), port, &flow, &recorder, recorder.CountedUntil(now)});
 }
 
 // Each instance has bounded its own clients, in its own way. Those in doubt must not widen the others.
@@ -122,7 +122,7 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   uint32_t open_connections = 0;
   for (const Part& part : parts) {
     if (part.seen.doubt != seen.doubt) break;
-    rate.Add(part.flow->requests, part.current);
+    rate.Add(part.flow->requests, part.counted_until);
     open_connections += part.flow->open_connections;
   }
   NameClient(catalog, seen, entry);

@@ -28,7 +28,7 @@ class SeenEntries {
     uint16_t port = 0;
     const HostTraffic::Flow* flow = nullptr;
     const HostTraffic* recorder = nullptr;
-    bool current = false;
+    SpanId counted_until = 0;
   };
 
   void BoundOutsiders();

@@ -13,6 +13,7 @@ namespace {
 pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) {
   pb::HostSummary share;
   share.set_spans(whole.spans());
+  *share.mutable_spans_by_beat() = whole.spans_by_beat();
   share.set_tick_us(whole.tick_us());
   share.set_sensor(whole.sensor());
   share.set_sees_unix(whole.sees_unix());

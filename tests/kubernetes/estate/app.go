@@ -3,6 +3,7 @@ package main
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"log"
 	"math/rand"
@@ -31,6 +32,7 @@ func callAll(servers []string) {
 		}
 		io.Copy(io.Discard, reply.Body)
 		reply.Body.Close()
+		fmt.Println("called", server, time.Now().Unix())
 	}
 }
 

@@ -1,0 +1,95 @@
+#include "engine/mapper/steady.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace ripplemap {
+namespace {
+
+constexpr float kDeviations = 3.7F;
+constexpr float kLeastCount = 30;
+// An average of this many random arrivals is good to 5%, and one of this many to 2%.
+constexpr float kFairCount = 400;
+constexpr float kAmpleCount = 2500;
+// Estimates of scatter are themselves off by up to this factor.
+constexpr float kScatterSlack = 4;
+
+Average Sum(std::span<const float> beats, Average older = {}) {
+  return {std::accumulate(beats.begin(), beats.end(), older.count),
+          older.seconds + static_cast<float>(beats.size()) * kBeatSeconds};
+}
+
+// Uneven parts can have an even sum, as when a connection goes from one replica to another. A median passes
+// over the few steps that are changes.
+float ScatterToAllow(std::span<const float> beats, float usual) {
+  if (usual <= 1) return std::min(kScatterSlack * usual, 1.0F);
+  if (beats.size() < 4) return 1;
+  constexpr float kMeanOverMedian = 2.2F;  // of a normal variable's square
+  absl::InlinedVector<float, 16> steps;
+  for (size_t i = 1; i < beats.size(); ++i) steps.push_back(ScatterOf(beats[i], beats[i - 1]));
+  auto* const median = steps.begin() + (steps.size() - 1) / 2;
+  std::ranges::nth_element(steps, median);
+  return std::clamp(2 * kMeanOverMedian * *median, 1.0F, usual);
+}
+
+// How many of the beats come after the clearest change, or 0 if chance explains them all.
+size_t FindChange(std::span<const float> beats, Average older, float scatter) {
+  const Average all = Sum(beats, older);
+  size_t after = 0;
+  float clearest = kDeviations * kDeviations * scatter;
+  float count = 0;
+  for (size_t size = 1; size <= beats.size(); ++size) {
+    count += beats[size - 1];
+    const float share = static_cast<float>(size) * kBeatSeconds / all.seconds;
+    const float variance = all.count * share * (1 - share);
+    const float miss = std::abs(count - share * all.count);
+    // Even a timer's calls fall on either side of a beat's end.
+    if (miss <= std::max(1.0F, kLeastChange * variance)) continue;
+    const float clarity = (miss - 1) * (miss - 1) / std::max(variance, 1.0F);
+    if (clarity <= clearest) continue;
+    clearest = clarity;
+    after = size;
+  }
+  return after;
+}
+
+}  // namespace
+
+void Average::Add(Average more, float memory_s) {
+  const float kept = seconds > memory_s ? memory_s / seconds : 1;
+  count = count * kept + more.count;
+  seconds = seconds * kept + more.seconds;
+}
+
+float ScatterOf(float count, float next) {
+  constexpr float kTooFewToTell = 8;
+  if (count + next < kTooFewToTell) return 1;
+  const float step = std::abs(next - count);
+  return step <= 1 ? 0 : step * step / (count + next);
+}
+
+SteadyAverage SinceLastChange(std::span<const float> beats, Average older, float scatter) {
+  scatter = ScatterToAllow(beats, scatter);
+  bool changed = false;
+  bool mixed = false;  // the change may have fallen within the oldest beat that is left
+  while (const size_t after = FindChange(beats, older, scatter)) {
+    mixed = !changed || after + 1 < beats.size();
+    changed = true;
+    beats = beats.first(after);
+    older = {};
+  }
+  const Average recent = Sum(beats.first(beats.size() - mixed));
+  // What is older serves only to make up an ample count, since it may hide a small change.
+  const float wanted = std::max(kAmpleCount * std::max(scatter, 1.0F) - recent.count, 0.0F);
+  if (!beats.empty()) older.Add(recent, older.count > wanted ? wanted / older.per_s() : older.seconds);
+
+  const bool is_ample = older.count >= kAmpleCount * scatter;
+  const bool is_long = older.seconds >= (changed && !is_ample ? 3 : 2) * kBeatSeconds;
+  const float least = scatter > kScatterSlack ? kFairCount * scatter : kLeastCount;
+  return {older, changed, is_long && older.count >= least};
+}
+
+}  // namespace ripplemap

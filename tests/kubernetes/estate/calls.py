@@ -1,0 +1,36 @@
+"""How often the estate's pods really called each other, by their own logs."""
+
+import contextlib
+import re
+import threading
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import TextIO
+
+from estate import truth
+
+CALLEES = {callee.split("/")[1]: callee for _, callee in truth.RATES}
+
+
+class TrueCalls:
+    def __init__(self, lab: Path) -> None:
+        self.lab = lab
+        self.by_second: defaultdict[truth.Pair, Counter[int]] = defaultdict(Counter)
+        threading.Thread(target=self.follow, daemon=True).start()
+
+    def follow(self) -> None:
+        """Each log stays open, since the kubelet deletes it with its pod."""
+        logs: dict[Path, TextIO] = {}
+        while self.lab.exists():
+            with contextlib.suppress(OSError):
+                for path in set(self.lab.glob("node?/log/pods/*/*/*.log")) - set(logs):
+                    logs[path] = path.open()
+            for path, log in logs.items():
+                caller = "/".join(re.split("[_-]", path.parts[-3])[:2])
+                for server, second in re.findall(r"called ([a-z]+)\S* (\d+)\n", log.read()):
+                    self.by_second[caller, CALLEES[server]][int(second)] += 1
+            time.sleep(1)
+
+    def per_second(self, pair: truth.Pair, start: int, end: int) -> float:
+        return sum(self.by_second[pair][second] for second in range(start, end)) / (end - start)
