@@ -78,18 +78,12 @@ std::vector<Bequest> BequestsOf(const Options& options) {
 void CheckExemptions(const pb::Catalog& wanted, const pb::Catalog& current, Control& control) {
   using Rule = pb::Catalog::AdoptionRule;
   if (std::ranges::count(wanted.adopt(), Rule::EXEMPT, &Rule::holds) == 0) return;
-  const auto subject = [](const Rule& rule) {
-    std::vector<std::string> words = {rule.host(), rule.unit(), rule.container(),
-                                      rule.port() == 0 ? "" : std::to_string(rule.port())};
-    std::erase(words, "");
-    return fmt::to_string(fmt::join(words, " "));
-  };
   std::set<std::string> idle;
   const std::shared_ptr<const pb::Map> map = control.GetMap(kNewestVersion);
   for (const Rule& rule : controller::AdoptionRules(wanted).IdleExemptions(map->catalog().leases()))
-    idle.insert(subject(rule));
+    idle.insert(controller::SubjectOf(rule));
   for (const Rule& rule : current.adopt()) {
-    if (rule.holds() == Rule::EXEMPT) idle.erase(subject(rule));
+    if (rule.holds() == Rule::EXEMPT) idle.erase(controller::SubjectOf(rule));
   }
   if (idle.empty()) return;
   throw Error(

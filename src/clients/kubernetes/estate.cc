@@ -144,11 +144,11 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
   const Json spec = object["spec"];
   const Json pods = kind == "CronJob" ? spec["jobTemplate"]["spec"]["template"] : spec["template"];
   Blueprint& blueprint = Touch(entry.name_space, entry.workload)->second.blueprints[Key("", entry.own)];
-  blueprint = {.pods = TraitsOf(pods, entry.workload.name)};
+  blueprint = {.kind = entry.workload.kind, .pods = TraitsOf(pods, LastingName(entry.workload))};
   blueprint.pods.limits.Tighten(LimitsOf(object));
   if (kind == "Job") return;  // its own labels and its selector are those of one run
   blueprint.labels = metadata["labels"].Pairs();
-  blueprint.selector = spec["selector"]["matchLabels"].Pairs();
+  blueprint.selector = (kind == "ReplicationController" ? spec["selector"] : spec["selector"]["matchLabels"]).Pairs();
 }
 
 void Estate::RemoveMaker(const std::string& uid) {
@@ -168,12 +168,13 @@ void Estate::PutPod(const Json& pod, Micros now) {
   PodNews& news = news_.try_emplace(uid, PodNews{.first_heard = now}).first->second;
   news.name_space = metadata["namespace"].String();
   news.maker = MakerOf(pod, "Pod");
-  news.traits = TraitsOf(pod, news.maker.name);
+  news.traits = TraitsOf(pod, LastingName(news.maker));
 
   pb::WorkloadInstance& instance = news.instance;
   const Json mirrored = metadata["annotations"]["kubernetes.io/config.mirror"];
   instance.set_pod_uid(news.maker.kind == "StaticPod" && mirrored.Exists() ? mirrored.String() : uid);
   instance.set_host(MapName(cluster_, pod["spec"]["nodeName"].Text()));
+  instance.set_seen_as(HostNameOf(pod));
   instance.set_start_us(StartOf(pod));
   if (instance.end_us() == 0) instance.set_end_us(EndOf(pod, now));
   instance.clear_host_ports();
@@ -194,7 +195,7 @@ void Estate::RemovePod(const std::string& uid, Micros now) {
 }
 
 Estate::Workloads::iterator Estate::Touch(const std::string& name_space, const Maker& maker) {
-  const std::string name = MapName(cluster_, name_space + "/" + maker.name);
+  const std::string name = MapName(cluster_, name_space + "/" + LastingName(maker));
   changed_workloads_.insert(name);
   return workloads_.try_emplace(name, Workload{.name_space = name_space, .kind = maker.kind}).first;
 }
@@ -284,9 +285,11 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
     all.host_network |= traits.host_network;
   };
   Labels own_labels;
+  std::set<std::string> kinds;
   for (const Variant& variant : workload.variants) add(variant.traits);
   for (const auto& [key, blueprint] : workload.blueprints) {
     add(blueprint.pods);
+    kinds.insert(blueprint.kind);
     KeepCommon(selector, blueprint.selector);
     own_labels.insert(blueprint.labels.begin(), blueprint.labels.end());
   }
@@ -312,6 +315,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   details.set_cluster(cluster_.name());
   details.set_namespace_name(workload.name_space);
   details.set_kind(workload.kind);
+  details.set_several_kinds(kinds.size() > 1);
   details.set_host_network(all.host_network);
   details.mutable_pod_labels()->insert(pod_labels->begin(), pod_labels->end());
   if (selector) details.mutable_selector()->insert(selector->begin(), selector->end());

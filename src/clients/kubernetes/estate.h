@@ -15,10 +15,11 @@ namespace ripplemap::kubernetes {
 struct Resource {
   std::string_view kind;
   std::string_view path;
+  std::string_view label_selector;
 };
 
-// The last five make pods. They tell which CronJob a Job is a run of, and people annotate them.
-inline constexpr std::array<Resource, 10> kResources = {{
+// The last seven make pods. They tell which CronJob a Job is a run of, and people annotate them.
+inline constexpr std::array<Resource, 12> kResources = {{
     {"Node", "/api/v1/nodes"},
     {"Namespace", "/api/v1/namespaces"},
     {"Pod", "/api/v1/pods"},
@@ -27,6 +28,8 @@ inline constexpr std::array<Resource, 10> kResources = {{
     {"Deployment", "/apis/apps/v1/deployments"},
     {"StatefulSet", "/apis/apps/v1/statefulsets"},
     {"DaemonSet", "/apis/apps/v1/daemonsets"},
+    {"ReplicaSet", "/apis/apps/v1/replicasets", "!pod-template-hash,!rollouts-pod-template-hash"},
+    {"ReplicationController", "/api/v1/replicationcontrollers"},
     {"Job", "/apis/batch/v1/jobs"},
     {"CronJob", "/apis/batch/v1/cronjobs"},
 }};
@@ -55,6 +58,7 @@ class Estate {
  private:
   // A Deployment or the like.
   struct Blueprint {
+    std::string kind;  // that of its workload
     Labels labels;
     Labels selector;
     Traits pods;

@@ -88,6 +88,21 @@ TEST_F(EstateTest, ARolloutKeepsTheWorkload) {
   EXPECT_EQ(Take().ByteSizeLong(), 0);
 }
 
+TEST(LastingName, IsTheSameForEachRun) {
+  for (const char* name : {"db-migrate-17", "db-migrate-2027-01-08", "db-migrate-v1.4.2", "db-migrate-3fa9c1e", "db-migrate-x2k4z"})
+    EXPECT_EQ(LastingName({"Job", name}), "db-migrate");
+  EXPECT_EQ(LastingName({"Workflow", "etl-1799434440"}), "etl");
+  for (const Maker& maker : {Maker{"Job", "copy-to-s3"}, {"Job", "2027"}, {"Job", "load-facade"}, {"Cluster", "pg-15"}, {"Deployment", "api-20270108"}})
+    EXPECT_EQ(LastingName(maker), maker.name);
+}
+
+TEST_F(EstateTest, AReplicaSetOfItsOwnCanBeExempted) {
+  Put("Pod", MadeBy(SamplePod("plain-x2k4z"), "ReplicaSet", "plain"));
+  EXPECT_THAT(Take().workloads(), IsEmpty());
+  Put("ReplicaSet", Annotated(SampleDeployment("plain"), "exempt"));
+  EXPECT_EQ(BudgetOf("shop/plain"), 0);
+}
+
 TEST_F(EstateTest, NamesPodsOfEveryMake) {
   Put("Pod", MadeBy(SamplePod("db-0"), "StatefulSet", "db"));
   Put("Pod", MadeBy(SamplePod("log-x2k4z"), "DaemonSet", "log"));
@@ -103,7 +118,7 @@ TEST_F(EstateTest, NamesPodsOfEveryMake) {
   Put("Pod", Named("unscheduled"));
   Take(0);
   EXPECT_THAT(workloads_,
-              ElementsAre(Key("shop/backup-20270108"), Key("shop/db"), Key("shop/debug"), Key("shop/etcd"),
+              ElementsAre(Key("shop/backup"), Key("shop/db"), Key("shop/debug"), Key("shop/etcd"),
                           Key("shop/log"), Key("shop/plain"), Key("shop/runner")));
   EXPECT_EQ(instances_["etcd-node1"].pod_uid(), "hash");
 }

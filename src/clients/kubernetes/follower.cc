@@ -28,8 +28,8 @@ std::string ListAll(ApiClient& api, const std::string& path, const std::function
   }
 }
 
-Follower::Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock)
-    : api_(api), path_(std::move(path)), sink_(std::move(sink)), clock_(clock) {}
+Follower::Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock, std::string_view label_selector)
+    : api_(api), path_(std::move(path)), label_selector_(label_selector), sink_(std::move(sink)), clock_(clock) {}
 
 void Follower::Step() {
   const bool was_interrupted = std::exchange(interrupted_, true);
@@ -53,7 +53,7 @@ void Follower::List() {
   version_ = ListAll(api_, path_, [&](const Json& object) {
     uids_.insert(*listed.insert(object["metadata"]["uid"].String()).first);
     sink_.put(object);
-  });
+  }, label_selector_);
   for (const std::string& uid : uids_) {
     if (!listed.contains(uid)) sink_.remove(uid);
   }
@@ -69,8 +69,8 @@ void Follower::Watch() {
   Micros waiting_since = 0;
   JsonParser parser;
   const std::string query =
-      fmt::format("?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}",
-                  kRound / kSecond, Escaped(version_));
+      fmt::format("?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}&labelSelector={}",
+ kRound / kSecond, Escaped(version_), Escaped(label_selector_));
   api_.CallForLines({.path = path_ + query, .patience = kPatience}, [&](std::string_view line) {
     const Json event = parser.Parse(line);
     const std::string_view type = event["type"].Text();

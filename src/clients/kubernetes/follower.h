@@ -28,7 +28,7 @@ class Follower {
     std::function<void(Micros time)> vouch;
   };
 
-  Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock);
+  Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock, std::string_view label_selector = "");
 
   // Makes one list or one watch. If it throws Error, the next step goes on from there.
   void Step();
@@ -40,6 +40,7 @@ class Follower {
 
   ApiClient& api_;
   const std::string path_;
+  const std::string label_selector_;
   const Sink sink_;
   const Clock& clock_;
   std::string version_;  // empty while a list is needed

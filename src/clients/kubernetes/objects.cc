@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 
 #include "engine/catalog/budget_share.h"
 #include "formats/catalog_file/text.h"
@@ -14,6 +15,7 @@ constexpr const char* kBudget = "ripplemap.io/budget";
 constexpr const char* kLongestRequest = "ripplemap.io/longest-request";
 
 constexpr std::array kRevisionHashes = {"pod-template-hash", "rollouts-pod-template-hash"};
+constexpr std::array kLastingKinds = {"Deployment", "StatefulSet", "DaemonSet", "CronJob", "Rollout", "StaticPod"};
 constexpr std::array kJobNames = {"job-name", "batch.kubernetes.io/job-name"};
 constexpr std::array kOtherPassingLabels = {"controller-revision-hash",
                                             "pod-template-generation",
@@ -107,7 +109,7 @@ Maker MakerOf(const Json& object, std::string_view kind) {
     Maker maker{owner["kind"].String(), owner["name"].String()};
     if (maker.kind == "Node") return {"StaticPod", Without(metadata["name"].Text(), "-" + maker.name)};
     if (maker.kind != "ReplicaSet") return maker;
-    // This spares us a watch of the ReplicaSets, of which each Deployment keeps ten.
+    // This spares us a watch of Deployments' ReplicaSets, of which each keeps ten.
     for (const char* hash : kRevisionHashes) {
       const std::string name = Without(maker.name, "-" + metadata["labels"][hash].String());
       if (name != maker.name) return {hash == kRevisionHashes[0] ? "Deployment" : "Rollout", name};
@@ -116,6 +118,23 @@ Maker MakerOf(const Json& object, std::string_view kind) {
   }
   const std::string prefix = Without(metadata["generateName"].Text(), "-");
   return {std::string(kind), prefix.empty() ? metadata["name"].String() : prefix};
+}
+
+std::string LastingName(const Maker& maker) {
+  // A number or a hash of five places or more, or five of the letters that Kubernetes draws, with a digit.
+  static const std::string kDrawn = "(?=[a-z]*[0-9])([0-9a-f]{5,}|[bcdfghj-np-tv-xz24-9]{5})";
+  static const std::regex kOfRun("(-" + kDrawn + ")+$");
+  static const std::regex kOfJob("([-.](v?[0-9]+|" + kDrawn + "))+$");
+  if (std::ranges::count(kLastingKinds, maker.kind) > 0) return maker.name;
+  return std::regex_replace(maker.name, maker.kind == "Job" ? kOfJob : kOfRun, "");
+}
+
+std::string HostNameOf(const Json& pod) {
+  constexpr size_t kLongest = 63;
+  if (pod["spec"]["hostNetwork"].IsTrue()) return "";
+  const Json chosen = pod["spec"]["hostname"];
+  const std::string name = (chosen.Exists() ? chosen : pod["metadata"]["name"]).String().substr(0, kLongest);
+  return name.substr(0, name.find_last_not_of("-.") + 1);
 }
 
 Json ConditionOf(const Json& object, std::string_view type) {

@@ -52,10 +52,15 @@ Traits TraitsOf(const Json& pod, std::string_view workload);
 // the prefix of its name if the server chose the rest.
 Maker MakerOf(const Json& object, std::string_view kind);
 
+// Its workload's name. That is without the date, number or hash with which a tool ends the name of each run.
+std::string LastingName(const Maker& maker);
+
 // Of a pod or a node.
 bool IsReady(const Json& object);
 Json ConditionOf(const Json& object, std::string_view type);
 
+// As its containers have it. Empty if that is its node's.
+std::string HostNameOf(const Json& pod);
 std::vector<std::string> OwnAddressesOf(const Json& pod);
 std::set<Port> HostPortsOf(const Json& pod);
 // No later than its first packet.

@@ -164,7 +164,7 @@ void LeaseIndex::Finish(const ListedCatalog& listed) {
         }
       };
       for (const pb::WorkloadPort& port : workload->ports()) add(lease->addresses, port);
-      for (const pb::WorkloadPort& port : lease->data.host_ports()) add(listed.OwnAddresses(id), port);
+      for (const pb::WorkloadPort& port : HostPortsOf(*lease, workload.get())) add(listed.OwnAddresses(id), port);
     }
     SortOnce(host.services);
     for (auto& [service, sockets] : host.sockets) SortOnce(sockets);
@@ -219,7 +219,7 @@ ServiceId LeaseIndex::FindAtHostPort(HostId host, const Destination& to, const L
   if (entry == nullptr) return kNoService;
   Contest<InstanceLease> contest("", time);
   for (const auto& lease : entry->leases) {
-    for (const pb::WorkloadPort& port : lease->data.host_ports()) {
+    for (const pb::WorkloadPort& port : HostPortsOf(*lease, services.Find(lease->service)->workload.get())) {
       if (port.port() == to.port && port.udp() == to.udp) contest.Enter(*lease, "");
     }
   }

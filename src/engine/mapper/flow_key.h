@@ -39,6 +39,7 @@ struct FlowKey {
   bool CouldBeFrom(ServiceId id) const {
     return owner_unknown() || std::ranges::find(owner_services, id) != owner_services.end();
   }
+  FlowKey From(ServiceId id) const { return {side, service, {id}, "", socket, path, client}; }
   // The section that lists it, if it is a row of `host`.
   SectionKey SectionOn(HostId host) const {
     const ServiceId id = side == Side::kCalls ? caller() : service;
@@ -62,7 +63,7 @@ FlowKey KeyIn(const pb::HostSummary::Flow& flow);
 // Leaves out the client's free bits, and whether it is a witness's.
 void StoreKey(const FlowKey& key, pb::HostSummary::Flow& flow);
 
-// Whether the shard needs to know of a flow that `host` reported.
+// Whether the shard keeps a row for a flow that `host` reported.
 bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard);
 
 }  // namespace ripplemap

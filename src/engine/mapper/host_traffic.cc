@@ -180,6 +180,15 @@ void HostTraffic::EraseWitnesses(ServiceId service, absl::FunctionRef<bool(const
   }
 }
 
+void HostTraffic::ErasePrograms(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed) {
+  if (rows_of_programs_ == 0) return;
+  rows_of_programs_ -= std::erase_if(flows_, [&](const Row& row) {
+    const bool spare = IsOfProgram(row.first) && is_spare(row);
+    if (spare) changed(row.first);
+    return spare;
+  });
+}
+
 // A range has the newest times and the least doubt of its clients, and its rate is counted anew.
 void HostTraffic::MergeClients(Flows::iterator first, Flows::iterator end) {
   const std::vector<std::pair<FlowKey, Flow>> rows(first, end);

@@ -108,6 +108,8 @@ class HostTraffic {
   void Confirm(ServiceId service, Listener changed);
   // Erases the witnesses' rows for which `is_spare` is true.
   void EraseWitnesses(ServiceId service, absl::FunctionRef<bool(const Flow&)> is_spare, Listener changed);
+  // The same for the rows of programs that are no service.
+  void ErasePrograms(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed);
   // Brings the rows of clients within their limits. Call it after adding some.
   void BoundClients();
   void ForgetOld(Micros now, Listener changed);

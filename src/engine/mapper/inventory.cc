@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/mapper/late_leases.h"
+
 namespace ripplemap {
 namespace {
 
@@ -145,6 +147,20 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
   }
 }
 
+// A program's row from before its lease goes once its service has made the same call.
+void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary) {
+  const auto goes_on = [&](const HostTraffic::Row& row) {
+    const Adoption adoption = AdoptionOf(catalog, id, row.first, row.second.last_seen);
+    const auto is_same = [&](const pb::HostSummary::Flow& flow) {
+      const FlowKey key = KeyIn(flow);
+      return std::ranges::count(adoption.services, key.caller()) > 0 &&
+             static_cast<Doubt>(flow.doubt()) <= row.second.doubt && HaveOneServer(catalog, id, row.first, key);
+    };
+    return !adoption.services.empty() && std::ranges::any_of(summary.flows(), is_same);
+  };
+  hosts_[id].ErasePrograms(goes_on, [&](const FlowKey& key) { Note(key.SectionOn(id)); });
+}
+
 void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
   HostTraffic& host = hosts_[id];
   host.summarized = at;
@@ -161,6 +177,10 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
       summary, [&](const FlowKey& key) { Note(key.SectionOn(id)); },
       [&](const FlowKey& key, Rate::Change change) { NoteMove(key.SectionOn(id), change); });
   host.BoundClients();
+  DropAdopted(catalog, id, summary);
+  if (!AnyDoubtedAfter(catalog, at - kLongestUnsummarized)) return;
+  // Their rates become known again, though no count moves.
+  for (const auto& [key, flow] : host.flows()) NoteMove(key.SectionOn(id), Rate::Change::kMoved);
 }
 
 void Inventory::AbsorbSightings(const Catalog& catalog, HostId id, const pb::HostSummary& sightings,

@@ -76,6 +76,7 @@ class Inventory {
   void AddTraffic(const Catalog& catalog, HostId id, const pb::HostSummary& traffic, const Arrival& arrival,
                   bool counted);
   HostTraffic::Flow& AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting);
+  void DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary);
   void AddWitness(HostId client, const FlowKey& key, Doubt doubt, const Arrival& arrival);
   void JoinWitnesses(HostId client, const FlowKey& calls, Micros at);
   // Whether the client's own rows can be trusted to have the calls that a server saw at that time.

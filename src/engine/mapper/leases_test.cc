@@ -127,5 +127,67 @@ TEST_F(Moving, ACalleesRuleFollowsItsCallersNewAddress) {
   EXPECT_THAT(plans_[kData].instances(0).on_replies().at(0).client_addresses(), ElementsAre("10.244.0.2"));
 }
 
+// front has no instance yet, but its program calls.
+class Adopted : public Moving {
+ protected:
+  Adopted() {
+    MoveTo(kNoHost);
+    flows_[kApp] = {CallsBy({}, kStore)};
+    flows_[kApp][0].mutable_owner()->set_name("web");
+    Pass(kMinute);
+  }
+  void Adopt(const std::string& known_by) {
+    Tell(fmt::format(R"(instances {{ id: "p" source: "k" workload: "front" host: "app" seen_as: "web" start_us: {} {} }})",
+                     SpanStart(span_), known_by));
+  }
+  std::vector<std::string> CallersAfter(const std::vector<pb::HostSummary::Flow>& flows) {
+    flows_[kApp] = flows;
+    Pass(5 * kMinute);
+    std::vector<std::string> lines;
+    for (const pb::Unexplained& entry : map_.unexplained())
+      lines.push_back(fmt::format("{}{} [{}]", entry.from(), entry.owner(), fmt::join(entry.candidates(), " ")));
+    return lines;
+  }
+};
+
+TEST_F(Adopted, ItsEarlierCallsAreItsServices) {
+  Adopt(R"(container: "web")");
+  EXPECT_THAT(CallersAfter({}), ElementsAre("front [front]"));
+  EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
+}
+
+TEST_F(Adopted, ByItsPortItIsOnlySuspectedOfThoseThatItDoesNotRepeat) {
+  Adopt("host_ports { port: 80 }");
+  EXPECT_THAT(CallersAfter({}), ElementsAre("web [front]"));
+  EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
+}
+
+TEST_F(Adopted, AnotherProgramOfThatNameStaysListed) {
+  Adopt("host_ports { port: 80 }");
+  EXPECT_THAT(CallersAfter({flows_[kApp][0], CallsBy({kFront}, kStore)}),
+              testing::UnorderedElementsAre("front [front]", "web []"));
+}
+
+TEST_F(Moving, CountsFromWhileItsSourceWasAwayGiveNoRate) {
+  Prove();
+  double rate = map_.edges(0).calls_per_s();
+  const auto rate_after = [&](Micros time, uint32_t calls) {
+    flows_[kApp] = {CallsBy({kFront}, kStore, calls)};
+    Pass(time);
+    rate = map_.edges(0).calls_per_s();
+    mapper_->DrawRates([&](SectionKey, pb::Map& section) {
+      if (!section.edges().empty()) rate = section.edges(0).calls_per_s();
+    });
+    return rate;
+  };
+  EXPECT_EQ(rate_after(5 * kMinute, 600), 10);
+  Tell("", "connection refused");
+  EXPECT_EQ(rate_after(5 * kMinute, 300), 0) << "a new pod, which has no name, makes the others";
+  book_.Apply(FromText<pb::Leases>(fmt::format(R"(sources {{ name: "k" doubted_until_us: {} }})", SpanStart(span_ + 11))));
+  mapper_->SetCatalog(book_.catalog());
+  EXPECT_EQ(rate_after(kMinute, 300), 0);
+  EXPECT_EQ(rate_after(kMinute, 600), 10);
+}
+
 }  // namespace
 }  // namespace ripplemap

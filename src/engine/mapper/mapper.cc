@@ -81,6 +81,7 @@ struct Mapper::State {
     planner.FollowLeases(*catalog, changes.services, changes.hosts);
     briefer.MakeDue(changes.hosts);
     for (const ServiceId service : changes.services) sections.Add(SectionOfService(service));
+    for (const HostId host : changes.hosts) sections.Add(SectionOfHost(host));
     if (!changes.services.empty() || !changes.hosts.empty()) pace.Ask(VersionPace::kSoon);
   }
 

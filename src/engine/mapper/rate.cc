@@ -58,13 +58,9 @@ void Rate::EndBeat() {
 }
 
 void Rate::Estimate(Average summary) {
-  const bool has_stopped = quiet_s_ * estimate_.per_s() > kCallsMissed * std::max(scatter_, 1.0F);
-  if (has_stopped) {
-    known_ = static_cast<int8_t>(std::min<float>(known_, quiet_s_ / kBeatSeconds - 1));
-    older_ = {};
-  }
   estimate_ = SinceLastChange(std::span(beats_).first(std::max<int>(known_, 0)), older_, scatter_);
-  estimate_.changed |= has_stopped;
+  if (quiet_s_ * estimate_.per_s() > kCallsMissed * std::max(scatter_, 1.0F))
+    estimate_ = {{0, quiet_s_}, /*changed=*/true};
   if (estimate_.changed) older_ = {};
   if (estimate_.seconds == 0) estimate_ = {summary, /*changed=*/true};
 }
@@ -149,6 +145,10 @@ void RateSum::Add(const Rate& rate, SpanId counted_until) {
   rows_.emplace_back(&rate, counted_until);
 }
 
+void RateSum::DistrustUntil(Micros time) {
+  if (time > 0) first_trusted_beat_ = std::max(first_trusted_beat_, SpanOf(time) / kSpansOfBeat + 1);
+}
+
 double RateSum::per_s() const {
   std::array<float, Rate::kBeats> beats{};
   int shared = Rate::kBeats;
@@ -177,8 +177,9 @@ double RateSum::per_s() const {
     if (older.count > 0) older_variance += older.per_s() / older.seconds;
   }
   // Rows' older averages are over different times, so their sum is worth what its variance says.
-  const float older_s = has_older ? older_per_s / older_variance : 0;
-  const SteadyAverage sum = SinceLastChange(std::span(beats).first(std::min(shared, known)),
+  const SpanId trusted = std::max<SpanId>(counted_until_ / kSpansOfBeat - first_trusted_beat_, 0);
+  const float older_s = has_older && trusted >= shared ? older_per_s / older_variance : 0;
+  const SteadyAverage sum = SinceLastChange(std::span(beats).first(std::min<SpanId>({shared, known, trusted})),
                                             {older_per_s * older_s, older_s}, total > 0 ? variance / total : 1);
   return sum.sure && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
 }

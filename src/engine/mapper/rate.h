@@ -34,6 +34,8 @@ struct CountedBeats {
 // That of one row of one host.
 class Rate {
  public:
+  static constexpr int kBeats = 12;
+
   enum class Change : uint8_t {
     kNone,
     kMoved,  // enough to be published again
@@ -55,7 +57,6 @@ class Rate {
 
  private:
   friend class RateSum;
-  static constexpr int kBeats = 12;
 
   void EndBeat();
   void Estimate(Average summary);
@@ -85,12 +86,15 @@ class RateSum {
   void Add(const Rate& rate, SpanId counted_until);
   // Adds traffic that may or may not belong to the sum.
   void AddPossible(const Rate& rate) { unsure_per_s_ += rate.per_s(); }
+  // Leaves out the counts up to then, of which some may have gone to other rows.
+  void DistrustUntil(Micros time);
   // 0 if it is unknown: too little was counted since its last change, or too much is not measured as of now.
   double per_s() const;
 
  private:
   absl::InlinedVector<std::pair<const Rate*, SpanId>, 4> rows_;
   SpanId counted_until_ = std::numeric_limits<SpanId>::max();  // on every host
+  SpanId first_trusted_beat_ = 0;
   double unsure_per_s_ = 0;
 };
 

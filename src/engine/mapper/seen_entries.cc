@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/catalog/transport.h"
+#include "engine/mapper/late_leases.h"
 #include "engine/mapper/node_traffic.h"
 #include "engine/mapper/rounding.h"
 
@@ -37,12 +38,6 @@ const char* RemedyFor(Doubt doubt) {
   }
 }
 
-bool IsAdoptedSince(const Catalog& catalog, const Seen& seen) {
-  return std::ranges::any_of(catalog.InstancesOn(seen.host), [&](const auto& lease) {
-    return lease->data.unit() == seen.key.owner_name || lease->data.container() == seen.key.owner_name;
-  });
-}
-
 const char* RemedyFor(const Catalog& catalog, const Seen& seen, Sensor sensor) {
   const FlowKey& key = seen.key;
   if (key.service == kNoService && key.socket.port == 0 && key.path.empty())
@@ -56,8 +51,8 @@ const char* RemedyFor(const Catalog& catalog, const Seen& seen, Sensor sensor) {
   if (key.caller() != kNoService) return "A call needs a few delayed requests or replies to be proved.";
   if (!key.owner_services.empty())
     return "Run these services as separate processes, so that their calls can be told apart.";
-  if (!key.owner_unknown() && IsAdoptedSince(catalog, seen))
-    return "The program made these calls before it was adopted. Its later ones are listed as its service's.";
+  if (!seen.suspects.empty())
+    return "An adopted service runs under this name too, and may have made these calls before it was adopted.";
   if (!key.owner_unknown()) return "Add the program to the catalog if it is a service.";
   if (sensor != Sensor::kOwners)
     return "Run the agent on this host with its default sensor, so that it names the caller.";
@@ -83,6 +78,7 @@ void NameClient(const Catalog& catalog, const Seen& seen, pb::Unexplained& entry
   for (const ServiceId id : key.owner_unknown() ? catalog.ServicesOn(seen.host) : key.owner_services) {
     if (id != key.service) entry.add_candidates(catalog.service(id).name());
   }
+  for (const ServiceId id : seen.suspects) entry.add_candidates(catalog.service(id).name());
 }
 
 bool Before(const Seen& a, const Seen& b) { return a.host != b.host ? a.host < b.host : a.key < b.key; }
@@ -119,6 +115,7 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   const Seen& seen = parts.front().seen;
   const FlowKey& key = seen.key;
   RateSum rate;
+  for (const ServiceId id : {key.caller(), key.service}) rate.DistrustUntil(DoubtedUntil(catalog, id));
   uint32_t open_connections = 0;
   for (const Part& part : parts) {
     if (part.seen.doubt != seen.doubt) break;
@@ -138,7 +135,8 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   entry.set_share(1);
   entry.set_open_connections(open_connections);
   entry.set_requests_per_s(Rounded(rate.per_s()));
-  if (open_connections == 0) entry.set_connections_per_s(entry.requests_per_s());
+  // Other sensors count requests, of which a connection may carry any number.
+  if (open_connections == 0 && parts.front().recorder->sensor == Sensor::kConnections) entry.set_connections_per_s(entry.requests_per_s());
   entry.set_expected(IsExpected(catalog, seen));
   entry.set_remedy(entry.expected() ? "None is needed."
                                     : RemedyFor(catalog, seen, parts.front().recorder->sensor));

@@ -16,6 +16,7 @@ class SeenEntries {
     FlowKey key;
     HostId host = kNoHost;  // the client's
     Doubt doubt = Doubt::kConfirmed;
+    std::vector<ServiceId> suspects;  // that its owner may have become
   };
 
   // `recorder` is the host whose row it is.

@@ -18,7 +18,8 @@ pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) 
   share.set_sensor(whole.sensor());
   share.set_sees_unix(whole.sees_unix());
   for (const pb::HostSummary::Flow& flow : whole.flows()) {
-    if (Concerns(flow, host, shard)) *share.add_flows() = flow;
+    // The host's shard has its programs' rows, which their services' calls replace.
+    if (Concerns(flow, host, shard) || (!flow.inbound() && shard.Has(host))) *share.add_flows() = flow;
   }
   for (const pb::HostSummary::Source& source : whole.sources()) {
     if (shard.Has(source.service())) *share.add_sources() = source;

@@ -26,13 +26,14 @@ Average Sum(std::span<const float> beats, Average older = {}) {
 // over the few steps that are changes.
 float ScatterToAllow(std::span<const float> beats, float usual) {
   if (usual <= 1) return std::min(kScatterSlack * usual, 1.0F);
-  if (beats.size() < 4) return 1;
+  if (beats.size() < 4) return usual;
   constexpr float kMeanOverMedian = 2.2F;  // of a normal variable's square
   absl::InlinedVector<float, 16> steps;
   for (size_t i = 1; i < beats.size(); ++i) steps.push_back(ScatterOf(beats[i], beats[i - 1]));
   auto* const median = steps.begin() + (steps.size() - 1) / 2;
   std::ranges::nth_element(steps, median);
-  return std::clamp(2 * kMeanOverMedian * *median, 1.0F, usual);
+  const float own = std::max(2 * kMeanOverMedian * *median, 1.0F);
+  return own * kScatterSlack * kScatterSlack < usual ? own : usual;
 }
 
 // How many of the beats come after the clearest change, or 0 if chance explains them all.

@@ -6,6 +6,7 @@
 
 #include "engine/catalog/pods.h"
 #include "engine/catalog/unlisted.h"
+#include "engine/mapper/late_leases.h"
 #include "engine/mapper/node_traffic.h"
 #include "engine/mapper/seen_entries.h"
 
@@ -69,6 +70,13 @@ class Lister {
   void Add(Seen seen, ServiceId service, const Flow& flow, HostId recorder) {
     seen.key.service = service;
     if (IsProbeOrTunnel(catalog_, seen, inventory_.IsWatched({&recorder, 1}, sources_.now))) return;
+    Adoption adoption = AdoptionOf(catalog_, recorder, seen.key, flow.last_seen);
+    if (adoption.certain) {
+      seen.key = seen.key.From(adoption.services[0]);
+    } else {
+      seen.suspects = std::move(adoption.services);
+      std::erase(seen.suspects, service);
+    }
     entries_.Add(std::move(seen), flow, inventory_.host(recorder), sources_.now);
   }
 

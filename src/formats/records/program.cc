@@ -1,10 +1,26 @@
 #include "formats/records/program.h"
 
 #include <absl/strings/ascii.h>
+#include <utf8proc.h>
+
 #include "engine/catalog/pods.h"
 
 namespace ripplemap {
 namespace {
+
+// Programs choose their own names, which need not be UTF-8.
+std::string Printable(std::string_view name) {
+  std::string text;
+  while (!name.empty()) {
+    utf8proc_int32_t letter = 0;
+    const auto size =
+        utf8proc_iterate(reinterpret_cast<const uint8_t*>(name.data()), std::ssize(name), &letter);
+    const bool printable = size > 0 && utf8proc_category(letter) != UTF8PROC_CATEGORY_CC;
+    text += printable ? name.substr(0, size) : "?";
+    name.remove_prefix(printable ? size : 1);
+  }
+  return text;
+}
 
 bool IsContainer(const std::string& listed, const std::string& running) {
   if (IsContainerId(listed) && IsContainerId(running))
@@ -23,6 +39,12 @@ bool IsCommand(const std::string& listed, const std::string& running) {
 }
 
 }  // namespace
+
+// A scope's name changes with each login or run, so the command is the better name there.
+std::string NameOf(const OwnerRecord& owner) {
+  if (!owner.container.empty()) return Printable(owner.container);
+  return Printable(owner.unit.ends_with(kServiceUnit) || owner.command.empty() ? owner.unit : owner.command);
+}
 
 bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
   if (const std::string& unit = program.unit(); !unit.empty())

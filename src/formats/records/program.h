@@ -5,6 +5,9 @@
 
 namespace ripplemap {
 
+// That under which its calls are listed while it is no service.
+std::string NameOf(const OwnerRecord& owner);
+
 // Whether the owner runs the program that a catalog names. A command is a process's name, or the path of its
 // file. A container is also named by its pod's workload.
 bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner);

@@ -28,16 +28,16 @@ void ApplyToEdges(const pb::Map& rates, pb::Map& map) {
 }
 
 void ApplyToSeenCalls(const pb::Map& rates, pb::Map& map) {
-  absl::flat_hash_map<std::string, double> seen;
+  absl::flat_hash_map<std::string, std::pair<double, double>> seen;
   for (const pb::Unexplained& entry : rates.unexplained()) {
-    double& rate = seen[NameOf(entry)];
-    rate = std::max(rate, entry.requests_per_s());
+    auto& rate = seen[NameOf(entry)];
+    rate = std::max(rate, std::pair(entry.requests_per_s(), entry.connections_per_s()));
   }
   for (pb::Unexplained& entry : *map.mutable_unexplained()) {
     const auto found = seen.find(NameOf(entry));
     if (found == seen.end()) continue;
-    entry.set_requests_per_s(found->second);
-    if (entry.open_connections() == 0) entry.set_connections_per_s(found->second);
+    entry.set_requests_per_s(found->second.first);
+    if (entry.open_connections() == 0) entry.set_connections_per_s(found->second.second);
   }
 }
 

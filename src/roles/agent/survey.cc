@@ -19,6 +19,14 @@ bool IsSameProgram(const OwnerRecord& a, const OwnerRecord& b) {
   return a.container == b.container && (!a.container.empty() || (a.unit == b.unit && a.command == b.command));
 }
 
+pb::Sighted Named(const OwnerRecord& owner) {
+  pb::Sighted program;
+  program.set_unit(owner.unit);
+  program.set_container(owner.container);
+  program.set_command(owner.command);
+  return program;
+}
+
 }  // namespace
 
 void Survey::Add(std::span<const Batch> batches, const std::set<Address>& addresses, Micros now) {
@@ -82,10 +90,7 @@ void Survey::Note(const OwnerRecord& owner, const std::set<Destination>& sockets
 }
 
 pb::Sighted Survey::Describe(const Entry& entry) const {
-  pb::Sighted program;
-  program.set_unit(entry.owner.unit);
-  program.set_container(entry.owner.container);
-  program.set_command(entry.owner.command);
+  pb::Sighted program = Named(entry.owner);
   std::set<uint16_t> ports;
   for (const auto& [socket, seen] : entry.sockets) {
     if (seen.last - seen.first < (IsEphemeralPort(socket.port) ? kEphemeralPortRipe : kRipe)) continue;
@@ -136,6 +141,16 @@ std::vector<pb::Sighted> Survey::Programs() const {
   std::vector<pb::Sighted> programs;
   programs.reserve(by_id.size());
   for (auto& [id, program] : by_id) programs.push_back(std::move(program));
+  return programs;
+}
+
+std::vector<pb::Sighted> Survey::Newcomers(Micros now) const {
+  std::vector<pb::Sighted> programs;
+  for (const Entry& entry : entries_) {
+    if (now - entry.seen.first > kPortLinger || !Describe(entry).name().empty()) continue;
+    programs.push_back(Named(entry.owner));
+    for (const auto& [socket, seen] : entry.sockets) programs.back().add_own_ports(socket.port);
+  }
   return programs;
 }
 

@@ -27,6 +27,8 @@ class Survey {
   // `addresses` are all that the host's interfaces have.
   void Add(std::span<const Batch> batches, const std::set<Address>& addresses, Micros now);
   std::vector<pb::Sighted> Programs() const;
+  // Those of the last minute that are not yet among them, with all their ports.
+  std::vector<pb::Sighted> Newcomers(Micros now) const;
 
  private:
   struct Seen {

@@ -43,6 +43,14 @@ class Surveying : public testing::Test {
   Micros now_ = 0;
 };
 
+TEST_F(Surveying, AProgramIsANewcomerFromItsFirstSpanUntilItIsReported) {
+  const OwnerRecord server = Server("db.service", "postgres", 5432);
+  EXPECT_TRUE(Watch(kSpanLength, {server}).empty());
+  EXPECT_EQ(survey_.Newcomers(now_).at(0).own_ports(0), 5432U);
+  EXPECT_EQ(Watch(Survey::kRipe, {server}).size(), 1U);
+  EXPECT_TRUE(survey_.Newcomers(now_).empty());
+}
+
 TEST_F(Surveying, AServerStaysWhileItIsIdleAndGoesAfterItEnds) {
   const OwnerRecord web = Server("web.service", "nginx", 80);
   EXPECT_THAT(Watch(10 * kSecond, {web}), IsEmpty());

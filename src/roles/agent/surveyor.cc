@@ -74,6 +74,7 @@ void Surveyor::Step() {
   for (const std::string& batch : encoded) batches.push_back(DecodeBatch(batch));
   survey_->Add(batches, addresses, now);
   for (pb::Sighted& program : survey_->Programs()) *report.add_programs() = std::move(program);
+  for (pb::Sighted& program : survey_->Newcomers(now)) *report.add_newcomers() = std::move(program);
   report.set_settled(now - began_at_ > kSettled);
   node_.check_ins.SetHost(report);
 }

@@ -164,6 +164,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
                          .some_clients_are_own = !own.empty(),
                          .all_clients_are_own = all,
                          .pulses = !instance.pulses().empty(),
+                         .is_pod = !instance.leases().empty() && !instance.leases(0).pod_uid().empty(),
                          .pulse_rules = PulseRulesOf(instance)};
     if (all) continue;
     for (const Address& client : own) own_clients[{ToWire(client), ids.back()}] = true;

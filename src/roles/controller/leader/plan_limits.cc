@@ -52,6 +52,10 @@ std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy) {
     if (!IsExempt(policy, catalog, id) || RunsInPods(catalog, id)) continue;
     for (const HostId host : catalog.HostsOf(id)) hosts.insert(host);
   }
+  for (HostId id = 0; catalog.leases() && id < catalog.host_count(); ++id) {
+    const pb::SourceHost* node = catalog.NodeOf(id);
+    if (node != nullptr && node->spared() && node->end_us() == 0) hosts.insert(id);
+  }
   return hosts;
 }
 
@@ -65,7 +69,7 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
     budget_ppm_.push_back(ripplemap::BudgetOf(policy, catalog, id));
-  allow_all_ &= std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
+  allow_all_ &= spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
   for (const HostId client : spared_)
     std::ranges::copy(catalog.ClientAddresses(client, kNoHost), std::back_inserter(addresses));

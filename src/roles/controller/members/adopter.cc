@@ -7,11 +7,14 @@
 
 #include <algorithm>
 
+#include "formats/records/program.h"
+
 namespace ripplemap::controller {
 namespace {
 using google::protobuf::util::MessageDifferencer;
 using Rule = AdoptionRules::Rule;
 
+constexpr Micros kWarningPeriod = 15 * kSecond;
 // These two labels are all that a service remembers, so that a new leader inherits it with the leases.
 constexpr const char* kGoneSince = "gone_since";
 constexpr const char* kBudgetOf = "budget_of";  // its earlier names that have a lower budget
@@ -57,7 +60,7 @@ bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog) {
   return !host.key().empty() || (host.source().empty() && !catalog.adopt().empty());
 }
 
-Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog) {
+Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_warning_(now + kDoubtAfter) {
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
     const pb::Workload* workload = catalog.WorkloadOf(id);
     if (workload == nullptr || workload->source() != kAgentsSource || workload->end_us() != 0) continue;
@@ -101,12 +104,14 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   for (auto& [name, host] : hosts_) {
     const bool silent = now - host.heard_at > kDoubtAfter;
     hosts_are_due_ |= std::exchange(host.silent, silent) != silent;
+    if (all || changed_hosts_.contains(name)) ReviewExemptions(name, host);
     if (all || changed_hosts_.contains(name) || (now - host.heard_at > kEndAfter && !host.placed.empty()))
       ReviewInstances(name, host, now, report);
   }
   changed_hosts_.clear();
   for (const std::string& name : std::exchange(changed_services_, {})) ReviewService(name, now, report);
   if (std::exchange(hosts_are_due_, false) || all) ReviewHosts(now, report);
+  WarnOfIdleExemptions(now, report);
   is_first_ = false;
   return report;
 }
@@ -142,6 +147,7 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   instance.set_unit(program.program().unit());
   instance.set_container(program.program().container());
   if (!serves && !has_place) instance.set_command(program.command());
+  instance.set_seen_as(NameOf(OwnerRecord{.unit = program.unit(), .container = program.container(), .command = program.command()}));
   *instance.mutable_host_ports() = program.ports();
   *instance.mutable_addresses() = program.addresses();
   return placed;
@@ -169,6 +175,35 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
     if (placed) wanted[placed->instance.id()] = *placed;
   }
   SetInstances(host, std::move(wanted), report);
+}
+
+void Adopter::ReviewExemptions(const std::string& name, Host& host) {
+  if (!rules_) return;
+  host.exemptions.clear();
+  const pb::HostSurvey& survey = host.report ? *host.report : pb::HostSurvey::default_instance();
+  for (const auto* programs : {&survey.programs(), &survey.newcomers()}) {
+    for (const pb::Sighted& program : *programs)
+      std::ranges::copy(rules_->ExemptionsOf(name, program), std::inserter(host.exemptions, host.exemptions.end()));
+  }
+  const bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name);
+  hosts_are_due_ |= std::exchange(host.spared, spared) != spared;
+}
+
+// A program whose unit or port has changed may now be under a rule that allows holds.
+void Adopter::WarnOfIdleExemptions(Micros now, pb::SourceReport& report) {
+  if (now >= next_warning_) {
+    next_warning_ = now + kWarningPeriod;
+    std::set<int> used;
+    for (const auto& [name, host] : hosts_) used.insert(host.exemptions.begin(), host.exemptions.end());
+    std::vector<std::string> idle;
+    for (int position = 0; position < catalog_.data().adopt_size(); ++position) {
+      const Rule& rule = catalog_.data().adopt(position);
+      if (rule.holds() == Rule::EXEMPT && !used.contains(position)) idle.push_back(SubjectOf(rule));
+    }
+    warning_ = idle.empty() ? "" : fmt::format("no running program fits the exemption of {}{}. If its unit or port has changed, it may be held",
+        idle[0], idle.size() > 1 ? fmt::format(", nor {} more", idle.size() - 1) : "");
+  }
+  if (!warning_.empty()) report.add_warnings(warning_);
 }
 
 void Adopter::SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report) {
@@ -280,6 +315,7 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     pb::SourceHost node;
     node.set_name(entry.name());
     node.set_site(entry.site());
+    node.set_spared(host.spared);
     *node.mutable_addresses() = entry.addresses();
     if (host.silent && !host.placed.empty())
       node.set_doubt("its agent no longer reaches the controllers' join port");

@@ -47,6 +47,8 @@ class Adopter {
     std::optional<pb::HostSurvey> report;
     Micros heard_at = 0;
     bool silent = false;
+    bool spared = false;
+    std::set<int> exemptions;  // the positions of those that fit its programs
     std::map<std::string, Placed> placed;  // by the instance's ID
     std::string told;                      // its last SourceHost
   };
@@ -58,6 +60,8 @@ class Adopter {
   std::optional<Placed> Place(HostId id, const pb::Sighted& program) const;
   void SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
   void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
+  void ReviewExemptions(const std::string& name, Host& host);
+  void WarnOfIdleExemptions(Micros now, pb::SourceReport& report);
   void ReviewService(const std::string& name, Micros now, pb::SourceReport& report);
   void ReviewHosts(Micros now, pb::SourceReport& report);
   // By host, the addresses that are beyond doubt its own.
@@ -71,6 +75,8 @@ class Adopter {
   std::map<std::string, Micros> silences_;
   std::set<std::string> changed_hosts_;
   std::set<std::string> changed_services_;
+  std::string warning_;
+  Micros next_warning_ = 0;
   bool hosts_are_due_ = true;
   bool is_first_ = true;
   Micros reviewed_all_at_ = 0;

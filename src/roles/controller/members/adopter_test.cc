@@ -100,6 +100,24 @@ TEST_F(Adopting, AnExemptionThatFitsNothingIsFound) {
               ElementsAre(testing::Property(&AdoptionRules::Rule::port, 5432U)));
 }
 
+TEST_F(Adopting, AnExemptionThatFitsNoLongerIsAProblemInStatus) {
+  Apply(R"(adopt { port: 5432 holds: EXEMPT } adopt { host: "*" holds: ALLOW })");
+  EXPECT_THAT(desk_.Problems(), IsEmpty());
+  says_["a"] = R"(settled: true addresses: "10.0.0.1")" + Unit("db", 5433);
+  Pass(kMinute);
+  EXPECT_THAT(desk_.Problems(), ElementsAre(testing::Pair("agents", testing::HasSubstr("exemption of 5432"))));
+}
+
+TEST_F(Adopting, AHostIsSparedBeforeItsExemptProgramIsAdopted) {
+  Apply(R"(adopt { host: "b" port: 1521 holds: EXEMPT } adopt { unit: "vault" holds: EXEMPT })");
+  EXPECT_FALSE(catalog().NodeOf(0)->spared());
+  EXPECT_TRUE(catalog().NodeOf(1)->spared());
+  says_["a"] += R"(newcomers { unit: "vault.service" })";
+  Pass(kSecond);
+  EXPECT_TRUE(catalog().NodeOf(0)->spared());
+  EXPECT_THAT(On(0), ElementsAre("db", "web"));
+}
+
 TEST_F(Adopting, AnOperatorsBudgetFollowsAServiceThroughRenamesAndFailovers) {
   Apply(R"(adopt { unit: "db" name: "ledger" })");
   (*policy_.mutable_budget_ppm())["ledger"] = 100;

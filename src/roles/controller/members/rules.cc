@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 
@@ -59,6 +60,13 @@ bool Fits(const Rule& rule, const std::string& host, const pb::Sighted& program)
 
 }  // namespace
 
+std::string SubjectOf(const Rule& rule) {
+  std::vector<std::string> words = {rule.host(), rule.unit(), rule.container(), rule.command(),
+                                    rule.port() == 0 ? "" : std::to_string(rule.port())};
+  std::erase(words, "");
+  return absl::StrJoin(words, " ");
+}
+
 bool Names(const pb::Catalog::Program& listed, const pb::Sighted& program) {
   return IsProgram(listed,
                    {.unit = program.unit(), .container = program.container(), .command = program.command()});
@@ -97,6 +105,21 @@ std::vector<Rule> AdoptionRules::IdleExemptions(const pb::Leases& leases) const 
       idle.push_back(rule);
   }
   return idle;
+}
+
+bool AdoptionRules::ExemptsOn(const std::string& host) const {
+  const auto own = by_key_.find(HostKey(host));
+  const auto exempts = [&](int position) {
+    return catalog_.adopt(position).holds() == Rule::EXEMPT && FitsHost(catalog_.adopt(position).host(), host);
+  };
+  return (own != by_key_.end() && std::ranges::any_of(own->second, exempts)) || !ExemptionsOf(host, {}).empty();
+}
+
+std::vector<int> AdoptionRules::ExemptionsOf(const std::string& host, const pb::Sighted& program) const {
+  std::vector<int> positions;
+  std::ranges::copy_if(Fitting(host, program), std::back_inserter(positions),
+                       [&](int position) { return catalog_.adopt(position).holds() == Rule::EXEMPT; });
+  return positions;
 }
 
 std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sighted& program) const {

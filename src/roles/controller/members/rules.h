@@ -25,6 +25,10 @@ class AdoptionRules {
   // The exemptions that fit none of these instances, as a misspelt one doesn't. A lease seldom has its
   // program's command, so a rule that names one is left out.
   std::vector<Rule> IdleExemptions(const pb::Leases& leases) const;
+  // Whether an exemption is meant for this very host, whatever runs there so far.
+  bool ExemptsOn(const std::string& host) const;
+  // The positions of the exemptions that fit.
+  std::vector<int> ExemptionsOf(const std::string& host, const pb::Sighted& program) const;
 
  private:
   std::set<int, std::greater<>> Fitting(const std::string& host, const pb::Sighted& program) const;
@@ -33,6 +37,9 @@ class AdoptionRules {
   // Positions, by the one thing that a program must have for the rule to fit; "" if there is none.
   absl::flat_hash_map<std::string, std::vector<int>> by_key_;
 };
+
+// What a program must have for the rule to fit, in words.
+std::string SubjectOf(const AdoptionRules::Rule& rule);
 
 // Whether a catalog's unit, container or command names the program.
 bool Names(const pb::Catalog::Program& listed, const pb::Sighted& program);

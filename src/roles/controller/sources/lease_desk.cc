@@ -39,6 +39,7 @@ void LeaseDesk::Report(pb::SourceReport report) {
     if (std::exchange(source.claimed_until, until) != until) source.problem.clear();
   }
   if (!report.problem().empty()) source.problem = report.problem();
+  source.warnings.assign(report.warnings().begin(), report.warnings().end());
   pb::Leases changes;
   AddChanges(std::move(report), book_, now, changes, source.flaws);
   for (const pb::SourceHost& host : changes.hosts()) source.unlisted_hosts.insert(host.name());
@@ -76,6 +77,7 @@ void LeaseDesk::Judge(Source& source, Micros now) {
   pb::SourceState& state = source.state;
   if (listed && source.claimed_until > 0) state.set_vouched_until_us(source.claimed_until);
   if (state.vouched_until_us() >= now - kPatience) {
+    if (!state.doubt().empty()) state.set_doubted_until_us(now);
     state.clear_doubt();
   } else if (!source.problem.empty()) {
     state.set_doubt(source.problem);
@@ -140,6 +142,7 @@ std::multimap<std::string, std::string> LeaseDesk::Problems() const {
     if (!source.state.doubt().empty())
       problems.emplace(
           name, "its services are in doubt, so none is held, proved or removed: " + source.state.doubt());
+    for (const std::string& warning : source.warnings) problems.emplace(name, warning);
     if (source.flaws.empty()) continue;
     const auto& [subject, flaw] = *source.flaws.begin();
     const size_t others = source.flaws.size() - 1;

@@ -50,6 +50,7 @@ class LeaseDesk final : public SourceSink {
     std::set<std::string> unlisted_hosts;
     std::set<std::string> unlisted_workloads;
     std::string problem;
+    std::vector<std::string> warnings;
     std::map<std::string, std::string> flaws;
   };
 

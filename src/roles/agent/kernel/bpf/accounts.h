@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/budget/siphash.h"
+#include "roles/agent/kernel/bpf/new_pods.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum {
@@ -78,6 +79,18 @@ __noinline uint32_t FindAccount(const struct Visit* visit, struct Flow* flow) {
   return MayBeOwnCall(visit, flow, instance, its_terms) ? 0 : instance;
 }
 
+enum { kKnownClient, kNewPod, kOwnNode };
+
+// Every node has exempt pods on its network, and puts its address on the calls that come in at a NodePort.
+__noinline int JudgeClientOfPod(const struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return kKnownClient;
+  const struct Terms* its_terms = bpf_map_lookup_elem(&terms, COPY(flow->instance));
+  if (!its_terms || !its_terms->is_pod) return kKnownClient;
+  const struct WireAddress client = ClientAddress(visit);
+  if (bpf_map_lookup_elem(&local_addresses, &client)) return kOwnNode;
+  return IsFromNewPod(visit, flow) ? kNewPod : kKnownClient;
+}
+
 // So that most packets look up nothing but their flow.
 __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
@@ -89,9 +102,13 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->request_share = 0;
   flow->reply_share = 0;
   flow->spared = instance == 0 || IsSpared(visit, flow);
+  flow->greeting = 0;
   if (flow->spared) return 0;
-  flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
-  flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
+  const int client = JudgeClientOfPod(visit, flow);
+  flow->spared = client != kKnownClient;
+  if (!flow->spared) flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
+  // A rule for replies names only pods that the source has told of.
+  if (client != kOwnNode) flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
   return 0;
 }
 
