@@ -165,7 +165,8 @@ TEST(PodTest, RequestsOfANewPodAndOfTheNodeAreSpared) {
     return path.instance().trials;
   };
   const Micros began = SystemClock().Steady();
-  while (trials_after_calls(kServer) + trials_after_calls(kClient) == 0) ASSERT_LT(SystemClock().Steady(), began + kMinute);
+  while (trials_after_calls(kServer) + trials_after_calls(kClient) == 0)
+    ASSERT_LT(SystemClock().Steady(), began + kMinute);
   EXPECT_GE(SystemClock().Steady(), began + 20 * kSecond);
   const uint64_t of_the_pod = path.instance().trials;
   EXPECT_EQ(trials_after_calls(kServer), of_the_pod);

@@ -102,8 +102,12 @@ class Judge:
             self.note(f"lost {pair}")
         errors = truth.rate_errors(graph)
         for pair in (pair for pair, error in errors.items() if error > RATE_TOLERANCE):
-            self.note(f"a rate of {truth.edges(graph)[pair]['calls_per_s']} for {pair}")
-            self.counts["wrong_rates"] += 1
+            self.counts["rates_off_the_nominal"] += 1
+            # Once its API server is back, Kubernetes may take every node for dead, and stop the traffic.
+            rate = truth.edges(graph)[pair]["calls_per_s"]
+            if all(abs(rate / level - 1) > RATE_TOLERANCE for level in self.calls.unusual_levels(pair)):
+                self.note(f"a rate of {rate} for {pair}")
+                self.counts["wrong_rates"] += 1
         self.worst_rate = max([self.worst_rate, *errors.values()])
         self.counts.update(
             maps=1,

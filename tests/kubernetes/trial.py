@@ -47,9 +47,10 @@ class Trial:
     def ripplemap(self, *arguments: str) -> str:
         return self.as_operator("ripplemap", *arguments)
 
-    def install(self) -> None:
+    def install(self, *values: str) -> None:
         self.installed_at = time.time()
-        self.helm("install", "ripplemap", CHART, "--create-namespace", "--set", "image.pullPolicy=Never")
+        options = (f"--set={value}" for value in ("image.pullPolicy=Never", *values))
+        self.helm("install", "ripplemap", CHART, "--create-namespace", *options)
 
     def map(self) -> truth.Map:
         return dict(json.loads(self.ripplemap("map", "--current-rates")))
@@ -149,13 +150,14 @@ class Trial:
 
 
 @contextlib.contextmanager
-def new_trial(link: str = "vxlan") -> Iterator[Trial]:
+def new_trial(link: str = "vxlan", **settings: str) -> Iterator[Trial]:
     """Ripplemap's image is on the nodes, but nothing of it is installed yet."""
     with tempfile.TemporaryDirectory(
         prefix="ripplemap-kubernetes-"
     ) as folder, contextlib.ExitStack() as ending:
         trial = Trial(Path(folder) / "lab")
         trial.environment.setdefault("LAB_LINK", link)
+        trial.environment.update(settings)
         image = Path(folder) / "image.tar"
         trial.run(HERE / "lab/install")
         trial.run(ROOT / "scripts/image", image)

@@ -83,7 +83,8 @@ class Findings {
 void Follow(const ApiAccess& access, size_t resource, Findings& findings, const Clock& clock,
             const std::stop_token& stop) {
   ApiClient api(access, stop);
-  Follower follower(api, std::string(kResources[resource].path), findings.SinkFor(resource), clock, kResources[resource].label_selector);
+  Follower follower(api, std::string(kResources[resource].path), findings.SinkFor(resource), clock,
+                    kResources[resource].label_selector);
   for (Micros backoff = 0; !stop.stop_requested();) {
     const Micros began = SystemClock().Steady();
     try {

@@ -148,7 +148,8 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
   blueprint.pods.limits.Tighten(LimitsOf(object));
   if (kind == "Job") return;  // its own labels and its selector are those of one run
   blueprint.labels = metadata["labels"].Pairs();
-  blueprint.selector = (kind == "ReplicationController" ? spec["selector"] : spec["selector"]["matchLabels"]).Pairs();
+  blueprint.selector =
+      (kind == "ReplicationController" ? spec["selector"] : spec["selector"]["matchLabels"]).Pairs();
 }
 
 void Estate::RemoveMaker(const std::string& uid) {

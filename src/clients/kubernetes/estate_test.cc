@@ -89,10 +89,15 @@ TEST_F(EstateTest, ARolloutKeepsTheWorkload) {
 }
 
 TEST(LastingName, IsTheSameForEachRun) {
-  for (const char* name : {"db-migrate-17", "db-migrate-2027-01-08", "db-migrate-v1.4.2", "db-migrate-3fa9c1e", "db-migrate-x2k4z"})
+  for (const char* name : {"db-migrate-17", "db-migrate-2027-01-08", "db-migrate-v1.4.2",
+                           "db-migrate-3fa9c1e", "db-migrate-x2k4z"})
     EXPECT_EQ(LastingName({"Job", name}), "db-migrate");
   EXPECT_EQ(LastingName({"Workflow", "etl-1799434440"}), "etl");
-  for (const Maker& maker : {Maker{"Job", "copy-to-s3"}, {"Job", "2027"}, {"Job", "load-facade"}, {"Cluster", "pg-15"}, {"Deployment", "api-20270108"}})
+  for (const Maker& maker : {Maker{"Job", "copy-to-s3"},
+                             {"Job", "2027"},
+                             {"Job", "load-facade"},
+                             {"Cluster", "pg-15"},
+                             {"Deployment", "api-20270108"}})
     EXPECT_EQ(LastingName(maker), maker.name);
 }
 
@@ -117,9 +122,8 @@ TEST_F(EstateTest, NamesPodsOfEveryMake) {
       Annotated(MadeBy(SamplePod("etcd-node1"), "Node", "node1"), "hash", "kubernetes.io/config.mirror"));
   Put("Pod", Named("unscheduled"));
   Take(0);
-  EXPECT_THAT(workloads_,
-              ElementsAre(Key("shop/backup"), Key("shop/db"), Key("shop/debug"), Key("shop/etcd"),
-                          Key("shop/log"), Key("shop/plain"), Key("shop/runner")));
+  EXPECT_THAT(workloads_, ElementsAre(Key("shop/backup"), Key("shop/db"), Key("shop/debug"), Key("shop/etcd"),
+                                      Key("shop/log"), Key("shop/plain"), Key("shop/runner")));
   EXPECT_EQ(instances_["etcd-node1"].pod_uid(), "hash");
 }
 

@@ -28,8 +28,13 @@ std::string ListAll(ApiClient& api, const std::string& path, const std::function
   }
 }
 
-Follower::Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock, std::string_view label_selector)
-    : api_(api), path_(std::move(path)), label_selector_(label_selector), sink_(std::move(sink)), clock_(clock) {}
+Follower::Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock,
+                   std::string_view label_selector)
+    : api_(api),
+      path_(std::move(path)),
+      label_selector_(label_selector),
+      sink_(std::move(sink)),
+      clock_(clock) {}
 
 void Follower::Step() {
   const bool was_interrupted = std::exchange(interrupted_, true);
@@ -50,10 +55,13 @@ void Follower::Step() {
 void Follower::List() {
   const Micros began = clock_.Now();
   absl::flat_hash_set<std::string> listed;
-  version_ = ListAll(api_, path_, [&](const Json& object) {
-    uids_.insert(*listed.insert(object["metadata"]["uid"].String()).first);
-    sink_.put(object);
-  }, label_selector_);
+  version_ = ListAll(
+      api_, path_,
+      [&](const Json& object) {
+        uids_.insert(*listed.insert(object["metadata"]["uid"].String()).first);
+        sink_.put(object);
+      },
+      label_selector_);
   for (const std::string& uid : uids_) {
     if (!listed.contains(uid)) sink_.remove(uid);
   }
@@ -68,9 +76,9 @@ void Follower::Watch() {
   std::optional<Micros> caught_up;  // these count from the start
   Micros waiting_since = 0;
   JsonParser parser;
-  const std::string query =
-      fmt::format("?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}&labelSelector={}",
- kRound / kSecond, Escaped(version_), Escaped(label_selector_));
+  const std::string query = fmt::format(
+      "?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}&labelSelector={}",
+      kRound / kSecond, Escaped(version_), Escaped(label_selector_));
   api_.CallForLines({.path = path_ + query, .patience = kPatience}, [&](std::string_view line) {
     const Json event = parser.Parse(line);
     const std::string_view type = event["type"].Text();

@@ -28,7 +28,8 @@ class Follower {
     std::function<void(Micros time)> vouch;
   };
 
-  Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock, std::string_view label_selector = "");
+  Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock,
+           std::string_view label_selector = "");
 
   // Makes one list or one watch. If it throws Error, the next step goes on from there.
   void Step();

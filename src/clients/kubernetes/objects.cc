@@ -15,7 +15,8 @@ constexpr const char* kBudget = "ripplemap.io/budget";
 constexpr const char* kLongestRequest = "ripplemap.io/longest-request";
 
 constexpr std::array kRevisionHashes = {"pod-template-hash", "rollouts-pod-template-hash"};
-constexpr std::array kLastingKinds = {"Deployment", "StatefulSet", "DaemonSet", "CronJob", "Rollout", "StaticPod"};
+constexpr std::array kLastingKinds = {"Deployment", "StatefulSet", "DaemonSet",
+                                      "CronJob",    "Rollout",     "StaticPod"};
 constexpr std::array kJobNames = {"job-name", "batch.kubernetes.io/job-name"};
 constexpr std::array kOtherPassingLabels = {"controller-revision-hash",
                                             "pod-template-generation",

@@ -34,6 +34,12 @@ Destination SocketOf(const pb::Workload::Shared& shared) {
           shared.udp()};
 }
 
+// On its node's network, a pod also has the ports that only a Service declares.
+const auto& HostPortsOf(const InstanceLease& lease, const pb::Workload* workload) {
+  const bool all = workload != nullptr && workload->kubernetes().host_network() && lease.addresses.empty();
+  return all ? workload->ports() : lease.data.host_ports();
+}
+
 template <typename Key, typename List, typename Test>
 void EraseFrom(SharedTable<Key, List>& table, const Key& key, const Test& test) {
   List& list = table.Edit(key);
@@ -164,7 +170,8 @@ void LeaseIndex::Finish(const ListedCatalog& listed) {
         }
       };
       for (const pb::WorkloadPort& port : workload->ports()) add(lease->addresses, port);
-      for (const pb::WorkloadPort& port : HostPortsOf(*lease, workload.get())) add(listed.OwnAddresses(id), port);
+      for (const pb::WorkloadPort& port : HostPortsOf(*lease, workload.get()))
+        add(listed.OwnAddresses(id), port);
     }
     SortOnce(host.services);
     for (auto& [service, sockets] : host.sockets) SortOnce(sockets);

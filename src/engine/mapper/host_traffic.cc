@@ -148,7 +148,8 @@ void HostTraffic::EndSummary(const pb::HostSummary& summary, Listener changed, R
       flow.open_connections = std::exchange(flow.new_connections, 0);
     const bool was_unheld = IsUnheld(flow);
     if (key.side == Side::kRequests) {
-      flow.holds.Add({static_cast<float>(std::exchange(flow.new_holds, 0)), counted.seconds}, kHoldsMemorySeconds);
+      flow.holds.Add({static_cast<float>(std::exchange(flow.new_holds, 0)), counted.seconds},
+                     kHoldsMemorySeconds);
       flow.untried_spans = std::exchange(flow.newly_tried, false) ? 0 : flow.untried_spans + summary.spans();
     }
     const Rate::Change change = flow.requests.Add(counted, requests, std::exchange(flow.new_by_beat, {}));

@@ -154,7 +154,8 @@ void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSum
     const auto is_same = [&](const pb::HostSummary::Flow& flow) {
       const FlowKey key = KeyIn(flow);
       return std::ranges::count(adoption.services, key.caller()) > 0 &&
-             static_cast<Doubt>(flow.doubt()) <= row.second.doubt && HaveOneServer(catalog, id, row.first, key);
+             static_cast<Doubt>(flow.doubt()) <= row.second.doubt &&
+             HaveOneServer(catalog, id, row.first, key);
     };
     return !adoption.services.empty() && std::ranges::any_of(summary.flows(), is_same);
   };

@@ -7,7 +7,8 @@
 
 namespace ripplemap {
 
-// Up to when the service's calls may have been counted as another's. 0 if never, and far ahead if they still are.
+// Up to when the service's calls may have been counted as another's. 0 if never, and far ahead if they still
+// are.
 Micros DoubtedUntil(const Catalog& catalog, ServiceId service);
 bool AnyDoubtedAfter(const Catalog& catalog, Micros time);
 

@@ -137,15 +137,17 @@ class Adopted : public Moving {
     Pass(kMinute);
   }
   void Adopt(const std::string& known_by) {
-    Tell(fmt::format(R"(instances {{ id: "p" source: "k" workload: "front" host: "app" seen_as: "web" start_us: {} {} }})",
-                     SpanStart(span_), known_by));
+    Tell(fmt::format(
+        R"(instances {{ id: "p" source: "k" workload: "front" host: "app" seen_as: "web" start_us: {} {} }})",
+        SpanStart(span_), known_by));
   }
   std::vector<std::string> CallersAfter(const std::vector<pb::HostSummary::Flow>& flows) {
     flows_[kApp] = flows;
     Pass(5 * kMinute);
     std::vector<std::string> lines;
     for (const pb::Unexplained& entry : map_.unexplained())
-      lines.push_back(fmt::format("{}{} [{}]", entry.from(), entry.owner(), fmt::join(entry.candidates(), " ")));
+      lines.push_back(
+          fmt::format("{}{} [{}]", entry.from(), entry.owner(), fmt::join(entry.candidates(), " ")));
     return lines;
   }
 };
@@ -183,7 +185,8 @@ TEST_F(Moving, CountsFromWhileItsSourceWasAwayGiveNoRate) {
   EXPECT_EQ(rate_after(5 * kMinute, 600), 10);
   Tell("", "connection refused");
   EXPECT_EQ(rate_after(5 * kMinute, 300), 0) << "a new pod, which has no name, makes the others";
-  book_.Apply(FromText<pb::Leases>(fmt::format(R"(sources {{ name: "k" doubted_until_us: {} }})", SpanStart(span_ + 11))));
+  book_.Apply(FromText<pb::Leases>(
+      fmt::format(R"(sources {{ name: "k" doubted_until_us: {} }})", SpanStart(span_ + 11))));
   mapper_->SetCatalog(book_.catalog());
   EXPECT_EQ(rate_after(kMinute, 300), 0);
   EXPECT_EQ(rate_after(kMinute, 600), 10);

@@ -98,7 +98,8 @@ Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat
   const float drift = std::max(kLeastChange, std::sqrt(scatter_ / std::max(estimate_.count, 1.0F)));
   // While its beats have a change, any sum that it is part of may move with each count.
   const bool moved =
-      estimate_.changed || before.changed || estimate_.sure != before.sure || (known_ < kBeats && older_.seconds == 0) ||
+      estimate_.changed || before.changed || estimate_.sure != before.sure ||
+      (known_ < kBeats && older_.seconds == 0) ||
       (estimate_.sure && std::abs(estimate_.per_s() - published_per_s_) > drift * published_per_s_);
   const bool leapt = Leaps();
   if (!leapt && !moved) return Change::kNone;
@@ -179,8 +180,9 @@ double RateSum::per_s() const {
   // Rows' older averages are over different times, so their sum is worth what its variance says.
   const SpanId trusted = std::max<SpanId>(counted_until_ / kSpansOfBeat - first_trusted_beat_, 0);
   const float older_s = has_older && trusted >= shared ? older_per_s / older_variance : 0;
-  const SteadyAverage sum = SinceLastChange(std::span(beats).first(std::min<SpanId>({shared, known, trusted})),
-                                            {older_per_s * older_s, older_s}, total > 0 ? variance / total : 1);
+  const SteadyAverage sum =
+      SinceLastChange(std::span(beats).first(std::min<SpanId>({shared, known, trusted})),
+                      {older_per_s * older_s, older_s}, total > 0 ? variance / total : 1);
   return sum.sure && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
 }
 

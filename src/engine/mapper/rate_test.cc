@@ -106,11 +106,14 @@ TEST(Rate, OfATimerIsRightOrUnknownTwoSummariesAfterAnyChangeAndKnownAfterThree)
     const double after = std::pow(1000, uniform(random));
     const double change = (20 + uniform(random)) * kSpansOfSummary;
     const auto calls = [&](double span) {
-      return std::floor(kSpanSeconds * (before * std::min(span, change) + after * std::max(span - change, 0.0)));
+      return std::floor(kSpanSeconds *
+                        (before * std::min(span, change) + after * std::max(span - change, 0.0)));
     };
     Published rate([&](HostId, int span) { return span < trial % 3 ? -1 : calls(span + 1) - calls(span); });
-    for (rate.RunTo(static_cast<int>(change) + 2 * kSpansOfSummary); rate.span < 40 * kSpansOfSummary; rate.Step()) {
-      ASSERT_FALSE(rate.IsWrong(after)) << rate.per_s << " from " << before << " to " << after << " after " << rate.span - change;
+    for (rate.RunTo(static_cast<int>(change) + 2 * kSpansOfSummary); rate.span < 40 * kSpansOfSummary;
+         rate.Step()) {
+      ASSERT_FALSE(rate.IsWrong(after))
+          << rate.per_s << " from " << before << " to " << after << " after " << rate.span - change;
       ASSERT_TRUE(rate.per_s > 0 || rate.span < change + 3 * kSpansOfSummary) << before << " to " << after;
     }
   }
@@ -151,7 +154,8 @@ TEST(Rate, StaysExactWhileAPodMoves) {
   for (int skew = 0; skew < kSpansOfSummary; ++skew) {
     for (int move = 100; move < 100 + kSpansOfSummary; ++move) {
       Published rate([&](HostId host, int span) { return (host == 0) == (span < move) ? 200 : 0; }, 2, skew);
-      for (rate.RunTo(90); rate.span < 200; rate.Step()) ASSERT_EQ(rate.per_s, 40) << skew << " " << move << " " << rate.span;
+      for (rate.RunTo(90); rate.span < 200; rate.Step())
+        ASSERT_EQ(rate.per_s, 40) << skew << " " << move << " " << rate.span;
     }
   }
 }
@@ -180,14 +184,17 @@ TEST(Rate, IsNotLowAfterAnOutage) {
     Published rate(calls, 2, trial % kSpansOfSummary);
     for (rate.RunTo(start); rate.span < end + 5 * kSpansOfMinute; rate.Step()) {
       ASSERT_FALSE(rate.IsWrong(40)) << rate.per_s << " in trial " << trial << " at " << rate.span - end;
-      ASSERT_TRUE(rate.per_s > 0 || rate.span < end + 3 * kSpansOfMinute) << trial << " at " << rate.span - end;
+      ASSERT_TRUE(rate.per_s > 0 || rate.span < end + 3 * kSpansOfMinute)
+          << trial << " at " << rate.span - end;
     }
   }
 }
 
 TEST(Rate, IncompleteSpansDoNotLowerIt) {
   for (int missed = 1; missed < 30; ++missed) {
-    Published rate([&](HostId host, int span) { return host == 0 && span >= 100 && span < 100 + missed ? -1 : 100; }, 2, 4);
+    Published rate(
+        [&](HostId host, int span) { return host == 0 && span >= 100 && span < 100 + missed ? -1 : 100; }, 2,
+        4);
     for (rate.RunTo(90); rate.span < 200; rate.Step()) ASSERT_FALSE(rate.IsWrong(40)) << missed;
     EXPECT_EQ(rate.per_s, 40);
   }

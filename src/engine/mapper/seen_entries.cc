@@ -52,7 +52,8 @@ const char* RemedyFor(const Catalog& catalog, const Seen& seen, Sensor sensor) {
   if (!key.owner_services.empty())
     return "Run these services as separate processes, so that their calls can be told apart.";
   if (!seen.suspects.empty())
-    return "An adopted service runs under this name too, and may have made these calls before it was adopted.";
+    return "An adopted service runs under this name too, and may have made these calls before it was "
+           "adopted.";
   if (!key.owner_unknown()) return "Add the program to the catalog if it is a service.";
   if (sensor != Sensor::kOwners)
     return "Run the agent on this host with its default sensor, so that it names the caller.";
@@ -136,7 +137,8 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   entry.set_open_connections(open_connections);
   entry.set_requests_per_s(Rounded(rate.per_s()));
   // Other sensors count requests, of which a connection may carry any number.
-  if (open_connections == 0 && parts.front().recorder->sensor == Sensor::kConnections) entry.set_connections_per_s(entry.requests_per_s());
+  if (open_connections == 0 && parts.front().recorder->sensor == Sensor::kConnections)
+    entry.set_connections_per_s(entry.requests_per_s());
   entry.set_expected(IsExpected(catalog, seen));
   entry.set_remedy(entry.expected() ? "None is needed."
                                     : RemedyFor(catalog, seen, parts.front().recorder->sensor));

@@ -26,8 +26,8 @@ struct SteadyAverage : Average {
   bool sure = false;     // enough to be shown
 };
 
-// `beats` has the newest count first, and `older` is from before them all. `scatter` is the usual variance of a
-// beat's count, as a multiple of that of random arrivals.
+// `beats` has the newest count first, and `older` is from before them all. `scatter` is the usual variance of
+// a beat's count, as a multiple of that of random arrivals.
 SteadyAverage SinceLastChange(std::span<const float> beats, Average older, float scatter);
 
 // What two beats in a row say of that variance.

@@ -34,3 +34,14 @@ class TrueCalls:
 
     def per_second(self, pair: truth.Pair, start: int, end: int) -> float:
         return sum(self.by_second[pair][second] for second in range(start, end)) / (end - start)
+
+    def unusual_levels(self, pair: truth.Pair) -> list[float]:
+        """The rates, far from the estate's own, at which the calls were steady for 30 s of the last two minutes."""
+        now = int(time.time()) - 2
+        levels = []
+        for end in range(now - 90, now):
+            thirds = [self.per_second(pair, start, start + 10) for start in range(end - 30, end, 10)]
+            level = sum(thirds) / 3
+            if abs(level / truth.RATES[pair] - 1) > 0.15 and max(thirds) - min(thirds) < 0.2 * level:
+                levels.append(level)
+        return levels

@@ -10,8 +10,6 @@ export LAB_DIR KUBECONFIG=$LAB_DIR/admin.conf KUBECACHEDIR=$LAB_DIR/cache
 LAB_PROGRAMS=${LAB_PROGRAMS:-/opt/ripplemap-kubernetes}
 PATH=$LAB_PROGRAMS/bin:$PATH
 
-# Node N is 10.200.0.1N, and its pods are in 10.244.N.0/24.
-CONTROL_ADDRESS=10.200.0.1
 POD_NETWORK=10.244.0.0/16
 SERVICE_NETWORK=10.96.0.0/16
 DNS_ADDRESS=10.96.0.10
@@ -25,6 +23,9 @@ die() {
 # What `up` chose, so that later commands need only LAB_DIR.
 # shellcheck disable=SC1091
 if [[ -f $LAB_DIR/settings ]]; then . "$LAB_DIR/settings"; fi
+
+# In lab L, node N is 10.200.0.LN, and its pods are in 10.244.N.0/24.
+CONTROL_ADDRESS=10.200.0.${LAB_NUMBER:=1}
 
 nodes() { seq -f 'node%g' "$LAB_NODES"; }
 

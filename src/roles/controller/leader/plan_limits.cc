@@ -69,7 +69,8 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
     budget_ppm_.push_back(ripplemap::BudgetOf(policy, catalog, id));
-  allow_all_ &= spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
+  allow_all_ &=
+      spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
   for (const HostId client : spared_)
     std::ranges::copy(catalog.ClientAddresses(client, kNoHost), std::back_inserter(addresses));

@@ -147,7 +147,8 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   instance.set_unit(program.program().unit());
   instance.set_container(program.program().container());
   if (!serves && !has_place) instance.set_command(program.command());
-  instance.set_seen_as(NameOf(OwnerRecord{.unit = program.unit(), .container = program.container(), .command = program.command()}));
+  instance.set_seen_as(NameOf(
+      OwnerRecord{.unit = program.unit(), .container = program.container(), .command = program.command()}));
   *instance.mutable_host_ports() = program.ports();
   *instance.mutable_addresses() = program.addresses();
   return placed;
@@ -183,7 +184,8 @@ void Adopter::ReviewExemptions(const std::string& name, Host& host) {
   const pb::HostSurvey& survey = host.report ? *host.report : pb::HostSurvey::default_instance();
   for (const auto* programs : {&survey.programs(), &survey.newcomers()}) {
     for (const pb::Sighted& program : *programs)
-      std::ranges::copy(rules_->ExemptionsOf(name, program), std::inserter(host.exemptions, host.exemptions.end()));
+      std::ranges::copy(rules_->ExemptionsOf(name, program),
+                        std::inserter(host.exemptions, host.exemptions.end()));
   }
   const bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name);
   hosts_are_due_ |= std::exchange(host.spared, spared) != spared;
@@ -200,8 +202,12 @@ void Adopter::WarnOfIdleExemptions(Micros now, pb::SourceReport& report) {
       const Rule& rule = catalog_.data().adopt(position);
       if (rule.holds() == Rule::EXEMPT && !used.contains(position)) idle.push_back(SubjectOf(rule));
     }
-    warning_ = idle.empty() ? "" : fmt::format("no running program fits the exemption of {}{}. If its unit or port has changed, it may be held",
-        idle[0], idle.size() > 1 ? fmt::format(", nor {} more", idle.size() - 1) : "");
+    warning_ = idle.empty()
+                   ? ""
+                   : fmt::format(
+                         "no running program fits the exemption of {}{}. If its unit or port has changed, it "
+                         "may be held",
+                         idle[0], idle.size() > 1 ? fmt::format(", nor {} more", idle.size() - 1) : "");
   }
   if (!warning_.empty()) report.add_warnings(warning_);
 }

@@ -48,7 +48,7 @@ class Adopter {
     Micros heard_at = 0;
     bool silent = false;
     bool spared = false;
-    std::set<int> exemptions;  // the positions of those that fit its programs
+    std::set<int> exemptions;              // the positions of those that fit its programs
     std::map<std::string, Placed> placed;  // by the instance's ID
     std::string told;                      // its last SourceHost
   };

@@ -105,7 +105,8 @@ TEST_F(Adopting, AnExemptionThatFitsNoLongerIsAProblemInStatus) {
   EXPECT_THAT(desk_.Problems(), IsEmpty());
   says_["a"] = R"(settled: true addresses: "10.0.0.1")" + Unit("db", 5433);
   Pass(kMinute);
-  EXPECT_THAT(desk_.Problems(), ElementsAre(testing::Pair("agents", testing::HasSubstr("exemption of 5432"))));
+  EXPECT_THAT(desk_.Problems(),
+              ElementsAre(testing::Pair("agents", testing::HasSubstr("exemption of 5432"))));
 }
 
 TEST_F(Adopting, AHostIsSparedBeforeItsExemptProgramIsAdopted) {

@@ -110,9 +110,11 @@ std::vector<Rule> AdoptionRules::IdleExemptions(const pb::Leases& leases) const 
 bool AdoptionRules::ExemptsOn(const std::string& host) const {
   const auto own = by_key_.find(HostKey(host));
   const auto exempts = [&](int position) {
-    return catalog_.adopt(position).holds() == Rule::EXEMPT && FitsHost(catalog_.adopt(position).host(), host);
+    return catalog_.adopt(position).holds() == Rule::EXEMPT &&
+           FitsHost(catalog_.adopt(position).host(), host);
   };
-  return (own != by_key_.end() && std::ranges::any_of(own->second, exempts)) || !ExemptionsOf(host, {}).empty();
+  return (own != by_key_.end() && std::ranges::any_of(own->second, exempts)) ||
+         !ExemptionsOf(host, {}).empty();
 }
 
 std::vector<int> AdoptionRules::ExemptionsOf(const std::string& host, const pb::Sighted& program) const {

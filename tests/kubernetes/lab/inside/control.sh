@@ -1,7 +1,7 @@
 # The control machine: the nodes' switch, etcd and the control plane. It runs no pods.
 # shellcheck shell=bash
 
-ip link add switch address 02:00:00:00:00:01 up type bridge
+ip link add switch address "02:00:00:00:00:0$LAB_NUMBER" up type bridge
 ip address add "$CONTROL_ADDRESS/24" dev switch
 sysctl -q net.ipv4.ip_forward=0
 

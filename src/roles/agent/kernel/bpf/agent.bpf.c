@@ -11,7 +11,8 @@
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
 RIPPLE_INLINE void FollowPlan(struct Visit* visit, struct Flow* flow) {
-  if (flow->rules_version != control.rules_version || (flow->greeting && flow->greeting != GreetingOf(visit))) CacheRules(visit, flow);
+  if (flow->rules_version != control.rules_version || (flow->greeting && flow->greeting != GreetingOf(visit)))
+    CacheRules(visit, flow);
 }
 
 // A chain of calls has 512 bytes of stack in all, and Linux 6.1 rounds each function's up to 32.

@@ -240,7 +240,7 @@ struct Flow {
   uint8_t pulses;    // its instance has an order
   uint8_t in_pulse;  // its latest request came in a marked slot
   uint8_t spared;
-  uint8_t greeting;  // 0 unless its client may be a pod; see new_pods.h
+  uint8_t greeting;       // 0 unless its client may be a pod; see new_pods.h
   uint8_t size_class;     // of its latest request
   uint8_t open_messages;  // of the client's, since the server's latest
   uint8_t overlap;        // above 0 if the client has lately sent a message while its last was unanswered
