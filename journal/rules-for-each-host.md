@@ -19,9 +19,28 @@ Scripts load what `--format nftables` prints on every host, so it had to keep wo
 | The union of all parts, with no selection | It cuts another host's program that has the same port, and limits the egress of hosts that aren't sealed |
 | That union, refused where it isn't right | It is right only if all hosts inside have the same ports and the file goes to no other host, which the command can't know. Most perimeters would be refused |
 | Apply the union until the host is known | A host outside must then learn that it is outside, so the file must list every host. A machine that the catalog lacks would lose those ports for good. It was [built once and taken out](bugs/rules-guard-only-listed-addresses.md) |
-| **Keep the learning, as a thin layer over the same parts** | Chosen. `nft_selector` is about 60 lines. The gap before the first packet stays for this file alone, whose first lines say so |
+| **Keep the learning, as a thin layer over the same parts** | Chosen at first, and [deleted later](#the-learning-is-gone). `nft_selector` is about 60 lines. The gap before the first packet stays for this file alone, whose first lines say so |
 
 So the interpreter keeps its marks. It needs them anyway, as `--against` must read the rules of 0.3.1 that are in force at an upgrade.
+
+## The learning is gone
+
+A gap that the file admits is still a gap: after each boot or reload, a stranger could get in by IPv6 until the host sent a packet. We looked again for anything that tells nft its host.
+`include` works only between statements, so it can't read a value from `/proc`. `fib` follows the packet's own family. `_outbound` resolves only where systemd's name service is set up. So no file can know, and a file that is to be right must not need to.
+
+| option | result |
+| --- | --- |
+| Delete the one file | Right, but breaks every script, even for one service on one host |
+| Guard only listed addresses, and say so | Safe on any host, but an upgrade would open the IPv6 and floating addresses of those who change nothing |
+| Keep the learning, and drop what is in doubt until then | A host whose listed address is on a NAT gateway never learns, and loses those calls for good |
+| One file only where all hosts' own files are equal | Refuses nearly every perimeter of two services |
+| **The union for the hosts inside, refused where the catalog shows a clash** | Chosen |
+
+The first table rejected this because the command can't know where the file goes. That holds, so the file now says that it is for the hosts inside, as 0.3.1's example did. For a script that sends it everywhere, it spares other hosts' listed sockets on its ports, and with `--egress` their listed sources.
+The union has one effect that a host's own file lacks: it cuts an uncatalogued program that has another inside host's port, at an unlisted address. The dry run lists such a call as unknown.
+
+Deleted: the set `here`, the chains `learn_N`, the maps `hosts_ip` and `hosts_ip6`, and the chain that saw every packet that a host sent. The verdicts come from a model that no kernel loads, whose marks are given and not learned.
+The reader still follows learning, since `--against` must read 0.3.1's rules. `test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything` now tries both forms, and no test sends a packet first.
 
 ## Translated shared addresses
 

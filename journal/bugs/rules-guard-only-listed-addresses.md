@@ -1,6 +1,6 @@
 # Rules guarded addresses, though services listen on hosts
 
-State: partly fixed
+State: fixed, but for an unlisted container's own address, which is an assumption
 
 **Found by** an independent tester of perimeters (a model), in three cases. The 0.3.0 docs admitted a fourth.
 
@@ -49,5 +49,5 @@ that is no veth or tap, and those are spared (`test_egress_spares_a_machine_that
 **Cost.** One more map lookup for each packet sent, and on a member's host a set lookup too; with a shared address, two more rules for each packet in and out; not measured. An uncatalogued program on a member's port, at
 another address of its host, is cut off. `--dry-run` shows that if an agent records it.
 
-**Since [the redesign](../rules-for-each-host.md).** A host's own file guards its unlisted addresses at once (`test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything`). The file for all hosts keeps the gap, and says so.
+**Since [the redesign](../rules-for-each-host.md).** A host's own file guards its unlisted addresses at once (`test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything`). So does the shared file, which [no longer learns where it is](../rules-for-each-host.md#the-learning-is-gone).
 Egress spares routed machines (`test_it_spares_the_machines_that_the_host_only_routes_for`). An unlisted container's address stays open, with a warning (`test_a_containers_own_address_is_said_to_be_open_until_the_catalog_has_it`).

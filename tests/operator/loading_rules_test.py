@@ -17,9 +17,10 @@ class LoadingRulesTest(RulesCase):
 
     def test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything(self) -> None:
         self.save({"port": PORTS[0]}, families=1)
-        self.apply(["s"])
-        self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
-        self.assertTrue(self.lab.passes(Call(STRANGERS[1], UNLISTED["h2"][1], PORTS[0], False)))
+        for self.one_file in (False, True):
+            self.apply(["s"])
+            self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
+            self.assertTrue(self.lab.passes(Call(STRANGERS[1], UNLISTED["h2"][1], PORTS[0], False)))
 
     def test_a_containers_own_address_is_said_to_be_open_until_the_catalog_has_it(self) -> None:
         for listed in ([], [{"port": PORTS[0], "address": BOX}]):

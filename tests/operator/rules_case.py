@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from programs import RIPPLEMAP
-from rules_lab import OPEN_PORT, Call, Lab
+from rules_lab import Call, Lab
 
 PORTS = (80, 81)
 HOSTS = {f"h{i}": [f"10.9.0.{i}", f"fd00::{i}"] for i in range(1, 5)}
@@ -25,7 +25,8 @@ Json = dict[str, Any]
 
 
 class RulesCase(unittest.TestCase):
-    one_file = False  # or else each host gets its own
+    one_file = False  # the hosts inside share a file where they can; or else each host gets its own
+    sharers: Sequence[str] = ()
 
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -54,19 +55,21 @@ class RulesCase(unittest.TestCase):
         return found
 
     def apply(self, perimeter: list[str]) -> None:
+        command = [RIPPLEMAP, "perimeter", *perimeter, "--format=nftables", f"--map={self.folder}/map.json"]
+        self.sharers = ()
+        if self.one_file and b"can't share" not in subprocess.run(command, capture_output=True).stderr:
+            self.sharers = self.answer(*(word for word in perimeter if word != "--trial"))["hosts"]
         for host in HOSTS:
-            chosen = [] if self.one_file else [f"--host={host}"]
+            chosen = [] if host in self.sharers else [f"--host={host}"]
             written = self.run_command(*perimeter, *chosen, "--format=nftables")
             self.assertEqual(written.returncode, 0, written.stderr)
             self.lab.run(host, "nft -f -", written.stdout)
-            if self.one_file:  # which has to learn where it is
-                self.assertTrue(self.lab.passes(Call(HOSTS[host][0], STRANGERS[0], OPEN_PORT, False)))
 
     def list_rules(self, options: str = "") -> Path:
         """Saves the rules in force, and checks that nft can load its listing again."""
         listings = [self.lab.run(host, f"nft {options} list ruleset") for host in HOSTS]
         self.lab.run("switch", "nft --check -f -", listings[0])
-        (self.folder / "listed.nft").write_text("".join(listings[:1] if self.one_file else listings))
+        (self.folder / "listed.nft").write_text("".join(listings))
         return self.folder / "listed.nft"
 
     def check_dry_run(self, perimeter: list[str], passed: dict[Call, bool],

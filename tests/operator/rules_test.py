@@ -275,6 +275,33 @@ class RulesTest(RulesCase):
 class OneFileTest(RulesTest):
     one_file = True
 
+    def save_services(self, *services: tuple[str, int, list[str]]) -> Json:
+        listed = [{"name": name, "hosts": hosts, "listeners": [{"port": port, "protocol": "BOTH"}]}
+                  for name, port, hosts in services]
+        found = draw_map(random.Random(1), listed)
+        (self.folder / "map.json").write_text(json.dumps(found))
+        return found
+
+    def test_hosts_with_different_ports_share_a_file(self) -> None:
+        found = self.save_services(("a", PORTS[0], ["h1"]), ("b", PORTS[1], ["h2", "h3"]),
+                                   ("c", PORTS[0], ["h4"]))
+        before: dict[Call, bool] = {}
+        for perimeter in (["a", "b", "--strict", "--egress"], ["a", "b"], ["b", "--egress"]):
+            before = self.check(perimeter, found, before)
+            self.assertIn("h3", self.sharers)
+
+    def test_hosts_that_need_opposite_rules_get_no_file(self) -> None:
+        self.save_services(("a", PORTS[0], ["h1"]), ("b", PORTS[1], ["h2", "h3"]), ("c", PORTS[0], ["h2"]))
+        for perimeter, reason in (("a c", "port 80"), ("a b", "port 80"), ("b --egress", "egress")):
+            with self.assertRaisesRegex(AssertionError, f"can't share a file.*{reason}.*--out"):
+                self.ask(*perimeter.split(), "--format=nftables")
+
+    def test_a_host_outside_that_loads_it_keeps_its_listed_addresses(self) -> None:
+        self.save_services(("a", PORTS[0], ["h1"]), ("b", PORTS[1], ["h2"]), ("c", PORTS[0], ["h4"]))
+        self.lab.run("h4", "nft -f -", self.ask("a", "--strict", "--egress", "--format=nftables"))
+        self.assertTrue(self.lab.passes(Call(STRANGERS[0], HOSTS["h4"][0], PORTS[0], False)))
+        self.assertTrue(self.lab.passes(Call(HOSTS["h4"][0], HOSTS["h2"][0], PORTS[1], False)))
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -167,7 +167,7 @@ class RouteTable {
          {"egress", "Also limit what the services inside may call.", kFlag},
          {"container_link", "An interface from which a host forwards only its containers' calls.", kList},
          {"name", "Names the rules, which replace any of the same name."},
-         {"host", "The host that nftables rules are for. By default they are for all."},
+         {"host", "The host that nftables rules are for. By default they are for all those inside."},
          {"trial", "The nftables rules only note whom they would refuse.", kFlag},
          {"noted", "What `nft list ruleset` prints on hosts with such a trial."},
          {"against", "The rules in force, to compare with."},

@@ -51,8 +51,10 @@ class Comparer {
   // Hosts that the rules know by the same marks are tried together.
   void CompareEgress() {
     std::map<Both<Marks>, std::vector<HostId>> groups;
-    for (const auto& [host, marks] : marks_)
+    for (const auto& [host, marks] : marks_) {
+      if (marks[0].contains(kElsewhere) && marks[1].empty()) continue;  // outside, before and after
       groups[{rules_[0]->ForEgress(marks[0]), rules_[1]->ForEgress(marks[1])}].push_back(host);
+    }
     for (const auto& [marks, hosts] : groups) {
       AddressSet sources;
       for (const HostId host : hosts) sources.Add(AddressSetOf(catalog_.OwnAddresses(host)));

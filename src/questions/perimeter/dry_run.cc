@@ -87,6 +87,12 @@ class Ways {
     return servers;
   }
 
+  // With the file that they share, the hosts inside guard each other's ports at their unlisted addresses.
+  void AddSharers(HostId host, const Destination& to, Ends& servers) const {
+    if (!firewall_.perimeter().HostsAMember(host) || ServiceAt(catalog_, host, to) != kNoService) return;
+    for (const HostId other : firewall_.HostsGuarding(to)) servers.emplace_back(other, Probe::kToHost);
+  }
+
   Ends UnlistedServers(const Destination& to, const std::set<std::string>& recorders) const {
     Ends servers;
     if (traffic_.reporters.contains(to.address)) {
@@ -96,13 +102,17 @@ class Ways {
         const traffic::Host& records = RecordsOf(host);
         if (records.guests.contains(to.address) && !records.own.contains(to.address))
           servers.emplace_back(host, Probe::kToContainer);
+        else
+          AddSharers(host, to, servers);
       }
       return servers;
     }
     // An exporter can't tell its host's address from one that the host forwards to.
     servers.emplace_back(kNoHost, Probe::kToHost);
-    for (const HostId host : HostsAt(to.address, traffic_.possible_servers, recorders))
+    for (const HostId host : HostsAt(to.address, traffic_.possible_servers, recorders)) {
       servers.emplace_back(host, Probe::kToHost);
+      AddSharers(host, to, servers);
+    }
     // It may be that of any host whose agent would not have said so.
     for (const HostId host : firewall_.HostsGuarding(to)) {
       if (!watched_.contains(host) || RecordsOf(host).site.empty())

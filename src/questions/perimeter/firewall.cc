@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "engine/catalog/transport.h"
-#include "questions/perimeter/nftables_reader.h"
 #include "questions/perimeter/rule_names.h"
 
 namespace ripplemap::perimeter {
@@ -11,7 +10,7 @@ namespace {
 
 Ruleset RulesOf(const Perimeter& perimeter) {
   perimeter.RequireCatalog();
-  return std::move(ReadNftables(WriteNftables(perimeter, {}), kDefaultRuleName).front());
+  return ModelOf(perimeter);
 }
 
 std::vector<Marks> MarksByHost(const Perimeter& perimeter, const Ruleset& rules) {
@@ -53,8 +52,8 @@ std::vector<std::string> Firewall::Limits(const Target& target) const {
   limits.push_back(
       target.host != kNoHost
           ? fmt::format("It is for the host {} alone.", catalog_.host(target.host).name())
-          : "It is for all hosts, so it guards a host's unlisted addresses and containers only once "
-            "that has sent a packet from a listed address. A file from --host or --out does at once.");
+          : "It is for the hosts inside alone. At an address that the catalog lacks, each of them guards the "
+            "ports of all. A file from --host or --out guards only its own host's.");
   limits.emplace_back(
       request.strict
           ? "It limits new TCP connections, and UDP to every port that the catalog doesn't say is TCP."

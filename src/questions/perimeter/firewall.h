@@ -27,8 +27,6 @@ class Firewall {
 
   const Perimeter& perimeter() const { return perimeter_; }
   const Verdicts& verdicts() const { return verdicts_; }
-  // Those for all hosts.
-  const Ruleset& rules() const { return rules_; }
 
   // A script for `nft -f`, which replaces the target's table in one step. Throws Undecided, unless it is for
   // a trial, or Error if the name is bad.

@@ -44,7 +44,7 @@ TEST_F(PerimeterTest, GuardsEveryListenerAndWarnsOfAnUnlistedAddress) {
 TEST_F(PerimeterTest, WhatTheRulesLetThroughIsNotCalledBlocked) {
   const Perimeter perimeter(graph_, {.services = {"ledger", "auth"}, .strict = true, .egress = true});
   EXPECT_THAT(
-      RulesOf(perimeter),
+      Firewall(perimeter).verdicts().Preamble({}),
       testing::AllOf(HasSubstr("# NOT GUARDED without proof (unexplained): db1 -> 192.0.2.80 port 443"),
                      HasSubstr("# NOT GUARDED without proof (seen): reports on app2 -> auth"),
                      HasSubstr("# BLOCKED without proof (unexplained): cron1 -> ledger")));

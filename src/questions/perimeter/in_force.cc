@@ -88,8 +88,10 @@ void CompareTables(const Perimeter& perimeter, const std::string& in_force, cons
     if (before.LacksElements())
       throw Error("the rules in force: their sets have no elements; list them without nft's -t or --terse");
     const HostId host = ReadInForce([&] { return coverage.Add(before.host()); });
-    const std::vector<Ruleset> after = ReadNftables(WriteNftables(perimeter, {name, host}), name);
-    CompareNftables(perimeter.graph().catalog(), before, after.front(), host, changes);
+    const Ruleset after = host == kNoHost
+                              ? ModelOf(perimeter)
+                              : ReadNftables(WriteNftables(perimeter, {name, host}), name).front();
+    CompareNftables(perimeter.graph().catalog(), before, after, host, changes);
   }
   coverage.Warn("NOT COMPARED: there is no listing of the rules in force", answer);
 }

@@ -25,18 +25,18 @@ void Seal(const Perimeter& perimeter, HostId host, HostPart& part) {
   const AddressSet containers = perimeter.OtherAddressesOf(host);
   for (const Family& family : kFamilies) {
     if (const std::string among = Among("saddr", containers, family); !among.empty())
-      part.routed.push_back(among + "jump leaving");
+      part.leaving.insert(among + "jump leaving");
   }
   for (const std::string& link : perimeter.request().container_links)
-    part.routed.push_back(fmt::format("iifname \"{}\" jump leaving", link));
+    part.leaving.insert(fmt::format("iifname \"{}\" jump leaving", link));
 }
 
-std::string EgressChains(const Guards& guards, const std::string& if_sealed) {
+std::string EgressChains(const Guards& guards, const Selector& selector) {
   std::string out;
   for (const Family& family : kFamilies) out += ForbiddenSet(guards, family);
   const auto refusing = [&](const std::string& chain) {
-    Lines rules;
-    AddForBoth(if_sealed + "{0} daddr . tcp dport @forbidden_{0} goto " + chain, rules);
+    Lines rules = selector.spared;
+    AddForBoth(selector.if_sealed + "{0} daddr . tcp dport @forbidden_{0} goto " + chain, rules);
     return rules;
   };
   out += Block("chain leaving", refusing("blocked"));

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "questions/perimeter/nft_egress.h"
 
 namespace ripplemap::perimeter::nft {
@@ -25,14 +27,13 @@ void GuardInstance(Guards& guards, ServiceId id, HostId host) {
   for (const ServiceSocket& socket : guards.catalog.InstanceSockets(id, host)) {
     for (const Destination& to : GuardSocket(guards, id, socket)) {
       ports.emplace(to.port, to.udp);
-      if (IsRouted(guards.catalog, socket))
-        part.routed.push_back(fmt::format("{}goto service_{}", At(to), id));
+      if (IsRouted(guards.catalog, socket)) part.containers.try_emplace(to, id);
     }
   }
   for (const Destination& to : WildcardsOf(guards.catalog, id, host)) {
     if (!ports.contains({to.port, to.udp})) continue;
     guards.wildcards.insert(to);
-    part.arriving.push_back(fmt::format("{} dport {} goto service_{}", ProtocolOf(to), to.port, id));
+    part.ports.try_emplace(to, id);
   }
 }
 
@@ -65,6 +66,17 @@ Guards::Guards(const Perimeter& boundary, Target file)
     if (perimeter.graph().IsUnheard(host)) SpareOthers(*this, host);
   }
   for (const auto& part : parts) SpareOthers(*this, part.first);
+}
+
+void Guards::SpareAllHosts() {
+  std::set<uint16_t> ports;
+  for (const Destination& to : wildcards) ports.insert(to.port);
+  std::set<HostId> hosts;
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (std::ranges::any_of(catalog.PortsOf(id), [&](uint16_t port) { return ports.contains(port); }))
+      hosts.insert(catalog.HostsOf(id).begin(), catalog.HostsOf(id).end());
+  }
+  for (const HostId host : hosts) SpareOthers(*this, host);
 }
 
 }  // namespace ripplemap::perimeter::nft

@@ -13,8 +13,9 @@ namespace ripplemap::perimeter::nft {
 
 // The rules that are right only on their own host, since they name none of its listed addresses.
 struct HostPart {
-  Lines arriving;  // for calls to any address of the host
-  Lines routed;    // for calls that it forwards
+  std::map<Destination, ServiceId> ports;       // guarded at any address of the host
+  std::map<Destination, ServiceId> containers;  // guarded where it forwards calls to them
+  std::set<std::string> leaving;                // the rules that limit the calls which it forwards
   bool sealed = false;
 
   friend auto operator<=>(const HostPart&, const HostPart&) = default;
@@ -24,6 +25,8 @@ struct Guards {
   // The perimeter must outlive it.
   Guards(const Perimeter& boundary, Target file);
 
+  // Leaves the listed sockets of hosts outside alone, in case the file is loaded on one.
+  void SpareAllHosts();
   bool IsWildcard(const Destination& to) const { return wildcards.contains({Address(), to.port, to.udp}); }
 
   const Perimeter& perimeter;

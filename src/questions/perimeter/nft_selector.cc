@@ -2,61 +2,111 @@
 
 #include <fmt/format.h>
 
-#include <array>
+#include "plumbing/base/error.h"
 
 namespace ripplemap::perimeter::nft {
 namespace {
 
-constexpr uint32_t kSealed = 1;  // the parts' numbers follow
+constexpr uint32_t kSealed = 1;  // the parts' marks follow
 
-// nftables looks up no constants, so this makes one out of a field that every packet has.
-std::string Constant(uint32_t number) { return fmt::format("meta mark & 0 | {}", number); }
+// As release 0.3 wrote it, so that the reader knows one form.
+std::string IfMarked(uint32_t mark) { return fmt::format("meta mark & 0 | {} @here ", mark); }
 
-std::string Learn(uint32_t number) {
-  return fmt::format("{0} != @here fib saddr type local add @here {{ {0} }}", Constant(number));
+Lines ArrivingRules(const HostPart& part) {
+  Lines rules;
+  for (const auto& [to, id] : part.ports)
+    rules.push_back(fmt::format("{} dport {} goto service_{}", ProtocolOf(to), to.port, id));
+  return rules;
+}
+
+Lines RoutedRules(const HostPart& part) {
+  Lines rules;
+  for (const auto& [to, id] : part.containers) rules.push_back(fmt::format("{}goto service_{}", At(to), id));
+  rules.insert(rules.end(), part.leaving.begin(), part.leaving.end());
+  return rules;
+}
+
+std::vector<Address> ListedAddresses(const Catalog& catalog, HostId host) {
+  std::vector<Address> addresses = catalog.OwnAddresses(host);
+  std::erase_if(addresses, [](const Address& address) { return address.IsLoopback(); });
+  return addresses;
+}
+
+HostPart UnionOfParts(const Guards& guards) {
+  const Catalog& catalog = guards.catalog;
+  const auto clash = [&](HostId one, HostId other, std::string_view reason) {
+    return Error(
+        "hosts {:?} and {:?} can't share a file, since {}; write one for each with --name NAME --out FOLDER, "
+        "or with --host",
+        catalog.host(one).name(), catalog.host(other).name(), reason);
+  };
+  if (guards.parts.empty()) return {};
+  auto [first, all] = *guards.parts.begin();
+  std::map<Destination, HostId> guarding;
+  for (const auto& [host, part] : guards.parts) {
+    if (part.sealed != all.sealed) throw clash(first, host, "only one of them has its egress limited");
+    if (part.containers != all.containers)
+      throw clash(first, host, "they have different containers to guard");
+    all.ports.insert(part.ports.begin(), part.ports.end());
+    all.leaving.insert(part.leaving.begin(), part.leaving.end());
+    for (const auto& port : part.ports) guarding.try_emplace(port.first, host);
+  }
+  for (const auto& [host, part] : guards.parts) {
+    for (const ServiceId id : catalog.ServicesOn(host)) {
+      for (const Destination& to : WildcardsOf(catalog, id, host)) {
+        if (const auto guard = all.ports.find(to); guard != all.ports.end() && guard->second != id)
+          throw clash(guarding.at(to), host, fmt::format("they have different services on port {}", to.port));
+      }
+    }
+  }
+  return all;
+}
+
+// Its set of addresses also tells a comparison which hosts the file is for.
+void SpareListedAddresses(const Guards& guards, bool sealed, Selector& selector) {
+  AddressSet own, others;
+  for (HostId host = 0; host < guards.catalog.host_count(); ++host) {
+    const bool inside = guards.parts.contains(host);
+    if (inside || sealed) (inside ? own : others).Add(AddressSetOf(ListedAddresses(guards.catalog, host)));
+  }
+  selector.declarations = AddressSets(kOwnSet, own);
+  AddForBoth("{0} daddr @own_{0} return", selector.arriving);
+  if (!sealed) return;
+  // In case it is loaded on a host outside.
+  selector.declarations += AddressSets("others", others);
+  AddForBoth("{0} saddr @others_{0} return", selector.spared);
 }
 
 }  // namespace
 
-Selector::Selector(const Guards& guards) {
-  if (guards.target.host != kNoHost) {
-    for (const auto& [host, part] : guards.parts) {
-      Append(part.arriving, arriving);
-      Append(part.routed, routed);
-    }
-    return;
-  }
+Selector Merged(const Guards& guards) {
+  const HostPart all = UnionOfParts(guards);
+  Selector selector = {.routed = RoutedRules(all)};
+  if (guards.target.host == kNoHost) SpareListedAddresses(guards, all.sealed, selector);
+  Append(ArrivingRules(all), selector.arriving);
+  return selector;
+}
+
+Selector Numbered(const Guards& guards, std::map<Address, Marks>& marks) {
   std::map<HostPart, std::vector<HostId>> alike;
-  for (const auto& [host, part] : guards.parts) {
-    if (part != HostPart()) alike[part].push_back(host);
-  }
-  declarations = Set("set here", "mark; size 65535; flags dynamic", {});
-  std::array<Lines, 2> learners;  // as in kFamilies
-  uint32_t number = kSealed;
+  for (const auto& [host, part] : guards.parts) alike[part].push_back(host);
+  Selector selector = {.if_sealed = IfMarked(kSealed)};
+  uint32_t mark = kSealed;
+  const auto add = [&](std::string_view kind, const Lines& rules, Lines& callers) {
+    if (rules.empty()) return;
+    selector.declarations += Block(fmt::format("chain {}_{}", kind, mark), rules);
+    callers.push_back(fmt::format("{}jump {}_{}", IfMarked(mark), kind, mark));
+  };
   for (const auto& [part, hosts] : alike) {
-    Lines learning = {Learn(++number)};
-    if (part.sealed) learning.push_back(Learn(kSealed));
-    declarations += Block(fmt::format("chain learn_{}", number), learning);
-    const auto add = [&](std::string_view kind, const Lines& rules, Lines& callers) {
-      if (rules.empty()) return;
-      declarations += Block(fmt::format("chain {}_{}", kind, number), rules);
-      callers.push_back(fmt::format("{} @here jump {}_{}", Constant(number), kind, number));
-    };
-    add("host", part.arriving, arriving);
-    add("containers", part.routed, routed);
+    Marks theirs = {++mark};
+    if (part.sealed) theirs.insert(kSealed);
+    add("host", ArrivingRules(part), selector.arriving);
+    add("containers", RoutedRules(part), selector.routed);
     for (const HostId host : hosts) {
-      for (const Address& address : guards.catalog.OwnAddresses(host)) {
-        if (!address.IsLoopback())
-          learners[!address.IsV4()].push_back(fmt::format("{} : jump learn_{}", address.ToString(), number));
-      }
+      for (const Address& address : ListedAddresses(guards.catalog, host)) marks[address] = theirs;
     }
   }
-  for (const Family& family : kFamilies) {
-    declarations += Set(fmt::format("map hosts_{}", family.match), fmt::format("{} : verdict", family.type),
-                        learners[!family.v4]);
-  }
-  AddForBoth("{0} saddr vmap @hosts_{0}", sending);
-  if_sealed = Constant(kSealed) + " @here ";
+  return selector;
 }
 
 }  // namespace ripplemap::perimeter::nft

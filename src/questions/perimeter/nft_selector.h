@@ -1,10 +1,7 @@
-// Gives each host its own part of the rules.
-//
-// A file for one host has that part as it is. nft can't tell where it loads a file, so one for all hosts has
-// every part, each behind a number. The first packet that a host sends from a listed address puts the number
-// of its part into the set `here`.
+// Puts the hosts' own parts of the rules into one table.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "questions/perimeter/nft_hosts.h"
@@ -12,13 +9,18 @@
 namespace ripplemap::perimeter::nft {
 
 struct Selector {
-  explicit Selector(const Guards& guards);
-
   std::string declarations;
   Lines arriving;
   Lines routed;
-  Lines sending;          // for each packet that the host sends
+  Lines spared;           // come first in each chain that limits egress
   std::string if_sealed;  // a condition that ends with a space, or nothing
 };
+
+// For a file. nft can't tell where it loads one, so every part applies on each of the file's hosts. Throws
+// Error if one host's part would be wrong on another.
+Selector Merged(const Guards& guards);
+
+// For the model, which no kernel loads. Each part applies only with the marks that it adds for its hosts.
+Selector Numbered(const Guards& guards, std::map<Address, Marks>& marks);
 
 }  // namespace ripplemap::perimeter::nft

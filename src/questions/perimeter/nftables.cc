@@ -11,6 +11,7 @@
 #include "questions/perimeter/nft_selector.h"
 #include "questions/perimeter/nft_services.h"
 #include "questions/perimeter/nft_translated.h"
+#include "questions/perimeter/nftables_reader.h"
 
 namespace ripplemap::perimeter {
 namespace nft {
@@ -65,23 +66,21 @@ std::string ArrivingChains(const Guards& guards, const Selector& selector) {
 
 // Every packet that is sent goes through `sending`, so that only looks up maps.
 std::string SendingChains(const Guards& guards, const Selector& selector) {
-  Lines sending, output;
+  Lines sending;
   std::string out = RememberAsked(guards, sending);
   if (!sending.empty() && !selector.routed.empty())
     out += BaseChain(guards.target, "forward", "forward", kFilter, {"meta l4proto udp jump sending"});
-  Append(selector.sending, sending);
   if (!sending.empty()) {
     out += Block("chain sending", sending) +
            BaseChain(guards.target, "postrouting", "postrouting", kAfterSnat, {"jump sending"});
   }
   if (std::ranges::none_of(guards.parts, [](const auto& part) { return part.second.sealed; })) return out;
-  if (!selector.sending.empty()) output.push_back(fmt::format("{} jump sending", kNewConnection));
-  output.push_back(fmt::format("{} jump leaving", kNewConnection));
-  return out + EgressChains(guards, selector.if_sealed) +
-         BaseChain(guards.target, "output", "output", kFilter, output);
+  return out + EgressChains(guards, selector) +
+         BaseChain(guards.target, "output", "output", kFilter,
+                   {fmt::format("{} jump leaving", kNewConnection)});
 }
 
-std::string Write(const Guards& guards) {
+std::string Write(const Guards& guards, const Selector& selector) {
   const Target& target = guards.target;
   std::string body;
   if (target.host != kNoHost) {
@@ -92,7 +91,6 @@ std::string Write(const Guards& guards) {
   }
   body += RefusingChains(target) + AddressSets("inside", guards.perimeter.inside_addresses());
   for (const ServiceId id : guards.services) body += ServiceChain(guards.perimeter, id);
-  const Selector selector(guards);
   body += SocketChain(guards) + SharedChains(guards) + selector.declarations +
           ArrivingChains(guards, selector) + SendingChains(guards, selector);
   std::string out = Delete("inet", target.TableName());
@@ -108,7 +106,18 @@ std::string Write(const Guards& guards) {
 }  // namespace nft
 
 std::string WriteNftables(const Perimeter& perimeter, const Target& target) {
-  return nft::Write(nft::Guards(perimeter, target));
+  nft::Guards guards(perimeter, target);
+  if (target.host == kNoHost) guards.SpareAllHosts();
+  return nft::Write(guards, nft::Merged(guards));
+}
+
+Ruleset ModelOf(const Perimeter& perimeter) {
+  const nft::Guards guards(perimeter, {});
+  std::map<Address, Marks> marks;
+  const std::string text = nft::Write(guards, nft::Numbered(guards, marks));
+  Ruleset model = std::move(ReadNftables(text, kDefaultRuleName).front());
+  model.Give(std::move(marks));
+  return model;
 }
 
 bool NeedsTracking(const Perimeter& perimeter) { return nft::MayTranslate(nft::Guards(perimeter, {})); }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "questions/perimeter/perimeter.h"
+#include "questions/perimeter/ruleset.h"
 
 namespace ripplemap::perimeter {
 
@@ -14,7 +15,7 @@ inline constexpr char kDefaultRuleName[] = "perimeter";
 // What a file of rules is for.
 struct Target {
   std::string name = kDefaultRuleName;
-  HostId host = kNoHost;  // or else it is for all hosts
+  HostId host = kNoHost;  // or else it is for all the hosts inside
   bool trial = false;     // it refuses nothing, and notes whom it would
 
   // A trial has a table of its own, so that it leaves the rules in force.
@@ -23,13 +24,19 @@ struct Target {
 
 // The comment of a table for one host is this, and then the host's first address.
 inline constexpr std::string_view kHostComment = "for the host at ";
+// A table for several hosts has their addresses in the sets of this name.
+inline constexpr std::string_view kOwnSet = "own";
 // In a trial, the start of the sets' names, and the chain that counts what they had no room for.
 inline constexpr std::string_view kNotedSet = "noted_";
 inline constexpr std::string_view kUnnotedChain = "unnoted";
 
 // A script for `nft -f` that replaces the table in one step. The catalog must have every service that the
-// perimeter names.
+// perimeter names. Throws Error if the target's hosts can't share a file.
 std::string WriteNftables(const Perimeter& perimeter, const Target& target);
+
+// What the hosts' own files do, as one table that tells the hosts apart by marks. To write and read each file
+// would cost the square of the perimeter's size.
+Ruleset ModelOf(const Perimeter& perimeter);
 
 // Whether loading the rules turns connection tracking on.
 bool NeedsTracking(const Perimeter& perimeter);

@@ -62,6 +62,10 @@ bool IsNoteOf03(std::string_view word) {
 // The kernel fills these kinds of set, and the rules that look them up are understood without them.
 bool IsLearned(const std::string& set) { return set == "here" || set.starts_with("asked_"); }
 
+bool IsOwnSet(std::string_view set) {
+  return set == fmt::format("{}_ip", kOwnSet) || set == fmt::format("{}_ip6", kOwnSet);
+}
+
 void ReadSet(Words body, Elements& set) {
   for (const Words statement : Parts(body, ";")) {
     Cursor in(statement);
@@ -246,6 +250,7 @@ Ruleset ReadTable(const nft::ListedTable& listed) {
     if (IsSkipped(item.name) || item.name == "suspect" || IsLearned(item.name)) continue;
     if (!item.is_chain) {
       ReadSet(item.body, table.sets[item.name]);
+      if (IsOwnSet(item.name)) table.hosts.Add(table.sets[item.name].addresses);
       continue;
     }
     ReadChain(item.body, table.chains[item.name], table);

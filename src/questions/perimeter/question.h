@@ -16,7 +16,7 @@ struct Question {
   Request request;
   std::string name = kDefaultRuleName;
   std::string pod_label = kDefaultPodLabel;
-  std::vector<std::string> hosts;      // that nftables rules are for; with none, they are for all
+  std::vector<std::string> hosts;      // that nftables rules are for; with none, all those inside
   bool trial = false;                  // they only note whom they would refuse
   std::optional<std::string> against;  // the rules in force
   std::optional<std::string> noted;    // listings of a trial

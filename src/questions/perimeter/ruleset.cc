@@ -157,9 +157,11 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
 }
 
 Marks Ruleset::MarksOf(const std::vector<Address>& addresses) const {
+  if (!table_.hosts.empty() && AddressSetOf(addresses).Within(table_.hosts).empty()) return {kElsewhere};
   const Marks none;
   Marks marks;
   for (const Address& address : addresses) {
+    if (const auto given = given_.find(address); given != given_.end()) return given->second;
     const Probe probe = {.way = Probe::kFromHost, .to = {.address = address}};
     Walk(*this, none, probe, &marks).Pass(AddressSet(AddressRange::Of(address)));
   }
@@ -167,11 +169,13 @@ Marks Ruleset::MarksOf(const std::vector<Address>& addresses) const {
 }
 
 Marks Ruleset::ForEgress(Marks machine) const {
-  std::erase_if(machine, [this](uint32_t mark) { return !egress_marks_.contains(mark); });
+  std::erase_if(machine,
+                [this](uint32_t mark) { return mark != kElsewhere && !egress_marks_.contains(mark); });
   return machine;
 }
 
 AddressSet Ruleset::Passed(const Marks& machine, const Probe& probe, AddressSet sources) const {
+  if (machine.contains(kElsewhere)) return sources;
   return Walk(*this, machine, probe).Pass(std::move(sources));
 }
 

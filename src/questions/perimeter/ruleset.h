@@ -24,8 +24,9 @@ struct Probe {
   Destination to;
 };
 
-// The numbers by which a table for all hosts knows the one that it is on.
+// The numbers by which the model, or a table of release 0.3, knows the host that it is on.
 using Marks = std::set<uint32_t>;
+inline constexpr uint32_t kElsewhere = 0;  // marks a machine that a shared table is not for
 
 struct Action {
   enum Kind : uint8_t { kNone, kAccept, kRefuse, kJump, kGoto, kReturn };
@@ -78,18 +79,20 @@ inline constexpr char kUnnamedSet = '#';
 
 struct Table {
   std::optional<Address> host;  // of the one host that it is for
+  AddressSet hosts;             // or of those that share it
   std::map<std::string, Chain> chains;
   std::map<std::string, Elements> sets;
 };
 
-// Immutable.
 class Ruleset {
  public:
   // Throws Error if a chain or a set is missing, or chains call each other in a ring.
   explicit Ruleset(Table table);
 
   const std::optional<Address>& host() const { return table_.host; }
-  // What the rules learn on a machine that sends from these addresses.
+  // A machine with one of these addresses has its marks, with no rule to teach it them.
+  void Give(std::map<Address, Marks> marks) { given_ = std::move(marks); }
+  // Those of a machine that sends from these addresses.
   Marks MarksOf(const std::vector<Address>& addresses) const;
   // Those of `sources` that the rules let through.
   AddressSet Passed(const Marks& machine, const Probe& probe, AddressSet sources) const;
@@ -112,6 +115,7 @@ class Ruleset {
 
   Table table_;
   std::multimap<std::string, std::string> chains_by_hook_;
+  std::map<Address, Marks> given_;
   Marks egress_marks_;
   std::set<std::string> learning_maps_;  // by source, and leading only to chains that decide nothing
 };

@@ -71,7 +71,7 @@ export function rulesCard(question: Named, { hosts, warnings }: Answers["perimet
   const { name } = question;
   const kinds: [text: string, params: Params, file: string][] = [
     ...hosts.map((host): typeof kinds[0] => [`nftables for ${host}`, { format: "nftables", host }, `${name}.${host}.nft`]),
-    ["nftables for all hosts", { format: "nftables" }, `${name}.nft`],
+    ["nftables for all its hosts", { format: "nftables" }, `${name}.nft`],
     ["Kubernetes policies", { format: "kubernetes" }, `${name}.yaml`],
   ];
   const kind = (<select aria-label="Rules">{kinds.map(([text]) => <option>{text}</option>)}</select>) as HTMLSelectElement;
