@@ -7,7 +7,8 @@ State: fixed
 **Cause,** from reading. A restore publishes the saved map with today's date, and detectors only then read the later records. Nothing told a reader that the map was behind.
 
 **Fix.** A restored version has `unread_since`, and `perimeter` warns by it. Each leader that finds it has every host's past read again. It drops the mark once that is done, no detector lags, and every shard has saved those reports.
-A fixed wait would be wrong after a long outage. Refusing to write rules would block them for as long as any site is down.
+A fixed wait would be wrong after a long outage.
+At first `perimeter` only warned, since a refusal lasts as long as any site is down. But a script reads no warning, and would cut the client. So it now refuses, and `--deny-doubts unread` is the way out.
 
 **Tests.** `Recovery.ARestoredMapSaysFromWhenItMayLackCalls`, `Sharding.ARestoredMapIsMarkedUntil...` and `PerimeterTest.AMapThatWasJustRestored...`. `start-afresh` sets no mark.
 

@@ -26,6 +26,7 @@ std::vector<std::string> Reasons() {
   std::vector<std::string> reasons = {std::string(kAll)};
   for (const auto& entry : kReasons) reasons.emplace_back(entry.second);
   reasons.emplace_back(kPodUnknown);
+  reasons.emplace_back(kUnread);
   return reasons;
 }
 
@@ -35,6 +36,8 @@ void BulkDecisions::Check() const {
     for (const std::string& word : *list) {
       if (std::ranges::count(reasons, word) == 0)
         throw Error("{:?} is no reason for a doubt; choose from {}", word, fmt::join(reasons, ", "));
+      if (list == &allowed && word == kUnread)
+        throw Error("the clients in unread records are unknown, so no rule can allow them");
       if (list == &allowed && std::ranges::count(denied, word) > 0)
         throw Error("the doubts {:?} are both allowed and denied", word);
     }

@@ -12,6 +12,9 @@ namespace ripplemap::perimeter {
 // Only for Kubernetes policies: the call comes from a node, and nothing shows from which of its pods.
 inline constexpr std::string_view kPodUnknown = "pod";
 
+// After a restore, the map may lack clients. They can only be denied, and only by naming this reason.
+inline constexpr std::string_view kUnread = "unread";
+
 // The word for it in answers and options.
 std::string_view ReasonOf(pb::Doubt doubt);
 

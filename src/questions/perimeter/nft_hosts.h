@@ -17,8 +17,6 @@ struct HostPart {
   std::map<Destination, ServiceId> containers;  // guarded where it forwards calls to them
   std::set<std::string> leaving;                // the rules that limit the calls which it forwards
   bool sealed = false;
-
-  friend auto operator<=>(const HostPart&, const HostPart&) = default;
 };
 
 struct Guards {

@@ -22,7 +22,6 @@ Lines ArrivingRules(const HostPart& part) {
 Lines RoutedRules(const HostPart& part) {
   Lines rules;
   for (const auto& [to, id] : part.containers) rules.push_back(fmt::format("{}goto service_{}", At(to), id));
-  rules.insert(rules.end(), part.leaving.begin(), part.leaving.end());
   return rules;
 }
 
@@ -82,29 +81,28 @@ void SpareListedAddresses(const Guards& guards, bool sealed, Selector& selector)
 Selector Merged(const Guards& guards) {
   const HostPart all = UnionOfParts(guards);
   Selector selector = {.routed = RoutedRules(all)};
+  selector.routed.insert(selector.routed.end(), all.leaving.begin(), all.leaving.end());
   if (guards.target.host == kNoHost) SpareListedAddresses(guards, all.sealed, selector);
   Append(ArrivingRules(all), selector.arriving);
   return selector;
 }
 
 Selector Numbered(const Guards& guards, std::map<Address, Marks>& marks) {
-  std::map<HostPart, std::vector<HostId>> alike;
-  for (const auto& [host, part] : guards.parts) alike[part].push_back(host);
   Selector selector = {.if_sealed = IfMarked(kSealed)};
-  uint32_t mark = kSealed;
-  const auto add = [&](std::string_view kind, const Lines& rules, Lines& callers) {
-    if (rules.empty()) return;
-    selector.declarations += Block(fmt::format("chain {}_{}", kind, mark), rules);
-    callers.push_back(fmt::format("{}jump {}_{}", IfMarked(mark), kind, mark));
-  };
-  for (const auto& [part, hosts] : alike) {
-    Marks theirs = {++mark};
-    if (part.sealed) theirs.insert(kSealed);
-    add("host", ArrivingRules(part), selector.arriving);
-    add("containers", RoutedRules(part), selector.routed);
-    for (const HostId host : hosts) {
-      for (const Address& address : ListedAddresses(guards.catalog, host)) marks[address] = theirs;
-    }
+  std::map<Lines, uint32_t> known;  // hosts with the same rules share their mark
+  for (const auto& [host, part] : guards.parts) {
+    Marks own;
+    if (part.sealed) own.insert(kSealed);
+    const auto add = [&](const Lines& rules, Lines& chain) {
+      const auto [entry, is_new] = known.try_emplace(rules, kSealed + 1 + known.size());
+      own.insert(entry->second);
+      if (!is_new) return;
+      for (const std::string& rule : rules) chain.push_back(IfMarked(entry->second) + rule);
+    };
+    add(ArrivingRules(part), selector.arriving);
+    add(RoutedRules(part), selector.routed);
+    add({part.leaving.begin(), part.leaving.end()}, selector.routed);
+    for (const Address& address : ListedAddresses(guards.catalog, host)) marks[address] = own;
   }
   return selector;
 }

@@ -161,7 +161,7 @@ TEST_F(PerimeterTest, AnUnheardHostIsNeverAdmittedButNamedIfItsCallsCouldBeMissi
                              HasSubstr("(unheard): db1 -> any other server")));
 }
 
-TEST_F(PerimeterTest, AMapThatWasJustRestoredWarnsOfMissingClients) {
+TEST_F(PerimeterTest, AMapThatWasJustRestoredGivesNoRulesUntilItsMissingClientsAreDenied) {
   const auto preamble = [&] { return Verdicts(Perimeter(graph_, {.services = {"ledger"}})).Preamble({}); };
   EXPECT_THAT(preamble(), testing::Not(HasSubstr("RESTORED")));
   pb::Map map = ShopMap();
@@ -169,6 +169,10 @@ TEST_F(PerimeterTest, AMapThatWasJustRestoredWarnsOfMissingClients) {
   graph_ = GraphOf(map);
   EXPECT_THAT(preamble(),
               HasSubstr("RESTORED: the map may lack clients that first called after 1970-01-01T00:01"));
+  const Perimeter undecided(graph_, {.services = {"ledger"}, .strict = true, .doubts = {.denied = {"all"}}});
+  EXPECT_THROW(RulesOf(undecided), Undecided);
+  EXPECT_THROW(PoliciesOf(undecided), Undecided);
+  EXPECT_NO_THROW(RulesOf(Perimeter(graph_, {.services = {"ledger"}, .doubts = {.denied = {"unread"}}})));
 }
 
 TEST_F(PerimeterTest, ARetiredServiceOrHostOpensNothingAndStopsNothing) {

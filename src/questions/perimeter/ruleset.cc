@@ -7,7 +7,8 @@
 namespace ripplemap::perimeter {
 namespace {
 
-constexpr int kDeepestJump = 16;  // the kernel's limit
+constexpr int kDeepestJump = 16;                       // the kernel's limit
+constexpr std::string_view kLeavingChain = "leaving";  // it also judges calls that a host forwards
 
 std::vector<std::string> HooksOn(Probe::Way way) {
   if (way == Probe::kToHost) return {"prerouting", "input"};
@@ -136,8 +137,9 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
     if (!action.chain.empty()) Survey(action.chain, depth + 1, sending, deepest);
   };
   for (const Rule& rule : table_.chains.at(chain).rules) {
-    if (sending) egress_marks_.insert(rule.needed.begin(), rule.needed.end());
     follow(rule.action);
+    if (sending || rule.action.chain == kLeavingChain)
+      egress_marks_.insert(rule.needed.begin(), rule.needed.end());
     for (const Match& match : rule.matches) {
       const auto set = table_.sets.find(match.set);
       if (set == table_.sets.end()) throw Error("there is no set {:?}", match.set);

@@ -97,7 +97,7 @@ class Ruleset {
   // Those of `sources` that the rules let through.
   AddressSet Passed(const Marks& machine, const Probe& probe, AddressSet sources) const;
 
-  // Those of a machine's marks that rules on its own calls ask for.
+  // Those of a machine's marks that rules on its own calls, or its containers', ask for.
   Marks ForEgress(Marks machine) const;
 
   // Whether it has named sets, and all are empty.

@@ -88,6 +88,13 @@ pb::Perimeter Verdicts::Answer(size_t limit) const {
 }
 
 void Verdicts::RequireDecided() const {
+  const pb::Map& map = perimeter_.graph().map();
+  if (map.has_unread_since() && std::ranges::count(perimeter_.request().doubts.denied, kUnread) == 0) {
+    throw Undecided(
+        "no rules are written from a map that was just restored, since it may lack clients that first called "
+        "after {}. Wait until their records have been read again, or cut them with --deny-doubts {}",
+        google::protobuf::util::TimeUtil::ToString(map.unread_since()), kUnread);
+  }
   const size_t count = Count(Verdict::kUndecided);
   if (count == 0) return;
   std::vector<std::string> calls;
