@@ -27,6 +27,20 @@ inline bool IsPodAddress(const Catalog& catalog, const Address& address, HostId 
   return node == nullptr || std::ranges::count(node->gateways(), address, Address::Parse) == 0;
 }
 
+// Whether the host is a Kubernetes node.
+inline bool IsNode(const Catalog& catalog, HostId host) {
+  return catalog.NodeOf(host) != nullptr && catalog.NodeOf(host)->kubernetes();
+}
+
+// Whether a NodePort leads to that port of the service's pods.
+inline bool HasNodePort(const Catalog& catalog, ServiceId service, uint16_t port, bool udp) {
+  const pb::Workload* workload = catalog.WorkloadOf(service);
+  return workload != nullptr &&
+         std::ranges::any_of(workload->shared(), [&](const pb::Workload::Shared& shared) {
+           return shared.address().empty() && shared.target_port() == port && shared.udp() == udp;
+         });
+}
+
 // Those on which it runs, and those on which its leases have lately ended.
 inline std::vector<HostId> HostsLately(const Catalog& catalog, ServiceId id) {
   std::vector<HostId> hosts(catalog.listed().HostsOf(id).begin(), catalog.listed().HostsOf(id).end());

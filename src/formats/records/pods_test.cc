@@ -85,6 +85,23 @@ TEST(Pods, AnIdleConnectionFromTheNodesAddressIsNoPods) {
   EXPECT_EQ(span.owners[span.other[0].owner].name, "the node");
 }
 
+TEST(Pods, ACallFromAnotherNodeToANodePortsPodMayBeAnyones) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->mutable_hosts(kN1)->set_kubernetes(true);
+  const auto outsiders = [&](const char* client) {
+    const Batch batch{.header = {.sensor = Sensor::kOwners},
+                      .channels = {{.client = Address::Parse(client).value(),
+                                    .server = kReused,
+                                    .server_port = 8080,
+                                    .inbound = true,
+                                    .request_count = 1}}};
+    return ResolveHostSpan(Catalog(data), kN2, 0, {&batch, 1}).other.size();
+  };
+  EXPECT_EQ(outsiders("10.0.0.1"), 1U);
+  EXPECT_EQ(outsiders("10.244.1.1"), 1U);
+  EXPECT_EQ(outsiders("10.244.1.5"), 0U);
+}
+
 TEST(Pods, OneThatEndedBeforeItShowedAnAddressIsNamed) {
   const HostSpan span = Resolved(kN1, 500, {{.command = "wget", .pod = "j"}});
   EXPECT_THAT(span.owners[span.channels.at(0).owner].services, ElementsAre(kJob));

@@ -9,50 +9,15 @@
 #include <optional>
 #include <tuple>
 
-#include "engine/catalog/pods.h"
 #include "engine/catalog/usual_socket.h"
-#include "formats/records/host_owners.h"
+#include "formats/records/channel_draft.h"
 #include "formats/records/lone_trials.h"
-#include "formats/records/merge_by_time.h"
+#include "formats/records/path_names.h"
 #include "formats/records/unix_calls.h"
 #include "plumbing/base/port.h"
 
 namespace ripplemap {
 namespace {
-
-constexpr const char* kNodesOwnName = "the node";
-
-// One end's view of some traffic.
-struct Path {
-  Address client;
-  Address server;
-  uint16_t server_port = 0;
-  bool udp = false;
-  bool inbound = false;
-
-  friend bool operator==(const Path&, const Path&) = default;
-  template <typename H>
-  friend H AbslHashValue(H state, const Path& path) {
-    static_assert(std::has_unique_object_representations_v<Path>);
-    return H::combine_contiguous(std::move(state), reinterpret_cast<const char*>(&path), sizeof path);
-  }
-};
-
-template <typename Record>
-Path PathOf(const Record& record, bool udp, bool inbound) {
-  return {.client = record.client,
-          .server = record.server,
-          .server_port = record.server_port,
-          .udp = udp,
-          .inbound = inbound};
-}
-
-// Calls `visit` with true for an inbound end, and with false for an outbound one.
-template <typename Visit>
-void ForEachEnd(Direction direction, Visit visit) {
-  if (direction != Direction::kOutbound) visit(true);
-  if (direction != Direction::kInbound) visit(false);
-}
 
 // The least that the host's recorders tell. An agent that only injects records nothing.
 Sensor SensorOf(std::span<const Batch> batches) {
@@ -74,49 +39,13 @@ Doubt DoubtOfChannel(const ChannelRecord& record) {
   return record.replies.empty() ? Doubt::kOneWay : Doubt::kConfirmed;
 }
 
-// A channel whose records have yet to be merged.
-struct Draft {
-  Channel channel;
-  absl::flat_hash_map<HostId, uint16_t> peer_places;
-  std::vector<PeerRun<Message>> requests;
-  std::vector<PeerRun<Message>> replies;
-  std::vector<PeerRun<Trial>> trials;
-
-  void Add(const ChannelRecord& record, HostId peer) {
-    const auto [entry, added] = peer_places.try_emplace(peer, channel.peers.size());
-    if (added) channel.peers.push_back({.host = peer});
-    const uint16_t place = entry->second;
-    channel.peers[place].requests += record.request_count;
-    channel.peers[place].extra_turns += record.extra_turns;
-    channel.udp = record.udp && (channel.udp || requests.empty());
-    channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
-    requests.push_back({record.requests, place});
-    replies.push_back({record.replies, place});
-    if (!record.trials.empty()) trials.push_back({record.trials});
-  }
-
-  Channel Finish() && {
-    channel.requests = MergeByTime<Message>(requests);
-    channel.replies = MergeByTime<Message>(replies);
-    channel.trials = MergeByTime<Trial>(trials);
-    const auto is_pulsed = [](const Trial& trial) { return trial.coin.odds == kOddsOfPulse; };
-    std::ranges::copy_if(channel.trials, std::back_inserter(channel.pulsed), is_pulsed);
-    std::erase_if(channel.trials, is_pulsed);
-    if (channel.recorded_until < kWholeSpan) {
-      for (std::vector<Message>* list : {&channel.requests, &channel.replies}) {
-        list->erase(std::ranges::lower_bound(*list, channel.recorded_until, {}, &Message::at), list->end());
-      }
-    }
-    return std::move(channel);
-  }
-};
-
 class SpanBuilder {
  public:
   SpanBuilder(const Catalog& catalog, HostId host, SpanId span, std::span<const Batch> batches)
       : catalog_(catalog),
         batches_(batches),
         owners_(catalog, host, batches),
+        names_(catalog, host, owners_),
         result_{.host = host,
                 .span = span,
                 .sensor = SensorOf(batches),
@@ -139,65 +68,6 @@ class SpanBuilder {
   }
 
  private:
-  // Whether the catalog has the address nowhere or as a container's, so that the records may show it here.
-  bool MayBeHere(const Address& address, HostId listed_on) const {
-    return listed_on == kNoHost || catalog_.IsContainers(address);
-  }
-
-  bool IsToUnnamedPod(const Path& path, const Parties& parties) const {
-    return parties.service == kNoService && IsPodAddress(catalog_, path.server, result_.host);
-  }
-
-  // A server's own agent knows who answered. Its clients have only the lease.
-  Doubt WithLeasesDoubt(Doubt doubt, const Path& path, const Parties& parties) const {
-    if (!catalog_.leases() || path.inbound || doubt != Doubt::kConfirmed) return doubt;
-    return IsToUnnamedPod(path, parties) || !catalog_.WhyUnvouched(parties.service).empty() ? Doubt::kName
-                                                                                            : doubt;
-  }
-
-  // Questions name an unlisted server by its address, so one that would stand for another host's container is
-  // left out.
-  Address ServerAddress(const Path& path, const Parties& parties) const {
-    const bool misleads = parties.service == kNoService && parties.server == result_.host &&
-                          catalog_.IsContainers(path.server) &&
-                          catalog_.FindHost(path.server, result_.host) != result_.host;
-    return misleads || IsToUnnamedPod(path, parties) ? Address() : path.server;
-  }
-
-  Destination SocketOf(const Path& path, const Parties& parties) const {
-    const Address address = path.inbound ? path.server : ServerAddress(path, parties);
-    return UsualSocket(catalog_, parties.server, parties.service, {address, path.server_port, path.udp});
-  }
-
-  // Only the server's end records a container's idle connection.
-  Parties PartiesOf(const Path& path, bool idle = false) const {
-    const Destination to = {.address = path.server, .port = path.server_port, .udp = path.udp};
-    const HostId host = result_.host;
-    if (path.inbound) {
-      const HostId client = catalog_.FindHost(path.client, host);
-      const bool here =
-          MayBeHere(path.client, client) && (owners_.CallsFromHere(path.client, to) ||
-                                             (idle && client != kNoHost && owners_.IsSource(path.client)));
-      return {.client = here ? host : client, .server = host, .service = owners_.ServiceAt(to)};
-    }
-    const Catalog::Server server = catalog_.FindServer(host, to);
-    const bool shared = server.service != kNoService && !catalog_.IsContainers(path.server);
-    const bool unnamed_loopback = server.service == kNoService && path.server.IsLoopback();
-    if (unnamed_loopback || (server.host != host && !shared && MayBeHere(path.server, server.host) &&
-                             owners_.Serves(path.server))) {
-      return {.client = host, .server = host, .service = owners_.ServiceAt(to)};
-    }
-    return {.client = host, .server = server.host, .service = server.service};
-  }
-
-  // Whether a call to another host's container may be one to an unlisted container here, at the same address.
-  // That would not come from one of the host's own addresses.
-  bool MayStayOnBridge(const Path& path, const Parties& parties) const {
-    return parties.server != result_.host && parties.service != kNoService &&
-           catalog_.IsContainers(path.server) &&
-           (catalog_.IsContainers(path.client) || catalog_.FindHost(path.client) == kNoHost);
-  }
-
   static bool IsOutside(const Parties& parties) {
     return parties.service == kNoService || parties.client == kNoHost;
   }
@@ -210,35 +80,16 @@ class SpanBuilder {
   }
 
   // The kernel names a connection's owner only once that sends something. Until then, as for a subscription
-  // or a pool that is older than the agent, a pod's address names it. With no request, nothing is proved by
-  // that.
+  // or a pool that is older than the agent, its address names it. With no request, nothing is proved by that.
   uint32_t OwnerOfSilent(const Path& path) {
-    const pb::SourceHost* node = catalog_.NodeOf(result_.host);
-    if (path.inbound || node == nullptr) return kUnknownOwner;
-    Owner named;
-    const ServiceId lessee = catalog_.FindLessee(path.client, result_.host);
-    if (lessee != kNoService && catalog_.WhyUnvouched(lessee).empty()) {
-      named.services = {lessee};
-    } else if (node->kubernetes() && catalog_.listed().FindHost(path.client, result_.host) == result_.host &&
-               PartiesOf(path).service == kNoService) {
-      named.name = kNodesOwnName;
-    } else {
-      return kUnknownOwner;
-    }
+    const std::optional<Owner> holder = names_.HolderOfSource(path);
+    if (!holder) return kUnknownOwner;
     const auto found = std::ranges::find_if(result_.owners, [&](const Owner& owner) {
-      return owner.services == named.services && (lessee != kNoService || owner.name == named.name);
+      return owner.services == holder->services && (!owner.services.empty() || owner.name == holder->name);
     });
     const uint32_t place = found - result_.owners.begin();
-    if (place == result_.owners.size()) result_.owners.push_back(named);
+    if (place == result_.owners.size()) result_.owners.push_back(*holder);
     return place;
-  }
-
-  // Whether it goes from a node itself to a probed port of one of its pods.
-  bool IsProbes(const Path& path, const Parties& parties) const {
-    const pb::Workload* workload = catalog_.WorkloadOf(parties.service);
-    return workload != nullptr && !path.inbound && parties.server == result_.host &&
-           std::ranges::count(workload->probe_ports(), path.server_port) > 0 &&
-           !IsPodAddress(catalog_, path.client, result_.host);
   }
 
   // The record must stay where it is until Build returns.
@@ -260,7 +111,7 @@ class SpanBuilder {
     const HostId peer = path.inbound ? parties.client : parties.server;
     entry->second.Add(record, peer);
     entry->second.channel.uses.push_back(
-        {SocketOf(path, parties), WithLeasesDoubt(doubt, path, parties), peer, requests});
+        {names_.SocketOf(path, parties), names_.WithLeasesDoubt(doubt, path, parties), peer, requests});
   }
 
   void AddChannels() {
@@ -273,8 +124,8 @@ class SpanBuilder {
         const bool silent = record.owner == 0 && record.request_count == 0;
         const uint32_t owner = silent ? OwnerOfSilent(path) : owners_.Find(batch, record.owner);
         with_messages_.try_emplace(path, false);
-        if (silent && IsProbes(path, PartiesOf(path))) continue;
-        AddChannel(record, path, PartiesOf(path), owner);
+        if (silent && !path.inbound && names_.IsProbe(path, names_.PartiesOf(path))) continue;
+        AddChannel(record, path, names_.PartiesOf(path), owner);
         if (!record.udp && !record.requests.empty() &&
             record.requests.back().at - record.requests.front().at > kWholeSpan / 2)
           lasting_.emplace_back(&record, owner);
@@ -315,7 +166,7 @@ class SpanBuilder {
       if (with_messages_.at(path)) continue;
       std::bitset<UINT16_MAX + 1> ports;
       for (const Message& request : record->requests) ports[request.connection] = true;
-      AddOther(OtherTraffic::Kind::kOpen, path, PartiesOf(path), owner).count += ports.count();
+      AddOther(OtherTraffic::Kind::kOpen, path, names_.PartiesOf(path), owner).count += ports.count();
     }
   }
 
@@ -327,7 +178,7 @@ class SpanBuilder {
     ForEachEnd(direction, [&](bool inbound) {
       const Path path = PathOf(ends, false, inbound);
       if (NoteConnections(path)) return;
-      const Parties parties = PartiesOf(path);
+      const Parties parties = names_.PartiesOf(path);
       const auto kind = IsOutside(parties) ? OtherTraffic::Kind::kOutside
                         : inbound          ? OtherTraffic::Kind::kOpen
                                            : OtherTraffic::Kind::kProbe;
@@ -360,7 +211,8 @@ class SpanBuilder {
       for (const ChannelRecord& record : batch.channels) {
         if (DoubtOfChannel(record) != Doubt::kDirection) continue;
         const Path path = PathOf(record, record.udp, record.inbound);
-        ++AddOther(OtherTraffic::Kind::kUdp, path, PartiesOf(path), kUnknownOwner, Doubt::kDirection).count;
+        ++AddOther(OtherTraffic::Kind::kUdp, path, names_.PartiesOf(path), kUnknownOwner, Doubt::kDirection)
+              .count;
       }
     }
   }
@@ -381,8 +233,8 @@ class SpanBuilder {
   void AddConnections(std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header,
                       const LoneTrials& lone_trials) {
     const Path path = PathOf(flows[0].ends, false, inbound);
-    const Parties parties = PartiesOf(path);
-    if (header.source == Source::kExporter && MayStayOnBridge(path, parties)) {
+    const Parties parties = names_.PartiesOf(path);
+    if (header.source == Source::kExporter && names_.MayStayOnBridge(path, parties)) {
       AddOther(OtherTraffic::Kind::kProbe, path, parties, kUnknownOwner, Doubt::kName).count += flows.size();
       return;
     }
@@ -434,7 +286,7 @@ class SpanBuilder {
           {.kind = OtherTraffic::Kind::kUdp,
            .inbound = true,
            .service = service,
-           .peer = PartiesOf(PathOf(entry, true, true)).client,
+           .peer = names_.PartiesOf(PathOf(entry, true, true)).client,
            .peer_address = entry.client,
            .server_port = entry.server_port,
            .count = entry.count,
@@ -469,7 +321,7 @@ class SpanBuilder {
           const bool idle = !NoteConnections(path);
           if (!idle && entry.udp) return;
           const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
-          const Parties parties = PartiesOf(path, idle);
+          const Parties parties = names_.PartiesOf(path, idle);
           const Doubt doubt = DoubtOf(entry, path, parties, batches_[batch].header.source);
           AddOther(kind, path, parties,
                    entry.owner == 0 && !entry.udp ? OwnerOfSilent(path) : owners_.Find(batch, entry.owner),
@@ -483,18 +335,20 @@ class SpanBuilder {
   OtherTraffic& AddOther(OtherTraffic::Kind kind, const Path& path, const Parties& parties, uint32_t owner,
                          Doubt doubt = Doubt::kConfirmed) {
     // Its address would later be taken for the next pod's.
-    if (IsToUnnamedPod(path, parties) && (path.inbound || catalog_.ChangesHands(path.server, result_.host)))
+    if (names_.IsToUnnamedPod(path, parties) &&
+        (path.inbound || catalog_.ChangesHands(path.server, result_.host)))
       return left_out_;
     AddIfUnlistedSource(path, parties);
-    const OtherTraffic traffic = {.kind = kind,
-                                  .inbound = path.inbound,
-                                  .service = parties.service,
-                                  .peer = path.inbound ? parties.client : parties.server,
-                                  .peer_address = path.inbound ? path.client : ServerAddress(path, parties),
-                                  .server_port = path.server_port,
-                                  .owner = path.inbound ? kUnknownOwner : owner,
-                                  .socket = SocketOf(path, parties),
-                                  .doubt = WithLeasesDoubt(doubt, path, parties)};
+    const OtherTraffic traffic = {
+        .kind = kind,
+        .inbound = path.inbound,
+        .service = parties.service,
+        .peer = path.inbound ? parties.client : parties.server,
+        .peer_address = path.inbound ? path.client : names_.ServerAddress(path, parties),
+        .server_port = path.server_port,
+        .owner = path.inbound ? kUnknownOwner : owner,
+        .socket = names_.SocketOf(path, parties),
+        .doubt = names_.WithLeasesDoubt(doubt, path, parties)};
     Path without_own_address = path;
     if (path.inbound) without_own_address.server = traffic.socket.address;
     if (!path.inbound) without_own_address.client = {};
@@ -509,29 +363,18 @@ class SpanBuilder {
   const Catalog& catalog_;
   std::span<const Batch> batches_;
   HostOwners owners_;
+  PathNames names_;
   HostSpan result_;
   std::optional<Offset> exporter_lead_;
   OtherTraffic left_out_;
-  std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
-  std::deque<ChannelRecord> made_;                                 // from connections
+  std::map<std::tuple<bool, ServiceId, uint32_t>, ChannelDraft> drafts_;  // by direction, service and owner
+  std::deque<ChannelRecord> made_;                                        // from connections
   absl::flat_hash_map<Path, bool> with_messages_;  // whether a new or open connection was recorded too
   std::vector<std::pair<const ChannelRecord*, uint32_t>> lasting_;  // TCP for most of the span, with owners
   absl::flat_hash_map<std::tuple<Path, OtherTraffic::Kind, ServiceId, uint32_t>, size_t> other_places_;
 };
 
 }  // namespace
-
-Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints& ends, Direction direction,
-                       bool udp) {
-  const Destination to = {.address = ends.server, .port = ends.server_port, .udp = udp};
-  if (direction == Direction::kOutbound) {
-    const Catalog::Server server = catalog.FindServer(reporter, to);
-    return {.client = reporter, .server = server.host, .service = server.service};
-  }
-  return {.client = direction == Direction::kInbound ? catalog.FindHost(ends.client, reporter) : reporter,
-          .server = reporter,
-          .service = reporter == kNoHost ? kNoService : catalog.FindService(reporter, to)};
-}
 
 HostSpan ResolveHostSpan(const Catalog& catalog, HostId host, SpanId span, std::span<const Batch> batches) {
   return SpanBuilder(catalog, host, span, batches).Build();
@@ -541,30 +384,6 @@ size_t RequestCount(const HostSpan& span) {
   size_t count = 0;
   for (const Channel& channel : span.channels) count += channel.requests.size();
   return count;
-}
-
-void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
-                    std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials) {
-  const auto route = [](const ReplyRecord& reply) {
-    return std::tie(reply.ends.server_port, reply.ends.client, reply.ends.server);
-  };
-  for (auto first = replies.begin(), end = first; first != replies.end(); first = end) {
-    while (end != replies.end() && route(*end) == route(*first)) ++end;
-    // The record doesn't say which protocol it was on. If the two lead to different services, it is left out.
-    const Parties tcp = ResolveParties(catalog, server, first->ends, Direction::kInbound, false);
-    const Parties udp = ResolveParties(catalog, server, first->ends, Direction::kInbound, true);
-    const ServiceId service = tcp.service == kNoService ? udp.service : tcp.service;
-    if (tcp.client == kNoHost || service == kNoService) continue;
-    if (udp.service != kNoService && udp.service != service) continue;
-    std::vector<ReplyTrial>& list = trials[tcp.client];
-    for (const ReplyRecord& reply : std::span(first, end)) {
-      const uint16_t port = reply.ends.client_port;
-      list.push_back({.service = service,
-                      .server = server,
-                      .coin = reply.coin,
-                      .name = sensor == Sensor::kConnections ? ConnectionName(server, port) : reply.name});
-    }
-  }
 }
 
 }  // namespace ripplemap
