@@ -7,7 +7,7 @@ from pathlib import Path
 
 from estate import truth
 from exempt import ExemptPods
-from policy_check import misjudged_pairs
+from policy_check import apply, misjudged_pairs
 from trial import Trial, new_trial
 
 VXLAN_PORT = 8472
@@ -39,6 +39,8 @@ class KubernetesTest(unittest.TestCase):
             self.assertEqual(exempt.among(trial.marked_records(trial.installed_at)), [])
             self.assertEqual(misjudged_pairs(trial), set())
             self.assertEqual(misjudged_pairs(trial, "--egress"), set())
+            apply(trial, "perimeter", "pay/ledger")
+            self.assertEqual(len(trial.kubectl("get", "networkpolicies", "-A", "-o", "name").split()), 1)
 
     def check_coverage(self, trial: Trial) -> None:
         """Probes, the NodePort's masquerading and the tunnels are not in it."""

@@ -1,6 +1,7 @@
 """Applies the default policies for the whole estate, and judges every pair of its pods."""
 
 import json
+import re
 from itertools import permutations
 
 from estate import truth
@@ -17,6 +18,14 @@ def workload_of(pod: Object) -> str:
     return f"{pod['metadata']['namespace']}/{name}"
 
 
+def apply(trial: Trial, *perimeter: str) -> None:
+    """As the file's first lines say."""
+    text = trial.ripplemap(*perimeter, "--format=kubernetes")
+    trial.on(
+        "control", "sh", "-c", re.findall("Apply it with: (.*)", text)[0].replace("FILE", "-"), text=text
+    )
+
+
 def misjudged_pairs(trial: Trial, *options: str) -> set[truth.Pair]:
     """True calls that are cut, and other pairs that are admitted. A dry run that cuts a record raises."""
 
@@ -29,7 +38,7 @@ def misjudged_pairs(trial: Trial, *options: str) -> set[truth.Pair]:
     verdicts = json.loads(trial.as_operator(*dry_run))["dry_run"]
     print("The dry run can't judge:", verdicts.get("unknown"))
     assert int(verdicts["guarded_connections"]) > 0 and not verdicts.get("blocked"), verdicts
-    trial.kubectl("apply", "-f", "-", text=trial.ripplemap(*perimeter, "--format=kubernetes"))
+    apply(trial, *perimeter)
     policies = Policies(items("networkpolicies"), items("namespaces"))
     pods = [pod for pod in items("pods") if pod["status"].get("podIP") and not pod["spec"].get("hostNetwork")]
     assert set(map(workload_of, pods)) >= {*WORKLOADS, truth.DNS}

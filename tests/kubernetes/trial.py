@@ -168,7 +168,10 @@ def new_trial(link: str = "vxlan", **settings: str) -> Iterator[Trial]:
             outsider = [trial.folder / "app", f"-rate={truth.OUTSIDE_RATE}", "10.200.0.13:30080"]
             ending.enter_context(
                 subprocess.Popen(
-                    [HERE / "lab/on", "control", *outsider], env=trial.environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+                    [HERE / "lab/on", "control", *outsider],
+                    env=trial.environment,
+                    stdout=subprocess.DEVNULL,
+                    stderr=subprocess.DEVNULL,
                 )
             )
             yield trial

@@ -58,7 +58,9 @@ def add_plain_host(east: Trial, west: Trial) -> None:
         [str(west.folder / "app"), "-listen=:8000", "10.200.0.12:30080"],
         [program, "join", token, "--name", "plain", "--serve"],
     ):
-        subprocess.Popen([HERE / "lab/on", "control", *command], env=west.environment, stdout=subprocess.DEVNULL)
+        subprocess.Popen(
+            [HERE / "lab/on", "control", *command], env=west.environment, stdout=subprocess.DEVNULL
+        )
     pod = f"run client --image=lab/app:1 --image-pull-policy=Never --command -- app -rate=5 {PLAIN_HOST}:8000"
     west.kubectl("-n", "shop", *pod.split())
 
@@ -72,7 +74,9 @@ def main() -> None:
         calls = truth.CALLS | in_west(truth.CALLS) | ACROSS
         provable = truth.PROVABLE | in_west(truth.PROVABLE)
         east.wait_until_none("call is unlisted", time.time() + 180, lambda: calls - truth.listed(east.map()))
-        east.wait_until_none("call is unproved", time.time() + 400, lambda: provable - truth.proved(east.map()))
+        east.wait_until_none(
+            "call is unproved", time.time() + 400, lambda: provable - truth.proved(east.map())
+        )
         print(east.ripplemap("status"), east.ripplemap("coverage"))
         ours = {name for pair in calls for name in pair if not name.endswith(truth.DNS)}
         false = {pair for pair in truth.listed(east.map()) - calls if ours & set(pair)}

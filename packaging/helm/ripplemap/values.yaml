@@ -21,6 +21,7 @@ servers:
   storageClass: ""
   storageSize: 100Gi
   nodeFolder: /var/lib/ripplemap-servers
+  keepData: false  # an uninstall leaves that folder, with the last day's records, for the next install
   # For agents outside this cluster: the Services' type, and the name or address that leads to each.
   serviceType: ClusterIP
   addresses: []

@@ -279,7 +279,12 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   std::optional<Labels> pod_labels;
   std::optional<Labels> selector;
   const auto add = [&](const Traits& traits) {
-    KeepCommon(pod_labels, traits.labels);
+    // A pod that was relabelled, to take it out of service, takes no label from the others.
+    const auto selects = [&](const auto& blueprint) {
+      return std::ranges::includes(traits.labels, blueprint.second.selector);
+    };
+    if (!pod_labels || workload.blueprints.empty() || std::ranges::any_of(workload.blueprints, selects))
+      KeepCommon(pod_labels, traits.labels);
     all.limits.Tighten(traits.limits);
     all.ports.insert(traits.ports.begin(), traits.ports.end());
     all.probe_ports.insert(traits.probe_ports.begin(), traits.probe_ports.end());
@@ -287,13 +292,13 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   };
   Labels own_labels;
   std::set<std::string> kinds;
-  for (const Variant& variant : workload.variants) add(variant.traits);
   for (const auto& [key, blueprint] : workload.blueprints) {
     add(blueprint.pods);
     kinds.insert(blueprint.kind);
     KeepCommon(selector, blueprint.selector);
     own_labels.insert(blueprint.labels.begin(), blueprint.labels.end());
   }
+  for (const Variant& variant : workload.variants) add(variant.traits);
   if (workload.blueprints.empty()) all.limits.Tighten(workload.orphans);
   if (!all.limits.mistake.empty())
     LogWarning("exempt, since an annotation can't be read",

@@ -108,6 +108,15 @@ TEST_F(EstateTest, AReplicaSetOfItsOwnCanBeExempted) {
   EXPECT_EQ(BudgetOf("shop/plain"), 0);
 }
 
+TEST_F(EstateTest, ARelabelledPodTakesNoLabelFromItsWorkload) {
+  Put("Deployment", SampleDeployment("orders"));
+  Object pod = PodOf("orders", "sick");
+  pod["metadata"]["labels"]["app"] = "debug";
+  Put("Pod", pod);
+  Take();
+  EXPECT_THAT(workloads_["shop/orders"].labels(), testing::Contains(Pair("app", "orders")));
+}
+
 TEST_F(EstateTest, NamesPodsOfEveryMake) {
   Put("Pod", MadeBy(SamplePod("db-0"), "StatefulSet", "db"));
   Put("Pod", MadeBy(SamplePod("log-x2k4z"), "DaemonSet", "log"));

@@ -7,11 +7,10 @@
 namespace ripplemap::perimeter {
 namespace {
 
-std::vector<std::string> Limits(const Perimeter& perimeter, const std::string& name) {
+std::vector<std::string> Limits(const Perimeter& perimeter, const std::string& outdated) {
   std::vector<std::string> limits = {
-      fmt::format("Apply it with: kubectl apply -f FILE --prune -l ripplemap-perimeter={} "
-                  "--prune-allowlist=networking.k8s.io/v1/NetworkPolicy",
-                  name),
+      fmt::format("Apply it with: kubectl apply -f FILE && kubectl delete networkpolicy -A -l '{}'",
+                  outdated),
       "No policy guards pods on their node's network, nor any pod against its own node."};
   const auto watched = [&](const auto& member) { return perimeter.clusters().RunsInPods(member.first); };
   if (std::ranges::all_of(perimeter.members(), watched)) return limits;
@@ -98,6 +97,12 @@ std::set<std::string> WarningsOf(const Perimeter& perimeter, const PodSelectors&
       warnings.insert(perimeter.WarningOfWholeCluster(id));
       continue;
     }
+    if (const std::string label = selectors.ChangingLabelOf(id); !label.empty()) {
+      warnings.insert(
+          fmt::format("MAY CUT: only the label {} tells the pods of {} from another workload's. Write these "
+                      "policies again when a rollout changes it.",
+                      label, graph.name(id)));
+    }
     for (const ServiceId twin : selectors.TwinsOf(id)) {
       warnings.insert(
           fmt::format("NOT GUARDED: no label tells the pods of {} from those of {}, so each gets "
@@ -120,13 +125,14 @@ NetworkPolicies::NetworkPolicies(const query::Graph& graph, Request request, std
 
 std::string NetworkPolicies::Documents(const std::string& name) const {
   CheckRuleName(name);
-  return WritePolicies(perimeter_, selectors_, name);
+  return WritePolicies(perimeter_, selectors_, name).yaml;
 }
 
 std::string NetworkPolicies::ToYaml(const std::string& name) const {
-  const std::string documents = Documents(name);
+  CheckRuleName(name);
+  const PolicyFile file = WritePolicies(perimeter_, selectors_, name);
   verdicts_.RequireDecided();
-  return verdicts_.Preamble(Limits(perimeter_, name)) + documents;
+  return verdicts_.Preamble(Limits(perimeter_, file.outdated)) + file.yaml;
 }
 
 void WarnOfUnknownPods(const Perimeter& perimeter, pb::Perimeter& answer) {

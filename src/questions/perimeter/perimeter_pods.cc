@@ -1,17 +1,10 @@
 // The parts of a perimeter that concern Kubernetes pods.
 #include <fmt/format.h>
 
+#include "engine/catalog/probes.h"
 #include "questions/perimeter/perimeter.h"
 
 namespace ripplemap::perimeter {
-namespace {
-
-// Every node lets its own programs reach its pods, so no policy needs to name them.
-bool IsNodesOwn(const pb::Unexplained& traffic) {
-  return traffic.owner() == "kubelet" || traffic.owner() == "kubelet.service";
-}
-
-}  // namespace
 
 bool Perimeter::MayBePods(ServiceId id) const {
   if (clusters_.OfService(id) != nullptr) return clusters_.RunsInPods(id);
@@ -59,7 +52,8 @@ void Perimeter::WarnOfCallingPods() {
 }
 
 bool Perimeter::IsPodUnknown(const query::Channel& channel, const Passage& passage) const {
-  if (!request_.pods || passage.from != kNoService || IsNodesOwn(*channel.traffic)) return false;
+  // Every node lets its own programs reach its pods, so no policy needs to name them.
+  if (!request_.pods || passage.from != kNoService || IsKubelet(channel.traffic->owner())) return false;
   if (passage.host == kNoHost) return clusters_.IsPods(*passage.addresses);
   // On a watched node, a pod's programs have the name of its workload.
   if (clusters_.OfHost(passage.host) != nullptr && channel.IsFromNoService() &&

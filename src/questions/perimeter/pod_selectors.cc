@@ -8,6 +8,7 @@ namespace ripplemap::perimeter {
 namespace {
 
 constexpr size_t kMaxLabelValue = 63;
+constexpr std::array kVersionLabels = {"version", "app.kubernetes.io/version", "helm.sh/chart"};
 
 // One that `pods` have and `other` don't.
 std::optional<Label> LabelOnlyOf(const Pods& pods, const Pods& other) {
@@ -69,25 +70,48 @@ std::vector<ServiceId> PodSelectors::Matching(const Pods& selector, ServiceId bu
   return matched;
 }
 
+Pods PodSelectors::FixedLabelsOf(ServiceId id) const {
+  if (!clusters_.RunsInPods(id)) return {};
+  const auto& fixed = graph_.catalog().WorkloadOf(id)->kubernetes().selector();
+  return {{fixed.begin(), fixed.end()}};
+}
+
 // A selector can't change, while a rollout may change any other label, so those are used only where needed.
-Pods PodSelectors::SelectorOf(ServiceId id) const {
+Pods PodSelectors::Narrowed(ServiceId id, std::string& changing_label) const {
   const Pods& own = PodsOf(id);
   Pods selector = own;
   if (!clusters_.RunsInPods(id)) return selector;
-  if (const auto& fixed = graph_.catalog().WorkloadOf(id)->kubernetes().selector(); !fixed.empty()) {
-    selector.labels = {fixed.begin(), fixed.end()};
+  if (Labels fixed = FixedLabelsOf(id).labels; !fixed.empty()) {
+    selector.labels = std::move(fixed);
   } else if (own.labels.contains(pod_label_)) {
     selector.labels = {*own.labels.find(pod_label_)};
+  } else {
+    for (const char* key : kVersionLabels) {
+      if (selector.labels.size() > 1) selector.labels.erase(key);
+    }
   }
   for (const ServiceId other : Matching(selector, id)) {
     if (!selector.Match(PodsOf(other))) continue;
-    if (const std::optional<Label> label = LabelOnlyOf(own, PodsOf(other))) {
-      selector.labels.insert(*label);
+    if (const std::optional<Label> fixed = LabelOnlyOf(FixedLabelsOf(other), own)) {
+      selector.without.insert(*fixed);
+    } else if (const std::optional<Label> label = LabelOnlyOf(own, PodsOf(other))) {
+      changing_label = selector.labels.insert(*label).first->first;
     } else if (const std::optional<Label> others = LabelOnlyOf(PodsOf(other), own)) {
-      selector.without.insert(*others);
+      changing_label = selector.without.insert(*others).first->first;
     }
   }
   return selector;
+}
+
+Pods PodSelectors::SelectorOf(ServiceId id) const {
+  std::string changing_label;
+  return Narrowed(id, changing_label);
+}
+
+std::string PodSelectors::ChangingLabelOf(ServiceId id) const {
+  std::string changing_label;
+  Narrowed(id, changing_label);
+  return changing_label;
 }
 
 bool PodSelectors::Select(const std::set<ServiceId>& services, ServiceId id) const {
@@ -116,7 +140,16 @@ void PodSelectors::RequireValid(ServiceId id) const {
         "the pods of {:?} have no lasting label, so no policy can name them; add one to its pod template",
         graph_.name(id));
   }
-  if (clusters_.RunsInPods(id)) return;
+  if (clusters_.RunsInPods(id)) {
+    // Whatever else their pods share, such as a version, the next workload may have too.
+    if (!graph_.catalog().WorkloadOf(id)->kubernetes().several_kinds() || !FixedLabelsOf(id).labels.empty() ||
+        pods.labels.contains(pod_label_))
+      return;
+    throw Error(
+        "{:?} is several workloads of one name, and no selector names just their pods; give their pod "
+        "templates the same {}",
+        graph_.name(id), pod_label_);
+  }
   for (const auto& [key, name] : pods.namespace_labels) {
     if (name.size() <= kMaxLabelValue && std::regex_match(name, kNamespace)) continue;
     throw Error("service {:?}: its label {} is {:?}, which can't be the name of a Kubernetes namespace",

@@ -32,6 +32,8 @@ class PodSelectors {
   const Pods& PodsOf(ServiceId id) const { return pods_.at(id); }
   // The workload's own selector, narrowed until it matches no other's pods, as far as labels allow.
   Pods SelectorOf(ServiceId id) const;
+  // One of that selector's labels that is there only to narrow it, and that a rollout may change; or "".
+  std::string ChangingLabelOf(ServiceId id) const;
   // The other services whose pods that selector still matches.
   std::vector<ServiceId> TwinsOf(ServiceId id) const { return Matching(SelectorOf(id), id); }
   // Throws Error if that selector has no label, or one that Kubernetes would refuse.
@@ -39,6 +41,9 @@ class PodSelectors {
 
  private:
   void AddListed(ServiceId id);
+  // The labels that Kubernetes doesn't let change.
+  Pods FixedLabelsOf(ServiceId id) const;
+  Pods Narrowed(ServiceId id, std::string& changing_label) const;
   std::vector<ServiceId> Matching(const Pods& selector, ServiceId but) const;
 
   const query::Graph& graph_;

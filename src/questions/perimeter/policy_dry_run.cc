@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/lease_index.h"
 #include "questions/perimeter/cuts.h"
 #include "questions/perimeter/policy_reader.h"
 
@@ -70,24 +71,16 @@ class Enforcer {
 class Ends {
  public:
   explicit Ends(const NetworkPolicies& policies)
-      : catalog_(policies.perimeter().graph().catalog()), cluster_(*policies.selectors().cluster()) {
-    for (const ServiceId id : policies.perimeter().graph().services()) {
-      if (!policies.selectors().CanSelect(id) || !policies.perimeter().clusters().RunsInPods(id)) continue;
-      for (const auto& lease : catalog_.InstancesOf(id)) {
-        for (const Address& address : lease->addresses) leases_[address].push_back(lease.get());
-      }
-      for (const pb::Workload::Shared& shared : catalog_.WorkloadOf(id)->shared()) {
-        const Address address = Address::Parse(shared.address()).value_or(Address());
-        shares_[{address, static_cast<uint16_t>(shared.port()), shared.udp()}].emplace_back(id, &shared);
-      }
-    }
-  }
+      : catalog_(policies.perimeter().graph().catalog()),
+        selectors_(policies.selectors()),
+        cluster_(*selectors_.cluster()) {}
 
   std::vector<End> At(const Address& address, uint16_t port, const LeaseTerm& time) const {
     std::vector<End> ends;
-    if (const auto found = leases_.find(address); found != leases_.end()) {
-      for (const InstanceLease* lease : found->second) {
-        if (lease->term.Overlaps(time)) ends.push_back({address, port, lease->host, lease->service});
+    if (const auto* leases = catalog_.leases()->by_address.Find(address)) {
+      for (const auto& lease : *leases) {
+        if (lease->term.Overlaps(time) && selectors_.CanSelect(lease->service))
+          ends.push_back({address, port, lease->host, lease->service});
       }
     }
     if (!ends.empty()) return ends;
@@ -99,14 +92,13 @@ class Ends {
   std::vector<End> Behind(Destination to, const LeaseTerm& time) const {
     if (cluster_.nodes.Covers(AddressRange::Of(to.address))) to.address = Address();
     std::vector<End> ends;
-    const auto found = shares_.find(to);
-    if (found == shares_.end()) return ends;
-    for (const auto& [id, shared] : found->second) {
-      if (!LeaseTerm::Of(*shared).Overlaps(time)) continue;
-      for (const auto& lease : catalog_.InstancesOf(id)) {
+    const auto* shares = catalog_.leases()->shares.Find(to);
+    if (shares == nullptr) return ends;
+    for (const LeaseIndex::Share& share : *shares) {
+      if (!share.term.Overlaps(time) || !selectors_.CanSelect(share.service)) continue;
+      for (const auto& lease : catalog_.InstancesOf(share.service)) {
         if (lease->addresses.empty() || !lease->term.Overlaps(time)) continue;
-        ends.push_back(
-            {lease->addresses.front(), static_cast<uint16_t>(shared->target_port()), lease->host, id});
+        ends.push_back({lease->addresses.front(), share.target_port, lease->host, share.service});
       }
     }
     return ends;
@@ -114,9 +106,8 @@ class Ends {
 
  private:
   const Catalog& catalog_;
+  const PodSelectors& selectors_;
   const Cluster& cluster_;
-  std::map<Address, std::vector<const InstanceLease*>> leases_;
-  std::map<Destination, std::vector<std::pair<ServiceId, const pb::Workload::Shared*>>> shares_;
 };
 
 // A file of flows has no times, so any lease may be the one.
@@ -126,8 +117,8 @@ LeaseTerm TimeOf(const traffic::Traffic& traffic, const traffic::Channel& channe
   return {SpanStart(found->second.first), SpanStart(found->second.last + 1)};
 }
 
-// Not every node tells the API the address from which it probes its pods, but its agent's records show it.
-bool CallsFrom(const traffic::Traffic& traffic, const std::string& node, const Address& address) {
+// Not every node tells the API all of its addresses, but its agent's records show them.
+bool HasAddress(const traffic::Traffic& traffic, const std::string& node, const Address& address) {
   const auto host = traffic.hosts.find(node);
   if (host == traffic.hosts.end()) return false;
   const auto end = host->second.ends.find(address);
@@ -162,7 +153,7 @@ void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& tr
     for (End client : ends.At(channel.client, 0, time)) {
       for (const End& server : servers) {
         if (client.host == kNoHost && server.host != kNoHost &&
-            CallsFrom(traffic, catalog.host(server.host).name(), client.address))
+            HasAddress(traffic, catalog.host(server.host).name(), client.address))
           client.host = server.host;
         checked |= enforcer.Checks(client, server);
         const bool passes = enforcer.Passes(client, server, channel.udp);

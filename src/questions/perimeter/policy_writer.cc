@@ -1,5 +1,6 @@
 #include "questions/perimeter/policy_writer.h"
 
+#include <xxhash.h>
 #include <yaml-cpp/yaml.h>
 
 #include <nlohmann/json.hpp>
@@ -225,6 +226,16 @@ class PolicyWriter {
       AddRule("to", list, Json::array({Port(port.first, port.second)}), rules);
   }
 
+  // Another node translates such a call only after it has left its pod.
+  void AddNodePorts(ServiceId callee, Json& rules) const {
+    Json ports = Json::array();
+    for (const pb::Workload::Shared& shared : graph_.catalog().WorkloadOf(callee)->shared()) {
+      if (shared.address().empty() && shared.end_us() == 0)
+        ports.push_back(Port(shared.port(), shared.udp()));
+    }
+    AddRule("to", AddressPeers(clusters_.OfService(callee)->nodes), ports, rules);
+  }
+
   Json Egress(ServiceId id) const {
     const Servers& servers = perimeter_.members().at(id).servers;
     Json rules = Json::array();
@@ -233,6 +244,7 @@ class PolicyWriter {
     }
     for (const ServiceId callee : servers.services) {
       const bool watched = clusters_.OfService(callee) != nullptr;
+      if (watched) AddNodePorts(callee, rules);
       if (watched && selectors_.CanSelect(callee)) continue;
       AddSockets(callee, rules);
       if (watched) AddRule("to", AddressPeers(perimeter_.SourcesOfService(callee)), PortsOf(callee), rules);
@@ -254,19 +266,25 @@ class PolicyWriter {
 
 }  // namespace
 
-std::string WritePolicies(const Perimeter& perimeter, const PodSelectors& selectors,
-                          const std::string& name) {
+PolicyFile WritePolicies(const Perimeter& perimeter, const PodSelectors& selectors, const std::string& name) {
   const PolicyWriter writer(perimeter, selectors);
-  std::string text;
+  std::vector<Json> policies;
   for (const auto& member : perimeter.members()) {
     if (!writer.TakesCalls(member.first) && !perimeter.request().egress) continue;
-    for (const Json& part : Split(writer.Policy(member.first, name))) {
-      YAML::Emitter out;
-      Emit(part, out);
-      text += fmt::format("---\n{}\n", EscapeOddLetters(out.c_str()));
-    }
+    std::ranges::move(Split(writer.Policy(member.first, name)), std::back_inserter(policies));
   }
-  return text;
+  // `kubectl apply --prune` would miss a namespace that the file no longer names.
+  std::string names;
+  for (const Json& policy : policies) names += policy["metadata"].dump();
+  const std::string set = fmt::format("{:016x}", XXH3_64bits(names.data(), names.size()));
+  PolicyFile file = {.outdated = fmt::format("ripplemap-perimeter={},ripplemap-set!={}", name, set)};
+  for (Json& policy : policies) {
+    policy["metadata"]["labels"]["ripplemap-set"] = set;
+    YAML::Emitter out;
+    Emit(policy, out);
+    file.yaml += fmt::format("---\n{}\n", EscapeOddLetters(out.c_str()));
+  }
+  return file;
 }
 
 }  // namespace ripplemap::perimeter

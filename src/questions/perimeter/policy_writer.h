@@ -6,8 +6,14 @@
 
 namespace ripplemap::perimeter {
 
+struct PolicyFile {
+  std::string yaml;
+  std::string
+      outdated;  // a label selector for the perimeter's earlier policies that applying this one leaves
+};
+
 // A NetworkPolicy for each service inside, as YAML. Throws Error if some pods can't be named, or the catalog
 // lacks a pod's port.
-std::string WritePolicies(const Perimeter& perimeter, const PodSelectors& selectors, const std::string& name);
+PolicyFile WritePolicies(const Perimeter& perimeter, const PodSelectors& selectors, const std::string& name);
 
 }  // namespace ripplemap::perimeter

@@ -126,6 +126,31 @@ TEST_F(WatchedPodsTest, ASelectorIsNarrowedUntilItLeavesOutACanary) {
   EXPECT_EQ(Answer(Perimeter(graph, question_.request), question_).comparison().changes_size(), 0);
 }
 
+TEST_F(WatchedPodsTest, AVersionNarrowsASelectorOnlyIfNothingThatLastsWill) {
+  auto& web = *map_.mutable_catalog()->mutable_leases()->mutable_workloads(0)->mutable_kubernetes();
+  (*web.mutable_pod_labels())["version"] = "v1";
+  Deploy("shop/canary", {{"app", "web"}, {"track", "canary"}}, "10.244.1.7");
+  EXPECT_THAT(Rules(), Not(HasSubstr("\"version\"")));
+  Deploy("shop/twin", {{"app", "web"}}, "10.244.1.8");
+  EXPECT_THAT(Rules(), HasSubstr("MAY CUT: only the label version tells the pods of shop/web"));
+}
+
+TEST_F(WatchedPodsTest, TwoWorkloadsOfOneNameAreNotSelectedByWhatTheyHappenToShare) {
+  auto& both = *Deploy("shop/beta", {}, "10.244.1.7").mutable_kubernetes();
+  both.set_several_kinds(true);
+  (*both.mutable_pod_labels())["team"] = "pay";
+  question_.request.services = {"shop/beta"};
+  EXPECT_THAT([&] { Rules(); }, ThrowsMessage<Error>(HasSubstr("several workloads of one name")));
+  (*both.mutable_pod_labels())[kDefaultPodLabel] = "beta";
+  EXPECT_THAT(Rules(), Not(HasSubstr("\"team\"")));
+}
+
+TEST_F(WatchedPodsTest, APodMayCallItsCalleeAtANodePort) {
+  ExposeApi("", 30080);
+  question_.request = {.services = {"shop/web"}, .egress = true};
+  EXPECT_THAT(Rules(), HasSubstr("port: 30080"));
+}
+
 TEST_F(WatchedPodsTest, WorkloadsThatNoLabelPartsAreNamed) {
   Deploy("shop/twin", {{"app", "web"}}, "10.244.1.7");
   EXPECT_THAT(Rules(), HasSubstr("NOT GUARDED: no label tells the pods of shop/web from those of shop/twin"));

@@ -4,7 +4,7 @@
 {{- if not .Values.join.controllers }}
 {{- $hooks = merge $hooks (dict "prepare" "pre-install,pre-upgrade,pre-rollback" "roll" "post-upgrade,post-rollback" "restore" "post-install") }}
 {{- end }}
-{{- if $local }}
+{{- if and $local (not .Values.servers.keepData) }}
 {{- $hooks = set $hooks "save" "pre-delete" }}
 {{- end }}
 {{- $policy := dict "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
