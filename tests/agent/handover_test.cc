@@ -69,6 +69,14 @@ TEST_F(HandoverTest, ADamagedFileCostsAMinuteThatARestartDoesNotShorten) {
   EXPECT_GE(BareDatapath(options_).datapath().not_before(), started + kMinute);
 }
 
+TEST_F(HandoverTest, SoDoesAFileThatHasLessThanItsHeaderSays) {
+  std::string content = ReadFile(File()).substr(0, 33);
+  const uint64_t checksum = XXH3_64bits(content.data() + sizeof checksum, content.size() - sizeof checksum);
+  std::memcpy(content.data(), &checksum, sizeof checksum);
+  WriteFile(File(), content);
+  ExpectAMinutesWait();
+}
+
 TEST_F(HandoverTest, ACrashWhoseTracesWereRemovedCostsAMinute) {
   WriteFile(File(), "");
   ExpectAMinutesWait();

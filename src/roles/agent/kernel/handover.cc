@@ -161,7 +161,7 @@ Handover::Handover(const fs::path& folder, Netlink& route)
   }
 }
 
-bool Handover::Restore(Programs& programs) const {
+bool Handover::Restore(Programs& programs) const try {
   // The folder forgets at a reboot, and the monotonic clock starts again.
   if (!fs::exists(file_)) return MonotonicNow() >= kBudgetMemoryUs && if_nametoindex(kMarkName) == 0;
   const std::string content = ReadFile(file_);
@@ -193,6 +193,8 @@ bool Handover::Restore(Programs& programs) const {
   }
   programs.line_state().Set(0, {.layout = kStateLayout, .injector = {.not_before = header.not_before}});
   return true;
+} catch (const std::runtime_error&) {
+  return false;  // the file would be there again at the next start
 }
 
 void Handover::MarkRunning() const {

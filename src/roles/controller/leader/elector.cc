@@ -88,7 +88,8 @@ void Elector::Follow() {
   const Micros now = parts_.clock.Steady();
   witnesses_.NoteInForce(seen.head.value);
   ages_.Note(seen.settings.value);
-  if (!lease_.HasRunOut(seen, now) || now < next_campaign_) return;
+  if (!lease_.HasRunOut(seen, now)) return OfferIfQuicker(seen);
+  if (now < next_campaign_) return;
   std::optional<Precedent> known = witnesses_.Find();
   if (!known) return;
   if (!seen.head.exists() && !witnesses_.AreAnswering())
@@ -102,6 +103,16 @@ void Elector::Follow() {
   renewed_at_ = consulted_at_ = now;
   const std::scoped_lock lock(mutex_);
   leader_ = std::make_shared<Leader>(parts_, *claim_, witnesses_, std::move(*known));
+}
+
+void Elector::OfferIfQuicker(const Snapshot& seen) {
+  const auto rehearse = [this] {
+    const Micros began = parts_.clock.Steady();
+    parts_.archive.Consult();
+    parts_.registry.Read();
+    return parts_.clock.Steady() - began;
+  };
+  if (understudy_.ShouldOffer(seen, rehearse)) parts_.registry.Offer(seen);
 }
 
 // Nothing in what is read later can be older than in what was read before.
@@ -118,7 +129,8 @@ void Elector::Lead(const Claim& claim) {
     CheckNotBehind(snapshot, known);
     if (snapshot.head.value.term() < known.term) throw Error("a collector has seen a higher term");
     RequireWorkingDisk(parts_.metrics);
-    if (pace_.ShouldGiveWay(asked_at, parts_.clock.Steady())) throw Error("its links to the others are slow");
+    if (pace_.ShouldGiveWay(asked_at, parts_.clock.Steady(), snapshot.offered_at()))
+      throw Error("it is slow, and another controller is much quicker");
     witnesses_.NoteInForce(snapshot.head.value);
     leader()->Vouch(snapshot, asked_at, standings && MayAct(term, *standings, snapshot, parts_.registry));
     renewed_at_ = asked_at;

@@ -32,6 +32,7 @@ class Elector {
   bool HasLease() const;
   void Step();
   void Follow();
+  void OfferIfQuicker(const Snapshot& seen);
   void Lead(const Claim& claim);
   // Nothing during the takeover, or if too few replicas answer. The term ends if that lasts.
   std::optional<Standings> Consult(uint64_t term, Micros now);
@@ -46,6 +47,7 @@ class Elector {
   std::optional<Claim> claim_;
   LeaseWatch lease_;
   PaceWatch pace_;
+  Understudy understudy_;
   Micros next_campaign_ = 0;
   Micros consulted_at_ = 0;  // when enough replicas last answered this term
   std::atomic<Micros> renewed_at_ = 0;

@@ -1,6 +1,7 @@
 #include "roles/controller/leader/lease_watch.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ripplemap::controller {
 
@@ -20,13 +21,23 @@ bool LeaseWatch::HasRunOut(const Snapshot& seen, Micros now) {
 }
 
 // One long renewal, as after an election in etcd, counts for little.
-bool PaceWatch::ShouldGiveWay(Micros asked_at, Micros now) {
+bool PaceWatch::ShouldGiveWay(Micros asked_at, Micros now, std::optional<Micros> offered_at) {
   const Micros took = now - asked_at;
   slow_for_ = took > kSlowRenewal ? slow_for_ + std::min(took, kSecond) : 0;
   if (slow_for_ < kLongestSlowness || (gave_way_at_ && now - *gave_way_at_ < kRest)) return false;
+  if (!offered_at || asked_at - *offered_at > kOfferLife) return false;
   slow_for_ = 0;
   gave_way_at_ = now;
   return true;
+}
+
+bool Understudy::ShouldOffer(const Snapshot& seen, const std::function<Micros()>& rehearse) {
+  const bool follows = std::exchange(token_, seen.leader_token) == seen.leader_token && renewal_ != 0;
+  const Micros took = seen.renewed_at() - std::exchange(renewal_, seen.renewed_at());
+  if (follows && took == 0) return false;
+  const int earlier = std::exchange(quick_, 0);
+  if (follows && took > PaceWatch::kSlowRenewal && kTimesQuicker * rehearse() < took) quick_ = earlier + 1;
+  return quick_ >= kRehearsals;
 }
 
 }  // namespace ripplemap::controller

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -35,20 +36,38 @@ class LeaseWatch {
   std::optional<Sighting> last_;
 };
 
-// Tells a leader when to give way because its links are slow. The others' may be no better, so it does that
-// only once in a long while. Not thread-safe.
+// Tells a leader when to give way: it has been slow for a while, and a follower that is much quicker has
+// offered to lead. That one may turn slow under a leader's load, so each gives way only once in a long while.
+// Not thread-safe.
 class PaceWatch {
  public:
   static constexpr Micros kSlowRenewal = 500 * kMillisecond;
   static constexpr Micros kLongestSlowness = 4 * kSecond;  // in which a slow leader of etcd's hands over
+  static constexpr Micros kOfferLife = 5 * kSecond;
   static constexpr Micros kRest = 10 * kMinute;
 
-  // For each renewal that succeeds. Both times are by the steady clock.
-  bool ShouldGiveWay(Micros asked_at, Micros now);
+  // For each renewal that succeeds. All times are by the steady clock.
+  bool ShouldGiveWay(Micros asked_at, Micros now, std::optional<Micros> offered_at);
 
  private:
   Micros slow_for_ = 0;
   std::optional<Micros> gave_way_at_;
+};
+
+// Tells a follower when to offer to lead. Not thread-safe.
+class Understudy {
+ public:
+  static constexpr int kTimesQuicker = 3;
+  static constexpr int kRehearsals = 2;  // in a row, since a starved process is quick now and then
+
+  // Call it with each snapshot. After each slow renewal of the leader's, it calls `rehearse`, which does a
+  // renewal's work without its effect, and returns how long that took.
+  bool ShouldOffer(const Snapshot& seen, const std::function<Micros()>& rehearse);
+
+ private:
+  std::string token_;
+  Micros renewal_ = 0;  // by the leader's clock
+  int quick_ = 0;
 };
 
 }  // namespace ripplemap::controller

@@ -112,12 +112,30 @@ TEST_F(Lease, AnEmptiedEtcdEndsNoLeaseEarly) {
   EXPECT_EQ(TimeUntilFollowerWins(), LeaseWatch::kLife);
 }
 
+TEST_F(Lease, ASlowLeaderStaysUntilAFollowerIsMuchQuicker) {
+  PaceWatch pace;
+  Understudy understudy;
+  const auto gives_way = [&](Micros follower_takes) {
+    const Micros asked_at = leader_clock_.Steady();
+    Wait(kSecond);
+    const Snapshot seen = registry_.Renew(claim_, asked_at);
+    if (understudy.ShouldOffer(seen, [&] { return follower_takes; })) registry_.Offer(seen);
+    return pace.ShouldGiveWay(asked_at, leader_clock_.Steady(), seen.offered_at());
+  };
+  for (int i = 0; i < 100; ++i) ASSERT_FALSE(gives_way(i % 2 == 0 ? kMillisecond : kSecond / 2));
+  EXPECT_FALSE(gives_way(kMillisecond));
+  EXPECT_FALSE(gives_way(kMillisecond));
+  EXPECT_TRUE(gives_way(kMillisecond));
+  ASSERT_TRUE(registry_.Campaign("c1", registry_.Read()));
+  EXPECT_FALSE(registry_.Read().offered_at());
+}
+
 TEST(PaceWatch, ALeaderGivesWayOnlyToLastingSlownessAndSeldom) {
   PaceWatch watch;
   Micros now = 0;
   const auto renew = [&](Micros took) {
     now += took;
-    return watch.ShouldGiveWay(now - took, now);
+    return watch.ShouldGiveWay(now - took, now, now);
   };
   EXPECT_FALSE(renew(kMinute));
   EXPECT_FALSE(renew(PaceWatch::kSlowRenewal));

@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kPrefix = "/ripplemap/control/";
 constexpr const char* kLeaderKey = "/ripplemap/control/leader";
 constexpr const char* kRenewalKey = "/ripplemap/control/renewal";
+constexpr const char* kOfferKey = "/ripplemap/control/offer";
 constexpr const char* kHeadKey = "/ripplemap/control/head";
 constexpr const char* kSettingsKey = "/ripplemap/control/settings";
 
@@ -42,6 +43,7 @@ Snapshot SnapshotOf(const std::vector<EtcdEntry>& entries) {
     const std::string& bytes = entry.value();
     if (entry.key() == kLeaderKey) snapshot.leader_token = bytes;
     if (entry.key() == kRenewalKey) snapshot.renewal = bytes;
+    if (entry.key() == kOfferKey) snapshot.offer = bytes;
     if (entry.key() == kHeadKey) snapshot.head = {ParseMessage<pb::Head>(bytes), bytes};
     if (entry.key() == kSettingsKey) snapshot.settings = {ParseMessage<pb::StoredSettings>(bytes), bytes};
   }
@@ -54,6 +56,13 @@ Snapshot SnapshotOf(const std::vector<EtcdEntry>& entries) {
 Micros Snapshot::renewed_at() const {
   Micros time = 0;
   return absl::SimpleAtoi(renewal, &time) ? time : 0;
+}
+
+std::optional<Micros> Snapshot::offered_at() const {
+  Micros time = 0;
+  if (offer.starts_with(leader_token + " ") && absl::SimpleAtoi(offer.substr(leader_token.size()), &time))
+    return time;
+  return std::nullopt;
 }
 
 Snapshot Registry::Read() {
@@ -78,6 +87,10 @@ Snapshot Registry::Renew(const Claim& claim, Micros asked_at) {
   Transaction transaction;
   transaction.IfValue(kLeaderKey, claim.token).IfValueBelow(kRenewalKey, renewal).Put(kRenewalKey, renewal);
   return SnapshotOf(OrUnavailable([&] { return store_.ListThroughLog(kPrefix, transaction); }));
+}
+
+void Registry::Offer(const Snapshot& seen) {
+  Commit(Transaction().Put(kOfferKey, seen.leader_token + " " + seen.renewal));
 }
 
 bool Registry::MoveHead(const Claim& claim, const Registered<pb::Head>& from,

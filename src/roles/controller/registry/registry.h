@@ -33,11 +33,14 @@ struct Snapshot {
   Registered<pb::Head> head;
   Registered<pb::StoredSettings> settings;
   std::string renewal;  // the leader's last, as etcd holds it
+  std::string offer;    // the last that a follower has made, likewise
 
   // The leading controller's name, or "".
   std::string leader() const { return HolderOf(leader_token); }
   // When the leader asked for that renewal, by its own steady clock. 0 before the first.
   Micros renewed_at() const;
+  // Likewise for the renewal after which a follower last offered to replace this leader, if any has.
+  std::optional<Micros> offered_at() const;
 };
 
 // The controllers' keys in etcd. Thread-safe. Each method throws Unavailable if etcd doesn't answer; a
@@ -57,6 +60,8 @@ class Registry {
   // A Read that also renews the claim, if the answer shows that it still leads. `asked_at` is by the steady
   // clock.
   Snapshot Renew(const Claim& claim, Micros asked_at);
+  // Tells the leader of `seen` that this controller would be much quicker. No promise rests on it.
+  void Offer(const Snapshot& seen);
 
   // If `claim` still leads and the head is still `from`.
   bool MoveHead(const Claim& claim, const Registered<pb::Head>& from, const Registered<pb::Head>& to);
