@@ -11,4 +11,7 @@ the map's `unexplained` had two entries for it under pg, and two under wiki. Cli
 
 **Test.** None yet.
 
-**Since [asking or doubting](../ask-or-doubt.md).** The two rows are in different sections, and are merged as a version is read (`TidyEntries.AnOutsideClientOfARenamedServiceHasOneEntryWithTodaysRate`). The count in `status` adds up the sections, and so still has both.
+**Since [asking or doubting](../ask-or-doubt.md).** The two rows are in different sections, and are merged as a version is read (`TidyEntries.AnOutsideClientOfARenamedServiceHasOneEntryWithTodaysRate`). The count in `status` added up the sections, and so still had both.
+
+**The count.** The sections can be in different shards, so no sum of them can merge the rows. Reading the whole version for every `status` would take seconds at 40,000 services.
+So a section's summary now says whether it lists outside clients of another service, and only then does `status` summarize the merged version, once, with the function that `coverage` uses (`MapCache.CountsARenamedServicesOutsideClientOnce`).

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <utility>
 
+#include "questions/source/tidy_entries.h"
+
 namespace ripplemap {
 namespace {
 
@@ -76,6 +78,16 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   return summary;
 }
 
+pb::ClusterStatus::MapSummary SummarizeSection(const pb::Map& section) {
+  pb::ClusterStatus::MapSummary summary = SummarizeMap(section);
+  // A section has the rate of its own service, and of no other.
+  for (const pb::Unexplained& entry : section.unexplained()) {
+    if (IsOutsideClient(entry) && !section.requests_per_s().contains(entry.to()))
+      summary.set_unmerged(summary.unmerged() + 1);
+  }
+  return summary;
+}
+
 void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::MapSummary& whole) {
   whole.set_calls(whole.calls() + part.calls());
   whole.set_depends(whole.depends() + part.depends());
@@ -84,6 +96,7 @@ void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::Ma
   whole.set_stale(whole.stale() + part.stale());
   whole.set_unresolved(whole.unresolved() + part.unresolved());
   whole.set_unexplained(whole.unexplained() + part.unexplained());
+  if (part.has_unmerged()) whole.set_unmerged(whole.unmerged() + part.unmerged());
   whole.set_untested(whole.untested() + part.untested());
   whole.set_seen(whole.seen() + part.seen());
   whole.set_waits(whole.waits() + part.waits());

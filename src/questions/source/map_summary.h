@@ -7,6 +7,8 @@
 namespace ripplemap {
 
 pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map);
+// The sections' summaries add up to the map's, unless the sum has `unmerged`.
+pb::ClusterStatus::MapSummary SummarizeSection(const pb::Map& section);
 // Adds in the summary of a part of the map, which has other callers. Leaves the version, time and services.
 void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::MapSummary& whole);
 

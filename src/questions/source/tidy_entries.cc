@@ -20,7 +20,7 @@ void TidyEntries(pb::Map& map) {
     pb::Unexplained& entry = entries[i];
     entry.set_doubt(DoubtOf(entry));
     int place = kept;
-    if (!entry.client_address().empty() && !entry.to().empty()) {
+    if (IsOutsideClient(entry)) {
       place =
           places
               .try_emplace({entry.client_address(), entry.to(), entry.port(), IsUdp(entry.transport())}, kept)

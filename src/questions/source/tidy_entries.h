@@ -4,6 +4,10 @@
 
 namespace ripplemap {
 
+inline bool IsOutsideClient(const pb::Unexplained& entry) {
+  return !entry.client_address().empty() && !entry.to().empty();
+}
+
 // For a stored version that has just been put together. It gives each seen call its `doubt`, which 0.3.1 had
 // only in `transport`. And it leaves one entry for each outside client of a service: those from before the
 // service got its name or its port are in another section, and often in another shard.

@@ -33,7 +33,7 @@ void MapWriter::Set(uint64_t key, const pb::Map& section) {
   kept.layer = layers_.size();
   kept.stored.set_key(key);
   kept.stored.set_map(std::move(bytes));
-  *kept.stored.mutable_summary() = SummarizeMap(section);
+  *kept.stored.mutable_summary() = SummarizeSection(section);
   new_bytes_ += kept.stored.ByteSizeLong();
 }
 

@@ -249,7 +249,12 @@ pb::ClusterStatus Controller::GetStatus() {
   *status.mutable_policy() = snapshot.settings.value.settings().policy();
   status.set_settings_revision(snapshot.settings.value.settings().revision());
   DescribeControllers(records, status);
-  *status.mutable_map() = head.summary();
+  try {
+    *status.mutable_map() = maps_.Summary(head);
+  } catch (const Unavailable& error) {
+    *status.mutable_map() = head.summary();
+    AddProblem("this status", fmt::format("may count unexplained flows twice: {}", error.what()), status);
+  }
   return status;
 }
 

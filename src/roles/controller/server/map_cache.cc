@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "questions/source/map_layers.h"
+#include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/release.h"
 
@@ -30,6 +31,12 @@ std::string ServedMap::Packed() {
   const absl::MutexLock lock(&mutex_);
   if (packed_.empty()) packed_ = Pack(ParsedLocked()->SerializeAsString());
   return packed_;
+}
+
+pb::ClusterStatus::MapSummary ServedMap::Summary() {
+  const absl::MutexLock lock(&mutex_);
+  if (!summary_) summary_ = SummarizeMap(*ParsedLocked());
+  return *summary_;
 }
 
 pb::MapReply ServedMap::ReplyTo(const pb::MapRequest& request) {
@@ -58,6 +65,10 @@ std::shared_ptr<ServedMap> MapCache::Get(const pb::StoredMap& stored) {
     if (newest_first_.size() > kCachedVersions) newest_first_.pop_back();
   }
   return newest_first_.front();
+}
+
+pb::ClusterStatus::MapSummary MapCache::Summary(const pb::Head& head) {
+  return head.summary().has_unmerged() ? Get(head.map())->Summary() : head.summary();
 }
 
 }  // namespace ripplemap::controller

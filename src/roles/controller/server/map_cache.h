@@ -6,6 +6,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "roles/controller/archive/archive.h"
@@ -19,9 +20,10 @@ class ServedMap {
   ServedMap(Archive& archive, pb::StoredMap stored) : archive_(archive), stored_(std::move(stored)) {}
 
   const pb::StoredMap& stored() const { return stored_; }
-  // Both throw as Archive::Read does.
+  // These throw as Archive::Read does.
   std::shared_ptr<const pb::Map> Parsed();
   pb::MapReply ReplyTo(const pb::MapRequest& request);
+  pb::ClusterStatus::MapSummary Summary();
 
  private:
   std::string Packed();
@@ -31,6 +33,7 @@ class ServedMap {
   const pb::StoredMap stored_;
   absl::Mutex mutex_;
   std::weak_ptr<const pb::Map> parsed_ ABSL_GUARDED_BY(mutex_);
+  std::optional<pb::ClusterStatus::MapSummary> summary_ ABSL_GUARDED_BY(mutex_);
   std::string packed_ ABSL_GUARDED_BY(mutex_);
 };
 
@@ -39,6 +42,9 @@ class MapCache {
  public:
   explicit MapCache(Archive& archive) : archive_(archive) {}
   std::shared_ptr<ServedMap> Get(const pb::StoredMap& stored);
+  // Of the head's version, as `coverage` counts it. It reads the version only while its sections may list a
+  // client twice, and then throws as Archive::Read does.
+  pb::ClusterStatus::MapSummary Summary(const pb::Head& head);
 
  private:
   Archive& archive_;
