@@ -7,7 +7,8 @@
 namespace ripplemap::perimeter {
 namespace {
 
-constexpr int kDeepestJump = 16;  // the kernel's limit
+constexpr int kDeepestJump = 16;                       // the kernel's limit
+constexpr std::string_view kLeavingChain = "leaving";  // it also judges calls that a host forwards
 
 std::vector<std::string> HooksOn(Probe::Way way) {
   if (way == Probe::kToHost) return {"prerouting", "input"};
@@ -136,8 +137,9 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
     if (!action.chain.empty()) Survey(action.chain, depth + 1, sending, deepest);
   };
   for (const Rule& rule : table_.chains.at(chain).rules) {
-    if (sending) egress_marks_.insert(rule.needed.begin(), rule.needed.end());
     follow(rule.action);
+    if (sending || rule.action.chain == kLeavingChain)
+      egress_marks_.insert(rule.needed.begin(), rule.needed.end());
     for (const Match& match : rule.matches) {
       const auto set = table_.sets.find(match.set);
       if (set == table_.sets.end()) throw Error("there is no set {:?}", match.set);
@@ -157,9 +159,11 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
 }
 
 Marks Ruleset::MarksOf(const std::vector<Address>& addresses) const {
+  if (!table_.hosts.empty() && AddressSetOf(addresses).Within(table_.hosts).empty()) return {kElsewhere};
   const Marks none;
   Marks marks;
   for (const Address& address : addresses) {
+    if (const auto given = given_.find(address); given != given_.end()) return given->second;
     const Probe probe = {.way = Probe::kFromHost, .to = {.address = address}};
     Walk(*this, none, probe, &marks).Pass(AddressSet(AddressRange::Of(address)));
   }
@@ -167,11 +171,13 @@ Marks Ruleset::MarksOf(const std::vector<Address>& addresses) const {
 }
 
 Marks Ruleset::ForEgress(Marks machine) const {
-  std::erase_if(machine, [this](uint32_t mark) { return !egress_marks_.contains(mark); });
+  std::erase_if(machine,
+                [this](uint32_t mark) { return mark != kElsewhere && !egress_marks_.contains(mark); });
   return machine;
 }
 
 AddressSet Ruleset::Passed(const Marks& machine, const Probe& probe, AddressSet sources) const {
+  if (machine.contains(kElsewhere)) return sources;
   return Walk(*this, machine, probe).Pass(std::move(sources));
 }
 
