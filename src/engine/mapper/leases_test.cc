@@ -186,7 +186,7 @@ TEST_F(Moving, CountsFromWhileItsSourceWasAwayGiveNoRate) {
   Tell("", "connection refused");
   EXPECT_EQ(rate_after(5 * kMinute, 300), 0) << "a new pod, which has no name, makes the others";
   book_.Apply(FromText<pb::Leases>(
-      fmt::format(R"(sources {{ name: "k" doubted_until_us: {} }})", SpanStart(span_ + 11))));
+      fmt::format(R"(sources {{ name: "k" doubted_until_us: {} }})", SpanStart(span_ + 13))));
   mapper_->SetCatalog(book_.catalog());
   EXPECT_EQ(rate_after(kMinute, 300), 0);
   EXPECT_EQ(rate_after(kMinute, 600), 10);

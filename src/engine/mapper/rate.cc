@@ -10,8 +10,8 @@ namespace {
 constexpr float kLeap = 1.5F;      // as a factor
 constexpr float kCallsMissed = 7;  // by chance once in a thousand times
 constexpr float kMemorySeconds = 720;
-constexpr float kMemoryCount = 100;  // rare calls are remembered for longer
-constexpr float kNewestScatterWeight = 0.1F;
+constexpr float kMemoryCount = 100;     // rare calls are remembered for longer
+constexpr float kScatterSeconds = 135;  // for which that is remembered
 constexpr double kMostUnsure = 0.05;
 
 constexpr SpanId kMostSpans = kHour / kSpanLength;
@@ -42,11 +42,6 @@ CountedBeats::CountedBeats(const pb::HostSummary& summary, SpanId before, SpanId
 }
 
 void Rate::EndBeat() {
-  if (known_ > 0) {
-    // It grows slowly, or the beat in which a change begins would hide the change.
-    scatter_ = std::min(std::lerp(scatter_, ScatterOf(beats_[0], open_beat_), kNewestScatterWeight),
-                        1.5F * scatter_ + 0.001F);
-  }
   if (known_ == kBeats) {
     older_.Add({beats_.back(), kBeatSeconds},
                std::max(kMemorySeconds, older_.seconds * kMemoryCount / std::max(older_.count, 1.0F)));
@@ -58,7 +53,10 @@ void Rate::EndBeat() {
 }
 
 void Rate::Estimate(Average summary) {
-  estimate_ = SinceLastChange(std::span(beats_).first(std::max<int>(known_, 0)), older_, scatter_);
+  const auto known = std::span(beats_).first(std::max<int>(known_, 0));
+  const float weight = summary.seconds / (summary.seconds + kScatterSeconds);
+  scatter_ = std::lerp(scatter_, ScatterOf(known).value_or(scatter_), weight);
+  estimate_ = SinceLastChange(known, older_, scatter_);
   if (quiet_s_ * estimate_.per_s() > kCallsMissed * std::max(scatter_, 1.0F))
     estimate_ = {{0, quiet_s_}, /*changed=*/true};
   if (estimate_.changed) older_ = {};

@@ -135,7 +135,7 @@ TEST(Rate, OfUnevenTrafficIsItsAverageOrUnknown) {
     std::uniform_real_distribution level(100 * (1 - swing), 100 * (1 + swing));
     const Shares shares = Watch(Published([&](HostId, int) { return Arrivals(level(random), random); }), 100);
     EXPECT_LT(shares.wrong, 0.05) << swing;
-    EXPECT_LT(shares.unknown, swing / 2) << swing;
+    EXPECT_LT(shares.unknown, swing < 1 ? 0.05 : 0.9) << swing;
   }
 }
 

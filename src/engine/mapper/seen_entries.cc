@@ -38,7 +38,7 @@ const char* RemedyFor(Doubt doubt) {
   }
 }
 
-const char* RemedyFor(const Catalog& catalog, const Seen& seen, Sensor sensor) {
+const char* RemedyFor(const Seen& seen, Sensor sensor) {
   const FlowKey& key = seen.key;
   if (key.service == kNoService && key.socket.port == 0 && key.path.empty())
     return "This caller has too many servers to list each. `ripplemap flows query` shows them.";
@@ -140,8 +140,7 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   if (open_connections == 0 && parts.front().recorder->sensor == Sensor::kConnections)
     entry.set_connections_per_s(entry.requests_per_s());
   entry.set_expected(IsExpected(catalog, seen));
-  entry.set_remedy(entry.expected() ? "None is needed."
-                                    : RemedyFor(catalog, seen, parts.front().recorder->sensor));
+  entry.set_remedy(entry.expected() ? "None is needed." : RemedyFor(seen, parts.front().recorder->sensor));
 }
 
 void SeenEntries::Write(const Catalog& catalog, pb::Map& map) && {

@@ -11,8 +11,8 @@ namespace {
 
 constexpr float kDeviations = 3.7F;
 constexpr float kLeastCount = 30;
-// An average of this many random arrivals is good to 5%, and one of this many to 2%.
-constexpr float kFairCount = 400;
+// An average of this many random arrivals is good to 4%, and one of this many to 2%.
+constexpr float kFairCount = 625;
 constexpr float kAmpleCount = 2500;
 // Estimates of scatter are themselves off by up to this factor.
 constexpr float kScatterSlack = 4;
@@ -22,17 +22,11 @@ Average Sum(std::span<const float> beats, Average older = {}) {
           older.seconds + static_cast<float>(beats.size()) * kBeatSeconds};
 }
 
-// Uneven parts can have an even sum, as when a connection goes from one replica to another. A median passes
-// over the few steps that are changes.
+// Uneven parts can have an even sum, as when a connection goes from one replica to another.
 float ScatterToAllow(std::span<const float> beats, float usual) {
   if (usual <= 1) return std::min(kScatterSlack * usual, 1.0F);
-  if (beats.size() < 4) return usual;
-  constexpr float kMeanOverMedian = 2.2F;  // of a normal variable's square
-  absl::InlinedVector<float, 16> steps;
-  for (size_t i = 1; i < beats.size(); ++i) steps.push_back(ScatterOf(beats[i], beats[i - 1]));
-  auto* const median = steps.begin() + (steps.size() - 1) / 2;
-  std::ranges::nth_element(steps, median);
-  const float own = std::max(2 * kMeanOverMedian * *median, 1.0F);
+  const float own = ScatterOf(beats).value_or(usual);
+  if (std::min(own, usual) <= kScatterSlack) return 1;
   return own * kScatterSlack * kScatterSlack < usual ? own : usual;
 }
 
@@ -65,11 +59,19 @@ void Average::Add(Average more, float memory_s) {
   seconds = seconds * kept + more.seconds;
 }
 
-float ScatterOf(float count, float next) {
+std::optional<float> ScatterOf(std::span<const float> beats) {
   constexpr float kTooFewToTell = 8;
-  if (count + next < kTooFewToTell) return 1;
-  const float step = std::abs(next - count);
-  return step <= 1 ? 0 : step * step / (count + next);
+  constexpr float kMeanOverMedian = 2.2F;  // of a normal variable's square
+  if (beats.size() < 4) return std::nullopt;
+  absl::InlinedVector<float, 16> steps;
+  for (size_t i = 1; i < beats.size(); ++i) {
+    const float both = beats[i] + beats[i - 1];
+    const float step = std::abs(beats[i] - beats[i - 1]);
+    steps.push_back(both < kTooFewToTell ? 1 / kMeanOverMedian : step <= 1 ? 0 : step * step / both);
+  }
+  auto* const median = steps.begin() + (steps.size() - 1) / 2;
+  std::ranges::nth_element(steps, median);
+  return kMeanOverMedian * *median;
 }
 
 SteadyAverage SinceLastChange(std::span<const float> beats, Average older, float scatter) {

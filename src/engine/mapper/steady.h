@@ -1,6 +1,7 @@
 // Finds the average of some counts since their last change. journal/request-rates.md has what it costs.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "engine/span/beat.h"
@@ -30,7 +31,7 @@ struct SteadyAverage : Average {
 // a beat's count, as a multiple of that of random arrivals.
 SteadyAverage SinceLastChange(std::span<const float> beats, Average older, float scatter);
 
-// What two beats in a row say of that variance.
-float ScatterOf(float count, float next);
+// What the beats say of that variance, or nothing if they are too few. Their changes count for little.
+std::optional<float> ScatterOf(std::span<const float> beats);
 
 }  // namespace ripplemap
