@@ -346,7 +346,7 @@ TEST_F(ContainerTest, AnIdleConnectionToAContainerIsKnownToStayOnTheHost) {
   OpenConnections open;
   for (const char* server : {"172.17.0.2", "172.17.5.5", "10.9.0.1", "fd09::1", "198.51.100.1"})
     open.emplace(open.size(), OpenConnection{.ends = {.server = *Address::Parse(server)}});
-  ripplemesh::VisitNode(kHost, [&] { MarkCallsToContainers(programs().object(), open); });
+  ripplemesh::VisitNode(kHost, [&] { MarkCallsToContainers(interfaces().WaysToContainers(), open); });
   for (const auto& [place, connection] : open)
     EXPECT_EQ(connection.direction, place < 2 ? Direction::kLocal : Direction::kOutbound) << place;
 }

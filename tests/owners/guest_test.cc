@@ -37,7 +37,7 @@ class GuestTest : public OwnersTest {
     std::string finding;
     ripplemesh::VisitNode(kHost, [&] {
       try {
-        CheckServicesAreWatched(programs(), plan, MonotonicNow() + later);
+        CheckServicesAreWatched(programs(), interfaces().WaysToContainers(), plan, MonotonicNow() + later);
       } catch (const Error& error) {
         finding = error.what();
       }

@@ -21,6 +21,7 @@
 #include "roles/agent/owners/container_routes.h"
 #include "roles/agent/owners/owners.h"
 #include "roles/agent/owners/unwatched_services.h"
+#include "roles/agent/patrol.h"
 #include "roles/agent/permit.h"
 #include "roles/agent/recorder.h"
 #include "roles/agent/spool.h"
@@ -64,10 +65,10 @@ Sensor SensorOf(const pb::AgentConfig& config) {
 
 // Those from which other hosts may get this one's calls, packed. A host with more has a cluster's worth of
 // service addresses, from which it makes no calls.
-std::string OutwardAddresses(const Interfaces& interfaces, const Programs& programs) {
+std::string OutwardAddresses(const std::set<Address>& own, const Programs& programs) {
   constexpr size_t kMost = 256;
   std::vector<Address> outward;
-  for (const Address& address : interfaces.addresses()) {
+  for (const Address& address : own) {
     if (!address.IsLoopback()) outward.push_back(address);
   }
   if (outward.size() > kMost) outward.clear();
@@ -82,6 +83,16 @@ std::string OutwardAddresses(const Interfaces& interfaces, const Programs& progr
 std::filesystem::path ClusterFile(const Node& node, std::string_view name) {
   return std::filesystem::path(node.config.data_dir()) /
          fmt::format("{}-{}", name, ClusterId(node.config, node.credentials));
+}
+
+// Returns what it threw, or "".
+std::string FaultOf(const std::function<void()>& step) {
+  try {
+    step();
+    return "";
+  } catch (const Error& error) {
+    return error.what();
+  }
 }
 
 class Agent {
@@ -119,7 +130,8 @@ class Agent {
              .other_owners = [this] { return OtherOwners(); },
              .ahead_of_leader = [this] { return spool_.AheadOfLeader(clocks_.wall_offset); }}),
         instance_counts_(programs_) {
-    CheckCapture();
+    Try("capture", [&] { capture_.Run(); });
+    found_ = WalkInterfaces(false);
   }
 
   void Tick() {
@@ -163,17 +175,15 @@ class Agent {
     return true;
   }
 
-  // Runs a step whose failure must stop marking, but not recording, until it next succeeds.
-  template <typename Step>
-  bool Try(const std::string& part, Step step) {
-    try {
-      step();
-      faults_.erase(part);
-      return true;
-    } catch (const Error& error) {
-      faults_[part] = fmt::format("{}: {}", part, error.what());
-      return false;
-    }
+  // A part's fault stops marking, but not recording, until that part next succeeds.
+  void NoteFault(const std::string& part, const std::string& fault) {
+    faults_.erase(part);
+    if (!fault.empty()) faults_[part] = fmt::format("{}: {}", part, fault);
+  }
+
+  bool Try(const std::string& part, const std::function<void()>& step) {
+    NoteFault(part, FaultOf(step));
+    return !faults_.contains(part);
   }
 
   void FollowClocks() {
@@ -186,12 +196,12 @@ class Agent {
     programs_.control().wall_offset_us = clocks_.wall_offset;
     if (std::abs(step) < kClockJump) return;
     LogWarning("the clock jumped; open spans are incomplete", {{"by_us", step}});
+    patrol_.ForgetChecks();
     recorder_.Restart(NewBoot(), SpanOf(clocks_.Wall()));
   }
 
   void Record() {
     recorder_.set_spool_full(spool_.full());
-    datapath_.interfaces().Poll();
     owners_.Poll();
     programs_.events().Read([this](const Event& event) { OnEvent(event); });
     translations_.Poll(clocks_.monotonic);
@@ -204,18 +214,48 @@ class Agent {
         !Try("census", [&] { recorder_.AddCensus(TakeCensus(), clocks_); })) {
       recorder_.AddLoss(0, clocks_);
     }
-    if (recorder_.SealIsDue(clocks_)) {
-      Try("delay line", [&] { datapath_.MendLine(); });
-      bool missed = true;
-      Try("interfaces", [&] { missed = datapath_.interfaces().Refresh(); });
-      missed |= !CheckCapture();
-      missed |= !Try("services",
-                     [&] { CheckServicesAreWatched(programs_, translations_.plan(), clocks_.monotonic); });
+    if (std::optional<Patrol::Findings> findings = patrol_.Take()) {
+      found_ = *std::move(findings);
+      for (const auto& [part, fault] : found_.faults) NoteFault(part, fault);
+      if (found_.missed) recorder_.AddLoss(0, clocks_);
+    }
+    SealCheckedSpans();
+    if (datapath_.interfaces().HasNews()) patrol_.Follow();
+  }
+
+  void SealCheckedSpans() {
+    while (recorder_.SealIsDue(clocks_)) {
+      bool missed = !patrol_.HasChecked(recorder_.oldest_span());
+      if (missed) {
+        patrol_.Check(SpanOf(clocks_.Wall()));
+        if (!recorder_.SealIsDue(clocks_, Patrol::kLongestWait)) return;
+      }
+      missed |= !Try("services", [&] {
+        CheckServicesAreWatched(programs_, found_.ways_to_containers, translations_.plan(),
+                                clocks_.monotonic);
+      });
       datapath_.udp_roles().Save();
       Try("tenants", [&] { owners_.SaveTenants(); });
       if (missed) recorder_.AddLoss(0, clocks_);
+      recorder_.SealNext();
     }
-    while (recorder_.SealIsDue(clocks_)) recorder_.SealNext();
+  }
+
+  // The patrol's round. Nothing else uses the interfaces, the capture check or the line's hooks.
+  Patrol::Findings WalkInterfaces(bool check) {
+    Interfaces& interfaces = datapath_.interfaces();
+    Patrol::Findings findings;
+    interfaces.Poll();
+    if (check) {
+      findings.missed = true;
+      findings.faults = {{"delay line", FaultOf([&] { datapath_.MendLine(); })},
+                         {"interfaces", FaultOf([&] { findings.missed = interfaces.Refresh(); })},
+                         {"capture", FaultOf([&] { capture_.Run(); })}};
+      findings.missed |= !findings.faults["capture"].empty();
+    }
+    findings.addresses = interfaces.addresses();
+    findings.ways_to_containers = interfaces.WaysToContainers();
+    return findings;
   }
 
   std::vector<OwnerRecord> OtherOwners() {
@@ -225,14 +265,10 @@ class Agent {
     return owners;
   }
 
-  bool CheckCapture() {
-    return Try("capture", [&] { capture_.Run(); });
-  }
-
   OpenConnections TakeCensus() {
     OpenConnections open = ListOpenConnections();
     translations_.Rename(open);
-    if (programs_.control().has_containers != 0) MarkCallsToContainers(programs_.object(), open);
+    MarkCallsToContainers(found_.ways_to_containers, open);
     for (auto& [cookie, connection] : open) {
       if (sensor_ == Sensor::kOwners && connection.direction != Direction::kInbound) {
         connection.owner_id = programs_.OwnerOfClient(ToWire(connection.ends));
@@ -322,8 +358,8 @@ class Agent {
     if (dropped_ > 0) health.set_since_drop_us(MonotonicNow() - dropped_at_);
     health.set_incomplete_spans(recorder_.totals().incomplete_spans);
     health.set_spooled_bytes(spool_.bytes());
-    if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(datapath_.interfaces(), programs_));
-    for (std::string& line : owners_.Strangers()) health.add_strangers(std::move(line));
+    if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(found_.addresses, programs_));
+    owners_.Report(health);
     instance_counts_.Report(health);
     ExportMetrics(health, programs_.counters(), node_.metrics);
     spool_.SetHealth(std::move(health));
@@ -354,6 +390,8 @@ class Agent {
   Micros next_health_ = 0;
   uint64_t dropped_ = 0;  // as last reported
   Micros dropped_at_ = 0;
+  Patrol::Findings found_;  // by its last round
+  Patrol patrol_{[this](bool check) { return WalkInterfaces(check); }};
 };
 
 }  // namespace

@@ -363,8 +363,8 @@ Micros Recorder::OriginOf(SpanId span, const ClockReading& clocks) {
   return *open.origin;
 }
 
-bool Recorder::SealIsDue(const ClockReading& clocks) const {
-  return clocks.Wall() >= SpanStart(next_seal_.span + 1) + SealDelay(next_seal_.host);
+bool Recorder::SealIsDue(const ClockReading& clocks, Micros overdue_by) const {
+  return clocks.Wall() >= SpanStart(next_seal_.span + 1) + SealDelay(next_seal_.host) + overdue_by;
 }
 
 void Recorder::SealNext() {

@@ -63,7 +63,8 @@ class Recorder {
   void set_spool_full(bool full) { spool_full_ = full; }
 
   // Whether SealNext is due. Every event up to the reading must have been added before it is called.
-  bool SealIsDue(const ClockReading& clocks) const;
+  bool SealIsDue(const ClockReading& clocks, Micros overdue_by = 0) const;
+  SpanId oldest_span() const { return next_seal_.span; }
   void SealNext();
   // Seals what is open as incomplete, and goes on as another boot: for a stop, or a jump of the span clock.
   void Restart(uint64_t boot, SpanId span);

@@ -1,6 +1,7 @@
 #include "roles/agent/kernel/interfaces.h"
 
 #include <linux/rtnetlink.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -48,6 +49,11 @@ void Interfaces::Detach(const Hooks& hooks, WatcherIds watchers) {
   }
 }
 
+bool Interfaces::HasNews() const {
+  pollfd socket{.fd = announcements_.get(), .events = POLLIN};
+  return poll(&socket, 1, 0) > 0;
+}
+
 void Interfaces::Poll() {
   bool announced = false;
   while (recv(announcements_.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) announced = true;
@@ -63,7 +69,22 @@ bool Interfaces::Refresh() {
   return std::exchange(missed_, false);
 }
 
+std::set<int> Interfaces::WaysToContainers() const {
+  std::set<int> ways;
+  std::set<int> mixed_bridges;
+  for (const auto& [ifindex, link] : links_) {
+    if (container_links_.Find(ifindex)) {
+      ways.insert(link.master != 0 ? link.master : ifindex);
+    } else {
+      mixed_bridges.insert(link.master);
+    }
+  }
+  for (const int bridge : mixed_bridges) ways.erase(bridge);
+  return ways;
+}
+
 uint64_t Interfaces::UnwatchedPackets() {
+  if (ignored_.empty()) return 0;
   std::map<int, uint64_t> packets_in;
   for (const auto& [ifindex, link] : ListLinks()) {
     // A port's packets come in again on its bridge or bond.

@@ -26,7 +26,9 @@ class Interfaces {
   // From every interface. Throws Error.
   static void Detach(const Hooks& hooks, WatcherIds watchers);
 
-  // Follows the interfaces and addresses that the kernel has announced. Cheap if there are none. A failure
+  // Whether Poll() has anything to do. Unlike the rest, it never waits for the kernel's lock on interfaces.
+  bool HasNews() const;
+  // Follows the interfaces and addresses that the kernel has announced. A failure
   // is left for Refresh() to meet again.
   void Poll();
   // Follows new interfaces and addresses, and puts back programs that someone removed or got ahead of.
@@ -34,6 +36,8 @@ class Interfaces {
   bool Refresh();
 
   const std::set<Address>& addresses() const { return addresses_; }
+  // Watched containers' interfaces, and the bridges that have no other ports.
+  std::set<int> WaysToContainers() const;
   // A running count of the packets that have come in on ignored interfaces. Throws Error.
   uint64_t UnwatchedPackets();
 

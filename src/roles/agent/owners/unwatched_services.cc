@@ -6,7 +6,6 @@
 #include "roles/agent/kernel/links.h"
 #include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
-#include "roles/agent/owners/container_routes.h"
 
 namespace ripplemap {
 namespace {
@@ -35,7 +34,8 @@ void CheckPublishedPorts(const Programs& programs, const pb::HostPlan& plan, Mic
 }
 
 // A container that has merely gone raises no doubt.
-void CheckContainerAddresses(const Programs& programs, const pb::HostPlan& plan) {
+void CheckContainerAddresses(const Programs& programs, const std::set<int>& ways_to_containers,
+                             const pb::HostPlan& plan) {
   const BpfMap<uint32_t, bool> guest_links(programs.object(), "guest_links");
   // On macvlan or ipvlan, its packets leave by the host's interface as if they were the host's own.
   const BpfMap<WireAddress, bool> other_addresses(programs.object(), "other_addresses");
@@ -49,7 +49,7 @@ void CheckContainerAddresses(const Programs& programs, const pb::HostPlan& plan)
       const int way = DirectWayTo(address);
       if (way == kLoopbackIndex || (!has_sent && !guest_links.Find(way))) continue;
       // A transparent proxy sends from the addresses of watched containers too.
-      if (!WaysToContainers(programs.object()).contains(way)) Doubt(address, socket.port());
+      if (!ways_to_containers.contains(way)) Doubt(address, socket.port());
     }
   }
 }
@@ -60,9 +60,10 @@ bool HasUnwatchedGuests(const Programs& programs) {
   return !BpfMap<uint32_t, bool>(programs.object(), "guest_links").Keys(1).empty();
 }
 
-void CheckServicesAreWatched(const Programs& programs, const pb::HostPlan& plan, Micros now) {
+void CheckServicesAreWatched(const Programs& programs, const std::set<int>& ways_to_containers,
+                             const pb::HostPlan& plan, Micros now) {
   CheckPublishedPorts(programs, plan, now);
-  CheckContainerAddresses(programs, plan);
+  CheckContainerAddresses(programs, ways_to_containers, plan);
 }
 
 }  // namespace ripplemap
