@@ -255,8 +255,12 @@ TEST_F(OwnersTest, NothingIsHeldOnceATenantHasEndedOrWhileAStrangerHasItsPort) {
   EXPECT_TRUE(WatchUntil([&] { return !may_hold(); }));
 
   Process& stranger = Start(kHost, "called billing service 8001 7001");
-  ASSERT_TRUE(WatchUntil([&] { return !owners().Strangers().empty(); }));
-  EXPECT_THAT(owners().Strangers()[0], testing::HasSubstr("command: billing"));
+  pb::AgentHealth health;
+  ASSERT_TRUE(WatchUntil([&] {
+    owners().Report(health);
+    return !health.strangers().empty();
+  }));
+  EXPECT_THAT(health.strangers(0), testing::HasSubstr("command: billing"));
   EXPECT_FALSE(may_hold());
   ASSERT_TRUE(IsCalledBy(7001, "billing:8001"));
   EXPECT_THAT(LastCallerOf(7001)->taken, testing::SizeIs(1));

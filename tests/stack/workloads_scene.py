@@ -1,6 +1,6 @@
 """`workloads_scene.py FIRST SECOND [FIRST SECOND...]` replaces each first program with the second, on a port.
 
-It prints the second programs that the agent takes for another workload, one on each line.
+It prints the pairs whose second program the agent takes for another workload, one on each line.
 """
 
 import os
@@ -50,9 +50,9 @@ def main() -> None:
     estate.wait_for("the control", lambda: f"listed port {max(pairs)}" in estate.cluster.command("status"))
     time.sleep(SETTLING_S)
     status = estate.cluster.command("status")
-    for port, (_, second) in pairs.items():
+    for port, (first, second) in pairs.items():
         if f"listed port {port}" in status:
-            print("stranger:", second)
+            print("stranger:", first, "->", second)
 
 
 if __name__ == "__main__":

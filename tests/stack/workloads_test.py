@@ -13,18 +13,21 @@ def strangers(*pairs: tuple[str, str]) -> list[bool]:
     """Whether each pair's second arguments of Python are taken for another workload than its first."""
     scene = [sys.executable, "-B", str(SOURCE / "workloads_scene.py")]
     said = subprocess.check_output([*scene, *(line for pair in pairs for line in pair)], text=True)
-    return [f"stranger: {second}" in said.splitlines() for _, second in pairs]
+    return [f"stranger: {first} -> {second}" in said.splitlines() for first, second in pairs]
 
 
 class WorkloadsTest(unittest.TestCase):
     def test_another_script_is_a_stranger_and_a_new_version_or_option_is_not(self) -> None:
         expected = {
-            ("shop.py", "billing.py"): True,
-            ("-W ignore shop.py", "-W ignore billing.py"): True,
-            (f"{LONG_OPTIONS} shop.py", "wiki.py"): True,
+            ("one.py", "billing.py"): True,
+            ("-W ignore two.py", "-W ignore billing.py"): True,
+            (f"{LONG_OPTIONS} three.py", "wiki.py"): True,
             ("shop-1.4.py", "-u shop-1.5.py"): False,
-            ("shop.py", "-W ignore shop.py"): False,
-            ("shop-41.py", "shop-42.py"): False,
+            ("cart.py", "-W ignore cart.py"): False,
+            ("till-41.py", "till-42.py"): False,
+            # Two services have this script. One is restarted, and the other's port gets its arguments.
+            ("-Xorders server.py", "-Xstock server.py"): True,
+            ("-Xstock server.py", "-Xstock server.py"): False,
         }
         self.assertEqual(dict(zip(expected, strangers(*expected), strict=True)), expected)
 
@@ -35,7 +38,7 @@ class WorkloadsTest(unittest.TestCase):
             (f"{LONG_OPTIONS} shop.py", f"{LONG_OPTIONS} billing.py"): True,
             (f"{many} shop.py", f"{many} billing.py"): True,
             (f"{path} shop.py", f"{path} billing.py"): True,
-            ("shop.py", f"{many} {path} shop.py"): False,
+            ("cart.py", f"{many} {path} cart.py"): False,
         }
         self.assertEqual(strangers(*expected), list(expected.values()))
 

@@ -190,8 +190,10 @@ void HostOwners::MatchStrangers() {
   for (Found& owner : found_) {
     for (const ListenerRecord& socket : owner.record->taken) {
       for (const ServiceId service : ServicesBehind(socket)) {
-        // The agent's plan may be behind the catalog.
-        if (IsProgram(catalog_.service(service).program(), *owner.record)) continue;
+        // The agent's plan may be behind the catalog. But only the agent knows whether a command names just
+        // one.
+        const pb::Catalog::Program& program = catalog_.service(service).program();
+        if (program.command().empty() && IsProgram(program, *owner.record)) continue;
         owner.displaced.push_back(service);
         std::erase(owner.services, service);
         std::erase(owner.suspected, service);

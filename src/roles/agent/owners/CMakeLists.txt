@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-ripple_library(agent_owners DEPS agent_kernel nlohmann_json::nlohmann_json absl::flat_hash_map absl::strings)
+ripple_library(agent_owners DEPS agent_kernel collector_proto nlohmann_json::nlohmann_json absl::flat_hash_map absl::strings)

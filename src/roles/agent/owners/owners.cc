@@ -25,7 +25,7 @@ constexpr size_t kMaxContainerAddresses = 8;
 constexpr std::string_view kSystemdUnit = "init.scope";
 
 std::string WhatIsListed(const pb::HostPlan& plan) {
-  std::string listed;
+  std::string listed = fmt::format("{}", fmt::join(plan.namesakes(), " "));
   for (const pb::InstancePlan& instance : plan.instances()) {
     listed += fmt::format("\n{} {}", instance.service(), instance.program().SerializeAsString());
     for (const pb::InstancePlan::Socket& socket : instance.listeners()) listed += socket.SerializeAsString();
@@ -33,13 +33,27 @@ std::string WhatIsListed(const pb::HostPlan& plan) {
   return listed;
 }
 
-std::string DescribeStranger(const OwnerRecord& owner, const Workload& workload,
-                             const ListenerRecord& socket) {
+std::string DescribeStranger(const OwnerRecord& owner, const Workload& workload, const ListenerRecord& socket,
+                             Tenants::Namesake namesake) {
   pb::Catalog::Program name = LastingNameOf(owner);
   // A supervisor's unit or an interpreter's name would fit the tenant too.
   if (!workload.program.empty()) {
     name.Clear();
     name.set_command(workload.Script().empty() ? owner.command : workload.Script());
+  }
+  if (namesake != Tenants::Namesake::kNone) {
+    return fmt::format(
+        "a new process has the listed port {} at {}, and its command line is another service's too, so "
+        "nothing "
+        "is held there or proved. If it is the right one, {}",
+        socket.port, socket.address.ToString(),
+        namesake == Tenants::Namesake::kElsewhere
+            ? fmt::format("put `command: {}` in the service's entry", name.command())
+        : owner.container.empty()
+            ? "give it a unit of its own, and name that in the service's entry"
+            : fmt::format(
+                  "put `container: {}` in the service's entry, or give it a host name and put that there",
+                  owner.container));
   }
   const char* kind = !name.container().empty() ? "container" : !name.unit().empty() ? "unit" : "command";
   return fmt::format(
@@ -134,11 +148,11 @@ void Owners::FollowTenants(Micros now) {
     const auto found = entries_.find(id);
     if (found == entries_.end() || !tree_.IsRunning(found->second.server, now)) return true;
     const Entry& entry = found->second;
-    for (const auto& [service, socket, stranger] : entry.standings) {
+    for (const auto& [service, socket, stranger, namesake] : entry.standings) {
       if (!stranger) {
         present.insert(service);
       } else if (!strangers.contains(service)) {
-        strangers[service] = DescribeStranger(*entry.owner, entry.workload, socket);
+        strangers[service] = DescribeStranger(*entry.owner, entry.workload, socket, namesake);
       }
     }
     return entry.standings.empty() || !met.emplace(entry.server.get(), entry.owner).second;
@@ -158,10 +172,9 @@ void Owners::Restrict(pb::HostPlan& plan) const {
   }
 }
 
-std::vector<std::string> Owners::Strangers() const {
-  std::vector<std::string> lines;
-  for (const auto& [service, line] : strangers_) lines.push_back(line);
-  return lines;
+void Owners::Report(pb::AgentHealth& health) const {
+  for (const auto& [service, line] : strangers_) health.add_strangers(line);
+  tenants_.ReportCommands(health);
 }
 
 std::vector<OwnerRecord> Owners::TakeOthers() {
@@ -207,7 +220,7 @@ void Owners::Add(const Sighting& sighting) {
       .process = tree_.Add(sighting.lineage, sender.network, answered, seen, invocation),
       .place = PlaceIn(sighting)};
   Resolve(entry, seen);
-  for (const auto& [service, socket, stranger] : entry.standings) {
+  for (const auto& [service, socket, stranger, namesake] : entry.standings) {
     if (stranger ? !strangers_.contains(service) : !present_.contains(service)) followed_at_ = 0;
   }
 }
@@ -236,6 +249,9 @@ void Owners::Resolve(Entry& entry, Micros now) {
     const std::pair runs(owner->is_main, owner->program);
     if (std::exchange(entry.runs, runs) != runs)
       entry.workload = WorkloadOf(entry.place, runs.first, runs.second);
+    Launch& launch = entry.workload.launch = ProcessTree::LaunchOf(entry.process, entry.server);
+    launch.container = entry.place.container;
+    if (!launch.container.empty()) launch.folder = 0;  // an overlay numbers its folders anew at each start
     entry.standings = tenants_.Judge({.owner = record,
                                       .workload = entry.workload,
                                       .answered = owner->answered,

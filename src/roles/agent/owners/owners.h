@@ -46,8 +46,8 @@ class Owners {
   void Restrict(pb::HostPlan& plan) const;
   // Whether that, or Placed(), has changed since the last call.
   bool TakeChange() { return std::exchange(changed_, false); }
-  // One line for each service whose socket a stranger has.
-  std::vector<std::string> Strangers() const;
+  // Adds the strangers and the tenants' commands.
+  void Report(pb::AgentHealth& health) const;
   // Throws Error.
   void SaveTenants() { tenants_.Save(); }
   // For a span's seal: the servers, though they may be idle, and those that have used Unix sockets since the

@@ -299,6 +299,12 @@ std::vector<uint32_t> ProcessTree::ConnectionsOf(const Handle& process) {
   return own;
 }
 
+Launch ProcessTree::LaunchOf(const Handle& process, const Handle& server) {
+  return {.folder = server->facts.folder,
+          .arguments = (process->facts.stack == server->facts.stack ? process : server)->invocation.arguments,
+          .started_ns = server->facts.id.started_ns};
+}
+
 Micros ProcessTree::LastAlive(const Handle& process) { return process->last_alive; }
 bool ProcessTree::HasEnded(const Handle& process) { return !process->running; }
 

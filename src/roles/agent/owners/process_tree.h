@@ -71,6 +71,8 @@ class ProcessTree {
   std::optional<Owner> OwnerOf(const Handle& process, Micros now) { return Resolve(*process, now); }
   // As in ProcessView, without those that its parent has too.
   static std::vector<uint32_t> ConnectionsOf(const Handle& process);
+  // Of `process`, which works for `server`. It has no container.
+  static Launch LaunchOf(const Handle& process, const Handle& server);
   // When it was last known to run.
   static Micros LastAlive(const Handle& process);
   static bool HasEnded(const Handle& process);

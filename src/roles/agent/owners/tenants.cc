@@ -1,5 +1,7 @@
 #include "roles/agent/owners/tenants.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -9,15 +11,20 @@
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "roles/agent/kernel/plan_sockets.h"
+#include "roles/agent/owners/process_tree.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr int kTenantsFormat = 2;
+constexpr int kTenantsFormat = 3;
+constexpr int kFormatWithoutLaunches = 2;
 constexpr int kFormatWithCutLines = 1;
 constexpr size_t kMostTenants = 16;  // of one socket. The catalog's pattern may fit any number
 // An operator may apply the catalog ahead of the deployment that it describes.
 constexpr Micros kTimeToLeave = kHour;
+// A new leader doesn't know of a namesake whose host is down, and that is when it may move here.
+constexpr Micros kMemoryOfNamesake = kDay;
+constexpr Micros kForEver = std::numeric_limits<Micros>::max();
 
 bool IsAmong(const Workload& workload, const std::vector<Workload>& list) {
   return std::ranges::any_of(list, [&](const Workload& other) { return other.MayBe(workload); });
@@ -39,18 +46,23 @@ Tenants::Tenants(std::filesystem::path file) : file_(std::move(file)) {
 
 void Tenants::Load() {
   const auto saved = nlohmann::json::parse(ReadFile(file_));
-  const bool lines_were_cut = saved.at("format") == kFormatWithCutLines;
-  if (saved.at("format") != kTenantsFormat && !lines_were_cut) throw Error("it is in another format");
+  const int format = saved.at("format");
+  if (format < kFormatWithCutLines || format > kTenantsFormat) throw Error("it is in another format");
   for (const auto& entry : saved.at("sockets")) {
     Socket socket = {.service = entry.at("service"),
                      .listed = {ReadAddress(entry.at("address")), entry.at("port"), entry.at("udp")},
                      .is_hosts = entry.at("is_hosts"),
                      .answered = entry.at("answered"),
-                     .exact = entry.at("exact")};
-    for (const auto& tenant : entry.at("tenants"))
+                     .exact = entry.at("exact"),
+                     .namesake_until = entry.value("has_namesake", false) ? kForEver : 0};
+    for (const auto& tenant : entry.at("tenants")) {
       socket.tenants.push_back({tenant.at("place"), tenant.at("program")});
+      if (format <= kFormatWithoutLaunches) continue;
+      socket.tenants.back().launch = {tenant.at("container"), tenant.at("folder"), tenant.at("arguments"),
+                                      tenant.at("started_ns")};
+    }
     // Its script may be known now, which would make it a stranger at its own socket.
-    if (lines_were_cut)
+    if (format == kFormatWithCutLines)
       std::erase_if(socket.tenants, [](const Workload& tenant) { return tenant.program.ends_with('?'); });
     sockets_.emplace(socket.service, std::move(socket));
   }
@@ -68,8 +80,14 @@ void Tenants::Save() {
   for (const auto& [service, socket] : sockets_) {
     if (socket.tenants.empty()) continue;
     nlohmann::json tenants = nlohmann::json::array();
-    for (const Workload& tenant : socket.tenants)
-      tenants.push_back({{"place", tenant.place}, {"program", tenant.program}});
+    for (const auto& [place, program, launch] : socket.tenants) {
+      tenants.push_back({{"place", place},
+                         {"program", program},
+                         {"container", launch.container},
+                         {"folder", launch.folder},
+                         {"arguments", launch.arguments},
+                         {"started_ns", launch.started_ns}});
+    }
     sockets.push_back({{"service", service},
                        {"address", socket.listed.address.ToString()},
                        {"port", socket.listed.port},
@@ -77,6 +95,7 @@ void Tenants::Save() {
                        {"is_hosts", socket.is_hosts},
                        {"answered", socket.answered},
                        {"exact", socket.exact},
+                       {"has_namesake", socket.namesake_until != 0},
                        {"tenants", tenants}});
   }
   // A sync can take seconds, in which the agent would miss events.
@@ -114,6 +133,10 @@ void Tenants::SetPlan(const pb::HostPlan& plan, Micros now) {
           socket.leaving_until = now + kTimeToLeave;
         }
         socket.is_hosts = !entry.container() && !entry.shared();
+        const bool has_namesake = std::ranges::count(plan.namesakes(), socket.service) > 0;
+        unsaved_ |= has_namesake && socket.namesake_until == 0;
+        socket.namesake_until =
+            has_namesake ? kForEver : std::min(socket.namesake_until, now + kMemoryOfNamesake);
         next.emplace(socket.service, std::move(socket));
       }
     }
@@ -124,9 +147,63 @@ void Tenants::SetPlan(const pb::HostPlan& plan, Micros now) {
   Index();
 }
 
-bool Tenants::IsKnownTo(ServiceId service, const Workload& workload) const {
-  const auto [first, end] = sockets_.equal_range(service);
-  return std::any_of(first, end, [&](const auto& entry) { return IsAmong(workload, entry.second.tenants); });
+void Tenants::ReportCommands(pb::AgentHealth& health) const {
+  std::set<std::pair<ServiceId, std::string>> lines;
+  for (const auto& [service, socket] : sockets_) {
+    for (const Workload& tenant : socket.tenants) {
+      if (!tenant.program.empty()) lines.emplace(service, tenant.place + "/" + tenant.program);
+    }
+  }
+  for (const auto& [service, line] : lines) {
+    pb::AgentHealth::Command& command = *health.add_commands();
+    command.set_service(service);
+    command.set_whole(XXH3_64bits(line.data(), line.size()));
+    command.set_stem(XXH3_64bits(line.data(), std::min(line.size(), line.rfind(' '))));
+  }
+}
+
+Tenants::Namesake Tenants::NamesakeOf(const Candidate& candidate, const Socket& socket,
+                                      const Workload& tenant) const {
+  const auto goes_by_command = [](const Workload& one) {
+    return !one.program.empty() && one.launch.started_ns != 0;
+  };
+  if (!goes_by_command(tenant)) return Namesake::kNone;
+  const Launch& launch = candidate.workload.launch;
+  for (const auto& [service, other] : sockets_) {
+    // One that has both services' sockets is an owner that they share, and proves no call of either.
+    if (service == socket.service ||
+        std::ranges::any_of(candidate.owner.listeners, [&listed = other.listed](const auto& own) {
+          return Covers(own, listed) || Covers(listed, own);
+        }))
+      continue;
+    for (const Workload& rival : other.tenants) {
+      if (goes_by_command(rival) && rival.MayBe(tenant) && !launch.SidesWith(tenant.launch, rival.launch))
+        return Namesake::kHere;
+    }
+  }
+  return socket.namesake_until != 0 && !launch.Repeats(tenant.launch) ? Namesake::kElsewhere
+                                                                      : Namesake::kNone;
+}
+
+Tenants::Standing Tenants::Recognise(const Candidate& candidate, const Socket& socket) const {
+  const Standing welcome = {socket.service, socket.listed};
+  Namesake namesake = Namesake::kNone;
+  for (auto [own, end] = sockets_.equal_range(socket.service); own != end; ++own) {
+    for (const Workload& tenant : own->second.tenants) {
+      if (!tenant.MayBe(candidate.workload)) continue;
+      namesake = NamesakeOf(candidate, own->second, tenant);
+      if (namesake == Namesake::kNone) return welcome;
+    }
+  }
+  const auto found = programs_.find(socket.service);
+  if (found != programs_.end()) {
+    const pb::Catalog::Program& program = found->second;
+    const bool fits_both = namesake == Namesake::kHere && !program.command().empty();
+    if (!fits_both &&
+        (IsProgram(program, candidate.owner) || candidate.workload.RunsScript(program.command())))
+      return welcome;
+  }
+  return {socket.service, socket.listed, true, namesake};
 }
 
 bool Tenants::HasTcpTenant(ServiceId service) const {
@@ -141,27 +218,40 @@ bool Tenants::Knows(ServiceId service) const {
   return std::any_of(first, end, [](const auto& entry) { return entry.second.answered; });
 }
 
-bool Tenants::Admit(const Candidate& candidate, bool exact, Socket& socket, Micros now) {
-  const bool known = IsAmong(candidate.workload, socket.tenants);
-  const bool handed_over = !known && now < socket.leaving_until && socket.tenants.size() == 1 &&
-                           IsAmong(socket.tenants[0], socket.leaving);
+void Tenants::Remember(const Workload& workload, Socket& socket) {
+  for (Workload& tenant : socket.tenants) {
+    if (!tenant.MayBe(workload)) continue;
+    if (workload.program.empty()) return;
+    // Earlier formats have no launches.
+    if (tenant.launch.started_ns == 0 && !tenant.program.empty()) {
+      tenant = workload;
+      unsaved_ = true;
+    }
+    if (!tenant.program.empty() && !workload.launch.Repeats(tenant.launch)) continue;
+    // It tells only between twins, so it need not be saved until the second comes.
+    tenant.launch.started_ns = workload.launch.started_ns;
+    return;
+  }
+  if (socket.tenants.size() == kMostTenants) socket.tenants.erase(socket.tenants.begin());
+  socket.tenants.push_back(workload);
+  unsaved_ = true;
+}
+
+Tenants::Standing Tenants::Admit(const Candidate& candidate, bool exact, Socket& socket, Micros now) {
+  if (now > socket.namesake_until) unsaved_ |= std::exchange(socket.namesake_until, 0) != 0;
+  const bool handed_over = !IsAmong(candidate.workload, socket.tenants) && now < socket.leaving_until &&
+                           !socket.tenants.empty() && IsAmong(socket.tenants.back(), socket.leaving);
   const bool first = socket.tenants.empty() || (candidate.answered && !socket.answered) || handed_over;
-  if (!first && known) return true;
-  const auto program = programs_.find(socket.service);
-  const bool named = program != programs_.end() && (IsProgram(program->second, candidate.owner) ||
-                                                    candidate.workload.RunsScript(program->second.command()));
-  if (!first && !named && !IsKnownTo(socket.service, candidate.workload)) return false;
+  const Standing standing = first ? Standing{socket.service, socket.listed} : Recognise(candidate, socket);
   // One that has ended may have had the socket under an earlier catalog.
-  if (!candidate.running) return true;
+  if (standing.stranger || !candidate.running) return standing;
   if (first) {
     socket.tenants.clear();
     socket.answered = candidate.answered;
     socket.exact = exact;
   }
-  if (socket.tenants.size() == kMostTenants) socket.tenants.erase(socket.tenants.begin());
-  socket.tenants.push_back(candidate.workload);
-  unsaved_ = true;
-  return true;
+  Remember(candidate.workload, socket);
+  return standing;
 }
 
 std::vector<Tenants::Standing> Tenants::Judge(const Candidate& candidate, Micros now) {
@@ -179,7 +269,7 @@ std::vector<Tenants::Standing> Tenants::Judge(const Candidate& candidate, Micros
       // Any client's UDP socket may have a TCP service's number, and one on every address gets only what no
       // other has asked for.
       if (listed.udp && (HasTcpTenant(socket->service) || (socket->exact && !exact))) continue;
-      standings.push_back({socket->service, listed, !Admit(candidate, exact, *socket, now)});
+      standings.push_back(Admit(candidate, exact, *socket, now));
     }
   }
   return standings;

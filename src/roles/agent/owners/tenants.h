@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "formats/records/batch.h"
+#include "proto/collector.pb.h"
 #include "proto/plan.pb.h"
 #include "roles/agent/owners/workload.h"
 
@@ -15,6 +16,7 @@ namespace ripplemap {
 
 // Remembers which workload has each of the host's listed sockets. The first to answer at one is its tenant.
 // Any other is a stranger there, until the catalog names it as the service or gives the socket to another.
+// A command line that two services have names neither, so then the way in which it was started must fit too.
 // Not thread-safe.
 class Tenants {
  public:
@@ -24,11 +26,14 @@ class Tenants {
     bool answered = false;
     bool running = false;
   };
+  // Where another service has the same command line.
+  enum class Namesake { kNone, kHere, kElsewhere };
   // What a candidate is to one service whose socket it has.
   struct Standing {
     ServiceId service = kNoService;
     ListenerRecord socket;
     bool stranger = false;
+    Namesake namesake = Namesake::kNone;  // if that alone makes it a stranger
   };
 
   // Reads what `file` has, and keeps it up to date. With no file, it starts afresh and saves nothing.
@@ -40,6 +45,8 @@ class Tenants {
   std::vector<Standing> Judge(const Candidate& candidate, Micros now);
   // Whether a tenant has answered for the service, so that it is known when that one is missing.
   bool Knows(ServiceId service) const;
+  // The leader answers with HostPlan.namesakes.
+  void ReportCommands(pb::AgentHealth& health) const;
   // Begins to write any news. Throws Error if the last write failed, and then tries again at the next call.
   void Save();
 
@@ -49,8 +56,9 @@ class Tenants {
     ListenerRecord listed;
     bool is_hosts = false;  // a socket on every address covers it
     std::vector<Workload> tenants;
-    bool answered = false;  // or else the tenant only holds it, as a supervisor may
-    bool exact = false;     // the tenant is bound to this very address
+    bool answered = false;      // or else the tenant only holds it, as a supervisor may
+    bool exact = false;         // the tenant is bound to this very address
+    Micros namesake_until = 0;  // as in HostPlan.namesakes
     // It has just come from another service, whose workload may have yet to leave.
     std::vector<Workload> leaving;
     Micros leaving_until = 0;
@@ -58,10 +66,13 @@ class Tenants {
 
   void Load();
   void Index();
-  bool IsKnownTo(ServiceId service, const Workload& workload) const;
+  // For a candidate whose name fits that tenant of the socket.
+  Namesake NamesakeOf(const Candidate& candidate, const Socket& socket, const Workload& tenant) const;
+  // Of the socket's service, by any of its sockets.
+  Standing Recognise(const Candidate& candidate, const Socket& socket) const;
   bool HasTcpTenant(ServiceId service) const;
-  // Returns whether the candidate is welcome at the socket.
-  bool Admit(const Candidate& candidate, bool exact, Socket& socket, Micros now);
+  void Remember(const Workload& workload, Socket& socket);
+  Standing Admit(const Candidate& candidate, bool exact, Socket& socket, Micros now);
 
   std::filesystem::path file_;
   std::multimap<ServiceId, Socket> sockets_;

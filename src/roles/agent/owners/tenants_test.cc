@@ -98,5 +98,100 @@ TEST_F(TenantsTest, ADamagedFileIsLearnedAnew) {
   EXPECT_TRUE(IsStranger("billing"));
 }
 
+// Services 0 and 1 are on ports 80 and 81, and both run `node server.js`.
+class Namesakes : public TenantsTest {
+ protected:
+  Namesakes() {
+    pb::InstancePlan& other = *plan_.add_instances() = instance_;
+    other.set_service(1);
+    other.mutable_listeners(0)->set_port(81);
+    Apply();
+  }
+  bool Passes(const Launch& launch, std::initializer_list<uint16_t> ports = {80}) {
+    OwnerRecord owner = {.container = launch.container, .command = "node"};
+    for (const uint16_t port : ports) owner.listeners.push_back({.port = port});
+    return std::ranges::none_of(
+        tenants_->Judge({owner, {.program = "node server.js", .launch = launch}, true, true}, now_),
+        &Tenants::Standing::stranger);
+  }
+  Launch In(const char* container) { return {.container = container, .started_ns = ++starts_}; }
+  Launch From(uint64_t folder, uint64_t arguments) { return {"", folder, arguments, ++starts_}; }
+
+  uint64_t starts_ = 0;
+};
+
+TEST_F(Namesakes, AContainerThatMayBeEitherServiceIsNeither) {
+  Passes(In("aaaaaaaaaaaa"));
+  EXPECT_TRUE(Passes(In("a2a2a2a2a2a2"))) << "an upgrade, while no other service has the line";
+  Passes(In("bbbbbbbbbbbb"), {81});
+  Restart();
+  EXPECT_FALSE(Passes(In("bbbbbbbbbbbb")));
+  EXPECT_FALSE(Passes(In("cccccccccccc")));
+  EXPECT_TRUE(Passes(In("a2a2a2a2a2a2"))) << "a restart";
+
+  instance_.mutable_program()->set_command("node");
+  Apply();
+  EXPECT_FALSE(Passes(In("cccccccccccc")));
+  instance_.mutable_program()->Clear();
+  instance_.mutable_program()->set_container("cccccccccccc");
+  Apply();
+  EXPECT_TRUE(Passes(In("cccccccccccc")));
+}
+
+TEST_F(Namesakes, FoldersTellThemApartThoughOneTakesTheOthersArguments) {
+  Passes(From(1, 80));
+  Passes(From(2, 81), {81});
+  EXPECT_FALSE(Passes(From(2, 80)));
+  EXPECT_FALSE(Passes(From(3, 80)));
+  EXPECT_TRUE(Passes(From(1, 99)));
+}
+
+TEST_F(Namesakes, InOneFolderOnlyTheirArgumentsDo) {
+  Passes(From(1, 80));
+  Passes(From(1, 81), {81});
+  EXPECT_FALSE(Passes(From(1, 99)));
+  EXPECT_TRUE(Passes(From(1, 80)));
+}
+
+TEST_F(Namesakes, OfTwinsOnlyTheProcessItselfIsKnown) {
+  const Launch first = From(1, 1);
+  Passes(first);
+  Passes(From(1, 1), {81});
+  EXPECT_TRUE(Passes(first));
+  EXPECT_FALSE(Passes(From(1, 1)));
+}
+
+TEST_F(Namesakes, AProcessThatHasBothServicesCanBeUpgraded) {
+  Passes(In("aaaaaaaaaaaa"), {80, 81});
+  EXPECT_TRUE(Passes(In("cccccccccccc"), {80, 81}));
+}
+
+TEST_F(Namesakes, OneOnAnotherHostIsRememberedUntilTheCatalogNamesTheCommand) {
+  Passes(In("aaaaaaaaaaaa"));
+  plan_.add_namesakes(0);
+  Apply();
+  plan_.clear_namesakes();
+  Restart();
+  Apply();
+  EXPECT_TRUE(Passes(In("aaaaaaaaaaaa")));
+  EXPECT_FALSE(Passes(In("bbbbbbbbbbbb")));
+  instance_.mutable_program()->set_command("server.js");
+  Apply();
+  EXPECT_TRUE(Passes(In("bbbbbbbbbbbb")));
+}
+
+TEST_F(Namesakes, TenantsSavedWithoutLaunchesLearnThem) {
+  constexpr auto kSocket =
+      R"({{"service": {}, "address": "10.0.0.1", "port": {}, "udp": false, "is_hosts": true,
+      "answered": true, "exact": false, "tenants": [{{"place": "", "program": "node server.js"}}]}})";
+  WriteFile(file_, fmt::format(R"({{"format": 2, "sockets": [{}, {}]}})", fmt::format(kSocket, 0, 80),
+                               fmt::format(kSocket, 1, 81)));
+  tenants_.emplace(file_);
+  EXPECT_TRUE(IsStranger("billing"));
+  EXPECT_TRUE(Passes(In("aaaaaaaaaaaa")));
+  EXPECT_TRUE(Passes(In("bbbbbbbbbbbb"), {81}));
+  EXPECT_FALSE(Passes(In("bbbbbbbbbbbb")));
+}
+
 }  // namespace
 }  // namespace ripplemap

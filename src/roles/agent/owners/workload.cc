@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
@@ -56,6 +57,10 @@ bool IsScript(const std::string& word, const std::string& before) {
   return !may_be_value || word.find_first_of("./") != std::string::npos;
 }
 
+bool ArgumentsDiffer(const Launch& one, const Launch& other) {
+  return one.arguments != other.arguments && one.arguments != 0 && other.arguments != 0;
+}
+
 }  // namespace
 
 std::string Invocation::Complete(const std::string& command) const {
@@ -72,6 +77,7 @@ Invocation ReadInvocation(std::span<const char> arguments) {
   if (words.empty()) return {};
   Invocation invocation = {.files = {FileNameOf(words[0])}};
   const bool has_title = words[0].find_first_of(": ") != std::string::npos;
+  if (!has_title) invocation.arguments = XXH3_64bits(arguments.data(), arguments.size());
   auto next = has_title ? words.end() : words.begin() + 1;
   invocation.program = WithoutBuild(invocation.files[0]);
   if (IsInterpreter(invocation.files[0])) {
@@ -86,6 +92,18 @@ Invocation ReadInvocation(std::span<const char> arguments) {
   }
   if (next != words.end() && IsPlainWord(*next)) invocation.program += " " + *next;
   return invocation;
+}
+
+bool Launch::Repeats(const Launch& other) const {
+  return started_ns == other.started_ns ||
+         (container == other.container && folder == other.folder && !ArgumentsDiffer(*this, other));
+}
+
+bool Launch::SidesWith(const Launch& one, const Launch& rival) const {
+  if (started_ns == one.started_ns) return true;
+  if (one.container != rival.container) return container == one.container;
+  if (one.folder != rival.folder) return folder == one.folder;
+  return ArgumentsDiffer(one, rival) && arguments == one.arguments;
 }
 
 bool Workload::MayBe(const Workload& other) const {

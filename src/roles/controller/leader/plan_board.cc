@@ -31,8 +31,7 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
   for (; !changed.empty(); changed.erase(changed.begin())) {
     const HostId id = changed.begin()->first;
     plans_.at(id) = std::move(changed.begin()->second);
-    const auto sent = sent_.find(catalog_->host(id).site());
-    if (sent != sent_.end()) sent->second.unsent.insert(id);
+    Renew(id);
   }
 }
 
@@ -66,6 +65,16 @@ void PlanBoard::NoteAddresses(const std::vector<pb::AgentState>& agents) {
   for (const pb::AgentState& agent : agents)
     changed |= SetAddresses(agent.host(), agent.health().exempt_addresses());
   if (changed) ResetLimits();
+}
+
+void PlanBoard::NoteCommands(const std::vector<pb::AgentState>& agents) {
+  const absl::MutexLock lock(&mutex_);
+  for (const pb::AgentState& agent : agents) {
+    if (!agent.has_health()) continue;
+    for (const std::string& name : namesakes_.Note(agent.host(), agent.health())) {
+      if (const HostId host = catalog_ ? catalog_->FindHost(name) : kNoHost; host != kNoHost) Renew(host);
+    }
+  }
 }
 
 std::vector<pb::FoundAddresses> PlanBoard::AddressesToKeep(const Catalog& catalog,
@@ -105,10 +114,12 @@ void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts) {
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
 void PlanBoard::RenewAll() {
-  for (HostId id = 0; id < plans_.size(); ++id) {
-    const auto sent = sent_.find(catalog_->host(id).site());
-    if (sent != sent_.end()) sent->second.unsent.insert(id);
-  }
+  for (HostId id = 0; id < plans_.size(); ++id) Renew(id);
+}
+
+void PlanBoard::Renew(HostId host) {
+  const auto sent = sent_.find(catalog_->host(host).site());
+  if (sent != sent_.end()) sent->second.unsent.insert(host);
 }
 
 std::set<HostId> PlanBoard::Unread(const std::string& site) const {
@@ -138,9 +149,11 @@ void PlanBoard::MoveSome(std::set<HostId>& hosts,
     if (catalog_->host(host).retired()) continue;
     std::string& sent = plans[catalog_->host(host).name()] = plans_[host];
     bytes += sent.size();
-    if (limits_.AllowAll() && unread_.empty() && !sent.empty()) continue;
+    const std::set<ServiceId> namesakes = namesakes_.On(catalog_->host(host).name());
+    if (limits_.AllowAll() && unread_.empty() && namesakes.empty() && !sent.empty()) continue;
     auto plan = ParseMessage<pb::HostPlan>(sent);
     plan.set_host(host);
+    plan.mutable_namesakes()->Assign(namesakes.begin(), namesakes.end());
     limits_.Apply(plan);
     SpareUnread(plan);
     sent = plan.SerializeAsString();

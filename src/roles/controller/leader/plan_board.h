@@ -14,6 +14,7 @@
 #include "plumbing/base/clock.h"
 #include "proto/archive.pb.h"
 #include "proto/collector.pb.h"
+#include "roles/controller/leader/namesakes.h"
 #include "roles/controller/leader/plan_limits.h"
 
 namespace ripplemap::controller {
@@ -41,6 +42,8 @@ class PlanBoard {
   void SetPaused(const std::string& site, bool paused);
   // Spares the addresses that agents report for exempt hosts. A silent agent's stay as they were.
   void NoteAddresses(const std::vector<pb::AgentState>& agents);
+  // Tells each host which of its services share their command lines with others.
+  void NoteCommands(const std::vector<pb::AgentState>& agents);
   // For the head, so that a successor spares them though their agents are down. As many hosts as fit.
   std::vector<pb::FoundAddresses> AddressesToKeep(const Catalog& catalog, const pb::Policy& policy) const;
   // What an agent has reported to this leader comes first.
@@ -68,6 +71,7 @@ class PlanBoard {
     std::set<HostId> unsent;
   };
 
+  void Renew(HostId host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RenewAll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether they have changed.
@@ -86,6 +90,7 @@ class PlanBoard {
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::set<HostId>> unread_ ABSL_GUARDED_BY(mutex_);        // by site; none is empty
   std::map<std::string, std::vector<Address>> reported_ ABSL_GUARDED_BY(mutex_);  // by host
+  Namesakes namesakes_ ABSL_GUARDED_BY(mutex_);
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed
   Micros fresh_until_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -188,5 +188,27 @@ TEST_F(Plans, ANewPolicyOrPauseNeedsAWholePush) {
   EXPECT_FALSE(board_.MakeRenewal("east"));
 }
 
+TEST_F(Plans, TellBothHostsWhenTwoServicesHaveOneCommandLine) {
+  const auto runs = [&](const char* host, ServiceId service, uint64_t whole, uint64_t stem) {
+    pb::AgentState agent;
+    agent.set_host(host);
+    pb::AgentHealth::Command& command = *agent.mutable_health()->add_commands();
+    command.set_service(service);
+    command.set_whole(whole);
+    command.set_stem(stem);
+    board_.NoteCommands({agent});
+  };
+  board_.Vouch(policy_, clock_.Steady());
+  runs("h0", 0, 10, 1);
+  runs("h1", 1, 11, 1);
+  runs("h2", 0, 10, 1);
+  EXPECT_THAT(Pushed("h0").namesakes(), testing::IsEmpty());
+
+  runs("h1", 1, 100, 10);  // the same line, with one more word
+  const pb::PlanRenewal renewal = Renewal();
+  EXPECT_THAT(ParseMessage<pb::HostPlan>(renewal.changed().at("h0")).namesakes(), testing::ElementsAre(0));
+  EXPECT_THAT(ParseMessage<pb::HostPlan>(renewal.changed().at("h1")).namesakes(), testing::ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

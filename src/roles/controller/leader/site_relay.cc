@@ -98,6 +98,7 @@ void SiteRelay::WatchCollectors() {
 
 void SiteRelay::WatchAgents() {
   std::vector<pb::AgentState> agents = collectors_.Agents();
+  board_.NoteCommands(agents);
   const std::scoped_lock lock(mutex_);
   health_.SetAgents(std::move(agents));
   asked_agents_ = true;

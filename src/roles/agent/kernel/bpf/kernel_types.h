@@ -89,6 +89,18 @@ struct inode {
   unsigned long i_ino;
 };
 
+struct dentry {
+  struct inode* d_inode;
+};
+
+struct path {
+  struct dentry* dentry;
+};
+
+struct fs_struct {
+  struct path pwd;
+};
+
 struct file {
   struct inode* f_inode;
   void* private_data;
@@ -160,6 +172,7 @@ struct task_struct {
   struct task_struct* group_leader;
   struct task_struct* real_parent;
   struct files_struct* files;
+  struct fs_struct* fs;
   struct css_set* cgroups;
   struct nsproxy* nsproxy;
   struct mm_struct* mm;

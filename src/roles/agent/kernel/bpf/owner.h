@@ -74,6 +74,7 @@ RIPPLE_INLINE void DescribeLineage(const struct task_struct* process, struct Pro
     facts->execs_at_fork = BPF_CORE_READ(process, parent_exec_id);
     facts->session = (uint64_t)BPF_CORE_READ(process, signal, pids[PIDTYPE_SID]);
     facts->executable = BPF_CORE_READ(process, mm, exe_file, f_inode, i_ino);
+    facts->folder = BPF_CORE_READ(process, fs, pwd.dentry, d_inode, i_ino);
     facts->stack = BPF_CORE_READ(process, mm, start_stack);
     BPF_CORE_READ_INTO(&facts->command, process, comm);
     // The first task is its own parent. Reading through null gives zeros.

@@ -68,6 +68,7 @@ struct ProcessFacts {
   uint64_t execs_at_fork;
   uint64_t session;
   uint64_t executable;  // its inode's number
+  uint64_t folder;      // and that of its working directory
   uint64_t stack;       // its address, which a fork keeps and an exec draws anew
   char command[kCommandBytes];
 };
