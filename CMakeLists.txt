@@ -10,7 +10,8 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
-add_link_options(-fuse-ld=mold)
+# Ninja runs many links at once, so the linker's own threads would only spin.
+add_link_options(-fuse-ld=mold -Wl,--thread-count=2)
 
 option(RIPPLEMAP_SANITIZE "Build with ASan, UBSan and libFuzzer (needs clang)" OFF)
 if(RIPPLEMAP_SANITIZE)

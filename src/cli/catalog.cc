@@ -115,6 +115,7 @@ void Apply(const Options& options) {
       dropped.push_back(service.name());
   }
   if (data.adopt().empty() && !current.adopt().empty()) dropped.emplace_back("the rules for adoption");
+  if (data.never().empty() && !current.never().empty()) dropped.emplace_back("the rules under `never`");
   if (!dropped.empty() && !options.retire) {
     throw Error("{} lacks {}; add --retire to retire them", options.file, fmt::join(dropped, ", "));
   }

@@ -9,6 +9,7 @@
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
+#include "engine/health/health_meter.h"
 
 namespace ripplemap {
 namespace {
@@ -23,6 +24,7 @@ struct HostAnalyzer::State {
   ClockTick tick;
   OwnCalls own_calls;
   TrafficSummary traffic;
+  HealthMeter health;
   Sightings sightings;
   PulseReporter pulses;
   // Of the owners that a service has to itself, and of those that it is the first to share.
@@ -90,6 +92,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   if (span.owners.empty()) span.owners.emplace_back();
   state.tick.Add(span);
   const bool calls_itself = state.own_calls.Add(catalog, span);
+  if (auto period = state.health.Add(span)) *report.mutable_health() = *std::move(period);
   state.traffic.Add(span);
   if (state.traffic.due()) {
     *report.mutable_summary() = state.traffic.Take();

@@ -1,1 +1,1 @@
-ripple_library(engine_mapper DEPS engine_pulse engine_stats budget mapper_state_proto absl::btree PkgConfig::xxhash)
+ripple_library(engine_mapper DEPS engine_health engine_pulse engine_stats budget mapper_state_proto absl::btree PkgConfig::xxhash)

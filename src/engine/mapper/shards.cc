@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/health/health_book.h"
 #include "engine/mapper/flow_key.h"
 #include "engine/span/claim_key.h"
 #include "plumbing/base/error.h"
@@ -39,6 +40,16 @@ pb::HostPulses ShareOf(const pb::HostPulses& whole, Shard shard) {
   return share;
 }
 
+pb::HealthPeriod ShareOf(const pb::HealthPeriod& whole, Shard shard) {
+  pb::HealthPeriod share;
+  share.set_start_us(whole.start_us());
+  share.set_covered_us(whole.covered_us());
+  for (const pb::EdgeCounts& edge : whole.edges()) {
+    if (HealthShardOf(edge, shard.count) == shard.index) *share.add_edges() = edge;
+  }
+  return share;
+}
+
 }  // namespace
 
 std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards) {
@@ -59,6 +70,7 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     if (report.has_pulses()) *part.mutable_pulses() = ShareOf(report.pulses(), shard);
     if (report.has_summary()) *part.mutable_summary() = ShareOf(report.summary(), report.host(), shard);
     if (report.has_sightings()) *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard);
+    if (report.has_health()) *part.mutable_health() = ShareOf(report.health(), shard);
   }
   for (const pb::Evidence& evidence : report.evidence())
     *parts[FromOf(evidence.claim()) % shards].add_evidence() = evidence;

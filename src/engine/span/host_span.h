@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -121,6 +122,7 @@ struct HostSpan {
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;
   std::vector<OtherTraffic> other;
+  std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open
   std::set<IdentityDoubt> doubts;
   bool sees_unix = false;  // `other` has the calls over Unix sockets
   std::set<UnlistedListener> unlisted_listeners;

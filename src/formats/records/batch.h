@@ -195,6 +195,7 @@ struct Batch {
   std::vector<ChannelRecord> channels;
   // Completed connections, counted and not listed. DecodeForAnalysis may fill this instead of `flows`.
   std::vector<CensusRecord> counted_flows;
+  std::vector<CensusRecord> counted_refusals;  // likewise
   std::string pulses;  // a serialized pb::HostPulses. Those of a piece's batches are read end to end
 };
 

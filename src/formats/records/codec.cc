@@ -201,7 +201,7 @@ Batch Decode(std::string_view bytes, bool for_analysis) {
   Batch batch{.header = summary.header, .pulses = std::string(TakeBytes(body, head.pulse_bytes))};
   const StoredRows flows = head.Rows(TakeBytes(body, head.flow_table_bytes), summary.flows);
   if (for_analysis && summary.header.sensor != Sensor::kConnections) {
-    batch.counted_flows = CountFlows(flows);
+    CountFlows(flows, batch);
   } else {
     batch.flows = DecodeFlows(flows);
   }

@@ -14,6 +14,7 @@
 #include "formats/records/host_owners.h"
 #include "formats/records/lone_trials.h"
 #include "formats/records/merge_by_time.h"
+#include "formats/records/refusals.h"
 #include "formats/records/unix_calls.h"
 #include "plumbing/base/port.h"
 
@@ -133,6 +134,7 @@ class SpanBuilder {
     for (const Batch& batch : batches_) result_.pulses += batch.pulses;
     AddCensus();
     AddUncountedPools();
+    AddRefusals(catalog_, batches_, result_);
     AddUnixCalls(owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
     return std::move(result_);

@@ -119,14 +119,13 @@ std::vector<FlowRecord> DecodeFlows(const StoredRows& table) {
   });
 }
 
-std::vector<CensusRecord> CountFlows(const StoredRows& table) {
-  std::vector<CensusRecord> counts;
+void CountFlows(const StoredRows& table, Batch& batch) {
   for (const Table::Group& group : DecodeGroups(table.bytes, table.count)) {
     const Tag tag = FlowTag(group.route);
-    if (tag.refused || StartKind{tag.kind} != StartKind::kConnection) continue;
-    counts.push_back(CensusOf(group.route, tag.direction, group.size));
+    if (StartKind{tag.kind} != StartKind::kConnection) continue;
+    (tag.refused ? batch.counted_refusals : batch.counted_flows)
+        .push_back(CensusOf(group.route, tag.direction, group.size));
   }
-  return counts;
 }
 
 std::string EncodeReplyTrials(std::span<const ReplyRecord> replies, SpanId span) {

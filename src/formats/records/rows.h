@@ -23,8 +23,8 @@ std::string EncodeReplyTrials(std::span<const ReplyRecord> replies, SpanId span)
 std::string EncodeCensus(std::span<const CensusRecord> census);
 
 std::vector<FlowRecord> DecodeFlows(const StoredRows& table);
-// Counts the completed connections of each route, which is much quicker than listing them.
-std::vector<CensusRecord> CountFlows(const StoredRows& table);
+// Counts the completed and the refused connections of each route, which is much quicker than listing them.
+void CountFlows(const StoredRows& table, Batch& batch);
 std::vector<ReplyRecord> DecodeReplyTrials(const StoredRows& table);
 std::vector<CensusRecord> DecodeCensus(const StoredRows& table);
 

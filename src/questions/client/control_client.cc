@@ -84,6 +84,9 @@ class ControlClient final : public Control {
                       [](const pb::ClusterStatus& status) { return status.map().version(); });
   }
   pb::ExperimentList GetExperiments() override { return Ask(&Stub::GetExperiments, Empty()); }
+  pb::HealthCounts GetHealth(const pb::HealthRequest& request) override {
+    return Ask(&Stub::GetHealth, request);
+  }
   pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty(), Failover::kQuickTimeout); }
   uint64_t BeginCommand() override { return *Tied({}, AboutNow()).revision; }
   uint64_t older_answers() const override { return older_answers_; }

@@ -74,6 +74,7 @@ inline constexpr Micros kCommandSpread = 200 * kMillisecond;
 
 inline constexpr uint32_t kNewestVersion = 0;
 inline constexpr uint32_t kMaxVersionsListed = 1000;
+inline constexpr uint32_t kMaxHealthEdges = 10'000;
 
 // All that operators can ask of a cluster. Every controller implements it, and so does the client that
 // calls them. Thread-safe. Each method may throw Unavailable; a plain Error means a bad request.
@@ -95,6 +96,9 @@ class Control {
   virtual std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) = 0;
   virtual pb::ClusterStatus GetStatus() = 0;
   virtual pb::ExperimentList GetExperiments() = 0;
+  virtual pb::HealthCounts GetHealth(const pb::HealthRequest& /*request*/) {
+    throw NotFound("only a running cluster knows the health of edges");
+  }
   virtual pb::Settings GetSettings() = 0;
   virtual pb::Catalog GetCatalog() = 0;
   // How many answers were passed over because they named an older version than had been seen.

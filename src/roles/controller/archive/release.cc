@@ -94,11 +94,15 @@ void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs
   head.set_release(AddBlob(MakeBlob(kReleaseBlob, release.SerializeAsString()), draft.blobs));
 }
 
-std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard) {
-  std::vector<std::string> pieces(shard.state_size());
+std::string ReadPieces(Archive& archive, const google::protobuf::RepeatedPtrField<std::string>& ids) {
+  std::vector<std::string> pieces(ids.size());
   InParallel(pieces.size(), kPackingThreads,
-             [&](size_t i) { pieces[i] = Unpack(archive.Read(shard.state(static_cast<int>(i))).data()); });
-  std::vector<std::string> all = {absl::StrJoin(pieces, "")};
+             [&](size_t i) { pieces[i] = Unpack(archive.Read(ids[static_cast<int>(i)]).data()); });
+  return absl::StrJoin(pieces, "");
+}
+
+std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard) {
+  std::vector<std::string> all = {ReadPieces(archive, shard.state())};
   for (const std::string& id : shard.changes()) all.push_back(Unpack(archive.Read(id).data()));
   return all;
 }

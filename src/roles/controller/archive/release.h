@@ -37,6 +37,8 @@ std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard
 pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored);
 // An empty map if the head has no version yet.
 pb::Map ReadNewestMap(Archive& archive, const pb::Head& head);
+// What AddState() was given.
+std::string ReadPieces(Archive& archive, const google::protobuf::RepeatedPtrField<std::string>& ids);
 pb::Release ReadRelease(Archive& archive, const std::string& id);
 pb::Catalog ReadCatalog(Archive& archive, const std::string& id);
 

@@ -90,6 +90,7 @@ std::vector<std::string> WorkingBlobsOf(const pb::Head& head) {
   for (const pb::SavedShard& shard : ShardsOf(head)) {
     ids.insert(ids.end(), shard.state().begin(), shard.state().end());
     ids.insert(ids.end(), shard.changes().begin(), shard.changes().end());
+    ids.insert(ids.end(), shard.health().begin(), shard.health().end());
     if (!shard.rates().empty()) ids.push_back(shard.rates());
     if (std::ranges::count(ids, shard.state_catalog()) == 0) ids.push_back(shard.state_catalog());
   }

@@ -99,6 +99,7 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
     if (service.retired()) service.clear_labels();
   }
   TakeAddressesFromSources(merged);
+  *merged.mutable_never() = wanted.never();
   *merged.mutable_adopt() = wanted.adopt();
   const ListedCatalog throws_if_a_sources_host_has_gone(merged);
   if (current.version() > 0 && google::protobuf::util::MessageDifferencer::Equals(merged, current))

@@ -6,6 +6,7 @@
 #include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/current.h"
+#include "roles/controller/server/gather_health.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -255,6 +256,10 @@ pb::ClusterStatus Controller::GetStatus() {
 
 pb::ExperimentList Controller::GetExperiments() {
   return AskLeader(Current(), &Leader::GetExperiments, &pb::Leader::Stub::GetExperiments);
+}
+
+pb::HealthCounts Controller::GetHealth(const pb::HealthRequest& request) {
+  return GatherHealth(request, parts_.name, *shards_, parts_.peers);
 }
 
 pb::Settings Controller::GetSettings() {

@@ -44,6 +44,7 @@ class Controller final : public Control {
   std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) override;
   pb::ClusterStatus GetStatus() override;
   pb::ExperimentList GetExperiments() override;
+  pb::HealthCounts GetHealth(const pb::HealthRequest& request) override;
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
   uint64_t PeekRevision() override;
@@ -64,7 +65,7 @@ class Controller final : public Control {
   SettingsEditor& editor() { return editor_; }
   // Confirmed settings that turned up after the cluster had gone on without them, or null.
   std::shared_ptr<const pb::StoredSettings> stray() { return elector_.witnesses().Require().stray; }
-  ShardLink& shards() { return *shards_; }
+  LocalShards& shards() { return *shards_; }
 
  private:
   template <typename Reply>

@@ -131,6 +131,7 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
     DropLeftovers(first->hosts(), saved.hosts(), *later.mutable_hosts(), joined);
     DropLeftovers(first->services(), saved.services(), *later.mutable_services(), joined);
   }
+  *joined.catalog.mutable_never() = (later.never().empty() ? earlier : later).never();
   *joined.catalog.mutable_adopt() = (later.adopt().empty() ? earlier : later).adopt();
   JoinEntries(earlier.hosts(), later.hosts(), *joined.catalog.mutable_hosts(), joined);
   JoinEntries(earlier.services(), later.services(), *joined.catalog.mutable_services(), joined);

@@ -96,6 +96,10 @@ class ControlService final : public pb::Controller::Service {
                         pb::ExperimentList* reply) override {
     return Serve(context, kReaders, reply, [&] { return controller_.GetExperiments(); });
   }
+  Status GetHealth(ServerContext* context, const pb::HealthRequest* request,
+                   pb::HealthCounts* reply) override {
+    return Serve(context, kReaders, reply, [&] { return controller_.GetHealth(*request); });
+  }
   Status GetSettings(ServerContext* context, const Empty* /*request*/, pb::Settings* reply) override {
     return Serve(context, kReaders, reply, [&] { return controller_.GetSettings(); });
   }
@@ -143,14 +147,18 @@ class LeaderService final : public pb::Leader::Service {
 
 class ShardService final : public pb::Shards::Service {
  public:
-  explicit ShardService(ShardLink& shards) : shards_(shards) {}
+  explicit ShardService(LocalShards& shards) : shards_(shards) {}
 
   Status Step(ServerContext* context, const pb::ShardRequest* request, pb::ShardReply* reply) override {
     return Serve(context, kControllers, reply, [&] { return shards_.Step(*request, {}); });
   }
+  Status GetHealth(ServerContext* context, const pb::HealthRequest* request,
+                   pb::ShardsHealth* reply) override {
+    return Serve(context, kControllers, reply, [&] { return shards_.ReadHealth(*request); });
+  }
 
  private:
-  ShardLink& shards_;
+  LocalShards& shards_;
 };
 
 class ReplicaService final : public pb::Replica::Service {

@@ -30,9 +30,30 @@ pb::ShardReply LocalShards::Step(const pb::ShardRequest& request, const std::sto
   if (slot.grant == Grant(request.term(), request.grant())) {
     slot.used_at = clock_.Steady();
     slot.state_bytes = shard->state_bytes();
+    slot.health = shard->health();
     slot.shard = std::move(shard);
   }
   return reply;
+}
+
+pb::ShardsHealth LocalShards::ReadHealth(const pb::HealthRequest& request) {
+  pb::ShardsHealth all;
+  std::vector<std::pair<std::shared_ptr<const HealthBook>, pb::HealthCounts*>> books;
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (const auto& [number, slot] : slots_) {
+      std::shared_ptr<const HealthBook> book = slot.health.lock();
+      if (!book || clock_.Steady() - slot.used_at >= kIdleLife) continue;
+      pb::ShardsHealth::Part& part = *all.add_parts();
+      part.set_term(slot.grant.first);
+      part.set_grant(slot.grant.second);
+      part.set_shard(number);
+      part.set_shards(book->shards());
+      books.emplace_back(std::move(book), part.mutable_counts());
+    }
+  }
+  for (const auto& [book, counts] : books) *counts = book->Read(request);
+  return all;
 }
 
 void LocalShards::Sweep() {

@@ -24,6 +24,7 @@ class LocalShards final : public ShardLink {
       : archive_(archive), clock_(clock), metrics_(metrics), own_traffic_(std::move(own_traffic)) {}
 
   pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override;
+  pb::ShardsHealth ReadHealth(const pb::HealthRequest& request);
   // Frees the shards that have been idle for kIdleLife, and updates the metrics. Call it now and then.
   void Sweep();
 
@@ -32,6 +33,7 @@ class LocalShards final : public ShardLink {
   struct Slot {
     Grant grant;
     std::unique_ptr<Shard> shard;  // null while a request has it, and after one has failed
+    std::weak_ptr<const HealthBook> health;
     Micros used_at = 0;
     size_t state_bytes = 0;
   };

@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kBytesPerList = 16 * kMebibyte;
 // Enough for most, once parsed, which then need no allocation.
 constexpr size_t kBytesPerReport = kMebibyte / 4;
+// The day's sums are large, and losing their last ten minutes does little harm.
+constexpr uint32_t kCheckpointsPerHealth = 20;
 
 void MoveSome(std::map<HostId, std::string>& from, pb::PiecesByHost& to) {
   for (; !from.empty() && to.pieces().data().size() < kBytesPerList; from.erase(from.begin())) {
@@ -56,6 +58,9 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
   for (const pb::SavedShard& shard : from)
     std::ranges::move(ReadState(archive_, shard), std::back_inserter(states));
   StartMapper(states);
+  for (const pb::SavedShard& shard : from) {
+    if (!shard.health().empty()) health_->Load(ReadPieces(archive_, shard.health()));
+  }
   writer_ = reading.get();
   rates_ = RateWriter(archive_, saved_.rates());
   if (saved_.has_map()) mapper_->KeepDrawnMap();
@@ -108,7 +113,7 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
       try {
         if (!report.ParseFromArray(share.data(), static_cast<int>(share.size())))
           throw Error("it is malformed");
-        mapper_->Absorb(report);
+        if (mapper_->Absorb(report) && report.has_health()) health_->Add(report.host(), report.health());
       } catch (const Error& error) {
         metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
         LogWarning("report refused",
@@ -121,6 +126,7 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
 void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   const Micros start = SystemClock().Steady();
   RoundResult result = mapper_->Decide(now);
+  health_->Advance(now);
   version_due_ |= result.version_due;
   rates_due_ |= result.rates_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
@@ -160,6 +166,8 @@ pb::ShardRelease Shard::Save(bool checkpoint) {
   saved_.set_rates(rates_.Commit(blobs));
   *release.mutable_packs() = AddTests(std::exchange(tests_, {}), blobs);
   SaveEvidence(checkpoint, blobs);
+  if (checkpoint && ++checkpoints_ % kCheckpointsPerHealth == 0)
+    *saved_.mutable_health() = AddState(health_->Save(), blobs);
   archive_.Write(std::move(blobs));
   *release.mutable_saved() = saved_;
   return release;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/catalog/lease_book.h"
+#include "engine/health/health_book.h"
 #include "engine/mapper/mapper.h"
 #include "plumbing/metrics/metrics.h"
 #include "proto/leader.pb.h"
@@ -27,6 +28,8 @@ class Shard {
   pb::ShardReply Step(const pb::ShardRequest& request);
   // Of its last checkpoint, before compression.
   size_t state_bytes() const { return state_bytes_; }
+  // Any thread may read it, even during a step.
+  std::shared_ptr<const HealthBook> health() const { return health_; }
 
  private:
   void StartMapper(const std::vector<std::string>& states);
@@ -46,6 +49,8 @@ class Shard {
   LeaseBook leases_;
   std::unique_ptr<Mapper> mapper_;
   pb::SavedShard saved_;  // but with the catalog now in use
+  std::shared_ptr<HealthBook> health_ = std::make_shared<HealthBook>(options_.shard, options_.shards);
+  uint32_t checkpoints_ = 0;
   MapWriter writer_;
   RateWriter rates_;
   size_t state_bytes_ = 0;

@@ -1,0 +1,26 @@
+// Arithmetic on counts of calls. Latencies are kept in buckets, four to each doubling, so a percentile is
+// within a fifth of the truth, and mostly within a few percent.
+#pragma once
+
+#include <optional>
+
+#include "plumbing/base/time.h"
+#include "proto/health.pb.h"
+
+namespace ripplemap {
+
+inline constexpr uint32_t kBucketsPerDoubling = 4;
+inline constexpr uint32_t kLatencyBuckets = 24 * kBucketsPerDoubling;  // from 1 µs to 17 s
+
+uint32_t LatencyBucket(Micros latency);
+double BucketStartInSeconds(uint32_t bucket);
+
+// Adds `scale` times `part` to `sum`. A scale of -1 takes back what was added with 1.
+void AddCounts(const pb::CallCounts& part, pb::CallCounts& sum, double scale = 1);
+
+uint64_t TimedRequests(const pb::CallCounts& counts);
+// The latency that this share of the requests stay under. Requests that can't be timed tend to be the slow
+// ones, so there is none unless nearly all could be.
+std::optional<double> LatencyInSeconds(const pb::CallCounts& counts, double share);
+
+}  // namespace ripplemap
