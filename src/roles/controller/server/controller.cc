@@ -6,6 +6,7 @@
 #include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/current.h"
+#include "roles/controller/server/gather_health.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -249,12 +250,21 @@ pb::ClusterStatus Controller::GetStatus() {
   *status.mutable_policy() = snapshot.settings.value.settings().policy();
   status.set_settings_revision(snapshot.settings.value.settings().revision());
   DescribeControllers(records, status);
-  *status.mutable_map() = head.summary();
+  try {
+    *status.mutable_map() = maps_.Summary(head);
+  } catch (const Unavailable& error) {
+    *status.mutable_map() = head.summary();
+    AddProblem("this status", fmt::format("may count unexplained flows twice: {}", error.what()), status);
+  }
   return status;
 }
 
 pb::ExperimentList Controller::GetExperiments() {
   return AskLeader(Current(), &Leader::GetExperiments, &pb::Leader::Stub::GetExperiments);
+}
+
+pb::HealthCounts Controller::GetHealth(const pb::HealthRequest& request) {
+  return GatherHealth(request, parts_.name, *shards_, parts_.peers);
 }
 
 pb::Settings Controller::GetSettings() {
