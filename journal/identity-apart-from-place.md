@@ -93,7 +93,7 @@ Pods now go by UID. For plain hosts, the agent read the first 512 bytes of a com
 | **Abridge in the kernel** | Built. It keeps 32 and 95 bytes from the ends of a long word, and the last of a run of options, up to 2 KiB |
 
 The expected failure in `tests/stack/workloads_test.py` now passes, with 200 options and with one word of 35 KB too. Saved tenants whose script was unknown are forgotten once, in format 2.
-Two containers without names that both run `node server.js` still pass for one. Nothing that the kernel shows both tells them apart and survives an upgrade.
+Two containers without names that both run `node server.js` still pass for one. Nothing that the kernel shows both tells them apart and survives an upgrade. [Later](namesakes.md) such a newcomer was put in doubt.
 
 ## Still open
 

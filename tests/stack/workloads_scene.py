@@ -17,7 +17,7 @@ from sandbox import enter_sandbox
 FIRST_PORT = 8001
 SUPERVISE = ["sh", "-c", '"$@"; exit', "sh"]
 # It is replaced last, so once the agent has reported it, the others have had their turn.
-CONTROL = ("shop.py", "control.py")
+CONTROL = ("usual.py", "control.py")
 # Longer than the agent takes to learn who answers at a port, and to report it.
 SETTLING_S = 8
 
