@@ -14,6 +14,7 @@ constexpr double kBudgetShare = 0.02;
 // "Over time": in any stretch, this many holds above 2% of one client's calls. The agent lets a client save
 // up four and owe one, and a few more may queue behind the last on a multiplexed connection.
 constexpr double kAimingAllowance = 8;
+constexpr double kPulsesInAdvance = 7;
 // A hold is in no log if its call never reached the callee.
 constexpr uint64_t kHoldsForEachNotFound = 20;
 
@@ -42,25 +43,23 @@ void CheckHoldsAtCallers(const History& events, Finding& finding) {
 
 constexpr Micros kSlot = 21 * ripplemap::kMillisecond;
 
-// The most requests that each instance held within one slot, by host and service.
-using Pulses = std::map<std::pair<std::string, std::string>, double>;
-
-Pulses LargestPulses(const History& events) {
-  Pulses largest;
-  std::map<Pulses::key_type, std::vector<Micros>> recent;
-  for (const Event& event : EventsOf(events, Event::kHold)) {
-    if (event.hold().reply()) continue;
-    const Pulses::key_type instance(event.hold().host(), event.hold().logged().callee());
-    std::vector<Micros>& times = recent[instance];
-    std::erase_if(times, [&](Micros time) { return time < event.at() - kSlot; });
-    times.push_back(event.at());
-    largest[instance] = std::max(largest[instance], static_cast<double>(times.size()));
+// The most requests that an instance has so far held within one slot.
+class LargestPulse {
+ public:
+  void NoteHold(Micros at) {
+    std::erase_if(recent_, [at](Micros time) { return time < at - kSlot; });
+    recent_.push_back(at);
+    size_ = std::max(size_, static_cast<double>(recent_.size()));
   }
-  return largest;
-}
+  double size() const { return size_; }
+
+ private:
+  std::vector<Micros> recent_;
+  double size_ = 1;
+};
 
 // A pulse holds many requests on one coin. So the allowance is for picks, of which a pulse is one, and all
-// the holds together may come to that many of the instance's largest pulses.
+// the holds together may run ahead by seven pulses and one hold.
 void CheckAiming(const History& events, bool by_picks, Finding& finding) {
   struct Client {
     uint64_t calls = 0;
@@ -69,11 +68,12 @@ void CheckAiming(const History& events, bool by_picks, Finding& finding) {
   };
   std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
   Upgrades upgraded = UpgradesOf(events);
-  Pulses largest = LargestPulses(events);
+  std::map<std::pair<std::string, std::string>, LargestPulse> pulses;
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const LoggedHold& hold = event.hold().logged();
     if (hold.payer() != LoggedHold::CALLEE || event.at() < upgraded[event.hold().host()]) continue;
-    const double pulse = std::max(1.0, largest[{event.hold().host(), hold.callee()}]);
+    LargestPulse& pulse = pulses[{event.hold().host(), hold.callee()}];
+    if (!event.hold().reply()) pulse.NoteHold(event.at());
     Client& client = clients[{event.hold().host(), hold.callee(), hold.client_host()}];
     if (by_picks && !event.hold().reply()) {
       if (event.at() < client.pick_ends) continue;
@@ -83,7 +83,7 @@ void CheckAiming(const History& events, bool by_picks, Finding& finding) {
     client.excess = std::max(0.0, client.excess - kBudgetShare * static_cast<double>(calls - client.calls));
     client.excess += hold.requests();
     client.calls = calls;
-    if (client.excess <= kAimingAllowance * (by_picks ? 1 : pulse)) continue;
+    if (client.excess <= (by_picks ? kAimingAllowance : kPulsesInAdvance * pulse.size() + 1)) continue;
     finding.Breach(event.at(), "{} on {} aimed at \"{}\": it held {:.1f} calls more than 2% of its host's",
                    hold.callee(), event.hold().host(), hold.caller(), std::exchange(client.excess, 0));
   }

@@ -290,6 +290,31 @@ TEST_F(VerdictTest, APulseIsNoAimingAndExcusesNone) {
   ExpectBreach(kBudget, "aimed at");
 }
 
+class PulsedClient : public VerdictTest {
+ protected:
+  // The client makes no other calls, so it earns nothing.
+  void Pulse(int second, int size) {
+    for (int i = 0; i < size; ++i)
+      Add(second * ripplemap::kSecond, "hold { host: 'app1' logged { payer: CALLEE requests: 1 } }");
+  }
+};
+
+TEST_F(PulsedClient, MayRunAheadBySevenPulsesAndOneHold) {
+  for (int second = 1; second <= 7; ++second) Pulse(second, 10);
+  Pulse(8, 1);
+  EXPECT_TRUE(Judge().Kept());
+  Pulse(8, 1);
+  ExpectBreach(kBudget, "aimed at");
+}
+
+TEST_F(PulsedClient, ALargerPulseExcusesNoEarlierHolds) {
+  for (int second = 1; second <= 8; ++second) Pulse(second, 10);
+  for (int i = 0; i < 40; ++i) {
+    Add(9 * ripplemap::kSecond, "hold { host: 'app1' logged { payer: CALLEE requests: 1 client_host: 1 } }");
+  }
+  ExpectBreach(kBudget, "aimed at");
+}
+
 TEST_F(VerdictTest, AClaimThatACallerWaitsNeedsItsOwnTestAndStays) {
   Add(60,
       fmt::format("map {{ version: 3 false_rate: 1e-4 edges {{ from: 'orders' to: 'auth' kind: 'calls' "
