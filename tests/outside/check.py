@@ -15,6 +15,7 @@ import upgrade
 from cluster import SITES, sh
 from faults import FAULTS
 from lab import Lab
+from lost_site import lose_site
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("binaries", help="the folder that holds `ripplemap`")
@@ -56,8 +57,13 @@ random.seed(options.seed)
 names = [n for n in FAULTS if re.search(options.only, n)] * options.rounds
 if not options.in_order:
     random.shuffle(names)
+if options.upgrade_from:  # its controllers let nobody join, and its backup needs all three sites
+    names = [n for n in names if "join" not in n]
+elif re.search(options.only, "site_lost_for_good"):  # nothing undoes it, so it comes last
+    FAULTS["site_lost_for_good"] = lose_site
+    names.append("site_lost_for_good")
 
-lab = Lab(first, options.collectors.split(","), options.round_trip)
+lab = Lab(first, options.collectors.split(","), options.round_trip, old=bool(options.upgrade_from))
 if problems := lab.settle()[1]:
     sys.exit(f"the cluster did not start: {problems}")
 lab.start_traffic(options.scale, options.turns)
@@ -98,16 +104,10 @@ for name in ("rows", "stalls", "left"):
 lab.running = False
 for thread in lab.threads:
     thread.join()
-time.sleep(8)
+lab.close_sites(*(remaining := SITES.keys() - lab.closed_sites))
 lab.log("last", status=lab.https("controller-1", "status"), map=lab.https("controller-1", "map"))
-for name in lab.role("collector")[::3]:
-    lab.kill(name)  # all must be readable with a collector of each site gone
-for site in SITES:
-    lab.query(site)
-    sh(
-        f"{binary} flows query --all --from 2h --config cl/clients/operator/{site}.yaml | grep -v"
-        f' \'"connection",[^,]*,"direction":"outbound"\' > flows-{site}.jsonl || true'
-    )
+for site in remaining:
+    lab.read_out(site)
 for controller in lab.role("controller"):
     lab.log(
         "verify",

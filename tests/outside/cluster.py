@@ -15,7 +15,9 @@ from typing import Any
 
 import yaml
 
+from exporters import SERVED_PORT, Exporters, plan_exporters
 from history import Json
+from joining import JOINED, RULED_OUT, WATCHED, adoption_rules, begin_join, finish_join
 
 SITES = {"east": 1, "west": 2, "north": 3}
 HOW = {
@@ -41,7 +43,10 @@ def family(pid: int) -> list[int]:
 
 
 class Cluster:
-    def __init__(self, binary: str, collectors: list[str], round_trip: float) -> None:
+    def __init__(self, binary: str, collectors: list[str], round_trip: float, old: bool) -> None:
+        """An `old` release has no joined hosts and no exporters, since it can't join or count drops."""
+        self.joined, exporters = ((), []) if old else (JOINED, plan_exporters(SITES))
+        self.machines, self.gone, self.closed_sites = 0, set(), set()
         self.round_trip, self.command_line = round_trip, binary
         self.binary, self.history, self.lock = (
             binary,
@@ -71,6 +76,8 @@ class Cluster:
             "spared": ("west3", 8011, [("db", 1, "n", 1)]),
             "patron": ("west2", 8013, [("frugal", 1, "n", 1)]),
             "frugal": ("north2", 8012, []),
+            WATCHED: ("west1", 8014, []),
+            RULED_OUT: ("west1", 8015, []),
         }
         for s, (_, to_mid, to_sink, to_db, to_cache) in HOW.items():
             self.services |= {
@@ -83,12 +90,20 @@ class Cluster:
                 f"decoy-{s}": (f"{s}3", 8008, []),
             }
             self.services |= {f"sink-{s}-{k}": (f"{s}3", 9000 + k, []) for k in range(SINKS)}
+        listed = {h: a for h, a in self.hosts.items() if h not in self.joined}
         self.catalog = {
-            "hosts": [{"name": h, "site": h[:-1], "addresses": [a]} for h, a in self.hosts.items()] + [
+            "hosts": [{"name": h, "site": h[:-1], "addresses": [a]} for h, a in listed.items()] + [
                 {"name": f"witness-{s}", "site": s, "addresses": [f"10.{n}.9.1"]} for s, n in SITES.items()
             ],
-            "services": [{"name": n, "port": p, "hosts": [h]} for n, (h, p, _) in self.services.items()],
+            "services": [
+                {"name": n, "port": p, "hosts": [h]} for n, (h, p, _) in self.services.items() if h in listed
+            ],
         }
+        for e in exporters:
+            self.catalog["hosts"].append({"name": e.host, "site": e.site, "addresses": [e.address]})
+            self.catalog["services"].append({"name": f"on-{e.host}", "port": SERVED_PORT, "hosts": [e.host]})
+        if self.joined:
+            self.catalog["adopt"] = adoption_rules(self.services)
         json.dump(self.catalog, open("catalog.json", "w"))
 
         def at(*ends: Any) -> str:
@@ -98,46 +113,23 @@ class Cluster:
             f"{binary} init --catalog catalog.json --out cl --metrics-address 0.0.0.0 --etcd"
             f" {at(1)} --controller {at(1)} --collector {at(*collectors)} --detector {at(21, 22)}"
         )
-        self.nodes = {n["name"]: n for n in yaml.safe_load(open("cl/cluster.yaml"))["nodes"]}
+        self.nodes = {}
+        self.read_nodes()
         self.nodes |= {
             h: {"role": "agent", "site": h[:-1], "address": a, "port": 7399} for h, a in self.hosts.items()
         }
         self.tls = ssl.create_default_context(cafile="cl/clients/operator/authority.pem")
         self.token = open("cl/clients/operator/operator.token").read().strip()
-        config = yaml.safe_load(open("cl/clients/operator/config.yaml"))
-        views = {c["name"]: {"controllers": [c]} for c in config["controllers"]}
-        # A query fails if a controller knows of a site that the config lacks, and `--partial` would also
-        # hide losses.
-        # This is the lab's router, where nothing listens.
-        nobody = [config["controllers"][0] | {"address": "10.9.0.1:7440"}]
-        views |= {
-            s: {"controllers": nobody, "collectors": [c for c in config["collectors"] if c["site"] == s]}
-            for s in SITES
-        }
-        for name, view in views.items():
-            yaml.safe_dump(config | view, open(f"cl/clients/operator/{name}.yaml", "w"))
         sh(
             "mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; mkdir logs maps calls disks boots; mount"
             " -t tmpfs none calls; ip link set lo up; ip addr add 10.9.0.1/32 dev lo; echo 1 >"
             " /proc/sys/net/ipv4/ip_forward; nft 'add table ip cut; add chain ip cut f {type filter hook"
             " forward priority 0;}; add chain ip cut o {type filter hook output priority 0;}'"
         )
-        for i, a in enumerate({n["address"] for n in self.nodes.values()}):
-            sh(
-                "ip -b -",
-                (
-                    f"netns add {a}\nlink add v{i} address 02:00:00:00:00:01 up type veth peer eth0 address"
-                    f" 02:00:00:00:00:02 netns {a}\nroute add {a} dev v{i}\nneigh add {a} lladdr"
-                    f" 02:00:00:00:00:02 dev v{i}\n"
-                ),
-            )
-            sh(
-                f"ip -n {a} -b -",
-                (
-                    f"link set lo up\nlink set eth0 up\naddr add {a}/32 dev eth0\nroute add default via"
-                    " 10.9.0.1 dev eth0 onlink\nneigh add 10.9.0.1 lladdr 02:00:00:00:00:01 dev eth0\n"
-                ),
-            )
+        for address in {n["address"] for n in self.nodes.values()}:
+            self.add_machine(address)
+        sh("ip -b -", "".join(f"addr add {e.address}/32 dev lo\n" for e in exporters))
+        self.exporters = Exporters(self, exporters)
         if round_trip:  # only between nodes, since the judge would take a slow call for a held one
             self.links()
             subprocess.Popen(["chrt", "--fifo", "1", "./wan", "links"])  # or busy nodes cut every link
@@ -152,17 +144,65 @@ class Cluster:
                     if a != b
                 )
             )
-        for name, node in self.nodes.items():
-            if node["role"] != "agent":
-                sh(f"mkdir {self.disk(name)} && mount -t tmpfs -o size=500m none {self.disk(name)}")
-            self.start(name)
+        self.start(*(name for name in self.nodes if name not in self.joined))
+        for step in (begin_join, finish_join):
+            for host in self.joined:
+                step(self, host)
+
+    def read_nodes(self) -> list[str]:
+        """Gives a disk to each node that `init` has added, and returns their names."""
+        described = yaml.safe_load(open("cl/cluster.yaml"))["nodes"]
+        new = {n["name"]: n for n in described if n["name"] not in self.nodes.keys() - self.gone}
+        for name in new:
+            sh(f"mkdir {self.disk(name)} && mount -t tmpfs -o size=500m none {self.disk(name)}")
+        self.nodes = self.nodes | new  # other threads are reading the old one
+        self.gone = self.gone - new.keys()  # a removed node's name is used again
+        self.write_views()
+        return list(new)
+
+    def write_views(self) -> None:
+        """Writes a client's config for each controller alone, and for each site's collectors."""
+        config = yaml.safe_load(open("cl/clients/operator/config.yaml"))
+        views = {c["name"]: {"controllers": [c]} for c in config["controllers"]}
+        # A query fails if a controller knows of a site that the config lacks, and `--partial` would also
+        # hide losses.
+        # This is the lab's router, where nothing listens.
+        nobody = [config["controllers"][0] | {"address": "10.9.0.1:7440"}]
+        views |= {
+            s: {"controllers": nobody, "collectors": [c for c in config["collectors"] if c["site"] == s]}
+            for s in SITES
+        }
+        for name, view in views.items():
+            yaml.safe_dump(config | view, open(f"cl/clients/operator/{name}.yaml", "w"))
+
+    def add_machine(self, a: str) -> None:
+        self.machines = i = self.machines + 1
+        sh(
+            "ip -b -",
+            (
+                f"netns add {a}\nlink add v{i} address 02:00:00:00:00:01 up type veth peer eth0 address"
+                f" 02:00:00:00:00:02 netns {a}\nroute add {a} dev v{i} src 10.9.0.1\nneigh add {a} lladdr"
+                f" 02:00:00:00:00:02 dev v{i}\n"
+            ),
+        )
+        sh(
+            f"ip -n {a} -b -",
+            (
+                f"link set lo up\nlink set eth0 up\naddr add {a}/32 dev eth0\nroute add default via"
+                " 10.9.0.1 dev eth0 onlink\nneigh add 10.9.0.1 lladdr 02:00:00:00:00:01 dev eth0\n"
+            ),
+        )
 
     def log(self, kind: str, **fields: Any) -> None:
         with self.lock:
             self.history.write(json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n")
 
     def role(self, role: str, site: str | None = None) -> list[str]:
-        return [n for n, v in self.nodes.items() if v["role"] == role and site in (None, v["site"])]
+        found = [n for n, v in self.nodes.items() if v["role"] == role and site in (None, v["site"])]
+        return [n for n in found if n not in self.gone]
+
+    def is_agent(self, name: str) -> bool:
+        return self.nodes[name]["role"] == "agent"
 
     def disk(self, name: str) -> str:
         return f"cl/nodes/{name}/data"
@@ -194,7 +234,7 @@ class Cluster:
 
     def start(self, *names: str) -> None:
         for n in names:
-            folder, address, own = "agents" if n in self.hosts else "nodes", self.nodes[n]["address"], []
+            folder, address, own = "agents" if self.is_agent(n) else "nodes", self.nodes[n]["address"], []
             if folder == "nodes":  # each machine has a boot ID and an uptime of its own
                 if address not in self.uptimes:
                     self.reboot(n, uptime=random.uniform(100, 1e7))
@@ -222,8 +262,9 @@ class Cluster:
 
     def signal(self, number: int, *names: str) -> None:
         """Signals each node's processes. Only a kill also goes to its `unshare`."""
+        self.log("signal", number=number, nodes=names)
         for pid in [
-            p for n in names for p in family(self.procs[n].pid)[n not in self.hosts and number != 9:]
+            p for n in names for p in family(self.procs[n].pid)[not self.is_agent(n) and number != 9:]
         ]:
             try:
                 os.kill(pid, number)
@@ -256,15 +297,19 @@ class Cluster:
         """Undoes what a fault that was abandoned may have left behind."""
         self.heal()
         self.signal(SIGCONT, *self.procs)
-        self.start(*self.nodes.keys() - self.procs.keys())
+        self.start(*self.nodes.keys() - self.procs.keys() - self.gone)
 
     def insist(self, *arguments: Any, view: str = "config") -> float:
         """Repeats a command until it is confirmed, and returns the time of that."""
+        self.answer(*arguments, view=view)
+        return time.time()
+
+    def answer(self, *arguments: Any, view: str = "config") -> str:
         deadline = time.time() + 60
         while (answer := self.cli(*arguments, view=view)).returncode:
             if time.time() > deadline:
                 raise TimeoutError(f"{arguments} was refused for a minute: {answer.stderr}")
-        return time.time()
+        return answer.stdout
 
     def cli(
         self, *arguments: Any, view: str = "config", state: str | None = "state"
@@ -311,7 +356,7 @@ class Cluster:
     def unwell(self) -> dict[str, str]:
         problems = {
             name: why
-            for name in self.nodes
+            for name in self.nodes.keys() - self.gone
             if (why := self.sick(name)) and not all(map(STALLED.search, why.splitlines()))
         }
         status = self.https("controller-1", "status") or {}

@@ -15,6 +15,7 @@ from typing import Any
 import yaml
 
 from cluster import SITES, sh
+from joining import NEWCOMERS, begin_join, finish_join
 from lab import Lab
 
 FAULTS = {}
@@ -33,6 +34,7 @@ def followers(lab: Lab) -> list[str]:
 
 
 def wipe(lab: Lab, *names: str) -> None:
+    lab.log("wiped", nodes=names)
     sh("find " + " ".join(map(lab.disk, names)) + " -mindepth 1 -delete")
 
 
@@ -398,7 +400,7 @@ def agents_frozen_across_spans(lab: Lab) -> None:
 
 @fault
 def power_cut_everywhere(lab: Lab) -> None:
-    nodes = [n for n in lab.nodes if n not in lab.hosts]
+    nodes = [n for n in lab.nodes if not lab.is_agent(n)]
     mid_publish(lab)
     lab.kill(*nodes)
     lab.reboot(*nodes)
@@ -442,6 +444,30 @@ def empty_etcd(lab: Lab, *others: str) -> None:
     lab.reboot(*nodes)
     wipe(lab, *lab.role("etcd"), *others)
     lab.start(*nodes)
+
+
+@fault
+def hosts_join_as_the_leader_dies_then_etcd_emptied(lab: Lab) -> None:
+    if NEWCOMERS.keys() & lab.nodes.keys():  # in an earlier round
+        return
+    first, second = NEWCOMERS.values()
+    for (host, address), site in zip(NEWCOMERS.items(), SITES):
+        lab.add_machine(address)
+        lab.nodes = lab.nodes | {host: {"role": "agent", "site": site, "address": address, "port": 7399}}
+    for address, mode, *rest in (
+        (second, "serve", 0, "8021="),
+        (first, "serve", int(lab.epoch * 1e6), f"8020={second}:8021:1:1:1000000:n:1"),
+        (second, "load", first, 8020, 10, 10, 1, "n", 1),
+    ):
+        lab.traffic.append(lab.spawn(address, ["./traffic", mode, "/dev/null", *rest], "logs/traffic.log"))
+    for host in NEWCOMERS:
+        begin_join(lab, host)
+    sleep(random.uniform(0, 0.1))
+    lab.kill(*(dead := machine(lab.leader)))
+    for host in NEWCOMERS:
+        finish_join(lab, host)
+    lab.start(*dead)
+    empty_etcd(lab, dead[0])
 
 
 @fault
@@ -561,7 +587,7 @@ def bytes_damaged_on_a_collector_and_a_controller(lab: Lab) -> None:
 
 @fault
 def lossy_network(lab: Lab) -> None:
-    nodes = [n for n in lab.nodes if n not in lab.hosts]
+    nodes = [n for n in lab.nodes if not lab.is_agent(n)]
     lab.cut(nodes, nodes, both=False, match="numgen random mod 100 < 15")
     sleep(12)
     lab.heal()

@@ -12,6 +12,8 @@ import numpy as np
 
 from history import ROW, Holds, Json, breach, breaches, events, figures
 from judge_delays import judge_delays
+from judge_exports import judge_exports
+from judge_joining import judge_joining
 from judge_maps import judge_maps, judge_seen_calls, report_gains
 from judge_records import judge_records
 from judge_settings import judge_settings
@@ -51,6 +53,27 @@ def report_recovery(holds: Holds) -> None:
         breach("no node crashes", c["t"], f'{c["node"]} ended with {c["code"]}')
 
 
+def judge_lost_site(holds: Holds) -> None:
+    """The other sites go on, both before the lost one is removed and after."""
+    for e in events["site_lost"]:
+        since = e["began"] + 10
+
+        def during(kind: str) -> list[Json]:
+            return [one for one in events[kind] if since < one["t"] < e["t"]]
+
+        others = {a["site"] for a in events["ack"]} - {e["site"]}
+        for what, went_on in {
+            "acknowledgements": others <= {a["site"] for a in during("ack")},
+            "experiments": others <= {site for s in during("status") for site in s["running"]},
+            "holds": any(since < t / 1e6 < e["t"] for times in holds.values() for t in times),
+            "changes of the catalog": len({r["stamp"] for r in during("read")}) > 1,
+            "changes of a budget": any(b["ok"] for b in during("budget")),
+        }.items():
+            figures["checks_without_a_site"] += 1
+            if not went_on:
+                breach("S1 the cluster goes on without a site", e["t"], f"no {what}")
+
+
 def judge_upgrade(rows: np.ndarray) -> None:
     for e in events["kept"]:
         figures["compared_across_releases"] += 1
@@ -74,6 +97,9 @@ def main() -> int:
     judge_seen_calls(mesh, rows, hosts, complete)
     judge_maps(mesh)
     judge_settings()
+    judge_exports()
+    judge_joining(mesh)
+    judge_lost_site(holds)
     report_gains(mesh)
     report_recovery(holds)
     for name in (
@@ -90,6 +116,7 @@ def main() -> int:
         "depends",
         "reads",
         "confirmed_changes",
+        *["exports_stored", "export_drops_due_to_be_counted", "adopted_services"] * (not events["upgraded"]),
     ):
         if not figures[name]:
             breach("the run looked at something", 0, f"no {name}")

@@ -9,6 +9,7 @@ from bisect import bisect_left
 import numpy as np
 
 from history import Json, breach, events, figures
+from joining import NEWCOMERS
 
 
 def standard_errors(sums: Json, margin: float, bet: str) -> float:
@@ -224,6 +225,7 @@ def judge_seen_calls(
         if (
             caller
             and callee
+            and host not in NEWCOMERS  # whose calls are judged with their joining
             and (host, caller.replace("renamed-", ""), callee.replace("renamed-", "")) not in made
         ):
             breach("E12 a caller is never named wrongly", last["t"], f"{caller} on {host} to {callee}")

@@ -23,8 +23,8 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
                 q["t"],
                 f'{q["site"]}: {len(lost)} batches missing, changed or doubled, such as {lost[0]}',
             )
-    for site in {a["site"] for a in events["ack"]}:
-        if not any(q["site"] == site and q["began"] > events["ack"][-1]["t"] for q in events["query"]):
+    for site, last_ack in {a["site"]: a["t"] for a in events["ack"]}.items():
+        if not any(q["site"] == site and q["began"] > last_ack for q in events["query"]):
             breach("B5 R1 R10 acknowledged records survive", 0, f"{site}: the last query was refused")
     figures["acked_records"] = 5 * len(events["ack"])
     line = re.compile(
@@ -54,13 +54,17 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
             figures["logged_marks"] += c["marks"]
     made, tcp = collections.Counter(), rows[(rows["opened"] == 1) & (rows["how"] != ord("u"))]
     restarted = {h for q in events["quiet"] if q["grace"] < 1 or q["port"] for h in q["hosts"]}
+    closed = {e["site"]: e["t"] * 1e6 for e in events["closed"]}
+    # The last query of a site that was then lost ends within a span.
+    complete = {(host, span) for host, span in complete if span * 5e6 < closed.get(host[:-1], 0) + 30e6}
+    closed |= {e["host"]: e["began"] * 1e6 for e in reversed(events["agent_restarted"])}
     for start, replied, src, dst, sport, port, ok in tcp[
         ["start", "replied", "src", "dst", "sport", "port", "ok"]
     ].tolist():
         host, ends = hosts[dst], (hosts[dst], src, port, sport)
         made[ends] += 1
         whole = (host, start // 5_000_000) in complete and (host, replied // 5_000_000) in complete
-        if ok and (whole or host not in restarted):
+        if ok and (whole or host not in restarted and replied < closed.get(host, closed[host[:-1]])):
             figures["connections_compared"] += 1
             if not any(start - 200 <= t <= replied + 200 for t in stored.get(ends, ())):
                 breach(

@@ -13,8 +13,9 @@ from typing import Any
 import grpc
 
 from batch import make_batch, varint
-from cluster import BUDGETS, HOW, SINKS, SITES, Cluster
+from cluster import BUDGETS, HOW, SINKS, SITES, Cluster, sh
 from history import Json
+from joining import NEW_CALL, NEWCOMERS, RULED_OUT, WATCHED
 
 LOAD = {"east": (1100, 1100, 1), "west": (700, 20, 25), "north": (120, 120, 1)}  # high rate, low rate, period
 
@@ -24,6 +25,8 @@ class Lab(Cluster):
         for name, share in BUDGETS.items():
             self.insist("budget", name, f"{share:.1%}" if share else "exempt")
             self.log("lowered", place=self.services[name][:2], share=share)
+        for name in (WATCHED, RULED_OUT) if self.joined else ():
+            self.log("lowered", place=self.services[name][:2], share=0)
         self.epoch = time.time()
         self.log(
             "mesh", epoch=self.epoch, hosts=self.hosts, services=self.services, sinks=SINKS, shared="north1"
@@ -61,6 +64,8 @@ class Lab(Cluster):
         run("north0", "load", "calls/rows", self.hosts["north2"], 8010, 40, 40, 1, "p", turns)
         run("west0", "load", "calls/rows", self.hosts["west3"], 8011, 60, 60, 1, "n", 1)
         run("north0", "load", "calls/rows", self.hosts["west2"], 8013, 150, 150, 1, "n", 1)
+        for name in (WATCHED, RULED_OUT):
+            run("west0", "load", "calls/rows", self.hosts["west1"], self.services[name][1], 25, 25, 1, "n", 1)
         for s in SITES:
             run(
                 f"{s}0",
@@ -93,6 +98,11 @@ class Lab(Cluster):
             for p, f in ((0.15, self.read_https), (0.8, self.read_cli))
         ]
         jobs += [(0.6, self.read_status, c) for c in self.role("controller")]
+        if self.exporters.exporters:
+            jobs += [(0.25, self.exporters.send)]
+            jobs += [(1, self.exporters.read_drops, c) for c in self.role("collector")]
+        adopted = [name for name, (host, _, _) in self.services.items() if host in self.joined]
+        self.unlisted = {*self.joined, *adopted, *NEWCOMERS, *NEW_CALL}
         self.unsent = {s: [] for s in SITES}
         self.indexes, self.budget = {}, 1000
         self.threads = [threading.Thread(target=repeat, args=job, daemon=True) for job in jobs]
@@ -112,7 +122,8 @@ class Lab(Cluster):
             return
         text = json.dumps([found.get(k) or [] for k in ("edges", "removed")], sort_keys=True)
         digest = hashlib.sha1(text.encode()).hexdigest()[:12]
-        stamp = next((int(s["labels"]["stamp"]) for s in found["catalog"]["services"] if s.get("labels")), 0)
+        entries = found["catalog"]["services"] + found["catalog"]["hosts"]
+        stamp = max(int(entry.get("labels", {}).get("stamp", 0)) for entry in entries)
         self.log(
             "read",
             via=via,
@@ -122,6 +133,7 @@ class Lab(Cluster):
             version=found["version"],
             digest=digest,
             stamp=stamp,
+            unlisted=[entry["name"] for entry in entries if entry["name"] in self.unlisted],
             published=found["published"],
         )
         self.versions.add(found["version"])
@@ -203,6 +215,8 @@ class Lab(Cluster):
 
     def witness(self, site: str) -> None:
         """Poses as an agent on one stream to a random collector, for 3 s or until it fails."""
+        if site in self.closed_sites:
+            return time.sleep(1)
         host, name = f"witness-{site}", random.choice(self.role("collector", site))
         keys = [open(f"cl/agents/{host}/{f}.pem", "rb").read() for f in ("authority", "key", "certificate")]
         options = [
@@ -246,6 +260,21 @@ class Lab(Cluster):
             stream.cancel()
             outbox.put(None)
         time.sleep(0.05)
+
+    def close_sites(self, *sites: str) -> None:
+        """Stops their witnesses and exporters, and waits until queries should show all that those sent."""
+        for site in sites:
+            self.closed_sites.add(site)
+            self.log("closed", site=site)
+        time.sleep(45 if self.exporters.exporters else 8)  # a collector that was frozen has raised its delay
+
+    def read_out(self, site: str) -> None:
+        self.kill(self.role("collector", site)[0])  # all must be readable with a collector gone
+        self.query(site)
+        sh(
+            f"{self.binary} flows query --all --from 2h --config cl/clients/operator/{site}.yaml | grep -v"
+            f' \'"connection",[^,]*,"direction":"outbound"\' > flows-{site}.jsonl || true'
+        )
 
     def query(self, site: str) -> None:
         began, answer, found = (

@@ -1,0 +1,82 @@
+"""Judges that each exported record is stored once, is counted as dropped, or is lost as the manual allows."""
+import collections
+import glob
+import math
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from exporters import DELAY, IN_MESSAGE, number_of
+from history import breach, events, figures
+
+UNSYNCED = 0.25  # seconds: the manual's tenth, and the collector's wait for a crowded CPU
+WAITING = DELAY + 15  # seconds until a healthy site has stored a record on two machines
+COUNTED_WITHIN = 2  # seconds
+
+
+def allowed_losses(name: str) -> list[tuple[float, float, str]]:
+    """The periods in which this collector may lose what it is sent, and not count it."""
+    periods, frozen = [], math.inf
+    for e in (e for e in events["signal"] if name in e["nodes"]):
+        if e["number"] in (SIGSTOP, SIGCONT):
+            frozen = min(frozen, e["t"]) if e["number"] == SIGSTOP else math.inf
+            continue
+        back = min(
+            (s["t"] for s in events["start"] if s["node"] == name and s["t"] > e["t"]), default=math.inf
+        )
+        periods.append((min(frozen, e["t"]) - UNSYNCED * (e["number"] == SIGKILL), back, "in_a_crash"))
+        frozen = math.inf
+    for e in (e for e in events["wiped"] if name in e["nodes"]):
+        well = max((f["began"] for f in events["fault"] if f["began"] < e["t"]), default=0)
+        periods.append((well - WAITING, e["t"], "with_a_disk"))
+    return periods
+
+
+def judge_exports() -> None:
+    stored = collections.Counter(
+        number_of(text)
+        for path in glob.glob("flows-*.jsonl")
+        for text in open(path)
+        if '"connection","host":"exporter-' in text
+    )
+    addresses = {e["host"]: e["address"] for e in events["exporter"]}
+    periods = {name: allowed_losses(name) for e in events["exporter"] for name in e["collectors"]}
+    counts = {(e["node"], e["process"]): e for e in events["drops"]}  # the last of each process
+    heard, owed = set(), collections.defaultdict(list)
+    for e in events["export"]:
+        found = [stored.pop((e["host"], e["first"] + i), 0) for i in range(IN_MESSAGE)]
+        missing = found.count(0)
+        figures.update(exported_records=IN_MESSAGE, exports_stored=IN_MESSAGE - missing)
+        if max(found) > 1:
+            breach(
+                "X2 an exported record is shown once", e["t"], f'{e["host"]}: {e["first"]} on, {found} times'
+            )
+        fates = set()
+        for name, process, withheld in e["copies"]:
+            stream = e["host"], name, process
+            excuse = next((why for a, b, why in periods[name] if a <= e["t"] <= b), None)
+            if not process:
+                fates.add("while_down")
+            elif withheld:
+                fates.add("on_the_way")
+                if stream in heard and e["t"] + COUNTED_WITHIN < counts.get(stream[1:], {}).get("began", 0):
+                    owed[stream] += [(False, e["t"])] * IN_MESSAGE
+            else:
+                heard.add(stream)
+                fates.add(excuse or "otherwise")
+                owed[stream] += [(True, e["t"])] * (0 if excuse else missing)
+        figures[f"exports_lost_{min(fates)}"] += missing
+    for (host, name, process), records in owed.items():
+        counted = sum(
+            count
+            for labels, count in counts.get((name, process), {}).get("counts", {}).items()
+            if f'"{addresses[host]}"' in labels or 'exporter="1' not in labels
+        )
+        figures["export_drops_due_to_be_counted"] += len(records)
+        if len(records) > counted:
+            delivered = sum(was for was, _ in records)
+            breach(
+                "X1 an exported record is kept or counted",
+                max(records)[1],
+                f"{name} counted {counted:.0f} of {len(records)} from {host}; {delivered} were sent to it",
+            )
+    for record in stored:
+        breach("X2 an exported record is shown once", 0, f"{record} was never sent")
