@@ -133,7 +133,7 @@ struct HostSpan {
   // When the span's first slot began. It is unknown if an exporter's clock couldn't be set against the
   // agent's.
   std::optional<Offset> first_slot_at = 0;
-  std::vector<Route> routes;  // of all its agent's records of messages
+  std::vector<KeyedRoute> routes;  // of all its agent's records of messages
 };
 
 }  // namespace ripplemap

@@ -15,7 +15,7 @@ struct RouteKeys {
 };
 
 // Some records that have the same keys.
-struct Route {
+struct KeyedRoute {
   RouteKeys keys;
   uint32_t requests = 0;
   uint16_t port = 0;
