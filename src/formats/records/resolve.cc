@@ -13,6 +13,7 @@
 #include "formats/records/channel_draft.h"
 #include "formats/records/lone_trials.h"
 #include "formats/records/path_names.h"
+#include "formats/records/refusals.h"
 #include "formats/records/unix_calls.h"
 #include "plumbing/base/port.h"
 
@@ -62,6 +63,7 @@ class SpanBuilder {
     for (const Batch& batch : batches_) result_.pulses += batch.pulses;
     AddCensus();
     AddUncountedPools();
+    AddRefusals(catalog_, batches_, result_);
     AddUnixCalls(owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
     return std::move(result_);
