@@ -80,3 +80,50 @@ A second cause went in the same change, and we did not measure it apart: a quiet
 
 **Cost.** A shard writes all its moved rates each time, not only the newest. An API server keeps one more indexed map. Neither was measured at 40,000 services.
 The request rate and the proved share in `status` are still the version's.
+
+## One mechanism, which looks for changes in the sum
+
+**Problem.** In the Kubernetes lab, rates were far too low for minutes after the API server had been down. We didn't know how much of that was true, so the estate's programs now log each call.
+The traffic really stops: about a minute after the API server is back, the controller manager takes every node for dead and empties the Services. But the map was wrong too.
+In 13 minutes of churn, 169 of 752 known rates were over 10% from the nominal ones. One call read 14 when it had been back at 40 for a minute, and another read 23 after two minutes at 1.
+
+There were two mechanisms. A row's average restarted at a change, and while any row on a node was unsettled, `ServiceRate` instead averaged all hosts over two minutes. That window mixed the outage into the rate.
+Plain hosts had no window, and added up averages that were over different times. The wrong assumption was that **a change belongs to a row.** What users see is a sum, and a row can change while the sum doesn't.
+
+| option | verdict |
+| --- | --- |
+| Unknown while any row is unsettled | Built earlier and deleted (d3d41b0f). A pooled connection that goes from replica to replica never lets its rows settle |
+| All hosts summarise in the same span | Not built. It makes a ninefold burst of reports |
+| Counts for 45 s periods that are common to all hosts | Not built. A whole period after a change would arrive up to 135 s later |
+| **Counts for common 15 s beats, in the summaries as they are** | Chosen. A flow carries about four more small numbers. A row keeps 12 beats, which add up exactly, and one older average |
+
+`SinceLastChange` then serves a row and a sum alike. It finds the clearest step among the beats, keeps what came after it, and repeats. The beat in which the step fell is dropped.
+`ServiceRate`, `KeepCounts`, the rows' `recent` lists and the four stages of `Rate` are gone. The stored form is the same, and beats are not stored.
+
+The hard part was how much scatter to allow, since real traffic is more uneven than random arrivals. The seeded tests in `rate_test.cc` rejected these in turn:
+
+| attempt | what failed |
+| --- | --- |
+| Each row learns its scatter from each step, and may raise it by half with each beat | The steps of an outage raised it enough to hide that outage's end: 35 for 40 |
+| The beats' own median may always lower it | Twelve beats estimate it badly. Traffic that swings by half was wrong in 5.6% of readings |
+| It may lower it only by a factor of 16 or more | A connection that moves among three replicas was unknown in 20% of readings |
+| **Rows learn from the median of their steps, and beats that look random are taken as random** | Chosen |
+
+Each of these is over 5,000 summaries. The earlier figures are from the table above.
+
+| traffic | published again | over 10% off | unknown |
+| --- | --- | --- | --- |
+| 0.5 random calls a second | 2.5% (was 4.9%) | 1.5% (was 4.5%) | 0.1% |
+| 3 | 0.8% (was 2.7%) | 0.1% (was 1.2%) | 0.1% |
+| 30 | 0.6% (was 1.2%) | never (was 0.07%) | never |
+| 40, on a connection that moves among three hosts | with most summaries | never | 1.0% |
+| 100, with each span's level drawn from 80 to 120 | 14% | 2.2% | 3.3% |
+| 100, from 50 to 150 | 3.1% | 4.4% | 1.4% |
+| 100, from 0 to 200 | 8.8% | 2.8% | 80% |
+
+After 500 outages of 5 s to 2 minutes, with the pods elsewhere afterwards, no reading was a mixture.
+
+A second cause was found by reading. While a source is away, its new pods have no names, so their calls go to other rows and the edge's sum is steady but low. Beats from before a source's return now give no rate.
+The outside check also found that `connections_per_s` was just the request rate wherever no connection lasted a span: 20 for a true 0.4. It is now unknown unless connections are what was counted.
+
+**Cost.** A row is about 40 bytes larger, and a new or changed rate takes one or two beats longer to appear.

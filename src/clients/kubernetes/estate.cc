@@ -74,6 +74,12 @@ std::string MapName(const pb::KubernetesCluster& cluster, std::string_view name)
   return fmt::format("{}{}{}", cluster.name(), cluster.name().empty() ? "" : "/", name);
 }
 
+bool Estate::Workload::Selects(const Labels& labels) const {
+  return blueprints.empty() || std::ranges::any_of(blueprints, [&](const auto& blueprint) {
+           return std::ranges::includes(labels, blueprint.second.selector);
+         });
+}
+
 Estate::Estate(pb::KubernetesCluster cluster) : cluster_(std::move(cluster)) {}
 
 void Estate::Put(std::string_view kind, const Json& object, Micros now) {
@@ -232,7 +238,13 @@ bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
 
   Pod& pod = pods_[uid];
   const Pod before = std::exchange(pod, {});
-  pod.workload = is_new ? Touch(news.name_space, WorkloadOf(news)) : before.workload;
+  const bool released =
+      !is_new && news.maker.kind == "Pod" && !before.workload->second.Selects(news.traits.labels);
+  pod.workload = is_new || released ? Touch(news.name_space, WorkloadOf(news)) : before.workload;
+  if (released) {
+    for (const auto& [key, blueprint] : before.workload->second.blueprints)
+      pod.workload->second.orphans.Tighten(blueprint.pods.limits);
+  }
   std::list<Variant>& variants = pod.workload->second.variants;
   pod.variant = std::ranges::find(variants, news.traits, &Variant::traits);
   if (pod.variant == variants.end()) {
@@ -280,11 +292,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   std::optional<Labels> selector;
   const auto add = [&](const Traits& traits) {
     // A pod that was relabelled, to take it out of service, takes no label from the others.
-    const auto selects = [&](const auto& blueprint) {
-      return std::ranges::includes(traits.labels, blueprint.second.selector);
-    };
-    if (!pod_labels || workload.blueprints.empty() || std::ranges::any_of(workload.blueprints, selects))
-      KeepCommon(pod_labels, traits.labels);
+    if (!pod_labels || workload.Selects(traits.labels)) KeepCommon(pod_labels, traits.labels);
     all.limits.Tighten(traits.limits);
     all.ports.insert(traits.ports.begin(), traits.ports.end());
     all.probe_ports.insert(traits.probe_ports.begin(), traits.probe_ports.end());

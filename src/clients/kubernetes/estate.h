@@ -73,6 +73,8 @@ class Estate {
     std::map<std::string, Blueprint> blueprints;  // by KIND/NAME
     std::list<Variant> variants;
     Limits orphans;  // of its last blueprint, for the pods that outlast that
+
+    bool Selects(const Labels& labels) const;
   };
   using Workloads = std::map<std::string, Workload>;
   struct Pod {

@@ -108,13 +108,17 @@ TEST_F(EstateTest, AReplicaSetOfItsOwnCanBeExempted) {
   EXPECT_EQ(BudgetOf("shop/plain"), 0);
 }
 
-TEST_F(EstateTest, ARelabelledPodTakesNoLabelFromItsWorkload) {
-  Put("Deployment", SampleDeployment("orders"));
+TEST_F(EstateTest, ARelabelledPodLeavesItsWorkloadAndKeepsItsExemption) {
+  Put("Deployment", Annotated(SampleDeployment("orders"), "exempt"));
   Object pod = PodOf("orders", "sick");
   pod["metadata"]["labels"]["app"] = "debug";
   Put("Pod", pod);
   Take();
   EXPECT_THAT(workloads_["shop/orders"].labels(), testing::Contains(Pair("app", "orders")));
+  pod["metadata"].erase("ownerReferences");
+  Put("Pod", pod);
+  EXPECT_EQ(BudgetOf("shop/sick"), 0);
+  EXPECT_EQ(instances_["sick"].workload(), "shop/sick");
 }
 
 TEST_F(EstateTest, NamesPodsOfEveryMake) {

@@ -77,8 +77,8 @@ void Follower::Watch() {
   Micros waiting_since = 0;
   JsonParser parser;
   const std::string query = fmt::format(
-      "?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}&labelSelector={}",
-      kRound / kSecond, Escaped(version_), Escaped(label_selector_));
+      "?watch=true&allowWatchBookmarks=true&timeoutSeconds={}&resourceVersion={}{}", kRound / kSecond,
+      Escaped(version_), label_selector_.empty() ? "" : "&labelSelector=" + Escaped(label_selector_));
   api_.CallForLines({.path = path_ + query, .patience = kPatience}, [&](std::string_view line) {
     const Json event = parser.Parse(line);
     const std::string_view type = event["type"].Text();

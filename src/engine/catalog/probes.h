@@ -9,6 +9,9 @@
 
 namespace ripplemap {
 
+// The owner of a node's connection that has yet to send anything.
+inline constexpr const char* kNodeOwner = "the node";
+
 // Whether that command or unit has a kubelet in it.
 inline bool IsKubelet(std::string_view program) {
   constexpr std::array kKubelets = {"kubelet", "k3s", "rke2-", "k0s", "snap.microk8s."};

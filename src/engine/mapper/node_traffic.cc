@@ -49,7 +49,8 @@ bool IsExpected(const Catalog& catalog, const SeenEntries::Seen& seen) {
   if (key.owner_name == kNodePortOwner || IsOurs(catalog, key.caller()) || IsOurs(catalog, key.service))
     return true;
   if (key.service != kNoService) return false;
-  return (IsNode(catalog, seen.host) && (IsFromKubelet(key) || key.owner_name.starts_with("kube-proxy"))) ||
+  return (IsNode(catalog, seen.host) &&
+          (IsFromKubelet(key) || key.owner_name.starts_with("kube-proxy") || key.owner_name == kNodeOwner)) ||
          (key.socket.port == kKubeletPort && IsNode(catalog, catalog.FindHost(key.socket.address)));
 }
 

@@ -149,14 +149,6 @@ TEST(Resolve, ADnsServerTakesTheStubResolversAddressOnlyIfItAnswersThere) {
   EXPECT_EQ(channels({dns}), 2);
 }
 
-// `cache` is in a container on h1.
-HostSpan ResolveBesideAContainer(const Batch& batch) {
-  pb::Catalog data = SampleCatalog().data();
-  google::protobuf::TextFormat::MergeFromString(
-      R"(services { name: "cache" hosts: "h1" listeners { address: "172.17.0.2" port: 6379 } })", &data);
-  return ResolveHostSpan(Catalog(data), 0, kSpan, std::vector{batch});
-}
-
 TEST(Resolve, AContainerHereIsNotTheOneThatAnotherHostHasAtItsAddress) {
   const ChannelRecord call = Call("172.17.0.2", 6379, 0);
   EXPECT_EQ(ResolveBesideAContainer(WithOwners({}, {call})).channels.size(), 1)

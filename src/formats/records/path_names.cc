@@ -84,7 +84,7 @@ std::optional<Owner> PathNames::HolderOfSource(const Path& path) const {
   // Pods on the node's network have its address too, so they stay suspects of a call to a service.
   if (IsNode(catalog_, host_) && catalog_.listed().FindHost(path.client, host_) == host_ &&
       PartiesOf(path).service == kNoService)
-    return Owner{.name = "the node"};
+    return Owner{.name = kNodeOwner};
   return std::nullopt;
 }
 

@@ -28,6 +28,14 @@ inline HostSpan Resolve(const std::vector<Batch>& batches, const std::string& pr
   return ResolveHostSpan(Catalog(data), 0, kSpan, batches);
 }
 
+// `cache` is in a container on h1.
+inline HostSpan ResolveBesideAContainer(const Batch& batch) {
+  pb::Catalog data = SampleCatalog().data();
+  google::protobuf::TextFormat::MergeFromString(
+      R"(services { name: "cache" hosts: "h1" listeners { address: "172.17.0.2" port: 6379 } })", &data);
+  return ResolveHostSpan(Catalog(data), 0, kSpan, std::vector{batch});
+}
+
 inline HostSpan ResolveFlows(std::vector<FlowRecord> flows, std::vector<FlowRecord> lone_trials = {}) {
   return Resolve({{.flows = std::move(flows)},
                   {.header = {.source = Source::kInjector}, .flows = std::move(lone_trials)}});

@@ -75,6 +75,17 @@ TEST_F(HooksTest, AnUpgradeKeepsTheKeysAndFollowsTheValues) {
   EXPECT_EQ(release_.ReadSecret("ripplemap-trust"), (Files{{"authority.pem", before["authority.pem"]}}));
 }
 
+TEST_F(HooksTest, AServerDoesNotListenAtItsBalancersAddress) {
+  for (pb::Cluster::Node& node : *cluster_.mutable_nodes()) {
+    node.set_address(std::string("192.0.2.") + node.name().back());
+    node.set_behind_nat(true);
+  }
+  Install();
+  const std::string config = release_.ReadSecret("ripplemap-collector-1")["config.yaml"];
+  EXPECT_THAT(config, HasSubstr("192.0.2.2:"));
+  EXPECT_THAT(config, testing::Not(testing::ContainsRegex("listen: \"?192")));
+}
+
 TEST_F(HooksTest, AServerWhoseNodeIsGoneGetsAnother) {
   Install();
   release_.Delete("/api/v1/nodes/node1");

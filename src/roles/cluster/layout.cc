@@ -37,9 +37,9 @@ std::string Public(const Node& node, PortOffset offset) { return At(node.address
 
 std::string ListenHost(const std::string& address) { return Address::Parse(address) ? address : "0.0.0.0"; }
 
-std::string Listen(const Node& node, PortOffset offset) {
-  return At(ListenHost(node.address()), node.port() + offset);
-}
+std::string ListenHost(const Node& node) { return ListenHost(node.behind_nat() ? "" : node.address()); }
+
+std::string Listen(const Node& node, PortOffset offset) { return At(ListenHost(node), node.port() + offset); }
 
 std::string MetricsListen(const pb::Cluster& cluster, uint32_t port) {
   return At(cluster.metrics_address().empty() ? kLoopback : cluster.metrics_address(), port);
@@ -287,7 +287,7 @@ void MoveListeners(const Endpoint& before, const Node& node, pb::Config& config)
   const auto move = [&](std::string& setting, const Endpoint& usual) {
     const std::optional<Endpoint> old = Endpoint::Parse(setting);
     if (!old) return;
-    setting = At(old->host == usual.host ? ListenHost(node.address()) : old->host,
+    setting = At(old->host == usual.host ? ListenHost(node) : old->host,
                  old->port == usual.port ? node.port() + usual.port - before.port : old->port);
   };
   const auto at = [&](const std::string& host, PortOffset offset) {

@@ -34,6 +34,7 @@ nodes:
   {{- range splitList " " (include "ripplemap.roles" (list $ $number)) }}
   - role: {{ . }}
     name: {{ . }}-{{ $number }}
+    behind_nat: true
     site: {{ quote $.Values.site }}
     address: {{ if $servers.addresses }}{{ index $servers.addresses $index | quote }}{{ else }}ripplemap-server-{{ $number }}{{ end }}
   {{- end }}
