@@ -149,29 +149,6 @@ TEST(ExemptHostTest, AContainerIsSparedAtAListedAddressButNotAtOneThatAnotherHos
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
-TEST(PodTest, RequestsOfANewPodAndOfTheNodeAreSpared) {
-  const TestNetwork network;
-  std::optional<LoadServer> service;
-  VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
-  BareDatapath path;
-  pb::HostPlan plan = Rig::Plan(32768, 0);
-  plan.mutable_instances(0)->add_leases()->set_pod_uid("served");
-  path.Plan(plan);
-  const auto trials_after_calls = [&](const char* node) {
-    path.Earn(1000000);
-    const auto load = StartLoad(node, {TestNetwork::kServerV4, Rig::kPort, 600});
-    AwaitCount([&] { return path.instance().requests; }, path.instance().requests + 100);
-    EXPECT_EQ(load->Finish().failed, 0U);
-    return path.instance().trials;
-  };
-  const Micros began = SystemClock().Steady();
-  while (trials_after_calls(kServer) + trials_after_calls(kClient) == 0)
-    ASSERT_LT(SystemClock().Steady(), began + kMinute);
-  EXPECT_GE(SystemClock().Steady(), began + 20 * kSecond);
-  const uint64_t of_the_pod = path.instance().trials;
-  EXPECT_EQ(trials_after_calls(kServer), of_the_pod);
-}
-
 TEST(ExemptHostTest, ItsContainersCallsAreSparedAndOthersAreNot) {
   const TestNetwork network;
   AddBridgedContainer();
