@@ -17,6 +17,8 @@ constexpr Micros kScreenHalfLife = 12 * kHour;
 // narrower.
 constexpr double kNarrower = 0.8;
 
+bool IsNarrow(const Gain& gain) { return gain.high - gain.low < gain.estimate / 2; }
+
 bool IsNews(const Gain& gain, const Gain& published) {
   const double width = published.high - published.low;
   return gain.high - gain.low < kNarrower * width || gain.estimate < published.low ||
@@ -171,6 +173,18 @@ void Dependent::Reopen(ServiceId dependency, const Gain& published, Micros now) 
   pair.routes.try_emplace(kNoService);
   if (!pair.study) pair.study = std::make_unique<Study>(Study{.opened = now});
   pair.study->published = published;
+}
+
+std::vector<std::pair<ServiceId, Dependent::Need>> Dependent::Needs() const {
+  std::vector<std::pair<ServiceId, Need>> needs;
+  for (const auto& [service, pair] : pairs_) {
+    if (pair.study && !pair.study->proof) {
+      needs.emplace_back(service, Need::kVerdict);
+    } else if (!pair.study || !IsNarrow(pair.study->published.value())) {
+      needs.emplace_back(service, Need::kSearch);
+    }
+  }
+  return needs;
 }
 
 void Dependent::Forget(ServiceId dependency) {

@@ -38,6 +38,7 @@ class Dependent {
     std::vector<Finding> list;
     uint32_t opened = 0;  // tests
   };
+  enum class Need { kSearch, kVerdict };
 
   explicit Dependent(ServiceId id) : id_(id) {}
 
@@ -49,6 +50,8 @@ class Dependent {
   Findings Review(Micros now, const Rules& rules);
   // Says that the map has this edge. Its retest begins, unless a test of the pair is under way.
   void Reopen(ServiceId dependency, const Gain& published, Micros now);
+  // The services whose pulses can still tell it something.
+  std::vector<std::pair<ServiceId, Need>> Needs() const;
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 
