@@ -40,10 +40,11 @@ GainScore ScoreGains(const Mesh& mesh, const Relations& relations, const Gains& 
       score.pairs.push_back({.from = from, .to = to, .direct = direct, .gain = gain});
       if (found == edges.end()) continue;
       const ripplemap::pb::Edge& edge = *found->second;
-      score.pairs.back().published = {edge.gain_low(), edge.gain(), edge.gain_high()};
+      const double high = edge.has_gain_high() ? edge.gain_high() : INFINITY;
+      score.pairs.back().published = {edge.gain_low(), edge.gain(), high};
       errors.push_back(std::abs(edge.gain() - gain) / gain);
-      widths.push_back((edge.gain_high() - edge.gain_low()) / gain);
-      score.covered += {edge.gain_low() <= gain && gain <= edge.gain_high() ? 1U : 0U, 1};
+      widths.push_back((high - edge.gain_low()) / gain);
+      score.covered += {edge.gain_low() <= gain && gain <= high ? 1U : 0U, 1};
     }
   }
   score.median_error = Median(std::move(errors));

@@ -8,9 +8,6 @@
 namespace ripplemap {
 namespace {
 
-// A shard that has started again learns the calls within this long.
-constexpr SpanId kSpansBetweenCalls = 30 * kSecond / kSpanLength;
-constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 // An exporter's clock drifts by a few milliseconds at most in this long.
 constexpr SpanId kLifeOfFirstSlot = kMinute / kSpanLength;
 
@@ -46,8 +43,7 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& spa
   pb::HostPulses pulses;
   if (!pulses.ParseFromString(span.pulses)) pulses.Clear();
   pulses.clear_calls();
-  if (NoteCalls(catalog, span) || std::abs(span.span - calls_told_) >= kSpansBetweenCalls)
-    TellCalls(span.span, pulses);
+  calls_.Add(catalog, span, pulses);
 
   const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
   const auto is_here = [&](ServiceId service) { return std::ranges::find(here, service) != here.end(); };
@@ -60,44 +56,6 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& spa
   return pulses;
 }
 
-bool PulseReporter::NoteCalls(const Catalog& catalog, const HostSpan& span) {
-  const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
-  const std::vector<ServiceId> all(here.begin(), here.end());
-  const std::vector<ServiceId> others = {kNoService};
-  bool any_new = false;
-  const auto note = [&](const std::vector<ServiceId>& callers, ServiceId callee) {
-    any_new |= calls_[callers.empty() ? others : callers].insert_or_assign(callee, span.span).second;
-  };
-  const auto note_call = [&](const auto& call) {
-    note(call.owner == kUnknownOwner ? all : span.owners.at(call.owner).services, call.service);
-  };
-  for (const Channel& channel : span.channels) {
-    if (!channel.inbound) note_call(channel);
-  }
-  for (const OtherTraffic& other : span.other) {
-    if (!other.inbound) note_call(other);
-    if (other.inbound && other.peer == kNoHost) note(others, other.service);
-  }
-  return any_new;
-}
-
-void PulseReporter::TellCalls(SpanId span, pb::HostPulses& pulses) {
-  calls_told_ = span;
-  for (auto& [callers, callees] : calls_)
-    std::erase_if(callees, [&](const auto& call) { return span - call.second > kLifeOfCall; });
-  std::erase_if(calls_, [](const auto& entry) { return entry.second.empty(); });
-  for (const auto& [callers, callees] : calls_) {
-    pb::HostPulses::Calls& calls = *pulses.add_calls();
-    calls.mutable_callers()->Assign(callers.begin(), callers.end());
-    for (const auto& [callee, last] : callees) calls.add_callees(callee);
-  }
-}
-
-bool PulseReporter::MayCall(ServiceId service) const {
-  return std::ranges::any_of(calls_,
-                             [&](const auto& entry) { return std::ranges::count(entry.first, service) > 0; });
-}
-
 void PulseReporter::SumLatencies(const HostSpan& span, pb::HostPulses& pulses) {
   if (span.first_slot_at) {
     first_slot_at_ = *span.first_slot_at;
@@ -107,7 +65,7 @@ void PulseReporter::SumLatencies(const HostSpan& span, pb::HostPulses& pulses) {
   // While a process is replaced, its service has a channel for each owner.
   std::map<ServiceId, const Channel*> busiest;
   for (const Channel& channel : span.channels) {
-    if (!channel.inbound || !MayCall(channel.service)) continue;
+    if (!channel.inbound || !calls_.MayCall(channel.service)) continue;
     const Channel*& best = busiest[channel.service];
     if (best == nullptr || channel.requests.size() > best->requests.size()) best = &channel;
   }

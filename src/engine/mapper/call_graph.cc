@@ -1,7 +1,10 @@
 #include "engine/mapper/call_graph.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <cmath>
 #include <cstdlib>
 
 namespace ripplemap {
@@ -9,6 +12,9 @@ namespace {
 
 // A host's new analyzer knows only of the calls that it has seen itself, so the rare ones are kept here.
 constexpr Micros kLongestUntold = 6 * kHour;
+constexpr float kFade = 0.95;  // each minute
+constexpr uint64_t kFadesForVersion = 4;
+constexpr Micros kLifeOfUncounted = kHour;
 
 }  // namespace
 
@@ -18,20 +24,118 @@ CallGraph::Callees& CallGraph::CalleesOf(ServiceId caller) {
   return callees_[caller];
 }
 
+const CallGraph::Callees& CallGraph::CalleesOf(ServiceId caller) const {
+  static const Callees none;
+  if (caller == kNoService) return called_by_others_;
+  return caller < callees_.size() ? callees_[caller] : none;
+}
+
 void CallGraph::Add(const pb::HostPulses& pulses, Micros now) {
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
-    for (const ServiceId caller : calls.callers()) {
-      Callees& known = CalleesOf(caller);
-      for (const ServiceId callee : calls.callees())
-        version_ += known.insert_or_assign(callee, now).second ? 1 : 0;
+    const int described = std::min({calls.quiet_spans_size(), calls.counts_size(), calls.holdable_size()});
+    for (int i = 0; i < calls.callees_size(); ++i) {
+      const bool counted = i < described && calls.counts(i) >= 0 && std::isfinite(calls.counts(i) * calls.holdable(i));
+      const auto count = [&](Counts& counts) {
+        counts.calls += calls.counts(i);
+        counts.holdable += calls.counts(i) * calls.holdable(i);
+      };
+      if (counted) count(into_[calls.callees(i)]);
+      for (const ServiceId caller : calls.callers()) {
+        const auto [entry, added] = CalleesOf(caller).try_emplace(calls.callees(i));
+        version_ += added ? 1 : 0;
+        Link& link = entry->second;
+        link.told = now;
+        link.made = std::max(link.made, now - (i < described ? calls.quiet_spans(i) * kSpanLength : 0));
+        if (counted) {
+          count(link);
+        } else {
+          link.uncounted = now;
+        }
+      }
     }
   }
 }
 
 void CallGraph::ForgetOld(Micros now) {
-  const auto is_old = [&](const auto& call) { return std::abs(now - call.second) > kLongestUntold; };
-  for (Callees& callees : callees_) version_ += absl::erase_if(callees, is_old);
-  version_ += absl::erase_if(called_by_others_, is_old);
+  if (std::abs(now - faded_) < kMinute) return;
+  faded_ = now;
+  version_ += ++fades_ < kFadesForVersion || fades_ % kFadesForVersion == 0 ? 1 : 0;
+  const auto fade = [](auto& all) {
+    for (auto& [callee, counts] : all) {
+      counts.calls *= kFade;
+      counts.holdable *= kFade;
+    }
+  };
+  const auto forget = [&](Callees& callees) {
+    fade(callees);
+    version_ +=
+        std::erase_if(callees, [&](const auto& call) { return std::abs(now - call.second.told) > kLongestUntold; });
+  };
+  std::ranges::for_each(callees_, forget);
+  forget(called_by_others_);
+  fade(into_);
+}
+
+// Some of one service's callers.
+struct CallGraph::LastHops : Counts {
+  float least_holdable = 1;
+
+  void Add(const Link& link, Micros now) {
+    calls += link.calls;
+    holdable += link.holdable;
+    if (link.uncounted != 0 && now - link.uncounted < kLifeOfUncounted) least_holdable = 0;
+    if (link.calls >= 1) least_holdable = std::min(least_holdable, link.holdable / link.calls);
+  }
+};
+
+void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const {
+  absl::flat_hash_map<ServiceId, LastHops> into;
+  absl::flat_hash_set<ServiceId> callers;
+  absl::flat_hash_set<ServiceId> reentered;
+  for (const Dependent::Candidate& caller : reached) {
+    const Callees& callees = CalleesOf(caller.service);
+    if (callees.contains(caller.via)) reentered.insert(caller.via);
+    if (!callers.insert(caller.service).second) continue;
+    for (const auto& [callee, link] : callees) into[callee].Add(link, faded_);
+  }
+  const bool cut_short = reached.size() == kMostCandidates;
+  const bool leaves_catalog = into.contains(kNoService) || CalleesOf(from).contains(kNoService);
+  const bool nests = into.contains(from) || CalleesOf(from).contains(from);
+  for (Dependent::Candidate& candidate : reached) {
+    const ServiceId to = candidate.service;
+    LastHops through = into[to];
+    const auto from_outside = leaves_catalog ? called_by_others_.find(to) : called_by_others_.end();
+    if (from_outside != called_by_others_.end()) through.Add(from_outside->second, faded_);
+    LastHops any = through;
+    if (const auto direct = CalleesOf(from).find(to); direct != CalleesOf(from).end()) any.Add(direct->second, faded_);
+    const Counts all = into_.contains(to) ? into_.at(to) : Counts();
+    const float for_favour = all.holdable > 0 ? all.calls / all.holdable : 1;
+    const bool counted = !cut_short && through.least_holdable > 0 && all.calls > 0;
+    candidate.ways = {.share = counted ? std::min((through.calls + 1) / all.calls, 1.F) : 1,
+                      .usual_favour = through.holdable > 0 ? for_favour * through.holdable / through.calls : 1,
+                      .through = {through.least_holdable, for_favour * through.least_holdable},
+                      .any = {any.least_holdable, for_favour * any.least_holdable},
+                      .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
+                      .reenters = reentered.contains(to),
+                      .nests = nests};
+  }
+}
+
+CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Micros since,
+                                       absl::FunctionRef<bool(ServiceId)> is_recorded) const {
+  std::vector<ServiceId> reached = {from};
+  absl::flat_hash_set<ServiceId> met = {from};
+  for (size_t next = 0; next < reached.size(); ++next) {
+    if (next == kMostCandidates) return Chain::kUnknown;
+    for (const auto& [callee, link] : CalleesOf(reached[next])) {
+      if (link.made <= since) continue;
+      if (callee == to) return Chain::kMade;
+      if (met.insert(callee).second) reached.push_back(callee);
+    }
+  }
+  // Only the service's own hosts see all that comes from outside the catalog.
+  std::ranges::replace(reached, kNoService, to);
+  return std::ranges::all_of(reached, is_recorded) ? Chain::kNone : Chain::kUnknown;
 }
 
 std::vector<Dependent::Candidate> CallGraph::Reach(ServiceId from) const {
@@ -48,15 +152,17 @@ std::vector<Dependent::Candidate> CallGraph::Reach(ServiceId from) const {
     for (; followed < reached.size() && reached.size() < kMostCandidates; ++followed) {
       const Dependent::Candidate last = reached[followed];
       if (!MayCall(last.service)) continue;
-      for (const auto& [callee, told] : callees_[last.service]) add({callee, last.via, last.steps + 1});
+      for (const auto& [callee, link] : callees_[last.service]) add({callee, last.via, last.steps + 1});
     }
   };
-  for (const auto& [callee, told] : callees_[from]) add({callee, callee, 1});
+  for (const auto& [callee, link] : callees_[from]) add({callee, callee, 1});
   follow();
-  if (!callees_[from].contains(kNoService)) return reached;
-  // Such a chain is a guess, so it comes after all that were seen.
-  for (const auto& [callee, told] : called_by_others_) add({callee, kNoService, 2});
-  follow();
+  if (callees_[from].contains(kNoService)) {
+    // Such a chain is a guess, so it comes after all that were seen.
+    for (const auto& [callee, link] : called_by_others_) add({callee, kNoService, 2});
+    follow();
+  }
+  AddWays(from, reached);
   return reached;
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
+#include <map>
 #include <vector>
 
 #include "engine/pulse/dependent.h"
@@ -9,8 +10,8 @@
 
 namespace ripplemap {
 
-// Which services may call which, in the whole estate, as the hosts have lately told. It only chooses the
-// pairs that pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
+// Which services may call which, in the whole estate, as the hosts have lately told. It chooses the pairs that
+// pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
 class CallGraph {
  public:
   static constexpr size_t kMostCandidates = 1024;
@@ -18,7 +19,7 @@ class CallGraph {
   void Add(const pb::HostPulses& pulses, Micros now);
   void ForgetOld(Micros now);
 
-  // It rises with each change.
+  // It rises with each change of the calls, and now and then for their counts.
   uint64_t version() const { return version_; }
   // One that calls nothing can wait for nothing.
   bool MayCall(ServiceId service) const { return service < callees_.size() && !callees_[service].empty(); }
@@ -26,14 +27,36 @@ class CallGraph {
   // that has a client which is no service.
   std::vector<Dependent::Candidate> Reach(ServiceId from) const;
 
+  enum class Chain { kMade, kNone, kUnknown };
+  // Whether calls that were made after `since` lead from one service to the other. Without them, that is unknown
+  // if they lead to one whose own calls aren't all recorded.
+  Chain ChainSince(ServiceId from, ServiceId to, Micros since,
+                   absl::FunctionRef<bool(ServiceId)> is_recorded) const;
+
  private:
-  using Callees = absl::btree_map<ServiceId, Micros>;  // with when each was last told
+  // The counts fade.
+  struct Counts {
+    float calls = 0;
+    float holdable = 0;
+  };
+  struct Link : Counts {
+    Micros told = 0;
+    Micros made = 0;
+    Micros uncounted = 0;  // when it last had calls that no record shows
+  };
+  using Callees = std::map<ServiceId, Link>;
+  struct LastHops;
 
   Callees& CalleesOf(ServiceId caller);
+  const Callees& CalleesOf(ServiceId caller) const;
+  void AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const;
 
   std::vector<Callees> callees_;  // by caller
   Callees called_by_others_;
+  std::map<ServiceId, Counts> into_;  // by callee
   uint64_t version_ = 0;
+  uint64_t fades_ = 0;
+  Micros faded_ = 0;
 };
 
 }  // namespace ripplemap

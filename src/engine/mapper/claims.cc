@@ -40,6 +40,7 @@ Claim& Claims::Confirm(ClaimKey key, const pb::TestRecord& record) {
   ClearDoubt(key);
   claim.set_proof_took(std::max(InstantOf(record.concluded()) - InstantOf(record.opened()), kSpanLength));
   claim.set_last_seen(InstantOf(record.concluded()));
+  claim.clear_silent_for();
   edge.set_from(record.from());
   edge.set_to(record.to());
   edge.set_kind(std::string(NameOf(KindOf(key))));
@@ -68,6 +69,7 @@ void Claims::Remove(ClaimKey key, const pb::TestRecord& record) {
 
 void Claims::Review(ClaimKey key, Micros last_seen, bool suspect, Micros now) {
   Claim& claim = claims_.at(key);
+  if (last_seen != claim.last_seen()) claim.clear_silent_for();
   claim.set_last_seen(last_seen);
   const Micros age = now - InstantOf(claim.edge().last_confirmed());
   const bool stale = suspect || age > kDay;
@@ -97,6 +99,14 @@ void Claims::ClearDoubt(ClaimKey key) {
   claim.clear_doubted();
   claim.clear_doubted_at();
   claim.clear_retested_for();
+}
+
+Micros Claims::AddSilence(ClaimKey key, Micros until, Micros recorded) {
+  Claim& claim = claims_.at(key);
+  const Micros since = std::max(claim.silent_until(), claim.last_seen());
+  claim.set_silent_for(claim.silent_for() + std::clamp<Micros>(until - since, 0, recorded));
+  claim.set_silent_until(until);
+  return claim.silent_for();
 }
 
 Micros Claims::AddRetestTime(ClaimKey key, Micros time) {

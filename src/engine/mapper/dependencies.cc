@@ -1,10 +1,12 @@
 #include "engine/mapper/dependencies.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "engine/core/split_work.h"
 #include "engine/mapper/retest.h"
+#include "engine/mapper/review.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/pulse/wire.h"
 #include "engine/span/believed_span.h"
@@ -16,6 +18,9 @@ namespace {
 // Evidence grows with time, so looking at it less often as time goes on delays little.
 constexpr uint64_t kMostRoundsBetweenReviews = 24;
 constexpr uint64_t kAgeForEachRoundBetween = 120;
+constexpr Micros kLongestBetweenReviews = 2 * kMostRoundsBetweenReviews * kSpanLength;
+// The calls of one chain are told within this long of each other.
+constexpr Micros kLongestChain = 2 * kMinute;
 // A host that a service has left may follow its old plan for this long.
 constexpr Micros kLifeOfOldPlan = 3 * kSpanLength;
 // One service's bets on a span take about as long as this many messages take an analyzer.
@@ -119,7 +124,7 @@ void Dependencies::ReopenClaims(Micros now) {
     const pb::Edge& edge = claim.edge();
     ServiceAt(FromOf(key))
         .dependent.Reopen(ToOf(key),
-                          {.estimate = edge.gain(), .low = edge.gain_low(), .high = edge.gain_high()}, now);
+                          {.estimate = edge.gain(), .low = edge.gain_low(), .high = edge.has_gain_high() ? edge.gain_high() : INFINITY}, now);
   }
 }
 
@@ -162,24 +167,54 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   Conclude(record, key, finding.gain ? "confirmed" : "removed", sources.catalog, sources.now);
   if (!finding.gain) return claims_.Remove(key, record);
 
-  record.mutable_gain()->set_estimate(finding.gain->estimate);
-  record.mutable_gain()->set_low(finding.gain->low);
-  record.mutable_gain()->set_high(finding.gain->high);
   Claim& claim = claims_.Confirm(key, record);
   claim.set_proof_took(finding.proved - finding.opened);
   pb::Edge& edge = *claim.mutable_edge();
   edge.set_gain(finding.gain->estimate);
   edge.set_gain_low(finding.gain->low);
-  edge.set_gain_high(finding.gain->high);
+  edge.clear_gain_high();
+  edge.clear_why_no_gain_high();
+  if (record.gain().has_high()) {
+    edge.set_gain_high(record.gain().high());
+  } else {
+    edge.set_why_no_gain_high(record.gain().why_no_high());
+  }
   *edge.mutable_last_confirmed() = StampOf(finding.proved);
+}
+
+// Returns for how long complete records have had no chain of calls behind the claim.
+Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
+  const Claim& claim = claims_.all().at(key);
+  const auto is_recorded = [&](ServiceId id) {
+    const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
+    return !hosts.empty() && sources.catalog.WhyUnvouched(id).empty() &&
+           sources.identities.DoubtOf(id, sources.now) == nullptr &&
+           std::ranges::all_of(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
+  };
+  const CallGraph::Chain chain = calls_.ChainSince(FromOf(key), ToOf(key), claim.last_seen() - kLongestChain, is_recorded);
+  const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
+  const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > kHour;
+  claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
+  const bool recorded = chain == CallGraph::Chain::kNone && !sources.identities.HasStranger(ToOf(key)) &&
+                        sources.catalog.WhyUnvouched(ToOf(key)).empty();
+  return claims_.AddSilence(key, sources.now, recorded ? kLongestBetweenReviews : 0);
 }
 
 void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records) {
   const Catalog& catalog = sources.catalog;
+  const auto remove = [&](ClaimKey key, const pb::TestRecord& record) {
+    claims_.Remove(key, record);
+    ServiceAt(FromOf(key)).dependent.Forget(ToOf(key));
+  };
   for (const auto& [key, claim] : claims_.all()) {
     if (claim.has_removal()) continue;
     const bool retired = catalog.service(FromOf(key)).retired() || catalog.service(ToOf(key)).retired();
-    claims_.Review(key, retired ? claim.last_seen() : sources.now, retired || claim.doubted(), sources.now);
+    if (retired) {
+      claims_.Review(key, claim.last_seen(), true, sources.now);
+    } else if (FollowSilence(key, sources) >= kSilenceToRemove) {
+      remove(key, records.emplace_back(SilenceRecord(key, catalog, LowestThreshold(false_rate_), sources.now)));
+      continue;
+    }
     const bool gone = retired && sources.now - claim.last_seen() >= kDay;
     if (!gone && !(claim.doubted() && claim.retested_for() >= RetestTime(claim))) continue;
     pb::TestRecord& record = records.emplace_back();
@@ -188,8 +223,7 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     record.set_grounds(std::string(gone ? kRetired : kUnconfirmed));
     if (gone) record.set_catalog(catalog.data().version());
     Conclude(record, key, "removed", catalog, sources.now);
-    claims_.Remove(key, record);
-    ServiceAt(FromOf(key)).dependent.Forget(ToOf(key));
+    remove(key, record);
   }
 }
 

@@ -64,6 +64,7 @@ class Dependencies {
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
+  Micros FollowSilence(ClaimKey key, const Sources& sources);
   void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
 
   Shard shard_;

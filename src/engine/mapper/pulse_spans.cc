@@ -21,14 +21,18 @@ constexpr size_t kMostOpenBytes = size_t{512} << 20;
 constexpr uint32_t kSpansOfWrongClock = kMinute / kSpanLength;
 
 // None if any log can't be read.
-PulseTrials JoinLogs(std::span<const std::string_view> packed) {
+PulseTrials JoinLogs(std::span<const std::pair<std::string_view, Turnout*>> packed) {
   std::deque<PulseLog> logs;
   std::vector<const PulseLog*> all;
-  for (const std::string_view bytes : packed) {
+  std::vector<Turnout*> turnouts;
+  for (const auto& [bytes, turnout] : packed) {
     std::optional<PulseLog> log = UnpackLog(bytes);
     all.push_back(log ? &logs.emplace_back(*std::move(log)) : nullptr);
+    turnouts.push_back(turnout);
   }
-  return TrialsOf(all);
+  PulseTrials trials = TrialsOf(all);
+  if (trials.odds != 0) Turnout::SumUp(all, turnouts, trials);
+  return trials;
 }
 
 }  // namespace
@@ -43,6 +47,7 @@ void PulseSpans::Add(const pb::HostReport& report, Micros now) {
   host.last_span = report.span();
   host.heard = now;
   if (report.untested()) return;
+  host.complete = now;
   const bool has_clock = report.pulses().has_clock_ahead_us();
   if (has_clock || !report.pulses().instances().empty()) host.tested = now;
   if (report.span() <= last_taken_ || !has_clock) return;
@@ -70,6 +75,10 @@ void PulseSpans::RestartAfter(SpanId span) {
   open_.clear();
   void_until_.clear();
   bytes_ = 0;
+}
+
+bool PulseSpans::IsRecorded(HostId host, Micros now) const {
+  return host < hosts_.size() && hosts_[host].complete == hosts_[host].heard && now - hosts_[host].heard < kLongestUnheard;
 }
 
 bool PulseSpans::IsAwaited(SpanId span, Micros now) const {
@@ -114,15 +123,17 @@ std::optional<PulseSpans::Joined> PulseSpans::Take(const Catalog& catalog, Micro
   LeaveOutWrongClocks(parts);
 
   Joined joined{.span = span, .trials = std::vector<PulseTrials>(catalog.service_count())};
-  std::vector<std::vector<std::string_view>> logs(catalog.service_count());
+  std::vector<std::vector<std::pair<std::string_view, Turnout*>>> logs(catalog.service_count());
   std::vector<bool> known(catalog.host_count());
   for (HostId id = 0; id < known.size(); ++id)
     known[id] = HostAt(id).tested < SpanStart(span) - kLongestUntestedHolding;
   for (Part& part : parts) {
     known[part.host] = true;
+    std::map<ServiceId, Turnout>& turnouts = hosts_[part.host].turnouts;
+    if (turnouts.size() > 2 * catalog.ServicesOn(part.host).size()) turnouts.clear();
     for (pb::HostPulses::Instance& instance : part.instances) {
       if (!trusts(instance.service(), span)) continue;
-      if (!instance.log().empty()) logs[instance.service()].push_back(instance.log());
+      if (!instance.log().empty()) logs[instance.service()].emplace_back(instance.log(), &turnouts[instance.service()]);
       if (!instance.sums().empty() && shard_.Has(instance.service()))
         joined.sums[instance.service()].push_back(std::move(*instance.mutable_sums()));
     }

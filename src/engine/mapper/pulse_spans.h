@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "engine/mapper/shard.h"
-#include "engine/pulse/slots.h"
+#include "engine/pulse/turnout.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
@@ -44,6 +44,9 @@ class PulseSpans {
   std::optional<Joined> Take(const Catalog& catalog, Micros now,
                              absl::FunctionRef<bool(ServiceId, SpanId)> trusts);
 
+  // Whether its latest spans were complete.
+  bool IsRecorded(HostId host, Micros now) const;
+
   SpanId last_taken() const { return last_taken_; }
   // Drops the open spans, and takes only those after this one.
   void RestartAfter(SpanId span);
@@ -66,9 +69,11 @@ class PulseSpans {
   struct Host {
     SpanId last_span = -1;
     Micros heard = 0;   // when its last report came
-    Micros tested = 0;  // and the last of a complete span, from an agent that can pulse
+    Micros complete = 0;  // and the last of a complete span
+    Micros tested = 0;  // and the last such from an agent that can pulse
     Micros clock_error = 0;
     uint32_t wrong_spans = 0;  // in a row
+    std::map<ServiceId, Turnout> turnouts;
   };
 
   Host& HostAt(HostId id);

@@ -22,6 +22,7 @@ struct Sighting {
   Micros last_seen = 0;  // 0 if no host has any in its last day of records
   bool stopped = true;
   bool complete = true;   // each host has a day of records since the service came there
+  bool doubted = false;   // some traffic may or may not be such a call
   bool going_on = false;  // on a host that is reporting
   bool reporting = true;  // each host is
   Micros last_own = 0;    // the last call whose owner was that service alone, or 0
@@ -52,6 +53,7 @@ class Review {
         // What is in doubt neither renews a claim nor lets it go.
         if (!flow.confirmed()) {
           sighting.complete = false;
+          sighting.doubted = true;
           return;
         }
         const Micros last = std::max(host.summarized - host.Silence(flow), Micros{1});
@@ -103,28 +105,6 @@ class Review {
   absl::flat_hash_map<ServiceId, absl::flat_hash_set<ServiceId>> reachable_;
 };
 
-// A bet that each span would have such a call. Its margin is the lowest chance that a day of silence rules
-// out.
-pb::TestRecord SilenceRecord(ClaimKey key, const Catalog& catalog, double threshold, Micros now) {
-  pb::TestRecord record;
-  *record.mutable_opened() = StampOf(now - kSilenceToRemove);
-  record.set_threshold(threshold);
-  pb::TestRecord::Part& part = *record.add_parts();
-  part.set_name(KindOf(key) == ClaimKind::kCalls
-                    ? "a day of complete records has no call that could be its own"
-                    : "a day of complete records has no calls that could make it true");
-  part.set_bet(pb::TestRecord::SILENT);
-  part.set_margin(-std::expm1(-(threshold + 1) / kSilentSpans));
-  part.set_threshold(threshold);
-  Tally tally;
-  tally.Add(Coin{}, 0, kSilentSpans);
-  tally.Store(*part.mutable_tally());
-  part.set_statistic(StatisticOf(part));
-  for (const HostId host : catalog.HostsOf(FromOf(key))) record.add_hosts(catalog.host(host).name());
-  Conclude(record, key, "removed", catalog, now);
-  return record;
-}
-
 // Whether nothing but the test of a chain of calls stands behind the claim, or a call that has failed.
 bool IsUnsupported(ClaimKey key, const Claims& claims) {
   if (KindOf(key) == ClaimKind::kPrecedes) return true;
@@ -158,6 +138,8 @@ bool MayHold(ClaimKey key, const ReviewSources& sources) {
 
 // Calls are dated by the summary that tells of them, which may come this much later.
 constexpr Micros kSummaryLag = 2 * kMinute;
+// A job's run speaks for the time since its last, but it takes three to make a day.
+constexpr Micros kMostSilenceOfRun = kSilenceToRemove / 3;
 
 // Whether the kernel has named the caller since the claim was doubted, and since either name was last wrong.
 bool IsBorneOut(const Claim& call, const Sighting& sighting, const Identities& identities) {
@@ -175,12 +157,35 @@ Micros RetestTime(const Claim& claim) {
 
 }  // namespace
 
+// A bet that each span would have such a call. Its margin is the lowest chance that a day of silence rules
+// out.
+pb::TestRecord SilenceRecord(ClaimKey key, const Catalog& catalog, double threshold, Micros now) {
+  pb::TestRecord record;
+  *record.mutable_opened() = StampOf(now - kSilenceToRemove);
+  record.set_threshold(threshold);
+  pb::TestRecord::Part& part = *record.add_parts();
+  part.set_name(KindOf(key) == ClaimKind::kCalls
+                    ? "a day of complete records has no call that could be its own"
+                    : "a day of complete records has no calls that could make it true");
+  part.set_bet(pb::TestRecord::SILENT);
+  part.set_margin(-std::expm1(-(threshold + 1) / kSilentSpans));
+  part.set_threshold(threshold);
+  Tally tally;
+  tally.Add(Coin{}, 0, kSilentSpans);
+  tally.Store(*part.mutable_tally());
+  part.set_statistic(StatisticOf(part));
+  for (const HostId host : catalog.HostsOf(FromOf(key))) record.add_hosts(catalog.host(host).name());
+  Conclude(record, key, "removed", catalog, now);
+  return record;
+}
+
 void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
                   std::vector<pb::TestRecord>& records) {
   const Catalog& catalog = sources.catalog;
   const Micros now = sources.now;
   const double threshold = ledger.Threshold(ClaimKind::kCalls, claims);
   Review review(sources);
+  const auto runs = sources.stays.job_runs().TakeEndedBefore(now - kSummaryLag, sources.inventory);
   const auto remove_on = [&](std::string_view grounds, ClaimKey key) {
     pb::TestRecord& record = records.emplace_back(ledger.GiveUp(key, catalog, claims));
     record.set_grounds(std::string(grounds));
@@ -215,6 +220,8 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
         sources.identities.HasStranger(ToOf(key)))
       continue;
     if (!catalog.WhyUnvouched(FromOf(key)).empty() || !catalog.WhyUnvouched(ToOf(key)).empty()) continue;
+    for (auto [run, end] = runs.equal_range(FromOf(key)); run != end; ++run)
+      claims.AddSilence(key, run->second.ended, run->second.recorded && !sighting.doubted ? kMostSilenceOfRun : 0);
     // A wait can be tested only while its calls go on. For a call, their absence is the finding, but a caller
     // that has moved may have yet to start, and gets the usual day.
     const bool testable = kind == ClaimKind::kWaits ? sighting.going_on && !call_in_doubt
@@ -226,8 +233,8 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
       continue;
     } else if (IsRetired(key, catalog)) {
       remove_on(kRetired, key);
-    } else if (kind == ClaimKind::kReaches ? !review.MayReach(FromOf(key), ToOf(key))
-                                           : sighting.complete && sighting.last_seen == 0) {
+    } else if (claim.silent_for() >= kSilenceToRemove || (kind == ClaimKind::kReaches ? !review.MayReach(FromOf(key), ToOf(key))
+                                           : sighting.complete && sighting.last_seen == 0)) {
       claims.Remove(key, records.emplace_back(SilenceRecord(key, catalog, threshold, now)));
     }
   }

@@ -15,11 +15,14 @@ struct ReviewSources {
   const Catalog& catalog;
   const pb::Policy& policy;
   const Inventory& inventory;
-  const Stays& stays;
+  Stays& stays;
   const Identities& identities;
   Micros now;
   Micros elapsed;  // since the last review
 };
+
+// The test that removes a claim after a day of complete records without its calls.
+pb::TestRecord SilenceRecord(ClaimKey key, const Catalog& catalog, double threshold, Micros now);
 
 // Goes over all that is published, and marks claims as stale or due for another test. It removes those that a
 // day of complete records has shown to be gone, and those for which TestRecord::grounds has a name.

@@ -17,6 +17,7 @@ void Stays::SetCatalog(const Catalog& catalog, const Inventory& inventory) {
 
 void Stays::FollowLeases(const Catalog& before, const Catalog& after, std::span<const ServiceId> changed,
                          const Inventory& inventory) {
+  job_runs_.FollowLeases(before, after, changed, inventory);
   for (const ServiceId service : changed) {
     if (!shard_.Has(service)) continue;
     const std::span<const HostId> hosts = after.HostsOf(service);

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "engine/mapper/inventory.h"
+#include "engine/mapper/job_runs.h"
 
 namespace ripplemap {
 
@@ -20,6 +20,7 @@ class Stays {
                     const Inventory& inventory);
   // 0 for another shard's service.
   Micros RecordedFor(ServiceId service, HostId host, const Inventory& inventory) const;
+  JobRuns& job_runs() { return job_runs_; }
 
   // The state must have an entry for each host.
   void Store(const Inventory& inventory, pb::MapperState& state) const;
@@ -28,6 +29,7 @@ class Stays {
 
  private:
   Shard shard_;
+  JobRuns job_runs_{shard_};
   absl::btree_map<std::pair<HostId, ServiceId>, uint64_t> began_;  // the host's count of spans
 };
 

@@ -16,30 +16,40 @@ constexpr Micros kScreenHalfLife = 12 * kHour;
 // A study goes on measuring the gain after its proof, and is stored again when the interval is this much
 // narrower.
 constexpr double kNarrower = 0.8;
+constexpr double kSlightGain = 0.005;
+// A retest removes an edge once it has lasted this long, and bounds the gain below both of the others.
+constexpr Micros kShortestRemoval = kHour;
+constexpr double kLargestRemovedGain = 0.1;
+constexpr double kLargestRemovedShare = 0.25;  // of what it was
+constexpr size_t kMostBoundsMeasured = 32;
 
 bool IsNarrow(const Gain& gain) { return gain.high - gain.low < gain.estimate / 2; }
 
 bool IsNews(const Gain& gain, const Gain& published) {
   const double width = published.high - published.low;
-  return gain.high - gain.low < kNarrower * width || gain.estimate < published.low ||
-         gain.estimate > published.high;
+  const auto [less, more] = std::minmax(gain.estimate, published.estimate);
+  return gain.high - gain.low < kNarrower * width - kSlightGain || gain.estimate < published.low ||
+         gain.estimate > published.high || kNarrower * gain.high > published.high || less < kNarrower * more - kSlightGain;
 }
 
 }  // namespace
 
 void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
   std::map<ServiceId, Pair> pairs;
-  for (const auto& [service, via, steps] : candidates) {
+  for (const auto& [service, via, steps, ways] : candidates) {
     if (service == id_) continue;
     Pair& pair = pairs[service];
     pair.routes.try_emplace(via);
     pair.routes.try_emplace(kNoService);
+    pair.ways = ways;
     pair.through_outsider |= via == kNoService;
   }
   for (auto& [service, old] : pairs_) {
     if (!old.study && !pairs.contains(service)) continue;
     Pair& pair = pairs[service];
     pair.study = std::move(old.study);
+    // A new route may pass on what the others didn't.
+    if (pair.routes.size() <= old.routes.size()) pair.bound = std::move(old.bound);
     for (auto& [via, route] : old.routes) {
       if (pair.study || pair.routes.contains(via)) pair.routes[via] = std::move(route);
     }
@@ -56,9 +66,6 @@ bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
   untimed_calls_ |= sums.untimed_calls;
   untimed_pools_ |= sums.untimed_pools;
-  // Where injectors have counted the requests, they have done so as for the other services.
-  const double logged = board.TrialsOf(id_).requests;
-  const double requests = logged > 0 ? logged : sums.requests;
   std::map<ServiceId, StreamView> views;
   for (const CallStream& stream : sums.streams)
     views.try_emplace(stream.callee, stream, streams_[stream.callee]);
@@ -66,17 +73,24 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
     const PulseTrials& trials = board.TrialsOf(service);
     if (trials.odds == 0) continue;
     const bool untimed = NeedsWholeLatencies(pair);
-    if (pair.study)
-      pair.study->meter.AddSpan(requests, sums.timed / std::max(sums.requests, 1.0), trials, untimed);
+    const auto is_route = [&routes = pair.routes](ServiceId via) { return routes.contains(via); };
+    const PairSpan span{.dependency = service,
+                        .at_d = trials,
+                        .at_a = sums,
+                        .logged_at_a = board.TrialsOf(id_).requests,
+                        .views = views,
+                        .is_route = is_route,
+                        .ways = pair.ways,
+                        .untimed_calls = untimed || (untimed_calls_ && pair.ways.any.share == 0)};
+    if (pair.study) pair.study->meter.Add(span);
+    pair.bound.Add(span);
     for (auto& [via, route] : pair.routes) {
       const auto view = views.find(via);
       if (view == views.end()) continue;
       if (route.tester) route.tester->Add(view->second, trials);
-      if (pair.study) pair.study->meter.AddStream(via, via == service, view->second, trials);
       if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
     }
     if (!pair.study || pair.study->proof) continue;
-    pair.study->missed_requests |= sums.uncounted_requests;
     for (const auto& [callee, view] : views)
       pair.study->doubts.Add(view.stream(), pair.routes.contains(callee), trials);
   }
@@ -103,46 +117,84 @@ uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
   return opened;
 }
 
+std::optional<Dependent::Finding> Dependent::Measure(Study& study, const pb::TestRecord& proof) {
+  Finding finding{.record = proof, .opened = study.opened, .proved = study.proved};
+  finding.gain = study.meter.Measure(finding.record);
+  return finding.gain ? std::optional(std::move(finding)) : std::nullopt;
+}
+
+std::optional<Dependent::Finding> Dependent::FollowGain(Study& study, Micros now) {
+  const std::optional<pb::TestRecord>& proof = study.proof ? study.proof : study.old_proof;
+  if (!study.published || !study.meter.Advance(now) || !proof) return std::nullopt;
+  std::optional<Finding> finding = Measure(study, *proof);
+  return finding && IsNews(*finding->gain, *study.published) ? finding : std::nullopt;
+}
+
 std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, const Rules& rules) {
   Study& study = *pair.study;
-  const Gain old = study.published.value_or(Gain{});
-  Finding finding{.opened = study.opened};
-  if (study.proof) {
-    if (now - study.measured < (now - study.opened) / 8) return std::nullopt;
-    study.measured = now;
-    finding.gain = study.meter.Measure();
-    if (!finding.gain || !IsNews(*finding.gain, old)) return std::nullopt;
-  } else {
-    double highest = 0;
-    const RouteTester* passed = nullptr;
-    for (const auto& [via, route] : pair.routes) {
-      if (!route.tester) continue;
-      const double statistic = route.tester->Statistic();
-      highest = std::max(highest, statistic);
-      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) &&
-          !study.doubts.StandAgainst(via, *route.tester))
-        passed = route.tester.get();
-    }
-    if (passed == nullptr) {
-      // A new test must bound the gain below this, to remove the edge.
-      const double bar = std::max(old.low, old.estimate / 4);
-      finding.record.set_threshold(rules.to_remove);
-      const bool gone = study.published && highest <= 0 && !study.missed_requests &&
-                        study.meter.SawNearlyAll() &&
-                        study.meter.StoreGainBelow(bar, rules.to_remove, finding.record);
-      return gone ? std::optional(std::move(finding)) : std::nullopt;
-    }
-    finding.gain = study.meter.Measure();
-    if (!finding.gain) return std::nullopt;
-    study.proof.emplace().set_threshold(rules.to_prove);
-    passed->StoreProof(rules.to_prove, *study.proof);
-    study.proved = now;
-    for (auto& [via, route] : pair.routes) route.tester.reset();
+  if (study.proof) return FollowGain(study, now);
+  double highest = 0;
+  const RouteTester* passed = nullptr;
+  for (const auto& [via, route] : pair.routes) {
+    if (!route.tester) continue;
+    const double statistic = route.tester->Statistic();
+    highest = std::max(highest, statistic);
+    if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) &&
+        !study.doubts.StandAgainst(via, *route.tester))
+      passed = route.tester.get();
   }
-  study.published = finding.gain;
-  finding.proved = study.proved;
-  finding.record = *study.proof;
+  if (passed == nullptr) {
+    Finding removal{.opened = study.retested};
+    removal.record.set_threshold(rules.to_remove);
+    const double bar = std::min(kLargestRemovedGain, kLargestRemovedShare * study.proved_gain);
+    const bool gone = study.published && highest <= 0 && now - study.retested >= kShortestRemoval &&
+                      study.meter.StoreGainBelow(bar, rules.to_remove, removal.record);
+    return gone ? std::optional(std::move(removal)) : FollowGain(study, now);
+  }
+  pb::TestRecord proof;
+  proof.set_threshold(rules.to_prove);
+  passed->StoreProof(rules.to_prove, proof);
+  std::optional<Finding> finding = Measure(study, proof);
+  if (!finding) return std::nullopt;
+  study.proof = std::move(proof);
+  study.old_proof.reset();
+  study.proved_gain = 0;
+  finding->opened = study.opened = std::max(study.opened, study.retested);
+  finding->proved = study.proved = now;
+  for (auto& [via, route] : pair.routes) route.tester.reset();
   return finding;
+}
+
+void Dependent::Study::Publish(const Gain& gain) {
+  published = gain;
+  proved_gain = std::max(proved_gain, gain.estimate);
+}
+
+void Dependent::Study::BeginRetest(Micros now) {
+  old_proof = std::exchange(proof, std::nullopt);
+  doubts = {};
+  retested = now;
+  meter.BeginRetest();
+}
+
+// Those that have waited longest take the free places.
+void Dependent::ReviewBounds(Micros now, const Rules& rules) {
+  size_t room = kMostBoundsMeasured;
+  std::vector<GainBound*> waiting;
+  for (auto& [service, pair] : pairs_) {
+    if (pair.study && pair.study->published) {
+      pair.bound = {};
+      continue;
+    }
+    pair.bound.Review(pair.ways, now);
+    if (pair.bound.is_measured()) {
+      room -= room > 0 ? 1 : 0;
+    } else if (pair.bound.IsDue(now, rules.retest_after)) {
+      waiting.insert(pair.routes.contains(service) ? waiting.begin() : waiting.end(), &pair.bound);
+    }
+  }
+  std::ranges::stable_sort(waiting, {}, &GainBound::began);
+  for (GainBound* bound : std::span(waiting).first(std::min(room, waiting.size()))) bound->Begin(now);
 }
 
 Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
@@ -157,22 +209,23 @@ Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
     }
     if (!pair.study) continue;
     if (pair.study->proof && now - pair.study->proved >= rules.retest_after) {
-      *pair.study = {.opened = now, .published = pair.study->published};
+      pair.study->BeginRetest(now);
     } else if (std::optional<Finding> finding = Conclude(pair, now, rules)) {
       finding->dependency = service;
-      if (!finding->gain) Forget(service);
+      finding->gain ? pair.study->Publish(*finding->gain) : Forget(service);
       findings.list.push_back(*std::move(finding));
     }
   }
   for (auto& [service, pair] : pairs_) findings.opened += FollowLeads(pair, now, room);
+  ReviewBounds(now, rules);
   return findings;
 }
 
 void Dependent::Reopen(ServiceId dependency, const Gain& published, Micros now) {
   Pair& pair = pairs_[dependency];
   pair.routes.try_emplace(kNoService);
-  if (!pair.study) pair.study = std::make_unique<Study>(Study{.opened = now});
-  pair.study->published = published;
+  if (!pair.study) pair.study = std::make_unique<Study>(Study{.opened = now, .retested = now});
+  pair.study->Publish(published);
 }
 
 std::vector<std::pair<ServiceId, Dependent::Need>> Dependent::Needs() const {
@@ -180,17 +233,29 @@ std::vector<std::pair<ServiceId, Dependent::Need>> Dependent::Needs() const {
   for (const auto& [service, pair] : pairs_) {
     if (pair.study && !pair.study->proof) {
       needs.emplace_back(service, Need::kVerdict);
-    } else if (!pair.study || !IsNarrow(pair.study->published.value())) {
+    } else if (pair.study ? !IsNarrow(pair.study->published.value()) : !pair.bound.is_settled()) {
       needs.emplace_back(service, Need::kSearch);
     }
   }
   return needs;
 }
 
+std::vector<std::pair<ServiceId, double>> Dependent::Bounds() const {
+  std::vector<std::pair<ServiceId, double>> bounds;
+  const auto is_promising = [](const auto& route) {
+    return route.second.tester && route.second.tester->Statistic() >= kPromisingAt;
+  };
+  for (const auto& [service, pair] : pairs_) {
+    if (pair.bound.high() && std::ranges::none_of(pair.routes, is_promising)) bounds.emplace_back(service, *pair.bound.high());
+  }
+  return bounds;
+}
+
 void Dependent::Forget(ServiceId dependency) {
   const auto found = pairs_.find(dependency);
   if (found == pairs_.end()) return;
   found->second.study.reset();
+  found->second.bound = {};
   for (auto& [via, route] : found->second.routes) route = {};
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "engine/pulse/doubts.h"
+#include "engine/pulse/gain_bound.h"
 #include "engine/pulse/gain_meter.h"
 #include "engine/pulse/route_tester.h"
 
@@ -21,6 +22,7 @@ class Dependent {
     ServiceId service = kNoService;
     ServiceId via = kNoService;  // the chain's first callee
     uint32_t steps = 0;          // of the shortest such chain
+    Ways ways;  // the same for all that have this service
   };
   struct Rules {
     double to_prove = 0;  // thresholds
@@ -29,7 +31,7 @@ class Dependent {
   };
   struct Finding {
     ServiceId dependency = kNoService;
-    pb::TestRecord record;     // with only its parts and its threshold
+    pb::TestRecord record;     // with only its parts, its threshold and its gain
     std::optional<Gain> gain;  // none if the edge is to be removed
     Micros opened = 0;
     Micros proved = 0;  // earlier than now, if only the gain is new
@@ -52,6 +54,8 @@ class Dependent {
   void Reopen(ServiceId dependency, const Gain& published, Micros now);
   // The services whose pulses can still tell it something.
   std::vector<std::pair<ServiceId, Need>> Needs() const;
+  // Of the pairs without an edge that have shown no effect.
+  std::vector<std::pair<ServiceId, double>> Bounds() const;
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 
@@ -72,14 +76,17 @@ class Dependent {
     Micros opened = 0;
     GainMeter meter;
     Doubts doubts;
-    bool missed_requests = false;
     std::optional<pb::TestRecord> proof;  // once it has this, only the gain is measured
     Micros proved = 0;
-    Micros measured = 0;
     std::optional<Gain> published;  // by this study or an earlier one
+    std::optional<pb::TestRecord> old_proof;  // during a retest
+    double proved_gain = 0;                   // the highest since the last proof
+    Micros retested = 0;                      // when that began
 
+    void Publish(const Gain& gain);
+    void BeginRetest(Micros now);
     void serialize(auto& archive) {
-      archive(opened, meter, doubts, missed_requests, proof, proved, measured, published);
+      archive(opened, meter, doubts, proof, proved, published, old_proof, proved_gain, retested);
     }
   };
   struct Pair {
@@ -87,13 +94,18 @@ class Dependent {
     // timed.
     std::map<ServiceId, Route> routes;
     bool through_outsider = false;
+    Ways ways;
     std::unique_ptr<Study> study;
+    GainBound bound;
 
-    void serialize(auto& archive) { archive(routes, through_outsider, study); }
+    void serialize(auto& archive) { archive(routes, through_outsider, ways, study, bound); }
   };
 
   bool NeedsWholeLatencies(const Pair& pair) const;
   static std::optional<Finding> Conclude(Pair& pair, Micros now, const Rules& rules);
+  static std::optional<Finding> FollowGain(Study& study, Micros now);
+  static std::optional<Finding> Measure(Study& study, const pb::TestRecord& proof);
+  void ReviewBounds(Micros now, const Rules& rules);
   static uint32_t FollowLeads(Pair& pair, Micros now, size_t& room);
 
   ServiceId id_;

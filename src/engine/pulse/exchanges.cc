@@ -58,12 +58,14 @@ std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset 
       exchange.start += static_cast<float>(hold->second);
       exchange.moved = true;
     }
-    exchange.sure_from = exchange.start;
+    exchange.sure_from = exchange.busy_since = exchange.start;
     OnConnection& connection = connection_of(request);
     if (sensor == Sensor::kConnections) connection = {};  // a port has one connection at a time
     if (connection.last != kNone) Follow(exchanges[connection.last], exchange);
-    if (connection.open != kNone && exchange.start - exchanges[connection.open].start < kLongestOverlapUs)
+    if (connection.open != kNone && exchange.start - exchanges[connection.open].start < kLongestOverlapUs) {
       exchange.overlaps = exchanges[connection.open].overlaps = true;
+      exchange.busy_since = exchanges[connection.open].busy_since;
+    }
     open_before.push_back(connection.open);
     connection.last = connection.open = static_cast<int>(exchanges.size());
     exchanges.push_back(exchange);

@@ -14,6 +14,7 @@ struct Exchange {
   float end = kNever;
   // Where requests overlap on a connection, a reply may answer any of them. By this time all had started.
   float sure_from = 0;
+  float busy_since = 0;  // and this is when the first of them did
   HostId peer = kNoHost;
   bool moved = false;      // it was held on this host, or so was the handshake before it
   bool continues = false;  // it follows the last reply on its connection at once

@@ -3,77 +3,54 @@
 #include <map>
 #include <optional>
 
-#include "engine/pulse/stream_view.h"
-#include "engine/stats/effect.h"
+#include "engine/pulse/gain_sums.h"
+#include "engine/pulse/slot_times.h"
 
 namespace ripplemap {
 
 struct Gain {
   double estimate = 0;
   double low = 0;
-  double high = 0;
+  double high = 0;  // infinite if it is unknown
 
   void serialize(auto& archive) { archive(estimate, low, high); }
 };
 
-// Measures how much of a hold at D reaches A's answers, both stream by stream and in whole latencies.
+Gain GainOf(const pb::TestRecord::Gain& stored);
+
+// Measures how much of a hold at D reaches A's answers, and follows it when it changes.
 class GainMeter {
  public:
-  // For each span in which D had requests, call this, and then AddStream() for the whole latencies and for
-  // each callee that may lead to D.
-  void AddSpan(double requests_at_a, double timed_share, const PulseTrials& at_d, bool untimed_calls);
-  void AddStream(ServiceId callee, bool direct, const StreamView& at_a, const PulseTrials& at_d);
+  void Add(const PairSpan& span);
+  // The share of a direct call's delay that is likely to reach the answer. Only the estimate uses it.
+  void ExpectShare(double share) { usual_share_ = share; }
+  // Forgets all from before the last call of this.
+  void BeginRetest();
 
-  // Empty while it has no bounds.
-  std::optional<Gain> Measure() const;
-  // Whether nearly all of A's requests were timed, and nearly all of D's could be held. Otherwise the ones
-  // that make the dependency may be those that weren't.
-  bool SawNearlyAll() const;
-  // If the gain is shown to be below `gain` at this threshold, gives `record` the parts that show it.
+  // Ends the present stretch of time if that is due, and returns whether it was. If the gain has changed in it, the
+  // others are forgotten.
+  bool Advance(Micros now);
+
+  // Gives `record` its gain and its times. Empty until a span has had requests.
+  std::optional<Gain> Measure(pb::TestRecord& record) const;
+  // If the retest shows at this threshold that calls are made and pass less than `gain` on, gives `record` the
+  // parts that show it.
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
-    archive(parts_, requests_at_a_, timed_at_a_, requests_at_d_, expected_marked_, marked_, held_, held_ms_,
-            trials_, marks_, untimed_);
+    archive(earlier_, settled_, recent_, times_, ways_, usual_share_, steady_since_, recent_since_, mixed_);
   }
 
  private:
-  // The ratios are milliseconds added to a remainder for each one of a hold.
-  struct Part {
-    bool direct = false;
-    StreamTotals totals;
-    double in_trials = 0;  // of the weight
-    EffectSums narrow;     // in the marked slot
-    EffectSums wide;    // and in those on both sides, but for each remainder that a mark is expected to meet
-    EffectSums passed;  // of a direct call: for each millisecond that is added to the call itself
-    EffectSums scored;  // a rough figure with less noise, from the scores
-
-    void serialize(auto& archive) { archive(direct, totals, in_trials, narrow, wide, passed, scored); }
-  };
-  struct Reading {
-    double estimate = 0;
-    double variance = 0;
-    double low = 0;
-    double high = 0;
-  };
-
-  Reading Read(const Part& part, bool whole, double error) const;
-  Reading ReadStreams(double error) const;
-  double Scale(const Part& part) const;
-  double HighScale(const Part& part, bool whole) const;
-  double Paid() const;
-
-  std::map<ServiceId, Part> parts_;  // by callee
-  double requests_at_a_ = 0;
-  double timed_at_a_ = 0;
-  double requests_at_d_ = 0;
-  double expected_marked_ = 0;  // of those, if all instances always took part
-  double marked_ = 0;           // in marked slots, at instances that did
-  double held_ = 0;
-  double held_ms_ = 0;
-  double trials_ = 0;
-  double marks_ = 0;  // that held anything
-  bool untimed_ = false;
+  GainSums earlier_;  // before the retest
+  GainSums settled_;
+  GainSums recent_;
+  std::map<ServiceId, SlotTimes> times_;  // by callee
+  Ways ways_;
+  double usual_share_ = 0.8;
+  Micros steady_since_ = 0;
+  std::optional<Micros> recent_since_;
+  bool mixed_ = false;  // the gain changed within `settled_`
 };
 
 }  // namespace ripplemap

@@ -28,7 +28,7 @@ namespace ripplemap {
 namespace {
 
 // It rises with each change of what is saved, or of what that means.
-constexpr uint32_t kLayout = 3;
+constexpr uint32_t kLayout = 4;
 constexpr float kFaintestSaved = 1;  // strength of a lead
 
 template <typename Proto, typename Archive, typename Sums>
@@ -52,6 +52,9 @@ void serialize(auto& archive, Tally& tally) { AsProto<pb::Tally>(archive, tally)
 void serialize(auto& archive, EffectSums& sums) { AsProto<pb::Effect>(archive, sums); }
 void serialize(auto& archive, StreamTotals& totals) { AsFloats(archive, totals); }
 void serialize(auto& archive, StreamPast& past) { AsFloats(archive, past); }
+void serialize(auto& archive, GainCeiling::Counts& counts) {
+  archive(cereal::binary_data(&counts, sizeof counts));
+}
 
 std::string Dependent::Save() const {
   std::ostringstream bytes;
@@ -59,7 +62,7 @@ std::string Dependent::Save() const {
   archive(kLayout, streams_, untimed_calls_, untimed_pools_, faded_);
   const auto has_lead = [](const auto& route) { return route.second.lead.strength() >= kFaintestSaved; };
   for (const auto& [service, pair] : pairs_) {
-    if (pair.study || std::ranges::any_of(pair.routes, has_lead)) archive(service, pair);
+    if (pair.study || pair.bound.high() || std::ranges::any_of(pair.routes, has_lead)) archive(service, pair);
   }
   archive(kNoService);
   return std::move(bytes).str();

@@ -58,7 +58,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
     slots[slot] += {.weight = part,
                     .score = part * reading.score,
                     .late = part * reading.late,
-                    .excess = whole ? 0 : part * reading.excess,
+                    .excess = part * reading.excess,
                     .slower = whole ? 0 : part * reading.slower};
     if (remainder.request->moved) {
       slots[slot] += {.moved_shift = part * law.full_shift(),
@@ -68,9 +68,6 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
     totals.focused += part * share;
   }
   if (remainder.dropped) return;
-  const double end = start + remainder.time / kSlotUs;
-  for (int slot = std::max(first - 1, 0); whole && slot < kSlotsPerSpan && slot < end + 1; ++slot)
-    slots[slot].excess += reading.excess;
   const auto slot_of = [&](float time) { return (time - static_cast<float>(first_slot_at)) / kSlotUs; };
   const float whole_share =
       ShareIn(first, slot_of(remainder.request->start), slot_of(remainder.request->end + 1));
@@ -89,7 +86,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
 CallStream OpenStream::Close(ServiceId callee) const {
   CallStream stream{.callee = callee, .totals = totals};
   for (size_t slot = 0; slot < slots.size(); ++slot) {
-    if (slots[slot].weight > 0 || slots[slot].excess != 0 || slots[slot].rank != 0)
+    if (slots[slot].weight > 0 || slots[slot].begun != 0 || slots[slot].carried != 0 || slots[slot].rank != 0)
       stream.slots.emplace_back(slot, slots[slot]);
   }
   return stream;
@@ -150,6 +147,11 @@ SlotSums SlotSummer::Sum(const Served& served) {
                static_cast<double>(requests.size()) * channel.recorded_until / kWholeSpan;
 
   std::map<ServiceId, OpenStream> streams;
+  const auto add_times = [&](ServiceId callee, const Channel& of, std::span<const Exchange> exchanges) {
+    timers_[callee].Add(of, exchanges, served.first_slot_at, streams[callee].slots, streams[callee].totals);
+  };
+  add_times(kNoService, channel, requests);
+  for (size_t i = 0; i < calls.size(); ++i) add_times(calls[i].callee, *served.calls[i], calls[i].exchanges);
   std::vector<float> rises(requests.size());  // of each one's score, if it took a hold longer
   // The whole latencies come first.
   for (size_t i = remainders.size(); i-- > 0;) {
@@ -173,6 +175,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
     } else {
       totals.controlled_shift = totals.full_shift;
     }
+    timers_[callee].EndSpan();
     sums.streams.push_back(stream.Close(callee));
   }
   EndSpan();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "engine/pulse/call_timer.h"
 #include "engine/pulse/latency_law.h"
 #include "engine/pulse/remainders.h"
 #include "engine/pulse/rhythm.h"
@@ -31,6 +32,7 @@ class SlotSummer {
   void EndSpan();
 
   RemainderFinder finder_;
+  absl::flat_hash_map<ServiceId, CallTimer> timers_;  // by callee
   absl::flat_hash_map<uint64_t, Kind> kinds_;  // and families
   size_t laws_ = 0;
   // Only an instance that holds too few of its own requests for a control needs this.

@@ -1,8 +1,6 @@
 #include "engine/pulse/slots.h"
 
 #include <algorithm>
-#include <bit>
-#include <functional>
 #include <iterator>
 
 namespace ripplemap {
@@ -11,13 +9,6 @@ namespace {
 // A test reads the slots on both sides, and must see every request that a pulse can have moved into them.
 constexpr uint16_t kFirstTrialSlot = 2;
 constexpr uint16_t kLastTrialSlot = kSlotsPerSpan - 2;
-
-template <typename Sums>
-Sums Added(const Sums& one, const Sums& other) {
-  auto floats = std::bit_cast<FloatsOf<Sums>>(one);
-  std::ranges::transform(floats, std::bit_cast<FloatsOf<Sums>>(other), floats.begin(), std::plus());
-  return std::bit_cast<Sums>(floats);
-}
 
 // Both lists are sorted by `key`. Items with the same key become one, by `add`.
 template <typename Item>

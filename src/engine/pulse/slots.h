@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <bitset>
 #include <cstdint>
 #include <utility>
@@ -68,6 +69,9 @@ struct SlotSum {
   float late = 0;    // the scores of those that look late, which are never negative
   float excess = 0;  // milliseconds over the usual remainder
   float slower = 0;  // and over the usual time of the call itself
+  // Milliseconds over the usual time of all calls, each in full, whether or not they have remainders.
+  float begun = 0;    // those that began in the slot
+  float carried = 0;  // and those that were under way when it began
   // Unlike a score, a rank among the usual times can only fall if a time gets shorter.
   float rank = 0;
   float arrival_rank = 0;  // with the time before the call
@@ -95,14 +99,18 @@ struct StreamTotals {
   // Calls that came right after a reply from the same callee, and have no remainder of their own.
   float repeated = 0;   // on another connection
   float continued = 0;  // on the same one, as after a handshake
+  // All of the span's calls, as in Channel::Peer, and those of them that are in `begun` or had no reply.
+  float turns = 0;
+  float extra_turns = 0;
+  float timed_turns = 0;
+  float unanswered_turns = 0;
 
   StreamTotals& operator+=(const StreamTotals& other);
 };
 
 // What follows a service's calls to one callee.
 struct CallStream {
-  // The stream of kNoService has whole latencies, as if each request were one long call. Its `excess` counts
-  // in full in each slot of a request, and in one more on each side.
+  // The stream of kNoService has whole latencies, as if each request were one long call.
   ServiceId callee = kNoService;
   StreamTotals totals;
   std::vector<std::pair<uint8_t, SlotSum>> slots;  // those that have any, in order
@@ -124,6 +132,16 @@ struct SlotSums {
 template <typename Sums>
 using FloatsOf = std::array<float, sizeof(Sums) / sizeof(float)>;
 
+// For a struct of such numbers and nothing else.
+template <typename Number = float, typename Sums>
+Sums Added(const Sums& one, const Sums& other, Number times = 1) {
+  using Numbers = std::array<Number, sizeof(Sums) / sizeof(Number)>;
+  auto sum = std::bit_cast<Numbers>(one);
+  const auto more = std::bit_cast<Numbers>(other);
+  for (size_t i = 0; i < sum.size(); ++i) sum[i] += times * more[i];
+  return std::bit_cast<Sums>(sum);
+}
+
 // One service's trials.
 struct PulseTrials {
   struct Slot {
@@ -136,6 +154,10 @@ struct PulseTrials {
   };
   uint16_t odds = 0;
   double requests = 0;
+  // These three are as turnout.h finds them.
+  double turnout = 1;
+  double absent = 0;         // the requests of instances that seldom take part
+  double least_turnout = 1;  // of the others
   PulseCosts costs;  // of all its instances
   std::vector<Slot> slots;
   std::bitset<kSlotsPerSpan> tried;  // the same slots, by number

@@ -13,14 +13,19 @@ struct StreamPast {
   float usual_late = 0;
   // Limits on a slot's values, as StreamView gives them.
   float lowest_narrow = 0;
-  float highest_wide = 0;
+  float highest_narrow = 0;
+  float highest_around = 0;
   float largest_rest = 0;
   float largest_slower = 0;
+  float arounds = 0;  // that weren't 0
+  float around_squares = 0;
 };
 
 // One span of a stream, as all tests of it read it.
 class StreamView {
  public:
+  using BySlot = std::array<float, kSlotsPerSpan>;
+
   // Adds the span to `past`, of which the view copies the earlier state. Keeps `stream`.
   StreamView(const CallStream& stream, StreamPast& past);
 
@@ -34,17 +39,20 @@ class StreamView {
   // In estimates of the gain, a slot counts for no more than this weight, so that a rush can't widen them.
   float fullest() const { return fullest_; }
   float Damping(size_t slot) const { return fullest_ / std::max(fullest_, slots_[slot].weight); }
-  // The damped excess of a slot, alone and with its neighbours.
   float Narrow(size_t slot) const { return Damping(slot) * slots_[slot].excess; }
-  float Wide(size_t slot) const;
+  // The excess of all calls that were under way in each slot or beside it, made up for the untimed ones. So it
+  // has all that a mark there added, though clocks differ.
+  const BySlot& around() const { return around_; }
+  float highest_around() const { return highest_around_; }  // a limit that earlier spans suggest
 
  private:
   const CallStream& stream_;
   StreamPast past_;
-  bool whole_;
   float fullest_;
   std::array<SlotSum, kSlotsPerSpan> slots_{};
-  std::array<float, kSlotsPerSpan> usual_late_{};
+  BySlot usual_late_{};
+  BySlot around_{};
+  float highest_around_ = 0;
 };
 
 }  // namespace ripplemap

@@ -30,6 +30,17 @@ EffectSums::EffectSums(const pb::Effect& stored)
   }
 }
 
+EffectSums& EffectSums::operator+=(const EffectSums& other) {
+  AddUnexposed(other.effect_, other.effect_squares_);
+  exposure_ += other.exposure_;
+  products_ += other.products_;
+  exposure_squares_ += other.exposure_squares_;
+  exposed_ += other.exposed_;
+  Limit(other.largest_effect_);
+  LimitExposure(other.largest_exposure_);
+  return *this;
+}
+
 void EffectSums::Limit(double effect) { largest_effect_ = std::max(largest_effect_, effect); }
 void EffectSums::LimitExposure(double exposure) { largest_exposure_ = std::max(largest_exposure_, exposure); }
 

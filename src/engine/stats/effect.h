@@ -20,6 +20,12 @@ class EffectSums {
     exposure_squares_ += exposure * exposure;
     exposed_ += exposure > 0 ? 1 : 0;
   }
+  // For any number of trials without exposure.
+  void AddUnexposed(double effects, double squares) {
+    effect_ += effects;
+    effect_squares_ += squares;
+  }
+  EffectSums& operator+=(const EffectSums& other);
   // No later trial's effect may be farther from 0 than this, until the next call.
   void Limit(double effect);
   void LimitExposure(double exposure);

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "engine/stats/gain_terms.h"
 #include "engine/stats/recompute.h"
 #include "questions/source/tests_behind.h"
 
@@ -81,6 +82,11 @@ void CheckGain(const pb::TestRecord& test, const pb::Edge& edge) {
   if (!IsSame(edge.gain(), test.gain().estimate()) || !IsSame(edge.gain_low(), test.gain().low()) ||
       !IsSame(edge.gain_high(), test.gain().high()))
     throw Error("its test has another gain");
+  const pb::TestRecord::Gain& gain = test.gain();
+  // Tests from before terms were kept have both ends, and none.
+  if (gain.has_high() && gain.low_terms().empty() && gain.high_terms().empty() && !test.has_slot_times()) return;
+  if (!IsSame(gain.low(), LowEnd(gain.low_terms())) || (gain.has_high() && !IsSame(gain.high(), HighEnd(gain.high_terms()))))
+    throw Error("the evidence gives another interval for its gain");
 }
 
 // `gains` has the edges that have one, by experiment.

@@ -1,0 +1,128 @@
+#include "engine/analyzer/call_teller.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "engine/budget/connection.h"
+#include "engine/pulse/slots.h"
+
+namespace ripplemap {
+namespace {
+
+// A shard that has started again learns the calls within this long.
+constexpr SpanId kSpansBetweenCalls = 30 * kSecond / kSpanLength;
+constexpr SpanId kLifeOfCall = kDay / kSpanLength;
+
+constexpr size_t kMostSampled = 256;
+constexpr Offset kRightAfterUs = 250;
+constexpr double kUsualChance = 0.015;
+constexpr double kRestUs = 1000.0 * int{kRestInRequests} * int{kDefaultLongestRequestMs};
+
+}  // namespace
+
+float HoldableShare(const Channel& channel) {
+  struct OnConnection {
+    Offset last = -kWholeSpan;
+    int place_in_row = 0;
+    double slots = 0;  // in which a mark could hold one of its requests
+  };
+  const auto sample = std::span(channel.requests).first(std::min(channel.requests.size(), kMostSampled));
+  if (sample.empty()) return 0;
+  absl::flat_hash_map<uint32_t, OnConnection*> by_name;
+  std::vector<OnConnection> connections;
+  connections.reserve(sample.size());
+  const auto name_of = [](const Message& message) { return uint32_t{message.peer} << 16 | message.connection; };
+  auto reply = channel.replies.begin();
+  Offset replied = -kWholeSpan;
+  OnConnection answered;
+  for (const Message& request : sample) {
+    for (; reply != channel.replies.end() && reply->at <= request.at; ++reply) {
+      if (const auto found = by_name.find(name_of(*reply)); found != by_name.end())
+        std::tie(replied, answered) = std::pair(reply->at, *found->second);
+    }
+    OnConnection*& connection = by_name[name_of(request)];
+    if (connection == nullptr) connection = &connections.emplace_back();
+    connection->place_in_row =
+        request.at - std::exchange(replied, -kWholeSpan) < kRightAfterUs ? answered.place_in_row + 1 : 0;
+    // The holds of the calls before it push it out of their slot.
+    const double stays = std::max(kSlotUs - connection->place_in_row * kPulseHoldUs,
+                                  static_cast<double>(request.at - answered.last));
+    const double gap = request.at - std::exchange(connection->last, request.at);
+    connection->slots += std::min({gap, stays, kSlotUs}) / kSlotUs;
+  }
+  const double sampled_us = sample.size() < kMostSampled ? channel.recorded_until : sample.back().at;
+  double held = 0;
+  for (const OnConnection& connection : connections)
+    held += connection.slots / (1 + kUsualChance * (connection.slots - std::min(connection.slots, 1.0)) * kRestUs / std::max(sampled_us, kSlotUs));
+  double turns = 1e-9;
+  double requests = 1e-9;
+  for (const Channel::Peer& peer : channel.peers) {
+    turns += peer.requests;
+    requests += peer.requests - peer.extra_turns;
+  }
+  return static_cast<float>(std::min(held / static_cast<double>(sample.size()) * turns / requests, 1.0));
+}
+
+void CallTeller::Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses) {
+  if (Note(catalog, span) || std::abs(span.span - told_) >= kSpansBetweenCalls) Tell(span.span, pulses);
+}
+
+bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
+  const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
+  const std::vector<ServiceId> all(here.begin(), here.end());
+  const std::vector<ServiceId> others = {kNoService};
+  bool any_new = false;
+  const auto note = [&](const std::vector<ServiceId>& callers, ServiceId callee) -> Link& {
+    const auto [entry, added] = links_[callers.empty() ? others : callers].try_emplace(callee);
+    any_new |= added;
+    entry->second.seen = span.span;
+    return entry->second;
+  };
+  const auto callers_of = [&](const auto& call) -> const std::vector<ServiceId>& {
+    return call.owner == kUnknownOwner ? all : span.owners.at(call.owner).services;
+  };
+  for (const Channel& channel : span.channels) {
+    if (channel.inbound) continue;
+    Link& link = note(callers_of(channel), channel.service);
+    link.called = span.span;
+    if (link.holdable_share == 0) link.holdable_share = HoldableShare(channel);
+    for (const Channel::Peer& peer : channel.peers)
+      link.count += static_cast<float>(peer.requests - peer.extra_turns);
+  }
+  for (const OtherTraffic& other : span.other) {
+    if (other.inbound && other.peer != kNoHost) continue;
+    Link& link = note(other.inbound ? others : callers_of(other), other.service);
+    if (!other.inbound && other.kind == OtherTraffic::Kind::kOpen && other.service != kNoService && span.sensor != Sensor::kConnections)
+      continue;  // its calls are in a channel
+    link.called = span.span;
+    link.uncounted = true;
+  }
+  return any_new;
+}
+
+void CallTeller::Tell(SpanId span, pb::HostPulses& pulses) {
+  told_ = span;
+  for (auto& [callers, links] : links_)
+    std::erase_if(links, [&](const auto& entry) { return span - entry.second.seen > kLifeOfCall; });
+  std::erase_if(links_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [callers, links] : links_) {
+    pb::HostPulses::Calls& calls = *pulses.add_calls();
+    calls.mutable_callers()->Assign(callers.begin(), callers.end());
+    for (auto& [callee, link] : links) {
+      calls.add_callees(callee);
+      calls.add_quiet_spans(static_cast<uint32_t>(std::min(span - link.called, 2 * kLifeOfCall)));
+      calls.add_counts(link.uncounted ? -1 : link.count);
+      calls.add_holdable(link.holdable_share);
+      link = {.seen = link.seen, .called = link.called};
+    }
+  }
+}
+
+bool CallTeller::MayCall(ServiceId service) const {
+  return std::ranges::any_of(links_,
+                             [&](const auto& entry) { return std::ranges::count(entry.first, service) > 0; });
+}
+
+}  // namespace ripplemap

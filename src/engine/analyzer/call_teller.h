@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "engine/span/host_span.h"
+#include "proto/analysis.pb.h"
+
+namespace ripplemap {
+
+// About the share of an outbound channel's requests that would be held if their slots were marked.
+float HoldableShare(const Channel& channel);
+
+// Tells the mapper who on one host may call whom, and how.
+class CallTeller {
+ public:
+  // Adds to `pulses` when a call is new, and now and then. `span` must be complete, and later than the last.
+  void Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses);
+  bool MayCall(ServiceId service) const;
+
+ private:
+  struct Link {
+    SpanId seen = 0;  // if only as an idle connection
+    SpanId called = 0;
+    // These are since it was last told.
+    float count = 0;
+    float holdable_share = 0;
+    bool uncounted = false;
+  };
+
+  // Returns whether any call is new.
+  bool Note(const Catalog& catalog, const HostSpan& span);
+  void Tell(SpanId span, pb::HostPulses& pulses);
+
+  // By callers and callee, as in pb::HostPulses::Calls.
+  std::map<std::vector<ServiceId>, std::map<ServiceId, Link>> links_;
+  SpanId told_ = 0;
+};
+
+}  // namespace ripplemap

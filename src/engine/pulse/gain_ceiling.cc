@@ -1,0 +1,198 @@
+#include "engine/pulse/gain_ceiling.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ripplemap {
+namespace {
+
+// The times that can't be read are taken to be like the others, if those are at least this share.
+constexpr double kNearlyAll = 0.7;
+constexpr double kSignOfEffect = 2.5;  // standard errors
+
+double Sham(const PulseTrials& at_d) { return -at_d.chance() / (1 - at_d.chance()); }
+
+void AddAround(const StreamView::BySlot& around, float limit, const PulseTrials& at_d, EffectSums& sums) {
+  sums.Limit(limit);
+  sums.LimitExposure(1);
+  double shams = 0;
+  double squares = 0;
+  for (const PulseTrials::Slot& trial : at_d.slots) {
+    const float ms = std::min(around[trial.slot], limit);
+    if (trial.marked) {
+      sums.Add(ms, 1);
+    } else {
+      shams += ms;
+      squares += ms * ms;
+    }
+  }
+  sums.AddUnexposed(Sham(at_d) * shams, Sham(at_d) * Sham(at_d) * squares);
+}
+
+void AddPassed(const StreamView& view, const PulseTrials& at_d, EffectSums& sums) {
+  const StreamPast& past = view.past();
+  sums.Limit(past.largest_rest + past.largest_slower);
+  for (const auto& [slot, sum] : view.stream().slots) {
+    if (!at_d.tried[slot] || sum.weight == 0) continue;
+    const double surprise = at_d.marked[slot] ? 1 : Sham(at_d);
+    const float damping = view.Damping(slot);
+    const float slower = std::clamp(damping * sum.slower, -past.largest_slower, past.largest_slower);
+    const float rest = std::clamp(damping * (sum.excess - sum.slower), -past.largest_rest, past.largest_rest);
+    sums.Add(surprise * (slower + rest), surprise * slower);
+  }
+}
+
+GainTerm Count(const char* name, double for_each_request) {
+  GainTerm term;
+  term.set_name(name);
+  term.set_factor(for_each_request);
+  return term;
+}
+
+GainTerms ListOf(std::initializer_list<GainTerm> terms) { return {terms.begin(), terms.end()}; }
+
+GainTerms Lower(const GainTerms& one, const GainTerms& other) {
+  return HighEnd(other) < HighEnd(one) ? other : one;
+}
+
+}  // namespace
+
+GainTerm TermOf(const char* name, double factor, const EffectSums& sums, double error) {
+  GainTerm term = Count(name, factor);
+  sums.Store(*term.mutable_effect());
+  term.set_error(error);
+  return term;
+}
+
+void GainCeiling::Add(const PairSpan& span) {
+  const PulseTrials& at_d = span.at_d;
+  Counts counts{
+                .requests = std::max(span.logged_at_a, span.at_a.requests),
+                
+                .timed = span.at_a.timed,
+                .uncounted = span.at_a.uncounted_requests && span.logged_at_a == 0 ? 1.0 : 0.0,
+                .untimed = span.untimed_calls ? 1.0 : 0.0,
+                .at_d = at_d.requests,
+                .absent = at_d.absent,
+                .turnout = at_d.turnout * at_d.requests,
+                .least_turnout = at_d.least_turnout * at_d.requests,
+                .trials = static_cast<double>(at_d.slots.size())};
+  StreamView::BySlot through{};
+  float limit = 0;
+  for (const auto& [callee, view] : span.views) {
+    const StreamTotals& totals = view.totals();
+    if (callee == kNoService) {
+      counts.seen = totals.turns - totals.extra_turns;
+      counts.whole_timed = totals.timed_turns;
+      counts.whole_unanswered = totals.unanswered_turns;
+      AddAround(view.around(), view.highest_around(), at_d, whole_);
+      continue;
+    }
+    if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
+    counts.beside_others += totals.weight - totals.unshared;
+    if (callee == span.dependency) {
+      counts.direct = totals.turns;
+      direct_ += totals;
+      AddPassed(view, at_d, passed_);
+      if (!span.ways.reenters) continue;
+    }
+    counts.through += totals.turns;
+    counts.through_timed += totals.timed_turns;
+    counts.through_unanswered += totals.unanswered_turns;
+    std::ranges::transform(through, view.around(), through.begin(), std::plus());
+    limit = std::hypot(limit, view.highest_around());
+  }
+  AddAround(through, limit, at_d, through_);
+  counts_ = Added<double>(counts_, counts, at_d.chance());
+  counts_.plain_seen += counts.seen;
+  for (const PulseTrials::Slot& trial : at_d.slots) {
+    counts_.marked += trial.requests;
+    counts_.held += trial.held;
+    counts_.held_ms += trial.held_ms;
+  }
+}
+
+GainCeiling& GainCeiling::operator+=(const GainCeiling& other) {
+  counts_ = Added<double>(counts_, other.counts_);
+  whole_ += other.whole_;
+  through_ += other.through_;
+  passed_ += other.passed_;
+  direct_ += other.direct_;
+  return *this;
+}
+
+double GainCeiling::Paid() const { return std::min(counts_.held / std::max(counts_.marked, 1.0), 1.0); }
+
+double GainCeiling::HeldShare() const {
+  return counts_.at_d > 0 ? Paid() * counts_.turnout / counts_.at_d : 0;
+}
+
+double GainCeiling::Scale() const {
+  return counts_.held_ms > 0 ? counts_.trials / counts_.seen * counts_.held / counts_.held_ms : 0;
+}
+
+// `added` bounds the holds that A waited for. Those of its calls that no mark holds show in no time.
+GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
+  if (counts_.least_turnout == 0 || counts_.marked == 0 || added.factor() == 0) return {};
+  // An instance sits out the slots that are fullest, and holds push requests out of a slot.
+  const double turnout =
+      counts_.least_turnout / counts_.at_d * std::min(counts_.marked / counts_.turnout, 1.0);
+  const double factor = added.factor() / (1 - kGainSlack);
+  const double unpaid = (1 - Paid()) * counts_.at_d;
+  added.set_factor(factor / turnout);
+  GainTerms counted =
+      ListOf({added, Count("requests that a mark doesn't hold", (counts_.absent + unpaid) / counts_.seen)});
+  if (worst.share == 0) return counted;
+  added.set_factor(factor / std::min<double>(worst.share,
+                                             turnout * Paid() * std::min(worst.favour, 1.F)));
+  return ListOf({added, Count("requests to instances that seldom take part", counts_.absent / counts_.seen)});
+}
+
+GainTerms GainCeiling::DirectTerms(Of what, double error) const {
+  // The count varies by chance, and a few calls fall into spans in which no request begins.
+  const double luck = 1 + 4 / std::sqrt(std::max(direct_.turns, 1.F));
+  const double calls = luck * counts_.direct / counts_.seen;
+  GainTerms counted = ListOf({Count("direct calls", calls)});
+  if (what == Of::kAllHolds || passed_.exposure() <= 0 || direct_.weight <= kNearlyAll * direct_.timed_turns) return counted;
+  const double factor = calls * direct_.weight / direct_.sure / (1 - kGainSlack);
+  return Lower(counted,
+               ListOf({TermOf("the share of a direct call's delay that is passed on", factor, passed_, error)}));
+}
+
+GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
+  GainTerms counted;
+  if (!ways.nests) {
+    const double calls = ways.share * counts_.at_d / counts_.seen / (1 - kGainSlack);
+    counted = ListOf({Count("calls from the services that it reaches", calls)});
+  }
+  if (counts_.through_timed <= kNearlyAll * (counts_.through_timed + counts_.through_unanswered))
+    return counted;
+  return Lower(counted, MakeUpForUnheld(TermOf("time added to other calls", Scale(), through_, error), ways.through));
+}
+
+GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
+  if (counts_.seen == 0) return {};
+  GainTerms terms;
+  if (counts_.untimed == 0) {
+    if (counts_.through > 0) terms = ThroughTerms(ways, error);
+    if (counts_.through == 0 || !terms.empty()) terms.MergeFrom(DirectTerms(what, error));
+  } else if (!ways.nests) {
+    terms = ListOf({Count("all requests to the dependency", counts_.at_d / counts_.seen / (1 - kGainSlack))});
+  }
+  const bool adds_up = what == Of::kSingleHolds || counts_.untimed > 0 ||
+                       counts_.beside_others <= kGainSlack * (counts_.direct + counts_.through) / 2;
+  if (!adds_up || counts_.uncounted > 0 ||
+      counts_.whole_timed * counts_.seen <=
+          kNearlyAll * (counts_.whole_timed + counts_.whole_unanswered) * counts_.requests)
+    return terms;
+  return Lower(terms, MakeUpForUnheld(TermOf("time added to answers", Scale(), whole_, error), ways.any));
+}
+
+bool GainCeiling::ShowsNoEffect(double bound) const {
+  const double calls = counts_.untimed > 0 ? 1 : (counts_.direct + counts_.through) / counts_.seen;
+  return bound < calls / 2 && !HintsAtEffect();
+}
+
+bool GainCeiling::HintsAtEffect() const { return std::max(whole_.Exceeds(0), passed_.Exceeds(0)) >= kSignOfEffect; }
+
+}  // namespace ripplemap

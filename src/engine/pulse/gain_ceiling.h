@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "engine/pulse/stream_view.h"
+#include "engine/pulse/ways.h"
+#include "engine/stats/effect.h"
+#include "engine/stats/gain_terms.h"
+
+namespace ripplemap {
+
+// One span of a pair, in which D had odds.
+struct PairSpan {
+  ServiceId dependency;
+  const PulseTrials& at_d;
+  const SlotSums& at_a;
+  double logged_at_a;  // requests, as A's injectors counted them; 0 if they didn't
+  const std::map<ServiceId, StreamView>& views;
+  absl::FunctionRef<bool(ServiceId)> is_route;
+  const Ways& ways;
+  bool untimed_calls;  // that may lead to D
+};
+
+// The slowest few times are cut short, and holds differ a little in length.
+inline constexpr double kGainSlack = 0.1;
+
+GainTerm TermOf(const char* name, double factor, const EffectSums& sums, double error);
+
+// Bounds a pair's gain from above. It is small enough to keep for pairs that have no test.
+// docs/internals/gains.md gives the argument.
+class GainCeiling {
+ public:
+  // What is bounded. The two differ where a slower call beside them hides one hold, but not several.
+  enum class Of { kAllHolds, kSingleHolds };
+
+  void Add(const PairSpan& span);
+  GainCeiling& operator+=(const GainCeiling& other);
+
+  // The terms of the lowest bound, each with this error. It chooses among at most kChoices of them.
+  GainTerms Terms(Of what, const Ways& ways, double error) const;
+  static constexpr int kChoices = 3;
+  // Whether a bound this low shows that most of the calls that could pass a hold on don't.
+  bool ShowsNoEffect(double bound) const;
+  bool HintsAtEffect() const;
+
+  // Each span counts by its chance of a mark.
+  struct Counts {
+    double requests = 0;  // all of A's
+    double seen = 0;      // those that its records show
+    double timed = 0;     // and that have remainders
+    double uncounted = 0;  // spans in which it may have had any number more
+    double untimed = 0;    // and in which calls that may lead to D went untimed
+    double direct = 0;     // turns of its calls to D
+    double through = 0;    // and to callees that may lead there
+    double beside_others = 0;  // those of both that were made together with other calls
+    double through_timed = 0;
+    double through_unanswered = 0;
+    double whole_timed = 0;
+    double whole_unanswered = 0;
+    double at_d = 0;       // requests
+    double absent = 0;     // as in PulseTrials
+    double turnout = 0;    // likewise, times `at_d`
+    double least_turnout = 0;
+    double trials = 0;
+    double plain_seen = 0;  // it and the rest count once
+    double marked = 0;  // requests
+    double held = 0;
+    double held_ms = 0;
+  };
+  const Counts& counts() const { return counts_; }
+  // The share of D's requests that would be held if every coin were a mark.
+  double HeldShare() const;
+  // The gain for each unit of whole().ratio(), if all that A waits for were held.
+  double Scale() const;
+  // Milliseconds that a mark adds to A's answers, and to its calls to callees that may lead to D.
+  const EffectSums& whole() const { return whole_; }
+  const EffectSums& through() const { return through_; }
+  // And those that it adds to a direct call's remainder, for each that it adds to the call.
+  const EffectSums& passed() const { return passed_; }
+
+  void serialize(auto& archive) { archive(counts_, whole_, through_, passed_, direct_); }
+
+ private:
+  double Paid() const;
+  GainTerms MakeUpForUnheld(GainTerm added, Holdable worst) const;
+  GainTerms DirectTerms(Of what, double error) const;
+  GainTerms ThroughTerms(const Ways& ways, double error) const;
+
+  Counts counts_;
+  EffectSums whole_;
+  EffectSums through_;
+  EffectSums passed_;
+  StreamTotals direct_;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,187 @@
+#include "engine/pulse/gain_sums.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace ripplemap {
+namespace {
+
+constexpr float kLongestHoldMs = 3;
+constexpr double kErrorOfScore = 0.3;
+// A call to another service that is too noisy to tell is taken to pass on about this share of a hold.
+constexpr double kUsualShareThrough = 0.2;
+constexpr double kSpreadOfShare = 0.5;
+constexpr double kLeastHeldShare = 0.05;         // that an estimate makes up for
+constexpr double kLargestVarianceOfShare = 0.1;  // beyond it, a ratio of two noisy sums says nothing
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+}  // namespace
+
+struct GainSums::Estimate {
+  double value = 0;
+  double variance = kInfinity;
+
+  static Estimate Of(const EffectSums& sums, double scale, double roughness) {
+    if (sums.exposed() < 4 || sums.exposure() <= 0) return {};
+    const double value = sums.ratio() * scale;
+    return {value, sums.Variance() * scale * scale + std::pow(roughness * value, 2)};
+  }
+
+  Estimate With(Estimate other) const {
+    if (!(other.variance < kInfinity)) return *this;
+    if (!(variance < kInfinity)) return other;
+    const double trust = variance / (variance + other.variance + 1e-30);
+    return {std::lerp(value, other.value, trust), other.variance * trust};
+  }
+};
+
+void GainSums::Add(const PairSpan& span) {
+  ceiling_.Add(span);
+  for (const auto& [callee, view] : span.views) {
+    if (view.totals().weight == 0 || !span.is_route(callee)) continue;
+    Part& part = parts_[callee];
+    part.direct = callee == span.dependency;
+    AddStream(view, span.at_d, part);
+  }
+}
+
+void GainSums::AddStream(const StreamView& at_a, const PulseTrials& at_d, Part& part) {
+  part.totals += at_a.totals();
+  part.weight += at_d.chance() * at_a.totals().weight;
+  const float lowest = at_a.past().lowest_narrow;
+  const float most_exposure = at_a.fullest() * kLongestHoldMs;
+  const float highest = std::max(at_a.past().highest_narrow, most_exposure);
+  part.added.Limit(-lowest + at_d.chance() * highest);
+  part.added.LimitExposure(most_exposure);
+  const double sham = -at_d.chance() / (1 - at_d.chance());
+  const double full_shift = at_a.totals().full_shift / at_a.totals().weight;
+  for (const PulseTrials::Slot& trial : at_d.slots) {
+    const SlotSum& sum = at_a[trial.slot];
+    if (sum.weight == 0) continue;
+    const double surprise = trial.marked ? 1 : sham;
+    const double marked = trial.marked ? sum.weight : 0;
+    const double hold_ms =
+        trial.held > 0 ? std::min(trial.held_ms / trial.held, kLongestHoldMs) : kPulseHoldUs / kMillisecond;
+    part.in_trials += at_d.chance() * sum.weight;
+    part.added.Add(surprise * std::clamp(at_a.Narrow(trial.slot), lowest, highest),
+                   at_a.Damping(trial.slot) * marked * hold_ms);
+    part.scored.Add(surprise * sum.score, marked * full_shift);
+  }
+}
+
+GainSums& GainSums::operator+=(const GainSums& other) {
+  ceiling_ += other.ceiling_;
+  for (const auto& [callee, more] : other.parts_) {
+    Part& part = parts_[callee];
+    part.direct = more.direct;
+    part.totals += more.totals;
+    part.weight += more.weight;
+    part.in_trials += more.in_trials;
+    part.added += more.added;
+    part.scored += more.scored;
+  }
+  return *this;
+}
+
+// Only time that was really added counts, so nothing is assumed of the requests that went unheld or untimed.
+GainTerms GainSums::LowTermsOf(const Part& part, double error) const {
+  const GainCeiling::Counts& counts = ceiling_.counts();
+  // Several remainders of one request may all show the same hold.
+  const double scale = (1 - kGainSlack) / counts.requests / std::max(part.weight / counts.timed, 1.0);
+  GainTerms added;
+  added.Add(TermOf("time added after some calls", scale * part.in_trials, part.added, error));
+  if (!part.direct || ceiling_.passed().exposure() <= 0) return added;
+  GainTerms passed;
+  passed.Add(TermOf("the share of a direct call's delay that is passed on", scale * part.weight,
+                    ceiling_.passed(), error));
+  passed[0].set_factor(passed[0].factor() / std::max(ceiling_.passed().Low(error), 1.0));
+  return LowEnd(passed) > LowEnd(added) ? passed : added;
+}
+
+// The holds of steps that follow each other add up. A step that calls several callees is in all of their
+// streams.
+GainTerms GainSums::LowTerms() const {
+  if (ceiling_.counts().uncounted > 0) return {};
+  GainTerms sum;
+  GainTerms best;
+  for (const auto& [callee, part] : parts_) {
+    const GainTerms one = LowTermsOf(part, kErrorOfEachEnd / static_cast<double>(parts_.size() + 1));
+    const double low = LowEnd(one);
+    if (low > LowEnd(best)) best = one;
+    if (callee == kNoService || low == 0) continue;
+    const StreamTotals& totals = part.totals;
+    (*sum.Add() = one[0])
+        .set_factor(one[0].factor() * totals.unshared / totals.weight * totals.sure / totals.weight);
+  }
+  return LowEnd(sum) > LowEnd(best) ? sum : best;
+}
+
+GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, double usual_share) const {
+  const GainCeiling::Counts& counts = ceiling_.counts();
+  const StreamTotals& totals = part.totals;
+  const double requests = std::max(counts.timed, counts.seen * kGainSlack);
+  const double turns = (totals.weight + totals.repeated + totals.continued) / totals.weight;
+  const double calls = part.weight / requests * turns * (1 - totals.extra_turns / std::max(totals.turns, 1.F));
+  const double sure = totals.sure / totals.weight;
+  const double held = std::clamp(ceiling_.HeldShare() * (part.direct ? 1 : ways.usual_favour), kLeastHeldShare, 1.0);
+  const double scale = part.in_trials / requests / held * totals.weight / totals.focused;
+  Estimate estimate = Estimate::Of(part.added, scale, 0).With(Estimate::Of(part.scored, scale, kErrorOfScore));
+  estimate.variance += std::pow((kGainSlack + (1 - held) / 2 + (1 - sure)) * estimate.value, 2);
+  if (part.direct && ceiling_.passed().Variance() < kLargestVarianceOfShare)
+    estimate = estimate.With(Estimate::Of(ceiling_.passed(), calls, 1 - sure));
+  estimate = estimate.With(
+      {(part.direct ? usual_share : kUsualShareThrough) * calls, std::pow(kSpreadOfShare * calls, 2)});
+  if (part.direct) estimate.value = std::min(estimate.value, calls);
+  return estimate;
+}
+
+double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
+  Estimate streams{.variance = ceiling_.counts().untimed > 0 ? kInfinity : 0};
+  double largest = 0;
+  for (const auto& [callee, part] : parts_) {
+    if (callee == kNoService) continue;
+    const Estimate one = EstimateOf(part, ways, usual_share);
+    streams.value += part.totals.unshared / part.totals.weight * one.value;
+    streams.variance += one.variance;
+    largest = std::max(largest, one.value);
+  }
+  streams.value = std::max(streams.value, largest);
+  const double held = std::clamp(ceiling_.HeldShare() * ways.usual_favour, kLeastHeldShare, 1.0);
+  const Estimate whole = Estimate::Of(ceiling_.whole(), ceiling_.Scale() / held, kGainSlack + (1 - held) / 2);
+  return std::max(whole.With(streams).value, ceiling_.counts().untimed > 0 ? streams.value : 0);
+}
+
+pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) const {
+  pb::TestRecord::Gain gain;
+  *gain.mutable_low_terms() = LowTerms();
+  gain.set_low(LowEnd(gain.low_terms()));
+  gain.set_estimate(std::max(EstimateAll(ways, usual_share), gain.low()));
+  GainTerms terms = ceiling_.Terms(GainCeiling::Of::kAllHolds, ways, kErrorOfEachEnd / GainCeiling::kChoices);
+  const double high = HighEnd(terms);
+  if (!std::isfinite(high)) {
+    gain.set_why_no_high("its calls can't be counted, and too few of them have been held and timed");
+  } else if (high < gain.low()) {
+    gain.set_why_no_high("more delay arrives than its calls explain, as when requests queue behind each other");
+  } else {
+    gain.set_high(high);
+    gain.set_estimate(std::min(gain.estimate(), high));
+    *gain.mutable_high_terms() = std::move(terms);
+  }
+  return gain;
+}
+
+bool GainSums::CallsDiffer(const GainSums& other) const {
+  constexpr double kClear = 6;  // standard errors of a count of independent calls
+  constexpr double kLeastChange = 0.15;
+  using Counts = GainCeiling::Counts;
+  const Counts& own = ceiling_.counts();
+  const Counts& others = other.ceiling_.counts();
+  const double requests = std::min(own.plain_seen, others.plain_seen);
+  return std::ranges::any_of(std::array{&Counts::direct, &Counts::through}, [&](double Counts::*calls) {
+    const auto [fewer, more] = std::minmax({own.*calls / own.seen, others.*calls / others.seen});
+    return more - fewer > kLeastChange * more + kClear * std::sqrt(more / requests);
+  });
+}
+
+}  // namespace ripplemap

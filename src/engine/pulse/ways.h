@@ -1,0 +1,28 @@
+#pragma once
+
+namespace ripplemap {
+
+// A connection rests after a hold, so a mark holds fewer of the calls that share one, or that come in a row.
+// This describes the worst of some callers. Both are 0 if it is unknown.
+struct Holdable {
+  float share = 0;   // of its calls, those that a mark can hold
+  float favour = 0;  // the same, over that of all the callee's requests
+
+  void serialize(auto& archive) { archive(share, favour); }
+};
+
+// What seen calls say of the ways from A to D. A last hop is a caller of D that A reaches. The defaults say that
+// nothing is known.
+struct Ways {
+  float share = 1;         // of D's requests, those that come from last hops
+  float usual_favour = 1;  // as in Holdable, of all last hops together
+  Holdable through;        // of the last hops
+  Holdable any;            // of those and A
+  bool unlisted = true;    // a way may begin with a callee for which the pair has no route
+  bool reenters = false;   // a call to D may lead to another
+  bool nests = false;      // and one to A, so that two of its requests wait for one call
+
+  void serialize(auto& archive) { archive(share, usual_favour, through, any, unlisted, reenters, nests); }
+};
+
+}  // namespace ripplemap
