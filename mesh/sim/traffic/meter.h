@@ -13,6 +13,7 @@ namespace ripplemesh::sim {
 // One span's requests, recorded or not.
 struct SpanCounts {
   std::vector<uint32_t> requests;                 // by link, as they reached the server
+  std::vector<uint32_t> extra_turns = std::vector<uint32_t>(requests.size());  // as in Channel::Peer
   std::vector<ripplemap::Offset> recorded_until;  // by channel, in true time
 };
 
@@ -26,7 +27,8 @@ class Meter {
   // Takes effect with the next span.
   void Apply(const ripplemap::pb::HostPlan& plan);
 
-  void Count(LinkId link, uint32_t requests, uint64_t busy_us) {
+  void Count(LinkId link, uint32_t requests, uint32_t extra_turns, uint64_t busy_us) {
+    spans_.back().extra_turns[link] += extra_turns;
     spans_.back().requests[link] += requests;
     busy_us_[link] += busy_us;
   }

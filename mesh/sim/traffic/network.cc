@@ -108,7 +108,7 @@ void Network::State::CheckInFlight() const {
 void Network::State::Collect(Region& region) {
   for (const LinkId link : std::exchange(region.newly_pooled(), {})) opened.emplace_back(now, link);
   region.tally().Drain([&](LinkId link, Tally::Counts counts) {
-    meter.Count(link, counts.requests, counts.busy_us);
+    meter.Count(link, counts.requests, counts.extra_turns, counts.busy_us);
     commons.injectors.Earn(link, {.requests = counts.unearned, .messages = counts.requests - counts.told});
     if (counts.pooled == 0 || pool_is_open[link]) return;
     pool_is_open[link] = true;

@@ -144,6 +144,7 @@ void Region::Admit(Task* call, Nanos now) {
   Tally::Counts& counts = tally_.Add(call->link);
   counts.pooled |= call->pooled ? 1 : 0;
   const bool first_turn = std::exchange(call->uncounted, false);
+  counts.extra_turns += first_turn ? 0 : 1;
   counters_.seen_requests += first_turn ? 1 : 0;
   const uint32_t earned = first_turn && (call->first_exchange || call->name % 65536 < link.earning) ? 1 : 0;
   call->counted = earned > 0;

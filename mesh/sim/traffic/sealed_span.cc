@@ -159,22 +159,26 @@ void SealedSpan::ListPeers(const ChannelLayout& layout, double distinct_share, C
   struct Seen {
     uint32_t recorded = 0;
     uint32_t counted = 0;
+    uint32_t extra_turns = 0;
     bool replied = false;
     uint16_t place = 0;
   };
   std::vector<Seen> seen(layout.peers.size());
   for (const Message& request : channel.requests) ++seen[request.peer].recorded;
   for (const Message& reply : channel.replies) seen[reply.peer].replied = true;
-  if (channel.recorded_until != kWholeSpan) {
-    for (const LinkId link : layout.links)
-      seen[layout.EndOf((*links_)[link]).peer].counted += parts_.counts.requests[link];
+  for (const LinkId link : layout.links) {
+    Seen& of_peer = seen[layout.EndOf((*links_)[link]).peer];
+    if (channel.recorded_until != kWholeSpan) of_peer.counted += parts_.counts.requests[link];
+    if (mesh_->hosts[layout.host].sensor != ripplemap::Sensor::kConnections)
+      of_peer.extra_turns += parts_.counts.extra_turns[link];
   }
   for (size_t peer = 0; peer < seen.size(); ++peer) {
-    const auto [recorded, counted, replied, place] = seen[peer];
+    const auto [recorded, counted, extra_turns, replied, place] = seen[peer];
     if (recorded == 0 && counted == 0 && !replied) continue;
     seen[peer].place = static_cast<uint16_t>(channel.peers.size());
     const auto distinct = static_cast<uint32_t>(std::ceil(counted * distinct_share));
-    channel.peers.push_back({.host = layout.peers[peer], .requests = std::max(recorded, distinct)});
+    const uint32_t requests = std::max(recorded, distinct);
+    channel.peers.push_back({.host = layout.peers[peer], .requests = requests, .extra_turns = std::min(extra_turns, requests)});
   }
   if (channel.peers.size() == seen.size()) return;
   for (Message& request : channel.requests) request.peer = seen[request.peer].place;

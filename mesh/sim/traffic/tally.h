@@ -17,6 +17,7 @@ class Tally {
     uint32_t told = 0;           // those of them that the injector has been told of
     uint32_t unearned : 31 = 0;  // those that earn budget, and that the injector has not been told of
     uint32_t pooled : 1 = 0;     // whether any came over a pooled connection
+    uint32_t extra_turns = 0;    // those that followed a turn of a handshake
     uint64_t busy_us = 0;        // for which the pooled calls that were answered kept their connections
   };
 

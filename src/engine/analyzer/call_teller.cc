@@ -18,7 +18,9 @@ constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 constexpr size_t kMostSampled = 256;
 constexpr Offset kRightAfterUs = 250;
 constexpr double kUsualChance = 0.015;
-constexpr double kRestUs = 1000.0 * int{kRestInRequests} * int{kDefaultLongestRequestMs};
+constexpr double kBudgetShare = double{kBudgetMaxPpm} / int{kBudgetPpmScale};
+constexpr double kLongestRequestUs = kMillisecond * int{kDefaultLongestRequestMs};
+constexpr double kRestUs = kLongestRequestUs * int{kRestInRequests};
 
 }  // namespace
 
@@ -27,6 +29,8 @@ float HoldableShare(const Channel& channel) {
     Offset last = -kWholeSpan;
     int place_in_row = 0;
     double slots = 0;  // in which a mark could hold one of its requests
+    Offset counted_at = -kWholeSpan;
+    double counted = 0;  // by the budget
   };
   const auto sample = std::span(channel.requests).first(std::min(channel.requests.size(), kMostSampled));
   if (sample.empty()) return 0;
@@ -51,11 +55,17 @@ float HoldableShare(const Channel& channel) {
                                   static_cast<double>(request.at - answered.last));
     const double gap = request.at - std::exchange(connection->last, request.at);
     connection->slots += std::min({gap, stays, kSlotUs}) / kSlotUs;
+    if (request.at - connection->counted_at <= kLongestRequestUs) continue;
+    connection->counted_at = request.at;
+    ++connection->counted;
   }
   const double sampled_us = sample.size() < kMostSampled ? channel.recorded_until : sample.back().at;
   double held = 0;
-  for (const OnConnection& connection : connections)
-    held += connection.slots / (1 + kUsualChance * (connection.slots - std::min(connection.slots, 1.0)) * kRestUs / std::max(sampled_us, kSlotUs));
+  for (const OnConnection& connection : connections) {
+    const double other_holds = kUsualChance * std::max(connection.slots - 1, 0.0);
+    const double rested = connection.slots / (1 + other_holds * kRestUs / std::max(sampled_us, kSlotUs));
+    held += std::min(rested, connection.counted * kBudgetShare / kUsualChance);
+  }
   double turns = 1e-9;
   double requests = 1e-9;
   for (const Channel::Peer& peer : channel.peers) {
@@ -94,10 +104,14 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
   for (const OtherTraffic& other : span.other) {
     if (other.inbound && other.peer != kNoHost) continue;
     Link& link = note(other.inbound ? others : callers_of(other), other.service);
-    if (!other.inbound && other.kind == OtherTraffic::Kind::kOpen && other.service != kNoService && span.sensor != Sensor::kConnections)
-      continue;  // its calls are in a channel
+    const bool open = other.kind == OtherTraffic::Kind::kOpen;
+    const bool has_channels = !other.inbound && other.service != kNoService;
+    if (open && has_channels && span.sensor != Sensor::kConnections) continue;
     link.called = span.span;
-    link.uncounted = true;
+    if (open ? span.sensor == Sensor::kConnections : has_channels && other.kind != OtherTraffic::Kind::kProbe)
+      link.uncounted = true;
+    // Nothing tells how clients outside the catalog use their connections.
+    if (other.inbound) link.count += static_cast<float>(other.count);
   }
   return any_new;
 }

@@ -79,11 +79,12 @@ void CallGraph::ForgetOld(Micros now) {
 // Some of one service's callers.
 struct CallGraph::LastHops : Counts {
   float least_holdable = 1;
+  bool uncounted = false;
 
   void Add(const Link& link, Micros now) {
     calls += link.calls;
     holdable += link.holdable;
-    if (link.uncounted != 0 && now - link.uncounted < kLifeOfUncounted) least_holdable = 0;
+    uncounted |= link.uncounted != 0 && now - link.uncounted < kLifeOfUncounted;
     if (link.calls >= 1) least_holdable = std::min(least_holdable, link.holdable / link.calls);
   }
 };
@@ -110,14 +111,15 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
     if (const auto direct = CalleesOf(from).find(to); direct != CalleesOf(from).end()) any.Add(direct->second, faded_);
     const Counts all = into_.contains(to) ? into_.at(to) : Counts();
     const float for_favour = all.holdable > 0 ? all.calls / all.holdable : 1;
-    const bool counted = !cut_short && through.least_holdable > 0 && all.calls > 0;
+    const bool counted = !cut_short && from_outside == called_by_others_.end() && all.calls > 0;
     candidate.ways = {.share = counted ? std::min((through.calls + 1) / all.calls, 1.F) : 1,
                       .usual_favour = through.holdable > 0 ? for_favour * through.holdable / through.calls : 1,
                       .through = {through.least_holdable, for_favour * through.least_holdable},
                       .any = {any.least_holdable, for_favour * any.least_holdable},
                       .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
                       .reenters = reentered.contains(to),
-                      .nests = nests};
+                      .nests = nests,
+.uncounted = any.uncounted};
   }
 }
 

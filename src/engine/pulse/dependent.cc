@@ -81,7 +81,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
                         .views = views,
                         .is_route = is_route,
                         .ways = pair.ways,
-                        .untimed_calls = untimed || (untimed_calls_ && pair.ways.any.share == 0)};
+                        .untimed_calls = untimed};
     if (pair.study) pair.study->meter.Add(span);
     pair.bound.Add(span);
     for (auto& [via, route] : pair.routes) {

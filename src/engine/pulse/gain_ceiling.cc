@@ -70,7 +70,7 @@ void GainCeiling::Add(const PairSpan& span) {
                 .requests = std::max(span.logged_at_a, span.at_a.requests),
                 
                 .timed = span.at_a.timed,
-                .uncounted = span.at_a.uncounted_requests && span.logged_at_a == 0 ? 1.0 : 0.0,
+                .uncounted = span.at_a.uncounted_requests ? 1.0 : 0.0,
                 .untimed = span.untimed_calls ? 1.0 : 0.0,
                 .at_d = at_d.requests,
                 .absent = at_d.absent,
@@ -89,7 +89,6 @@ void GainCeiling::Add(const PairSpan& span) {
       continue;
     }
     if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
-    counts.beside_others += totals.weight - totals.unshared;
     if (callee == span.dependency) {
       counts.direct = totals.turns;
       direct_ += totals;
@@ -141,11 +140,11 @@ GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
   const double unpaid = (1 - Paid()) * counts_.at_d;
   added.set_factor(factor / turnout);
   GainTerms counted =
-      ListOf({added, Count("requests that a mark doesn't hold", (counts_.absent + unpaid) / counts_.seen)});
+      ListOf({added, Count("requests that a mark doesn't hold", (counts_.absent + unpaid) / counts_.seen / (1 - kGainSlack))});
   if (worst.share == 0) return counted;
   added.set_factor(factor / std::min<double>(worst.share,
                                              turnout * Paid() * std::min(worst.favour, 1.F)));
-  return ListOf({added, Count("requests to instances that seldom take part", counts_.absent / counts_.seen)});
+  return ListOf({added, Count("requests to instances that seldom take part", counts_.absent / counts_.seen / (1 - kGainSlack))});
 }
 
 GainTerms GainCeiling::DirectTerms(Of what, double error) const {
@@ -153,7 +152,10 @@ GainTerms GainCeiling::DirectTerms(Of what, double error) const {
   const double luck = 1 + 4 / std::sqrt(std::max(direct_.turns, 1.F));
   const double calls = luck * counts_.direct / counts_.seen;
   GainTerms counted = ListOf({Count("direct calls", calls)});
-  if (what == Of::kAllHolds || passed_.exposure() <= 0 || direct_.weight <= kNearlyAll * direct_.timed_turns) return counted;
+  // Only the first call of a row has a remainder, and a slower call beside them may hide one hold but not two.
+  const bool adds_up = direct_.repeated + direct_.continued <= kGainSlack / 2 * direct_.weight && 
+                       direct_.unshared >= (1 - kGainSlack) * direct_.weight;
+  if ((what == Of::kAllHolds && !adds_up) || passed_.exposure() <= 0 || direct_.weight <= kNearlyAll * direct_.timed_turns) return counted;
   const double factor = calls * direct_.weight / direct_.sure / (1 - kGainSlack);
   return Lower(counted,
                ListOf({TermOf("the share of a direct call's delay that is passed on", factor, passed_, error)}));
@@ -171,7 +173,7 @@ GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
 }
 
 GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
-  if (counts_.seen == 0) return {};
+  if (counts_.seen == 0 || ways.uncounted) return {};
   GainTerms terms;
   if (counts_.untimed == 0) {
     if (counts_.through > 0) terms = ThroughTerms(ways, error);
@@ -179,9 +181,7 @@ GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
   } else if (!ways.nests) {
     terms = ListOf({Count("all requests to the dependency", counts_.at_d / counts_.seen / (1 - kGainSlack))});
   }
-  const bool adds_up = what == Of::kSingleHolds || counts_.untimed > 0 ||
-                       counts_.beside_others <= kGainSlack * (counts_.direct + counts_.through) / 2;
-  if (!adds_up || counts_.uncounted > 0 ||
+  if ((what == Of::kAllHolds && counts_.untimed == 0) || counts_.uncounted > 0 ||
       counts_.whole_timed * counts_.seen <=
           kNearlyAll * (counts_.whole_timed + counts_.whole_unanswered) * counts_.requests)
     return terms;

@@ -54,7 +54,6 @@ class GainCeiling {
     double untimed = 0;    // and in which calls that may lead to D went untimed
     double direct = 0;     // turns of its calls to D
     double through = 0;    // and to callees that may lead there
-    double beside_others = 0;  // those of both that were made together with other calls
     double through_timed = 0;
     double through_unanswered = 0;
     double whole_timed = 0;

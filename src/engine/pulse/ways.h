@@ -21,8 +21,9 @@ struct Ways {
   bool unlisted = true;    // a way may begin with a callee for which the pair has no route
   bool reenters = false;   // a call to D may lead to another
   bool nests = false;      // and one to A, so that two of its requests wait for one call
+  bool uncounted = false;  // some calls to D are in no record, and are never held
 
-  void serialize(auto& archive) { archive(share, usual_favour, through, any, unlisted, reenters, nests); }
+  void serialize(auto& archive) { archive(share, usual_favour, through, any, unlisted, reenters, nests, uncounted); }
 };
 
 }  // namespace ripplemap
