@@ -20,6 +20,14 @@ constexpr double kCallsForMesh = 2e7;
 struct Timed {
   double ms = 0;
   absl::flat_hash_map<uint32_t, double> extra_ms;  // if that service is held
+  const Timed* before = nullptr;                   // the part of the request that led to this one
+
+  Timed SinceArrival() const {
+    Timed all = before != nullptr ? before->SinceArrival() : Timed();
+    all.ms += ms;
+    for (const auto& [held, extra] : extra_ms) all.extra_ms[held] += extra;
+    return all;
+  }
 };
 
 class Sampler {
@@ -31,47 +39,74 @@ class Sampler {
     }
   }
 
-  Timed Request(const Endpoint& endpoint, uint32_t host) {
-    Timed all;
-    for (const Step& step : endpoint.steps) {
-      if (std::holds_alternative<ReplyStep>(step)) break;
-      if (const auto* work = std::get_if<WorkStep>(&step))
-        all.ms += work->median_ms * std::exp(work->sigma * normal_(random_));
-      if (const auto* batch = std::get_if<BatchStep>(&step)) all.ms += batch->period_ms * Uniform();
-      if (const auto* group = std::get_if<CallsStep>(&step)) AddSlowest(group->calls, host, all);
-    }
-    return all;
+  Timed Sample(uint32_t service, const Endpoint& endpoint, uint32_t host) {
+    ticks_.clear();
+    return Request(service, endpoint, host, nullptr);
   }
 
   double calls() const { return calls_; }
 
  private:
-  double Uniform() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
-
-  void AddSlowest(const std::vector<Call>& calls, uint32_t host, Timed& all) {
-    double slowest = 0;
-    absl::flat_hash_map<uint32_t, double> slowest_if_held;
-    for (const Call& call : calls) {
-      if (!call.wait || Uniform() >= call.probability) continue;
-      const Timed chain = Repeats(call, host);
-      slowest = std::max(slowest, chain.ms);
-      for (const auto& [held, extra] : chain.extra_ms)
-        slowest_if_held[held] = std::max(slowest_if_held[held], chain.ms + extra);
+  Timed Request(uint32_t service, const Endpoint& endpoint, uint32_t host, const Timed* before) {
+    Timed all{.before = before};
+    for (const Step& step : endpoint.steps) {
+      if (std::holds_alternative<ReplyStep>(step)) break;
+      if (const auto* work = std::get_if<WorkStep>(&step))
+        all.ms += work->median_ms * std::exp(work->sigma * normal_(random_));
+      if (const auto* batch = std::get_if<BatchStep>(&step)) AwaitTick(service, host, batch->period_ms, all);
+      if (const auto* group = std::get_if<CallsStep>(&step)) AddSlowest(group->calls, host, all);
     }
-    all.ms += slowest;
-    for (const auto& [held, ms] : slowest_if_held) {
-      if (ms > slowest) all.extra_ms[held] += ms - slowest;
-    }
+    return all;
   }
 
-  Timed Repeats(const Call& call, uint32_t host) {
+  double Uniform() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
+
+  // A request meets an instance's ticks at a random phase, so a hold passes the first wait in full, on
+  // average. After that it is in step with them, and a later wait can swallow a hold.
+  void AwaitTick(uint32_t service, uint32_t host, double period_ms, Timed& all) {
+    const auto [first, added] = ticks_.try_emplace({service, host, period_ms});
+    if (added) {
+      all.ms += period_ms * Uniform();
+      first->second = all.SinceArrival();
+      return;
+    }
+    const Timed now = all.SinceArrival();
+    const auto wait_if = [&](double later_ms) {
+      const double ticks = (now.ms + later_ms - first->second.ms) / period_ms;
+      return period_ms * (std::floor(ticks) + 1 - ticks);
+    };
+    all.ms += wait_if(0);
+    for (const auto& [held, extra] : now.extra_ms)
+      all.extra_ms[held] += wait_if(extra - first->second.extra_ms[held]) - wait_if(0);
+  }
+
+  void AddSlowest(const std::vector<Call>& calls, uint32_t host, Timed& all) {
+    Timed slowest;
+    for (const Call& call : calls) {
+      if (!call.wait || Uniform() >= call.probability) continue;
+      Timed other = Repeats(call, host, all);
+      if (other.ms >= slowest.ms) std::swap(other, slowest);
+      const double slack = slowest.ms - other.ms;
+      for (auto& [held, extra] : slowest.extra_ms) {
+        if (extra < -slack) other.extra_ms.try_emplace(held, 0);
+      }
+      for (const auto& [held, extra] : other.extra_ms) {
+        if (extra > slack || slowest.extra_ms.contains(held))
+          slowest.extra_ms[held] = std::max(slowest.extra_ms[held], extra - slack);
+      }
+    }
+    all.ms += slowest.ms;
+    for (const auto& [held, extra] : slowest.extra_ms) all.extra_ms[held] += extra;
+  }
+
+  Timed Repeats(const Call& call, uint32_t host, const Timed& before) {
     const Service& callee = mesh_.services[call.service];
     const std::vector<uint32_t>& servers =
         eligible_[call.service * mesh_.sites.size() + mesh_.hosts[host].site];
-    Timed chain;
+    Timed chain{.before = &before};
     for (uint32_t repeat = 0; repeat < call.count; ++repeat, ++calls_) {
       const uint32_t server = servers[random_() % servers.size()];
-      const Timed one = Request(callee.endpoints[call.endpoint], server);
+      const Timed one = Request(call.service, callee.endpoints[call.endpoint], server, &chain);
       const uint32_t trips = Uniform() < call.reuse ? 1 : 2 + callee.handshake_turns;
       chain.ms += one.ms + trips * RoundTripMs(mesh_, host, server);
       chain.extra_ms[call.service] += kHoldMs;
@@ -84,6 +119,8 @@ class Sampler {
   std::vector<std::vector<uint32_t>> eligible_;  // by service and the caller's site
   std::mt19937_64 random_;                       // NOLINT(cert-msc32-c,cert-msc51-cpp): truth must repeat
   std::normal_distribution<double> normal_;
+  // By service, host and period: when the request being sampled first met such a tick.
+  std::map<std::tuple<uint32_t, uint32_t, double>, Timed> ticks_;
   double calls_ = 0;
 };
 
@@ -104,7 +141,7 @@ Gains SampleGains(const Mesh& snapshot, const Traffic& traffic) {
       for (;
            samples < kFewestSamples || (samples < share * kSamplesForService && sampler.calls() < most_calls);
            ++samples) {
-        for (const auto& [held, extra] : sampler.Request(graph.endpoint(id), host).extra_ms)
+        for (const auto& [held, extra] : sampler.Sample(service, graph.endpoint(id), host).extra_ms)
           extra_ms[held] += extra;
       }
       for (const auto& [held, extra] : extra_ms) {

@@ -83,6 +83,46 @@ TEST(Depends, IsTheSameOnSeveralShardsAndThreads) {
             Find(alone, "front depends disk")->DebugString());
 }
 
+Mesh OnlyScenes(const std::string& file, const std::vector<std::string>& scenes) {
+  Mesh mesh = Load(file);
+  std::erase_if(mesh.clients, [&](const Client& client) {
+    return std::ranges::none_of(scenes,
+                                [&](const std::string& scene) { return client.name.starts_with(scene); });
+  });
+  return mesh;
+}
+
+void ExpectIntervalsToHold(const Mesh& mesh, const Outcome& outcome) {
+  for (const GainScore::Pair& pair : outcome.score.gains.pairs) {
+    if (!pair.published) continue;
+    const auto [low, estimate, high] = *pair.published;
+    EXPECT_TRUE(low <= pair.gain && pair.gain <= high)
+        << mesh.services[pair.from].name << " on " << mesh.services[pair.to].name << ": " << low << " to "
+        << high;
+  }
+}
+
+TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
+  for (const auto sensor : {ripplemap::Sensor::kOwners, ripplemap::Sensor::kConnections}) {
+    for (const std::string file : {"intervals", "gains"}) {
+      const Mesh mesh = WithSensor(Load("meshes/pulse-traps-" + file + ".json"), sensor, 1);
+      const Outcome outcome = Pulse(mesh, 30 * kMinute);
+      ExpectIntervalsToHold(mesh, outcome);
+      EXPECT_GE(outcome.score.gains.covered.whole, 15);
+      EXPECT_LT(outcome.score.gains.median_width, 1.1);
+    }
+  }
+}
+
+TEST(Depends, GoesADayAfterItsCallsHaveEnded) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-changes.json", {"ends", "triples"});
+  const Outcome outcome = Pulse(mesh, 27 * 60 * kMinute);
+  EXPECT_THAT(outcome.Edges("depends"),
+              testing::ElementsAre("ends-below-a depends ends-below-x", "triples-a depends triples-d"));
+  EXPECT_EQ(std::ranges::count(outcome.map.removed(), "depends", &pb::Removal::kind), 3);
+  ExpectIntervalsToHold(mesh, outcome);
+}
+
 TEST(Depends, FollowsAChangingGainAndGoesByARecordedTest) {
   const Outcome outcome = Pulse(Load("tests/engine/fading.json"), 20 * 60 * kMinute);
   const pb::Edge* halved = Find(outcome, "front depends store");

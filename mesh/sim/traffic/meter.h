@@ -12,9 +12,9 @@ namespace ripplemesh::sim {
 
 // One span's requests, recorded or not.
 struct SpanCounts {
-  std::vector<uint32_t> requests;                 // by link, as they reached the server
+  std::vector<uint32_t> requests;  // by link, as they reached the server
   std::vector<uint32_t> extra_turns = std::vector<uint32_t>(requests.size());  // as in Channel::Peer
-  std::vector<ripplemap::Offset> recorded_until;  // by channel, in true time
+  std::vector<ripplemap::Offset> recorded_until;                               // by channel, in true time
 };
 
 // Counts requests, and decides from the counts for how much of the next span each channel is recorded, and

@@ -178,7 +178,8 @@ void SealedSpan::ListPeers(const ChannelLayout& layout, double distinct_share, C
     seen[peer].place = static_cast<uint16_t>(channel.peers.size());
     const auto distinct = static_cast<uint32_t>(std::ceil(counted * distinct_share));
     const uint32_t requests = std::max(recorded, distinct);
-    channel.peers.push_back({.host = layout.peers[peer], .requests = requests, .extra_turns = std::min(extra_turns, requests)});
+    channel.peers.push_back(
+        {.host = layout.peers[peer], .requests = requests, .extra_turns = std::min(extra_turns, requests)});
   }
   if (channel.peers.size() == seen.size()) return;
   for (Message& request : channel.requests) request.peer = seen[request.peer].place;

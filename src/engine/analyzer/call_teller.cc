@@ -37,7 +37,9 @@ float HoldableShare(const Channel& channel) {
   absl::flat_hash_map<uint32_t, OnConnection*> by_name;
   std::vector<OnConnection> connections;
   connections.reserve(sample.size());
-  const auto name_of = [](const Message& message) { return uint32_t{message.peer} << 16 | message.connection; };
+  const auto name_of = [](const Message& message) {
+    return uint32_t{message.peer} << 16 | message.connection;
+  };
   auto reply = channel.replies.begin();
   Offset replied = -kWholeSpan;
   OnConnection answered;
@@ -76,7 +78,24 @@ float HoldableShare(const Channel& channel) {
 }
 
 void CallTeller::Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses) {
+  pulses.clear_calls();
+  pulses.clear_clients();
   if (Note(catalog, span) || std::abs(span.span - told_) >= kSpansBetweenCalls) Tell(span.span, pulses);
+}
+
+void CallTeller::CountHeld(const Channel& inbound) {
+  std::vector<Client> by_peer(inbound.peers.size());
+  for (const Message& request : inbound.requests) ++by_peer[request.peer].requests;
+  for (const Trial& hold : inbound.pulsed) {
+    const auto at_once = std::ranges::equal_range(inbound.requests, hold.at, {}, &Message::at);
+    const auto request = std::ranges::find(at_once, hold.name, &Message::name);
+    if (request != at_once.end()) ++by_peer[request->peer].held;
+  }
+  for (size_t peer = 0; peer < by_peer.size(); ++peer) {
+    Client& client = clients_[inbound.service][inbound.peers[peer].host];
+    client.requests += by_peer[peer].requests;
+    client.held += by_peer[peer].held;
+  }
 }
 
 bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
@@ -94,7 +113,10 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
     return call.owner == kUnknownOwner ? all : span.owners.at(call.owner).services;
   };
   for (const Channel& channel : span.channels) {
-    if (channel.inbound) continue;
+    if (channel.inbound) {
+      CountHeld(channel);
+      continue;
+    }
     Link& link = note(callers_of(channel), channel.service);
     link.called = span.span;
     if (link.holdable_share == 0) link.holdable_share = HoldableShare(channel);
@@ -118,6 +140,15 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
 
 void CallTeller::Tell(SpanId span, pb::HostPulses& pulses) {
   told_ = span;
+  for (const auto& [service, clients] : std::exchange(clients_, {})) {
+    pb::HostPulses::Clients& told = *pulses.add_clients();
+    told.set_service(service);
+    for (const auto& [host, client] : clients) {
+      told.add_hosts(host);
+      told.add_requests(client.requests);
+      told.add_held(client.held);
+    }
+  }
   for (auto& [callers, links] : links_)
     std::erase_if(links, [&](const auto& entry) { return span - entry.second.seen > kLifeOfCall; });
   std::erase_if(links_, [](const auto& entry) { return entry.second.empty(); });

@@ -14,7 +14,8 @@ float HoldableShare(const Channel& channel);
 // Tells the mapper who on one host may call whom, and how.
 class CallTeller {
  public:
-  // Adds to `pulses` when a call is new, and now and then. `span` must be complete, and later than the last.
+  // Fills their fields of `pulses` when a call is new, and now and then. `span` must be complete, and later
+  // than the last.
   void Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses);
   bool MayCall(ServiceId service) const;
 
@@ -28,12 +29,19 @@ class CallTeller {
     bool uncounted = false;
   };
 
+  struct Client {
+    uint32_t requests = 0;
+    uint32_t held = 0;
+  };
+
+  void CountHeld(const Channel& inbound);
   // Returns whether any call is new.
   bool Note(const Catalog& catalog, const HostSpan& span);
   void Tell(SpanId span, pb::HostPulses& pulses);
 
   // By callers and callee, as in pb::HostPulses::Calls.
   std::map<std::vector<ServiceId>, std::map<ServiceId, Link>> links_;
+  std::map<ServiceId, std::map<HostId, Client>> clients_;
   SpanId told_ = 0;
 };
 

@@ -42,7 +42,6 @@ Served ServedOn(const Channel& channel, const HostSpan& span, Offset first_slot_
 pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& span) {
   pb::HostPulses pulses;
   if (!pulses.ParseFromString(span.pulses)) pulses.Clear();
-  pulses.clear_calls();
   calls_.Add(catalog, span, pulses);
 
   const std::span<const ServiceId> here = catalog.ServicesOn(span.host);

@@ -15,6 +15,12 @@ constexpr Micros kLongestUntold = 6 * kHour;
 constexpr float kFade = 0.95;  // each minute
 constexpr uint64_t kFadesForVersion = 4;
 constexpr Micros kLifeOfUncounted = kHour;
+constexpr float kFastFade = 0.6;
+
+bool IsCounted(const pb::HostPulses::Calls& calls, int i) {
+  return i < std::min(calls.counts_size(), calls.holdable_size()) && calls.counts(i) >= 0 &&
+         std::isfinite(calls.counts(i) * calls.holdable(i));
+}
 
 }  // namespace
 
@@ -30,24 +36,40 @@ const CallGraph::Callees& CallGraph::CalleesOf(ServiceId caller) const {
   return caller < callees_.size() ? callees_[caller] : none;
 }
 
-void CallGraph::Add(const pb::HostPulses& pulses, Micros now) {
+// By callee. A host's favour is measured, and its services share that as their use of connections suggests.
+std::map<ServiceId, float> CallGraph::FavoursOfHoldable(HostId host, const pb::HostPulses& pulses) {
+  std::map<ServiceId, Counts> from_host;
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
-    const int described = std::min({calls.quiet_spans_size(), calls.counts_size(), calls.holdable_size()});
     for (int i = 0; i < calls.callees_size(); ++i) {
-      const bool counted = i < described && calls.counts(i) >= 0 && std::isfinite(calls.counts(i) * calls.holdable(i));
-      const auto count = [&](Counts& counts) {
-        counts.calls += calls.counts(i);
-        counts.holdable += calls.counts(i) * calls.holdable(i);
-      };
-      if (counted) count(into_[calls.callees(i)]);
+      if (!IsCounted(calls, i) || calls.holdable(i) <= 0) continue;
+      for (Counts* counts : {&from_host[calls.callees(i)], &into_[calls.callees(i)]})
+        *counts = Added(*counts, {.calls = 1, .holdable = calls.holdable(i), .lately = 1}, calls.counts(i));
+    }
+  }
+  std::map<ServiceId, float> favours;
+  for (const auto& [callee, own] : from_host) {
+    if (own.holdable <= 0) continue;
+    const float share = own.holdable / own.calls;
+    favours[callee] = favours_.Of(host, callee, share * into_[callee].calls / into_[callee].holdable) / share;
+  }
+  return favours;
+}
+
+void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
+  favours_.Add(pulses);
+  std::map<ServiceId, float> favours = FavoursOfHoldable(host, pulses);
+  for (const pb::HostPulses::Calls& calls : pulses.calls()) {
+    for (int i = 0; i < calls.callees_size(); ++i) {
       for (const ServiceId caller : calls.callers()) {
         const auto [entry, added] = CalleesOf(caller).try_emplace(calls.callees(i));
         version_ += added ? 1 : 0;
         Link& link = entry->second;
         link.told = now;
-        link.made = std::max(link.made, now - (i < described ? calls.quiet_spans(i) * kSpanLength : 0));
-        if (counted) {
-          count(link);
+        link.made = std::max(link.made,
+                             now - (i < calls.quiet_spans_size() ? calls.quiet_spans(i) * kSpanLength : 0));
+        if (IsCounted(calls, i)) {
+          const Counts each = {1, calls.holdable(i), calls.holdable(i) * favours[calls.callees(i)], 1};
+          static_cast<Counts&>(link) = Added<float, Counts>(link, each, calls.counts(i));
         } else {
           link.uncounted = now;
         }
@@ -64,28 +86,34 @@ void CallGraph::ForgetOld(Micros now) {
     for (auto& [callee, counts] : all) {
       counts.calls *= kFade;
       counts.holdable *= kFade;
+      counts.favoured *= kFade;
+      counts.lately *= kFastFade;
     }
   };
   const auto forget = [&](Callees& callees) {
     fade(callees);
-    version_ +=
-        std::erase_if(callees, [&](const auto& call) { return std::abs(now - call.second.told) > kLongestUntold; });
+    version_ += std::erase_if(
+        callees, [&](const auto& call) { return std::abs(now - call.second.told) > kLongestUntold; });
   };
   std::ranges::for_each(callees_, forget);
   forget(called_by_others_);
   fade(into_);
+  favours_.PassMinute();
 }
 
 // Some of one service's callers.
 struct CallGraph::LastHops : Counts {
-  float least_holdable = 1;
+  Holdable worst = {1, 1};
   bool uncounted = false;
 
   void Add(const Link& link, Micros now) {
     calls += link.calls;
-    holdable += link.holdable;
+    favoured += link.favoured;
+    lately += link.lately;
     uncounted |= link.uncounted != 0 && now - link.uncounted < kLifeOfUncounted;
-    if (link.calls >= 1) least_holdable = std::min(least_holdable, link.holdable / link.calls);
+    if (link.calls < 1) return;
+    worst = {std::min(worst.share, link.holdable / link.calls),
+             std::min(worst.favour, link.favoured / link.calls)};
   }
 };
 
@@ -108,18 +136,19 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
     const auto from_outside = leaves_catalog ? called_by_others_.find(to) : called_by_others_.end();
     if (from_outside != called_by_others_.end()) through.Add(from_outside->second, faded_);
     LastHops any = through;
-    if (const auto direct = CalleesOf(from).find(to); direct != CalleesOf(from).end()) any.Add(direct->second, faded_);
+    if (const auto direct = CalleesOf(from).find(to); direct != CalleesOf(from).end())
+      any.Add(direct->second, faded_);
     const Counts all = into_.contains(to) ? into_.at(to) : Counts();
-    const float for_favour = all.holdable > 0 ? all.calls / all.holdable : 1;
-    const bool counted = !cut_short && from_outside == called_by_others_.end() && all.calls > 0;
-    candidate.ways = {.share = counted ? std::min((through.calls + 1) / all.calls, 1.F) : 1,
-                      .usual_favour = through.holdable > 0 ? for_favour * through.holdable / through.calls : 1,
-                      .through = {through.least_holdable, for_favour * through.least_holdable},
-                      .any = {any.least_holdable, for_favour * any.least_holdable},
+    const bool counted = !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
+    const float most = through.lately + 2 * std::sqrt(through.lately) + 1;
+    candidate.ways = {.share = counted ? std::min(most / all.lately, 1.F) : 1,
+                      .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
+                      .through = through.worst,
+                      .any = any.worst,
                       .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
                       .reenters = reentered.contains(to),
                       .nests = nests,
-.uncounted = any.uncounted};
+                      .uncounted = any.uncounted};
   }
 }
 

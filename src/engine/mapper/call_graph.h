@@ -5,18 +5,19 @@
 #include <map>
 #include <vector>
 
+#include "engine/mapper/client_favours.h"
 #include "engine/pulse/dependent.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
-// Which services may call which, in the whole estate, as the hosts have lately told. It chooses the pairs that
-// pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
+// Which services may call which, in the whole estate, as the hosts have lately told. It chooses the pairs
+// that pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
 class CallGraph {
  public:
   static constexpr size_t kMostCandidates = 1024;
 
-  void Add(const pb::HostPulses& pulses, Micros now);
+  void Add(HostId host, const pb::HostPulses& pulses, Micros now);
   void ForgetOld(Micros now);
 
   // It rises with each change of the calls, and now and then for their counts.
@@ -28,8 +29,8 @@ class CallGraph {
   std::vector<Dependent::Candidate> Reach(ServiceId from) const;
 
   enum class Chain { kMade, kNone, kUnknown };
-  // Whether calls that were made after `since` lead from one service to the other. Without them, that is unknown
-  // if they lead to one whose own calls aren't all recorded.
+  // Whether calls that were made after `since` lead from one service to the other. Without them, that is
+  // unknown if they lead to one whose own calls aren't all recorded.
   Chain ChainSince(ServiceId from, ServiceId to, Micros since,
                    absl::FunctionRef<bool(ServiceId)> is_recorded) const;
 
@@ -37,7 +38,9 @@ class CallGraph {
   // The counts fade.
   struct Counts {
     float calls = 0;
-    float holdable = 0;
+    float holdable = 0;  // as their callers' hosts forecast
+    float favoured = 0;  // the calls, each times its favour
+    float lately = 0;    // the calls, fading fast
   };
   struct Link : Counts {
     Micros told = 0;
@@ -49,11 +52,13 @@ class CallGraph {
 
   Callees& CalleesOf(ServiceId caller);
   const Callees& CalleesOf(ServiceId caller) const;
+  std::map<ServiceId, float> FavoursOfHoldable(HostId host, const pb::HostPulses& pulses);
   void AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const;
 
   std::vector<Callees> callees_;  // by caller
   Callees called_by_others_;
   std::map<ServiceId, Counts> into_;  // by callee
+  ClientFavours favours_;
   uint64_t version_ = 0;
   uint64_t fades_ = 0;
   Micros faded_ = 0;

@@ -35,8 +35,8 @@ class Claims {
   // don't clear them.
   void Doubt(absl::FunctionRef<bool(const Claim&)> select, Micros until);
   void ClearDoubt(ClaimKey key);
-  // Notes that no call that could be the claim's own was seen up to `until`. At most `recorded` of the time since the
-  // last such note counts. Returns the sum since the last call.
+  // Notes that no call that could be the claim's own was seen up to `until`. At most `recorded` of the time
+  // since the last such note counts. Returns the sum since the last call.
   Micros AddSilence(ClaimKey key, Micros until, Micros recorded);
   // For a doubted claim. Returns the sum so far.
   Micros AddRetestTime(ClaimKey key, Micros time);

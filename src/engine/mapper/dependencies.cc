@@ -46,7 +46,7 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
-  calls_.Add(report.pulses(), now);
+  calls_.Add(report.host(), report.pulses(), now);
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -124,7 +124,10 @@ void Dependencies::ReopenClaims(Micros now) {
     const pb::Edge& edge = claim.edge();
     ServiceAt(FromOf(key))
         .dependent.Reopen(ToOf(key),
-                          {.estimate = edge.gain(), .low = edge.gain_low(), .high = edge.has_gain_high() ? edge.gain_high() : INFINITY}, now);
+                          {.estimate = edge.gain(),
+                           .low = edge.gain_low(),
+                           .high = edge.has_gain_high() ? edge.gain_high() : INFINITY},
+                          now);
   }
 }
 
@@ -191,7 +194,8 @@ Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
            sources.identities.DoubtOf(id, sources.now) == nullptr &&
            std::ranges::all_of(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
   };
-  const CallGraph::Chain chain = calls_.ChainSince(FromOf(key), ToOf(key), claim.last_seen() - kLongestChain, is_recorded);
+  const CallGraph::Chain chain =
+      calls_.ChainSince(FromOf(key), ToOf(key), claim.last_seen() - kLongestChain, is_recorded);
   const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
   const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > kHour;
   claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
@@ -212,7 +216,8 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     if (retired) {
       claims_.Review(key, claim.last_seen(), true, sources.now);
     } else if (FollowSilence(key, sources) >= kSilenceToRemove) {
-      remove(key, records.emplace_back(SilenceRecord(key, catalog, LowestThreshold(false_rate_), sources.now)));
+      remove(key,
+             records.emplace_back(SilenceRecord(key, catalog, LowestThreshold(false_rate_), sources.now)));
       continue;
     }
     const bool gone = retired && sources.now - claim.last_seen() >= kDay;
@@ -224,6 +229,18 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     if (gone) record.set_catalog(catalog.data().version());
     Conclude(record, key, "removed", catalog, sources.now);
     remove(key, record);
+  }
+}
+
+void Dependencies::ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const {
+  const auto service = services_.find(from);
+  if (service == services_.end() || catalog.service(from).retired()) return;
+  for (const auto& [to, high] : service->second.dependent.Bounds()) {
+    if (catalog.service(to).retired()) continue;
+    pb::GainBound& bound = *map.add_gain_bounds();
+    bound.set_from(catalog.service(from).name());
+    bound.set_to(catalog.service(to).name());
+    bound.set_gain_high(high);
   }
 }
 

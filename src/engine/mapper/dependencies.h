@@ -35,6 +35,8 @@ class Dependencies {
   // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
   void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
 
+  void ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const;
+
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
   PulseSpans& spans() { return spans_; }

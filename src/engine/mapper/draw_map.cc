@@ -9,6 +9,7 @@
 #include "engine/budget/budget.h"
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
+#include "engine/mapper/dependencies.h"
 #include "engine/mapper/rounding.h"
 #include "engine/mapper/service_rate.h"
 #include "engine/mapper/unexplained.h"
@@ -80,7 +81,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   for (const HostId id : sources.catalog.HostsOf(service)) {
     const HostTraffic& host = sources.inventory.host(id);
     if (host.summarized < sources.now - kLongestUnsummarized) continue;
-    if (const std::optional<Micros> error = sources.pulse_spans.WrongClock(id)) {
+    if (const std::optional<Micros> error = sources.dependencies.spans().WrongClock(id)) {
       return Diagnosis{
           fmt::format("the clock of {} is {} ms from the other hosts', so pulses can't use that host",
                       sources.catalog.host(id).name(),
@@ -221,7 +222,8 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
     map.set_false_rate(sources.false_rate);
   } else if (section == SectionOfService(id)) {
     ListClaims(sources, sources.claims, id, map);
-    ListClaims(sources, sources.depends, id, map);
+    ListClaims(sources, sources.dependencies.claims(), id, map);
+    sources.dependencies.ListBounds(sources.catalog, id, map);
     ListUnexplained(sources, section, map);
     ListService(sources, id, map);
   } else {

@@ -4,11 +4,12 @@
 #include "engine/mapper/heirs.h"
 #include "engine/mapper/identities.h"
 #include "engine/mapper/inventory.h"
-#include "engine/mapper/pulse_spans.h"
 #include "proto/map.pb.h"
 #include "proto/plan.pb.h"
 
 namespace ripplemap {
+
+class Dependencies;
 
 inline constexpr uint32_t kMapFormat = 2;
 
@@ -19,8 +20,7 @@ struct MapSources {
   const pb::Policy& policy;
   const Inventory& inventory;
   const Claims& claims;
-  const Claims& depends;
-  const PulseSpans& pulse_spans;
+  const Dependencies& dependencies;
   const Identities& identities;
   double false_rate;
   Micros now;

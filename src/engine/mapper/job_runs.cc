@@ -31,7 +31,8 @@ void JobRuns::FollowLeases(const Catalog& before, const Catalog& after, std::spa
   }
 }
 
-absl::btree_multimap<ServiceId, JobRuns::Run> JobRuns::TakeEndedBefore(Micros time, const Inventory& inventory) {
+absl::btree_multimap<ServiceId, JobRuns::Run> JobRuns::TakeEndedBefore(Micros time,
+                                                                       const Inventory& inventory) {
   absl::btree_multimap<ServiceId, Run> runs;
   for (const Ended& run : ended_) {
     if (run.at >= time) continue;

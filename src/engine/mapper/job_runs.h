@@ -9,8 +9,8 @@
 
 namespace ripplemap {
 
-// The runs of a shard's workloads that have no instance in between, such as CronJobs. No host records a day of
-// such a workload, so its runs tell which calls it has stopped making. A restart loses those under way.
+// The runs of a shard's workloads that have no instance in between, such as CronJobs. No host records a day
+// of such a workload, so its runs tell which calls it has stopped making. A restart loses those under way.
 class JobRuns {
  public:
   struct Run {

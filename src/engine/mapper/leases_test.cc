@@ -89,6 +89,50 @@ TEST_F(Moving, AJobKeepsItsEdgesBetweenItsRuns) {
   EXPECT_THAT(Edges(), Contains("front calls store, stale"));
 }
 
+TEST_F(Moving, AJobLosesACallThatADayOfItsRunsDidNotMake) {
+  Prove();
+  flows_[kApp].clear();
+  for (int hour = 0; hour < 28; ++hour) {
+    if (hour != 25 && hour != 26) {
+      ASSERT_EQ(Edges().empty(), hour > 24) << hour;
+    }
+    MoveTo(kNoHost);
+    Pass(kHour - kMinute);
+    MoveTo(hour % 2 == 0 ? kData : kApp);
+    Pass(kMinute);
+  }
+  EXPECT_EQ(tests_.back().outcome(), "removed");
+}
+
+TEST_F(Moving, ARareJobLosesACallAfterThreeRecordedRuns) {
+  Prove();
+  flows_ = {{kApp, {}}};
+  MoveTo(kNoHost);
+  Pass(kDay);
+  for (const HostId host : {kApp, kData, kData, kApp, kApp}) {
+    ASSERT_THAT(map_.removed(), IsEmpty());
+    MoveTo(host);
+    Pass(kMinute);
+    MoveTo(kNoHost);
+    Pass(kDay);
+  }
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
+TEST_F(Moving, AJobKeepsACallThatOneRunADayMakes) {
+  Prove();
+  const auto calls = std::exchange(flows_[kApp], {});
+  for (int hour = 0; hour < 72; ++hour) {
+    MoveTo(kNoHost);
+    Pass(kHour - kMinute);
+    MoveTo(kApp);
+    if (hour % 24 == 23) flows_[kApp] = calls;
+    Pass(kMinute);
+    flows_[kApp].clear();
+  }
+  EXPECT_THAT(map_.removed(), IsEmpty());
+}
+
 TEST_F(Moving, APodsCallsStayListedWhenItsNodeHasGone) {
   Pass(kMinute);
   flows_.erase(kApp);

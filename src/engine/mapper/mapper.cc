@@ -228,8 +228,7 @@ struct Mapper::State {
             .policy = policy,
             .inventory = inventory,
             .claims = claims,
-            .depends = dependencies.claims(),
-            .pulse_spans = dependencies.spans(),
+            .dependencies = dependencies,
             .identities = identities,
             .false_rate = options.false_rate,
             .now = last_round.value_or(0)};

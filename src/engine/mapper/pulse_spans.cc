@@ -78,7 +78,8 @@ void PulseSpans::RestartAfter(SpanId span) {
 }
 
 bool PulseSpans::IsRecorded(HostId host, Micros now) const {
-  return host < hosts_.size() && hosts_[host].complete == hosts_[host].heard && now - hosts_[host].heard < kLongestUnheard;
+  return host < hosts_.size() && hosts_[host].complete == hosts_[host].heard &&
+         now - hosts_[host].heard < kLongestUnheard;
 }
 
 bool PulseSpans::IsAwaited(SpanId span, Micros now) const {
@@ -133,7 +134,8 @@ std::optional<PulseSpans::Joined> PulseSpans::Take(const Catalog& catalog, Micro
     if (turnouts.size() > 2 * catalog.ServicesOn(part.host).size()) turnouts.clear();
     for (pb::HostPulses::Instance& instance : part.instances) {
       if (!trusts(instance.service(), span)) continue;
-      if (!instance.log().empty()) logs[instance.service()].emplace_back(instance.log(), &turnouts[instance.service()]);
+      if (!instance.log().empty())
+        logs[instance.service()].emplace_back(instance.log(), &turnouts[instance.service()]);
       if (!instance.sums().empty() && shard_.Has(instance.service()))
         joined.sums[instance.service()].push_back(std::move(*instance.mutable_sums()));
     }

@@ -68,9 +68,9 @@ class PulseSpans {
   };
   struct Host {
     SpanId last_span = -1;
-    Micros heard = 0;   // when its last report came
+    Micros heard = 0;     // when its last report came
     Micros complete = 0;  // and the last of a complete span
-    Micros tested = 0;  // and the last such from an agent that can pulse
+    Micros tested = 0;    // and the last such from an agent that can pulse
     Micros clock_error = 0;
     uint32_t wrong_spans = 0;  // in a row
     std::map<ServiceId, Turnout> turnouts;

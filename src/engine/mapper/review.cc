@@ -221,7 +221,8 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
       continue;
     if (!catalog.WhyUnvouched(FromOf(key)).empty() || !catalog.WhyUnvouched(ToOf(key)).empty()) continue;
     for (auto [run, end] = runs.equal_range(FromOf(key)); run != end; ++run)
-      claims.AddSilence(key, run->second.ended, run->second.recorded && !sighting.doubted ? kMostSilenceOfRun : 0);
+      claims.AddSilence(key, run->second.ended,
+                        run->second.recorded && !sighting.doubted ? kMostSilenceOfRun : 0);
     // A wait can be tested only while its calls go on. For a call, their absence is the finding, but a caller
     // that has moved may have yet to start, and gets the usual day.
     const bool testable = kind == ClaimKind::kWaits ? sighting.going_on && !call_in_doubt
@@ -233,8 +234,9 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
       continue;
     } else if (IsRetired(key, catalog)) {
       remove_on(kRetired, key);
-    } else if (claim.silent_for() >= kSilenceToRemove || (kind == ClaimKind::kReaches ? !review.MayReach(FromOf(key), ToOf(key))
-                                           : sighting.complete && sighting.last_seen == 0)) {
+    } else if (claim.silent_for() >= kSilenceToRemove ||
+               (kind == ClaimKind::kReaches ? !review.MayReach(FromOf(key), ToOf(key))
+                                            : sighting.complete && sighting.last_seen == 0)) {
       claims.Remove(key, records.emplace_back(SilenceRecord(key, catalog, threshold, now)));
     }
   }

@@ -29,7 +29,8 @@ bool IsNews(const Gain& gain, const Gain& published) {
   const double width = published.high - published.low;
   const auto [less, more] = std::minmax(gain.estimate, published.estimate);
   return gain.high - gain.low < kNarrower * width - kSlightGain || gain.estimate < published.low ||
-         gain.estimate > published.high || kNarrower * gain.high > published.high || less < kNarrower * more - kSlightGain;
+         gain.estimate > published.high || kNarrower * gain.high > published.high ||
+         less < kNarrower * more - kSlightGain;
 }
 
 }  // namespace
@@ -246,7 +247,8 @@ std::vector<std::pair<ServiceId, double>> Dependent::Bounds() const {
     return route.second.tester && route.second.tester->Statistic() >= kPromisingAt;
   };
   for (const auto& [service, pair] : pairs_) {
-    if (pair.bound.high() && std::ranges::none_of(pair.routes, is_promising)) bounds.emplace_back(service, *pair.bound.high());
+    if (pair.bound.high() && std::ranges::none_of(pair.routes, is_promising))
+      bounds.emplace_back(service, *pair.bound.high());
   }
   return bounds;
 }

@@ -22,7 +22,7 @@ class Dependent {
     ServiceId service = kNoService;
     ServiceId via = kNoService;  // the chain's first callee
     uint32_t steps = 0;          // of the shortest such chain
-    Ways ways;  // the same for all that have this service
+    Ways ways;                   // the same for all that have this service
   };
   struct Rules {
     double to_prove = 0;  // thresholds
@@ -78,7 +78,7 @@ class Dependent {
     Doubts doubts;
     std::optional<pb::TestRecord> proof;  // once it has this, only the gain is measured
     Micros proved = 0;
-    std::optional<Gain> published;  // by this study or an earlier one
+    std::optional<Gain> published;            // by this study or an earlier one
     std::optional<pb::TestRecord> old_proof;  // during a retest
     double proved_gain = 0;                   // the highest since the last proof
     Micros retested = 0;                      // when that began

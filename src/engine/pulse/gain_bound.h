@@ -7,8 +7,8 @@
 
 namespace ripplemap {
 
-// The upper bound on the gain of a pair that has no edge. Pairs are many, so they take turns to be measured, and
-// only the result is saved.
+// The upper bound on the gain of a pair that has no edge. Pairs are many, so they take turns to be measured,
+// and only the result is saved.
 class GainBound {
  public:
   // Rounded up to a step. Empty unless it is small, and the pair has shown no effect.

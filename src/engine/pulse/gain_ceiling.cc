@@ -66,13 +66,13 @@ GainTerm TermOf(const char* name, double factor, const EffectSums& sums, double 
 
 void GainCeiling::Add(const PairSpan& span) {
   const PulseTrials& at_d = span.at_d;
-  Counts counts{
-                .requests = std::max(span.logged_at_a, span.at_a.requests),
-                
+  Counts counts{.requests = std::max(span.logged_at_a, span.at_a.requests),
+
                 .timed = span.at_a.timed,
                 .uncounted = span.at_a.uncounted_requests ? 1.0 : 0.0,
                 .untimed = span.untimed_calls ? 1.0 : 0.0,
                 .at_d = at_d.requests,
+                .from_last_hops = span.ways.share * at_d.requests,
                 .absent = at_d.absent,
                 .turnout = at_d.turnout * at_d.requests,
                 .least_turnout = at_d.least_turnout * at_d.requests,
@@ -134,17 +134,18 @@ double GainCeiling::Scale() const {
 GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
   if (counts_.least_turnout == 0 || counts_.marked == 0 || added.factor() == 0) return {};
   // An instance sits out the slots that are fullest, and holds push requests out of a slot.
-  const double turnout =
-      counts_.least_turnout / counts_.at_d * std::min(counts_.marked / counts_.turnout, 1.0);
+  const double in_marks = std::min(counts_.marked / counts_.turnout, 1.0);
+  const double turnout = in_marks * counts_.least_turnout / counts_.at_d;
   const double factor = added.factor() / (1 - kGainSlack);
   const double unpaid = (1 - Paid()) * counts_.at_d;
   added.set_factor(factor / turnout);
-  GainTerms counted =
-      ListOf({added, Count("requests that a mark doesn't hold", (counts_.absent + unpaid) / counts_.seen / (1 - kGainSlack))});
-  if (worst.share == 0) return counted;
-  added.set_factor(factor / std::min<double>(worst.share,
-                                             turnout * Paid() * std::min(worst.favour, 1.F)));
-  return ListOf({added, Count("requests to instances that seldom take part", counts_.absent / counts_.seen / (1 - kGainSlack))});
+  GainTerms counted = ListOf({added, Count("requests that a mark doesn't hold",
+                                           (counts_.absent + unpaid) / counts_.seen / (1 - kGainSlack))});
+  if (!(worst.share > 0 && worst.favour > 0)) return counted;
+  added.set_factor(factor /
+                   std::min<double>({worst.share, turnout * Paid(), in_marks * HeldShare() * worst.favour}));
+  return ListOf({added, Count("requests to instances that seldom take part",
+                              counts_.absent / counts_.seen / (1 - kGainSlack))});
 }
 
 GainTerms GainCeiling::DirectTerms(Of what, double error) const {
@@ -152,24 +153,30 @@ GainTerms GainCeiling::DirectTerms(Of what, double error) const {
   const double luck = 1 + 4 / std::sqrt(std::max(direct_.turns, 1.F));
   const double calls = luck * counts_.direct / counts_.seen;
   GainTerms counted = ListOf({Count("direct calls", calls)});
-  // Only the first call of a row has a remainder, and a slower call beside them may hide one hold but not two.
-  const bool adds_up = direct_.repeated + direct_.continued <= kGainSlack / 2 * direct_.weight && 
+  // Only the first call of a row has a remainder, and a slower call beside them may hide one hold but not
+  // two.
+  const bool adds_up = direct_.repeated + direct_.continued <= kGainSlack / 2 * direct_.weight &&
                        direct_.unshared >= (1 - kGainSlack) * direct_.weight;
-  if ((what == Of::kAllHolds && !adds_up) || passed_.exposure() <= 0 || direct_.weight <= kNearlyAll * direct_.timed_turns) return counted;
+  if ((what == Of::kAllHolds && !adds_up) || passed_.exposure() <= 0 ||
+      direct_.weight <= kNearlyAll * direct_.timed_turns)
+    return counted;
   const double factor = calls * direct_.weight / direct_.sure / (1 - kGainSlack);
-  return Lower(counted,
-               ListOf({TermOf("the share of a direct call's delay that is passed on", factor, passed_, error)}));
+  return Lower(
+      counted,
+      ListOf({TermOf("the share of a direct call's delay that is passed on", factor, passed_, error)}));
 }
 
 GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
   GainTerms counted;
   if (!ways.nests) {
-    const double calls = ways.share * counts_.at_d / counts_.seen / (1 - kGainSlack);
+    const double calls =
+        std::max(counts_.from_last_hops, ways.share * counts_.at_d) / counts_.seen / (1 - kGainSlack);
     counted = ListOf({Count("calls from the services that it reaches", calls)});
   }
   if (counts_.through_timed <= kNearlyAll * (counts_.through_timed + counts_.through_unanswered))
     return counted;
-  return Lower(counted, MakeUpForUnheld(TermOf("time added to other calls", Scale(), through_, error), ways.through));
+  return Lower(counted,
+               MakeUpForUnheld(TermOf("time added to other calls", Scale(), through_, error), ways.through));
 }
 
 GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
@@ -193,6 +200,8 @@ bool GainCeiling::ShowsNoEffect(double bound) const {
   return bound < calls / 2 && !HintsAtEffect();
 }
 
-bool GainCeiling::HintsAtEffect() const { return std::max(whole_.Exceeds(0), passed_.Exceeds(0)) >= kSignOfEffect; }
+bool GainCeiling::HintsAtEffect() const {
+  return std::max(whole_.Exceeds(0), passed_.Exceeds(0)) >= kSignOfEffect;
+}
 
 }  // namespace ripplemap

@@ -47,9 +47,9 @@ class GainCeiling {
 
   // Each span counts by its chance of a mark.
   struct Counts {
-    double requests = 0;  // all of A's
-    double seen = 0;      // those that its records show
-    double timed = 0;     // and that have remainders
+    double requests = 0;   // all of A's
+    double seen = 0;       // those that its records show
+    double timed = 0;      // and that have remainders
     double uncounted = 0;  // spans in which it may have had any number more
     double untimed = 0;    // and in which calls that may lead to D went untimed
     double direct = 0;     // turns of its calls to D
@@ -58,13 +58,14 @@ class GainCeiling {
     double through_unanswered = 0;
     double whole_timed = 0;
     double whole_unanswered = 0;
-    double at_d = 0;       // requests
-    double absent = 0;     // as in PulseTrials
-    double turnout = 0;    // likewise, times `at_d`
+    double at_d = 0;  // requests
+    double from_last_hops = 0;
+    double absent = 0;   // as in PulseTrials
+    double turnout = 0;  // likewise, times `at_d`
     double least_turnout = 0;
     double trials = 0;
     double plain_seen = 0;  // it and the rest count once
-    double marked = 0;  // requests
+    double marked = 0;      // requests
     double held = 0;
     double held_ms = 0;
   };

@@ -43,12 +43,14 @@ void GainMeter::BeginRetest() {
 
 bool GainMeter::Advance(Micros now) {
   if (!recent_since_ || now < *recent_since_) recent_since_ = steady_since_ = now;
-  const Micros length = std::clamp((now - steady_since_) / kStretchesInAge, kShortestStretch, kLongestStretch);
+  const Micros length =
+      std::clamp((now - steady_since_) / kStretchesInAge, kShortestStretch, kLongestStretch);
   if (now - *recent_since_ < length || recent_.empty()) return false;
   GainSums before = earlier_;
   before += settled_;
   const auto read = [&](const GainSums& sums) { return GainOf(sums.Measure(ways_, usual_share_)); };
-  const bool changed = !before.empty() && (recent_.CallsDiffer(before) || Refutes(read(recent_), read(before)));
+  const bool changed =
+      !before.empty() && (recent_.CallsDiffer(before) || Refutes(read(recent_), read(before)));
   // The stretch in which the change fell is replaced by the next.
   const bool restarts = std::exchange(mixed_, changed && !mixed_) || changed;
   if (restarts) {
@@ -75,7 +77,9 @@ std::optional<Gain> GainMeter::Measure(pb::TestRecord& record) const {
 bool GainMeter::StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const {
   GainCeiling retest = settled_.ceiling();
   retest += recent_.ceiling();
-  const GainTerms terms = retest.Terms(GainCeiling::Of::kSingleHolds, ways_, std::min(std::exp(-threshold), kErrorOfEachEnd / GainCeiling::kChoices));
+  const GainTerms terms =
+      retest.Terms(GainCeiling::Of::kSingleHolds, ways_,
+                   std::min(std::exp(-threshold), kErrorOfEachEnd / GainCeiling::kChoices));
   const double high = HighEnd(terms);
   if (high >= gain || !retest.ShowsNoEffect(high) || std::ranges::none_of(terms, &GainTerm::has_effect))
     return false;

@@ -27,14 +27,14 @@ class GainMeter {
   // Forgets all from before the last call of this.
   void BeginRetest();
 
-  // Ends the present stretch of time if that is due, and returns whether it was. If the gain has changed in it, the
-  // others are forgotten.
+  // Ends the present stretch of time if that is due, and returns whether it was. If the gain has changed in
+  // it, the others are forgotten.
   bool Advance(Micros now);
 
   // Gives `record` its gain and its times. Empty until a span has had requests.
   std::optional<Gain> Measure(pb::TestRecord& record) const;
-  // If the retest shows at this threshold that calls are made and pass less than `gain` on, gives `record` the
-  // parts that show it.
+  // If the retest shows at this threshold that calls are made and pass less than `gain` on, gives `record`
+  // the parts that show it.
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {

@@ -122,16 +122,22 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
   const StreamTotals& totals = part.totals;
   const double requests = std::max(counts.timed, counts.seen * kGainSlack);
   const double turns = (totals.weight + totals.repeated + totals.continued) / totals.weight;
-  const double calls = part.weight / requests * turns * (1 - totals.extra_turns / std::max(totals.turns, 1.F));
+  const double calls =
+      part.weight / requests * turns * (1 - totals.extra_turns / std::max(totals.turns, 1.F));
   const double sure = totals.sure / totals.weight;
-  const double held = std::clamp(ceiling_.HeldShare() * (part.direct ? 1 : ways.usual_favour), kLeastHeldShare, 1.0);
+  const double held =
+      std::clamp(ceiling_.HeldShare() * (part.direct ? 1 : ways.usual_favour), kLeastHeldShare, 1.0);
   const double scale = part.in_trials / requests / held * totals.weight / totals.focused;
-  Estimate estimate = Estimate::Of(part.added, scale, 0).With(Estimate::Of(part.scored, scale, kErrorOfScore));
-  const double prior_variance = std::pow(kSpreadOfShare * std::max(calls, part.direct ? 0 : estimate.value - 2 * std::sqrt(estimate.variance)), 2);
+  Estimate estimate =
+      Estimate::Of(part.added, scale, 0).With(Estimate::Of(part.scored, scale, kErrorOfScore));
+  const double prior_variance = std::pow(
+      kSpreadOfShare * std::max(calls, part.direct ? 0 : estimate.value - 2 * std::sqrt(estimate.variance)),
+      2);
   estimate = estimate.With({(part.direct ? usual_share : kUsualShareThrough) * calls, prior_variance});
   estimate.variance += std::pow((kGainSlack + (1 - held) / 2 + (1 - sure)) * estimate.value, 2);
   if (part.direct && ceiling_.passed().Variance() < kLargestVarianceOfShare)
-    estimate = estimate.With(Estimate::Of(ceiling_.passed(), calls, 1 - sure + kErrorOfScore * (1 - 1 / turns)));
+    estimate =
+        estimate.With(Estimate::Of(ceiling_.passed(), calls, 1 - sure + kErrorOfScore * (1 - 1 / turns)));
   if (part.direct) estimate.value = std::min(estimate.value, calls);
   return estimate;
 }
@@ -160,9 +166,13 @@ pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) con
   GainTerms terms = ceiling_.Terms(GainCeiling::Of::kAllHolds, ways, kErrorOfEachEnd / GainCeiling::kChoices);
   const double high = HighEnd(terms);
   if (!std::isfinite(high)) {
-    gain.set_why_no_high(ways.uncounted ? "no record counts some calls on the way, as over a Unix socket, or a pool in flow records" : "its requests wait for each other, and too few calls have been held and timed");
+    gain.set_why_no_high(
+        ways.uncounted
+            ? "no record counts some calls on the way, as over a Unix socket, or a pool in flow records"
+            : "its requests wait for each other, and too few calls have been held and timed");
   } else if (high < gain.low()) {
-    gain.set_why_no_high("more delay arrives than its calls explain, as when requests queue behind each other");
+    gain.set_why_no_high(
+        "more delay arrives than its calls explain, as when requests queue behind each other");
   } else {
     gain.set_high(high);
     gain.set_estimate(std::min(gain.estimate(), high));

@@ -14,7 +14,8 @@ class GainSums {
 
   bool empty() const { return ceiling_.counts().seen == 0; }
   const GainCeiling& ceiling() const { return ceiling_; }
-  // It must not be empty. A direct call that is too noisy to tell is taken to pass on `usual_share` of a hold.
+  // It must not be empty. A direct call that is too noisy to tell is taken to pass on `usual_share` of a
+  // hold.
   pb::TestRecord::Gain Measure(const Ways& ways, double usual_share) const;
   // Whether A's requests clearly make more or fewer calls that may lead to D than in the other stretch.
   bool CallsDiffer(const GainSums& other) const;

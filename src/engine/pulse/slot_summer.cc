@@ -148,7 +148,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
 
   std::map<ServiceId, OpenStream> streams;
   const auto add_times = [&](ServiceId callee, const Channel& of, std::span<const Exchange> exchanges) {
-    timers_[callee].Add(of, exchanges, served.first_slot_at, streams[callee].slots, streams[callee].totals);
+    times_[callee].Add(of, exchanges, served.first_slot_at, streams[callee].slots, streams[callee].totals);
   };
   add_times(kNoService, channel, requests);
   for (size_t i = 0; i < calls.size(); ++i) add_times(calls[i].callee, *served.calls[i], calls[i].exchanges);
@@ -175,7 +175,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
     } else {
       totals.controlled_shift = totals.full_shift;
     }
-    timers_[callee].EndSpan();
+    times_[callee].EndSpan();
     sums.streams.push_back(stream.Close(callee));
   }
   EndSpan();

@@ -5,11 +5,11 @@
 #include <memory>
 #include <optional>
 
-#include "engine/pulse/call_timer.h"
 #include "engine/pulse/latency_law.h"
 #include "engine/pulse/remainders.h"
 #include "engine/pulse/rhythm.h"
 #include "engine/pulse/slots.h"
+#include "engine/pulse/time_summer.h"
 
 namespace ripplemap {
 
@@ -32,8 +32,8 @@ class SlotSummer {
   void EndSpan();
 
   RemainderFinder finder_;
-  absl::flat_hash_map<ServiceId, CallTimer> timers_;  // by callee
-  absl::flat_hash_map<uint64_t, Kind> kinds_;  // and families
+  absl::flat_hash_map<ServiceId, TimeSummer> times_;  // by callee
+  absl::flat_hash_map<uint64_t, Kind> kinds_;         // and families
   size_t laws_ = 0;
   // Only an instance that holds too few of its own requests for a control needs this.
   std::optional<Rhythm> rhythm_ = Rhythm();

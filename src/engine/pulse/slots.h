@@ -158,7 +158,7 @@ struct PulseTrials {
   double turnout = 1;
   double absent = 0;         // the requests of instances that seldom take part
   double least_turnout = 1;  // of the others
-  PulseCosts costs;  // of all its instances
+  PulseCosts costs;          // of all its instances
   std::vector<Slot> slots;
   std::bitset<kSlotsPerSpan> tried;  // the same slots, by number
   std::bitset<kSlotsPerSpan> marked;

@@ -40,8 +40,8 @@ class StreamView {
   float fullest() const { return fullest_; }
   float Damping(size_t slot) const { return fullest_ / std::max(fullest_, slots_[slot].weight); }
   float Narrow(size_t slot) const { return Damping(slot) * slots_[slot].excess; }
-  // The excess of all calls that were under way in each slot or beside it, made up for the untimed ones. So it
-  // has all that a mark there added, though clocks differ.
+  // The excess of all calls that were under way in each slot or beside it, made up for the untimed ones. So
+  // it has all that a mark there added, though clocks differ.
   const BySlot& around() const { return around_; }
   float highest_around() const { return highest_around_; }  // a limit that earlier spans suggest
 

@@ -5,19 +5,21 @@
 namespace ripplemap {
 namespace {
 
-constexpr float kFade = 0.995;  // for each span
+constexpr float kFade = 0.995;    // for each span
 constexpr double kSeldom = 0.25;  // of the service's turnout
 
 }  // namespace
 
 void Turnout::Add(const PulseLog& log) {
   const auto requests = static_cast<float>(log.requests);
-  const double share = std::min(static_cast<double>(log.took_part.count()) / std::max(log.costs.slots, 1.0), 1.0);
+  const double share =
+      std::min(static_cast<double>(log.took_part.count()) / std::max(log.costs.slots, 1.0), 1.0);
   requests_ = kFade * requests_ + requests;
   took_part_ = kFade * took_part_ + requests * static_cast<float>(share);
 }
 
-void Turnout::SumUp(std::span<const PulseLog* const> logs, std::span<Turnout* const> instances, PulseTrials& trials) {
+void Turnout::SumUp(std::span<const PulseLog* const> logs, std::span<Turnout* const> instances,
+                    PulseTrials& trials) {
   trials.turnout = 0;
   for (size_t i = 0; i < logs.size(); ++i) {
     instances[i]->Add(*logs[i]);

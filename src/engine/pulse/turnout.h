@@ -6,12 +6,13 @@
 
 namespace ripplemap {
 
-// For what share of its requests an instance has lately taken part in the pulses. A quiet one does so only now
-// and then, so one span doesn't tell.
+// For what share of its requests an instance has lately taken part in the pulses. A quiet one does so only
+// now and then, so one span doesn't tell.
 class Turnout {
  public:
   // Adds each instance's log to its turnout, and sets the fields of `trials` that sum those up.
-  static void SumUp(std::span<const PulseLog* const> logs, std::span<Turnout* const> instances, PulseTrials& trials);
+  static void SumUp(std::span<const PulseLog* const> logs, std::span<Turnout* const> instances,
+                    PulseTrials& trials);
 
  private:
   void Add(const PulseLog& log);

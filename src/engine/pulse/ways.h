@@ -11,8 +11,8 @@ struct Holdable {
   void serialize(auto& archive) { archive(share, favour); }
 };
 
-// What seen calls say of the ways from A to D. A last hop is a caller of D that A reaches. The defaults say that
-// nothing is known.
+// What seen calls say of the ways from A to D. A last hop is a caller of D that A reaches. The defaults say
+// that nothing is known.
 struct Ways {
   float share = 1;         // of D's requests, those that come from last hops
   float usual_favour = 1;  // as in Holdable, of all last hops together
@@ -23,7 +23,9 @@ struct Ways {
   bool nests = false;      // and one to A, so that two of its requests wait for one call
   bool uncounted = false;  // some calls to D are in no record, and are never held
 
-  void serialize(auto& archive) { archive(share, usual_favour, through, any, unlisted, reenters, nests, uncounted); }
+  void serialize(auto& archive) {
+    archive(share, usual_favour, through, any, unlisted, reenters, nests, uncounted);
+  }
 };
 
 }  // namespace ripplemap

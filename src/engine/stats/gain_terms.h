@@ -10,8 +10,8 @@ using GainTerms = google::protobuf::RepeatedPtrField<GainTerm>;
 
 inline constexpr double kErrorOfEachEnd = 0.025;
 
-// Both throw Error if a term is malformed, or if their errors add up to more than one end may have. HighEnd() is
-// infinite without terms, and while one has too few trials.
+// Both throw Error if a term is malformed, or if their errors add up to more than one end may have. HighEnd()
+// is infinite without terms, and while one has too few trials.
 double LowEnd(const GainTerms& terms);
 double HighEnd(const GainTerms& terms);
 

@@ -84,8 +84,10 @@ void CheckGain(const pb::TestRecord& test, const pb::Edge& edge) {
     throw Error("its test has another gain");
   const pb::TestRecord::Gain& gain = test.gain();
   // Tests from before terms were kept have both ends, and none.
-  if (gain.has_high() && gain.low_terms().empty() && gain.high_terms().empty() && !test.has_slot_times()) return;
-  if (!IsSame(gain.low(), LowEnd(gain.low_terms())) || (gain.has_high() && !IsSame(gain.high(), HighEnd(gain.high_terms()))))
+  if (gain.has_high() && gain.low_terms().empty() && gain.high_terms().empty() && !test.has_slot_times())
+    return;
+  if (!IsSame(gain.low(), LowEnd(gain.low_terms())) ||
+      (gain.has_high() && !IsSame(gain.high(), HighEnd(gain.high_terms()))))
     throw Error("the evidence gives another interval for its gain");
 }
 

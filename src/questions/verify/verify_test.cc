@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/stats/effect.h"
 #include "engine/stats/recompute.h"
 #include "engine/stats/tally.h"
 #include "questions/query/saved_maps.h"
@@ -70,6 +71,25 @@ TEST_F(Verifying, AGainMustBeThatOfItsTest) {
   EXPECT_EQ(Failure(), "its test has another gain");
   test_.mutable_gain()->set_high(2);
   EXPECT_EQ(Failure(), "");
+}
+
+TEST_F(Verifying, AGainsIntervalIsComputedAgain) {
+  edge_.set_kind("depends");
+  test_.set_kind("depends");
+  EffectSums sums;
+  sums.Limit(2);
+  for (int trial = 0; trial < 1000; ++trial) sums.Add(trial % 3, 1);
+  pb::TestRecord::Gain::Term& term = *test_.mutable_gain()->add_low_terms();
+  term.set_factor(3);
+  term.set_error(0.01);
+  sums.Store(*term.mutable_effect());
+  edge_.set_gain_low(3 * sums.Low(0.01));
+  test_.mutable_gain()->set_low(edge_.gain_low());
+  EXPECT_EQ(Failure(), "");
+  term.mutable_effect()->set_effect(900);
+  EXPECT_EQ(Failure(), "the evidence gives another interval for its gain");
+  term.set_error(0.5);
+  EXPECT_EQ(Failure(), "an end of its gain errs with a chance of 0.5");
 }
 
 TEST_F(Verifying, WaitsNeedsATestOfItsOwn) {

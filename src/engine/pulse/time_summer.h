@@ -9,7 +9,7 @@ namespace ripplemap {
 
 // Sums the times of one instance's calls to one callee, or of its own requests, for the gain's upper bound.
 // Unlike a remainder, such a time needs no guess of which request made the call, or of when it met a hold.
-class CallTimer {
+class TimeSummer {
  public:
   // For each channel of a span. Adds to `begun` and `carried`, and to the counts of turns.
   void Add(const Channel& channel, std::span<const Exchange> exchanges, Offset first_slot_at,

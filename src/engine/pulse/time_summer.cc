@@ -1,4 +1,4 @@
-#include "engine/pulse/call_timer.h"
+#include "engine/pulse/time_summer.h"
 
 #include <algorithm>
 #include <bit>
@@ -16,8 +16,8 @@ size_t BinOf(float ms) { return (std::bit_cast<int>(1 + ms / kKneeMs) - std::bit
 
 }  // namespace
 
-void CallTimer::Add(const Channel& channel, std::span<const Exchange> exchanges, Offset first_slot_at,
-                    std::span<SlotSum, kSlotsPerSpan> slots, StreamTotals& totals) {
+void TimeSummer::Add(const Channel& channel, std::span<const Exchange> exchanges, Offset first_slot_at,
+                     std::span<SlotSum, kSlotsPerSpan> slots, StreamTotals& totals) {
   for (const Channel::Peer& peer : channel.peers) {
     totals.turns += static_cast<float>(peer.requests);
     totals.extra_turns += static_cast<float>(peer.extra_turns);
@@ -38,8 +38,8 @@ void CallTimer::Add(const Channel& channel, std::span<const Exchange> exchanges,
     if (longest_ms_ == 0) continue;
     ++totals.timed_turns;
     const float excess = std::min(ms, longest_ms_) - mean_ms_;
-    // However overlapping requests are paired with their replies, the sum of their times is the same. But this
-    // reply may be that of an earlier one, and so have met an earlier hold.
+    // However overlapping requests are paired with their replies, the sum of their times is the same. But
+    // this reply may be that of an earlier one, and so have met an earlier hold.
     const float earliest = std::max(exchange.busy_since, exchange.end - longest_ms_ * kMillisecond);
     const int first = slot_of(std::min(exchange.start, earliest));
     slots[first].begun += excess;
@@ -47,7 +47,7 @@ void CallTimer::Add(const Channel& channel, std::span<const Exchange> exchanges,
   }
 }
 
-void CallTimer::EndSpan() {
+void TimeSummer::EndSpan() {
   float count = 0;
   for (const Bin& bin : bins_) count += bin.count;
   if (count < kFewest) return;
