@@ -1,6 +1,6 @@
 # Retries fed an overload
 
-State: partly fixed
+State: fixed, as far as it can be
 
 **Found in** runs at peak on a machine short of CPU, where the wait for an acknowledgement grew from 5 to 112 s.
 
@@ -17,7 +17,9 @@ caught up within 2 s of getting their CPU back, with every record.
 no wait passed 1.2 s and none of the three limits was reached. The builds before and after took 13.0 and 11.7 million records a second, with 66 and 266 moves of agents, in single runs at a load of about 50.
 Agents still send again when they move to a quicker collector, and a site with too little CPU still falls behind.
 Neither can be mended. To its agent, a collector that is behind looks the same as one whose disk will never answer, so an agent that never sent again would wait for ever at a dead disk.
-`KnownIssueOfOverload.ABatchThatACollectorIsSlowToStoreIsSentOnlyOnce` shows it.
+
+**The slow one still got them twice,** which that argument had overlooked. The quicker collector sent its second copy to the host's first choice, which is the one that the agent had just left. The agent now names that one, and it comes last
+(`Overload.ACollectorThatIsSlowToStoreABatchIsNotSentItAgain`). So only a collector that is twice as quick gets a batch again. In a site of two machines there is no third to turn to.
 
 A tester (a model) once saw one of five etcd members stay unhealthy for 2 minutes after an overload. We stopped two, three or all five for 89 to 99.9% of 80 s, in four runs. Each time all were healthy within 4 s, and none had erased its disk.
 

@@ -160,6 +160,7 @@ class Uplink::Sender {
       if (answer &&
           (too_soon_by < 0 || stream_->Absence(Now()) > std::max(kPatience, kSureSign * answer->took))) {
         listener_.on_failure(ranked_[rank_].name, "it stopped answering");
+        left_ = {ranked_[rank_].name, sent_};
         rank_ = rank;
         return Connect();
       }
@@ -187,6 +188,7 @@ class Uplink::Sender {
     const uint64_t limit = welcome_ ? end : sent_;
     if (sent_ == limit && (!stream_->idle() || now - stream_->last_sent_at() < kHeartbeat)) return;
     pb::AgentMessage message;
+    if (sent_ < left_.sent) message.set_left(left_.name);
     for (size_t size = 0; sent_ < limit && size < kMessageBytes && message.batches_size() < kMessageBatches;
          ++sent_) {
       message.add_batches(queue_[sent_ - acknowledged_].batch);
@@ -264,6 +266,10 @@ class Uplink::Sender {
   std::deque<Queued> queue_;
   uint64_t acknowledged_ = 0;
   uint64_t sent_ = 0;
+  struct {
+    std::string name;
+    uint64_t sent = 0;
+  } left_;  // the last collector that it left for being slow
   SpanId first_acknowledged_span_ = 0;
   SpanId end_acknowledged_span_ = 0;
   std::optional<pb::AgentHealth> health_;

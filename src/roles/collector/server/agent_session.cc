@@ -73,9 +73,10 @@ grpc::Status AgentSession::OnMessage() try {
       std::ranges::any_of(pending_, [](const Pending& one) { return !one.error.empty(); });
   pending_.push_back({.serial = serial, .received_at = SystemClock().Steady()});
   if (follows_failure) return grpc::Status::OK;  // it will be sent again
-  ingest_.Write(batches, [weak = weak_from_this(), serial](const std::string& error) {
+  const Done done = [weak = weak_from_this(), serial](const std::string& error) {
     if (const auto self = weak.lock()) self->OnWritten(serial, error);
-  });
+  };
+  ingest_.Write(batches, done, incoming_.left());
   return grpc::Status::OK;
 } catch (const Error& error) {
   return {grpc::INVALID_ARGUMENT, error.what()};

@@ -32,18 +32,25 @@ Forwarder::Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, 
   }
 }
 
-void Forwarder::Copy(Batches batches, Done done) {
+void Forwarder::Copy(Batches batches, Done done, const std::string& spared) {
   if (batches->empty() && SystemClock().Steady() - confirmed_at_ < kConfirmationLife) return done("");
   std::vector<size_t> order =
       RankCollectors(links_, batches->empty() ? "" : batches->front().summary.header.piece.host);
   std::erase_if(order, [this](size_t peer) { return !view_.Apart(peer); });
   if (order.empty()) return done(kNoSecondCopy);
-  Route(std::make_shared<Job>(Job{std::move(batches), std::move(done), std::move(order)}));
+  std::stable_partition(order.begin(), order.end(), [&](size_t peer) { return peers_[peer].name != spared; });
+  Route(std::make_shared<Job>(Job{std::move(batches), std::move(done), std::move(order), spared}));
+}
+
+std::vector<size_t>::iterator Forwarder::FirstPromising(Job& job) const {
+  return std::ranges::find_if(job.untried, [&](size_t peer) {
+    return !peers_[peer].slow && view_.CanStore(peer) && peers_[peer].name != job.spared;
+  });
 }
 
 // The view may be out of date, so a peer that looks unfit is still tried, last.
 void Forwarder::Route(const std::shared_ptr<Job>& job) {
-  auto choice = std::ranges::find_if(job->untried, [this](size_t peer) { return Promising(peer); });
+  auto choice = FirstPromising(*job);
   if (choice == job->untried.end()) choice = job->untried.begin();
   Peer& peer = peers_[*choice];
   job->untried.erase(choice);
@@ -75,22 +82,22 @@ void Forwarder::Tick() {
   const Micros dead_after = std::max(kSlowAfter, kSureSign * slowest_heartbeat_);
   slowest_heartbeat_ -= slowest_heartbeat_ * EventLoop::kTick / kPaceMemory;
   for (Peer& peer : peers_) {
-    peer.slow = peer.batches.Age(now) > slow_after ||
-                peer.heartbeats.Age(now) > (peer.batches.calls.empty() ? kSlowAfter : dead_after);
+    peer.silent = peer.heartbeats.Age(now) > (peer.batches.calls.empty() ? kSlowAfter : dead_after);
+    peer.slow = peer.silent || peer.batches.Age(now) > slow_after;
     if (peer.batches.Age(now) > kLateAfter && peer.heartbeats.calls.empty()) Start(peer, peer.heartbeats, {});
   }
   for (Peer& peer : peers_) {
     for (Lane* lane : {&peer.batches, &peer.heartbeats}) {
-      if (peer.slow) Hedge(*lane);
+      if (peer.slow) Hedge(peer, *lane);
       Pump(peer, *lane);
     }
   }
 }
 
-void Forwarder::Hedge(Lane& lane) {
-  const auto promising = [this](size_t peer) { return Promising(peer); };
+void Forwarder::Hedge(const Peer& peer, Lane& lane) {
   const auto hedge = [&](const std::shared_ptr<Job>& job) {
-    if (job->done && job->attempts == 1 && std::ranges::any_of(job->untried, promising)) Route(job);
+    if (peer.silent) job->spared.clear();
+    if (job->done && job->attempts == 1 && FirstPromising(*job) != job->untried.end()) Route(job);
   };
   std::erase_if(lane.waiting, [](const auto& job) { return !job->done; });
   for (const Call& call : lane.calls) std::ranges::for_each(call.jobs, hedge);

@@ -23,8 +23,9 @@ class Forwarder {
   Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk);
 
   // `batches` are of one host. `done` gets an error once every peer has failed to store them. With no
-  // batches, it succeeds only if a peer has just shown that it can store.
-  void Copy(Batches batches, Done done);
+  // batches, it succeeds only if a peer has just shown that it can store. The peer named `spared` may be
+  // storing them already, so it gets them only if no other will.
+  void Copy(Batches batches, Done done, const std::string& spared = "");
   void Tick();
   void Stop();
 
@@ -33,8 +34,9 @@ class Forwarder {
     Batches batches;
     Done done;                    // null once called
     std::vector<size_t> untried;  // peers, best first
-    int attempts = 0;             // queued or in flight
-    bool awaits_disk = false;     // a peer has answered its heartbeat, but had not just synced
+    std::string spared;
+    int attempts = 0;          // queued or in flight
+    bool awaits_disk = false;  // a peer has answered its heartbeat, but had not just synced
   };
   using Jobs = std::deque<std::shared_ptr<Job>>;
 
@@ -62,12 +64,13 @@ class Forwarder {
     Micros last_took = 0;
     Micros last_ended = 0;
     bool slow = false;
+    bool silent = false;  // even its heartbeat is late
   };
 
-  bool Promising(size_t peer) const { return !peers_[peer].slow && view_.CanStore(peer); }
+  std::vector<size_t>::iterator FirstPromising(Job& job) const;
   Micros QuickestPace(Micros now) const;
   void Route(const std::shared_ptr<Job>& job);
-  void Hedge(Lane& lane);
+  void Hedge(const Peer& peer, Lane& lane);
   void Pump(Peer& peer, Lane& lane);
   void Start(Peer& peer, Lane& lane, Jobs jobs);
   void OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place);

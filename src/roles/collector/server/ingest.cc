@@ -46,7 +46,7 @@ Micros Ingest::Backlog() const {
   return std::max({oldest, committer_.Busy(), 2 * committer_.Pace()});
 }
 
-void Ingest::Write(const Batches& batches, Done done) {
+void Ingest::Write(const Batches& batches, Done done, const std::string& spared) {
   const std::string refusal = Refusal();
   if (!refusal.empty()) {
     refusals_.Increment();
@@ -77,7 +77,7 @@ void Ingest::Write(const Batches& batches, Done done) {
   committer_.Submit(batches, [this, on_copy](const std::string& error) {
     loop_.Post([on_copy, error] { on_copy(error); });
   });
-  forwarder_.Copy(batches, on_copy);
+  forwarder_.Copy(batches, on_copy, spared);
 }
 
 }  // namespace ripplemap

@@ -18,8 +18,9 @@ class Ingest {
          size_t backlog_limit);
 
   // `batches` are of one host. `done` is called once, on the loop's thread and perhaps at once. With no
-  // batches, it tells whether some could be stored now, and waits until two disks show that.
-  void Write(const Batches& batches, Done done);
+  // batches, it tells whether some could be stored now, and waits until two disks show that. `spared` is as
+  // in Forwarder.
+  void Write(const Batches& batches, Done done, const std::string& spared = "");
 
   // How long the oldest records have waited here, a peer's copies among them. It is at least two commits,
   // which is what a new record may wait: otherwise a slow disk would look quick whenever a commit had just

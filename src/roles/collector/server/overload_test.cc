@@ -1,6 +1,4 @@
 // Collectors that are slow, but working.
-#include <gtest/gtest-spi.h>
-
 #include <future>
 
 #include "formats/records/codec.h"
@@ -195,30 +193,23 @@ TEST_F(UnansweredListing, FailsTheQueryTheSecondTimeAndNamesTheCause) {
   EXPECT_EQ(lister_.calls, 2);
 }
 
-using KnownIssueOfOverload = Overload;
-
-// The agent can't tell a collector that is behind from one that will never answer.
-TEST_F(KnownIssueOfOverload, ABatchThatACollectorIsSlowToStoreIsSentOnlyOnce) {
-  const auto copies_sent = [&] {
-    uint64_t copies = 0;
-    for (size_t i = 0; i < site_.size(); ++i) {
-      const pb::CollectorState state = site_.collector(i).State();
-      copies += state.stored_records() + state.duplicate_batches();
-    }
-    return copies;
-  };
+TEST_F(Overload, ACollectorThatIsSlowToStoreABatchIsNotSentItAgain) {
+  Collector& slow = site_.collector(Choice(0));
+  ASSERT_TRUE(AllCaughtUp());
   // It tries again if the agent was with another collector, as on a slow machine.
   SpanId span = span_;
-  const bool sent_again = Eventually([&] {
+  EXPECT_TRUE(Eventually([&] {
     site_.disk(Choice(0)).StallSyncs(true);
     agent_.uplink().Send(EncodeBatch({.header = {{span, "h0", 1}}, .flows = {{.start = SpanStart(span)}}}));
     ++span;
     EXPECT_TRUE(Eventually([&] { return agent_.uplink().unacknowledged_bytes() == 0; }));
     site_.disk(Choice(0)).StallSyncs(false);
-    SleepFor(200 * kMillisecond);
-    return std::cmp_greater(copies_sent(), 2 * (span - span_));
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sent_again), "sent_again");
+    return agent_.heard().failures.find("stopped answering") != std::string::npos;
+  }));
+  std::promise<void> drained;
+  slow.Append(EncodeBatch({.header = {{span, "h1", 1}}}), [&](const std::string&) { drained.set_value(); });
+  drained.get_future().wait();
+  EXPECT_EQ(slow.State().duplicate_batches(), 0);
 }
 
 }  // namespace
