@@ -1,6 +1,6 @@
 # A UDP reply from another address than was dialed was proved as a call
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the clients (a model). A SIP proxy on port 5060 dialed its registrar's second address, or a multicast group, and the registrar's wildcard socket answered from its first address.
 `registrar calls proxy` was proved in 80 s, and the true call was not.
@@ -27,7 +27,7 @@ It costs two table lookups for each such datagram, and a socket lookup for each 
 A broadcast is also listed if its service has only the subnet's address. A group's unlisted senders to a container are not recorded, and now need a reviewed line.
 Tests: `PerimeterTest.AHostsOneWayDatagramsAreAdmittedAtAListedGroupAlone`, `Resolve.ABroadcastGoesToAServiceThatListsOnlyItsSubnetsAddress`, and on real nftables `test_unanswered_senders_are_admitted_at_a_listed_group_alone`.
 
-**Still open.** The catalog has no netmasks, so only a host can tell its subnet's broadcast address from a floating one. The answer and the dry run say that a sender is blocked there though it is admitted (`KnownIssue.ASenderThatIsAdmittedAtASubnetsBroadcastAddressIsSaidToBeCut`). A guess from the address could make a dry run miss a cut.
+**Open until [senders to groups became a doubt](../rules-for-each-host.md#doubts)** whose decision holds at every address (`test_a_decision_holds_at_groups_as_at_the_hosts_own_addresses`). The catalog has no netmasks, so only a host can tell its subnet's broadcast address from a floating one. The answer and the dry run say that a sender is blocked there though it is admitted (`KnownIssue.ASenderThatIsAdmittedAtASubnetsBroadcastAddressIsSaidToBeCut`). A guess from the address could make a dry run miss a cut.
 
 **Tests.** `DatagramTest.AReplyFromAnotherAddressThanWasDialedIsNoCall`, `WhatMayAnswerARequestToAnotherAddressEarnsNoHolds`, `GroupDatagramTest.ItsReplyIsNoCall`.
 

@@ -1,6 +1,6 @@
 # After a restore, a port's new service was seen to make the old one's calls
 
-State: partly fixed
+State: fixed: such calls are in doubt
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.
 

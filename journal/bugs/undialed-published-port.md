@@ -1,6 +1,6 @@
 # A container's service got the calls of another whose published port nobody dialed
 
-State: partly fixed
+State: the false claim is fixed; the cost to proofs stays open
 
 **Found by** an independent tester (a model) of [the fix for `docker-proxy`](container-behind-docker-proxy.md), on real processes.
 
