@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -10,6 +11,7 @@
 #include "engine/catalog/catalog.h"
 #include "engine/span/doubt.h"
 #include "engine/span/message.h"
+#include "engine/span/route.h"
 #include "plumbing/base/address.h"
 #include "plumbing/base/time.h"
 
@@ -121,6 +123,7 @@ struct HostSpan {
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;
   std::vector<OtherTraffic> other;
+  std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open
   std::set<IdentityDoubt> doubts;
   bool sees_unix = false;  // `other` has the calls over Unix sockets
   std::set<UnlistedListener> unlisted_listeners;
@@ -130,6 +133,7 @@ struct HostSpan {
   // When the span's first slot began. It is unknown if an exporter's clock couldn't be set against the
   // agent's.
   std::optional<Offset> first_slot_at = 0;
+  std::vector<KeyedRoute> routes;  // of all its agent's records of messages
 };
 
 }  // namespace ripplemap
