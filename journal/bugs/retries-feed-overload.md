@@ -19,7 +19,9 @@ Agents still send again when they move to a quicker collector, and a site with t
 Neither can be mended. To its agent, a collector that is behind looks the same as one whose disk will never answer, so an agent that never sent again would wait for ever at a dead disk.
 
 **The slow one still got them twice,** which that argument had overlooked. The quicker collector sent its second copy to the host's first choice, which is the one that the agent had just left. The agent now names that one, and it comes last
-(`Overload.ACollectorThatIsSlowToStoreABatchIsNotSentItAgain`). So only a collector that is twice as quick gets a batch again. In a site of two machines there is no third to turn to.
+(`Overload.ACollectorThatIsSlowToStoreABatchIsNotSentItAgain`).
+That test still failed, and showed a second path. The peer that had the second copy compared its minute with the others', found no first copy yet, and restored it to the slow collector. While no peer has changed, it now gives such a copy 10 s from the minute's last batch.
+So only a collector that is twice as quick gets a batch again. In a site of two machines there is no third to turn to.
 
 A tester (a model) once saw one of five etcd members stay unhealthy for 2 minutes after an overload. We stopped two, three or all five for 89 to 99.9% of 80 s, in four runs. Each time all were healthy within 4 s, and none had erased its disk.
 

@@ -15,6 +15,9 @@ constexpr size_t kRequestBytes = 2 << 20;
 constexpr Micros kStoreTimeout = 5 * kSecond;
 // A copy that a peer will delete early stops counting this long before.
 constexpr Micros kExpiryNotice = 10 * kMinute;
+// While no peer has changed, a batch has one copy only because the other is still being stored, or because it
+// was never acknowledged. To send it sooner would load a slow peer with it twice.
+constexpr Micros kTimeInFlight = 10 * kSecond;
 static_assert(kSegmentSpans <= SiteClient::kMaxListedSpans);
 
 // The machines whose copies of the batch count.
@@ -61,12 +64,18 @@ Restorer::Need Restorer::NeedOf(SegmentId segment, const PeerView::Survey& surve
                .copies = survey.own_retention >= wanted ? 1U : 2U};
   for (size_t i = 0; i < peers_.size(); ++i) {
     if (survey.retentions[i] < wanted || !parts_.view.Apart(i)) need.epochs[i] = 0;
+    need.urgent |= survey.retentions[i] < wanted || survey.epochs[i] == 0;
   }
+  need.urgent |= need.copies > 1 || !survey.strangers.empty();
   return need;
 }
 
 void Restorer::RestoreAll(const PeerView::Survey& survey, Micros now, const std::stop_token& stop) {
   const SegmentId first = FirstKeptSegment(now, survey.site_retention);
+  const bool settled = [&] {
+    const std::scoped_lock lock(mutex_);
+    return finished_ == survey;
+  }();
   const std::map<SegmentId, uint64_t> segments = parts_.store.Segments();
   std::erase_if(progress_, [&](const auto& entry) { return !segments.contains(entry.first); });
   for (const auto& [segment, bytes] : std::vector(segments.rbegin(), segments.rend())) {
@@ -74,24 +83,36 @@ void Restorer::RestoreAll(const PeerView::Survey& survey, Micros now, const std:
     const Need need = NeedOf(segment, survey, now);
     Progress& progress = progress_[segment];
     const bool growing = std::exchange(progress.seen_bytes, bytes) != bytes;
+    if (growing) progress.send_at.reset();
     if (progress.need == need && (progress.compared_bytes == bytes || growing)) continue;
-    Restore(segment, need, survey, stop);
-    progress = {need, bytes, bytes};
+    const bool urgent = need.urgent || !settled;
+    const Micros steady = parts_.clock.Steady();
+    if (!urgent && progress.send_at && steady < *progress.send_at) continue;
+    if (Restore(segment, need, survey, urgent || progress.send_at, stop)) {
+      progress = {need, bytes, bytes};
+    } else {
+      progress.need = need;
+      progress.compared_bytes = 0;
+      progress.send_at = steady + kTimeInFlight;
+    }
   }
 }
 
-void Restorer::Restore(SegmentId segment, Need need, const PeerView::Survey& survey,
+// Returns false if a batch lacks a copy, and it may not send one.
+bool Restorer::Restore(SegmentId segment, Need need, const PeerView::Survey& survey, bool may_send,
                        const std::stop_token& stop) {
   const pb::Inventory own = parts_.store.List(segment);
   Listing elsewhere = parts_.client.List(FirstSpanOf(segment), FirstSpanOf(segment + 1));
   DropUnlisted(elsewhere, need.epochs);
   std::map<size_t, pb::StoreRequest> requests;
+  bool whole = true;
   for (const pb::Piece& piece : own.pieces()) {
     if (stop.stop_requested()) throw Error("the collector is stopping");
     const PieceId id = {piece.span(), piece.host(), piece.boot()};
     for (const uint32_t index : piece.batches()) {
       std::set<size_t> holders = HoldersOf(elsewhere, id, index, need.epochs, survey);
-      while (holders.size() < need.copies) {
+      whole &= may_send || holders.size() >= need.copies;
+      while (may_send && holders.size() < need.copies) {
         const size_t peer = ChoosePeer(id.host, need.epochs, holders, survey);
         holders.insert(survey.machines[peer]);
         if (std::optional<std::string> bytes = parts_.store.Read(id, index))
@@ -102,6 +123,7 @@ void Restorer::Restore(SegmentId segment, Need need, const PeerView::Survey& sur
   }
   for (auto& [peer, request] : requests) Send(peer, segment, request);
   parts_.ledger.Count(own, std::move(elsewhere));
+  return whole;
 }
 
 // A peer that answers but lists nothing is waited for as long as a silent one.

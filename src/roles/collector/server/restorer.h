@@ -54,6 +54,7 @@ class Restorer {
     Epochs epochs;
     std::map<std::string, uint64_t> strangers;  // as in the survey
     size_t copies = 1;                          // two if this collector's own is about to go
+    bool urgent = false;                        // even an acknowledged batch may lack one
 
     bool operator==(const Need&) const = default;
   };
@@ -62,12 +63,14 @@ class Restorer {
     Need need;  // at the last comparison
     uint64_t compared_bytes = 0;
     uint64_t seen_bytes = 0;
+    std::optional<Micros> send_at;  // for copies that may still be in flight
   };
 
   Need NeedOf(SegmentId segment, const PeerView::Survey& survey, Micros now) const;
   // Each throws Error if it can't finish.
   void RestoreAll(const PeerView::Survey& survey, Micros now, const std::stop_token& stop);
-  void Restore(SegmentId segment, Need need, const PeerView::Survey& survey, const std::stop_token& stop);
+  bool Restore(SegmentId segment, Need need, const PeerView::Survey& survey, bool may_send,
+               const std::stop_token& stop);
   void DropUnlisted(const Listing& listing, Epochs& epochs);
   size_t ChoosePeer(const std::string& host, const Epochs& epochs, const std::set<size_t>& used,
                     const PeerView::Survey& survey) const;
