@@ -88,6 +88,8 @@ class Review {
     for (std::vector<ServiceId> callers = {from}; !callers.empty();) {
       const ServiceId caller = callers.back();
       callers.pop_back();
+      if (sources_.catalog.service(caller).leased() && sources_.catalog.HostsOf(caller).empty())
+        return {kNoService};
       for (const HostId id : sources_.catalog.HostsOf(caller)) {
         const HostTraffic& host = sources_.inventory.host(id);
         if (!HasDayOfRecords(caller, id)) return {kNoService};

@@ -120,7 +120,7 @@ uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
 
 std::optional<Dependent::Finding> Dependent::Measure(Study& study, const pb::TestRecord& proof) {
   Finding finding{.record = proof, .opened = study.opened, .proved = study.proved};
-  finding.gain = study.meter.Measure(finding.record);
+  finding.gain = study.meter.Measure(study.published.value_or(Gain()).estimate, finding.record);
   return finding.gain ? std::optional(std::move(finding)) : std::nullopt;
 }
 

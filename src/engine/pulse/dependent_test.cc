@@ -22,10 +22,10 @@ class Scene {
 
   // Returns the span's sums as they are shipped.
   std::string Run(Dependent& dependent) {
-    Channel out{.service = kCallee, .owner = 1, .peers = {{.host = 2}}};
+    Channel out{.service = kCallee, .owner = 1, .peers = {{.host = 2, .requests = kSlotsPerSpan}}};
     Served served{.span = span_++,
                   .sensor = Sensor::kOwners,
-                  .channel = {.peers = {{.host = 3}}},
+                  .channel = {.peers = {{.host = 3, .requests = kSlotsPerSpan}}},
                   .log = {.requests = kSlotsPerSpan},
                   .calls = {&out}};
     PulseLog log{.odds = kOdds, .requests = kSlotsPerSpan};

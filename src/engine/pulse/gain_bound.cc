@@ -28,8 +28,7 @@ void GainBound::Review(const Ways& ways, Micros now) {
   if (!turn_ || std::abs(now - turn_->read) < std::max(kMinute, age / kReadingsInAge)) return;
   turn_->read = now;
   const GainCeiling& ceiling = turn_->ceiling;
-  const double high =
-      HighEnd(ceiling.Terms(GainCeiling::Of::kSingleHolds, ways, kErrorOfEachEnd / GainCeiling::kChoices));
+  const double high = HighEnd(ceiling.Terms(GainCeiling::Of::kSingleHolds, ways));
   const auto* step = std::ranges::lower_bound(kSteps, high);
   if (step != kSteps.end() && ceiling.ShowsNoEffect(high)) {
     high_ = *step;

@@ -196,7 +196,10 @@ GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
 }
 
 bool GainCeiling::ShowsNoEffect(double bound) const {
-  const double calls = counts_.untimed > 0 ? 1 : (counts_.direct + counts_.through) / counts_.seen;
+  const double calls =
+      (counts_.untimed > 0 ? std::min(counts_.seen, counts_.at_d)
+                           : counts_.direct + std::min(counts_.through, counts_.from_last_hops)) /
+      counts_.seen;
   return bound < calls / 2 && !HintsAtEffect();
 }
 

@@ -38,9 +38,9 @@ class GainCeiling {
   void Add(const PairSpan& span);
   GainCeiling& operator+=(const GainCeiling& other);
 
-  // The terms of the lowest bound, each with this error. It chooses among at most kChoices of them.
-  GainTerms Terms(Of what, const Ways& ways, double error) const;
-  static constexpr int kChoices = 3;
+  // The terms of the lowest bound, each with this error. They are chosen from three sums.
+  static constexpr double kError = kErrorOfEachEnd / 3;
+  GainTerms Terms(Of what, const Ways& ways, double error = kError) const;
   // Whether a bound this low shows that most of the calls that could pass a hold on don't.
   bool ShowsNoEffect(double bound) const;
   bool HintsAtEffect() const;

@@ -62,12 +62,15 @@ bool GainMeter::Advance(Micros now) {
   return true;
 }
 
-std::optional<Gain> GainMeter::Measure(pb::TestRecord& record) const {
+std::optional<Gain> GainMeter::Measure(double former, pb::TestRecord& record) const {
   GainSums all = earlier_;
   all += settled_;
   all += recent_;
   if (all.empty()) return std::nullopt;
   *record.mutable_gain() = all.Measure(ways_, usual_share_);
+  if (record.gain().estimate() < former / 4 && former <= GainOf(record.gain()).high &&
+      former <= HighEnd(all.ceiling().Terms(GainCeiling::Of::kSingleHolds, ways_)))
+    record.mutable_gain()->set_estimate(former);
   const auto clearest =
       std::ranges::max_element(times_, {}, [](const auto& entry) { return entry.second.clarity(); });
   if (clearest != times_.end()) *record.mutable_slot_times() = clearest->second.Stored();
@@ -78,8 +81,7 @@ bool GainMeter::StoreGainBelow(double gain, double threshold, pb::TestRecord& re
   GainCeiling retest = settled_.ceiling();
   retest += recent_.ceiling();
   const GainTerms terms =
-      retest.Terms(GainCeiling::Of::kSingleHolds, ways_,
-                   std::min(std::exp(-threshold), kErrorOfEachEnd / GainCeiling::kChoices));
+      retest.Terms(GainCeiling::Of::kSingleHolds, ways_, std::min(std::exp(-threshold), GainCeiling::kError));
   const double high = HighEnd(terms);
   if (high >= gain || !retest.ShowsNoEffect(high) || std::ranges::none_of(terms, &GainTerm::has_effect))
     return false;

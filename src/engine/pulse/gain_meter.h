@@ -31,8 +31,9 @@ class GainMeter {
   // it, the others are forgotten.
   bool Advance(Micros now);
 
-  // Gives `record` its gain and its times. Empty until a span has had requests.
-  std::optional<Gain> Measure(pb::TestRecord& record) const;
+  // Gives `record` its gain and its times. Empty until a span has had requests. Calls that can no longer
+  // be timed seem to pass nothing on, so the estimate falls far below `former` only if a bound shows that.
+  std::optional<Gain> Measure(double former, pb::TestRecord& record) const;
   // If the retest shows at this threshold that calls are made and pass less than `gain` on, gives `record`
   // the parts that show it.
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;

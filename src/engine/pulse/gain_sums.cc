@@ -163,7 +163,7 @@ pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) con
   *gain.mutable_low_terms() = LowTerms();
   gain.set_low(LowEnd(gain.low_terms()));
   gain.set_estimate(std::max(EstimateAll(ways, usual_share), gain.low()));
-  GainTerms terms = ceiling_.Terms(GainCeiling::Of::kAllHolds, ways, kErrorOfEachEnd / GainCeiling::kChoices);
+  GainTerms terms = ceiling_.Terms(GainCeiling::Of::kAllHolds, ways);
   const double high = HighEnd(terms);
   if (!std::isfinite(high)) {
     gain.set_why_no_high(
