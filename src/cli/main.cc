@@ -3,6 +3,8 @@
 
 namespace ripplemap {
 void AddBlastRadiusCommand(CLI::App& app);
+void AddDependenciesCommand(CLI::App& app);
+void AddOutsideCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
 void AddCoverageCommand(CLI::App& app);
@@ -31,6 +33,8 @@ int main(int argc, char** argv) {
   ripplemap::AddUpCommand(app);
   ripplemap::AddJoinCommands(app);
   ripplemap::AddBlastRadiusCommand(app);
+  ripplemap::AddDependenciesCommand(app);
+  ripplemap::AddOutsideCommand(app);
   ripplemap::AddWhyCommand(app);
   ripplemap::AddDiffCommand(app);
   ripplemap::AddCoverageCommand(app);

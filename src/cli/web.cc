@@ -1,6 +1,6 @@
 #include <iostream>
 
-#include "cli/question.h"
+#include "cli/list_options.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/pki/token.h"
@@ -14,13 +14,15 @@ struct Options {
   std::string listen = "127.0.0.1:0";
   std::string certificate;
   std::string key;
+  std::string reverse_dns;
   bool operate = false;
 };
 
 void RunWeb(const Options& options) {
   const auto listen = Endpoint::Parse(options.listen);
   if (!listen) throw Error("--listen: \"{}\" is not ADDRESS:PORT", options.listen);
-  api::ServerOptions serving = {.listen = *listen, .live = options.source.maps.empty()};
+  api::ServerOptions serving = {
+      .listen = *listen, .live = options.source.maps.empty(), .reverse_dns = options.reverse_dns};
   if (!options.key.empty())
     serving.tls = Credentials{.certificate = ReadFile(options.certificate), .key = ReadFile(options.key)};
   const std::string token = NewToken();
@@ -46,6 +48,7 @@ void AddWebCommand(CLI::App& app) {
   certificate->needs(command->add_option("--key", options->key, "Its private key")->needs(certificate));
   command->add_flag("--operate", options->operate,
                     "Let the link pause experiments too, if the client config may");
+  AddReverseDnsOption(*command, options->reverse_dns);
   command->callback([options] { RunWeb(*options); });
 }
 

@@ -119,6 +119,8 @@ pb::Catalog WithoutSources(pb::Catalog catalog) {
 
 // A sheet's rows can't say everything that the other formats can.
 std::string WriteSheetExactly(const pb::Catalog& catalog) {
+  if (!catalog.outside().empty())
+    throw Error("CSV can't hold the names of outside servers, so use YAML or JSON");
   if (!catalog.adopt().empty()) throw Error("CSV can't hold rules for adoption, so use YAML or JSON");
   std::string text = catalog_file::WriteSheet(catalog);
   const auto wanted = FactsOf(catalog);

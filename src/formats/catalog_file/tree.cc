@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "engine/catalog/prefix.h"
 #include "formats/catalog_file/adoption.h"
 #include "formats/catalog_file/ports.h"
 #include "formats/catalog_file/text.h"
@@ -169,6 +170,35 @@ void ReadService(const Tree& entry, pb::Catalog::Service& service) {
   ReadFields(entry, fields);
 }
 
+// One value may have several items, with commas between.
+std::vector<std::string> Texts(const Tree& value) {
+  std::vector<std::string> texts;
+  for (const Tree& item : Items(value)) std::ranges::move(SplitList(Text(item)), std::back_inserter(texts));
+  return texts;
+}
+
+void ReadOutside(const Tree& entry, pb::Catalog::Outside& outside) {
+  const auto addresses = [&](const Tree& value) {
+    for (const std::string& text : Texts(value)) {
+      const std::optional<Prefix> prefix = Prefix::Parse(text);
+      if (!prefix) throw Error("\"{:.60}\" is neither an IP address nor a prefix such as 192.0.2.0/24", text);
+      outside.add_addresses(prefix->ToString());
+    }
+    if (outside.addresses().empty()) throw Error("is empty");
+  };
+  const auto ports = [&](const Tree& value) {
+    for (const Tree& item : Items(value)) {
+      for (const Listener& listener : ParsePorts(Text(item))) {
+        if (FormatPort(listener) != std::to_string(listener.port())) throw Error("must be plain numbers");
+        outside.add_ports(listener.port());
+      }
+    }
+  };
+  ReadFields(entry, {{"name", "name", true, [&](auto& v) { outside.set_name(ParseName(Text(v))); }},
+                     {"addresses", "address", true, addresses},
+                     {"ports", "port", false, ports}});
+}
+
 void ReadRule(const Tree& entry, const std::filesystem::path& folder, pb::Catalog& catalog) {
   pb::Catalog::AdoptionRule rule;
   pb::Catalog::Service labelled;
@@ -200,6 +230,7 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   pb::Catalog catalog;
   const auto host = [&](const Tree& entry) { ReadHost(entry, *catalog.add_hosts()); };
   const auto service = [&](const Tree& entry) { ReadService(entry, *catalog.add_services()); };
+  const auto outside = [&](const Tree& entry) { ReadOutside(entry, *catalog.add_outside()); };
   const auto format = [](const Tree& value) {
     if (value != kFormat && value != std::to_string(kFormat))
       throw Error("this release reads format {} only", kFormat);
@@ -207,8 +238,10 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   const auto adopt = [&](const Tree& rules) {
     ReadEntries(Items(rules), [&](const Tree& entry) { ReadRule(entry, folder, catalog); });
   };
-  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt"), [&](auto& v) { ReadEntries(v, host); }},
+  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt") && !tree.contains("outside"),
+                     [&](auto& v) { ReadEntries(v, host); }},
                     {"services", "services", false, [&](auto& v) { ReadEntries(v, service); }},
+                    {"outside", "outside", false, [&](auto& v) { ReadEntries(v, outside); }},
                     {"adopt", "adopt", false, adopt},
                     {"format", "format", false, format}});
   return catalog;
@@ -236,6 +269,10 @@ Tree WriteTree(const pb::Catalog& catalog) {
     const std::map<std::string, std::string> labels(service.labels().begin(), service.labels().end());
     if (!labels.empty()) entry["labels"] = labels;
     tree["services"].push_back(std::move(entry));
+  }
+  for (const auto& outside : catalog.outside()) {
+    tree["outside"].push_back({{"name", outside.name()}, {"addresses", outside.addresses()}});
+    if (!outside.ports().empty()) tree["outside"].back()["ports"] = outside.ports();
   }
   for (const auto& rule : catalog.adopt()) tree["adopt"].push_back(WriteRule(rule));
   return tree;

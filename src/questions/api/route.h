@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "questions/query/graph.h"
+#include "questions/query/outside.h"
 #include "questions/source/control.h"
 
 namespace ripplemap::api {
@@ -78,7 +79,7 @@ struct Route {
 };
 
 // `control` must outlive them. `live` tells the page whether there is a cluster to operate.
-std::vector<Route> MakeRoutes(Control& control, bool live);
+std::vector<Route> MakeRoutes(Control& control, bool live, query::ReverseLookup lookup = {});
 
 std::string DescribeAsOpenApi(const std::vector<Route>& routes);
 

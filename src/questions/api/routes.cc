@@ -6,10 +6,12 @@
 #include "questions/query/blast_radius.h"
 #include "questions/query/browse.h"
 #include "questions/query/coverage.h"
+#include "questions/query/dependencies.h"
 #include "questions/query/diff.h"
 #include "questions/query/export.h"
 #include "questions/query/why.h"
 #include "questions/report/answers.h"
+#include "questions/report/impact.h"
 
 namespace ripplemap::api {
 namespace {
@@ -52,13 +54,17 @@ Reply JsonOrCsv(const Arguments& in, auto answer) {
                                     : Json(answer);
 }
 
-Reply BlastRadius(const Arguments& in, const Graph& graph) {
-  std::optional<query::NameType> scope;
+Reply BlastRadius(const query::ReverseLookup& lookup, const Arguments& in, const Graph& graph) {
+  query::BlastQuestion question = {
+      .names = in.List("name"), .by = in.Text("by"), .limit = in.Number("limit", kDefaultRows)};
   for (const query::NameType type : query::kNameTypes) {
-    if (query::TypeName(type) == in.Text("scope")) scope = type;
+    if (query::TypeName(type) == in.Text("scope")) question.type = type;
   }
-  return JsonOrCsv(in,
-                   query::FindBlastRadius(graph, in.Text("name"), scope, in.Number("limit", kDefaultRows)));
+  if (in.Has("slow")) question.slow_ms = query::ParseDelayMs(in.Text("slow"));
+  pb::BlastRadius answer = query::FindBlastRadius(graph, question, lookup);
+  if (in.Has("by") && in.Text("format") == "csv")
+    return {report::ToCsv(report::DescribeGroups(answer)), "text/csv"};
+  return JsonOrCsv(in, std::move(answer));
 }
 
 Reply Perimeter(const Arguments& in, const Graph& graph) {
@@ -120,18 +126,37 @@ void RequireCaughtUp(Control& control, uint32_t shown, const Arguments& in) {
 
 class RouteTable {
  public:
-  RouteTable(Control& control, bool live)
-      : control_(control), graphs_(std::make_shared<GraphCache>(control)) {
+  RouteTable(Control& control, bool live, query::ReverseLookup lookup)
+      : control_(control), lookup_(std::move(lookup)), graphs_(std::make_shared<GraphCache>(control)) {
     if (!live) graphs_->IndexNewest();  // a cluster may not answer yet
   }
 
-  void AddQuestions() {
-    Ask("blast-radius", "Who is hit if a service, a host or a site fails.",
-        {Required("name", "What fails."),
-         {"scope", "What the name is of.", kText, false, {"any", "service", "host", "site"}},
+  void AddImpacts() {
+    Ask("blast-radius", "Who is hit, and how badly, if some services, hosts, sites or outside servers fail.",
+        {Required("name", "What fails. KEY=VALUE stands for the services with that label.", kList),
+         {"scope",
+          "What the names are of.",
+          kText,
+          false,
+          {"any", "service", "host", "site", "label", "outside"}},
+         {"by", "The label to group by. With this, CSV has the groups in the place of the services."},
+         {"slow", "A time such as 50ms: they don't fail, but answer that much later."},
          kRows,
          kFormat},
-        pb::BlastRadius::descriptor(), BlastRadius);
+        pb::BlastRadius::descriptor(), std::bind_front(BlastRadius, lookup_));
+    Ask("dependencies", "What a service depends on, and how strongly.",
+        {Required("name", "The service."), kRows, kFormat}, pb::Dependencies::descriptor(),
+        [lookup = lookup_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(
+              in, query::FindDependencies(graph, in.Text("name"), in.Number("limit", kDefaultRows), lookup));
+        });
+    Ask("outside", "The servers outside the catalog, in groups, with their callers.", {kRows, kFormat},
+        pb::OutsideServers::descriptor(), [lookup = lookup_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, query::ListOutsideServers(graph, lookup, in.Number("limit", kDefaultRows)));
+        });
+  }
+
+  void AddQuestions() {
     Ask("why", "The edges from one service to another, with their history and evidence.",
         {Required("from", "The caller."), Required("to", "The callee."), kFormat}, pb::Why::descriptor(),
         [&control = control_](const Arguments& in, const Graph& graph) {
@@ -290,14 +315,16 @@ class RouteTable {
   }
 
   Control& control_;
+  query::ReverseLookup lookup_;
   std::shared_ptr<GraphCache> graphs_;
   std::vector<Route> routes_;
 };
 
 }  // namespace
 
-std::vector<Route> MakeRoutes(Control& control, bool live) {
-  RouteTable table(control, live);
+std::vector<Route> MakeRoutes(Control& control, bool live, query::ReverseLookup lookup) {
+  RouteTable table(control, live, std::move(lookup));
+  table.AddImpacts();
   table.AddQuestions();
   table.AddPerimeters();
   table.AddViews();

@@ -12,6 +12,7 @@
 #include "plumbing/http/http_server.h"
 #include "plumbing/tasks/repeater.h"
 #include "questions/api/route.h"
+#include "questions/dns/reverse_dns.h"
 #include "questions/query/names.h"
 #include "questions/web/page.h"
 
@@ -86,7 +87,7 @@ class Server::Impl {
   Impl(Control& control, ServerOptions options)
       : control_(control),
         options_(Checked(std::move(options))),
-        routes_(MakeRoutes(control, options_.live)),
+        routes_(MakeRoutes(control, options_.live, ReverseDns(options_.reverse_dns))),
         files_(PublicFiles(routes_)),
         http_(
             {.listen = options_.listen,

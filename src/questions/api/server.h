@@ -18,7 +18,8 @@ struct ServerOptions {
   // Bearer tokens, without the spaces around them. An empty one admits nobody.
   std::string reader_token;
   std::string operator_token;
-  bool live = true;  // false if `control` has no cluster behind it
+  bool live = true;         // false if `control` has no cluster behind it
+  std::string reverse_dns;  // as ReverseDns takes it
 };
 
 // Serves the HTTP API and the web page until it is destroyed. docs/api.md describes them.

@@ -195,7 +195,7 @@ TEST_F(ServerTest, APauseAfterAResumeNeedsNoRevision) {
 }
 
 TEST_F(ServerTest, AnswersInEachFormat) {
-  EXPECT_EQ(json::parse(Ask("/api/v1/blast-radius?name=ledger&limit=1").body)["measured_count"], 2);
+  EXPECT_EQ(json::parse(Ask("/api/v1/blast-radius?name=ledger&limit=1").body)["waits_count"], 2);
   EXPECT_THAT(Ask("/api/v1/blast-radius?name=ledger&format=csv").body,
               HasSubstr("orders,waits,measured,0.4,20,"));
   EXPECT_THAT(Ask("/api/v1/blast-radius?name=west&format=csv").body, HasSubstr("ledger,down,,1,"));

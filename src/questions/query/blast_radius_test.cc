@@ -25,7 +25,8 @@ TEST(BlastRadius, TellsWhoWaitsFromWhoOnlyCalls) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "ledger");
   EXPECT_THAT(Summary(answer), ElementsAre("waits 0.40 orders>ledger", "waits 0.20 web>orders>ledger",
                                            "calls 0.00 admin>orders>ledger"));
-  EXPECT_EQ(answer.affected(1).experiment(), "e-5");
+  EXPECT_EQ(answer.affected(0).experiment(), "e-9");
+  EXPECT_EQ(answer.affected(1).basis(), "inferred");
   EXPECT_EQ(answer.affected(1).requests_per_s(), 20);
   EXPECT_TRUE(answer.affected(2).stale());
   EXPECT_EQ(answer.unknowns().untested_count(), 1u);
@@ -46,14 +47,6 @@ TEST(BlastRadius, MoreCallsThanRequestsLeaveTheShareUnknown) {
   EXPECT_EQ(answer.waits_count(), 2);
   for (const auto& hit : answer.affected()) EXPECT_FALSE(hit.has_share() || hit.has_requests_per_s());
   EXPECT_EQ(answer.waiting(0).to(), "ledger");
-}
-
-// Each request makes one call at most, or else the share that make any is unknown.
-pb::Edge& AddWait(pb::Map& map, const std::string& from, const std::string& to, double calls_per_request) {
-  pb::Edge& edge = AddEdge(map, from, to);
-  edge.mutable_waits()->set_share(calls_per_request <= 1 ? calls_per_request : 0);
-  edge.set_calls_per_request(calls_per_request);
-  return edge;
 }
 
 TEST(BlastRadius, AShareCountsEveryPath) {
@@ -247,6 +240,61 @@ TEST(BlastRadius, AnAddressStandsForItsHost) {
   EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "fd00:0::1").name(), "db1");
 }
 
+TEST(BlastRadius, TakesSeveralNamesOfAnySortAtOnce) {
+  const Graph graph = GraphOf(ShopMap());
+  const pb::BlastRadius hosts = FindBlastRadius(graph, {.names = {"app1", "app2"}});
+  EXPECT_EQ(hosts.summary(1), "Wholly down: orders, reports.");
+  const pb::BlastRadius mixed = FindBlastRadius(graph, {.names = {"team=pay", "sec1"}});
+  EXPECT_EQ(mixed.scope(), "any");
+  EXPECT_EQ(mixed.down_count(), 4);
+  EXPECT_THAT(Summary(mixed), ElementsAre("waits 0.50 web>orders"));
+}
+
+TEST(BlastRadius, ItsFirstLinesNameTheEntryPointsAndTeams) {
+  EXPECT_THAT(FindBlastRadius(GraphOf(ShopMap()), "ledger").summary(),
+              testing::IsSupersetOf({"Services hit: 1 measured, 1 inferred, 1 possible.",
+                                     "Entry points hit: web (20%, inferred).",
+                                     "By team: pay (2 services), front (1 service)."}));
+  EXPECT_THAT([] { FindBlastRadius(GraphOf(ShopMap()), {.names = {"ledger"}, .by = "taem"}); },
+              ThrowsMessage<UnknownName>(HasSubstr("did you mean team?")));
+}
+
+TEST(BlastRadius, RanksByRequestsHit) {
+  pb::Map map;
+  AddWait(map, "small", "db", 1);
+  AddWait(map, "large", "db", 0.1);
+  AddEdge(map, "huge", "db").set_calls_per_request(1);
+  map.mutable_requests_per_s()->insert({{"small", 5}, {"large", 1000}, {"huge", 9000}});
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "db");
+  EXPECT_THAT(Summary(answer),
+              ElementsAre("waits 0.10 large>db", "waits 1.00 small>db", "calls 0.00 huge>db"));
+  EXPECT_EQ(answer.affected(2).estimated_per_s(), 9000);
+}
+
+TEST(BlastRadius, ASlowdownGrowsWithTheCallsThatAreWaitedFor) {
+  pb::Map map;
+  AddWait(map, "orders", "db", 3);
+  AddWait(map, "web", "orders", 0.5);
+  AddEdge(map, "web", "db").set_calls_per_request(10);
+  const pb::BlastRadius answer =
+      FindBlastRadius(GraphOf(map), {.names = {"db"}, .slow_ms = ParseDelayMs("0.05s")});
+  EXPECT_EQ(answer.affected(0).slower_ms(), 150);
+  EXPECT_EQ(answer.affected(1).slower_ms(), 75);
+  for (const char* text : {"50", "-1ms", "0", "inf", "soon"}) EXPECT_THROW(ParseDelayMs(text), Error) << text;
+}
+
+TEST(BlastRadius, IdleTrafficThatAKnownCallerAccountsForMakesNoSuspects) {
+  pb::Map map;
+  AddEdge(map, "orders", "db");
+  AddEdge(map, "neighbour", "cache");
+  pb::Unexplained& traffic = AddSeen(map, "", "db");
+  traffic.add_candidates("orders");
+  traffic.add_candidates("neighbour");
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "db").suspect_count(), 0);
+  traffic.set_requests_per_s(1);
+  EXPECT_THAT(FindBlastRadius(GraphOf(map), "db").suspects(), ElementsAre("neighbour"));
+}
+
 TEST(BlastRadius, MatchesTheTransitiveClosureOfRandomCyclicGraphs) {
   std::mt19937 random(1);
   for (int round = 0; round < 200; ++round) {
@@ -265,7 +313,7 @@ TEST(BlastRadius, MatchesTheTransitiveClosureOfRandomCyclicGraphs) {
     const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "0");
     for (const auto& hit : answer.affected()) {
       EXPECT_TRUE(found.insert(hit.service()).second);
-      EXPECT_EQ(hit.basis() == "measured", edges.contains({hit.service(), "0"}));
+      EXPECT_EQ(hit.basis(), "possible");
       EXPECT_EQ(*hit.path().rbegin(), "0");
       for (int i = 1; i < hit.path_size(); ++i) EXPECT_TRUE(edges.contains({hit.path(i - 1), hit.path(i)}));
     }

@@ -6,10 +6,16 @@
 #include "engine/catalog/transport.h"
 #include "questions/query/names.h"
 #include "questions/query/observed_catalog.h"
+#include "questions/query/step_rates.h"
 #include "questions/source/map_summary.h"
 
 namespace ripplemap::query {
 namespace {
+
+constexpr size_t kAbsent = SIZE_MAX;
+constexpr double kEntryShare = 0.1;
+// A service's own rate and its callers' are measured at different times.
+constexpr double kRatesMayDiffer = 1.5;
 
 Kind KindOf(const pb::Edge& edge) {
   if (edge.kind() == "calls") return Kind::kCalls;
@@ -85,7 +91,14 @@ Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog
   for (const auto& [name, rate] : map_->requests_per_s()) {
     if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_per_s = rate;
   }
-  IndexCalls();
+  IndexCeilings();
+  IndexSteps();
+  absl::flat_hash_set<std::string_view> keys;
+  for (const Node& node : nodes_) {
+    for (const auto& [key, value] : node.entry->labels()) keys.insert(key);
+  }
+  label_keys_ = {keys.begin(), keys.end()};
+  std::ranges::sort(label_keys_);
   for (const auto& [name, id] : by_name_) services_.push_back(id);
   std::ranges::sort(services_, {}, [this](ServiceId id) -> const std::string& { return name(id); });
 }
@@ -99,7 +112,8 @@ void Graph::IndexUnexplained() {
                         .host = catalog_.FindHost(traffic.host()),
                         .to = Intern(traffic.to()),
                         .from = Intern(traffic.from()),
-                        .doubt = DoubtOf(traffic)});
+                        .doubt = DoubtOf(traffic),
+                        .calls_per_s = RateOf(traffic)});
   }
   for (Channel& channel : channels) {
     if (channel.to == kNoService) channel.to = ServiceCalled(catalog_, channel);
@@ -133,6 +147,11 @@ void Graph::IndexUnlisted() {
   for (Channel& channel : unexplained_) {
     const std::optional<Destination> server = channel.to == kNoService ? SocketCalled(channel) : std::nullopt;
     if (!server) continue;
+    channel.server = server->address;
+    channel.server_host = catalog_.FindHost(server->address, channel.host);
+    if (channel.server_host == kNoHost && channel.traffic->client_address().empty() &&
+        channel.doubt != pb::DIRECTION && !channel.traffic->expected())
+      outside_calls_.push_back(&channel);
     const auto services = possible.find(*server);
     channel.to_possible_listener = services != possible.end();
     if (MayFloat(catalog_, server->address, channel.host)) {
@@ -143,33 +162,95 @@ void Graph::IndexUnlisted() {
   }
 }
 
-void Graph::IndexCalls() {
-  constexpr size_t kAbsent = SIZE_MAX;
-  std::vector<size_t> places(nodes_.size(), kAbsent);  // of each caller, in the list that is being made
+void Graph::IndexCeilings() {
+  for (const pb::GainBound& bound : map_->gain_bounds()) {
+    const ServiceId from = Find(bound.from());
+    const ServiceId to = Find(bound.to());
+    if (from == kNoService || to == kNoService) continue;
+    nodes_[from].ceilings_from.push_back({to, &bound});
+    nodes_[to].ceilings_into.push_back({from, &bound});
+  }
+}
+
+void Graph::IndexSteps() {
+  std::vector<size_t> places(nodes_.size(), kAbsent);
   for (ServiceId to = 0; to < nodes_.size(); ++to) {
-    std::vector<Call>& callers = nodes_[to].callers;
-    for (const Arc& arc : nodes_[to].incoming) {
-      if (arc.kind != Kind::kCalls) continue;
-      places[arc.other] = callers.size();
-      const Standing standing = arc.edge->has_waits() ? Standing::kWaits : Standing::kProved;
-      callers.push_back({arc.other, standing, arc.edge, RateOf(*arc.edge, *map_)});
+    Node& node = nodes_[to];
+    AddCalls(to, places);
+    node.caller_count = node.steps_into.size();
+    AddLeaps(node, places);
+    AddRates(node);
+    for (const Ceiling& ceiling : node.ceilings_into) {
+      if (places[ceiling.other] == kAbsent) continue;
+      Call& step = node.steps_into[places[ceiling.other]];
+      step.no_delay = !step.waits() && RulesOutWait(ceiling.bound, step.rates.most);
     }
-    for (const Channel* channel : nodes_[to].unexplained) {
-      if (channel->from == kNoService || channel->from == to) continue;
-      // Of these it is known neither that they are calls nor that they arrive, so the sender is a suspect.
-      if (channel->doubt != pb::CONFIRMED && channel->doubt != pb::ONE_WAY) continue;
-      if (places[channel->from] == kAbsent) {
-        places[channel->from] = callers.size();
-        callers.push_back({channel->from, Standing::kSeen, nullptr, 0});
+    for (const Call& step : node.steps_into) places[step.other] = kAbsent;
+  }
+  for (const bool leaps : {false, true}) {
+    for (ServiceId to = 0; to < nodes_.size(); ++to) {
+      for (const Call& step : leaps ? StepsInto(to).subspan(nodes_[to].caller_count) : Callers(to)) {
+        Node& caller = nodes_[step.other];
+        caller.steps_from.emplace_back(step).other = to;
+        caller.callee_count += !leaps;
       }
-      Call& call = callers[places[channel->from]];
-      if (call.edge == nullptr) call.calls_per_s += RateOf(*channel->traffic);
-    }
-    for (const Call& call : callers) {
-      places[call.other] = kAbsent;
-      nodes_[call.other].callees.push_back({to, call.standing, call.edge, call.calls_per_s});
     }
   }
+}
+
+void Graph::AddCalls(ServiceId to, std::vector<size_t>& places) {
+  std::vector<Call>& callers = nodes_[to].steps_into;
+  for (const Arc& arc : nodes_[to].incoming) {
+    if (arc.kind != Kind::kCalls) continue;
+    places[arc.other] = callers.size();
+    const Standing standing = arc.edge->has_waits() ? Standing::kWaits : Standing::kProved;
+    callers.push_back({arc.other, standing, arc.edge, RateOf(*arc.edge, *map_)});
+    callers.back().stale = arc.edge->stale() || arc.edge->waits().stale();
+  }
+  for (const Channel* channel : nodes_[to].unexplained) {
+    if (channel->from == kNoService || channel->from == to) continue;
+    // Of these it is known neither that they are calls nor that they arrive, so the sender is a suspect.
+    if (channel->doubt != pb::CONFIRMED && channel->doubt != pb::ONE_WAY) continue;
+    if (places[channel->from] == kAbsent) {
+      places[channel->from] = callers.size();
+      callers.push_back({channel->from, Standing::kSeen, nullptr, 0});
+    }
+    Call& call = callers[places[channel->from]];
+    if (call.edge == nullptr) call.calls_per_s += channel->calls_per_s;
+  }
+}
+
+void Graph::AddLeaps(Node& node, std::vector<size_t>& places) {
+  for (const Arc& arc : node.incoming) {
+    if (arc.kind != Kind::kDepends && arc.kind != Kind::kReaches) continue;
+    if (places[arc.other] == kAbsent) {
+      places[arc.other] = node.steps_into.size();
+      node.steps_into.push_back({.other = arc.other,
+                                 .standing = Standing::kProved,
+                                 .edge = arc.edge,
+                                 .leap = true,
+                                 .stale = arc.edge->stale()});
+    }
+    if (arc.kind != Kind::kDepends) continue;
+    Call& step = node.steps_into[places[arc.other]];
+    step.depends = arc.edge;
+    step.stale = arc.edge->stale() && (step.stale || step.standing != Standing::kWaits);
+  }
+}
+
+void Graph::AddRates(Node& node) {
+  double calls_per_s = 0;
+  double strangers_per_s = 0;
+  for (const Call& step : node.steps_into) calls_per_s += step.calls_per_s;
+  for (const Channel* channel : node.unexplained) {
+    if (channel->from != kNoService) continue;
+    calls_per_s += channel->calls_per_s;
+    if (channel->IsFromNoService()) strangers_per_s += channel->calls_per_s;
+  }
+  node.entry_point = strangers_per_s > kEntryShare * calls_per_s ||
+                     (node.steps_into.empty() && node.unexplained.empty() && node.requests_per_s > 0);
+  if (node.requests_per_s > kRatesMayDiffer * calls_per_s) calls_per_s = node.requests_per_s;
+  for (Call& step : node.steps_into) step.rates = RatesOfStep(step, requests_per_s(step.other), calls_per_s);
 }
 
 ServiceId Graph::Intern(const std::string& name) {

@@ -28,12 +28,36 @@ struct Arc {
 // How much is known of a call, from most to least.
 enum class Standing : uint8_t { kWaits, kProved, kSeen };
 
-// One end's view of a direct call that is proved or seen.
+struct StepRates {
+  double gain = 0;  // measured, or else what it would be if every call were waited for
+  // The share of the caller's requests that take the step lies between these.
+  double least = 0;
+  double most = 0;
+  // If the step waits: the shares of the caller's and of the callee's requests that are surely on it. Above
+  // 0.
+  double of_caller = 0;
+  double of_callee = 0;
+};
+
+// One end's view of a direct call that is proved or seen, or of a leap.
 struct Call {
   ServiceId other;
   Standing standing;
   const pb::Edge* edge;  // null if it is only seen
   double calls_per_s;
+  const pb::Edge* depends = nullptr;
+  bool leap = false;      // no call is known to join the two, but a `depends` or `reaches` edge does
+  bool no_delay = false;  // a test has ruled out that the caller waits
+  bool stale = false;
+  StepRates rates;
+
+  bool waits() const { return standing == Standing::kWaits || depends != nullptr; }
+};
+
+// One end's view of a bound on a pair's gain.
+struct Ceiling {
+  ServiceId other;
+  const pb::GainBound* bound;
 };
 
 // An entry of the map's unexplained list, with its names looked up.
@@ -47,6 +71,10 @@ struct Channel {
   // program that is no service has none.
   std::vector<ServiceId> clients;
   bool to_possible_listener = false;  // its server is among the map's `possible_listeners`
+  double calls_per_s = 0;
+  // These two are set if it goes to an address that is no service's.
+  Address server;
+  HostId server_host = kNoHost;
 
   // Whether its caller is outside the catalog, or a program that no service is known to run.
   bool IsFromNoService() const { return clients.empty(); }
@@ -75,8 +103,17 @@ class Graph {
   double requests_per_s(ServiceId id) const { return nodes_[id].requests_per_s; }
   std::span<const Arc> Incoming(ServiceId id) const { return nodes_[id].incoming; }
   std::span<const Arc> Outgoing(ServiceId id) const { return nodes_[id].outgoing; }
-  std::span<const Call> Callers(ServiceId id) const { return nodes_[id].callers; }
-  std::span<const Call> Callees(ServiceId id) const { return nodes_[id].callees; }
+  std::span<const Call> Callers(ServiceId id) const { return StepsInto(id).first(nodes_[id].caller_count); }
+  std::span<const Call> Callees(ServiceId id) const { return StepsFrom(id).first(nodes_[id].callee_count); }
+  // The calls, and then the leaps.
+  std::span<const Call> StepsInto(ServiceId id) const { return nodes_[id].steps_into; }
+  std::span<const Call> StepsFrom(ServiceId id) const { return nodes_[id].steps_from; }
+  std::span<const Ceiling> CeilingsInto(ServiceId id) const { return nodes_[id].ceilings_into; }
+  std::span<const Ceiling> CeilingsFrom(ServiceId id) const { return nodes_[id].ceilings_from; }
+  // Whether a good part of its requests come from clients that are no service.
+  bool IsEntryPoint(ServiceId id) const { return nodes_[id].entry_point; }
+  // Sorted.
+  std::span<const std::string> label_keys() const { return label_keys_; }
   std::span<const HostId> HostsOf(ServiceId id) const;
   bool IsUntested(ServiceId id) const { return nodes_[id].untested; }
   // Whether it has left the catalog, though the map's lists may still name it. False for kNoService.
@@ -90,6 +127,8 @@ class Graph {
   // The busiest first.
   std::span<const Channel> unexplained() const { return unexplained_; }
   std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
+  // To addresses that no host of the catalog has, without the cluster's own traffic. The busiest first.
+  std::span<const Channel* const> outside_calls() const { return outside_calls_; }
   // Traffic to one of the service's ports, at a private address that the catalog lacks, or has only as a
   // container's elsewhere. It may be a floating one.
   // A public address counts too if it is one of the service's possible listeners.
@@ -107,16 +146,26 @@ class Graph {
     double requests_per_s = 0;
     std::vector<Arc> incoming;
     std::vector<Arc> outgoing;
-    std::vector<Call> callers;
-    std::vector<Call> callees;
+    std::vector<Call> steps_into;
+    std::vector<Call> steps_from;
+    size_t caller_count = 0;
+    size_t callee_count = 0;
+    std::vector<Ceiling> ceilings_into;
+    std::vector<Ceiling> ceilings_from;
     std::vector<const Channel*> unexplained;
     bool untested = false;
+    bool entry_point = false;
   };
 
   ServiceId Intern(const std::string& name);
   void IndexUnexplained();
   void IndexUnlisted();
-  void IndexCalls();
+  void IndexCeilings();
+  void IndexSteps();
+  // `places` has each caller's position among the node's steps.
+  void AddCalls(ServiceId to, std::vector<size_t>& places);
+  void AddLeaps(Node& node, std::vector<size_t>& places);
+  void AddRates(Node& node);
 
   std::shared_ptr<const pb::Map> map_;
   Catalog catalog_;
@@ -124,6 +173,8 @@ class Graph {
   std::vector<Node> nodes_;
   std::vector<ServiceId> services_;
   std::vector<Channel> unexplained_;
+  std::vector<const Channel*> outside_calls_;
+  std::vector<std::string> label_keys_;
   struct Summary {
     std::once_flag computed;
     pb::ClusterStatus::MapSummary value;

@@ -60,6 +60,20 @@ void AddMatches(std::string_view text, NameType type, std::span<const std::strin
   }
 }
 
+// Also by the first part of one.
+void AddHostsByAddress(const Graph& graph, std::string_view text, std::vector<Match>& matches) {
+  if (text.find_first_of(".:") == std::string_view::npos) return;
+  const Catalog& catalog = graph.catalog();
+  const std::optional<Address> address = Address::Parse(text);
+  const HostId owner = address ? catalog.FindHost(*address) : kNoHost;
+  const auto fits = [text](const std::string& listed) { return listed.starts_with(text); };
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    const pb::Catalog::Host& host = catalog.host(id);
+    if (!host.retired() && !fits(host.name()) && (id == owner || std::ranges::any_of(host.addresses(), fits)))
+      matches.push_back({id != owner, NameType::kHost, host.name().size(), host.name()});
+  }
+}
+
 void KeepBest(std::vector<Match>& matches, size_t limit) {
   limit = std::min(limit, matches.size());
   std::ranges::partial_sort(matches, matches.begin() + limit);
@@ -78,7 +92,7 @@ std::vector<std::string> Suggest(std::string_view name, std::span<const std::str
 }  // namespace
 
 std::string_view TypeName(NameType type) {
-  constexpr std::string_view kNames[] = {"service", "host", "site", "label"};
+  constexpr std::string_view kNames[] = {"service", "host", "site", "label", "outside"};
   return kNames[static_cast<int>(type)];
 }
 
@@ -93,6 +107,10 @@ std::vector<std::string> NamesOf(const Graph& graph, NameType type) {
     if (host.retired()) continue;
     if (type == NameType::kHost) names.push_back(host.name());
     if (type == NameType::kSite && !host.site().empty()) names.push_back(host.site());
+  }
+  if (type == NameType::kOutside) {
+    for (const pb::Catalog::Outside& entry : graph.map().catalog().outside()) names.push_back(entry.name());
+    for (const Channel* call : graph.outside_calls()) names.push_back(call->traffic->server_address());
   }
   if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
@@ -110,6 +128,7 @@ UnknownName::UnknownName(std::vector<std::string> suggestions, std::string_view 
 pb::SearchResults Search(const Graph& graph, std::string_view text, size_t limit) {
   std::vector<Match> matches;
   for (const NameType type : kNameTypes) AddMatches(text, type, NamesOf(graph, type), matches);
+  AddHostsByAddress(graph, text, matches);
   KeepBest(matches, limit);
   pb::SearchResults results;
   results.set_version(graph.map().version());

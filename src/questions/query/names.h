@@ -1,4 +1,4 @@
-// Finding services, hosts, sites and labels by names that may be misspelt.
+// Finding services, hosts, sites, labels and outside servers by names that may be misspelt.
 #pragma once
 
 #include <span>
@@ -12,9 +12,9 @@
 
 namespace ripplemap::query {
 
-enum class NameType { kService, kHost, kSite, kLabel };
+enum class NameType { kService, kHost, kSite, kLabel, kOutside };
 inline constexpr NameType kNameTypes[] = {NameType::kService, NameType::kHost, NameType::kSite,
-                                          NameType::kLabel};
+                                          NameType::kLabel, NameType::kOutside};
 
 std::string_view TypeName(NameType type);
 
@@ -34,7 +34,8 @@ class UnknownName : public NotFound {
   std::vector<std::string> suggestions_;
 };
 
-// Names that equal, start with, contain or nearly spell `text`, in that order. Case is ignored.
+// Names that equal, start with, contain or nearly spell `text`, in that order. Case is ignored. An address
+// finds its host.
 pb::SearchResults Search(const Graph& graph, std::string_view text, size_t limit);
 
 }  // namespace ripplemap::query

@@ -22,6 +22,15 @@ inline pb::Edge& AddEdge(pb::Map& map, const std::string& from, const std::strin
   return edge;
 }
 
+// Each request makes one call at most, or else the share that make any is unknown.
+inline pb::Edge& AddWait(pb::Map& map, const std::string& from, const std::string& to,
+                         double calls_per_request) {
+  pb::Edge& edge = AddEdge(map, from, to);
+  edge.mutable_waits()->set_share(calls_per_request <= 1 ? calls_per_request : 0);
+  edge.set_calls_per_request(calls_per_request);
+  return edge;
+}
+
 inline pb::Unexplained& AddSeen(pb::Map& map, const std::string& from, const std::string& to) {
   pb::Unexplained& traffic = *map.add_unexplained();
   traffic.set_from(from);

@@ -44,7 +44,8 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
        "holds delay it, but another program on the host may be the caller");
   note(unknowns.unexplained_count(), "unexplained flow",
        "traffic that is seen, but that no proved call accounts for");
-  note(graph.map().unheard_hosts_size(), "silent host", "no records for a day, so any call may be missing");
+  unknowns.set_silent_host_count(graph.map().unheard_hosts_size());
+  note(unknowns.silent_host_count(), "silent host", "no records for a day, so any call may be missing");
   const auto hosts = std::ranges::count(graph.catalog().data().hosts(), false, &pb::Catalog::Host::retired);
   note(std::max<ptrdiff_t>(hosts - graph.map().unix_hosts_size(), 0), "host",
        "Unix sockets are not watched there, so local callers may be missing. That takes the agent's default "

@@ -8,6 +8,7 @@
 
 #include "questions/query/call_path.h"
 #include "questions/query/explanation.h"
+#include "questions/query/spread.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -35,6 +36,17 @@ void AddEvent(const auto& source, const std::string& kind, const std::string& ou
   event->set_threshold(source.threshold());
 }
 
+// `claim` is an edge or its wait. It has enough of its test to say what that showed, and how surely.
+void ExplainClaim(const auto& claim, const std::string& kind, pb::Why& why) {
+  if (claim.statistic() <= 0 || why.explanations().contains(claim.experiment())) return;
+  pb::TestRecord test;
+  test.set_from(why.from());
+  test.set_to(why.to());
+  test.set_kind(kind);
+  test.set_statistic(claim.statistic());
+  (*why.mutable_explanations())[claim.experiment()] = ExplainTest(test);
+}
+
 void AddHistory(const pb::Map& map, std::vector<pb::TestRecord> tests, pb::Why& why) {
   std::ranges::stable_sort(tests, [](const auto& a, const auto& b) { return a.concluded() < b.concluded(); });
   for (pb::TestRecord& test : tests) {
@@ -50,6 +62,8 @@ void AddHistory(const pb::Map& map, std::vector<pb::TestRecord> tests, pb::Why& 
   for (const pb::Edge& edge : why.edges()) {
     AddEvent(edge, edge.kind(), "confirmed", &edge.last_confirmed(), why);
     if (edge.has_waits()) AddEvent(edge.waits(), "waits", "confirmed", &edge.waits().last_confirmed(), why);
+    ExplainClaim(edge, edge.kind(), why);
+    ExplainClaim(edge.waits(), "waits", why);
   }
   for (const pb::Removal& removal : map.removed()) {
     if (removal.from() == why.from() && removal.to() == why.to())
@@ -96,6 +110,19 @@ std::string Verdict(const pb::Why& why, const Call* call, const pb::Map& map) {
   return say("The map has no edge from {} to {}.");
 }
 
+// What a blast radius says of the pair beyond the edges, or "".
+std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
+  std::vector<double> shares(graph.size());
+  shares[to] = 1;
+  const Spread spread(graph, {.shares = shares});
+  if (!spread.Reached(from)) return "";
+  if (spread.BasisOf(from) == Basis::kInferred)
+    return " A wait is inferred: each step is measured, and the rates show that some requests take them all.";
+  if (spread.BasisOf(from) != Basis::kNoDelay) return "";
+  return " No delay passed in the tests, but a wait behind a slower parallel call, or a queue, can still "
+         "hurt.";
+}
+
 }  // namespace
 
 pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::string& to,
@@ -138,6 +165,7 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
                                       ? fmt::format(" It is {} that calls {}.", to, from)
                                       : fmt::format(" {} also calls {}.", to, from));
   }
+  why.mutable_verdict()->append(Inference(graph, a, b));
   return why;
 }
 

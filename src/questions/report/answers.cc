@@ -14,9 +14,6 @@ using query::Count;
 
 constexpr int kExamplesShown = 3;
 
-std::optional<double> If(bool known, double value) { return known ? std::optional(value) : std::nullopt; }
-Cell Positive(double value) { return Number(If(value > 0, value)); }
-Cell Flag(bool set) { return set ? "yes" : "no"; }
 std::string Join(const auto& items, std::string_view glue) {
   return fmt::format("{}", fmt::join(items, glue));
 }
@@ -28,23 +25,6 @@ Cell Time(google::protobuf::Timestamp at) {
 
 Cell Names(const google::protobuf::RepeatedPtrField<std::string>& names) {
   return report::Names({names.begin(), names.end()});
-}
-
-std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
-  std::vector<std::string> lines(unknowns.notes().begin(), unknowns.notes().end());
-  const auto examples = [&](const auto& entries, const auto& describe) {
-    for (int i = 0; i < std::min(entries.size(), kExamplesShown); ++i) {
-      lines.push_back(fmt::format("- {}. To settle it: {}", describe(entries[i]), entries[i].remedy()));
-    }
-  };
-  examples(unknowns.untested(), [](const auto& e) { return fmt::format("{} is untested", e.service()); });
-  examples(unknowns.unresolved(),
-           [](const auto& e) { return fmt::format("{} -> {} is unresolved", e.from(), e.to()); });
-  examples(unknowns.unexplained(), [](const auto& e) {
-    return fmt::format("{} -> {} is seen, but not proved ({})", query::CallerOf(e), query::ServerOf(e),
-                       e.transport());
-  });
-  return lines;
 }
 
 Table EdgeTable(std::string title) {
@@ -69,42 +49,7 @@ std::vector<Cell> EdgeRow(const pb::Edge& edge) {
           Positive(edge.calls_per_s()),
           Number(If(edge.has_gain(), edge.gain())),
           Number(If(edge.has_gain(), edge.gain_low())),
-          Number(If(edge.has_gain(), edge.gain_high()))};
-}
-
-std::string DescribeFailure(const pb::BlastRadius& answer) {
-  std::vector<std::string> failed;
-  for (const auto& entry : answer.failed())
-    failed.push_back(fmt::format("{} ({})", entry.service(), Percent(entry.share()).text));
-  return answer.failed_count() == 0 ? "No service runs there."
-                                    : fmt::format("Instances lost: {}.", report::Names(failed).text);
-}
-
-std::vector<std::string> Summary(const pb::BlastRadius& answer) {
-  std::vector<std::string> lines = {
-      fmt::format("If {} {} fails (map version {}):", answer.scope(), answer.name(), answer.version())};
-  const auto add = [&](uint32_t count, std::string_view noun, std::string_view rest) {
-    if (count > 0) lines.push_back(fmt::format("  {} {}.", Count(count, noun), rest));
-  };
-  if (answer.scope() != "service") add(answer.down_count(), "service", "with no instance left (down)");
-  add(answer.waits_count(), "service",
-      "proved to wait for it, end to end or at each step of a chain (waits)");
-  add(answer.calls_count(), "service", "proved to call it or its callers, but not shown to wait (calls)");
-  add(answer.seen_count(), "service", "seen to call it or its callers, without proof yet (seen)");
-  add(answer.suspect_count(), "service",
-      "that may be hit too, through traffic whose caller is in doubt: " + Names(answer.suspects()).text);
-  std::vector<std::string> others;
-  for (const auto& other : answer.other_clients())
-    others.push_back(other.owner().empty() ? other.client() : other.owner() + " on " + other.client());
-  add(answer.other_client_count(), "client", "not known to be a service: " + report::Names(others).text);
-  if (answer.affected().empty() && answer.suspect_count() + answer.other_client_count() == 0)
-    lines.emplace_back("  The map has no record of a call to it.");
-  if (answer.scope() != "service") lines.push_back(DescribeFailure(answer));
-  std::vector<std::string> waiting;
-  for (const pb::Edge& edge : answer.waiting()) waiting.push_back(edge.to());
-  if (!waiting.empty())
-    lines.push_back(fmt::format("Some calls to these wait for its answer: {}.", report::Names(waiting).text));
-  return lines;
+          Number(If(edge.has_gain_high(), edge.gain_high()))};
 }
 
 std::vector<std::string> Summary(const pb::Coverage& answer) {
@@ -176,25 +121,21 @@ void AddTrial(const pb::Perimeter::Trial& trial, Report& report) {
 
 }  // namespace
 
-Report Describe(const pb::BlastRadius& answer) {
-  Report report = {.summary = Summary(answer), .unknowns = Lines(answer.unknowns())};
-  Table table = {"Affected",
-                 {"service", "dependence", "basis", "share", "requests_per_s", "calls_per_s", "stale",
-                  "experiment", "path", "gain"}};
-  for (const auto& hit : answer.affected()) {
-    table.rows.push_back({hit.service(), hit.dependence(), hit.basis(),
-                          Percent(If(hit.has_share(), hit.share())), Positive(hit.requests_per_s()),
-                          Positive(hit.calls_per_s()), Flag(hit.stale()), hit.experiment(),
-                          Join(hit.path(), " -> ") + (hit.path_has_gaps() ? " (with unmapped steps)" : ""),
-                          Number(If(hit.has_gain(), hit.gain()))});
-  }
-  for (const auto& failed : answer.failed()) {
-    if (answer.scope() == "service" || failed.share() < 1) continue;
-    table.rows.push_back({failed.service(), "down", "", Percent(1)});
-    table.rows.back().resize(table.columns.size(), "");
-  }
-  report.tables = {std::move(table)};
-  return report;
+std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
+  std::vector<std::string> lines(unknowns.notes().begin(), unknowns.notes().end());
+  const auto examples = [&](const auto& entries, const auto& describe) {
+    for (int i = 0; i < std::min(entries.size(), kExamplesShown); ++i) {
+      lines.push_back(fmt::format("- {}. To settle it: {}", describe(entries[i]), entries[i].remedy()));
+    }
+  };
+  examples(unknowns.untested(), [](const auto& e) { return fmt::format("{} is untested", e.service()); });
+  examples(unknowns.unresolved(),
+           [](const auto& e) { return fmt::format("{} -> {} is unresolved", e.from(), e.to()); });
+  examples(unknowns.unexplained(), [](const auto& e) {
+    return fmt::format("{} -> {} is seen, but not proved ({})", query::CallerOf(e), query::ServerOf(e),
+                       e.transport());
+  });
+  return lines;
 }
 
 Report Describe(const pb::Why& answer) {
@@ -202,7 +143,7 @@ Report Describe(const pb::Why& answer) {
       {fmt::format("{} (map version {})", answer.verdict(), answer.version())}, {}, Lines(answer.unknowns())};
   if (answer.path_size() > 2)
     report.summary.push_back("Shortest chain of calls: " + Join(answer.path(), " -> "));
-  for (const pb::TestRecord& test : answer.tests()) {
+  for (const pb::Why::Event& test : answer.history()) {
     const auto text = answer.explanations().find(test.experiment());
     if (text != answer.explanations().end())
       report.summary.push_back(fmt::format("Experiment {}: {}", test.experiment(), text->second));

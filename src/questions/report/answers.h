@@ -6,7 +6,8 @@
 
 namespace ripplemap::report {
 
-Report Describe(const pb::BlastRadius& answer);
+std::vector<std::string> Lines(const pb::Unknowns& unknowns);
+
 Report Describe(const pb::Why& answer);
 Report Describe(const pb::Diff& answer);
 Report Describe(const pb::Coverage& answer);

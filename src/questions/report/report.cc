@@ -8,6 +8,7 @@
 
 #include "formats/catalog_file/csv.h"
 #include "plumbing/base/printable.h"
+#include "questions/query/headlines.h"
 
 namespace ripplemap::report {
 namespace {
@@ -16,9 +17,7 @@ namespace {
 constexpr size_t kWidestColumn = 60;
 constexpr size_t kNamesShown = 8;
 
-std::string Rounded(double value) {
-  return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
-}
+using query::Rounded;
 
 std::string TableText(const Table& table) {
   std::vector<std::vector<std::string>> lines(1);
@@ -32,11 +31,12 @@ std::string TableText(const Table& table) {
     for (size_t i = 0; i < line.size(); ++i)
       widths[i] = std::max(widths[i], std::min(line[i].size(), kWidestColumn));
   }
-  std::string text = fmt::format("\n{}\n", table.title);
+  std::string text = fmt::format("\n{}\n", Printable(table.title));
   for (const auto& line : lines) {
     for (size_t i = 0; i + 1 < line.size(); ++i) text += fmt::format("  {:<{}}", line[i], widths[i]);
     text += fmt::format("  {}\n", line.back());
   }
+  for (const std::string& note : table.notes) text += note.empty() ? "\n" : fmt::format("  {}\n", note);
   return text;
 }
 
@@ -51,11 +51,8 @@ Cell Percent(std::optional<double> share) {
 }
 
 Cell Names(const std::vector<std::string>& names) {
-  const std::string all = fmt::format("{}", fmt::join(names, ", "));
-  if (names.size() <= kNamesShown) return all;
-  return {fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kNamesShown, ", "),
-                      names.size() - kNamesShown),
-          all};
+  return {query::FirstOf(names, names.size(), kNamesShown),
+          query::FirstOf(names, names.size(), names.size())};
 }
 
 std::string ToText(const Report& report) {

@@ -18,8 +18,14 @@ struct Cell {
   std::string value;  // for CSV
 };
 
+inline std::optional<double> If(bool known, double value) {
+  return known ? std::optional(value) : std::nullopt;
+}
 Cell Number(std::optional<double> value);
 Cell Percent(std::optional<double> share);
+// For a figure that is 0 if it is unknown.
+inline Cell Positive(double value) { return Number(If(value > 0, value)); }
+inline Cell Flag(bool set) { return set ? "yes" : "no"; }
 // People get the first few.
 Cell Names(const std::vector<std::string>& names);
 
@@ -27,6 +33,7 @@ struct Table {
   std::string title;
   std::vector<std::string> columns;
   std::vector<std::vector<Cell>> rows;
+  std::vector<std::string> notes;  // for people, below the rows
 };
 
 struct Report {

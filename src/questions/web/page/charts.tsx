@@ -38,21 +38,36 @@ function chart<X extends AxisDomain>(
   );
 }
 
+/** `edges` are those of the bins, and so one more than each series has heights. */
+function histogram(title: string, unit: string, edges: number[], series: Record<string, number[]>): HTMLElement {
+  const x = scaleLinear([edges[0], edges[edges.length - 1]], X_RANGE);
+  const y = verticalScale(Object.values(series).flat());
+  const steps = (heights: number[]) =>
+    line().curve(curveStepBefore)([0, ...heights, 0].map((v, i): Point => [x(edges[i] ?? edges[i - 1]), y(v)]));
+  return chart(title, unit, x, y, Object.entries(series).map(([name, heights]) => [name, steps(heights)]));
+}
+
 export function timingChart({ timing }: Test): Child {
   if (!timing?.lag_ms.length) return null;
   const lags = timing.lag_ms;
   const edges = [Math.min(0, 2 * lags[0] - (lags[1] ?? lags[0])), ...lags];
   // Bins may differ in width, so the height is a density.
   const density = (counts: number[]) => counts.map((n, i) => n / (edges[i + 1] - edges[i] || 1));
-  const [sham, marked] = [density(timing.sham), density(timing.marked)];
-  const x = scaleLinear([edges[0], edges[edges.length - 1]], X_RANGE);
-  const y = verticalScale([...sham, ...marked]);
-  const steps = (heights: number[]) =>
-    line().curve(curveStepBefore)([0, ...heights, 0].map((v, i): Point => [x(edges[i] ?? edges[i - 1]), y(v)]));
-  return chart("What follows a trial (per trial and ms)", "ms after the trial: held if marked, let through if sham", x, y, [
-    ["sham", steps(sham)],
-    ["marked", steps(marked)],
-  ]);
+  return histogram("What follows a trial (per trial and ms)", "ms after the trial: held if marked, let through if sham", edges,
+    { sham: density(timing.sham), marked: density(timing.marked) });
+}
+
+export function slotChart({ slot_times: times, from, to }: Test): Child {
+  if (!times || times.excess_ms.length < 2) return null;
+  const half = (times.excess_ms[1] - times.excess_ms[0]) / 2;
+  const edges = [times.excess_ms[0] - half, ...times.excess_ms.map((middle) => middle + half)];
+  // Few slots are marked, so each series is scaled by its own total.
+  const percents = (counts: number[]) => {
+    const total = counts.reduce((sum, n) => sum + n, 0) || 1;
+    return counts.map((n) => (100 * n) / total);
+  };
+  return histogram(`Latency of ${from} while ${to} was held (% of slots)`, "ms longer than usual, on average in a slot", edges,
+    { unmarked: percents(times.unmarked), marked: percents(times.marked) });
 }
 
 export function progressChart({ progress, threshold }: Test): Child {

@@ -1,9 +1,13 @@
 const THREE_DIGITS = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const TWO_DIGITS = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+const THOUSANDTHS = new Intl.NumberFormat("en", { maximumFractionDigits: 3 });
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 const NONE = "–";
 
 export const number = (value: number) => (Math.abs(value) >= 100 ? WHOLE : THREE_DIGITS).format(value);
+/** For an estimate. */
+export const rough = (value: number) => (value >= 10 ? WHOLE : value < 0.001 ? THOUSANDTHS : TWO_DIGITS).format(value);
 /** For a figure that the map leaves at 0 when it doesn't know. */
 export const known = (value?: number, unit = "") => (value ? number(value) + unit : NONE);
 export const percent = (share?: number) => (share === undefined ? NONE : `${number(share * 100)}%`);

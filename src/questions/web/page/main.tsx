@@ -9,6 +9,7 @@ import { blastRadiusView } from "./views/blast_radius";
 import { changesView } from "./views/changes";
 import { coverageView } from "./views/coverage";
 import { experimentsView } from "./views/experiments";
+import { outsideView } from "./views/outside";
 import { overviewView } from "./views/overview";
 import { perimeterView } from "./views/perimeter";
 import { serviceView } from "./views/service";
@@ -19,13 +20,17 @@ const VIEWS = new Map<string, Viewer>([
   ["", overviewView],
   ["service", serviceView],
   ["blast-radius", blastRadiusView],
+  ["outside", outsideView],
   ["why", whyView],
   ["changes", changesView],
   ["coverage", coverageView],
   ["perimeter", perimeterView],
   ["experiments", experimentsView],
 ]);
-const TABS = { "": "Overview", changes: "Changes", coverage: "Coverage", perimeter: "Perimeters", experiments: "Experiments" };
+const TABS = {
+  "": "Overview", "blast-radius": "What if", outside: "Outside", changes: "Changes", coverage: "Coverage", perimeter: "Perimeters",
+  experiments: "Experiments",
+};
 
 const RETRY_MS = 3000;
 /** A token, and perhaps the view to open with it. */

@@ -1,7 +1,7 @@
 // The pieces that views are made of.
 import { download } from "./api";
 import { Child, Fragment, h } from "./dom";
-import { known, number, percent } from "./format";
+import { known, number, percent, rough } from "./format";
 import { link, Params } from "./links";
 import { tablePlace } from "./place";
 import { Gaps } from "./types";
@@ -12,6 +12,7 @@ export const MOST_ROWS = 1000;
 
 export const serviceLink = (name: string) => <a href={link("service", { name })}>{name}</a>;
 export const hostLink = (name: string) => <a href={link("blast-radius", { name, scope: "host" })}>{name}</a>;
+export const outsideLink = (name: string) => <a href={link("blast-radius", { name, scope: "outside" })}>{name}</a>;
 export const evidenceLink = (from: string, to: string) => <a class="quiet" href={link("why", { from, to })}>evidence</a>;
 export const badge = (text: string) => <span class="badge" data-tone={text}>{text}</span>;
 export const joined = (items: Child[], glue: string): Child => items.map((item, i) => [i > 0 && glue, item]);
@@ -36,8 +37,8 @@ export function figures(...items: [label: string, value: Child][]): HTMLElement 
   return <dl class="figures">{items.map(([label, value]) => <div><dt>{label}</dt><dd>{value}</dd></div>)}</dl>;
 }
 
-export function meter(share?: number): Child {
-  return <span class="meter">{share !== undefined && <progress value={share} />}{percent(share)}</span>;
+export function meter(share: number, estimated = false): Child {
+  return <span class="meter"><progress value={share} />{estimated ? `~${rough(share * 100)}%` : percent(share)}</span>;
 }
 
 export function picker(label: string, options: [text: string, href: string][], chosen: number): HTMLElement {

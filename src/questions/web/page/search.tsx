@@ -12,7 +12,7 @@ export function searchBox(): HTMLElement {
   const list = <div id="matches" role="listbox" onmousedown={(event: Event) => event.preventDefault()} />;
   const input = (
     <input type="search" role="combobox" aria-controls="matches" aria-label="Search" autocomplete="off" spellcheck="false"
-      placeholder="Find a service, host, site or label   /" />
+      placeholder="Find a service, host, address or label   /" />
   ) as HTMLInputElement;
   let chosen = 0;
   let searching = Promise.resolve();

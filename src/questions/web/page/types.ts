@@ -4,7 +4,7 @@ export interface Gain { gain?: number; gain_low?: number; gain_high?: number }
 export interface Edge extends Gain {
   from: string; to: string; kind: string; experiment: string; statistic: number; threshold: number;
   calls_per_request: number; lag_ms: number; first_confirmed?: string; last_confirmed?: string; stale: boolean;
-  calls_per_s: number; waits?: { experiment: string; statistic: number };
+  calls_per_s: number; waits?: { experiment: string; statistic: number }; why_no_gain_high?: string;
 }
 export interface SeenCall { from: string; to: string; calls_per_s: number }
 export interface Gaps {
@@ -19,12 +19,15 @@ export interface Gaps {
 }
 export interface Hit extends Gain {
   service: string; basis: string; path: string[]; path_has_gaps: boolean; share?: number; requests_per_s?: number;
-  stale: boolean; dependence: string; calls_per_s: number;
+  stale: boolean; dependence: string; calls_per_s: number; no_delay_passed: boolean; entry_point: boolean;
+  estimated_share?: number; estimated_per_s?: number; estimated_gain: number; slower_ms?: number;
 }
+export interface Counts { measured_count: number; inferred_count: number; possible_count: number; no_delay_count: number }
 export interface Test {
-  experiment: string; kind: string; outcome: string; statistic: number; threshold: number; hosts: string[];
+  from: string; to: string; experiment: string; kind: string; outcome: string; statistic: number; threshold: number; hosts: string[];
   parts: { name: string; statistic: number; threshold: number }[];
   timing?: { lag_ms: number[]; marked: number[]; sham: number[] };
+  slot_times?: { excess_ms: number[]; marked: number[]; unmarked: number[] };
   progress: { at: string; statistic: number }[];
 }
 export interface Group { name: string; services: string[]; internal_edges: number }
@@ -39,14 +42,22 @@ export interface Answers {
     service: { name: string; hosts: string[]; labels: Record<string, string> };
     requests_per_s: number; callers: Edge[]; callees: Edge[]; order: Edge[];
     caller_count: number; callee_count: number; order_count: number; ports: number[];
-    dependents: Edge[]; dependencies: Edge[]; dependent_count: number; dependency_count: number;
     seen_callers: SeenCall[]; seen_callees: SeenCall[]; seen_caller_count: number; seen_callee_count: number;
   };
-  "blast-radius": Answer & {
-    scope: string; name: string; failed: { service: string; share: number }[];
-    down_count: number; failed_count: number; waits_count: number; calls_count: number; seen_count: number; other_client_count: number;
-    other_clients: { client: string; owner: string }[];
-    affected: Hit[]; waiting: Edge[]; suspects: string[]; suspect_count: number;
+  "blast-radius": Answer & Counts & {
+    scope: string; name: string; names: string[]; site: string; slow_ms?: number; summary: string[];
+    failed: { service: string; share: number; entry_point: boolean }[]; down_count: number; failed_count: number;
+    other_clients: { client: string; owner: string }[]; other_client_count: number;
+    affected: Hit[]; suspects: string[]; suspect_count: number;
+    by: string; groupings: string[]; groups: (Counts & { name: string; down_count: number; requests_per_s: number })[]; group_count: number;
+  };
+  dependencies: Answer & Counts & { service: string; dependencies: Hit[]; outside: Hit[]; outside_count: number };
+  outside: Answer & {
+    groups: {
+      name: string; named_by: string; calls_per_s: number; servers: string[]; dns_names: string[]; callers: string[];
+      other_clients: string[];
+    }[];
+    group_count: number;
   };
   why: Answer & {
     from: string; to: string; verdict: string; edges: Edge[]; path: string[]; tests: Test[];

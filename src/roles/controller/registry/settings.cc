@@ -98,6 +98,7 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
   for (pb::Catalog::Service& service : *merged.mutable_services()) {
     if (service.retired()) service.clear_labels();
   }
+  *merged.mutable_outside() = wanted.outside();
   TakeAddressesFromSources(merged);
   *merged.mutable_adopt() = wanted.adopt();
   const ListedCatalog throws_if_a_sources_host_has_gone(merged);

@@ -134,6 +134,7 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
   *joined.catalog.mutable_adopt() = (later.adopt().empty() ? earlier : later).adopt();
   JoinEntries(earlier.hosts(), later.hosts(), *joined.catalog.mutable_hosts(), joined);
   JoinEntries(earlier.services(), later.services(), *joined.catalog.mutable_services(), joined);
+  *joined.catalog.mutable_outside() = (later.outside().empty() ? earlier : later).outside();
   joined.catalog = MergeCatalog(saved, joined.catalog);
   AddSourcesHosts(saved, present, joined.catalog);
   TakeLaterKeys(saved, present, joined.catalog);

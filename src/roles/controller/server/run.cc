@@ -55,7 +55,8 @@ std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
                                        api::ServerOptions{.listen = InBothFamilies(*listen),
                                                           .tls = PageCredentials(node),
                                                           .reader_token = token(config.reader_token()),
-                                                          .operator_token = token(config.operator_token())});
+                                                          .operator_token = token(config.operator_token()),
+                                                          .reverse_dns = config.reverse_dns()});
 }
 
 void Run(const Node& node) {

@@ -1,60 +1,93 @@
 import { get } from "../api";
 import { Child, Fragment, h } from "../dom";
-import { count, known, number } from "../format";
-import { GAIN_MEANING, gainText } from "../gain";
-import { link } from "../links";
-import { badge, card, csvButton, heading, meter, MOST_ROWS, names, serviceLink, table, unknowns } from "../parts";
-import { Answers } from "../types";
+import { count, known, number, rough } from "../format";
+import { hitGraph } from "../hit_graph";
+import { basisLegend, hitColumns, rowCount } from "../hits";
+import { link, relink } from "../links";
+import { badge, card, Column, csvButton, heading, meter, MOST_ROWS, names, picker, serviceLink, table, unknowns } from "../parts";
+import { Answers, Hit } from "../types";
 import { Viewer } from "./view";
 
-/** Each arrow opens its edge's evidence. */
-export function pathLinks(path: string[]): Child {
-  const arrow = (from: string, to: string) => <a class="arrow" href={link("why", { from, to })} title="Open the evidence">→</a>;
-  return path.map((name, i) => [i > 0 && arrow(path[i - 1], name), <bdi>{name}</bdi>]);
-}
+type Blast = Answers["blast-radius"];
 
-export function affectedCard(blast: Answers["blast-radius"]): HTMLElement {
-  const { name, scope, version, waits_count, calls_count, seen_count } = blast;
+const EXTRAPOLATION = "The added times are an extrapolation from delays of a few milliseconds. Timeouts, retries and full queues can make them far worse.";
+
+const questionOf = ({ names: name, scope, version, slow_ms }: Blast) => ({ name, scope, version, slow: slow_ms && `${slow_ms}ms` });
+
+export function affectedCard(blast: Blast, tools?: Child): HTMLElement {
   const others = blast.other_clients.map(({ client, owner }) => (owner ? `${owner} on ${client}` : client));
   const line = (tone: string, total: number, meaning: Child) =>
     total > 0 && <p class="more">{badge(tone)} {number(total)}: {meaning}</p>;
-  const legend = [
-    line("waits", waits_count, "proved to wait, end to end or at every step. A delay shows who waits, not who has a fallback."),
-    line("calls", calls_count, "every call is proved, but not shown to be waited for. They may fail too."),
-    line("seen", seen_count, "some call on the way is recorded, but not yet proved."),
-  ];
   const doubts = [
     line("suspected", blast.suspect_count, ["traffic of unknown origin may be theirs. ", names(blast.suspects)]),
     line("other", blast.other_client_count, ["clients not known to be services. ", names(others, String)]),
   ];
-  const measured = blast.affected.length > 0 &&
-    <p class="more">A row is measured if an experiment followed the whole way, and possible if calls only chain there. {GAIN_MEANING}</p>;
+  const slower: Column<Hit>[] = blast.slow_ms ? [["Slower by", (hit) => hit.slower_ms !== undefined && `~${rough(hit.slower_ms)} ms`, "number"]] : [];
   const unknownOnly = blast.affected.length === 0 && blast.suspect_count + blast.other_client_count > 0;
-  return card("Blast radius", csvButton("blast-radius", { name, scope, version }), legend, measured, !unknownOnly && table(blast.affected, [
-    ["Service", (hit) => serviceLink(hit.service)],
-    ["Dependence", (hit) => [badge(hit.dependence), hit.stale && badge("stale")]],
-    ["Basis", (hit) => badge(hit.basis)],
-    ["Gain", gainText, "number"],
-    ["Share of its requests that wait", (hit) => (hit.share === undefined ? "unknown" : meter(hit.share))],
-    ["Requests that wait", (hit) => (hit.requests_per_s === undefined ? "unknown" : `${number(hit.requests_per_s)}/s`), "number"],
-    ["Calls on the first step", (hit) => known(hit.calls_per_s, "/s"), "number"],
-    ["Path", (hit) => [pathLinks(hit.path), hit.path_has_gaps && badge("unmapped steps")]],
-  ], { total: waits_count + calls_count + seen_count }), doubts);
+  return card("Blast radius", [tools, csvButton("blast-radius", questionOf(blast))],
+    basisLegend(blast), slower.length > 0 && <p class="more">{EXTRAPOLATION}</p>, hitGraph("Blast radius", blast.affected),
+    !unknownOnly && table(blast.affected, [
+      ["Service", (hit) => [serviceLink(hit.service), hit.entry_point && badge("entry point")]],
+      ...hitColumns(...slower),
+    ], { total: rowCount(blast) }), doubts);
+}
+
+function groupCard(blast: Blast): Child {
+  const keys = blast.by ? blast.groupings : ["", ...blast.groupings];
+  const choose = picker("By", keys.map((by) => [by, relink({ by })]), keys.indexOf(blast.by));
+  return blast.groupings.length > 0 && card("Groups hit", [choose, blast.by && csvButton("blast-radius", { ...questionOf(blast), by: blast.by })],
+    blast.by && table(blast.groups, [
+      [blast.by, (group) => group.name || "no label"],
+      [blast.slow_ms ? "Slow" : "Down", (group) => known(group.down_count), "number"],
+      ["Measured", (group) => known(group.measured_count), "number"],
+      ["Inferred", (group) => known(group.inferred_count), "number"],
+      ["Requests hit", (group) => known(group.requests_per_s, "/s"), "number"],
+      ["Possible", (group) => known(group.possible_count), "number"],
+    ], { total: blast.group_count }));
+}
+
+function questionForm(params: URLSearchParams): HTMLElement {
+  const submit = (event: Event) => {
+    event.preventDefault();
+    const fields = new FormData(event.target as HTMLFormElement);
+    const text = (name: string) => (fields.get(name) as string).trim();
+    const name = text("name").split("\n").map((line) => line.trim()).filter(Boolean);
+    const scope = name.join() === params.getAll("name").join() ? params.get("scope") : null;
+    location.hash = link("blast-radius", { name, scope, slow: text("slow").replace(/ /g, "") || null, by: params.get("by") });
+  };
+  return (
+    <form class="card fields" onsubmit={submit}>
+      <label class="wide">
+        Services, hosts, sites, labels (KEY=VALUE) or outside servers, one on each line
+        <textarea name="name" rows={Math.max(1, params.getAll("name").length)} required>{params.getAll("name").join("\n")}</textarea>
+      </label>
+      <label>Only slower, by <input name="slow" size="7" placeholder="50ms" value={params.get("slow") ?? ""} /></label>
+      <button class="primary">Who is hit?</button>
+    </form>
+  );
 }
 
 export const blastRadiusView: Viewer = async (params) => {
-  const blast = await get("blast-radius", { name: params.get("name"), scope: params.get("scope"), limit: MOST_ROWS });
+  if (!params.has("name")) return { title: "Blast radius", body: <>{heading("Blast radius", "What if it fails?")}{questionForm(params)}</> };
+  const blast = await get("blast-radius", {
+    name: params.getAll("name"), scope: params.get("scope"), by: params.get("by"), slow: params.get("slow"), limit: MOST_ROWS,
+  });
   const lost = table(blast.failed, [
-    ["Service", (failed) => serviceLink(failed.service)],
+    ["Service", (failed) => [serviceLink(failed.service), failed.entry_point && badge("entry point")]],
     ["Share of its instances", (failed) => meter(failed.share)],
   ], { total: blast.failed_count });
-  const partly = blast.failed_count - blast.down_count;
+  const losses = !blast.slow_ms &&
+    `${count(blast.down_count, "service")} wholly down, and ${number(blast.failed_count - blast.down_count)} with some instances lost.`;
+  const site = blast.site && <a href={relink({ name: blast.site, scope: "site" })}>What if all of {blast.site} does?</a>;
   const body = (
     <>
-      {heading(`If this ${blast.scope} fails`, blast.name, blast.scope !== "service" &&
-        `${count(blast.down_count, "service")} wholly down, and ${number(partly)} with some instances lost.`)}
-      {card("Instances lost", null, lost)}
+      {heading("Blast radius", blast.name, ...blast.summary, site)}
+      {questionForm(params)}
       {affectedCard(blast)}
+      <div class="columns">
+        {groupCard(blast)}
+        {blast.failed_count > 0 && card(blast.slow_ms ? "Slow instances" : "Instances lost", <span class="more">{losses}</span>, lost)}
+      </div>
       {unknowns(blast.unknowns)}
     </>
   );

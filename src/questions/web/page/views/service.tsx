@@ -2,12 +2,12 @@ import { get } from "../api";
 import { allCalls, Call, callLegend } from "../calls";
 import { Fragment, h } from "../dom";
 import { known, number } from "../format";
-import { GAIN_MEANING, gainText } from "../gain";
 import { link } from "../links";
 import { neighbourhood } from "../neighbourhood";
 import { badge, card, evidenceLink, heading, hostLink, MOST_ROWS, names, serviceLink, table, unknowns } from "../parts";
 import { Answers } from "../types";
 import { affectedCard } from "./blast_radius";
+import { dependencyCards } from "./dependencies";
 import { Viewer } from "./view";
 
 function edgeTable(edges: Call[], end: "from" | "to", total: number): HTMLElement {
@@ -18,15 +18,6 @@ function edgeTable(edges: Call[], end: "from" | "to", total: number): HTMLElemen
     ["Lag", (edge) => known(edge.lag_ms, " ms"), "number"],
     ["", (edge) => evidenceLink(edge.from, edge.to), "number"],
   ], { total, first: 6 });
-}
-
-function dependencyCard({ dependencies, dependency_count }: Answers["service"]): HTMLElement | false {
-  const meaning = <p class="more">Delays at these services are proved to reach its answers. {GAIN_MEANING}</p>;
-  return dependency_count > 0 && card(`Depends on (${number(dependency_count)})`, null, meaning, table(dependencies, [
-    ["Service", (edge) => [serviceLink(edge.to), edge.stale && badge("stale")]],
-    ["Gain", gainText, "number"],
-    ["", (edge) => <a href={link("why", { from: edge.from, to: edge.to, experiment: edge.experiment })}>Evidence</a>, "number"],
-  ], { total: dependency_count, first: 6 }));
 }
 
 function orderCard({ order, order_count }: Answers["service"]): HTMLElement | false {
@@ -52,15 +43,18 @@ export const serviceView: Viewer = async (params) => {
   const { version } = answer;
   const [callers, callees] = [allCalls(answer.callers, answer.seen_callers), allCalls(answer.callees, answer.seen_callees)];
   const [caller_count, callee_count] = [answer.caller_count + answer.seen_caller_count, answer.callee_count + answer.seen_callee_count];
-  const blast = await get("blast-radius", { name, scope: "service", version, limit: MOST_ROWS });
+  const [blast, dependencies] = await Promise.all([
+    get("blast-radius", { name, scope: "service", version, limit: MOST_ROWS }),
+    get("dependencies", { name, version, limit: MOST_ROWS }),
+  ]);
   const hint = <span class="more">Figures are calls a second. Click an edge for its evidence.</span>;
   const body = (
     <>
       {introduction(answer)}
       {card("Direct calls", [hint, <a href={link("perimeter", { service: name })}>Perimeter</a>],
         callLegend(), neighbourhood(answer, callers, callees))}
-      {affectedCard(blast)}
-      {dependencyCard(answer)}
+      {affectedCard(blast, <a href={link("blast-radius", { name, scope: "service" })}>Teams, and what if it is slow</a>)}
+      {dependencyCards(dependencies)}
       <div class="columns">
         {card(`Callers (${number(caller_count)})`, null, edgeTable(callers, "from", caller_count))}
         {card(`Callees (${number(callee_count)})`, null, edgeTable(callees, "to", callee_count))}

@@ -1,12 +1,12 @@
 import { get } from "../api";
-import { progressChart, timingChart } from "../charts";
+import { progressChart, slotChart, timingChart } from "../charts";
 import { Fragment, h } from "../dom";
 import { known, number, time } from "../format";
 import { gainText } from "../gain";
+import { pathLinks } from "../hits";
 import { relink } from "../links";
 import { badge, card, figures, heading, hostLink, names, serviceLink, table, unknowns } from "../parts";
 import { Answers, Edge, Test } from "../types";
-import { pathLinks } from "./blast_radius";
 import { Viewer } from "./view";
 
 function edgeFigures(edge: Edge): HTMLElement {
@@ -26,7 +26,7 @@ function edgeFigures(edge: Edge): HTMLElement {
 function testCard(test: Test, explanation: string): HTMLElement {
   return card(["Experiment ", <code>{test.experiment}</code>], [badge(test.kind), badge(test.outcome)],
     <p>{explanation}</p>,
-    <div class="columns">{timingChart(test)}{progressChart(test)}</div>,
+    <div class="columns">{timingChart(test)}{slotChart(test)}{progressChart(test)}</div>,
     test.parts.length > 0 && table(test.parts, [
       ["Part", (part) => part.name],
       ["Statistic", (part) => number(part.statistic), "number"],
@@ -48,7 +48,7 @@ function historyCard({ history }: Answers["why"]): HTMLElement {
 export const whyView: Viewer = async (params) => {
   const why = await get("why", { from: params.get("from"), to: params.get("to") });
   const edge = why.edges.find((one) => one.experiment === params.get("experiment")) ??
-    why.edges.find(({ kind }) => kind === "calls") ?? why.edges[0];
+    why.edges.find(({ kind }) => kind === "depends") ?? why.edges.find(({ kind }) => kind === "calls") ?? why.edges[0];
   const experiment = params.get("experiment") ?? edge?.experiment ?? why.tests[why.tests.length - 1]?.experiment;
   const test = why.tests.find((stored) => stored.experiment === experiment);
   const body = (
@@ -56,9 +56,11 @@ export const whyView: Viewer = async (params) => {
       {heading("Evidence", [serviceLink(why.from), " → ", serviceLink(why.to)], why.verdict,
         why.path.length > 2 && ["Shortest chain of calls: ", pathLinks(why.path)])}
       {edge && edgeFigures(edge)}
+      {edge?.why_no_gain_high && <p class="more">The gain has no upper bound: {edge.why_no_gain_high}</p>}
       {test && testCard(test, why.explanations[test.experiment])}
       {!test && experiment && card(["Experiment ", <code>{experiment}</code>], null,
-        <p>Its stored test isn't here. To see it with a saved map, start <code>ripplemap web</code> with <code>--tests FILE</code>.</p>)}
+        <p>{why.explanations[experiment]}</p>,
+        <p class="more">Its stored test isn't here. To see it with a saved map, start <code>ripplemap web</code> with <code>--tests FILE</code>.</p>)}
       {historyCard(why)}
       {unknowns(why.unknowns)}
     </>

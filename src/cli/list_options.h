@@ -1,0 +1,47 @@
+// What the commands have in common whose answers are long lists, cut to fit a screen.
+#pragma once
+
+#include "cli/question.h"
+#include "questions/dns/reverse_dns.h"
+#include "questions/query/unknowns.h"
+#include "questions/report/impact.h"
+
+namespace ripplemap {
+
+inline void AddReverseDnsOption(CLI::App& command, std::string& resolver) {
+  command.add_flag("--reverse-dns{system}", resolver,
+                   "Look up the names of outside servers; --reverse-dns=ADDRESS[:PORT] chooses the resolver");
+}
+
+struct ListOptions : QuestionOptions {
+  static constexpr size_t kRowsOnAScreen = 12;
+
+  void AddOptions(CLI::App& command) {
+    CLI::Option* everything =
+        command.add_flag("--all", all, "Show every row, and all that the map doesn't know");
+    command
+        .add_option("--limit", rows,
+                    fmt::format("The most rows (default: {} in a table, and else all)", kRowsOnAScreen))
+        ->check(CLI::Range(1, INT32_MAX).description(""))
+        ->excludes(everything);
+    AddReverseDnsOption(command, reverse_dns);
+    QuestionOptions::AddOptions(command);
+  }
+
+  bool brief() const { return format == "table" && !all; }
+  size_t limit() const { return rows > 0 ? rows : brief() ? kRowsOnAScreen : query::kNoLimit; }
+
+  void Show(const auto& answer, report::Report report) const {
+    if (brief()) report.unknowns = report::Briefly(answer.unknowns());
+    Print(answer, report);
+  }
+  void Show(const auto& answer) const {
+    Show(answer, format == "table" ? report::DescribeForPeople(answer) : report::Describe(answer));
+  }
+
+  bool all = false;
+  uint32_t rows = 0;
+  std::string reverse_dns;
+};
+
+}  // namespace ripplemap

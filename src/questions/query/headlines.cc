@@ -1,0 +1,141 @@
+#include "questions/query/headlines.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::query {
+namespace {
+
+using Hit = pb::BlastRadius::Hit;
+
+constexpr size_t kLongNamesShown = 3;
+constexpr size_t kNamesShown = 5;
+
+std::string Percent(double share) {
+  return share < 0.001 ? "under 0.1%" : fmt::format("{:.{}f}%", share * 100, share < 0.01 ? 1 : 0);
+}
+
+std::string List(const auto& entries, size_t total, size_t shown, const auto& describe) {
+  std::vector<std::string> names;
+  for (const auto& entry : entries) {
+    if (names.size() == shown) break;
+    if (std::string name = describe(entry); !name.empty()) names.push_back(std::move(name));
+  }
+  return FirstOf(names, total, shown);
+}
+
+std::string Counts(const auto& answer) {
+  std::vector<std::string> parts;
+  const auto add = [&](uint32_t count, std::string_view basis) {
+    if (count > 0) parts.push_back(fmt::format("{} {}", count, basis));
+  };
+  add(answer.measured_count(), "measured");
+  add(answer.inferred_count(), "inferred");
+  add(answer.possible_count() - answer.no_delay_count(), "possible");
+  add(answer.no_delay_count(), "with no delay passed");
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string Question(const pb::BlastRadius& answer) {
+  const bool one = answer.names_size() == 1 && answer.scope() != "label";
+  std::string subject = List(answer.names(), answer.names_size(), kNamesShown, std::identity());
+  if (one) subject = (answer.scope() == "outside" ? "outside server" : answer.scope()) + " " + subject;
+  if (answer.scope() == "label") subject = "the services with " + subject;
+  const std::string event =
+      answer.has_slow_ms() ? fmt::format("{} {} ms slower", one ? "is" : "are", Rounded(answer.slow_ms()))
+                           : (one ? "fails" : "fail");
+  return fmt::format("If {}{} {} (map version {}):", subject,
+                     answer.site().empty() ? "" : " in site " + answer.site(), event, answer.version());
+}
+
+std::string DescribeEntryPoint(const Hit& hit) {
+  std::string amount;
+  if (hit.has_estimated_share()) amount = Percent(hit.estimated_share()) + ", ";
+  if (hit.has_slower_ms()) amount = fmt::format("+{} ms, ", Rounded(hit.slower_ms()));
+  return fmt::format("{} ({}{})", hit.service(), amount, hit.basis());
+}
+
+std::string DescribeGroup(const pb::BlastRadius::Group& group) {
+  const uint32_t sure = group.down_count() + group.measured_count() + group.inferred_count();
+  return fmt::format("{} ({})", group.name().empty() ? "no label" : group.name(),
+                     sure > 0 ? Count(sure, "service") : "possible");
+}
+
+void AddLine(std::string_view title, size_t count, const std::string& text, auto& answer) {
+  if (count > 0) answer.add_summary(fmt::format("{}: {}.", title, text));
+}
+
+void AddLosses(pb::BlastRadius& answer) {
+  const auto describe = [](bool wholly) {
+    return [wholly](const pb::BlastRadius::Failed& failed) -> std::string {
+      if ((failed.share() == 1) != wholly) return "";
+      if (wholly) return failed.service() + (failed.entry_point() ? " (entry point)" : "");
+      return fmt::format("{} ({}{})", failed.service(), Percent(failed.share()),
+                         failed.entry_point() ? ", entry point" : "");
+    };
+  };
+  const uint32_t partly = answer.failed_count() - answer.down_count();
+  AddLine(answer.has_slow_ms() ? "Wholly slow" : "Wholly down", answer.down_count(),
+          List(answer.failed(), answer.down_count(), kLongNamesShown, describe(true)), answer);
+  AddLine(answer.has_slow_ms() ? "Some instances slow" : "Some instances lost", partly,
+          List(answer.failed(), partly, kLongNamesShown, describe(false)), answer);
+}
+
+std::string DescribeOther(const pb::BlastRadius::OtherClient& other) {
+  return other.owner().empty() ? other.client() : other.owner() + " on " + other.client();
+}
+
+}  // namespace
+
+std::string Rounded(double value) {
+  return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
+}
+
+std::string FirstOf(std::span<const std::string> names, size_t total, size_t shown) {
+  names = names.first(std::min(shown, names.size()));
+  if (names.empty()) return total == 0 ? "" : std::to_string(total);
+  const std::string first = fmt::format("{}", fmt::join(names, ", "));
+  return names.size() >= total ? first : fmt::format("{} and {} more", first, total - names.size());
+}
+
+void AddHeadlines(pb::BlastRadius& answer) {
+  answer.add_summary(Question(answer));
+  AddLosses(answer);
+  const uint32_t hit = answer.measured_count() + answer.inferred_count() + answer.possible_count();
+  AddLine("Services hit", hit, Counts(answer), answer);
+  AddLine("Entry points hit", answer.entry_point_count(),
+          List(answer.entry_points(), answer.entry_point_count(), kLongNamesShown, DescribeEntryPoint),
+          answer);
+  AddLine("By " + answer.by(), answer.group_count(),
+          List(answer.groups(), answer.group_count(), kNamesShown, DescribeGroup), answer);
+  AddLine("Clients that are not known to be services", answer.other_client_count(),
+          List(answer.other_clients(), answer.other_client_count(), kLongNamesShown, DescribeOther), answer);
+  AddLine("Suspects, through traffic whose caller is in doubt", answer.suspect_count(),
+          List(answer.suspects(), answer.suspect_count(), kNamesShown, std::identity()), answer);
+  if (hit + answer.suspect_count() + answer.other_client_count() == 0)
+    answer.add_summary("The map has no record of a call to it.");
+}
+
+void AddHeadlines(pb::Dependencies& answer) {
+  answer.add_summary(fmt::format("What {} depends on (map version {}):", answer.service(), answer.version()));
+  const uint32_t sure = answer.measured_count() + answer.inferred_count();
+  AddLine("Services", sure + answer.possible_count(), Counts(answer), answer);
+  const auto describe = [](const Hit& hit) -> std::string {
+    if (hit.basis() == "possible") return "";
+    return fmt::format("{} (gain {})", hit.service(), Rounded(hit.estimated_gain()));
+  };
+  AddLine("It waits most often for", sure, List(answer.dependencies(), sure, kLongNamesShown, describe),
+          answer);
+  AddLine("Outside servers", answer.outside_count(),
+          List(answer.outside(), answer.outside_count(), kNamesShown,
+               [](const Hit& hit) { return hit.service(); }),
+          answer);
+  if (sure + answer.possible_count() + answer.outside_count() == 0)
+    answer.add_summary("The map has no record of a call from it.");
+}
+
+}  // namespace ripplemap::query

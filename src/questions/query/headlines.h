@@ -1,0 +1,24 @@
+// The first lines of an answer, which the command and the page both show.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "proto/answers.pb.h"
+
+namespace ripplemap::query {
+
+inline constexpr char kFallbackCaveat[] =
+    "A delay shows who waits, not who has a fallback: a service that waits may survive, and one that is not "
+    "shown to wait may still fail.";
+
+// They are written from the rest of the answer.
+void AddHeadlines(pb::BlastRadius& answer);
+void AddHeadlines(pb::Dependencies& answer);
+
+// To three digits, or to a whole number.
+std::string Rounded(double value);
+// "a, b and 7 more". `names` may be only the first of `total`.
+std::string FirstOf(std::span<const std::string> names, size_t total, size_t shown);
+
+}  // namespace ripplemap::query

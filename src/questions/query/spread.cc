@@ -1,0 +1,168 @@
+#include "questions/query/spread.h"
+
+#include <algorithm>
+
+#include "questions/query/call_path.h"
+#include "questions/query/step_rates.h"
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::query {
+namespace {
+
+constexpr const char* kDependences[] = {"waits", "calls", "seen"};                  // by Standing
+constexpr const char* kBases[] = {"measured", "inferred", "possible", "possible"};  // by Basis
+
+Standing StandingOfStep(const Call& step) { return step.waits() ? Standing::kWaits : step.standing; }
+
+const std::string& ExperimentOf(const Call& step) {
+  if (step.depends != nullptr) return step.depends->experiment();
+  const pb::Edge& edge = step.edge != nullptr ? *step.edge : pb::Edge::default_instance();
+  return edge.has_waits() ? edge.waits().experiment() : edge.experiment();
+}
+
+}  // namespace
+
+Spread::Spread(const Graph& graph, const Origins& origins)
+    : graph_(graph),
+      origins_(origins),
+      origin_count_(origins.shares.size() - std::ranges::count(origins.shares, 0) + origins.calls.size()),
+      ties_(graph.size()) {
+  for (const ServiceId id : graph.services()) {
+    if (origins.shares[id] == 0) continue;
+    NoteDirect(id);
+    Extend(id, {});
+  }
+  for (const Channel* call : origins.calls) {
+    if (call->from != kNoService && origins.shares[call->from] < 1 && call->doubt != pb::DIRECTION)
+      Offer(call->from, {.standing = Standing::kSeen, .steps = 1, .sure = 0, .unlisted = call});
+  }
+  while (!queue_.empty()) {
+    const ServiceId id = queue_.top().second;
+    queue_.pop();
+    if (std::exchange(ties_[id].settled, true)) continue;
+    reached_.push_back(id);
+    Extend(id, ties_[id].route);
+  }
+}
+
+std::span<const Call> Spread::StepsOn(ServiceId id) const {
+  return towards_callers() ? graph_.StepsInto(id) : graph_.StepsFrom(id);
+}
+
+std::span<const Call> Spread::StepsBack(ServiceId id) const {
+  return towards_callers() ? graph_.StepsFrom(id) : graph_.StepsInto(id);
+}
+
+void Spread::NoteDirect(ServiceId origin) {
+  const auto rank = [](const Call& step) {
+    return std::tuple(StandingOfStep(step), step.stale, step.depends == nullptr, -step.rates.gain);
+  };
+  for (const Call& step : StepsOn(origin)) {
+    Tie& tie = ties_[step.other];
+    if (tie.direct != nullptr && rank(*tie.direct) <= rank(step)) continue;
+    tie.direct = &step;
+    tie.origin = origin;
+  }
+  if (!has_one_origin()) return;
+  for (const Ceiling& ceiling : towards_callers() ? graph_.CeilingsInto(origin) : graph_.CeilingsFrom(origin))
+    ties_[ceiling.other].bound = ceiling.bound;
+}
+
+void Spread::Extend(ServiceId from, const Route& so_far) {
+  for (const Call& step : StepsOn(from)) {
+    const Tie& tie = ties_[step.other];
+    if (tie.settled || origins_.shares[step.other] == 1) continue;
+    Route route = {.standing = std::max(so_far.standing, StandingOfStep(step)),
+                   .stale = so_far.stale || step.stale,
+                   .leaps = so_far.leaps + step.leap,
+                   .steps = so_far.steps + 1,
+                   .previous = from,
+                   .sure = 0,
+                   .gain = so_far.gain * step.rates.most,
+                   .step = &step};
+    const bool measured = tie.direct != nullptr && tie.direct->waits();
+    route.no_delay = so_far.no_delay || step.no_delay || (!measured && RulesOutWait(tie.bound, route.gain));
+    if (route.standing == Standing::kWaits) {
+      const double near = towards_callers() ? step.rates.of_callee : step.rates.of_caller;
+      const double far = towards_callers() ? step.rates.of_caller : step.rates.of_callee;
+      route.sure = far * LeastOverlap(so_far.sure, near);
+    }
+    Offer(step.other, route);
+  }
+}
+
+void Spread::Offer(ServiceId id, const Route& route) {
+  Route& best = ties_[id].route;
+  if (best.steps > 0 && best.cost() <= route.cost()) return;
+  best = route;
+  queue_.emplace(route.cost(), id);
+}
+
+Basis Spread::BasisOf(ServiceId id) const {
+  const Tie& tie = ties_[id];
+  if (tie.direct != nullptr && tie.direct->waits()) return Basis::kMeasured;
+  if (tie.route.no_delay) return Basis::kNoDelay;
+  return tie.route.sure > 0 ? Basis::kInferred : Basis::kPossible;
+}
+
+void Spread::DescribePath(ServiceId id, Route route, pb::BlastRadius::Hit& hit) const {
+  for (hit.add_path(graph_.name(id)); route.unlisted == nullptr; route = ties_[id].route) {
+    if (route.step->leap) {
+      const auto [caller, callee] =
+          towards_callers() ? std::pair(id, route.previous) : std::pair(route.previous, id);
+      std::vector<ServiceId> calls = ShortestCallPath(graph_, caller, callee, Standing::kSeen);
+      if (!towards_callers()) std::ranges::reverse(calls);
+      for (size_t i = 1; i + 1 < calls.size(); ++i) hit.add_path(graph_.name(calls[i]));
+      if (calls.empty()) hit.set_path_has_gaps(true);
+    }
+    id = route.previous;
+    hit.add_path(graph_.name(id));
+    if (route.steps == 1) break;
+  }
+  if (route.unlisted != nullptr) hit.add_path(ServerOf(*route.unlisted->traffic));
+  if (!towards_callers()) std::reverse(hit.mutable_path()->begin(), hit.mutable_path()->end());
+}
+
+void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
+  const Tie& tie = ties_[id];
+  const Basis basis = BasisOf(id);
+  const Route route =
+      basis != Basis::kMeasured
+          ? tie.route
+          : Route{.stale = tie.direct->stale, .steps = 1, .previous = tie.origin, .step = tie.direct};
+  hit.set_service(graph_.name(id));
+  hit.set_dependence(kDependences[static_cast<size_t>(route.standing)]);
+  hit.set_basis(kBases[static_cast<size_t>(basis)]);
+  hit.set_no_delay_passed(basis == Basis::kNoDelay);
+  hit.set_calls_per_s(route.calls_per_s());
+  hit.set_stale(route.stale);
+  hit.set_entry_point(graph_.IsEntryPoint(id));
+  DescribePath(id, route, hit);
+  if (tie.direct != nullptr && route.steps == 1) hit.set_experiment(ExperimentOf(*tie.direct));
+  if (const pb::Edge* depends = tie.direct != nullptr ? tie.direct->depends : nullptr) {
+    hit.set_gain(depends->gain());
+    hit.set_gain_low(depends->gain_low());
+    if (depends->has_gain_high()) hit.set_gain_high(depends->gain_high());
+  } else if (tie.bound != nullptr && basis != Basis::kMeasured) {
+    hit.set_gain_high(tie.bound->gain_high());
+  }
+}
+
+std::vector<ServiceId> Ranked(const Spread& spread, const std::function<double(ServiceId)>& weight) {
+  const std::span<const ServiceId> by_name = spread.graph().services();
+  std::vector<std::tuple<Basis, double, Basis, Standing, int, size_t>> keys;
+  for (size_t place = 0; place < by_name.size(); ++place) {
+    const ServiceId id = by_name[place];
+    if (!spread.Reached(id)) continue;
+    const Basis basis = spread.BasisOf(id);
+    keys.emplace_back(std::max(basis, Basis::kInferred), -weight(id), basis, spread.StandingOf(id),
+                      spread.StepsTo(id), place);
+  }
+  std::ranges::sort(keys);
+  std::vector<ServiceId> ranked(keys.size());
+  std::ranges::transform(keys, ranked.begin(),
+                         [&](const auto& key) { return by_name[std::get<size_t>(key)]; });
+  return ranked;
+}
+
+}  // namespace ripplemap::query

@@ -1,0 +1,124 @@
+// Which chains are inferred, and which are ruled out.
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "questions/query/blast_radius.h"
+#include "questions/query/dependencies.h"
+#include "questions/query/test_maps.h"
+#include "questions/query/why.h"
+
+namespace ripplemap::query {
+namespace {
+
+using testing::HasSubstr;
+
+std::string BasisIn(const auto& hits, const std::string& service) {
+  const auto hit = std::ranges::find(hits, service, &pb::BlastRadius::Hit::service);
+  return hit == hits.end() ? "" : hit->no_delay_passed() ? "no delay" : hit->basis();
+}
+
+// The two questions must agree.
+std::string BasisOf(const Graph& graph, const std::string& from, const std::string& to) {
+  std::string basis = BasisIn(FindBlastRadius(graph, to).affected(), from);
+  EXPECT_EQ(BasisIn(FindDependencies(graph, from).dependencies(), to), basis) << from << " on " << to;
+  return basis;
+}
+
+// `api` has two callers, and the given share of its requests wait for `db`.
+Graph TwoCallers(double share) {
+  pb::Map map;
+  AddWait(map, "api", "db", share);
+  AddWait(map, "busy", "api", 1).set_calls_per_s(90);
+  AddWait(map, "quiet", "api", 1).set_calls_per_s(10);
+  return GraphOf(map);
+}
+
+TEST(Spread, ACallerThatMayUseAnotherEndpointIsOnlyPossible) {
+  EXPECT_EQ(BasisOf(TwoCallers(0.5), "busy", "db"), "inferred");
+  EXPECT_EQ(BasisOf(TwoCallers(0.5), "quiet", "db"), "possible");
+  EXPECT_EQ(BasisOf(TwoCallers(1), "quiet", "db"), "inferred");
+  EXPECT_EQ(BasisOf(TwoCallers(0.1), "busy", "db"), "possible");
+  EXPECT_THAT(ExplainPair(TwoCallers(1), "busy", "db", {}).verdict(), HasSubstr("A wait is inferred"));
+}
+
+TEST(Spread, ABoundRulesOutOnlyThePathsThroughIt) {
+  pb::Map map;
+  pb::Edge& call = AddEdge(map, "orders", "statsd");
+  call.set_calls_per_request(1);
+  AddWait(map, "web", "orders", 1);
+  AddWait(map, "admin", "orders", 1);
+  AddEdge(map, "admin", "statsd");
+  pb::GainBound& bound = *map.add_gain_bounds();
+  bound.set_from("orders");
+  bound.set_to("statsd");
+  bound.set_gain_high(0.05);
+  EXPECT_EQ(BasisOf(GraphOf(map), "orders", "statsd"), "no delay");
+  EXPECT_EQ(BasisOf(GraphOf(map), "web", "statsd"), "no delay");
+  EXPECT_EQ(BasisOf(GraphOf(map), "admin", "statsd"), "possible");
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "statsd");
+  EXPECT_EQ(answer.affected(0).service(), "admin");
+  EXPECT_EQ(answer.affected(1).gain_high(), 0.05);
+
+  call.set_calls_per_request(0.02);  // such a gain is then just what a wait would give
+  EXPECT_EQ(BasisOf(GraphOf(map), "orders", "statsd"), "possible");
+}
+
+// Services with two endpoints each, whose calls are all waited for. The map has only their sums.
+struct HiddenEndpoints {
+  static constexpr int kServices = 8;
+
+  explicit HiddenEndpoints(std::mt19937& random) {
+    std::map<std::pair<int, int>, double> calls_per_s;
+    for (int from = 0; from < 2 * kServices; ++from) {
+      if (rates[from] == 0) {
+        pb::Unexplained& users = AddSeen(map, "", Name(from / 2));
+        users.set_requests_per_s(rates[from] = 1 << random() % 8);
+      }
+      (*map.mutable_requests_per_s())[Name(from / 2)] += rates[from];
+      for (int service = from / 2 + 1; service < kServices; ++service) {
+        if (random() % 4 != 0) continue;
+        rates[callees[from].emplace_back(2 * service + random() % 2)] += rates[from];
+        calls_per_s[{from / 2, service}] += rates[from];
+      }
+    }
+    for (const auto& [pair, rate] : calls_per_s)
+      AddWait(map, Name(pair.first), Name(pair.second), rate / map.requests_per_s().at(Name(pair.first)));
+  }
+
+  static std::string Name(int service) { return std::to_string(service); }
+  bool Reaches(int endpoint, int service) {
+    return endpoint / 2 == service ||
+           std::ranges::any_of(callees[endpoint], [&](int next) { return Reaches(next, service); });
+  }
+
+  pb::Map map;
+  std::map<int, double> rates;
+  std::map<int, std::vector<int>> callees;
+};
+
+TEST(Spread, WhatIsInferredIsTrueOfTheHiddenEndpoints) {
+  std::mt19937 random(1);
+  int inferred = 0;
+  int wrong = 0;
+  for (int round = 0; round < 100; ++round) {
+    HiddenEndpoints mesh(random);
+    const Graph graph = GraphOf(mesh.map);
+    for (const ServiceId a : graph.services()) {
+      for (const ServiceId b : graph.services()) {
+        if (BasisOf(graph, graph.name(a), graph.name(b)) != "inferred") continue;
+        const int from = std::stoi(graph.name(a));
+        const int to = std::stoi(graph.name(b));
+        ++inferred;
+        wrong += !mesh.Reaches(2 * from, to) && !mesh.Reaches(2 * from + 1, to);
+      }
+    }
+  }
+  EXPECT_GT(inferred, 100);
+  EXPECT_LT(wrong, inferred / 20);
+}
+
+}  // namespace
+}  // namespace ripplemap::query

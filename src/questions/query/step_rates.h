@@ -1,0 +1,26 @@
+// What the rates tell of one step from a caller to a callee. No request is traced, so the map never knows
+// which of the callee's requests are the caller's. It knows only how many are.
+#pragma once
+
+#include <algorithm>
+
+#include "questions/query/graph.h"
+
+namespace ripplemap::query {
+
+// `requests_per_s` is the caller's, and `callees_per_s` is that of all calls to the callee.
+StepRates RatesOfStep(const Call& step, double requests_per_s, double callees_per_s);
+
+// Whether the bound, which may be null, is far below the gain that waiting for the calls would give. No fixed
+// limit would do, since a rare call has a small gain even if it is waited for.
+inline bool RulesOutWait(const pb::GainBound* bound, double gain_if_waiting) {
+  return bound != nullptr && bound->gain_high() < gain_if_waiting / 2;
+}
+
+// Two sets of one service's requests have these shares of them all. Returns the share of the second that must
+// be in the first too.
+inline double LeastOverlap(double first, double second) {
+  return first == 1 ? 1 : std::max(0.0, (first - (1 - second)) / second);
+}
+
+}  // namespace ripplemap::query

@@ -1,0 +1,217 @@
+#include "questions/report/impact.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "questions/query/headlines.h"
+#include "questions/query/unknowns.h"
+#include "questions/report/answers.h"
+
+namespace ripplemap::report {
+namespace {
+
+using Hit = pb::BlastRadius::Hit;
+using Hits = google::protobuf::RepeatedPtrField<Hit>;
+using query::Rounded;
+
+constexpr size_t kNamesInACell = 3;
+constexpr int kLongestPathShown = 4;
+
+uint32_t RowCount(const auto& answer) {
+  return answer.measured_count() + answer.inferred_count() + answer.possible_count();
+}
+
+Report Frame(const auto& answer) {
+  Report report = {.unknowns = Lines(answer.unknowns())};
+  for (const std::string& line : answer.summary())
+    report.summary.push_back(report.summary.empty() ? line : "  " + line);
+  return report;
+}
+
+Cell Path(const Hit& hit) {
+  const auto& path = hit.path();
+  const std::string_view gaps = hit.path_has_gaps() ? " (with unmapped steps)" : "";
+  const std::string whole = fmt::format("{}{}", fmt::join(path, " -> "), gaps);
+  if (path.size() <= kLongestPathShown) return whole;
+  return {
+      fmt::format("{} -> {} -> ({} more) -> {}{}", path[0], path[1], path.size() - 3, *path.rbegin(), gaps),
+      whole};
+}
+
+Table WholeTable(std::string title, const Hits& hits) {
+  Table table = {std::move(title),
+                 {"service", "dependence", "basis", "share", "requests_per_s", "calls_per_s", "stale",
+                  "experiment", "path", "gain", "gain_low", "gain_high", "no_delay_passed", "estimated_share",
+                  "estimated_per_s", "estimated_gain", "slower_ms", "entry_point", "group"}};
+  for (const Hit& hit : hits) {
+    table.rows.push_back(
+        {hit.service(), hit.dependence(), hit.basis(), Percent(If(hit.has_share(), hit.share())),
+         Positive(hit.requests_per_s()), Positive(hit.calls_per_s()), Flag(hit.stale()), hit.experiment(),
+         Path(hit), Number(If(hit.has_gain(), hit.gain())), Number(If(hit.has_gain_low(), hit.gain_low())),
+         Number(If(hit.has_gain_high(), hit.gain_high())), Flag(hit.no_delay_passed()),
+         Percent(If(hit.has_estimated_share(), hit.estimated_share())),
+         Number(If(hit.has_estimated_per_s(), hit.estimated_per_s())), Number(hit.estimated_gain()),
+         Number(If(hit.has_slower_ms(), hit.slower_ms())), Flag(hit.entry_point()), hit.group()});
+  }
+  return table;
+}
+
+// Estimates deserve two digits at most.
+std::string Rough(double value) {
+  if (value < 0.01) return value == 0 ? "0" : "<0.01";
+  return value < 10 ? fmt::format("{:.2g}", value) : fmt::format("{:.0f}", value);
+}
+
+std::string Estimate(double value) { return value < 0.01 ? "<0.01" : "~" + Rough(value); }
+
+std::string BasisText(const Hit& hit) {
+  if (hit.no_delay_passed()) return "no delay passed";
+  const std::string basis =
+      hit.basis() == "possible" ? fmt::format("possible ({})", hit.dependence()) : hit.basis();
+  return hit.stale() ? basis + ", stale" : basis;
+}
+
+std::string GainText(const Hit& hit) {
+  if (hit.has_gain() && !hit.has_gain_high())
+    return fmt::format("{} (at least {})", Rough(hit.gain()), Rough(hit.gain_low()));
+  if (hit.has_gain())
+    return fmt::format("{} ({} to {})", Rough(hit.gain()), Rough(hit.gain_low()), Rough(hit.gain_high()));
+  if (hit.no_delay_passed()) return hit.has_gain_high() ? "at most " + Rounded(hit.gain_high()) : "";
+  return Estimate(hit.estimated_gain());
+}
+
+std::string ShareText(const Hit& hit) {
+  if (!hit.has_estimated_share()) return "";
+  return (hit.has_share() ? Rough(hit.share() * 100) : Estimate(hit.estimated_share() * 100)) + "%";
+}
+
+void NoteCut(size_t total, Table& table) {
+  if (total > table.rows.size())
+    table.notes.push_back(fmt::format("... and {} more. --all lists them.", total - table.rows.size()));
+}
+
+Table ShortTable(std::string title, std::string subject, const Hits& hits, size_t total, bool slow = false) {
+  Table table = {std::move(title), {std::move(subject), "basis", "requests/s", "share", "gain", "path"}};
+  if (slow) table.columns.insert(table.columns.end() - 1, "slower");
+  for (const Hit& hit : hits) {
+    std::vector<Cell> row = {hit.service(), BasisText(hit),
+                             hit.has_estimated_per_s() ? Rough(hit.estimated_per_s()) : "", ShareText(hit),
+                             GainText(hit)};
+    if (slow) row.emplace_back(hit.has_slower_ms() ? Estimate(hit.slower_ms()) + " ms" : "");
+    row.push_back(Path(hit));
+    table.rows.push_back(std::move(row));
+  }
+  NoteCut(total, table);
+  return table;
+}
+
+void AddLegend(const auto& answer, Table& table) {
+  const auto explain = [&](bool needed, const char* text) {
+    if (needed) table.notes.emplace_back(text);
+  };
+  table.notes.emplace_back();
+  explain(answer.measured_count() + answer.inferred_count() > 0,
+          "measured: an experiment showed the wait. inferred: each step of the path was measured, but not "
+          "the whole.");
+  explain(
+      answer.possible_count() > answer.no_delay_count(),
+      "possible: calls lead there, and no test has settled it. The brackets have the path's weakest step.");
+  explain(answer.no_delay_count() > 0,
+          "no delay passed: small delays had no effect. A wait behind a slower parallel call, or a queue, "
+          "can still hurt.");
+  explain(true,
+          "SHARE is of the caller's requests. GAIN is the ms that they lose, on average, for each ms of "
+          "delay. ~ is an estimate.");
+}
+
+Cell Some(const google::protobuf::RepeatedPtrField<std::string>& listed, size_t total) {
+  const std::vector<std::string> names(listed.begin(), listed.end());
+  return {query::FirstOf(names, total, kNamesInACell), query::FirstOf(names, total, names.size())};
+}
+
+}  // namespace
+
+Report Describe(const pb::BlastRadius& answer) {
+  Report report = Frame(answer);
+  Table& table = report.tables.emplace_back(WholeTable("Affected", answer.affected()));
+  for (const auto& failed : answer.failed()) {
+    if (answer.scope() == "service" || failed.share() < 1) continue;
+    table.rows.push_back({failed.service(), "down", "", Percent(1)});
+    table.rows.back().resize(table.columns.size(), "");
+  }
+  return report;
+}
+
+Report Describe(const pb::Dependencies& answer) {
+  Report report = Frame(answer);
+  report.tables = {WholeTable("Services", answer.dependencies()), WholeTable("Outside", answer.outside())};
+  return report;
+}
+
+Report DescribeGroups(const pb::BlastRadius& answer) {
+  Report report = Frame(answer);
+  Table& table = report.tables.emplace_back(
+      Table{"By " + answer.by(),
+            {"group", "down", "measured", "inferred", "requests_per_s", "possible", "possible_per_s"}});
+  for (const auto& group : answer.groups()) {
+    table.rows.push_back({group.name(), Number(group.down_count()), Number(group.measured_count()),
+                          Number(group.inferred_count()), Number(group.requests_per_s()),
+                          Number(group.possible_count()), Number(group.possible_per_s())});
+  }
+  NoteCut(answer.group_count(), table);
+  return report;
+}
+
+Report DescribeForPeople(const pb::BlastRadius& answer) {
+  Report report = Frame(answer);
+  Table& table = report.tables.emplace_back(ShortTable(
+      "Affected, by requests hit", "service", answer.affected(), RowCount(answer), answer.has_slow_ms()));
+  AddLegend(answer, table);
+  if (answer.has_slow_ms())
+    table.notes.emplace_back(
+        "SLOWER is an extrapolation from delays of a few ms. Timeouts, retries and full queues can make it "
+        "far worse.");
+  return report;
+}
+
+Report DescribeForPeople(const pb::Dependencies& answer) {
+  Report report = Frame(answer);
+  report.tables = {ShortTable("Services", "service", answer.dependencies(), RowCount(answer)),
+                   ShortTable("Outside servers", "server", answer.outside(), answer.outside_count())};
+  AddLegend(answer, report.tables[answer.outside().empty() ? 0 : 1]);
+  return report;
+}
+
+Report Describe(const pb::OutsideServers& answer) {
+  Table table = {"Outside servers",
+                 {"name", "named_by", "calls_per_s", "servers", "callers", "other_clients", "dns_names"}};
+  for (const auto& group : answer.groups()) {
+    table.rows.push_back({group.name(), group.named_by(), Number(group.calls_per_s()),
+                          Some(group.servers(), group.server_count()),
+                          Some(group.callers(), group.caller_count()),
+                          Some(group.other_clients(), group.other_client_count()),
+                          Some(group.dns_names(), group.dns_names_size())});
+  }
+  NoteCut(answer.group_count(), table);
+  return {{fmt::format("Map version {} has calls to {} of servers outside the catalog.", answer.version(),
+                       query::Count(answer.group_count(), "group"))},
+          {std::move(table)},
+          Lines(answer.unknowns())};
+}
+
+std::vector<std::string> Briefly(const pb::Unknowns& unknowns) {
+  std::vector<std::string> gaps;
+  const auto add = [&](uint32_t count, std::string_view noun) {
+    if (count > 0) gaps.push_back(query::Count(count, noun));
+  };
+  add(unknowns.untested_count(), "untested service");
+  add(unknowns.unresolved_count(), "unresolved call");
+  add(unknowns.unexplained_count(), "unexplained flow");
+  add(unknowns.silent_host_count(), "silent host");
+  return {fmt::format(
+      "{}{}Rare calls may be missing, and a service that waits may have a fallback. --all says more.",
+      fmt::join(gaps, ", "), gaps.empty() ? "" : ". ")};
+}
+
+}  // namespace ripplemap::report

@@ -1,0 +1,54 @@
+// The rows of a blast radius, or of its reverse.
+import { Child, h } from "./dom";
+import { number, rough } from "./format";
+import { GAIN_MEANING, gainText } from "./gain";
+import { link } from "./links";
+import { badge, Column, meter } from "./parts";
+import { Counts, Hit } from "./types";
+
+const NO_DELAY = "no delay passed";
+
+export const basisOf = (hit: Hit) => (hit.no_delay_passed ? NO_DELAY : hit.basis);
+export const basisStyle = (basis: string) => `tie ${basis.replace(/ /g, "-")}`;
+export const rowCount = (counts: Counts) => counts.measured_count + counts.inferred_count + counts.possible_count;
+/** The last step of a path may be a server that is no service. Its address then names it in questions. */
+export const addressIn = (step: string) => /^([\da-f]*[.:][\da-f.:]*) port \d+$/.exec(step)?.[1];
+
+export function hitGain(hit: Hit): string {
+  if (hit.no_delay_passed) return hit.gain_high === undefined ? "" : `at most ${rough(hit.gain_high)}`;
+  return gainText(hit) || `~${rough(hit.estimated_gain)}`;
+}
+
+/** Each arrow opens its edge's evidence. */
+export function pathLinks(path: string[]): Child {
+  const arrow = (from: string, to: string) =>
+    (addressIn(to) ? " → " : <a class="arrow" href={link("why", { from, to })} title="Open the evidence">→</a>);
+  return path.map((name, i) => [i > 0 && arrow(path[i - 1], name), <bdi>{name}</bdi>]);
+}
+
+export function basisLegend(counts: Counts): Child {
+  const line = (basis: string, total: number, meaning: string) => total > 0 && (
+    <p class="more legend">
+      <svg class={basisStyle(basis)} viewBox="0 0 32 8"><path d="M0,4H32" stroke-width="3" /></svg>
+      {badge(basis)} {number(total)}: {meaning}
+    </p>
+  );
+  return [
+    line("measured", counts.measured_count, "an experiment showed the wait. It doesn't show whether there is a fallback."),
+    line("inferred", counts.inferred_count, "each step of the path was measured, but not the whole."),
+    line("possible", counts.possible_count - counts.no_delay_count, "calls lead there, and no test has settled it."),
+    line(NO_DELAY, counts.no_delay_count, "small delays had no effect. A wait behind a slower parallel call, or a queue, can still hurt."),
+    rowCount(counts) > 0 && <p class="more">{GAIN_MEANING} A thicker line has a higher gain, and ~ marks an estimate from the rates of calls.</p>,
+  ];
+}
+
+export function hitColumns(...more: Column<Hit>[]): Column<Hit>[] {
+  return [
+    ["Basis", (hit) => [badge(basisOf(hit)), basisOf(hit) === "possible" && badge(hit.dependence), hit.stale && badge("stale")]],
+    ["Requests hit", (hit) => (hit.estimated_per_s === undefined ? "unknown" : `${rough(hit.estimated_per_s)}/s`), "number"],
+    ["Share", (hit) => (hit.estimated_share === undefined ? "unknown" : meter(hit.estimated_share, hit.share === undefined))],
+    ["Gain", hitGain, "number"],
+    ...more,
+    ["Path", (hit) => [pathLinks(hit.path), hit.path_has_gaps && badge("unmapped steps")]],
+  ];
+}
