@@ -51,8 +51,12 @@ void AddDependenciesCommand(CLI::App& app) {
   command->add_option("service", options->service, "The service")->required();
   options->AddOptions(*command);
   command->callback([options] {
-    options->Show(query::FindDependencies(options->LoadGraph(), options->service, options->limit(),
-                                          ReverseDns(options->reverse_dns)));
+    const std::unique_ptr<Control> control = options->source.Open();
+    const query::Graph graph = options->LoadGraph(*control);
+    pb::Dependencies answer =
+        query::FindDependencies(graph, options->service, options->limit(), ReverseDns(options->reverse_dns));
+    if (options->version == kNewestVersion) query::AddTimes(graph, *control, options->limit(), answer);
+    options->Show(answer);
   });
 }
 

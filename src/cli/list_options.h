@@ -14,7 +14,7 @@ inline void AddReverseDnsOption(CLI::App& command, std::string& resolver) {
 }
 
 struct ListOptions : QuestionOptions {
-  static constexpr size_t kRowsOnAScreen = 12;
+  static constexpr size_t kRowsOnAScreen = 10;
 
   void AddOptions(CLI::App& command) {
     CLI::Option* everything =

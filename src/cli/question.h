@@ -40,9 +40,9 @@ struct TrafficSource {
 struct QuestionOptions {
   // Adds the source's options and --at. `formats` are the choices of --format; the first is the default.
   void AddOptions(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
-  query::Graph LoadGraph() const {
-    return query::Graph(version == kNewestVersion ? source.Open()->GetCurrentMap()
-                                                  : source.Open()->GetMap(version));
+  query::Graph LoadGraph() const { return LoadGraph(*source.Open()); }
+  query::Graph LoadGraph(Control& control) const {
+    return query::Graph(version == kNewestVersion ? control.GetCurrentMap() : control.GetMap(version));
   }
 
   template <typename Answer>

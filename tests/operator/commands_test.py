@@ -8,7 +8,9 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+from large_map import make_versions
 from programs import RIPPLEMAP, ROOT
+from resolver import serve_names
 
 SHOP = f"--map={ROOT}/src/questions/query/testdata/shop.json"
 EDGE: dict[str, Any] = {"from": "orders", "to": "auth", "kind": "calls", "statistic": 23.4}
@@ -76,6 +78,28 @@ class CommandsTest(unittest.TestCase):
         services = [row["service"] for row in csv.DictReader(result.stdout.splitlines())]
         self.assertEqual(services, ["orders", "web", "admin"])
         self.assertIn("1 untested service", result.stderr)
+
+    def test_the_default_answer_fits_a_screen_however_many_are_hit(self) -> None:
+        large = "--map=" + self.save("large.json", make_versions(1, 400, 4000)[1])
+        for question in ("blast-radius service-0", "blast-radius east --by team", "dependencies service-99"):
+            self.assertLessEqual(len(self.run_command(*question.split(), large).stdout.splitlines()), 30)
+        self.assertGreater(len(self.ask("blast-radius", "service-0", large)["affected"]), 300)
+        everything = self.run_command("blast-radius", "service-0", "--all", "--slow=50ms", large).stdout
+        self.assertGreater(len(everything.splitlines()), 300)
+        self.assertIn("extrapolation", everything)
+
+    def test_outside_servers_are_looked_up_only_on_request(self) -> None:
+        names = {"192.0.2.1": "a.bank.example", "2001:db8::1": "B.Bank.example"}
+        calls = [{"from": "orders", "server_address": server, "port": 443} for server in [*names, "192.0.2.3"]]
+        saved = "--map=" + self.save("map.json", {"edges": [], "unexplained": calls})
+        with serve_names(names) as (resolver, asked):
+            self.assertEqual(self.ask("outside", saved)["group_count"], 3)
+            groups = self.ask("outside", saved, f"--reverse-dns={resolver}")["groups"]
+            self.assertEqual([group["name"] for group in groups], ["*.bank.example", "192.0.2.3"])
+            self.assertEqual(len(asked), 3)
+            blast = self.ask("blast-radius", "b.bank.example", saved, f"--reverse-dns={resolver}")
+            self.assertEqual(blast["affected"][0]["path"], ["orders", "2001:db8::1 port 443"])
+        self.assertIn("ADDRESS", self.run_command("outside", saved, "--reverse-dns=yes", exit_code=1).stderr)
 
     def test_a_misspelt_name_fails_with_a_suggestion(self) -> None:
         self.assertIn("did you mean auth?", self.run_command("why", "web", "auht", SHOP, exit_code=1).stderr)

@@ -38,15 +38,18 @@ STORED_TEST = {
         {"at": "2027-01-01T11:00:00Z", "statistic": 25},
     ],
 }
+DEPENDS = {"from": "orders", "to": "auth", "kind": "depends", "experiment": "e-d", "statistic": 30}
+SLOT_TIMES = {"excess_ms": [-2, 0, 2, 4], "marked": [0, 1, 3, 9], "unmarked": [200, 900, 150, 20]}
 
 
 def shop_versions() -> list[dict[str, Any]]:
     text = (ROOT / "src/questions/query/testdata/shop.json").read_text()
     newer = json.loads(text.replace('"admin"', json.dumps(MARKUP)))
     newer["unexplained"].append({"client_address": "203.0.113.5", "to": "web", "doubt": "HANDSHAKE"})
+    newer["edges"].append({**DEPENDS, "gain": 2, "gain_low": 1.5})
     removed = {"from": "web", "to": "auth", "kind": "calls"}
     older = {**newer, "version": 6, "edges": [*newer["edges"][1:], removed]}
-    return [older, {**newer, "tests": [STORED_TEST]}]
+    return [older, {**newer, "tests": [STORED_TEST, {**DEPENDS, "outcome": "confirmed", "slot_times": SLOT_TIMES}]}]
 
 
 class SavedMapTest(unittest.TestCase):
@@ -138,6 +141,9 @@ class SavedMapTest(unittest.TestCase):
             "/blast-radius?name=west": "50%",
             "/changes": "a test showed its absence",
             "/coverage": "192.0.2.80 port 443",
+            "/outside": "192.0.2.80:443",
+            "/blast-radius?name=192.0.2.80&scope=outside": "traffic of unknown origin may be theirs. ledger",
+            "/why?from=web&to=orders": "at most 1 of 10^13 tests",
             "/perimeter": "team=pay",
             "/perimeter?label=team%3Dpay": "pooled",
             "/why?from=web&to=auth": "was removed",
@@ -190,11 +196,41 @@ class SavedMapTest(unittest.TestCase):
     def test_a_blast_radius_tells_what_is_measured_what_waits_and_what_is_down(self) -> None:
         self.page.open("/service?name=ledger")
         rows = [row.text for row in self.page.find_all("tbody tr") if "→" in row.text and "%" in row.text]
-        self.assertRegex(rows[0], r"(?s)orders.*measured.*40%\s+20/s")
-        self.assertRegex(self.page.text(), r"possible\s+unknown\s+unknown")
+        self.assertRegex(rows[0], r"(?s)orders.*measured\s+20/s\s+40%")
+        self.assertRegex(rows[1], r"(?s)web.*inferred\s+20/s\s+20%")
+        self.assertRegex(self.page.text(), r"possible\s*stale\s+unknown\s+unknown")
         self.assertRegex(self.page.text(), r"(?s)doesn't know of the blast radius.*who has a fallback")
         self.page.open("/blast-radius?name=west")
         self.assertIn("2 services wholly down, and 1 with some instances lost", self.page.text())
+
+    def test_the_pictures_show_the_gain_by_weight_both_ways(self) -> None:
+        def widths(label: str, basis: str) -> list[float]:
+            lines = self.page.find_all(f'svg[aria-label="{label}"] a.{basis} path:not(.target)')
+            return [float(line.value_of_css_property("stroke-width").removesuffix("px")) for line in lines]
+
+        self.page.open("/service?name=ledger")
+        self.assertGreater(widths("Blast radius", "measured")[0], widths("Blast radius", "inferred")[0])
+        self.page.open("/service?name=web")
+        auth, ledger = widths("Dependencies", "inferred")
+        self.assertGreater(auth, ledger)
+
+    def test_several_names_can_be_slowed_at_once(self) -> None:
+        self.page.open("/blast-radius")
+        self.page.find("textarea").send_keys("auth\nledger")
+        self.page.find("input[name=slow]").send_keys("50 ms", Keys.ENTER)
+        self.page.wait_for("Entry points hit: web (+60 ms, inferred).")
+        self.assertIn("extrapolation", self.page.text())
+
+    def test_an_address_finds_its_host_which_names_its_site(self) -> None:
+        self.page.find(".search input").send_keys("10.0.1.1", Keys.ENTER)
+        self.page.wait_for("If host db1 in site west fails")
+
+    def test_a_dependency_has_a_plot_of_its_slots(self) -> None:
+        self.page.open("/why?from=orders&to=auth")
+        self.assertIn("2.00 (at least 1.50)", self.page.text())
+        shapes = {self.page.find(f"path.{series}").get_attribute("d") for series in ("marked", "unmarked")}
+        self.assertEqual(len(shapes), 2)
+        self.assertRegex("".join(shapes), r"^[-\d.,LM]+$")
 
     def test_a_misspelt_link_offers_the_right_one(self) -> None:
         self.page.open("/service?name=legder")

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from blast_score import score_blast_radii
 from deployment import Deployment
 from lab import BIN_DIR, open_shop, run_in_sandbox
 from measures import listed
@@ -66,7 +67,9 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     proved = {pair for pair in claims if pair[1] in options.freeze}
     indirect = suffering - CALLS - RECONNECT_LOOKUPS
     print(f"proved {len(proved & suffering)} of {len(suffering)} pairs, and {listed(proved - suffering)}")
+    last_map = options.out / "maps" / f"{options.minutes}.json"
     return {
+        "blast_radii": score_blast_radii(BIN_DIR / "ripplemap", last_map, options.freeze, suffering),
         "all": {"proved": len(proved & suffering), "of": len(suffering)},
         "indirect": {"proved": len(proved & indirect), "of": len(indirect)},
         "proved_but_unharmed": listed(proved - suffering),

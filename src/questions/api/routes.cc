@@ -144,11 +144,14 @@ class RouteTable {
          kRows,
          kFormat},
         pb::BlastRadius::descriptor(), std::bind_front(BlastRadius, lookup_));
-    Ask("dependencies", "What a service depends on, and how strongly.",
+    Ask("dependencies", "What a service depends on, and where its time goes.",
         {Required("name", "The service."), kRows, kFormat}, pb::Dependencies::descriptor(),
-        [lookup = lookup_](const Arguments& in, const Graph& graph) {
-          return JsonOrCsv(
-              in, query::FindDependencies(graph, in.Text("name"), in.Number("limit", kDefaultRows), lookup));
+        [lookup = lookup_, &control = control_](const Arguments& in, const Graph& graph) {
+          const uint32_t limit = in.Number("limit", kDefaultRows);
+          pb::Dependencies answer = query::FindDependencies(graph, in.Text("name"), limit, lookup);
+          if (in.Number("version", kNewestVersion) == kNewestVersion)
+            query::AddTimes(graph, control, limit, answer);
+          return JsonOrCsv(in, std::move(answer));
         });
     Ask("outside", "The servers outside the catalog, in groups, with their callers.", {kRows, kFormat},
         pb::OutsideServers::descriptor(), [lookup = lookup_](const Arguments& in, const Graph& graph) {

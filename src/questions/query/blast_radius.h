@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,8 +22,8 @@ struct BlastQuestion {
 // Who is hit if all that the question names fails at once. Throws UnknownName.
 pb::BlastRadius FindBlastRadius(const Graph& graph, const BlastQuestion& question,
                                 const ReverseLookup& lookup = {});
-inline pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& name,
-                                       std::optional<NameType> type = std::nullopt, size_t limit = kNoLimit) {
+pb::BlastRadius FindBlastRadius(const Graph& graph, const std::convertible_to<std::string> auto& name,
+                                std::optional<NameType> type = std::nullopt, size_t limit = kNoLimit) {
   return FindBlastRadius(graph, BlastQuestion{.names = {name}, .type = type, .limit = limit});
 }
 

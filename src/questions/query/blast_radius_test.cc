@@ -247,7 +247,7 @@ TEST(BlastRadius, TakesSeveralNamesOfAnySortAtOnce) {
   const pb::BlastRadius mixed = FindBlastRadius(graph, {.names = {"team=pay", "sec1"}});
   EXPECT_EQ(mixed.scope(), "any");
   EXPECT_EQ(mixed.down_count(), 4);
-  EXPECT_THAT(Summary(mixed), ElementsAre("waits 0.50 web>orders"));
+  EXPECT_THAT(Summary(mixed), ElementsAre("waits 0.50 web>orders", "seen 0.00 reports>auth"));
 }
 
 TEST(BlastRadius, ItsFirstLinesNameTheEntryPointsAndTeams) {

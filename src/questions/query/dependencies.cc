@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "questions/query/amounts.h"
 #include "questions/query/headlines.h"
@@ -54,6 +55,17 @@ void DescribeOutside(const Spread& spread, ServiceId asked, const OutsideUse& us
                                                                      hit);
 }
 
+struct MeanTime {
+  void Add(const pb::CallCounts& counts) {
+    seconds += counts.latency_s();
+    calls += std::reduce(counts.buckets().begin(), counts.buckets().end(), 0.0);
+  }
+  double ms() const { return seconds * kSecond / kMillisecond / calls; }
+
+  double seconds = 0;
+  double calls = 0;
+};
+
 }  // namespace
 
 pb::Dependencies FindDependencies(const Graph& graph, const std::string& service, size_t limit,
@@ -100,6 +112,41 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
   answer.mutable_unknowns()->add_notes(kFallbackCaveat);
   AddHeadlines(answer);
   return answer;
+}
+
+void AddTimes(const Graph& graph, const pb::HealthCounts& health, size_t limit, pb::Dependencies& answer) {
+  const ServiceId asked = graph.Find(answer.service());
+  absl::flat_hash_map<ServiceId, MeanTime> means;
+  for (const pb::HealthCounts::Edge& edge : health.edges()) {
+    if (edge.caller() == asked || edge.callee() == asked) means[edge.callee()].Add(edge.now());
+  }
+  if (means[asked].calls > 0) answer.set_latency_ms(means[asked].ms());
+  auto& times = *answer.mutable_times();
+  for (const Call& call : graph.Callees(asked)) {
+    if (answer.requests_per_s() == 0 || means[call.other].calls == 0) continue;
+    pb::Dependencies::Time& time = *times.Add();
+    time.set_service(graph.name(call.other));
+    time.set_calls_per_request(call.calls_per_s / answer.requests_per_s());
+    time.set_call_ms(means[call.other].ms());
+    time.set_ms_per_request(time.calls_per_request() * time.call_ms());
+  }
+  std::stable_sort(times.begin(), times.end(),
+                   [](const auto& a, const auto& b) { return a.ms_per_request() > b.ms_per_request(); });
+  while (std::cmp_greater(times.size(), limit)) times.RemoveLast();
+  answer.clear_summary();
+  AddHeadlines(answer);
+}
+
+void AddTimes(const Graph& graph, Control& control, size_t limit, pb::Dependencies& answer) {
+  pb::HealthRequest request;
+  request.set_service(graph.Find(answer.service()));
+  request.set_limit(kMaxHealthEdges);
+  try {
+    AddTimes(graph, control.GetHealth(request), limit, answer);
+  } catch (const Error& error) {
+    answer.mutable_unknowns()->add_notes(
+        fmt::format("How long its calls take is unknown: {}.", error.what()));
+  }
 }
 
 }  // namespace ripplemap::query

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "questions/query/outside.h"
+#include "questions/source/control.h"
 
 namespace ripplemap::query {
 
@@ -10,5 +11,9 @@ namespace ripplemap::query {
 // UnknownName.
 pb::Dependencies FindDependencies(const Graph& graph, const std::string& service, size_t limit = kNoLimit,
                                   const ReverseLookup& lookup = {});
+
+// Adds where the service's time goes now, or else a note that says why `control` can't tell.
+void AddTimes(const Graph& graph, Control& control, size_t limit, pb::Dependencies& answer);
+void AddTimes(const Graph& graph, const pb::HealthCounts& health, size_t limit, pb::Dependencies& answer);
 
 }  // namespace ripplemap::query

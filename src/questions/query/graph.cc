@@ -248,7 +248,7 @@ void Graph::AddRates(Node& node) {
     if (channel->IsFromNoService()) strangers_per_s += channel->calls_per_s;
   }
   node.entry_point = strangers_per_s > kEntryShare * calls_per_s ||
-                     (node.steps_into.empty() && node.unexplained.empty() && node.requests_per_s > 0);
+                     (node.steps_into.empty() && calls_per_s == 0 && node.requests_per_s > 0);
   if (node.requests_per_s > kRatesMayDiffer * calls_per_s) calls_per_s = node.requests_per_s;
   for (Call& step : node.steps_into) step.rates = RatesOfStep(step, requests_per_s(step.other), calls_per_s);
 }

@@ -12,20 +12,23 @@ namespace {
 
 using Hit = pb::BlastRadius::Hit;
 
-constexpr size_t kLongNamesShown = 3;
 constexpr size_t kNamesShown = 5;
+constexpr size_t kLongestList = 70;  // in letters
 
 std::string Percent(double share) {
   return share < 0.001 ? "under 0.1%" : fmt::format("{:.{}f}%", share * 100, share < 0.01 ? 1 : 0);
 }
 
-std::string List(const auto& entries, size_t total, size_t shown, const auto& describe) {
+std::string List(const auto& entries, size_t total, const auto& describe) {
   std::vector<std::string> names;
+  size_t length = 0;
   for (const auto& entry : entries) {
-    if (names.size() == shown) break;
-    if (std::string name = describe(entry); !name.empty()) names.push_back(std::move(name));
+    std::string name = describe(entry);
+    length += name.size();
+    if (names.size() == kNamesShown || (length > kLongestList && !names.empty())) break;
+    if (!name.empty()) names.push_back(std::move(name));
   }
-  return FirstOf(names, total, shown);
+  return FirstOf(names, total, kNamesShown);
 }
 
 std::string Counts(const auto& answer) {
@@ -42,7 +45,7 @@ std::string Counts(const auto& answer) {
 
 std::string Question(const pb::BlastRadius& answer) {
   const bool one = answer.names_size() == 1 && answer.scope() != "label";
-  std::string subject = List(answer.names(), answer.names_size(), kNamesShown, std::identity());
+  std::string subject = List(answer.names(), answer.names_size(), std::identity());
   if (one) subject = (answer.scope() == "outside" ? "outside server" : answer.scope()) + " " + subject;
   if (answer.scope() == "label") subject = "the services with " + subject;
   const std::string event =
@@ -80,9 +83,9 @@ void AddLosses(pb::BlastRadius& answer) {
   };
   const uint32_t partly = answer.failed_count() - answer.down_count();
   AddLine(answer.has_slow_ms() ? "Wholly slow" : "Wholly down", answer.down_count(),
-          List(answer.failed(), answer.down_count(), kLongNamesShown, describe(true)), answer);
+          List(answer.failed(), answer.down_count(), describe(true)), answer);
   AddLine(answer.has_slow_ms() ? "Some instances slow" : "Some instances lost", partly,
-          List(answer.failed(), partly, kLongNamesShown, describe(false)), answer);
+          List(answer.failed(), partly, describe(false)), answer);
 }
 
 std::string DescribeOther(const pb::BlastRadius::OtherClient& other) {
@@ -108,14 +111,13 @@ void AddHeadlines(pb::BlastRadius& answer) {
   const uint32_t hit = answer.measured_count() + answer.inferred_count() + answer.possible_count();
   AddLine("Services hit", hit, Counts(answer), answer);
   AddLine("Entry points hit", answer.entry_point_count(),
-          List(answer.entry_points(), answer.entry_point_count(), kLongNamesShown, DescribeEntryPoint),
-          answer);
+          List(answer.entry_points(), answer.entry_point_count(), DescribeEntryPoint), answer);
   AddLine("By " + answer.by(), answer.group_count(),
-          List(answer.groups(), answer.group_count(), kNamesShown, DescribeGroup), answer);
-  AddLine("Clients that are not known to be services", answer.other_client_count(),
-          List(answer.other_clients(), answer.other_client_count(), kLongNamesShown, DescribeOther), answer);
+          List(answer.groups(), answer.group_count(), DescribeGroup), answer);
+  AddLine("Other clients", answer.other_client_count(),
+          List(answer.other_clients(), answer.other_client_count(), DescribeOther), answer);
   AddLine("Suspects, through traffic whose caller is in doubt", answer.suspect_count(),
-          List(answer.suspects(), answer.suspect_count(), kNamesShown, std::identity()), answer);
+          List(answer.suspects(), answer.suspect_count(), std::identity()), answer);
   if (hit + answer.suspect_count() + answer.other_client_count() == 0)
     answer.add_summary("The map has no record of a call to it.");
 }
@@ -128,11 +130,16 @@ void AddHeadlines(pb::Dependencies& answer) {
     if (hit.basis() == "possible") return "";
     return fmt::format("{} (gain {})", hit.service(), Rounded(hit.estimated_gain()));
   };
-  AddLine("It waits most often for", sure, List(answer.dependencies(), sure, kLongNamesShown, describe),
-          answer);
+  AddLine("It waits most often for", sure, List(answer.dependencies(), sure, describe), answer);
+  const auto describe_time = [](const pb::Dependencies::Time& time) {
+    return fmt::format("{} ({} ms)", time.service(), Rounded(time.ms_per_request()));
+  };
+  AddLine(answer.has_latency_ms()
+              ? fmt::format("A request takes {} ms. Its calls", Rounded(answer.latency_ms()))
+              : "A request's calls",
+          answer.times_size(), List(answer.times(), answer.times_size(), describe_time), answer);
   AddLine("Outside servers", answer.outside_count(),
-          List(answer.outside(), answer.outside_count(), kNamesShown,
-               [](const Hit& hit) { return hit.service(); }),
+          List(answer.outside(), answer.outside_count(), [](const Hit& hit) { return hit.service(); }),
           answer);
   if (sure + answer.possible_count() + answer.outside_count() == 0)
     answer.add_summary("The map has no record of a call from it.");

@@ -29,7 +29,7 @@ double SurelyWaiting(const Call& step, double calls, double measured) {
   if (measured > 0) return calls > 0 ? std::min(measured, calls) : measured;
   const pb::Edge* depends = step.depends;
   if (calls == 0 && depends != nullptr) calls = IsSharp(*depends) ? depends->gain() : depends->gain_low();
-  const double share = calls >= kAboutOne ? 1 : calls / kRepeats;
+  const double share = calls >= kAboutOne ? calls : calls / kRepeats;
   if (depends == nullptr) return share;
   if (depends->gain() < kLowGain) return std::min(share, depends->gain());
   return depends->has_gain_high() ? std::min(share, depends->gain_high()) : share;
@@ -47,14 +47,13 @@ StepRates RatesOfStep(const Call& step, double requests_per_s, double callees_pe
     // While its interval reaches down to 0, an estimate can be far above what the calls allow.
     gain = depends->gain_low() > 0 ? depends->gain() : std::min(depends->gain(), std::max(calls, 1.0));
   }
-  const double waiting = SurelyWaiting(step, calls, measured);
   double calls_per_s = step.calls_per_s;
   if (step.leap && step.depends != nullptr) calls_per_s = step.depends->gain_low() * requests_per_s;
   StepRates rates;
   rates.gain = gain;
   rates.least = measured;
   rates.most = measured > 0 ? measured : std::min(calls > 0 ? calls : gain, 1.0);
-  rates.of_caller = Discounted(waiting >= kAboutOne ? 1 : waiting);
+  rates.of_caller = Discounted(SurelyWaiting(step, calls, measured));
   rates.of_callee = callees_per_s > 0 ? Discounted(calls_per_s / callees_per_s) : 1;
   return rates;
 }

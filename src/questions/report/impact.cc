@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cfloat>
 
 #include "questions/query/headlines.h"
 #include "questions/query/unknowns.h"
@@ -96,8 +97,8 @@ Table ShortTable(std::string title, std::string subject, const Hits& hits, size_
   if (slow) table.columns.insert(table.columns.end() - 1, "slower");
   for (const Hit& hit : hits) {
     std::vector<Cell> row = {hit.service(), BasisText(hit),
-                             hit.has_estimated_per_s() ? Rough(hit.estimated_per_s()) : "", ShareText(hit),
-                             GainText(hit)};
+                             hit.has_estimated_per_s() ? Rough(std::max(hit.estimated_per_s(), DBL_MIN)) : "",
+                             ShareText(hit), GainText(hit)};
     if (slow) row.emplace_back(hit.has_slower_ms() ? Estimate(hit.slower_ms()) + " ms" : "");
     row.push_back(Path(hit));
     table.rows.push_back(std::move(row));
@@ -121,8 +122,19 @@ void AddLegend(const auto& answer, Table& table) {
           "no delay passed: small delays had no effect. A wait behind a slower parallel call, or a queue, "
           "can still hurt.");
   explain(true,
-          "SHARE is of the caller's requests. GAIN is the ms that they lose, on average, for each ms of "
+          "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of "
           "delay. ~ is an estimate.");
+}
+
+Table TimeTable(const pb::Dependencies& answer) {
+  Table table = {"Time", {"service", "calls_per_request", "call_ms", "ms_per_request"}};
+  for (const auto& time : answer.times())
+    table.rows.push_back({time.service(), Number(time.calls_per_request()), Number(time.call_ms()),
+                          Number(time.ms_per_request())});
+  table.notes = {
+      "These are means. Calls that overlap, or that nobody waits for, add up to more than the request's own "
+      "time."};
+  return table;
 }
 
 Cell Some(const google::protobuf::RepeatedPtrField<std::string>& listed, size_t total) {
@@ -145,7 +157,8 @@ Report Describe(const pb::BlastRadius& answer) {
 
 Report Describe(const pb::Dependencies& answer) {
   Report report = Frame(answer);
-  report.tables = {WholeTable("Services", answer.dependencies()), WholeTable("Outside", answer.outside())};
+  report.tables = {WholeTable("Services", answer.dependencies()), WholeTable("Outside", answer.outside()),
+                   TimeTable(answer)};
   return report;
 }
 
@@ -180,6 +193,7 @@ Report DescribeForPeople(const pb::Dependencies& answer) {
   report.tables = {ShortTable("Services", "service", answer.dependencies(), RowCount(answer)),
                    ShortTable("Outside servers", "server", answer.outside(), answer.outside_count())};
   AddLegend(answer, report.tables[answer.outside().empty() ? 0 : 1]);
+  report.tables.push_back(TimeTable(answer));
   return report;
 }
 
@@ -209,9 +223,11 @@ std::vector<std::string> Briefly(const pb::Unknowns& unknowns) {
   add(unknowns.unresolved_count(), "unresolved call");
   add(unknowns.unexplained_count(), "unexplained flow");
   add(unknowns.silent_host_count(), "silent host");
-  return {fmt::format(
-      "{}{}Rare calls may be missing, and a service that waits may have a fallback. --all says more.",
-      fmt::join(gaps, ", "), gaps.empty() ? "" : ". ")};
+  std::vector<std::string> lines = {
+      "Rare calls may be missing, and a service that waits may have a fallback."};
+  if (!gaps.empty())
+    lines.push_back(fmt::format("{} may bear on this. --all says more.", fmt::join(gaps, ", ")));
+  return lines;
 }
 
 }  // namespace ripplemap::report

@@ -44,7 +44,7 @@ export function basisLegend(counts: Counts): Child {
 
 export function hitColumns(...more: Column<Hit>[]): Column<Hit>[] {
   return [
-    ["Basis", (hit) => [badge(basisOf(hit)), basisOf(hit) === "possible" && badge(hit.dependence), hit.stale && badge("stale")]],
+    ["Basis", (hit) => [badge(basisOf(hit)), hit.dependence === "seen" && badge("seen"), hit.stale && badge("stale")]],
     ["Requests hit", (hit) => (hit.estimated_per_s === undefined ? "unknown" : `${rough(hit.estimated_per_s)}/s`), "number"],
     ["Share", (hit) => (hit.estimated_share === undefined ? "unknown" : meter(hit.estimated_share, hit.share === undefined))],
     ["Gain", hitGain, "number"],

@@ -51,7 +51,10 @@ export interface Answers {
     affected: Hit[]; suspects: string[]; suspect_count: number;
     by: string; groupings: string[]; groups: (Counts & { name: string; down_count: number; requests_per_s: number })[]; group_count: number;
   };
-  dependencies: Answer & Counts & { service: string; dependencies: Hit[]; outside: Hit[]; outside_count: number };
+  dependencies: Answer & Counts & {
+    service: string; dependencies: Hit[]; outside: Hit[]; outside_count: number; latency_ms?: number;
+    times: { service: string; calls_per_request: number; call_ms: number; ms_per_request: number }[];
+  };
   outside: Answer & {
     groups: {
       name: string; named_by: string; calls_per_s: number; servers: string[]; dns_names: string[]; callers: string[];

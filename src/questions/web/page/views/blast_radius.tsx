@@ -36,7 +36,7 @@ function groupCard(blast: Blast): Child {
   const keys = blast.by ? blast.groupings : ["", ...blast.groupings];
   const choose = picker("By", keys.map((by) => [by, relink({ by })]), keys.indexOf(blast.by));
   return blast.groupings.length > 0 && card("Groups hit", [choose, blast.by && csvButton("blast-radius", { ...questionOf(blast), by: blast.by })],
-    blast.by && table(blast.groups, [
+    !blast.by ? <p class="empty">Choose a label to group by.</p> : table(blast.groups, [
       [blast.by, (group) => group.name || "no label"],
       [blast.slow_ms ? "Slow" : "Down", (group) => known(group.down_count), "number"],
       ["Measured", (group) => known(group.measured_count), "number"],
@@ -81,7 +81,7 @@ export const blastRadiusView: Viewer = async (params) => {
   const site = blast.site && <a href={relink({ name: blast.site, scope: "site" })}>What if all of {blast.site} does?</a>;
   const body = (
     <>
-      {heading("Blast radius", blast.name, ...blast.summary, site)}
+      {heading("Blast radius", blast.name, blast.summary[0], blast.summary.slice(1).map((line) => <span class="headline">{line}</span>), site)}
       {questionForm(params)}
       {affectedCard(blast)}
       <div class="columns">

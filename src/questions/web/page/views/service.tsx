@@ -45,7 +45,7 @@ export const serviceView: Viewer = async (params) => {
   const [caller_count, callee_count] = [answer.caller_count + answer.seen_caller_count, answer.callee_count + answer.seen_callee_count];
   const [blast, dependencies] = await Promise.all([
     get("blast-radius", { name, scope: "service", version, limit: MOST_ROWS }),
-    get("dependencies", { name, version, limit: MOST_ROWS }),
+    get("dependencies", { name, limit: MOST_ROWS }),
   ]);
   const hint = <span class="more">Figures are calls a second. Click an edge for its evidence.</span>;
   const body = (
