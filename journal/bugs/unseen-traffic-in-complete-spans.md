@@ -1,5 +1,5 @@
 # A span could be complete with traffic missing
-State: partly fixed
+State: fixed: a service that may be in an unwatched guest is in doubt
 
 **Found by** a reading of the journal and the docs' limits (a model).
 
@@ -38,4 +38,4 @@ UDP that leaves unseen is in no count, and two TCP gaps and 256 packets are let 
 
 **Cost.** While the catalog lists such a service, nothing on its host is held or tested. Each forwarded packet costs one more map lookup. The plan has a new field, which old agents ignore.
 
-**Since then.** On a host with unwatched guests, a service with no known process is listed in `coverage`, and silence removes none of its edges (`Identifying.SilenceRemovesNothingWhileTheCallersProcessIsInDoubt`). Guests on macvlan, or on a bridge with containers, still raise no such doubt.
+**Since then.** On a host with unwatched guests, a service with no known process is listed in `coverage`, and silence removes none of its edges (`Identifying.SilenceRemovesNothingWhileTheCallersProcessIsInDoubt`). A machine on a bridge with containers counts as such a guest, and so does one on macvlan from its first packet (`GuestTest.*`). Until then it has called nobody. A transparent proxy sends from others' addresses too, and raises the same doubt.

@@ -106,7 +106,9 @@ TEST_F(GuestTest, AListedContainerOnMacvlanCastsDoubt) {
   ShellIn("box", "ip link set eth0 up && ip address add 10.9.0.77/24 dev eth0");
   Serve();
   StartAgent();
+  EXPECT_FALSE(HasUnwatchedGuests(programs()));
   Ask("10.9.0.77", 80);
+  EXPECT_TRUE(HasUnwatchedGuests(programs()));
   EXPECT_THAT(Doubt(PlanFor("10.9.0.77", 80)), HasSubstr("10.9.0.77 port 80"));
   EXPECT_EQ(Doubt(PlanFor(TestNetwork::kServerV4, 80)), "");
 }
@@ -117,6 +119,9 @@ TEST_F(GuestTest, AVirtualMachineIsAnUnwatchedGuestAndAContainerIsNot) {
   StartAgent();
   EXPECT_FALSE(HasUnwatchedGuests(programs()));
   ShellIn(kHost, kAddMachine);
+  StartAgent();
+  EXPECT_TRUE(HasUnwatchedGuests(programs()));
+  ShellIn(kHost, "ip link set to-box master virbr0");
   StartAgent();
   EXPECT_TRUE(HasUnwatchedGuests(programs()));
 }

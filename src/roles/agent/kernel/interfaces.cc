@@ -176,7 +176,10 @@ bool Interfaces::PutFirst(int ifindex, Hook hook, ProgramHandle program) {
 void Interfaces::SetGuestLinks() {
   std::map<uint32_t, bool> guest_links;
   for (const auto& [ifindex, link] : links_) {
-    if (link.to_guests && IsWanted(ifindex, link)) guest_links[ifindex] = true;
+    const auto master = links_.find(link.master);
+    if (link.to_guests &&
+        (master == links_.end() ? IsWanted(ifindex, link) : IsWanted(master->first, master->second)))
+      guest_links[ifindex] = true;
   }
   BpfMap<uint32_t, bool>(programs_.object(), "guest_links").Replace(guest_links);
 }

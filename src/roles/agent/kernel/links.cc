@@ -143,12 +143,14 @@ void MarkContainers(std::map<int, Link>& links) {
   }
 }
 
-// On a bridge that also has containers, an address or an answer could be theirs.
+// On a bridge that also has containers, an address or an answer could be theirs. Only the machine's own port
+// is marked then.
 void MarkMachines(std::map<int, Link>& links) {
   for (auto& [ifindex, link] : links) {
     if (link.kind != "openvswitch" && (link.kind != "tun" || !link.ethernet)) continue;
     const auto master = links.find(link.master);
-    (master == links.end() ? link : master->second).to_guests = true;
+    link.to_guests = true;
+    if (master != links.end()) master->second.to_guests = true;
   }
   for (const auto& [ifindex, link] : links) {
     const auto master = links.find(link.master);

@@ -56,8 +56,11 @@ void CheckContainerAddresses(const Programs& programs, const std::set<int>& ways
 
 }  // namespace
 
+// A guest on macvlan or ipvlan has no interface here, and shows only by sending from an address that is not
+// the host's.
 bool HasUnwatchedGuests(const Programs& programs) {
-  return !BpfMap<uint32_t, bool>(programs.object(), "guest_links").Keys(1).empty();
+  return !BpfMap<uint32_t, bool>(programs.object(), "guest_links").Keys(1).empty() ||
+         !BpfMap<WireAddress, bool>(programs.object(), "other_addresses").Keys(1).empty();
 }
 
 void CheckServicesAreWatched(const Programs& programs, const std::set<int>& ways_to_containers,
