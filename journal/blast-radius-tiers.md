@@ -21,7 +21,7 @@ The search is Dijkstra's with the tier as the first part of the cost. A service 
 and also waits for an API that waits for it, is `waits`, by the longer path. A share is given only in that tier.
 
 `waits` along a chain is still no proof for the pair: the first service may use a part of the second that never makes the next call.
-The older field `basis` keeps that apart. And a delay can't show a fallback, so every answer says so.
+The field `basis` keeps that apart, and [has since been redefined](inferred-chains.md). And a delay can't show a fallback, so every answer says so.
 
 ## Suspects
 
