@@ -35,6 +35,8 @@ class Dependencies {
   // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
   void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
 
+  void ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const;
+
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
   PulseSpans& spans() { return spans_; }
@@ -64,6 +66,7 @@ class Dependencies {
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
+  Micros FollowSilence(ClaimKey key, const Sources& sources);
   void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
 
   Shard shard_;

@@ -1,0 +1,173 @@
+#include "engine/analyzer/call_teller.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "engine/budget/connection.h"
+#include "engine/pulse/slots.h"
+
+namespace ripplemap {
+namespace {
+
+// A shard that has started again learns the calls within this long.
+constexpr SpanId kSpansBetweenCalls = 30 * kSecond / kSpanLength;
+constexpr SpanId kLifeOfCall = kDay / kSpanLength;
+
+constexpr size_t kMostSampled = 256;
+constexpr Offset kRightAfterUs = 250;
+constexpr double kUsualChance = 0.015;
+constexpr double kBudgetShare = double{kBudgetMaxPpm} / int{kBudgetPpmScale};
+constexpr double kLongestRequestUs = kMillisecond * int{kDefaultLongestRequestMs};
+constexpr double kRestUs = kLongestRequestUs * int{kRestInRequests};
+
+}  // namespace
+
+float HoldableShare(const Channel& channel) {
+  struct OnConnection {
+    Offset last = -kWholeSpan;
+    int place_in_row = 0;
+    double slots = 0;  // in which a mark could hold one of its requests
+    Offset counted_at = -kWholeSpan;
+    double counted = 0;  // by the budget
+  };
+  const auto sample = std::span(channel.requests).first(std::min(channel.requests.size(), kMostSampled));
+  if (sample.empty()) return 0;
+  absl::flat_hash_map<uint32_t, OnConnection*> by_name;
+  std::vector<OnConnection> connections;
+  connections.reserve(sample.size());
+  const auto name_of = [](const Message& message) {
+    return uint32_t{message.peer} << 16 | message.connection;
+  };
+  auto reply = channel.replies.begin();
+  Offset replied = -kWholeSpan;
+  OnConnection answered;
+  for (const Message& request : sample) {
+    for (; reply != channel.replies.end() && reply->at <= request.at; ++reply) {
+      if (const auto found = by_name.find(name_of(*reply)); found != by_name.end())
+        std::tie(replied, answered) = std::pair(reply->at, *found->second);
+    }
+    OnConnection*& connection = by_name[name_of(request)];
+    if (connection == nullptr) connection = &connections.emplace_back();
+    connection->place_in_row =
+        request.at - std::exchange(replied, -kWholeSpan) < kRightAfterUs ? answered.place_in_row + 1 : 0;
+    // The holds of the calls before it push it out of their slot.
+    const double stays = std::max(kSlotUs - connection->place_in_row * kPulseHoldUs,
+                                  static_cast<double>(request.at - answered.last));
+    const double gap = request.at - std::exchange(connection->last, request.at);
+    connection->slots += std::min({gap, stays, kSlotUs}) / kSlotUs;
+    if (request.at - connection->counted_at <= kLongestRequestUs) continue;
+    connection->counted_at = request.at;
+    ++connection->counted;
+  }
+  const double sampled_us = sample.size() < kMostSampled ? channel.recorded_until : sample.back().at;
+  double held = 0;
+  for (const OnConnection& connection : connections) {
+    const double other_holds = kUsualChance * std::max(connection.slots - 1, 0.0);
+    const double rested = connection.slots / (1 + other_holds * kRestUs / std::max(sampled_us, kSlotUs));
+    held += std::min(rested, connection.counted * kBudgetShare / kUsualChance);
+  }
+  double turns = 1e-9;
+  double requests = 1e-9;
+  for (const Channel::Peer& peer : channel.peers) {
+    turns += peer.requests;
+    requests += peer.requests - peer.extra_turns;
+  }
+  return static_cast<float>(std::min(held / static_cast<double>(sample.size()) * turns / requests, 1.0));
+}
+
+void CallTeller::Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses) {
+  pulses.clear_calls();
+  pulses.clear_clients();
+  if (Note(catalog, span) || std::abs(span.span - told_) >= kSpansBetweenCalls) Tell(span.span, pulses);
+}
+
+void CallTeller::CountHeld(const Channel& inbound) {
+  std::vector<Client> by_peer(inbound.peers.size());
+  for (const Message& request : inbound.requests) ++by_peer[request.peer].requests;
+  for (const Trial& hold : inbound.pulsed) {
+    const auto at_once = std::ranges::equal_range(inbound.requests, hold.at, {}, &Message::at);
+    const auto request = std::ranges::find(at_once, hold.name, &Message::name);
+    if (request != at_once.end()) ++by_peer[request->peer].held;
+  }
+  for (size_t peer = 0; peer < by_peer.size(); ++peer) {
+    Client& client = clients_[inbound.service][inbound.peers[peer].host];
+    client.requests += by_peer[peer].requests;
+    client.held += by_peer[peer].held;
+  }
+}
+
+bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
+  const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
+  const std::vector<ServiceId> all(here.begin(), here.end());
+  const std::vector<ServiceId> others = {kNoService};
+  bool any_new = false;
+  const auto note = [&](const std::vector<ServiceId>& callers, ServiceId callee) -> Link& {
+    const auto [entry, added] = links_[callers.empty() ? others : callers].try_emplace(callee);
+    any_new |= added;
+    entry->second.seen = span.span;
+    return entry->second;
+  };
+  const auto callers_of = [&](const auto& call) -> const std::vector<ServiceId>& {
+    return call.owner == kUnknownOwner ? all : span.owners.at(call.owner).services;
+  };
+  for (const Channel& channel : span.channels) {
+    if (channel.inbound) {
+      CountHeld(channel);
+      continue;
+    }
+    Link& link = note(callers_of(channel), channel.service);
+    link.called = span.span;
+    if (link.holdable_share == 0) link.holdable_share = HoldableShare(channel);
+    for (const Channel::Peer& peer : channel.peers)
+      link.count += static_cast<float>(peer.requests - peer.extra_turns);
+  }
+  for (const OtherTraffic& other : span.other) {
+    if (other.inbound && other.peer != kNoHost) continue;
+    Link& link = note(other.inbound ? others : callers_of(other), other.service);
+    const bool open = other.kind == OtherTraffic::Kind::kOpen;
+    const bool has_channels = !other.inbound && other.service != kNoService;
+    if (open && has_channels && span.sensor != Sensor::kConnections) continue;
+    link.called = span.span;
+    if (open ? span.sensor == Sensor::kConnections : has_channels && other.kind != OtherTraffic::Kind::kProbe)
+      link.uncounted = true;
+    // Nothing tells how clients outside the catalog use their connections.
+    if (other.inbound) link.count += static_cast<float>(other.count);
+  }
+  return any_new;
+}
+
+void CallTeller::Tell(SpanId span, pb::HostPulses& pulses) {
+  told_ = span;
+  for (const auto& [service, clients] : std::exchange(clients_, {})) {
+    pb::HostPulses::Clients& told = *pulses.add_clients();
+    told.set_service(service);
+    for (const auto& [host, client] : clients) {
+      told.add_hosts(host);
+      told.add_requests(client.requests);
+      told.add_held(client.held);
+    }
+  }
+  for (auto& [callers, links] : links_)
+    std::erase_if(links, [&](const auto& entry) { return span - entry.second.seen > kLifeOfCall; });
+  std::erase_if(links_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [callers, links] : links_) {
+    pb::HostPulses::Calls& calls = *pulses.add_calls();
+    calls.mutable_callers()->Assign(callers.begin(), callers.end());
+    for (auto& [callee, link] : links) {
+      calls.add_callees(callee);
+      calls.add_quiet_spans(static_cast<uint32_t>(std::min(span - link.called, 2 * kLifeOfCall)));
+      calls.add_counts(link.uncounted ? -1 : link.count);
+      calls.add_holdable(link.holdable_share);
+      link = {.seen = link.seen, .called = link.called};
+    }
+  }
+}
+
+bool CallTeller::MayCall(ServiceId service) const {
+  return std::ranges::any_of(links_,
+                             [&](const auto& entry) { return std::ranges::count(entry.first, service) > 0; });
+}
+
+}  // namespace ripplemap
