@@ -114,6 +114,24 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
   }
 }
 
+TEST(Depends, BoundsACallThatIsNotWaitedFor) {
+  Mesh mesh = Load("tests/engine/fading.json");
+  const Outcome outcome = Pulse(SnapshotAt(mesh, 3 * 60 * kMinute), 30 * kMinute);
+  ASSERT_EQ(outcome.map.gain_bounds_size(), 1);
+  EXPECT_EQ(outcome.map.gain_bounds(0).to(), "audit");
+  EXPECT_LE(outcome.map.gain_bounds(0).gain_high(), 0.2);
+}
+
+// The answer comes too long after the reply for the test of waits itself.
+TEST(Depends, RaisesAWaitWhereADirectCallIsTheOnlyWay) {
+  const Outcome outcome =
+      Pulse(OnlyScenes("meshes/pulse-traps-intervals.json", {"long-chain"}), 30 * kMinute);
+  const pb::Edge* call = Find(outcome, "long-chain-x calls long-chain-d");
+  ASSERT_TRUE(call != nullptr && call->has_waits());
+  EXPECT_EQ(outcome.tests.at(outcome.tests.at(call->waits().experiment()).rests_on().at(0)).kind(),
+            "depends");
+}
+
 TEST(Depends, GoesADayAfterItsCallsHaveEnded) {
   const Mesh mesh = OnlyScenes("meshes/pulse-traps-changes.json", {"ends", "triples"});
   const Outcome outcome = Pulse(mesh, 27 * 60 * kMinute);

@@ -16,6 +16,7 @@ constexpr float kFade = 0.95;  // each minute
 constexpr uint64_t kFadesForVersion = 4;
 constexpr Micros kLifeOfUncounted = kHour;
 constexpr float kFastFade = 0.6;
+constexpr float kFaintestShare = 0.001;  // of a service's own calls, for others to be followed
 
 bool IsCounted(const pb::HostPulses::Calls& calls, int i) {
   return i < std::min(calls.counts_size(), calls.holdable_size()) && calls.counts(i) >= 0 &&
@@ -101,6 +102,10 @@ void CallGraph::ForgetOld(Micros now) {
   favours_.PassMinute();
 }
 
+bool CallGraph::Link::IsUncounted(Micros now) const {
+  return uncounted != 0 && now - uncounted < kLifeOfUncounted;
+}
+
 // Some of one service's callers.
 struct CallGraph::LastHops : Counts {
   Holdable worst = {1, 1};
@@ -110,7 +115,7 @@ struct CallGraph::LastHops : Counts {
     calls += link.calls;
     favoured += link.favoured;
     lately += link.lately;
-    uncounted |= link.uncounted != 0 && now - link.uncounted < kLifeOfUncounted;
+    uncounted |= link.IsUncounted(now);
     if (link.calls < 1) return;
     worst = {std::min(worst.share, link.holdable / link.calls),
              std::min(worst.favour, link.favoured / link.calls)};
@@ -119,17 +124,35 @@ struct CallGraph::LastHops : Counts {
 
 void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const {
   absl::flat_hash_map<ServiceId, LastHops> into;
-  absl::flat_hash_set<ServiceId> callers;
+  // A probe or an idle connection of unknown owner is told as a call of every service on its host.
+  LastHops own;
+  for (const auto& [callee, link] : CalleesOf(from)) own.Add(link, faded_);
+  const auto is_used = [&](ServiceId callee, const Link& link) {
+    return link.calls > kFaintestShare * own.calls || link.IsUncounted(faded_) ||
+           (callee == kNoService && faded_ - link.made < kLifeOfUncounted);
+  };
+  std::vector<ServiceId> callers = {from};
+  absl::flat_hash_set<ServiceId> met;
+  for (size_t next = 0; next < std::min(callers.size(), kMostCandidates); ++next) {
+    for (const auto& [callee, link] : CalleesOf(callers[next])) {
+      if (next > 0) into[callee].Add(link, faded_);
+      if (is_used(callee, link) && met.insert(callee).second && callee != from && callee != kNoService)
+        callers.push_back(callee);
+    }
+  }
   absl::flat_hash_set<ServiceId> reentered;
   for (const Dependent::Candidate& caller : reached) {
-    const Callees& callees = CalleesOf(caller.service);
-    if (callees.contains(caller.via)) reentered.insert(caller.via);
-    if (!callers.insert(caller.service).second) continue;
-    for (const auto& [callee, link] : callees) into[callee].Add(link, faded_);
+    const auto back = CalleesOf(caller.service).find(caller.via);
+    if (met.contains(caller.service) && back != CalleesOf(caller.service).end() &&
+        is_used(back->first, back->second))
+      reentered.insert(caller.via);
   }
-  const bool cut_short = reached.size() == kMostCandidates;
-  const bool leaves_catalog = into.contains(kNoService) || CalleesOf(from).contains(kNoService);
-  const bool nests = into.contains(from) || CalleesOf(from).contains(from);
+  const bool cut_short = reached.size() == kMostCandidates ||
+                         !std::ranges::all_of(callers, [&](ServiceId id) { return favours_.Knows(id); });
+  const bool leaves_catalog = met.contains(kNoService);
+  const bool calls_outside =
+      CalleesOf(from).contains(kNoService) && is_used(kNoService, CalleesOf(from).at(kNoService));
+  const bool nests = met.contains(from);
   for (Dependent::Candidate& candidate : reached) {
     const ServiceId to = candidate.service;
     LastHops through = into[to];
@@ -140,26 +163,27 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
       any.Add(direct->second, faded_);
     const Counts all = into_.contains(to) ? into_.at(to) : Counts();
     const bool counted = !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
-    const float most = through.lately + 2 * std::sqrt(through.lately) + 1;
+    const float most = through.lately + 2 * std::sqrt(through.lately) + std::min(through.calls, 1.F);
     candidate.ways = {.share = counted ? std::min(most / all.lately, 1.F) : 1,
                       .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
                       .through = through.worst,
                       .any = any.worst,
                       .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
+                      .outside = calls_outside && from_outside != called_by_others_.end(),
                       .reenters = reentered.contains(to),
                       .nests = nests,
                       .uncounted = any.uncounted};
   }
 }
 
-CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Micros since,
+CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Direct direct, Micros since,
                                        absl::FunctionRef<bool(ServiceId)> is_recorded) const {
   std::vector<ServiceId> reached = {from};
   absl::flat_hash_set<ServiceId> met = {from};
   for (size_t next = 0; next < reached.size(); ++next) {
     if (next == kMostCandidates) return Chain::kUnknown;
     for (const auto& [callee, link] : CalleesOf(reached[next])) {
-      if (link.made <= since) continue;
+      if (link.made <= since || (direct == Direct::kIgnored && next == 0 && callee == to)) continue;
       if (callee == to) return Chain::kMade;
       if (met.insert(callee).second) reached.push_back(callee);
     }

@@ -29,9 +29,10 @@ class CallGraph {
   std::vector<Dependent::Candidate> Reach(ServiceId from) const;
 
   enum class Chain { kMade, kNone, kUnknown };
+  enum class Direct { kCounts, kIgnored };  // a call from the first to the second
   // Whether calls that were made after `since` lead from one service to the other. Without them, that is
   // unknown if they lead to one whose own calls aren't all recorded.
-  Chain ChainSince(ServiceId from, ServiceId to, Micros since,
+  Chain ChainSince(ServiceId from, ServiceId to, Direct direct, Micros since,
                    absl::FunctionRef<bool(ServiceId)> is_recorded) const;
 
  private:
@@ -46,6 +47,8 @@ class CallGraph {
     Micros told = 0;
     Micros made = 0;
     Micros uncounted = 0;  // when it last had calls that no record shows
+
+    bool IsUncounted(Micros now) const;
   };
   using Callees = std::map<ServiceId, Link>;
   struct LastHops;

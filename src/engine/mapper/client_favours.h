@@ -16,6 +16,8 @@ class ClientFavours {
   void Add(const pb::HostPulses& pulses);
   void PassMinute();
 
+  // Whether any of its hosts has lately recorded requests to it.
+  bool Knows(ServiceId service) const { return in_all_.contains(service); }
   // 1 if they are held as often as the rest. It is near `guess` while few could have been held.
   float Of(HostId client, ServiceId service, float guess) const;
 

@@ -72,7 +72,8 @@ void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros
   claims_lack_tests_ = true;
 }
 
-void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records) {
+void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& calls,
+                          std::vector<pb::TestRecord>& records) {
   if (spans_.last_taken() > LastBelievedSpan(sources.now)) {
     // The clocks were set back. Spans may now come a second time, and no test may count one twice.
     spans_.RestartAfter(-1);
@@ -90,6 +91,7 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
     ReviewTests(sources, records);
     ReviewClaims(sources, records);
+    if (rounds_ >= kRoundsToTellCalls) RaiseWaits(sources, calls, records);
     calls_.ForgetOld(sources.now);
   }
   if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
@@ -185,17 +187,50 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   *edge.mutable_last_confirmed() = StampOf(finding.proved);
 }
 
-// Returns for how long complete records have had no chain of calls behind the claim.
-Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
-  const Claim& claim = claims_.all().at(key);
+CallGraph::Chain Dependencies::ChainOf(ClaimKey key, CallGraph::Direct direct, Micros since,
+                                       const Sources& sources) const {
   const auto is_recorded = [&](ServiceId id) {
     const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
     return !hosts.empty() && sources.catalog.WhyUnvouched(id).empty() &&
            sources.identities.DoubtOf(id, sources.now) == nullptr &&
            std::ranges::all_of(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
   };
+  return calls_.ChainSince(FromOf(key), ToOf(key), direct, since, is_recorded);
+}
+
+// The test of the wait itself goes on, since only that tells the share of the requests that make the call.
+void Dependencies::RaiseWaits(const Sources& sources, Claims& calls, std::vector<pb::TestRecord>& records) {
+  for (const auto& [key, depends] : claims_.all()) {
+    const ClaimKey wait = WithKind(key, ClaimKind::kWaits);
+    const Claim* call = calls.Published(WithKind(key, ClaimKind::kCalls));
+    if (depends.has_removal() || depends.edge().stale() || call == nullptr || call->edge().stale()) continue;
+    const Micros proved = InstantOf(depends.edge().last_confirmed());
+    if (const auto old = calls.all().find(wait); old != calls.all().end()) {
+      const Claim& waits = old->second;
+      if (proved <= std::max({InstantOf(waits.edge().last_confirmed()), InstantOf(waits.removal().at()),
+                              waits.doubted_at()}) ||
+          calls.Settled(wait))
+        continue;
+    }
+    const pb::TestRecord* proof = ServiceAt(FromOf(key)).dependent.ProofOf(ToOf(key));
+    if (proof == nullptr || ChainOf(key, CallGraph::Direct::kIgnored, proved - depends.proof_took() - kHour,
+                                    sources) != CallGraph::Chain::kNone)
+      continue;
+    pb::TestRecord& record = records.emplace_back(*proof);
+    *record.mutable_opened() = StampOf(proved - depends.proof_took());
+    record.add_rests_on(depends.edge().experiment());
+    Conclude(record, wait, "confirmed", sources.catalog, sources.now);
+    Claim& claim = calls.Confirm(wait, record);
+    *claim.mutable_edge()->mutable_last_confirmed() = StampOf(proved);
+    claim.set_retest_due(true);
+  }
+}
+
+// Returns for how long complete records have had no chain of calls behind the claim.
+Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
+  const Claim& claim = claims_.all().at(key);
   const CallGraph::Chain chain =
-      calls_.ChainSince(FromOf(key), ToOf(key), claim.last_seen() - kLongestChain, is_recorded);
+      ChainOf(key, CallGraph::Direct::kCounts, claim.last_seen() - kLongestChain, sources);
   const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
   const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > kHour;
   claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);

@@ -32,8 +32,9 @@ class Dependencies {
   void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
   // What has been learned of these services since then may have been of other workloads, until `until`.
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
-  // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
-  void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
+  // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders. It
+  // adds a wait to `calls` where a direct call is the only way to a dependency.
+  void Decide(const Sources& sources, Planner& planner, Claims& calls, std::vector<pb::TestRecord>& records);
 
   void ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const;
 
@@ -66,6 +67,9 @@ class Dependencies {
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
+  CallGraph::Chain ChainOf(ClaimKey key, CallGraph::Direct direct, Micros since,
+                           const Sources& sources) const;
+  void RaiseWaits(const Sources& sources, Claims& calls, std::vector<pb::TestRecord>& records);
   Micros FollowSilence(ClaimKey key, const Sources& sources);
   void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
 

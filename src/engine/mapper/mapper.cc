@@ -316,7 +316,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.ReviewIfDue(now, result.tests);
   state.dependencies.Decide(
       {.catalog = *state.catalog, .policy = state.policy, .identities = state.identities, .now = now},
-      state.planner, result.tests);
+      state.planner, state.claims, result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =

@@ -82,7 +82,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
                         .views = views,
                         .is_route = is_route,
                         .ways = pair.ways,
-                        .untimed_calls = untimed};
+                        .untimed_calls = sums.untimed_pools || pair.ways.outside};
     if (pair.study) pair.study->meter.Add(span);
     pair.bound.Add(span);
     for (auto& [via, route] : pair.routes) {
@@ -251,6 +251,12 @@ std::vector<std::pair<ServiceId, double>> Dependent::Bounds() const {
       bounds.emplace_back(service, *pair.bound.high());
   }
   return bounds;
+}
+
+const pb::TestRecord* Dependent::ProofOf(ServiceId dependency) const {
+  const auto found = pairs_.find(dependency);
+  const Study* study = found != pairs_.end() ? found->second.study.get() : nullptr;
+  return study != nullptr && study->proof ? &*study->proof : nullptr;
 }
 
 void Dependent::Forget(ServiceId dependency) {

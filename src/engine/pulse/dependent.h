@@ -56,6 +56,8 @@ class Dependent {
   std::vector<std::pair<ServiceId, Need>> Needs() const;
   // Of the pairs without an edge that have shown no effect.
   std::vector<std::pair<ServiceId, double>> Bounds() const;
+  // Null unless the pair is proved, and its retest has yet to begin.
+  const pb::TestRecord* ProofOf(ServiceId dependency) const;
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 

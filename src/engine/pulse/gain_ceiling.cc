@@ -9,36 +9,36 @@ namespace {
 // The times that can't be read are taken to be like the others, if those are at least this share.
 constexpr double kNearlyAll = 0.7;
 constexpr double kSignOfEffect = 2.5;  // standard errors
+constexpr double kSpreadsOfCount = 3.5;
 
-double Sham(const PulseTrials& at_d) { return -at_d.chance() / (1 - at_d.chance()); }
-
-void AddAround(const StreamView::BySlot& around, float limit, const PulseTrials& at_d, EffectSums& sums) {
-  sums.Limit(limit);
-  sums.LimitExposure(1);
-  double shams = 0;
-  double squares = 0;
-  for (const PulseTrials::Slot& trial : at_d.slots) {
-    const float ms = std::min(around[trial.slot], limit);
-    if (trial.marked) {
-      sums.Add(ms, 1);
-    } else {
-      shams += ms;
-      squares += ms * ms;
-    }
-  }
-  sums.AddUnexposed(Sham(at_d) * shams, Sham(at_d) * Sham(at_d) * squares);
+// The standard error of some calls for each request. Few requests may all have happened to make the same
+// number.
+double SpreadOf(const EffectSums& calls) {
+  return std::sqrt(calls.Variance() + kGainSlack * calls.ratio() / calls.exposure()) + 1 / calls.exposure();
 }
 
-void AddPassed(const StreamView& view, const PulseTrials& at_d, EffectSums& sums) {
-  const StreamPast& past = view.past();
-  sums.Limit(past.largest_rest + past.largest_slower);
+void AddAround(const StreamView::BySlot& around, float highest, const PulseTrials& at_d, CoinSums& sums) {
+  const double chance = at_d.chance();
+  for (const PulseTrials::Slot& trial : at_d.slots) {
+    const float ms = std::min(around[trial.slot], highest);
+    if (trial.marked) {
+      sums.AddMark(ms, 1);
+    } else if (ms != 0) {
+      sums.AddSham(chance, ms);
+    }
+  }
+}
+
+void AddPassed(const StreamView& view, const PulseTrials& at_d, CoinSums& sums) {
+  sums.Limit(view.most_by_holds(), 0);
   for (const auto& [slot, sum] : view.stream().slots) {
     if (!at_d.tried[slot] || sum.weight == 0) continue;
-    const double surprise = at_d.marked[slot] ? 1 : Sham(at_d);
-    const float damping = view.Damping(slot);
-    const float slower = std::clamp(damping * sum.slower, -past.largest_slower, past.largest_slower);
-    const float rest = std::clamp(damping * (sum.excess - sum.slower), -past.largest_rest, past.largest_rest);
-    sums.Add(surprise * (slower + rest), surprise * slower);
+    const float slower = view.Damping(slot) * sum.slower;
+    if (at_d.marked[slot]) {
+      sums.AddMark(view.Narrow(slot), slower);
+    } else {
+      sums.AddSham(at_d.chance(), view.Narrow(slot), slower);
+    }
   }
 }
 
@@ -67,10 +67,9 @@ GainTerm TermOf(const char* name, double factor, const EffectSums& sums, double 
 void GainCeiling::Add(const PairSpan& span) {
   const PulseTrials& at_d = span.at_d;
   Counts counts{.requests = std::max(span.logged_at_a, span.at_a.requests),
-
                 .timed = span.at_a.timed,
                 .uncounted = span.at_a.uncounted_requests ? 1.0 : 0.0,
-                .untimed = span.untimed_calls ? 1.0 : 0.0,
+                .untimed = span.untimed_calls ? span.at_a.requests : 0,
                 .at_d = at_d.requests,
                 .from_last_hops = span.ways.share * at_d.requests,
                 .absent = at_d.absent,
@@ -78,19 +77,21 @@ void GainCeiling::Add(const PairSpan& span) {
                 .least_turnout = at_d.least_turnout * at_d.requests,
                 .trials = static_cast<double>(at_d.slots.size())};
   StreamView::BySlot through{};
-  float limit = 0;
+  float highest = 0;
+  float by_holds = 0;
   for (const auto& [callee, view] : span.views) {
     const StreamTotals& totals = view.totals();
     if (callee == kNoService) {
       counts.seen = totals.turns - totals.extra_turns;
       counts.whole_timed = totals.timed_turns;
       counts.whole_unanswered = totals.unanswered_turns;
+      whole_.Limit(view.around_by_holds(), 1);
       AddAround(view.around(), view.highest_around(), at_d, whole_);
       continue;
     }
     if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
     if (callee == span.dependency) {
-      counts.direct = totals.turns;
+      counts.direct = totals.turns - totals.extra_turns;
       direct_ += totals;
       AddPassed(view, at_d, passed_);
       if (!span.ways.reenters) continue;
@@ -99,11 +100,14 @@ void GainCeiling::Add(const PairSpan& span) {
     counts.through_timed += totals.timed_turns;
     counts.through_unanswered += totals.unanswered_turns;
     std::ranges::transform(through, view.around(), through.begin(), std::plus());
-    limit = std::hypot(limit, view.highest_around());
+    highest = std::hypot(highest, view.highest_around());
+    by_holds = std::hypot(by_holds, view.around_by_holds());
   }
-  AddAround(through, limit, at_d, through_);
+  through_.Limit(by_holds, 1);
+  AddAround(through, highest, at_d, through_);
   counts_ = Added<double>(counts_, counts, at_d.chance());
-  counts_.plain_seen += counts.seen;
+  direct_calls_.Add(counts.direct, counts.seen);
+  through_calls_.Add(counts.through, counts.seen);
   for (const PulseTrials::Slot& trial : at_d.slots) {
     counts_.marked += trial.requests;
     counts_.held += trial.held;
@@ -150,20 +154,19 @@ GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
 
 GainTerms GainCeiling::DirectTerms(Of what, double error) const {
   // The count varies by chance, and a few calls fall into spans in which no request begins.
-  const double luck = 1 + 4 / std::sqrt(std::max(direct_.turns, 1.F));
-  const double calls = luck * counts_.direct / counts_.seen;
+  const double calls = direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_);
   GainTerms counted = ListOf({Count("direct calls", calls)});
   // Only the first call of a row has a remainder, and a slower call beside them may hide one hold but not
   // two.
   const bool adds_up = direct_.repeated + direct_.continued <= kGainSlack / 2 * direct_.weight &&
                        direct_.unshared >= (1 - kGainSlack) * direct_.weight;
-  if ((what == Of::kAllHolds && !adds_up) || passed_.exposure() <= 0 ||
+  if ((what == Of::kAllHolds && !adds_up) || passed().exposure() <= 0 ||
       direct_.weight <= kNearlyAll * direct_.timed_turns)
     return counted;
   const double factor = calls * direct_.weight / direct_.sure / (1 - kGainSlack);
   return Lower(
       counted,
-      ListOf({TermOf("the share of a direct call's delay that is passed on", factor, passed_, error)}));
+      ListOf({TermOf("the share of a direct call's delay that is passed on", factor, passed(), error)}));
 }
 
 GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
@@ -176,23 +179,23 @@ GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
   if (counts_.through_timed <= kNearlyAll * (counts_.through_timed + counts_.through_unanswered))
     return counted;
   return Lower(counted,
-               MakeUpForUnheld(TermOf("time added to other calls", Scale(), through_, error), ways.through));
+               MakeUpForUnheld(TermOf("time added to other calls", Scale(), through(), error), ways.through));
 }
 
 GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
   if (counts_.seen == 0 || ways.uncounted) return {};
   GainTerms terms;
-  if (counts_.untimed == 0) {
+  if (!HasUntimedCalls()) {
     if (counts_.through > 0) terms = ThroughTerms(ways, error);
     if (counts_.through == 0 || !terms.empty()) terms.MergeFrom(DirectTerms(what, error));
   } else if (!ways.nests) {
     terms = ListOf({Count("all requests to the dependency", counts_.at_d / counts_.seen / (1 - kGainSlack))});
   }
-  if ((what == Of::kAllHolds && counts_.untimed == 0) || counts_.uncounted > 0 ||
+  if ((what == Of::kAllHolds && !HasUntimedCalls()) || counts_.uncounted > 0 ||
       counts_.whole_timed * counts_.seen <=
           kNearlyAll * (counts_.whole_timed + counts_.whole_unanswered) * counts_.requests)
     return terms;
-  return Lower(terms, MakeUpForUnheld(TermOf("time added to answers", Scale(), whole_, error), ways.any));
+  return Lower(terms, MakeUpForUnheld(TermOf("time added to answers", Scale(), whole(), error), ways.any));
 }
 
 bool GainCeiling::ShowsNoEffect(double bound) const {
@@ -203,8 +206,16 @@ bool GainCeiling::ShowsNoEffect(double bound) const {
   return bound < calls / 2 && !HintsAtEffect();
 }
 
+bool GainCeiling::CallsDiffer(const GainCeiling& other) const {
+  const auto differ = [](const EffectSums& one, const EffectSums& two) {
+    const auto [fewer, more] = std::minmax({one.ratio(), two.ratio()});
+    return more - fewer > kGainSlack * more + kSpreadsOfCount * (SpreadOf(one) + SpreadOf(two));
+  };
+  return differ(direct_calls_, other.direct_calls_) || differ(through_calls_, other.through_calls_);
+}
+
 bool GainCeiling::HintsAtEffect() const {
-  return std::max(whole_.Exceeds(0), passed_.Exceeds(0)) >= kSignOfEffect;
+  return std::max(whole().Exceeds(0), passed().Exceeds(0)) >= kSignOfEffect;
 }
 
 }  // namespace ripplemap

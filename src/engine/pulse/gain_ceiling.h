@@ -4,9 +4,9 @@
 
 #include <map>
 
+#include "engine/pulse/coin_sums.h"
 #include "engine/pulse/stream_view.h"
 #include "engine/pulse/ways.h"
-#include "engine/stats/effect.h"
 #include "engine/stats/gain_terms.h"
 
 namespace ripplemap {
@@ -44,6 +44,8 @@ class GainCeiling {
   // Whether a bound this low shows that most of the calls that could pass a hold on don't.
   bool ShowsNoEffect(double bound) const;
   bool HintsAtEffect() const;
+  // Whether A's requests clearly make more or fewer calls that may lead to D than in the other.
+  bool CallsDiffer(const GainCeiling& other) const;
 
   // Each span counts by its chance of a mark.
   struct Counts {
@@ -51,8 +53,8 @@ class GainCeiling {
     double seen = 0;       // those that its records show
     double timed = 0;      // and that have remainders
     double uncounted = 0;  // spans in which it may have had any number more
-    double untimed = 0;    // and in which calls that may lead to D went untimed
-    double direct = 0;     // turns of its calls to D
+    double untimed = 0;    // requests of spans in which calls that may lead to D went untimed
+    double direct = 0;     // its calls to D
     double through = 0;    // and to callees that may lead there
     double through_timed = 0;
     double through_unanswered = 0;
@@ -64,23 +66,26 @@ class GainCeiling {
     double turnout = 0;  // likewise, times `at_d`
     double least_turnout = 0;
     double trials = 0;
-    double plain_seen = 0;  // it and the rest count once
-    double marked = 0;      // requests
+    double marked = 0;  // requests. These three count once
     double held = 0;
     double held_ms = 0;
   };
   const Counts& counts() const { return counts_; }
+  // Each route seems untimed for its first spans.
+  bool HasUntimedCalls() const { return counts_.untimed > kGainSlack * counts_.seen; }
   // The share of D's requests that would be held if every coin were a mark.
   double HeldShare() const;
   // The gain for each unit of whole().ratio(), if all that A waits for were held.
   double Scale() const;
   // Milliseconds that a mark adds to A's answers, and to its calls to callees that may lead to D.
-  const EffectSums& whole() const { return whole_; }
-  const EffectSums& through() const { return through_; }
+  EffectSums whole() const { return whole_.Sums(); }
+  EffectSums through() const { return through_.Sums(); }
   // And those that it adds to a direct call's remainder, for each that it adds to the call.
-  const EffectSums& passed() const { return passed_; }
+  EffectSums passed() const { return passed_.Sums(); }
 
-  void serialize(auto& archive) { archive(counts_, whole_, through_, passed_, direct_); }
+  void serialize(auto& archive) {
+    archive(counts_, whole_, through_, passed_, direct_, direct_calls_, through_calls_);
+  }
 
  private:
   double Paid() const;
@@ -89,10 +94,12 @@ class GainCeiling {
   GainTerms ThroughTerms(const Ways& ways, double error) const;
 
   Counts counts_;
-  EffectSums whole_;
-  EffectSums through_;
-  EffectSums passed_;
+  CoinSums whole_;
+  CoinSums through_;
+  CoinSums passed_;
   StreamTotals direct_;
+  EffectSums direct_calls_;  // for each request, span by span
+  EffectSums through_calls_;
 };
 
 }  // namespace ripplemap

@@ -49,8 +49,8 @@ bool GainMeter::Advance(Micros now) {
   GainSums before = earlier_;
   before += settled_;
   const auto read = [&](const GainSums& sums) { return GainOf(sums.Measure(ways_, usual_share_)); };
-  const bool changed =
-      !before.empty() && (recent_.CallsDiffer(before) || Refutes(read(recent_), read(before)));
+  const bool changed = !before.empty() && (recent_.ceiling().CallsDiffer(before.ceiling()) ||
+                                           Refutes(read(recent_), read(before)));
   // The stretch in which the change fell is replaced by the next.
   const bool restarts = std::exchange(mixed_, changed && !mixed_) || changed;
   if (restarts) {

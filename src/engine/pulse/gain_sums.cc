@@ -7,7 +7,6 @@
 namespace ripplemap {
 namespace {
 
-constexpr float kLongestHoldMs = 3;
 constexpr double kErrorOfScore = 0.3;
 // A call to another service that is too noisy to tell is taken to pass on about this share of a hold.
 constexpr double kUsualShareThrough = 0.2;
@@ -49,24 +48,20 @@ void GainSums::Add(const PairSpan& span) {
 void GainSums::AddStream(const StreamView& at_a, const PulseTrials& at_d, Part& part) {
   part.totals += at_a.totals();
   part.weight += at_d.chance() * at_a.totals().weight;
-  const float lowest = at_a.past().lowest_narrow;
-  const float most_exposure = at_a.fullest() * kLongestHoldMs;
-  const float highest = std::max(at_a.past().highest_narrow, most_exposure);
-  part.added.Limit(-lowest + at_d.chance() * highest);
-  part.added.LimitExposure(most_exposure);
-  const double sham = -at_d.chance() / (1 - at_d.chance());
+  part.added.Limit(at_a.most_by_holds(), at_a.most_by_holds());
   const double full_shift = at_a.totals().full_shift / at_a.totals().weight;
   for (const PulseTrials::Slot& trial : at_d.slots) {
     const SlotSum& sum = at_a[trial.slot];
     if (sum.weight == 0) continue;
-    const double surprise = trial.marked ? 1 : sham;
-    const double marked = trial.marked ? sum.weight : 0;
-    const double hold_ms =
-        trial.held > 0 ? std::min(trial.held_ms / trial.held, kLongestHoldMs) : kPulseHoldUs / kMillisecond;
     part.in_trials += at_d.chance() * sum.weight;
-    part.added.Add(surprise * std::clamp(at_a.Narrow(trial.slot), lowest, highest),
-                   at_a.Damping(trial.slot) * marked * hold_ms);
-    part.scored.Add(surprise * sum.score, marked * full_shift);
+    if (!trial.marked) {
+      part.added.AddSham(at_d.chance(), at_a.Narrow(trial.slot));
+      part.scored.AddSham(at_d.chance(), sum.score);
+      continue;
+    }
+    const double hold_ms = trial.held > 0 ? trial.held_ms / trial.held : kPulseHoldUs / kMillisecond;
+    part.added.AddMark(at_a.Narrow(trial.slot), at_a.Damping(trial.slot) * sum.weight * hold_ms);
+    part.scored.AddMark(sum.score, sum.weight * full_shift);
   }
 }
 
@@ -90,7 +85,7 @@ GainTerms GainSums::LowTermsOf(const Part& part, double error) const {
   // Several remainders of one request may all show the same hold.
   const double scale = (1 - kGainSlack) / counts.requests / std::max(part.weight / counts.timed, 1.0);
   GainTerms added;
-  added.Add(TermOf("time added after some calls", scale * part.in_trials, part.added, error));
+  added.Add(TermOf("time added after some calls", scale * part.in_trials, part.added.Sums(), error));
   if (!part.direct || ceiling_.passed().exposure() <= 0) return added;
   GainTerms passed;
   passed.Add(TermOf("the share of a direct call's delay that is passed on", scale * part.weight,
@@ -129,7 +124,7 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
       std::clamp(ceiling_.HeldShare() * (part.direct ? 1 : ways.usual_favour), kLeastHeldShare, 1.0);
   const double scale = part.in_trials / requests / held * totals.weight / totals.focused;
   Estimate estimate =
-      Estimate::Of(part.added, scale, 0).With(Estimate::Of(part.scored, scale, kErrorOfScore));
+      Estimate::Of(part.added.Sums(), scale, 0).With(Estimate::Of(part.scored.Sums(), scale, kErrorOfScore));
   const double prior_variance = std::pow(
       kSpreadOfShare * std::max(calls, part.direct ? 0 : estimate.value - 2 * std::sqrt(estimate.variance)),
       2);
@@ -143,7 +138,7 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
 }
 
 double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
-  Estimate streams{.variance = ceiling_.counts().untimed > 0 ? kInfinity : 0};
+  Estimate streams{.variance = ceiling_.HasUntimedCalls() ? kInfinity : 0};
   double largest = 0;
   for (const auto& [callee, part] : parts_) {
     if (callee == kNoService) continue;
@@ -155,7 +150,7 @@ double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
   streams.value = std::max(streams.value, largest);
   const double held = std::clamp(ceiling_.HeldShare() * ways.usual_favour, kLeastHeldShare, 1.0);
   const Estimate whole = Estimate::Of(ceiling_.whole(), ceiling_.Scale() / held, kGainSlack + (1 - held) / 2);
-  return std::max(whole.With(streams).value, ceiling_.counts().untimed > 0 ? streams.value : 0);
+  return std::max(whole.With(streams).value, ceiling_.HasUntimedCalls() ? streams.value : 0);
 }
 
 pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) const {
@@ -179,19 +174,6 @@ pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) con
     *gain.mutable_high_terms() = std::move(terms);
   }
   return gain;
-}
-
-bool GainSums::CallsDiffer(const GainSums& other) const {
-  constexpr double kClear = 6;  // standard errors of a count of independent calls
-  constexpr double kLeastChange = 0.15;
-  using Counts = GainCeiling::Counts;
-  const Counts& own = ceiling_.counts();
-  const Counts& others = other.ceiling_.counts();
-  const double requests = std::min(own.plain_seen, others.plain_seen);
-  return std::ranges::any_of(std::array{&Counts::direct, &Counts::through}, [&](double Counts::*calls) {
-    const auto [fewer, more] = std::minmax({own.*calls / own.seen, others.*calls / others.seen});
-    return more - fewer > kLeastChange * more + kClear * std::sqrt(more / requests);
-  });
 }
 
 }  // namespace ripplemap

@@ -17,8 +17,6 @@ class GainSums {
   // It must not be empty. A direct call that is too noisy to tell is taken to pass on `usual_share` of a
   // hold.
   pb::TestRecord::Gain Measure(const Ways& ways, double usual_share) const;
-  // Whether A's requests clearly make more or fewer calls that may lead to D than in the other stretch.
-  bool CallsDiffer(const GainSums& other) const;
 
   void serialize(auto& archive) { archive(ceiling_, parts_); }
 
@@ -29,8 +27,8 @@ class GainSums {
     StreamTotals totals;
     double weight = 0;  // each span counts by its chance of a mark
     double in_trials = 0;
-    EffectSums added;
-    EffectSums scored;  // a rough figure with less noise, from the scores
+    CoinSums added;
+    CoinSums scored;  // a rough figure with less noise, from the scores
 
     void serialize(auto& archive) { archive(direct, totals, weight, in_trials, added, scored); }
   };

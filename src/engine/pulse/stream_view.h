@@ -11,12 +11,7 @@ struct StreamPast {
   StreamTotals totals;
   float spans = 0;
   float usual_late = 0;
-  // Limits on a slot's values, as StreamView gives them.
-  float lowest_narrow = 0;
-  float highest_narrow = 0;
-  float highest_around = 0;
-  float largest_rest = 0;
-  float largest_slower = 0;
+  // These are of StreamView::around().
   float arounds = 0;  // that weren't 0
   float around_squares = 0;
 };
@@ -37,13 +32,14 @@ class StreamView {
   float UsualLate(size_t slot) const { return usual_late_[slot]; }
 
   // In estimates of the gain, a slot counts for no more than this weight, so that a rush can't widen them.
-  float fullest() const { return fullest_; }
   float Damping(size_t slot) const { return fullest_ / std::max(fullest_, slots_[slot].weight); }
   float Narrow(size_t slot) const { return Damping(slot) * slots_[slot].excess; }
+  float most_by_holds() const;  // that one for each remainder adds to it
   // The excess of all calls that were under way in each slot or beside it, made up for the untimed ones. So
   // it has all that a mark there added, though clocks differ.
   const BySlot& around() const { return around_; }
-  float highest_around() const { return highest_around_; }  // a limit that earlier spans suggest
+  float highest_around() const { return highest_around_; }    // a limit that earlier spans suggest
+  float around_by_holds() const { return around_by_holds_; }  // the part of it that holds can add
 
  private:
   const CallStream& stream_;
@@ -52,6 +48,7 @@ class StreamView {
   std::array<SlotSum, kSlotsPerSpan> slots_{};
   BySlot usual_late_{};
   BySlot around_{};
+  float around_by_holds_ = 0;
   float highest_around_ = 0;
 };
 

@@ -31,7 +31,8 @@ EffectSums::EffectSums(const pb::Effect& stored)
 }
 
 EffectSums& EffectSums::operator+=(const EffectSums& other) {
-  AddUnexposed(other.effect_, other.effect_squares_);
+  effect_ += other.effect_;
+  effect_squares_ += other.effect_squares_;
   exposure_ += other.exposure_;
   products_ += other.products_;
   exposure_squares_ += other.exposure_squares_;

@@ -20,11 +20,8 @@ class EffectSums {
     exposure_squares_ += exposure * exposure;
     exposed_ += exposure > 0 ? 1 : 0;
   }
-  // For any number of trials without exposure.
-  void AddUnexposed(double effects, double squares) {
-    effect_ += effects;
-    effect_squares_ += squares;
-  }
+  // This can only widen the bounds.
+  void AddSquares(double squares) { effect_squares_ += squares; }
   EffectSums& operator+=(const EffectSums& other);
   // No later trial's effect may be farther from 0 than this, until the next call.
   void Limit(double effect);
