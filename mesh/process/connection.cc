@@ -16,6 +16,20 @@ void SetOptions(Socket& socket) {
              sizeof kUnacknowledgedLimitMs);
 }
 
+Task<bool> ExchangeMessage(Socket& socket, asio::const_buffer message) {
+  Reply reply = 0;
+  asio::error_code error;
+  socket.send(message, 0, error);
+  if (!error) co_await asio::async_read(socket, asio::buffer(&reply, sizeof reply), AwaitInto(error));
+  co_return !error;
+}
+
+// A real handshake's steps differ in length, which is how agents tell them from requests.
+asio::const_buffer HandshakeTurn(uint32_t turn) {
+  static constexpr Request kLongest[] = {{Request::kPadding}, {Request::kPadding}, {Request::kHandshake}};
+  return asio::buffer(kLongest) + turn % 2 * sizeof(Request);
+}
+
 }  // namespace
 
 CallCounts& CallCounts::operator+=(const CallCounts& other) {
@@ -36,17 +50,13 @@ Task<bool> Connect(Socket& socket, const Peer& peer, CallCounts& counts) {
   if (error.value() == EADDRNOTAVAIL) --counts.connections;
   bool well = !error;
   for (uint32_t turn = 0; well && turn < peer.handshake_turns; ++turn) {
-    well = co_await Exchange(socket, {.endpoint = Request::kHandshake});
+    well = co_await ExchangeMessage(socket, HandshakeTurn(turn));
   }
   co_return well;
 }
 
 Task<bool> Exchange(Socket& socket, Request request) {
-  Reply reply = 0;
-  asio::error_code error;
-  socket.send(asio::buffer(&request, sizeof request), 0, error);
-  if (!error) co_await asio::async_read(socket, asio::buffer(&reply, sizeof reply), AwaitInto(error));
-  co_return !error;
+  co_return co_await ExchangeMessage(socket, asio::buffer(&request, sizeof request));
 }
 
 Task<bool> Connect(UdpSocket& socket, const Peer& peer, CallCounts& /*counts*/) {

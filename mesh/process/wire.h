@@ -8,6 +8,8 @@ namespace ripplemesh {
 struct Request {
   // In place of an endpoint: one turn of a handshake, which is answered at once.
   static constexpr uint32_t kHandshake = UINT32_MAX;
+  // Likewise: it only makes a message longer, and gets no answer.
+  static constexpr uint32_t kPadding = kHandshake - 1;
 
   uint32_t endpoint = 0;  // its position in the service
   uint32_t id = 0;        // tells requests apart, on one connection and in the logs

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "mesh/truth/snapshot.h"
 #include "tests/engine/sharded_method.h"
 
 namespace ripplemesh {
@@ -116,7 +117,7 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
 
 TEST(Depends, BoundsACallThatIsNotWaitedFor) {
   Mesh mesh = Load("tests/engine/fading.json");
-  const Outcome outcome = Pulse(SnapshotAt(mesh, 3 * 60 * kMinute), 30 * kMinute);
+  const Outcome outcome = Pulse(Snapshot(mesh, 3 * 60 * kMinute), 30 * kMinute);
   ASSERT_EQ(outcome.map.gain_bounds_size(), 1);
   EXPECT_EQ(outcome.map.gain_bounds(0).to(), "audit");
   EXPECT_LE(outcome.map.gain_bounds(0).gain_high(), 0.2);

@@ -121,6 +121,8 @@ GainCeiling& GainCeiling::operator+=(const GainCeiling& other) {
   through_ += other.through_;
   passed_ += other.passed_;
   direct_ += other.direct_;
+  direct_calls_ += other.direct_calls_;
+  through_calls_ += other.through_calls_;
   return *this;
 }
 
