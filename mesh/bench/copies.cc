@@ -6,6 +6,7 @@
 #include <string>
 
 #include "engine/catalog/catalog.h"
+#include "engine/pulse/wire.h"
 #include "engine/span/channel_key.h"
 #include "engine/span/claim_key.h"
 #include "mesh/model/mesh_catalog.h"
@@ -37,6 +38,7 @@ class Renumbering {
       relay.set_server(HostIn(CopyCalled(relay.service()), relay.server()));
       relay.set_service(Moved(relay.service(), false));
     }
+    if (report.has_pulses()) Apply(*report.mutable_pulses());
     if (report.has_wishes()) {
       for (pb::Wish& wish : *report.mutable_wishes()->mutable_list()) Apply(wish, host);
     }
@@ -75,10 +77,27 @@ class Renumbering {
     for (ServiceId& service : *flow.mutable_owner()->mutable_services()) service = Moved(service, true);
   }
 
+  // Each copy of a service has the same coins, so a callee in another copy explains the same sums.
+  void Apply(pb::HostPulses& pulses) const {
+    for (pb::HostPulses::Calls& calls : *pulses.mutable_calls()) {
+      for (ServiceId& caller : *calls.mutable_callers()) caller = Moved(caller, true);
+      for (ServiceId& callee : *calls.mutable_callees()) callee = Moved(callee, false);
+    }
+    for (pb::HostPulses::Instance& instance : *pulses.mutable_instances()) {
+      instance.set_service(Moved(instance.service(), true));
+      std::optional<SlotSums> sums = UnpackSums(instance.sums());
+      if (!sums) continue;
+      for (CallStream& stream : sums->streams) stream.callee = Moved(stream.callee, false);
+      std::ranges::sort(sums->streams, {}, &CallStream::callee);
+      instance.set_sums(Pack(*sums));
+    }
+  }
+
   void Apply(pb::Wish& wish, const std::string& host) const {
     const auto& hosts = original_.services(static_cast<int>(wish.service())).hosts();
     const bool relays = wish.kind() == pb::Wish::RELAYS;
     const bool own = relays || wish.kind() == pb::Wish::ON_REQUESTS || wish.kind() == pb::Wish::OWN_CALLS ||
+                     wish.kind() == pb::Wish::RECORDING ||
                      (wish.kind() == pb::Wish::WHOLE_RECORDS && std::ranges::count(hosts, host) > 0);
     for (HostId& server : *wish.mutable_servers())
       server = HostIn(relays ? CopyCalling(wish.service()) : CopyCalled(wish.service()), server);

@@ -4,9 +4,13 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <istream>
+#include <ostream>
 
 #include "formats/records/piece_writer.h"
 #include "formats/records/seal_time.h"
+#include "plumbing/base/error.h"
+#include "proto/analysis.pb.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -33,7 +37,7 @@ uint64_t Digest(const ChannelRecord& channel, uint64_t owner) {
 }
 
 SpanFeed Count(const Batch& host) {
-  SpanFeed counts = {.trials = host.replies.size()};
+  SpanFeed counts = {.trials = host.replies.size(), .pulse_bytes = host.pulses.size()};
   for (const FlowRecord& flow : host.flows) {
     counts.trials += flow.coin.flipped();
     counts.connections += flow.direction != Direction::kOutbound;
@@ -57,7 +61,8 @@ std::vector<SpanFeed::Part> CutIntoBatches(HostId host, Batch whole) {
                      .host = host,
                      .index = static_cast<uint32_t>(parts.size()),
                      .sensor = whole.header.sensor,
-                     .records = TakeApartBatch(bytes)});
+                     .records = TakeApartBatch(bytes),
+                     .bytes = bytes.size()});
   };
   PieceWriter writer(whole.header.piece, Source::kAgent, send, whole.header.sensor);
   if (whole.flows.size() > kMaxBatchRecords) std::ranges::sort(whole.flows, {}, &FlowRecord::start);
@@ -70,6 +75,14 @@ std::vector<SpanFeed::Part> CutIntoBatches(HostId host, Batch whole) {
   for (const ReplyRecord& reply : whole.replies) writer.Add(reply);
   for (ChannelRecord& channel : whole.channels) writer.Add(std::move(channel));
   for (const CensusRecord& entry : whole.census) writer.Add(entry);
+  pb::HostPulses pulses;
+  pulses.ParseFromString(whole.pulses);
+  for (pb::HostPulses::Instance& instance : std::exchange(*pulses.mutable_instances(), {})) {
+    pb::HostPulses part;
+    *part.add_instances() = std::move(instance);
+    writer.AddPulses(part.SerializeAsString());
+  }
+  if (!whole.pulses.empty()) writer.AddPulses(pulses.SerializeAsString());
   writer.Close({});
   parts.back().sealed = true;
   return parts;
@@ -108,13 +121,46 @@ SpanFeed EncodeFeed(std::vector<Batch> hosts) {
   };
   tbb::parallel_for(size_t{0}, hosts.size(), encode, tbb::simple_partitioner());
   for (SpanFeed& host : by_host) {
-    for (const SpanFeed::Part& part : host.parts) feed.records += part.records.counts.records();
+    for (const SpanFeed::Part& part : host.parts) {
+      feed.records += part.records.counts.records();
+      feed.bytes += part.bytes;
+    }
     feed.trials += host.trials;
+    feed.pulse_bytes += host.pulse_bytes;
     feed.connections += host.connections;
     feed.requests += host.requests;
     std::ranges::move(host.parts, std::back_inserter(feed.parts));
   }
   std::ranges::stable_sort(feed.parts, {}, &SpanFeed::Part::due);
+  return feed;
+}
+
+void WriteFeed(const SpanFeed& feed, std::ostream& file) {
+  file << fmt::format("{} {} {} {} {} {} {} {}\n", feed.parts.size(), feed.digests.size(), feed.records,
+                      feed.trials, feed.connections, feed.requests, feed.bytes, feed.pulse_bytes);
+  for (const SpanFeed::Part& part : feed.parts) {
+    const std::string batch = AssembleBatch({.piece = {.host = "any"}, .sensor = part.sensor}, part.records);
+    file << fmt::format("{} {} {} {:d} {}\n", part.due, part.host, part.index, part.sealed, batch.size())
+         << batch;
+  }
+}
+
+SpanFeed ReadFeed(std::istream& file, size_t hosts) {
+  SpanFeed feed{.digests = std::vector<uint64_t>(hosts)};
+  size_t parts = 0;
+  file >> parts >> hosts >> feed.records >> feed.trials >> feed.connections >> feed.requests >> feed.bytes >>
+      feed.pulse_bytes;
+  if (!file || hosts != feed.digests.size()) throw Error("the saved feed is too short, or of another mesh");
+  while (feed.parts.size() < parts) {
+    SpanFeed::Part& part = feed.parts.emplace_back();
+    file >> part.due >> part.host >> part.index >> part.sealed >> part.bytes;
+    std::string bytes(std::min(part.bytes, kMaxBatchBytes), 0);
+    file.ignore().read(bytes.data(), std::ssize(bytes));
+    const Batch batch = DecodeBatch(bytes);
+    part.sensor = batch.header.sensor;
+    part.records = TakeApartBatch(bytes);
+    feed.digests.at(part.host) += Digest(batch);
+  }
   return feed;
 }
 

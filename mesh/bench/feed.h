@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <iosfwd>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
@@ -19,6 +20,7 @@ struct SpanFeed {
     bool sealed = false;
     ripplemap::Sensor sensor = ripplemap::Sensor::kOwners;
     ripplemap::EncodedRecords records;
+    size_t bytes = 0;
   };
   std::vector<Part> parts;        // in the order in which they are due
   std::vector<uint64_t> digests;  // by host
@@ -27,6 +29,8 @@ struct SpanFeed {
   // These two count each once, at its server. Requests that were thinned out count too.
   uint64_t connections = 0;
   uint64_t requests = 0;
+  uint64_t bytes = 0;
+  uint64_t pulse_bytes = 0;  // those of them that are logs and sums
 };
 
 // One sum over the batch's records, whatever their order, however they were cut into batches, and whichever
@@ -35,5 +39,9 @@ uint64_t Digest(const ripplemap::Batch& batch);
 
 // `hosts` has each host's records as one batch of any size.
 SpanFeed EncodeFeed(std::vector<ripplemap::Batch> hosts);
+
+// For later runs of the same build. ReadFeed throws Error if the file has no further span of that many hosts.
+void WriteFeed(const SpanFeed& feed, std::ostream& file);
+SpanFeed ReadFeed(std::istream& file, size_t hosts);
 
 }  // namespace ripplemesh::bench

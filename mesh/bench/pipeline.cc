@@ -1,10 +1,14 @@
 #include "mesh/bench/pipeline.h"
 
+#include <tbb/info.h>
+
 #include <algorithm>
 #include <csignal>
 #include <deque>
+#include <fstream>
 #include <future>
 
+#include "formats/records/resolve.h"
 #include "formats/records/seal_time.h"
 #include "mesh/bench/agents.h"
 #include "mesh/bench/cluster_watch.h"
@@ -13,6 +17,7 @@
 #include "mesh/sim/method/engine_method.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/stop_signal.h"
+#include "plumbing/tasks/in_parallel.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -35,23 +40,59 @@ double Imbalance(const pb::ClusterStatus& status) {
   return sum == 0 ? 0 : most * status.detectors_size() / sum;
 }
 
+void Analyze(const Catalog& catalog, const std::vector<Batch>& hosts, EngineMethod& engine) {
+  ReplyTrialsByClient trials;
+  for (HostId id = 0; id < hosts.size(); ++id) {
+    trials.try_emplace(id);
+    ResolveReplies(catalog, id, hosts[id].header.sensor, hosts[id].replies, trials);
+  }
+  InParallel(hosts.size(), tbb::info::default_concurrency(), [&](size_t id) {
+    HostSpan span = ResolveHostSpan(catalog, id, hosts[id].header.piece.span, {&hosts[id], 1});
+    span.reply_trials = std::move(trials.at(id));
+    engine.AnalyzeShipped(std::move(span));
+  });
+}
+
 // As in a cluster, a span's plans first apply to the span after the next.
 std::deque<SpanFeed> SimulateBeforehand(Traffic& traffic, int seconds) {
-  EngineMethod engine(std::make_shared<const Catalog>(traffic.catalog().data()), {});
+  EngineMethod engine(std::make_shared<const Catalog>(traffic.catalog().data()), {.pulse_secret = {{1, 0}}});
   std::deque<SpanFeed> feeds;
   sim::SealedSpan next = traffic.NextSpan();
   while (SpanStart(std::ssize(feeds)) < seconds * kSecond) {
     auto round = std::async(std::launch::async, [&, span = std::move(next)]() mutable {
       const Micros end = SpanStart(span.span() + 1);
-      feeds.push_back(EncodeFeed(
-          traffic.RecordsOf(std::move(span), [&](HostSpan host) { engine.Analyze(std::move(host)); })));
-      return engine.Round(end + kSealGrace);
+      std::vector<Batch> hosts = traffic.RecordsOf(std::move(span));
+      Analyze(traffic.catalog(), hosts, engine);
+      feeds.push_back(EncodeFeed(std::move(hosts)));
+      return engine.RoundForShippers(end + kSealGrace);
     });
     next = traffic.NextSpan();
     for (const pb::HostPlan& plan : round.get().plans) traffic.Apply(plan);
-    fmt::print(stderr, "{:4} s simulated\n", Seconds(SpanStart(std::ssize(feeds))));
+    fmt::print(stderr, "{:4} s simulated: a span has {:.1f} MB, with {:.1f} for pulses\n",
+               Seconds(SpanStart(std::ssize(feeds))), feeds.back().bytes / 1e6,
+               feeds.back().pulse_bytes / 1e6);
   }
   return feeds;
+}
+
+std::deque<SpanFeed> Prepare(Traffic& traffic, const PipelineOptions& options) {
+  std::deque<SpanFeed> feeds;
+  if (std::ifstream file{options.feed, std::ios::binary}) {
+    while (SpanStart(std::ssize(feeds)) < options.seconds * kSecond)
+      feeds.push_back(ReadFeed(file, traffic.catalog().host_count()));
+    return feeds;
+  }
+  if (options.beforehand) feeds = SimulateBeforehand(traffic, options.seconds);
+  if (options.feed.empty()) return feeds;
+  std::ofstream file(options.feed, std::ios::binary);
+  for (const SpanFeed& feed : feeds) WriteFeed(feed, file);
+  if (!file.flush()) throw Error("can't write {}", options.feed);
+  return feeds;
+}
+
+// For both copies.
+double TerabytesADay(double bytes_in_span) {
+  return 2 * bytes_in_span * Seconds(kDay) / Seconds(kSpanLength) / 1e12;
 }
 
 class PipelineRun {
@@ -60,8 +101,7 @@ class PipelineRun {
       : options_(options),
         cores_(options.cores),
         traffic_(options.traffic),
-        prepared_(options.beforehand ? SimulateBeforehand(traffic_, options.seconds)
-                                     : std::deque<SpanFeed>()),
+        prepared_(Prepare(traffic_, options)),
         testbed_(options.cluster, traffic_.catalog(), cores_),
         observer_(testbed_),
         control_(testbed_.Connect()),
@@ -76,6 +116,9 @@ class PipelineRun {
                    {"requests_per_s", requests_ / (Seconds(SpanStart(Spans()) + late_))},
                    {"connections_per_s", connections_ / (Seconds(SpanStart(Spans()) + late_))},
                    {"trials_per_record", static_cast<double>(trials_) / tally.records},
+                   {"terabytes_a_day", TerabytesADay(static_cast<double>(bytes_) / Spans())},
+                   {"terabytes_a_day_at_end", TerabytesADay(last_bytes_)},
+                   {"ack_p50_ms", tally.Milliseconds(0.5)},
                    {"ack_p99_ms", tally.Milliseconds(0.99)},
                    {"ack_max_ms", tally.Milliseconds(1)},
                    {"sender_late_s", Seconds(late_)},
@@ -87,7 +130,9 @@ class PipelineRun {
     result.update(watch_->Figures());
     // A sender that fell behind gave the cluster more time for the same work.
     result["cores_at_full_pace"] = result["cores"].get<double>() * (1 + Seconds(late_) / options_.seconds);
-    const MapScore score = Scorer(traffic_.mesh()).Score(*control_->GetMap(kNewestVersion));
+    const auto map = control_->GetMap(kNewestVersion);
+    const MapScore score = Scorer(traffic_.mesh()).Score(*map);
+    result["depends_edges"] = std::ranges::count(map->edges(), "depends", &pb::Edge::kind);
     result["due_recall"] = score.due_recall.value();
     result["false_claims"] = score.FalseClaims();
     fmt::print(stderr, "{}\nReading it all back\n", result.dump());
@@ -157,6 +202,7 @@ class PipelineRun {
       late_ = std::max(late_, SystemClock().Steady() - due - kSealGrace - kSealSpread);
       agents_.SendPaced(feed, first + i, due + late_, kSpanLength);
       trials_ += feed.trials;
+      bytes_ += last_bytes_ = feed.bytes;
       requests_ += feed.requests;
       connections_ += feed.connections;
       feed = next.get();
@@ -193,6 +239,8 @@ class PipelineRun {
   double worst_imbalance_ = 0;
   int most_experiments_ = 0;
   uint64_t trials_ = 0;
+  uint64_t bytes_ = 0;
+  uint64_t last_bytes_ = 0;
   uint64_t requests_ = 0;
   uint64_t connections_ = 0;
   Micros late_ = 0;  // how far a slow simulation has put off the sending

@@ -9,7 +9,7 @@
 namespace ripplemesh::bench {
 
 struct PipelineOptions {
-  Traffic::Options traffic;
+  Traffic::Options traffic = {.pulses = true};
   Testbed::Options cluster = {.roles = {"etcd", "collector", "detector", "controller"}};
   int seconds = 60;
   int cores = 0;      // see Cores
@@ -17,6 +17,7 @@ struct PipelineOptions {
   // For traffic that can't be simulated in real time. It is all kept in memory, and its injectors follow the
   // plans of an engine in this process.
   bool beforehand = false;
+  std::string feed;  // a file that keeps that traffic for later runs
 };
 
 // Runs a whole cluster on live simulated traffic, whose injectors follow the controllers' plans. Then it

@@ -35,7 +35,8 @@ constexpr SpanId kLastSpans = 4;
 // The engine, with every span's reports kept.
 class ReportKeeper final : public Method {
  public:
-  explicit ReportKeeper(const pb::Catalog& catalog) : engine_(std::make_shared<const Catalog>(catalog), {}) {}
+  explicit ReportKeeper(const pb::Catalog& catalog)
+      : engine_(std::make_shared<const Catalog>(catalog), {.pulse_secret = {{1, 0}}}) {}
 
   void Analyze(HostSpan span) override { engine_.Analyze(std::move(span)); }
   RoundResult Round(Micros now) override {
@@ -43,6 +44,8 @@ class ReportKeeper final : public Method {
     for (const pb::HostReport& report : engine_.Reports()) AddPiece(report.SerializeAsString(), span);
     return engine_.Round(now);
   }
+
+  bool pulses() const override { return true; }
 
   std::vector<SpanReports> spans;
 

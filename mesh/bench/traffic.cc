@@ -67,11 +67,18 @@ Traffic::Traffic(const Options& options)
       mesh_(options.Generate()),
       catalog_(MeshCatalog(mesh_)),
       network_(mesh_, {.seed = options.seed,
+                       .pulses = options.pulses,
                        .threads = SimulatorThreads(),
-                       .regions = sim::ChooseRegions(mesh_, SimulatorThreads())}) {}
+                       .regions = sim::ChooseRegions(mesh_, SimulatorThreads())}),
+      shippers_(options.pulses ? catalog_.host_count() : 0) {}
 
 void Traffic::Apply(pb::HostPlan plan) {
   if (channel_limit_) plan.set_channel_limit(*channel_limit_);
+  if (!shippers_.empty()) {
+    const std::scoped_lock lock(mutex_);
+    new_plans_.push_back(plan);
+    plan.clear_channel_limit();
+  }
   network_.Apply(plan);
 }
 
@@ -93,14 +100,32 @@ sim::SealedSpan Traffic::NextSpan() {
   return sealed;
 }
 
-std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed,
-                                      const std::function<void(HostSpan)>& then) const {
+// An agent thins its first span by that span's own counts.
+void Traffic::Ship(HostId host, Batch& batch) {
+  const BatchHeader& header = batch.header;
+  if (header.sensor == Sensor::kConnections) return;
+  const Shipper::Summing summing =
+      shippers_[host].Ship(header.piece.span, header.sensor, batch.owners, batch.channels,
+                           has_shipped_ ? kWholeSpan : kWholeSpan - 1);
+  for (const std::string& part : summing()) batch.pulses += part;
+  for (ChannelRecord& record : batch.channels) {
+    record.requests.shrink_to_fit();
+    record.replies.shrink_to_fit();
+  }
+}
+
+std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed) {
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const pb::HostPlan& plan : std::exchange(new_plans_, {})) shippers_.at(plan.host()).SetPlan(plan);
+  }
   const Unresolver unresolver(catalog_, connections_per_request_.value_or(0));
   std::vector<Unresolver::Records> records(catalog_.host_count());
-  sealed.ForEachHost([&](HostSpan span) {
+  sealed.ForEachHost([&](const HostSpan& span) {
     records[span.host] = unresolver.Unresolve(span);
-    if (then) then(std::move(span));
+    if (!shippers_.empty()) Ship(span.host, records[span.host].own);
   });
+  has_shipped_ = true;
   std::vector<Batch> hosts;
   hosts.reserve(records.size());
   for (Unresolver::Records& host : records) hosts.push_back(std::move(host.own));

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
 #include "formats/records/batch.h"
+#include "formats/shipping/shipper.h"
 #include "mesh/generate/generate.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/traffic/network.h"
@@ -24,6 +26,7 @@ class Traffic {
     ripplemap::Sensor sensor = ripplemap::Sensor::kOwners;
     std::optional<uint32_t> channel_limit;  // in place of the plans' own
     uint64_t seed = 1;
+    bool pulses = false;  // agents follow orders to pulse, and sum and ship as their plans say
 
     Mesh Generate() const;
   };
@@ -40,18 +43,22 @@ class Traffic {
 
   // Each host's records of the next span, as one batch of any size.
   std::vector<ripplemap::Batch> NextRecords() { return RecordsOf(NextSpan()); }
-  // The two halves of that. The second may run beside the next call of the first. It passes each host
-  // on to `then`, from any thread.
+  // The two halves of that. The second may run beside the next call of the first, and beside Apply().
   sim::SealedSpan NextSpan();
-  std::vector<ripplemap::Batch> RecordsOf(sim::SealedSpan sealed,
-                                          const std::function<void(ripplemap::HostSpan)>& then = {}) const;
+  std::vector<ripplemap::Batch> RecordsOf(sim::SealedSpan sealed);
 
  private:
+  void Ship(ripplemap::HostId host, ripplemap::Batch& batch);
+
   std::optional<uint32_t> channel_limit_;
   Mesh mesh_;
   ripplemap::Catalog catalog_;
   sim::Network network_;
   std::optional<double> connections_per_request_;
+  std::vector<ripplemap::Shipper> shippers_;  // by host, if there are pulses
+  bool has_shipped_ = false;
+  std::mutex mutex_;
+  std::vector<ripplemap::pb::HostPlan> new_plans_;  // for them, under the mutex
 };
 
 }  // namespace ripplemesh::bench

@@ -86,6 +86,8 @@ void AddPipeline(CLI::App& parent) {
   command.add_flag(
       "--beforehand", options->beforehand,
       "Simulate all the traffic first, under an engine of its own, so as to send it at full pace");
+  command.add_option("--feed", options->feed, "Keep that traffic in this file, or read it from there")
+      ->needs("--beforehand");
   command.add_flag("--kill", options->kill, "Kill a collector and a detector a third of the way through");
   command.callback([options] { fmt::print("{}\n", bench::BenchPipeline(*options).dump()); });
 }

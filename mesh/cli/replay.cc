@@ -22,6 +22,7 @@ using ripplemap::SpanId;
 struct ReplayOptions {
   std::string map;
   std::string records;
+  bool agents_sums = false;
 };
 
 using HostBatches = std::map<std::pair<uint64_t, uint32_t>, std::string>;  // by boot and index
@@ -59,6 +60,14 @@ std::vector<Batch> Decode(const HostBatches& encoded) {
   return batches;
 }
 
+// Without the names that the agent used, the analyzer sums the messages itself.
+void DisownSums(ripplemap::HostSpan& span) {
+  ripplemap::pb::HostPulses pulses;
+  pulses.ParseFromString(span.pulses);
+  pulses.clear_recording();
+  span.pulses = pulses.SerializeAsString();
+}
+
 void Replay(const ReplayOptions& options) {
   const auto catalog =
       std::make_shared<const ripplemap::Catalog>(ripplemap::ReadMapFile(options.map).catalog());
@@ -70,7 +79,9 @@ void Replay(const ReplayOptions& options) {
       const ripplemap::HostId host = catalog->FindHost(name);
       const std::vector<Batch> batches = Decode(encoded);
       if (host == ripplemap::kNoHost || batches.empty()) continue;
-      mapper.Absorb(analyzers[host].Analyze(*catalog, {}, ResolveHostSpan(*catalog, host, span, batches)));
+      ripplemap::HostSpan resolved = ResolveHostSpan(*catalog, host, span, batches);
+      if (!options.agents_sums) DisownSums(resolved);
+      mapper.Absorb(analyzers[host].Analyze(*catalog, {}, std::move(resolved)));
     }
     for (const ripplemap::pb::TestRecord& test : mapper.Decide(ripplemap::SpanStart(span + 1)).tests) {
       if (test.kind() != "depends") continue;
@@ -91,6 +102,8 @@ void AddReplayCommand(CLI::App& app) {
   command->add_option("records", options->records, "A folder with the collectors' logs")
       ->required()
       ->check(CLI::ExistingDirectory);
+  command->add_flag("--agents-sums", options->agents_sums,
+                    "Keep the sums that agents made, in place of summing the stored messages again");
   command->callback([options] { Replay(*options); });
 }
 

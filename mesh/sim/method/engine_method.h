@@ -8,6 +8,7 @@
 #include "engine/mapper/mapper.h"
 #include "mesh/sim/method/mesh_source.h"
 #include "mesh/sim/method/method.h"
+#include "mesh/sim/method/simulated_shipper.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemesh {
@@ -27,12 +28,23 @@ class EngineMethod final : public Method {
   }
 
   void Analyze(ripplemap::HostSpan span) override {
+    hosts_[span.host].shipper.Ship(*catalog_, span);
+    AnalyzeShipped(std::move(span));
+  }
+  ripplemap::RoundResult Round(ripplemap::Micros now) override {
+    ripplemap::RoundResult result = RoundForShippers(now);
+    for (ripplemap::pb::HostPlan& plan : result.plans) hosts_.at(plan.host()).shipper.TakeRules(plan);
+    return result;
+  }
+
+  // These two are for a caller that does the agents' part itself.
+  void AnalyzeShipped(ripplemap::HostSpan span) {
     const ripplemap::HostId id = span.host;
     HostState& host = hosts_[id];
     reports_[id] = host.analyzer.Analyze(*catalog_, host.briefing, std::move(span));
   }
 
-  ripplemap::RoundResult Round(ripplemap::Micros now) override {
+  ripplemap::RoundResult RoundForShippers(ripplemap::Micros now) {
     for (const ripplemap::Absorption& outcome : mapper_.AbsorbAll(reports_)) {
       if (!outcome.flaw.empty()) throw ripplemap::Error("{}", outcome.flaw);
     }

@@ -1,1 +1,1 @@
-ripple_library(engine_analyzer DEPS engine_core engine_pulse)
+ripple_library(engine_analyzer DEPS engine_core engine_pulse engine_recording)

@@ -9,6 +9,7 @@
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
+#include "engine/recording/recording_planner.h"
 
 namespace ripplemap {
 namespace {
@@ -25,6 +26,7 @@ struct HostAnalyzer::State {
   TrafficSummary traffic;
   Sightings sightings;
   PulseReporter pulses;
+  RecordingPlanner recording;
   // Of the owners that a service has to itself, and of those that it is the first to share.
   struct Tests {
     explicit Tests(ServiceId service) : alone(service, false), shared(service, true) {}
@@ -63,7 +65,19 @@ struct HostAnalyzer::State {
     }
   }
 
-  void AddWishes(bool urgent, pb::HostReport& report) {
+  // Any of the host's services will do to carry it to a shard.
+  void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing,
+                        pb::Wishes& wishes) const {
+    std::string bytes = recording.Plan(briefing, wishes, pulses.timed()).SerializeAsString();
+    if (here.empty() || bytes.empty()) return;
+    pb::Wish& wish = *wishes.add_list();
+    wish.set_kind(pb::Wish::RECORDING);
+    wish.set_caller(here.front());
+    wish.set_service(here.front());
+    wish.set_recording(std::move(bytes));
+  }
+
+  void AddWishes(const Catalog& catalog, const pb::Briefing& briefing, bool urgent, pb::HostReport& report) {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
@@ -71,6 +85,7 @@ struct HostAnalyzer::State {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);
     }
+    WishForRecording(catalog.ServicesOn(report.host()), briefing, wishes);
     std::string bytes = wishes.SerializeAsString();
     if (bytes != sent_wishes || report.has_summary()) *report.mutable_wishes() = std::move(wishes);
     sent_wishes = std::move(bytes);
@@ -104,9 +119,10 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_service(doubt.service);
     told.set_owner(doubt.owner);
   }
-  *report.mutable_pulses() = state.pulses.Report(catalog, span);
+  state.recording.Add(span);
+  *report.mutable_pulses() = state.pulses.Report(catalog, briefing, span, state.recording.busy());
   state.TestServices(catalog, briefing, span, report);
-  state.AddWishes(calls_itself, report);
+  state.AddWishes(catalog, briefing, calls_itself, report);
   return report;
 }
 

@@ -2,32 +2,37 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
-#include "engine/pulse/slot_summer.h"
+#include "engine/analyzer/host_summer.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
-// Makes the part of one host's reports that pulses need. It passes on the agent's logs, sums each instance's
-// latencies by slot, and tells who may call whom.
+// Makes the part of one host's reports that pulses need. It passes on the agent's logs and sums, sums
+// the latencies that the agent hasn't, and tells who may call whom.
 class PulseReporter {
  public:
-  // `span` must be complete, and later than the last.
-  pb::HostPulses Report(const Catalog& catalog, const HostSpan& span);
+  // `span` must be complete, and later than the last. The `busy` services are left to an agent that can sum.
+  pb::HostPulses Report(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
+                        const std::set<ServiceId>& busy);
+  // The services that want sums, as of that span.
+  const std::set<ServiceId>& timed() const { return timed_; }
 
  private:
   // Returns whether any is new.
   bool NoteCalls(const Catalog& catalog, const HostSpan& span);
   void TellCalls(SpanId span, pb::HostPulses& pulses);
   bool MayCall(ServiceId service) const;
-  void SumLatencies(const HostSpan& span, pb::HostPulses& pulses);
+  void SumLatencies(const HostSpan& span, const std::set<ServiceId>& services, pb::HostPulses& pulses);
 
   // By callers and callee, as in pb::HostPulses::Calls: the last span with such a call.
   std::map<std::vector<ServiceId>, std::map<ServiceId, SpanId>> calls_;
   SpanId calls_told_ = 0;
-  std::map<ServiceId, SlotSummer> summers_;
+  std::set<ServiceId> timed_;
+  HostSummer summer_;
   Offset first_slot_at_ = 0;
   std::optional<SpanId> first_slot_found_;
 };

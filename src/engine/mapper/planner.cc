@@ -111,11 +111,14 @@ void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, co
   std::map<ServiceId, pb::InstancePlan> instances;
   absl::btree_set<uint32_t> ports;
   absl::btree_map<ServiceId, pb::OwnClients> own_clients;
+  pb::HostPlan plan;
   for (const pb::Wish* wish : wishes) {
     if (wish->kind() == pb::Wish::ON_REQUESTS) {
       KeepKeener(wish->rule(), *instances[wish->service()].mutable_on_requests());
     } else if (wish->kind() == pb::Wish::OWN_CALLS) {
       own_clients[wish->service()] = wish->own_clients();
+    } else if (wish->kind() == pb::Wish::RECORDING) {
+      plan.add_recording(wish->recording());
     } else if (wish->kind() == pb::Wish::WHOLE_RECORDS) {
       for (const ServiceSocket& socket : catalog.ServerSockets(wish->service(), id))
         ports.insert(socket.port);
@@ -129,7 +132,6 @@ void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, co
   host.own_clients = std::move(own_clients);
   host.own_rules.clear();
   for (const auto& [service, instance] : instances) host.own_rules[service] = instance.SerializeAsString();
-  pb::HostPlan plan;
   plan.mutable_whole_ports()->Assign(ports.begin(), ports.end());
   host.whole_ports = plan.SerializeAsString();
   host.due = true;

@@ -153,6 +153,12 @@ std::string Pack(const SlotSums& sums) {
   return packed.SerializeAsString();
 }
 
+void NoteUntimedCalls(std::string& packed) {
+  pb::PackedSums more;
+  more.set_untimed_calls(true);
+  more.AppendToString(&packed);
+}
+
 std::optional<SlotSums> UnpackSums(std::string_view bytes) {
   pb::PackedSums packed;
   if (!Parse(bytes, kSumsMethod, packed) || !AreFinite(std::array{packed.requests(), packed.timed()}))

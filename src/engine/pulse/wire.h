@@ -12,6 +12,8 @@ namespace ripplemap {
 std::string Pack(const PulseLog& log);
 // A slot's sums are rounded to 8 significant bits. A higher one never comes out lower.
 std::string Pack(const SlotSums& sums);
+// Sets `untimed_calls` in packed sums.
+void NoteUntimedCalls(std::string& packed);
 
 // Empty if the bytes are malformed, or were packed by a release that gives them another meaning.
 std::optional<PulseLog> UnpackLog(std::string_view bytes);

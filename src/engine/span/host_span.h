@@ -10,6 +10,7 @@
 #include "engine/catalog/catalog.h"
 #include "engine/span/doubt.h"
 #include "engine/span/message.h"
+#include "engine/span/route.h"
 #include "plumbing/base/address.h"
 #include "plumbing/base/time.h"
 
@@ -130,6 +131,7 @@ struct HostSpan {
   // When the span's first slot began. It is unknown if an exporter's clock couldn't be set against the
   // agent's.
   std::optional<Offset> first_slot_at = 0;
+  std::vector<Route> routes;  // of all its agent's records of messages
 };
 
 }  // namespace ripplemap

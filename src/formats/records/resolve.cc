@@ -11,9 +11,10 @@
 
 #include "engine/catalog/pods.h"
 #include "engine/catalog/usual_socket.h"
+#include "formats/records/channel_draft.h"
 #include "formats/records/host_owners.h"
 #include "formats/records/lone_trials.h"
-#include "formats/records/merge_by_time.h"
+#include "formats/records/route_keys.h"
 #include "formats/records/unix_calls.h"
 #include "plumbing/base/port.h"
 
@@ -73,43 +74,6 @@ Doubt DoubtOfChannel(const ChannelRecord& record) {
   if (record.inbound) return record.request_count > 0 ? Doubt::kConfirmed : Doubt::kToGroup;
   return record.replies.empty() ? Doubt::kOneWay : Doubt::kConfirmed;
 }
-
-// A channel whose records have yet to be merged.
-struct Draft {
-  Channel channel;
-  absl::flat_hash_map<HostId, uint16_t> peer_places;
-  std::vector<PeerRun<Message>> requests;
-  std::vector<PeerRun<Message>> replies;
-  std::vector<PeerRun<Trial>> trials;
-
-  void Add(const ChannelRecord& record, HostId peer) {
-    const auto [entry, added] = peer_places.try_emplace(peer, channel.peers.size());
-    if (added) channel.peers.push_back({.host = peer});
-    const uint16_t place = entry->second;
-    channel.peers[place].requests += record.request_count;
-    channel.peers[place].extra_turns += record.extra_turns;
-    channel.udp = record.udp && (channel.udp || requests.empty());
-    channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
-    requests.push_back({record.requests, place});
-    replies.push_back({record.replies, place});
-    if (!record.trials.empty()) trials.push_back({record.trials});
-  }
-
-  Channel Finish() && {
-    channel.requests = MergeByTime<Message>(requests);
-    channel.replies = MergeByTime<Message>(replies);
-    channel.trials = MergeByTime<Trial>(trials);
-    const auto is_pulsed = [](const Trial& trial) { return trial.coin.odds == kOddsOfPulse; };
-    std::ranges::copy_if(channel.trials, std::back_inserter(channel.pulsed), is_pulsed);
-    std::erase_if(channel.trials, is_pulsed);
-    if (channel.recorded_until < kWholeSpan) {
-      for (std::vector<Message>* list : {&channel.requests, &channel.replies}) {
-        list->erase(std::ranges::lower_bound(*list, channel.recorded_until, {}, &Message::at), list->end());
-      }
-    }
-    return std::move(channel);
-  }
-};
 
 class SpanBuilder {
  public:
@@ -263,20 +227,36 @@ class SpanBuilder {
         {SocketOf(path, parties), WithLeasesDoubt(doubt, path, parties), peer, requests});
   }
 
+  void AddRoute(Route route, ServiceId service, uint32_t owner) {
+    route.service = service;
+    route.owner = owner;
+    Route* last = result_.routes.empty() ? nullptr : &result_.routes.back();
+    if (last != nullptr && last->keys.narrow == route.keys.narrow && last->service == service &&
+        last->owner == owner) {
+      last->requests += route.requests;
+    } else {
+      result_.routes.push_back(route);
+    }
+  }
+
   void AddChannels() {
     size_t count = 0;
     for (const Batch& batch : batches_) count += batch.channels.size();
     with_messages_.reserve(count);
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
+      const RouteMaker routes(batches_[batch].owners);
       for (const ChannelRecord& record : batches_[batch].channels) {
         const Path path = PathOf(record, record.udp, record.inbound);
         const bool silent = record.owner == 0 && record.request_count == 0;
         const uint32_t owner = silent ? OwnerOfSilent(path) : owners_.Find(batch, record.owner);
         with_messages_.try_emplace(path, false);
-        if (silent && IsProbes(path, PartiesOf(path))) continue;
-        AddChannel(record, path, PartiesOf(path), owner);
+        const Parties parties = PartiesOf(path);
+        if (silent && IsProbes(path, parties)) continue;
+        AddChannel(record, path, parties, owner);
+        if (HasRoute(record)) AddRoute(routes.Make(record), parties.service, owner);
         if (!record.udp && !record.requests.empty() &&
-            record.requests.back().at - record.requests.front().at > kWholeSpan / 2)
+            (record.requests.back().at - record.requests.front().at > kWholeSpan / 2 ||
+             (record.recorded_until < kWholeSpan && record.request_count > 2 * record.requests.size())))
           lasting_.emplace_back(&record, owner);
       }
     }
@@ -512,8 +492,8 @@ class SpanBuilder {
   HostSpan result_;
   std::optional<Offset> exporter_lead_;
   OtherTraffic left_out_;
-  std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
-  std::deque<ChannelRecord> made_;                                 // from connections
+  std::map<std::tuple<bool, ServiceId, uint32_t>, ChannelDraft> drafts_;  // by direction, service and owner
+  std::deque<ChannelRecord> made_;                                        // from connections
   absl::flat_hash_map<Path, bool> with_messages_;  // whether a new or open connection was recorded too
   std::vector<std::pair<const ChannelRecord*, uint32_t>> lasting_;  // TCP for most of the span, with owners
   absl::flat_hash_map<std::tuple<Path, OtherTraffic::Kind, ServiceId, uint32_t>, size_t> other_places_;

@@ -118,6 +118,7 @@ class Agent {
             {.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
              .source = record_flows_ ? Source::kAgent : Source::kInjector,
              .sensor = sensor_,
+             .whole_records = node.config.agent().whole_records(),
              .sink =
                  [this](std::string batch) {
                    surveyor_.Add(batch);
@@ -220,6 +221,7 @@ class Agent {
       if (found_.missed) recorder_.AddLoss(0, clocks_);
     }
     SealCheckedSpans();
+    recorder_.Poll();
     if (datapath_.interfaces().HasNews()) patrol_.Follow();
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/span/cut_at.h"
 #include "roles/agent/kernel/wire_address.h"
 
 namespace ripplemap {
@@ -37,21 +38,24 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   auto found = channels_.find(key);
   if (found == channels_.end()) {
     if (channels_.size() == kMaxChannels) return false;
-    const auto [group, recorded_until] = place(event);
-    const Entry entry{.record = {.client = FromWire(tuple.client),
-                                 .server = FromWire(tuple.server),
-                                 .server_port = tuple.server_port,
-                                 .inbound = event.side == kSideInbound,
-                                 .udp = event.udp != 0,
-                                 .owner = event.detail,
-                                 .recorded_until = recorded_until},
-                      .group_requests = &requests_[group]};
+    Entry entry{.record = {.client = FromWire(tuple.client),
+                           .server = FromWire(tuple.server),
+                           .server_port = tuple.server_port,
+                           .inbound = event.side == kSideInbound,
+                           .udp = event.udp != 0,
+                           .owner = event.detail}};
+    const Placement placement = place(entry.record);
+    entry.record.recorded_until = placement.summed ? kWholeSpan : placement.needed_until;
+    entry.needed_until = placement.needed_until;
+    entry.group_requests = &requests_[placement.group];
     found = channels_.emplace(key, entry).first;
   }
   Entry& entry = found->second;
   ChannelRecord& record = entry.record;
   const bool request = event.kind == kEventRequest;
   entry.delivered |= !(record.udp && record.inbound && request && event.before_nat != 0);
+  if (messages_ >= kMaxToSum && at >= entry.needed_until)
+    record.recorded_until = std::min(record.recorded_until, at);
   const bool listed = record.recorded_until == kWholeSpan || at < record.recorded_until;
   const bool has_trial = (event.odds != 0 || event.marked != 0) && request == record.inbound;
   if ((listed || has_trial) && ++messages_ > kMaxMessages) return false;
@@ -73,7 +77,7 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   return true;
 }
 
-uint64_t ChannelLog::RequestsOf(const Group& group) const {
+uint64_t ChannelLog::RequestsOf(uint32_t group) const {
   const auto found = requests_.find(group);
   return found == requests_.end() ? 0 : found->second;
 }
@@ -88,6 +92,7 @@ std::vector<ChannelRecord> ChannelLog::Take(const std::function<uint16_t(uint64_
     SortByTime(record.requests);
     SortByTime(record.replies);
     SortByTime(record.trials);
+    CutAt(record.recorded_until, record);
   }
   channels_ = {};
   return records;

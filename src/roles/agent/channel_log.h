@@ -23,34 +23,32 @@ class ChannelLog {
   static constexpr size_t kMaxChannels = 65536;
   static constexpr size_t kMaxMessages = 1500000;
 
-  // The channels that are thinned as one.
-  struct Group {
-    bool inbound = false;
-    uint16_t server_port = 0;
-    std::string caller;  // any text that tells the owners of outgoing calls apart
+  // The log has room for messages that only sums read while it has fewer than this. That bounds their CPU
+  // too.
+  static constexpr size_t kMaxToSum = 800000;
 
-    friend bool operator==(const Group&, const Group&) = default;
-    template <typename H>
-    friend H AbslHashValue(H state, const Group& group) {
-      return H::combine(std::move(state), group.inbound, group.server_port, group.caller);
-    }
+  struct Placement {
+    uint32_t group = 0;                // a wide key, as in RouteKeys
+    Offset needed_until = kWholeSpan;  // for shipping
+    bool summed = false;               // later messages are kept too
   };
   // The `owner` of each record is the kernel's ID of its caller.
   struct Entry {
     ChannelRecord record;
     uint64_t* group_requests = nullptr;
+    Offset needed_until = kWholeSpan;
     std::vector<std::pair<size_t, uint64_t>> marks;  // a place in record.trials, and that event's time
     bool delivered = false;  // false while it has only datagrams that the host's firewall may have dropped
     int deliveries = 0;      // of such datagrams
   };
-  // Says, for a channel's first event, which group it is in and for how long it is recorded.
-  using Placer = std::function<std::pair<Group, Offset>(const Event&)>;
+  // Is asked at a channel's first event.
+  using Placer = std::function<Placement(const ChannelRecord&)>;
 
   // Adds a request or a reply, and its trial if it came in to this host. Returns false if there is no room.
   bool Add(const Event& event, Offset at, const Placer& place);
   // For a kEventDelivered.
   void NoteDelivery(const Event& event);
-  uint64_t RequestsOf(const Group& group) const;
+  uint64_t RequestsOf(uint32_t group) const;
 
   // Gives up the channels that were delivered, with their lists in order. `held_us` says how long the mark of
   // a given time lasted.
@@ -77,7 +75,7 @@ class ChannelLog {
   static Key KeyOf(const Event& event);
 
   absl::flat_hash_map<Key, Entry> channels_;
-  absl::node_hash_map<Group, uint64_t> requests_;
+  absl::node_hash_map<uint32_t, uint64_t> requests_;
   size_t messages_ = 0;
 };
 

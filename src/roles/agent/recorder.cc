@@ -1,13 +1,13 @@
 #include "roles/agent/recorder.h"
 
 #include <absl/hash/hash.h>
-#include <fmt/format.h>
 
 #include <algorithm>
 #include <limits>
 #include <utility>
 
 #include "engine/pulse/wire.h"
+#include "formats/records/route_keys.h"
 #include "formats/records/seal_time.h"
 #include "proto/analysis.pb.h"
 #include "roles/agent/kernel/wire_address.h"
@@ -40,6 +40,16 @@ void AddGuests(const absl::flat_hash_set<Address>& called,
   if (!guests.listeners.empty()) owners.push_back(std::move(guests));
 }
 
+// Until the span's end. It is always less than the whole.
+Offset SinceFirstRequest(std::span<const ChannelRecord> channels) {
+  constexpr Offset kShortestToJudgeBy = 10 * kMillisecond;
+  Offset longest = kShortestToJudgeBy;
+  for (const ChannelRecord& channel : channels) {
+    if (!channel.requests.empty()) longest = std::max(longest, kWholeSpan - channel.requests.front().at);
+  }
+  return std::min(longest, kWholeSpan - 1);
+}
+
 }  // namespace
 
 size_t Recorder::EndsHash::operator()(const Endpoints& ends) const {
@@ -48,13 +58,19 @@ size_t Recorder::EndsHash::operator()(const Endpoints& ends) const {
 }
 
 Recorder::Recorder(Options options)
-    : options_(std::move(options)), next_seal_(options_.first), last_census_span_(next_seal_.span) {
+    : options_(std::move(options)),
+      next_seal_(options_.first),
+      first_span_(next_seal_.span),
+      last_census_span_(next_seal_.span) {
   SpanFor(next_seal_.span).seal.gap = true;
+  if (options_.whole_records) SetPlan({});
 }
 
 void Recorder::SetPlan(const pb::HostPlan& plan) {
-  thinning_ = {.channel_limit = plan.channel_limit(),
-               .whole_ports = {plan.whole_ports().begin(), plan.whole_ports().end()}};
+  if (!options_.whole_records) return shipper_.SetPlan(plan);
+  pb::HostPlan unthinned;
+  *unthinned.mutable_recording() = plan.recording();
+  shipper_.SetPlan(unthinned);
 }
 
 void Recorder::Add(const Event& event, const ClockReading& clocks) {
@@ -168,7 +184,7 @@ void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
   OpenSpan& open = SpanFor(span);
   const Micros origin = open.origin ? *open.origin : OriginOf(span, clocks);
   const auto at = static_cast<Offset>(std::clamp<Micros>(time - origin, -kFarthest, kFarthest));
-  const auto place = [this, span](const Event& first) { return Place(first, span); };
+  const auto place = [this, span](const ChannelRecord& first) { return Place(first, span); };
   if (spool_full_ || !open.channels.Add(event, at, place)) return Drop(span, 1);
   if (event.odds != 0 && event.kind == kEventReply && event.side == kSideInbound) {
     WriteReply(span,
@@ -177,18 +193,15 @@ void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
   }
 }
 
-std::pair<ChannelLog::Group, Offset> Recorder::Place(const Event& event, SpanId span) const {
-  ChannelLog::Group group{.inbound = event.side == kSideInbound, .server_port = event.tuple.server_port};
-  if (const OwnerRecord* owner =
-          options_.sensor == Sensor::kOwners ? options_.caller(event.detail) : nullptr) {
-    group.caller = fmt::format("{}/{}/{}/{}", owner->unit, owner->container, owner->command,
-                               owner->listeners.empty() ? 0 : owner->listeners.front().port);
-  }
-  const Thinning& thinning = spans_.at(span).thinning;
-  if (thinning.whole_ports.contains(group.server_port)) return {group, kWholeSpan};
+ChannelLog::Placement Recorder::Place(const ChannelRecord& record, SpanId span) const {
+  const OwnerRecord* owner = options_.sensor == Sensor::kOwners ? options_.caller(record.owner) : nullptr;
+  const RouteKeys keys = RouteOf(record, KeyOfOwner(owner)).keys;
   const auto before = spans_.find(span - 1);
   const ChannelLog& earlier = before != spans_.end() ? before->second.channels : last_sealed_;
-  return {group, RecordedUntil(earlier.RequestsOf(group), thinning.channel_limit)};
+  const Thinner& thinner = shipper_.thinner();
+  return {.group = keys.wide,
+          .needed_until = thinner.NeededUntil(record.server_port, earlier.RequestsOf(keys.wide)),
+          .summed = thinner.names()->IsSummed(thinner.names()->Find(keys))};
 }
 
 void Recorder::AddCensus(OpenConnections open, const ClockReading& clocks) {
@@ -264,7 +277,7 @@ std::vector<ChannelRecord> Recorder::TakeDoubted(SpanId span, const OwnerNumbers
 }
 
 // Owners are looked up last, because they get clearer while their processes run.
-void Recorder::WriteOwned(SpanId span) {
+Shipper::Summing Recorder::WriteOwned(SpanId span) {
   OpenSpan& open = SpanFor(span);
   std::vector<OwnerRecord> owners;
   std::map<const OwnerRecord*, uint32_t> numbers = {{nullptr, 0}};
@@ -300,6 +313,8 @@ void Recorder::WriteOwned(SpanId span) {
     std::ranges::move(options_.other_owners(), std::back_inserter(owners));
   if (!owners.empty()) AddGuests(open.called, options_.is_hosts, owners);
 
+  Shipper::Summing summing = shipper_.Ship(span, options_.sensor, owners, channels,
+                                           span == first_span_ ? SinceFirstRequest(channels) : kWholeSpan);
   open.writer.SetOwners(std::move(owners));
   for (ChannelRecord& channel : channels) {
     const size_t messages = channel.requests.size() + channel.replies.size();
@@ -310,6 +325,7 @@ void Recorder::WriteOwned(SpanId span) {
     record.count = count;
     Write(span, record);
   }
+  return summing;
 }
 
 void Recorder::WritePulses(SpanId span) {
@@ -368,6 +384,7 @@ bool Recorder::SealIsDue(const ClockReading& clocks, Micros overdue_by) const {
 }
 
 void Recorder::SealNext() {
+  Close();
   const SpanId span = next_seal_.span;
   // Under pressure, room for new connections matters more than knowing a very late repeated SYN.
   const SpanId forgotten = flows_.size() > kMaxOpenConnections / 2 ? span : span - kSynMemorySpans;
@@ -385,14 +402,31 @@ void Recorder::SealNext() {
   };
   write_marks(open.marked_flows);
   write_marks(open.marked_replies);
-  WriteOwned(span);
+  Shipper::Summing summing = WriteOwned(span);
   WritePulses(span);
-  open.writer.Close(open.seal);
+  const bool takes_time = !shipper_.thinner().names()->recording().summed().empty();
+  closing_.emplace(
+      Closing{std::move(open.writer), open.seal,
+              std::async(takes_time ? std::launch::async : std::launch::deferred, std::move(summing))});
+  if (!takes_time) Close();
   totals_.incomplete_spans += open.seal.lossy() ? 1 : 0;
   last_sealed_ = std::move(open.channels);
   spans_.erase(span);
   absl::erase_if(releases_, [&](const auto& entry) { return entry.second.span <= span; });
   ++next_seal_.span;
+}
+
+void Recorder::Poll() {
+  if (closing_ && closing_->sums.wait_for(std::chrono::seconds(0)) == std::future_status::ready) Close();
+}
+
+void Recorder::Close() {
+  if (!closing_) return;
+  for (const std::string& part : closing_->sums.get()) {
+    if (!spool_full_ && options_.sensor != Sensor::kConnections) closing_->writer.AddPulses(part);
+  }
+  closing_->writer.Close(closing_->seal);
+  closing_.reset();
 }
 
 void Recorder::Restart(uint64_t boot, SpanId span) {
@@ -402,7 +436,9 @@ void Recorder::Restart(uint64_t boot, SpanId span) {
     SpanFor(next_seal_.span).seal.gap = true;
     SealNext();
   }
+  Close();
   flows_.clear();
+  first_span_ = span;
   next_seal_.boot = boot;
   next_seal_.span = span;
   last_census_span_ = span;

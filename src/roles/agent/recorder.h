@@ -5,11 +5,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <map>
 #include <set>
 #include <vector>
 
 #include "formats/records/piece_writer.h"
+#include "formats/shipping/shipper.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "proto/plan.pb.h"
 #include "roles/agent/channel_log.h"
@@ -31,6 +33,7 @@ class Recorder {
     PieceId first;  // names the span in which watching began, which is therefore incomplete
     Source source = Source::kAgent;
     Sensor sensor = Sensor::kOwners;
+    bool whole_records = false;  // as in AgentConfig
     PieceWriter::Sink sink;
     // As in Owners. The first three are asked only with Sensor::kOwners.
     std::function<const OwnerRecord*(uint32_t id)> caller;
@@ -50,7 +53,7 @@ class Recorder {
 
   explicit Recorder(Options options);
 
-  // Takes the plan's rules for thinning. They apply from the next span on.
+  // Takes the plan's rules for thinning and summing.
   void SetPlan(const pb::HostPlan& plan);
   // `clocks` should be recent.
   void Add(const Event& event, const ClockReading& clocks);
@@ -65,7 +68,10 @@ class Recorder {
   // Whether SealNext is due. Every event up to the reading must have been added before it is called.
   bool SealIsDue(const ClockReading& clocks, Micros overdue_by = 0) const;
   SpanId oldest_span() const { return next_seal_.span; }
+  // A span that has sums to make gets them on another thread, and its last batch goes out with a later
+  // Poll().
   void SealNext();
+  void Poll();
   // Seals what is open as incomplete, and goes on as another boot: for a stop, or a jump of the span clock.
   void Restart(uint64_t boot, SpanId span);
 
@@ -73,10 +79,6 @@ class Recorder {
   const Totals& totals() const { return totals_; }
 
  private:
-  struct Thinning {
-    uint32_t channel_limit = 0;
-    std::set<uint32_t> whole_ports;
-  };
   template <typename Record>
   struct Marked {
     Record record;
@@ -85,7 +87,6 @@ class Recorder {
   struct OpenSpan {
     PieceWriter writer;
     Seal seal;
-    Thinning thinning;
     std::optional<Micros> origin;             // the record clock's reading at its start
     std::map<CensusRecord, uint32_t> census;  // keys have a count of 0, and the kernel's owner IDs
     ChannelLog channels;
@@ -93,6 +94,11 @@ class Recorder {
     // Marks wait here until it is known how long they lasted.
     std::vector<Marked<FlowRecord>> marked_flows;
     std::vector<Marked<ReplyRecord>> marked_replies;
+  };
+  struct Closing {
+    PieceWriter writer;
+    Seal seal;
+    std::future<std::vector<std::string>> sums;
   };
   // Kept past its span's seal for a while, so that a late repeat of its SYN is known.
   struct OpenFlow {
@@ -109,11 +115,13 @@ class Recorder {
   void AddEnd(const Event& event, const ClockReading& clocks);
   void AddFirstReply(const Event& event, const ClockReading& clocks);
   void AddMessage(const Event& event, const ClockReading& clocks);
-  std::pair<ChannelLog::Group, Offset> Place(const Event& event, SpanId span) const;
+  ChannelLog::Placement Place(const ChannelRecord& record, SpanId span) const;
   void Count(SpanId span, CensusRecord record, bool undone = false);
   void WriteFlow(const OpenFlow& flow);
   void WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns);
-  void WriteOwned(SpanId span);
+  Shipper::Summing WriteOwned(SpanId span);
+  // Waits for the sums of the span that is closing, if there is one.
+  void Close();
   void WritePulses(SpanId span);
   // Gives a listed owner's number.
   using OwnerNumbers = std::function<uint32_t(const OwnerRecord*)>;
@@ -127,7 +135,9 @@ class Recorder {
 
   Options options_;
   PieceId next_seal_;
-  Thinning thinning_;
+  Shipper shipper_;
+  std::optional<Closing> closing_;
+  SpanId first_span_;  // of this boot
   std::map<SpanId, OpenSpan> spans_;
   DoubtedFlows doubted_;
   PulseLogs pulses_;

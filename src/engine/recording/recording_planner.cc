@@ -1,0 +1,178 @@
+#include "engine/recording/recording_planner.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "engine/core/settled.h"
+#include "engine/recording/route_names.h"
+
+namespace ripplemap {
+namespace {
+
+// An agent's sums begin without laws, so a service doesn't change sides with each burst.
+constexpr SpanId kLifeOfBusy = 10 * kMinute / kSpanLength;
+// A key that was forgotten costs one span's samples, and that callee's part in its sums.
+constexpr SpanId kLifeOfKey = kHour / kSpanLength;
+constexpr SpanId kSpansBetweenSweeps = kMinute / kSpanLength;
+// A client that dials a new port for each call, as with passive FTP, would have no bound.
+constexpr size_t kMostGroups = 4096;
+constexpr size_t kMostServers = 2048;
+
+}  // namespace
+
+void RecordingPlanner::Note(const Route& route, const HostSpan& span) {
+  if (groups_.size() >= kMostGroups && !route.inbound && !groups_.contains(route.keys.wide)) return;
+  const auto [entry, is_new] = groups_.try_emplace(route.keys.wide);
+  Group& group = entry->second;
+  if (!is_new && group.servers.empty() && group.route.service != route.service && !route.inbound)
+    group.servers[route.keys.narrow] = {route.service, span.span};
+  if (std::exchange(group.last_seen, span.span) == span.span) {
+    group.route.requests += route.requests;
+  } else {
+    const std::span<const ServiceId> callers = CallersOn(route, span);
+    group.route = route;
+    group.callers.assign(callers.begin(), callers.end());
+    group.is_jobs = IsJobs(route, span);
+  }
+  if (group.route.requests > kBusy) group.busy_until = span.span + kLifeOfBusy;
+}
+
+void RecordingPlanner::Forget(SpanId now) {
+  const auto is_old = [&](const auto& entry) { return std::abs(now - entry.second.last_seen) > kLifeOfKey; };
+  absl::erase_if(groups_, [&](const auto& entry) {
+    return is_old(entry) || (entry.second.is_jobs && entry.second.busy_until < now);
+  });
+  for (auto& [key, group] : groups_) absl::erase_if(group.servers, is_old);
+  absl::erase_if(unix_until_, [&](const auto& entry) { return entry.second < now; });
+}
+
+void RecordingPlanner::Add(const HostSpan& span) {
+  if (std::exchange(now_, span.span) / kSpansBetweenSweeps != span.span / kSpansBetweenSweeps) Forget(now_);
+  for (const Route& route : span.routes) Note(route, span);
+  for (const OtherTraffic& other : span.other) {
+    if (other.kind != OtherTraffic::Kind::kUnix) continue;
+    for (const ServiceId caller : span.owners.at(other.owner).services)
+      unix_until_[caller] = now_ + kLifeOfBusy;
+  }
+
+  busy_.clear();
+  bool has_shared_port = false;
+  bool unknown_is_busy = false;
+  for (const auto& [key, group] : groups_) {
+    has_shared_port |= !group.servers.empty();
+    if (group.busy_until < now_ || group.is_jobs ||
+        (group.route.service == kNoService && group.servers.empty()))
+      continue;
+    if (group.route.inbound) busy_.insert(group.route.service);
+    busy_.insert(group.callers.begin(), group.callers.end());
+    unknown_is_busy |= !group.route.inbound && group.callers.empty();
+  }
+  for (const auto& [key, group] : groups_) {
+    if (unknown_is_busy && group.route.inbound && group.route.service != kNoService)
+      busy_.insert(group.route.service);
+  }
+  if (!has_shared_port) return;
+  for (const Route& route : span.routes) {
+    const auto group = groups_.find(route.keys.wide);
+    if (group == groups_.end()) continue;
+    auto& servers = group->second.servers;
+    if (!servers.empty() && (servers.size() < kMostServers || servers.contains(route.keys.narrow)))
+      servers[route.keys.narrow] = {route.service, now_};
+  }
+}
+
+// Its lists are in order, so that the same traffic gives the same bytes, and no new plan.
+class RecordingPlanner::Draft {
+ public:
+  Draft(const RecordingPlanner& planner, const pb::Wishes& wishes) : planner_(planner) {
+    for (const pb::Wish& wish : wishes.list()) {
+      if (wish.kind() == pb::Wish::ON_REPLIES) marked_[wish.caller()].insert(wish.service());
+    }
+  }
+
+  void Add(const Group& group) {
+    const Route& route = group.route;
+    const std::vector<ServiceId> readers = ReadersOf(group);
+    if (!readers.empty() && group.servers.empty())
+      channels_[{route.inbound, route.service, group.callers}].insert(route.keys.wide);
+    for (const auto& [key, server] : group.servers) {
+      if (!readers.empty()) channels_[{false, server.service, group.callers}].insert(key);
+    }
+    for (const ServiceId reader : readers) {
+      if (!route.inbound || route.keys.owner != 0) rests_[reader].first.insert(route.keys.owner);
+    }
+    // Only a listed reply shows that a datagram arrived.
+    if (route.udp || std::ranges::any_of(readers, [&](ServiceId reader) { return IsMarked(group, reader); }))
+      return;
+    const bool is_outside = route.service == kNoService && group.servers.empty();
+    if (!is_outside && !group.is_jobs) {
+      for (const ServiceId reader : readers) rests_[reader].second.insert(route.keys.wide);
+    } else if (group.busy_until >= planner_.now_) {
+      rests_[kNoService].second.insert(route.keys.wide);
+    }
+  }
+
+  pb::Recording Finish(const pb::Briefing& briefing) const {
+    pb::Recording recording;
+    for (const auto& [name, keys] : channels_) {
+      const auto& [inbound, service, callers] = name;
+      pb::Recording::Channel& channel = *recording.add_channels();
+      channel.set_inbound(inbound);
+      channel.set_service(service);
+      channel.mutable_callers()->Assign(callers.begin(), callers.end());
+      channel.mutable_keys()->Assign(keys.begin(), keys.end());
+      if (callers.empty() || service == kNoService || service == callers[0]) continue;
+      channel.set_open(
+          std::ranges::count(briefing.relay_to(), service) > 0 ||
+          (callers.size() == 1 && !IsSettled(briefing, ClaimOf(callers[0], ClaimKind::kCalls, service))));
+    }
+    for (const auto& [service, lists] : rests_) {
+      if (lists.second.empty()) continue;
+      pb::Recording::Rest& rest = *recording.add_rests();
+      rest.mutable_owners()->Assign(lists.first.begin(), lists.first.end());
+      rest.mutable_keys()->Assign(lists.second.begin(), lists.second.end());
+    }
+    return recording;
+  }
+
+ private:
+  // The busy services whose traffic it may be.
+  std::vector<ServiceId> ReadersOf(const Group& group) const {
+    const std::set<ServiceId>& busy = planner_.busy_;
+    if (!group.route.inbound && !group.is_jobs && group.callers.empty()) return {busy.begin(), busy.end()};
+    std::vector<ServiceId> readers = group.route.inbound ? std::vector{group.route.service} : group.callers;
+    std::erase_if(readers, [&](ServiceId service) { return !busy.contains(service); });
+    return readers;
+  }
+
+  // A test that has replies held reads those calls and the service's answers, though the call be settled.
+  bool IsMarked(const Group& group, ServiceId reader) const {
+    const auto found = marked_.find(reader);
+    if (found == marked_.end()) return false;
+    const std::set<ServiceId>& callees = found->second;
+    return group.route.inbound || callees.contains(group.route.service) ||
+           std::ranges::any_of(group.servers,
+                               [&](const auto& one) { return callees.contains(one.second.service); });
+  }
+
+  const RecordingPlanner& planner_;
+  std::map<ServiceId, std::set<ServiceId>> marked_;
+  std::map<std::tuple<bool, ServiceId, std::vector<ServiceId>>, std::set<uint32_t>> channels_;
+  std::map<ServiceId, std::pair<std::set<uint32_t>, std::set<uint32_t>>> rests_;  // owners and keys
+};
+
+pb::Recording RecordingPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
+                                     const std::set<ServiceId>& timed) const {
+  Draft draft(*this, wishes);
+  for (const auto& [key, group] : groups_) draft.Add(group);
+  pb::Recording recording = draft.Finish(briefing);
+  for (const ServiceId service : busy_) {
+    if (!timed.contains(service)) continue;
+    recording.add_summed(service);
+    if (unix_until_.contains(service)) recording.add_over_unix(service);
+  }
+  return recording;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+#include <vector>
+
+#include "engine/span/host_span.h"
+#include "proto/analysis.pb.h"
+#include "proto/recording.pb.h"
+
+namespace ripplemap {
+
+// The analyzer's side of a Recording. It remembers how the catalog has named one host's traffic, and asks the
+// agent to sum the busy services itself, and to ship only samples of what no open test reads.
+class RecordingPlanner {
+ public:
+  // With more requests than this in a span, a channel's sums by slot and a sample are smaller than its
+  // messages.
+  static constexpr uint32_t kBusy = 128;
+
+  void Add(const HostSpan& span);
+  // The services that have lately had a busy channel.
+  const std::set<ServiceId>& busy() const { return busy_; }
+  // `wishes` are those of the host's tests. Of the busy services, the agent sums those in `timed`.
+  pb::Recording Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
+                     const std::set<ServiceId>& timed) const;
+
+ private:
+  struct Server {
+    ServiceId service = kNoService;
+    SpanId last_seen = 0;
+  };
+  // The routes with one wide key.
+  struct Group {
+    Route route;  // the last, with the requests of them all in its span
+    std::vector<ServiceId> callers;
+    bool is_jobs = false;
+    SpanId last_seen = -1;
+    SpanId busy_until = -1;
+    absl::flat_hash_map<uint32_t, Server> servers;  // by narrow key, once the port has had two services
+  };
+  class Draft;
+
+  void Note(const Route& route, const HostSpan& span);
+  void Forget(SpanId now);
+
+  absl::flat_hash_map<uint32_t, Group> groups_;
+  absl::flat_hash_map<ServiceId, SpanId> unix_until_;
+  std::set<ServiceId> busy_;
+  SpanId now_ = 0;
+};
+
+}  // namespace ripplemap

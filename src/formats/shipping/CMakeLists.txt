@@ -1,0 +1,1 @@
+ripple_library(shipping DEPS records engine_analyzer TEST_DEPS records_testing)

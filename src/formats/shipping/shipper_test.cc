@@ -1,0 +1,173 @@
+#include "formats/shipping/shipper.h"
+
+#include <gmock/gmock.h>
+
+#include "engine/analyzer/host_analyzer.h"
+#include "engine/pulse/wire.h"
+#include "engine/span/claim_key.h"
+#include "engine/span/scatter.h"
+#include "formats/records/codec.h"
+#include "formats/records/resolve.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr ServiceId kShop = 0;
+constexpr ServiceId kStock = 1;
+constexpr ServiceId kMail = 2;
+constexpr uint16_t kPort = 8080;
+constexpr int kBusy = 10'000;
+
+Address At(int host) { return Address::FromV4(0x0a000001 + host); }
+
+// Each service has the same port. Host 3 is the service's that has `two_hosts`.
+Catalog CatalogWhere(ServiceId two_hosts) {
+  pb::Catalog data;
+  for (int host = 0; host < 4; ++host) {
+    data.add_hosts()->set_name("h" + std::to_string(host));
+    data.mutable_hosts(host)->add_addresses(At(host).ToString());
+  }
+  for (const ServiceId id : {kShop, kStock, kMail}) {
+    pb::Catalog::Service& service = *data.add_services();
+    service.set_name("s" + std::to_string(id));
+    service.set_port(kPort);
+    service.add_hosts("h" + std::to_string(id));
+    if (id == two_hosts) service.add_hosts("h3");
+  }
+  return Catalog(data);
+}
+
+ChannelRecord Exchanges(bool inbound, int other_host, int count) {
+  ChannelRecord record{.client = At(inbound ? other_host : 0),
+                       .server = At(inbound ? 0 : other_host),
+                       .server_port = kPort,
+                       .inbound = inbound,
+                       .owner = 1,
+                       .request_count = static_cast<uint32_t>(count)};
+  for (int i = 0; i < count; ++i) {
+    const auto at = static_cast<Offset>(i * (kWholeSpan / count) + Scatter(i) % 100);
+    record.requests.push_back({.at = at + (inbound ? 0 : 20), .name = static_cast<uint32_t>(i)});
+    record.replies.push_back({.at = at + (inbound ? 70 : 50) + i % 7, .name = static_cast<uint32_t>(i)});
+  }
+  return record;
+}
+
+// The shop's agent and its analyzer, with the batches between them.
+class Shipping : public testing::Test {
+ protected:
+  // `calls` has the hosts that the shop calls, and how often.
+  void RunSpan(int requests, const std::map<int, int>& calls) {
+    Batch batch{.header = {.piece = {++span_, "h0"}, .sensor = Sensor::kOwners},
+                .owners = {{.command = "shop", .listeners = {{.port = kPort}}}},
+                .channels = {Exchanges(true, 2, requests)}};
+    for (const auto& [host, count] : calls) batch.channels.push_back(Exchanges(false, host, count));
+    pb::HostPulses pulses;
+    pulses.set_clock_ahead_us(0);
+    batch.pulses = pulses.SerializeAsString();
+    for (const std::string& part : shipper_.Ship(span_, Sensor::kOwners, batch.owners, batch.channels)())
+      batch.pulses += part;
+    shipped_ = batch.channels[0].requests.size();
+
+    const Batch read = DecodeForAnalysis(EncodeBatch(batch));
+    const pb::HostReport report =
+        analyzer_.Analyze(*catalog_, briefing_, ResolveHostSpan(*catalog_, 0, span_, {&read, 1}));
+    sums_ = {};
+    EXPECT_LE(report.pulses().instances_size(), 1);
+    for (const auto& instance : report.pulses().instances()) sums_ = UnpackSums(instance.sums()).value();
+    if (!report.has_wishes()) return;
+    pb::HostPlan plan;
+    plan.set_channel_limit(kChannelLimit);
+    for (const pb::Wish& wish : report.wishes().list()) {
+      if (wish.kind() == pb::Wish::RECORDING) plan.add_recording(wish.recording());
+    }
+    shipper_.SetPlan(plan);
+  }
+  void RunSpans(int spans, int requests, const std::map<int, int>& calls) {
+    for (int i = 0; i < spans; ++i) RunSpan(requests, calls);
+  }
+  void Settle(ServiceId callee) {
+    for (const ClaimKind kind : {ClaimKind::kCalls, ClaimKind::kWaits, ClaimKind::kDepends})
+      briefing_.add_settled(ClaimOf(kShop, kind, callee));
+    std::ranges::sort(*briefing_.mutable_settled());
+  }
+  size_t SlotsOf(ServiceId callee) const {
+    const auto found = std::ranges::find(sums_.streams, callee, &CallStream::callee);
+    return found == sums_.streams.end() ? 0 : found->slots.size();
+  }
+
+  std::optional<Catalog> catalog_ = CatalogWhere(kStock);
+  Shipper shipper_;
+  HostAnalyzer analyzer_;
+  pb::Briefing briefing_;
+  SpanId span_ = 1000;
+  size_t shipped_ = 0;
+  SlotSums sums_;
+};
+
+TEST_F(Shipping, ABusyServiceIsTimedInEverySlotThoughFewOfItsMessagesAreShipped) {
+  RunSpans(4, kBusy, {{1, kBusy}});
+  EXPECT_NEAR(shipped_, kChannelLimit, 2);
+  EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
+  EXPECT_GT(sums_.timed, 0.99 * kBusy);
+  EXPECT_FALSE(sums_.untimed_calls);
+}
+
+TEST_F(Shipping, AQuietOneIsShippedWholeAndSummedByTheAnalyzer) {
+  Settle(kStock);
+  RunSpans(4, 100, {{1, 100}});
+  EXPECT_EQ(shipped_, 100);
+  EXPECT_GE(SlotsOf(kStock), 100);
+}
+
+TEST_F(Shipping, ASettledServiceShipsSamplesButForALessonOrAnUnprovedCall) {
+  Settle(kStock);
+  RunSpans(2, kBusy, {{1, kBusy}});
+  int lessons = 0;
+  for (int i = 0; i < kSpansForEachLesson; ++i) {
+    RunSpan(kBusy, {{1, kBusy}});
+    lessons += shipped_ > kSampleLimit + 1 ? 1 : 0;
+    EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
+  }
+  EXPECT_EQ(lessons, 1);
+  RunSpan(kBusy, {{1, kBusy}, {2, 1}});
+  size_t fewest = kBusy;
+  for (int i = 0; i < 2; ++i) {
+    RunSpan(kBusy, {{1, kBusy}});
+    fewest = std::min(fewest, shipped_);
+    RunSpan(kBusy, {{1, kBusy}, {2, 1}});
+    EXPECT_NEAR(shipped_, kChannelLimit, 2);
+  }
+  EXPECT_NEAR(fewest, kSampleLimit, 1) << "a rare call's test needs only the spans that have one";
+}
+
+TEST_F(Shipping, CalleesWithOnePortGetAStreamEach) {
+  RunSpans(4, kBusy, {{1, kBusy}, {2, 50}});
+  EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
+  EXPECT_EQ(SlotsOf(kMail), 50);
+
+  RunSpan(kBusy, {{1, kBusy}, {2, 50}, {3, 500}});
+  EXPECT_EQ(sums_.requests, 0) << "the agent has no name yet for the new instance";
+  RunSpan(kBusy, {{1, kBusy}, {2, 50}, {3, 500}});
+  EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
+}
+
+TEST_F(Shipping, SumsUnderANameThatTheCatalogNoLongerGivesAreNotBelieved) {
+  RunSpans(4, kBusy, {{3, kBusy}});
+  catalog_.emplace(CatalogWhere(kMail));
+  RunSpan(kBusy, {{3, kBusy}});
+  EXPECT_EQ(SlotsOf(kStock), 0);
+  RunSpans(3, kBusy, {{3, kBusy}});
+  EXPECT_EQ(SlotsOf(kMail), kSlotsPerSpan);
+}
+
+TEST(Shipper, ThinsFromItsFirstSpanWithoutAPlan) {
+  Shipper shipper;
+  const OwnerRecord owner;
+  std::vector<ChannelRecord> channels = {Exchanges(true, 2, kBusy)};
+  shipper.Ship(1, Sensor::kOwners, {&owner, 1}, channels, kWholeSpan - 1);
+  EXPECT_NEAR(channels[0].requests.size(), kChannelLimit, 2);
+  EXPECT_EQ(channels[0].request_count, kBusy);
+}
+
+}  // namespace
+}  // namespace ripplemap
