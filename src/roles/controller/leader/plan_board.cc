@@ -8,6 +8,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/base/packed_addresses.h"
 #include "questions/source/packing.h"
+#include "roles/controller/leader/reply_clients.h"
 
 namespace ripplemap::controller {
 
@@ -105,11 +106,17 @@ void PlanBoard::InheritAddresses(const pb::Head& head) {
 
 void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts) {
   const absl::MutexLock lock(&mutex_);
-  const auto known = unread_.find(site);
-  if (known == unread_.end() ? hosts.empty() : known->second == hosts) return;
+  std::set<HostId> changed;
+  std::ranges::set_symmetric_difference(unread_[site], hosts, std::inserter(changed, changed.end()));
   unread_.erase(site);
   if (!hosts.empty()) unread_[site] = std::move(hosts);
-  RenewAll();
+  for (HostId id = 0; !changed.empty() && id < plans_.size(); ++id) {
+    if (Concerns(changed, id)) Renew(id);
+  }
+}
+
+bool PlanBoard::Concerns(const std::set<HostId>& unread, HostId host) const {
+  return unread.contains(host) || HoldsRepliesTo(unread, plans_[host]);
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
@@ -150,7 +157,9 @@ void PlanBoard::MoveSome(std::set<HostId>& hosts,
     std::string& sent = plans[catalog_->host(host).name()] = plans_[host];
     bytes += sent.size();
     const std::set<ServiceId> namesakes = namesakes_.On(catalog_->host(host).name());
-    if (limits_.AllowAll() && unread_.empty() && namesakes.empty() && !sent.empty()) continue;
+    bool spares_unread = false;
+    for (const auto& [site, unread] : unread_) spares_unread |= Concerns(unread, host);
+    if (limits_.AllowAll() && !spares_unread && namesakes.empty() && !sent.empty()) continue;
     auto plan = ParseMessage<pb::HostPlan>(sent);
     plan.set_host(host);
     plan.mutable_namesakes()->Assign(namesakes.begin(), namesakes.end());

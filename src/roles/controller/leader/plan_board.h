@@ -76,6 +76,7 @@ class PlanBoard {
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether they have changed.
   bool SetAddresses(const std::string& host, const std::string& packed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool Concerns(const std::set<HostId>& unread, HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SpareUnread(pb::HostPlan& plan) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MoveSome(std::set<HostId>& hosts, google::protobuf::Map<std::string, std::string>& plans) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

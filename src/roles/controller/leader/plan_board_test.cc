@@ -210,5 +210,19 @@ TEST_F(Plans, TellBothHostsWhenTwoServicesHaveOneCommandLine) {
   EXPECT_THAT(ParseMessage<pb::HostPlan>(renewal.changed().at("h1")).namesakes(), testing::ElementsAre(1));
 }
 
+TEST_F(Plans, AHostThatBecomesUnreadChangesOnlyThePlansThatNameIt) {
+  auto plan = ParseMessage<pb::HostPlan>(PlanOf(1).second);
+  plan.mutable_instances(0)->mutable_on_replies()->DeleteSubrange(0, 1);  // h2's
+  board_.Post(7, board_.catalog(), {{1, plan.SerializeAsString()}});
+  board_.Vouch(policy_, clock_.Steady());
+  Push();
+  for (const std::set<HostId>& unread : {std::set<HostId>{2}, {}}) {
+    board_.SetUnread("west", unread);
+    EXPECT_THAT(Renewal().changed(), testing::ElementsAre(testing::Key("h0")));
+  }
+  board_.SetUnread("east", {0});
+  EXPECT_EQ(Renewal().changed().size(), 2);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller
