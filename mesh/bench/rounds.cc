@@ -15,11 +15,13 @@
 #include "mesh/sim/method/engine_method.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/stop_signal.h"
+#include "plumbing/tasks/repeater.h"
 #include "proto/leader.grpc.pb.h"
 #include "questions/client/failover.h"
 #include "questions/source/packing.h"
 #include "roles/controller/shard/pieces.h"
 #include "roles/detector/divide_report.h"
+#include "roles/detector/sums_courier.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -112,12 +114,14 @@ class RoundsRun {
     const SpanId first = SpanOf(SystemClock().Now());
     for (SpanId i = 0; i < count + kLastSpans; ++i) {
       std::vector<pb::SyncRequest> requests;
-      if (i < count) requests = RequestsFor(spans[PlaceOf(i, std::ssize(spans))], first + i);
+      std::vector<pb::HostReport> sums(catalog_.host_count());
+      if (i < count) requests = RequestsFor(spans[PlaceOf(i, std::ssize(spans))], first + i, sums);
       while (SystemClock().Now() < SpanStart(first + i + 1) + kSealGrace + kSealSpread) {
         Sync({});
         watch.Look();
         Pause();
       }
+      for (pb::HostReport& report : sums) post_.Collect(report);
       for (pb::SyncRequest& request : requests) HandIn(request);
       watch.Look();
     }
@@ -129,13 +133,22 @@ class RoundsRun {
     if (!SleepFor(kSyncPause, stop_)) throw Error("interrupted");
   }
 
-  std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span) const {
+  // It is called ahead of time, so it leaves the sums by host, for the post to collect with the requests.
+  std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span,
+                                           std::vector<pb::HostReport>& sums) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
     tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
       for (const std::string_view report : Split(reports)) {
         pb::HostReport copied = copies_.ReportIn(copy, ParseMessage<pb::HostReport>(report));
         for (pb::Relay& relay : *copied.mutable_relays()) relay.set_span(span);
         copied.set_span(span);
+        pb::HostReport& apart = sums.at(copied.host());
+        apart.set_host(copied.host());
+        apart.set_span(span);
+        // They come after the logs.
+        auto& instances = *copied.mutable_pulses()->mutable_instances();
+        while (!instances.empty() && instances.rbegin()->log().empty())
+          apart.mutable_pulses()->mutable_instances()->AddAllocated(instances.ReleaseLast());
         *requests[copy].add_reports() = detector::DivideReport(copied, shards_);
       }
     });
@@ -164,6 +177,7 @@ class RoundsRun {
     });
     if (term_ != 0 && reply.term() != term_) throw Error("the leader has changed");
     term_ = reply.term();
+    post_.Follow(reply);
     shards_ = reply.shards();
     briefing_serial_ = reply.briefing_serial();
     return reply;
@@ -177,7 +191,10 @@ class RoundsRun {
     figures["shards"] = shards_;
     figures["proofs_readable"] = proofs.Figures();
     const Micros start = SystemClock().Steady();
-    figures["edges"] = control_->GetMap(kNewestVersion)->edges_size();
+    const auto map = control_->GetMap(kNewestVersion);
+    figures["edges"] = map->edges_size();
+    figures["depends_edges"] = std::ranges::count(map->edges(), "depends", &pb::Edge::kind);
+    figures["lost_deliveries_of_sums"] = lost_deliveries_.load();
     figures["read_map_s"] = static_cast<double>(SystemClock().Steady() - start) / kSecond;
     fmt::print(stderr, "{}\n", figures.dump());
     return figures;
@@ -192,6 +209,13 @@ class RoundsRun {
   uint64_t term_ = 0;
   uint32_t shards_ = 1;
   uint64_t briefing_serial_ = 0;
+  detector::SumsPost post_{SystemClock()};
+  detector::SumsCourier courier_{testbed_.client_config().controllers(),
+                                 testbed_.Issue({Role::kDetector, "bench"})};
+  std::atomic<int> lost_deliveries_ = 0;
+  Repeater sums_thread_{kSyncPause, [this](const std::stop_token&) {
+                          lost_deliveries_ += courier_.Deliver(post_.Take()).empty() ? 0 : 1;
+                        }};
 };
 
 }  // namespace

@@ -55,6 +55,7 @@ class ShardedMethod : public Method {
     ripplemap::RoundResult joined;
     for (Shard& shard : shards_) shard.Round(now, joined);
     for (const Shard& shard : shards_) {
+      for (const std::string& trials : joined.trials) shard.mapper->AddTrials(trials);
       if (joined.map) joined.map->MergeFrom(shard.map);
     }
     if (joined.map) *joined.map->mutable_catalog() = catalog_->data();
@@ -88,6 +89,7 @@ class ShardedMethod : public Method {
       for (const ripplemap::PlanShare& share : result.shares) plans[share.host] = share.bytes;
       for (const auto& briefing : result.briefings) briefings[briefing.host()] = briefing.SerializeAsString();
       joined.tests.insert(joined.tests.end(), result.tests.begin(), result.tests.end());
+      joined.trials.insert(joined.trials.end(), result.trials.begin(), result.trials.end());
       if (!result.map) return;
       map = *std::move(result.map);
       joined.map.emplace();

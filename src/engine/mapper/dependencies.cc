@@ -23,6 +23,8 @@ constexpr size_t kWorkOfService = 3000;
 constexpr size_t kMostFollowedInRound = 256;
 // Saved tests keep their candidates until every host has told its calls again.
 constexpr uint64_t kRoundsToTellCalls = 2 * kMinute / kSpanLength;
+// Sums that come apart are sent within this long after their reports.
+constexpr Micros kWaitForSums = 3 * kSecond;
 
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
@@ -30,7 +32,9 @@ Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took()
 }  // namespace
 
 Dependencies::Dependencies(const MapperOptions& options)
-    : shard_{.index = options.shard, .count = options.shards}, false_rate_(options.false_rate) {
+    : shard_{.index = options.shard, .count = options.shards},
+      false_rate_(options.false_rate),
+      sums_apart_(options.sums_apart) {
   if (options.pulse_secret) orders_.emplace(shard_, *options.pulse_secret);
 }
 
@@ -75,11 +79,9 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     claims_lack_tests_ = true;
   }
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
-  const auto trusts = [&](ServiceId id, SpanId span) {
-    return sources.identities.Trusts(id, SpanStart(span + 1)) && sources.catalog.WhyUnvouched(id).empty();
-  };
-  while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
-    Bet(*std::move(span));
+  trials_ = spans_.Close(sources.catalog, sources.now);
+  BetOnSpans(sources.catalog, sources.identities, sources.now,
+             sums_apart_ ? kWaitForSums + 2 * kSpanLength : 0);
   FollowCalls();
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
@@ -88,6 +90,22 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     calls_.ForgetOld(sources.now);
   }
   if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
+}
+
+void Dependencies::BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round) {
+  if (!claims_lack_tests_) BetOnSpans(catalog, identities, last_round, kWaitForSums);
+}
+
+void Dependencies::BetOnSpans(const Catalog& catalog, const Identities& identities, Micros now,
+                              Micros closed_for) {
+  const auto trusts = [&](ServiceId id, SpanId span) {
+    return identities.Trusts(id, SpanStart(span + 1)) && catalog.WhyUnvouched(id).empty();
+  };
+  const auto reads = [&](ServiceId id) {
+    return candidates_.contains(id) || (restored_ && rounds_ < 2 * kRoundsToTellCalls);
+  };
+  while (std::optional<PulseSpans::Joined> span = spans_.Take(catalog, now, {closed_for, trusts, reads}))
+    Bet(*std::move(span));
 }
 
 void Dependencies::Bet(PulseSpans::Joined span) {
@@ -116,6 +134,7 @@ void Dependencies::CountRetestTime(const PulseSpans::Joined& span) {
 void Dependencies::ReopenClaims(Micros now) {
   for (const auto& [key, claim] : claims_.all()) {
     if (claim.has_removal()) continue;
+    candidates_.insert(ToOf(key));
     const pb::Edge& edge = claim.edge();
     ServiceAt(FromOf(key))
         .dependent.Reopen(ToOf(key),
@@ -131,8 +150,10 @@ void Dependencies::FollowCalls() {
     auto& [id, service] = *next++;
     last_followed_ = id;
     if (service.loaded && rounds_ < kRoundsToTellCalls) continue;
-    if (std::exchange(service.calls_version, calls_.version()) != calls_.version())
-      service.dependent.SetCandidates(calls_.Reach(id));
+    if (std::exchange(service.calls_version, calls_.version()) == calls_.version()) continue;
+    const std::vector<Dependent::Candidate> reached = calls_.Reach(id);
+    for (const Dependent::Candidate& candidate : reached) candidates_.insert(candidate.service);
+    service.dependent.SetCandidates(reached);
   }
 }
 
@@ -234,6 +255,7 @@ void Dependencies::Load(const pb::MapperState::Depends& state, uint32_t sharers)
     if (!shard_.Has(tests.service())) continue;
     Service& service = ServiceAt(tests.service());
     service.loaded = service.dependent.Load(tests.saved());
+    restored_ = true;
   }
   claims_lack_tests_ = true;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <map>
 #include <optional>
@@ -34,6 +36,9 @@ class Dependencies {
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
   // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
   void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
+  // As in Mapper.
+  void BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round);
+  std::vector<std::string> TakeTrials() { return std::exchange(trials_, {}); }
 
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
@@ -57,6 +62,7 @@ class Dependencies {
   };
 
   Service& ServiceAt(ServiceId id);
+  void BetOnSpans(const Catalog& catalog, const Identities& identities, Micros now, Micros closed_for);
   void Bet(PulseSpans::Joined span);
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
@@ -69,12 +75,16 @@ class Dependencies {
   Shard shard_;
   double false_rate_;
   PulseSpans spans_{shard_};
+  bool sums_apart_;
+  std::vector<std::string> trials_;
+  absl::flat_hash_set<ServiceId> candidates_;  // of any of its services, ever
   CallGraph calls_;
   std::optional<PulseOrders> orders_;
   std::map<ServiceId, Service> services_;  // this shard's that have had sums or claims
   Claims claims_;
   uint64_t opened_ = 0;  // tests, ever
   absl::btree_set<ClaimKey> unsaved_;
+  bool restored_ = false;  // some tests have candidates from before
   bool claims_lack_tests_ = false;
   ServiceId last_followed_ = kNoService;
   uint64_t rounds_ = 0;

@@ -299,6 +299,20 @@ std::vector<Absorption> Mapper::AbsorbAll(std::span<const pb::HostReport> report
   return outcomes;
 }
 
+void Mapper::AddSums(SpanId span, HostId host, ServiceId service, std::string sums) {
+  state_->dependencies.spans().AddSums(span, host, service, std::move(sums), state_->last_round.value_or(0));
+}
+
+void Mapper::AddTrials(const std::string& trials) {
+  state_->dependencies.spans().AddTrials(trials, state_->last_round.value_or(0));
+}
+
+void Mapper::BetBetweenRounds() {
+  State& state = *state_;
+  if (state.last_round)
+    state.dependencies.BetBetweenRounds(*state.catalog, state.identities, *state.last_round);
+}
+
 SpanId Mapper::LastAbsorbed(HostId host) const {
   return host < state_->inventory.host_count() ? state_->inventory.host(host).last_span : -1;
 }
@@ -317,6 +331,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.dependencies.Decide(
       {.catalog = *state.catalog, .policy = state.policy, .identities = state.identities, .now = now},
       state.planner, result.tests);
+  result.trials = state.dependencies.TakeTrials();
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =

@@ -30,6 +30,7 @@ struct MapperOptions {
   // The pulses' coins follow from it, so it must be drawn afresh for each mapper. Without one, nothing
   // pulses.
   std::optional<std::array<uint64_t, 2>> pulse_secret;
+  bool sums_apart = false;  // from their reports, by AddSums()
 };
 
 // What one round decided.
@@ -44,6 +45,7 @@ struct RoundResult {
   std::vector<PlanShare> shares;
   std::vector<pb::HostPlan> plans;  // Round() makes these of the shares
   std::vector<pb::Briefing> briefings;
+  std::vector<std::string> trials;  // for every other shard's AddTrials()
 };
 
 // What became of one report.
@@ -79,6 +81,11 @@ class Mapper {
   bool Absorb(const pb::HostReport& report);
   // The same for many, in order. Returns an entry for each report.
   std::vector<Absorption> AbsorbAll(std::span<const pb::HostReport> reports);
+  // As in PulseSpans.
+  void AddSums(SpanId span, HostId host, ServiceId service, std::string sums);
+  void AddTrials(const std::string& trials);
+  // Makes the bets on pulses that are due, so that no round has to. It concludes nothing.
+  void BetBetweenRounds();
   // -1 if nothing of this host has been counted.
   SpanId LastAbsorbed(HostId host) const;
 

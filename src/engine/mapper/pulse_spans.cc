@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "engine/pulse/wire.h"
+#include "engine/span/believed_span.h"
 
 namespace ripplemap {
 namespace {
@@ -19,16 +20,32 @@ constexpr Micros kLongestWait = 10 * kMinute;
 constexpr Micros kFarthestClock = 100 * 365 * kDay;
 constexpr size_t kMostOpenBytes = size_t{512} << 20;
 constexpr uint32_t kSpansOfWrongClock = kMinute / kSpanLength;
+// For a shard that has stopped, or is being moved.
+constexpr Micros kLongestWaitForTrials = 30 * kSecond;
 
-// None if any log can't be read.
-PulseTrials JoinLogs(std::span<const std::string_view> packed) {
+// Empty if they give no trials, as when one can't be read.
+std::string JoinPackedLogs(std::span<const std::string_view> packed) {
+  if (packed.size() == 1) return std::string(packed[0]);
   std::deque<PulseLog> logs;
   std::vector<const PulseLog*> all;
   for (const std::string_view bytes : packed) {
     std::optional<PulseLog> log = UnpackLog(bytes);
     all.push_back(log ? &logs.emplace_back(*std::move(log)) : nullptr);
   }
-  return TrialsOf(all);
+  const std::optional<PulseLog> joined = JoinLogs(all);
+  return joined ? Pack(*joined) : "";
+}
+
+void ReadTrials(const pb::JoinedLogs& joined, absl::FunctionRef<bool(ServiceId)> wanted,
+                std::vector<PulseTrials>& trials) {
+  std::string_view rest = joined.logs();
+  for (int i = 0; i < std::min(joined.services_size(), joined.sizes_size()); ++i) {
+    const std::string_view bytes = rest.substr(0, joined.sizes(i));
+    rest.remove_prefix(bytes.size());
+    if (joined.services(i) >= trials.size() || !wanted(joined.services(i))) continue;
+    if (const std::optional<PulseLog> log = UnpackLog(bytes))
+      trials[joined.services(i)] = TrialsOf(std::array{&*log});
+  }
 }
 
 }  // namespace
@@ -45,18 +62,38 @@ void PulseSpans::Add(const pb::HostReport& report, Micros now) {
   if (report.untested()) return;
   const bool has_clock = report.pulses().has_clock_ahead_us();
   if (has_clock || !report.pulses().instances().empty()) host.tested = now;
-  if (report.span() <= last_taken_ || !has_clock) return;
-  Open& open = open_[report.span()];
-  Part& part = open.parts.emplace_back(Part{
+  if (report.span() <= last_closed_ || !has_clock) return;
+  Part part{
       .host = report.host(),
-      .clock_ahead = std::clamp<Micros>(report.pulses().clock_ahead_us(), -kFarthestClock, kFarthestClock)});
+      .clock_ahead = std::clamp<Micros>(report.pulses().clock_ahead_us(), -kFarthestClock, kFarthestClock)};
   size_t bytes = sizeof part;
   for (const pb::HostPulses::Instance& instance : report.pulses().instances()) {
-    part.instances.push_back(instance);
-    bytes += sizeof instance + instance.log().size() + instance.sums().size();
+    if (!instance.sums().empty())
+      AddSums(report.span(), report.host(), instance.service(), instance.sums(), now);
+    if (!instance.log().empty()) part.logs.emplace_back(instance.service(), instance.log());
+    bytes += sizeof instance + instance.log().size();
   }
+  if (Open* open = Reserve(report.span(), bytes, now)) open->parts.push_back(std::move(part));
+}
+
+PulseSpans::Open* PulseSpans::Reserve(SpanId span, size_t bytes, Micros now) {
+  if (span <= last_taken_ || span > LastBelievedSpan(now)) return nullptr;
+  Open& open = open_[span];
   open.bytes += bytes;
   bytes_ += bytes;
+  return &open;
+}
+
+void PulseSpans::AddSums(SpanId span, HostId host, ServiceId service, std::string sums, Micros now) {
+  if (!shard_.Has(service)) return;
+  if (Open* open = Reserve(span, sums.size(), now)) open->sums.try_emplace({service, host}, std::move(sums));
+}
+
+void PulseSpans::AddTrials(const std::string& bytes, Micros now) {
+  pb::JoinedLogs logs;
+  if (!logs.ParseFromString(bytes) || logs.shard() >= shard_.count || logs.shard() == shard_.index) return;
+  last_told_[logs.shard()] = logs.span();
+  if (Open* open = Reserve(logs.span(), bytes.size(), now)) open->logs.try_emplace(logs.shard(), logs);
 }
 
 void PulseSpans::Await(HostId host, SpanId last_span, Micros now) {
@@ -66,7 +103,8 @@ void PulseSpans::Await(HostId host, SpanId last_span, Micros now) {
 void PulseSpans::Void(ServiceId service, SpanId until) { void_until_[service] = until; }
 
 void PulseSpans::RestartAfter(SpanId span) {
-  last_taken_ = span;
+  last_taken_ = last_closed_ = span;
+  last_told_.clear();
   open_.clear();
   void_until_.clear();
   bytes_ = 0;
@@ -82,6 +120,7 @@ bool PulseSpans::IsAwaited(SpanId span, Micros now) const {
 
 // The leader's own clock may be the one that is wrong, so the hosts are compared with each other.
 void PulseSpans::LeaveOutWrongClocks(std::vector<Part>& parts) {
+  if (parts.empty()) return;
   std::vector<Micros> clocks;
   for (const Part& part : parts) clocks.push_back(part.clock_ahead);
   const auto median = clocks.begin() + std::ssize(clocks) / 2;
@@ -101,36 +140,72 @@ std::optional<Micros> PulseSpans::WrongClock(HostId host) const {
   return hosts_[host].clock_error;
 }
 
-std::optional<PulseSpans::Joined> PulseSpans::Take(const Catalog& catalog, Micros now,
-                                                   absl::FunctionRef<bool(ServiceId, SpanId)> trusts) {
-  if (open_.empty() || (bytes_ <= kMostOpenBytes && IsAwaited(open_.begin()->first, now)))
-    return std::nullopt;
-  auto node = open_.extract(open_.begin());
-  const SpanId span = last_taken_ = node.key();
-  std::vector<Part>& parts = node.mapped().parts;
-  bytes_ -= node.mapped().bytes;
-  std::erase_if(void_until_, [&](const auto& entry) { return entry.second < span; });
-  std::ranges::sort(parts, {}, &Part::host);
-  LeaveOutWrongClocks(parts);
-
-  Joined joined{.span = span, .trials = std::vector<PulseTrials>(catalog.service_count())};
-  std::vector<std::vector<std::string_view>> logs(catalog.service_count());
-  std::vector<bool> known(catalog.host_count());
-  for (HostId id = 0; id < known.size(); ++id)
-    known[id] = HostAt(id).tested < SpanStart(span) - kLongestUntestedHolding;
-  for (Part& part : parts) {
-    known[part.host] = true;
-    for (pb::HostPulses::Instance& instance : part.instances) {
-      if (!trusts(instance.service(), span)) continue;
-      if (!instance.log().empty()) logs[instance.service()].push_back(instance.log());
-      if (!instance.sums().empty() && shard_.Has(instance.service()))
-        joined.sums[instance.service()].push_back(std::move(*instance.mutable_sums()));
+pb::JoinedLogs PulseSpans::JoinOwnLogs(const Catalog& catalog, SpanId span, const std::vector<Part>& parts) {
+  std::map<ServiceId, std::vector<std::string_view>> logs;
+  std::vector<bool> reported(catalog.host_count());
+  for (const Part& part : parts) {
+    reported[part.host] = true;
+    for (const auto& [service, log] : part.logs) {
+      if (shard_.Has(service)) logs[service].push_back(log);
     }
   }
-  for (ServiceId id = 0; id < logs.size(); ++id) {
-    if (!logs[id].empty() && !void_until_.contains(id) &&
-        std::ranges::all_of(catalog.HostsOf(id), [&](HostId host) { return known[host]; }))
-      joined.trials[id] = JoinLogs(logs[id]);
+  const auto is_known = [&](HostId host) {
+    return reported[host] || HostAt(host).tested < SpanStart(span) - kLongestUntestedHolding;
+  };
+  pb::JoinedLogs joined;
+  joined.set_shard(shard_.index);
+  joined.set_span(span);
+  for (const auto& [id, packed] : logs) {
+    if (void_until_.contains(id) || !std::ranges::all_of(catalog.HostsOf(id), is_known)) continue;
+    const std::string log = JoinPackedLogs(packed);
+    joined.add_services(id);
+    joined.add_sizes(log.size());
+    joined.mutable_logs()->append(log);
+  }
+  return joined;
+}
+
+std::vector<std::string> PulseSpans::Close(const Catalog& catalog, Micros now) {
+  std::vector<std::string> for_others;
+  size_t open_bytes = bytes_;
+  for (auto& [span, open] : open_) {
+    const bool has_room = std::exchange(open_bytes, open_bytes - open.bytes) <= kMostOpenBytes;
+    if (open.closed_at) continue;
+    if (span > last_closed_ && has_room && IsAwaited(span, now)) break;
+    // Sums and trials can come ahead of the reports, which a shard that has just started has yet to get.
+    if (open.parts.empty() && has_room && span >= SpanOf(now - kLongestWait)) continue;
+    open.closed_at = now;
+    last_closed_ = std::max(last_closed_, span);
+    std::erase_if(void_until_, [first = span](const auto& entry) { return entry.second < first; });
+    std::ranges::sort(open.parts, {}, &Part::host);
+    LeaveOutWrongClocks(open.parts);
+    const pb::JoinedLogs& own = open.logs[shard_.index] = JoinOwnLogs(catalog, span, open.parts);
+    if (shard_.count > 1) for_others.push_back(own.SerializeAsString());
+  }
+  return for_others;
+}
+
+std::optional<PulseSpans::Joined> PulseSpans::Take(const Catalog& catalog, Micros now, const Wants& wants) {
+  if (open_.empty() || open_.begin()->first > last_closed_) return std::nullopt;
+  const SpanId span = open_.begin()->first;
+  const Micros closed_for = std::abs(now - open_.begin()->second.closed_at.value_or(0));
+  const uint32_t told =
+      std::ranges::count_if(last_told_, [&](const auto& last) { return last.second >= span; });
+  if (closed_for < (told + 1 == shard_.count ? wants.closed_for : kLongestWaitForTrials)) return std::nullopt;
+  Open open = std::move(open_.extract(span).mapped());
+  bytes_ -= open.bytes;
+  last_taken_ = span;
+
+  Joined joined{.span = span, .trials = std::vector<PulseTrials>(catalog.service_count())};
+  const auto is_wanted = [&](ServiceId id) {
+    return (shard_.Has(id) || wants.reads(id)) && wants.trusts(id, span);
+  };
+  for (const auto& [shard, logs] : open.logs) ReadTrials(logs, is_wanted, joined.trials);
+  for (auto& [instance, sums] : open.sums) {
+    const auto [service, host] = instance;
+    if (service < catalog.service_count() && wants.trusts(service, span) &&
+        std::ranges::binary_search(open.parts, host, {}, &Part::host))
+      joined.sums[service].push_back(std::move(sums));
   }
   return joined;
 }

@@ -11,12 +11,16 @@
 #include "engine/mapper/shard.h"
 #include "engine/pulse/slots.h"
 #include "proto/analysis.pb.h"
+#include "proto/pulse.pb.h"
 
 namespace ripplemap {
 
 // Joins the hosts' logs and sums by span. A bet needs those of two services, which different detectors report
 // at different times, and minutes apart if one has a flow exporter. So a span stays open until every host
 // that is reporting has passed it.
+//
+// The shard then closes it: it joins the logs of each of its own services, and tells the other shards. Bets
+// wait for theirs in turn.
 //
 // Each span is given out once, in order. Open ones are not saved: after a restart they lack logs, and so have
 // no trials.
@@ -40,9 +44,20 @@ class PulseSpans {
   // The service's trials up to then are unknown, as when it has lost a host that may have taken part.
   void Void(ServiceId service, SpanId until);
 
-  // The next span that can't get any more. Services that `trusts` refuses are left out of it.
-  std::optional<Joined> Take(const Catalog& catalog, Micros now,
-                             absl::FunctionRef<bool(ServiceId, SpanId)> trusts);
+  // Sums that came apart from their report, before or after it. They count only if that does.
+  void AddSums(SpanId span, HostId host, ServiceId service, std::string sums, Micros now);
+  // Closes the spans that can't get any more reports. Returns what the other shards need of them.
+  std::vector<std::string> Close(const Catalog& catalog, Micros now);
+  // Takes one of those. One that is malformed or too late is ignored.
+  void AddTrials(const std::string& bytes, Micros now);
+
+  struct Wants {
+    Micros closed_for = 0;  // in which sums that come apart can arrive
+    absl::FunctionRef<bool(ServiceId, SpanId)> trusts;
+    absl::FunctionRef<bool(ServiceId)> reads;  // the trials of another shard's service
+  };
+  // The next span that is ready for bets.
+  std::optional<Joined> Take(const Catalog& catalog, Micros now, const Wants& wants);
 
   SpanId last_taken() const { return last_taken_; }
   // Drops the open spans, and takes only those after this one.
@@ -57,10 +72,13 @@ class PulseSpans {
   struct Part {
     HostId host = kNoHost;
     Micros clock_ahead = 0;
-    std::vector<pb::HostPulses::Instance> instances;
+    std::vector<std::pair<ServiceId, std::string>> logs;
   };
   struct Open {
-    std::vector<Part> parts;
+    std::vector<Part> parts;  // once it is closed, by rising host, and only those with right clocks
+    std::map<std::pair<ServiceId, HostId>, std::string> sums;
+    std::map<uint32_t, pb::JoinedLogs> logs;  // by shard
+    std::optional<Micros> closed_at;
     size_t bytes = 0;
   };
   struct Host {
@@ -74,11 +92,16 @@ class PulseSpans {
   Host& HostAt(HostId id);
   bool IsAwaited(SpanId span, Micros now) const;
   void LeaveOutWrongClocks(std::vector<Part>& parts);
+  // Null if the span has been taken, or has yet to begin.
+  Open* Reserve(SpanId span, size_t bytes, Micros now);
+  pb::JoinedLogs JoinOwnLogs(const Catalog& catalog, SpanId span, const std::vector<Part>& parts);
 
   Shard shard_;
   std::vector<Host> hosts_;
   std::map<SpanId, Open> open_;
   size_t bytes_ = 0;
+  std::map<uint32_t, SpanId> last_told_;  // by each other shard
+  SpanId last_closed_ = -1;
   std::map<ServiceId, SpanId> void_until_;
   std::vector<HostId> clock_news_;
   SpanId last_taken_ = -1;

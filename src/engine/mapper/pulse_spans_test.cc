@@ -36,13 +36,16 @@ class PulseSpansTest : public testing::Test {
       instance.set_service(host == kApp ? kFront : kStore);
       host == kApp ? instance.set_sums("sums") : instance.set_log(Pack(PulseLog{.odds = 600, .coin_id = 7}));
       spans_.Add(report, now_);
+      for (PulseSpans& other : others_) other.Add(report, now_);
     }
   }
 
   std::vector<std::string> Taken() {
     std::vector<std::string> taken;
+    spans_.Close(catalog_, now_);
+    const auto trusts = [&](ServiceId id, SpanId) { return id != misnamed_; };
     while (const auto span =
-               spans_.Take(catalog_, now_, [&](ServiceId id, SpanId) { return id != misnamed_; })) {
+               spans_.Take(catalog_, now_, {closed_for_, trusts, [](ServiceId) { return true; }})) {
       taken.push_back(std::to_string(span->span - kFirstSpan) + (span->sums.contains(kFront) ? " sums" : "") +
                       (span->trials[kStore].odds != 0 ? " trials" : ""));
     }
@@ -52,6 +55,8 @@ class PulseSpansTest : public testing::Test {
   Catalog catalog_{StoreOnTwoHosts()};
   PulseSpans spans_{Shard{}};
   Micros now_ = SpanStart(kFirstSpan + 3);
+  std::vector<PulseSpans> others_;  // shards
+  Micros closed_for_ = 0;
   ServiceId misnamed_ = kNoService;
 };
 
@@ -106,6 +111,48 @@ TEST_F(PulseSpansTest, AServiceThatHasLostAHostHasNoTrialsForAWhile) {
   spans_.Void(kStore, kFirstSpan);
   for (const SpanId span : {0, 1}) Report({kApp, kData, kEdge}, span);
   EXPECT_THAT(Taken(), ElementsAre("0 sums", "1 sums trials"));
+}
+
+TEST_F(PulseSpansTest, SumsThatComeApartCountOnceAndOnlyWithTheirHostsReport) {
+  closed_for_ = kSecond;
+  spans_.AddSums(kFirstSpan, kData, kStore, "early", now_);
+  Report({kApp, kData}, 0);
+  Report({kEdge}, 0, 0, /*untested=*/true);
+  EXPECT_THAT(Taken(), IsEmpty());
+  for (const HostId host : {kApp, kData, kEdge}) spans_.AddSums(kFirstSpan, host, kStore, "late", now_);
+
+  const auto yes = [](auto...) { return true; };
+  EXPECT_THAT(spans_.Take(catalog_, now_ + kSecond, {kSecond, yes, yes}).value().sums.at(kStore),
+              testing::UnorderedElementsAre("early", "late"));
+}
+
+class PulseSpansOfThreeShards : public PulseSpansTest {
+ protected:
+  PulseSpansOfThreeShards() {
+    spans_ = PulseSpans({kFront, 3});
+    others_ = {PulseSpans({kSide, 3}), PulseSpans({kStore, 3})};
+  }
+  void Relay() {
+    for (PulseSpans& other : others_) {
+      for (const std::string& trials : other.Close(catalog_, now_)) spans_.AddTrials(trials, now_);
+    }
+  }
+};
+
+TEST_F(PulseSpansOfThreeShards, BetsWaitForTheTrialsThatTheOthersHaveJoined) {
+  Report({kApp, kData, kEdge}, 0);
+  EXPECT_THAT(Taken(), IsEmpty());
+  Relay();
+  EXPECT_THAT(Taken(), ElementsAre("0 sums trials"));
+}
+
+TEST_F(PulseSpansOfThreeShards, OneThatHasStoppedHoldsTheOtherUpOnlyForAWhile) {
+  Report({kApp, kData, kEdge}, 0);
+  Taken();
+  now_ += kMinute;
+  EXPECT_THAT(Taken(), ElementsAre("0 sums"));
+  Relay();
+  EXPECT_THAT(Taken(), IsEmpty());
 }
 
 }  // namespace

@@ -30,11 +30,7 @@ pb::HostPulses ShareOf(const pb::HostPulses& whole, Shard shard) {
   if (whole.has_clock_ahead_us()) share.set_clock_ahead_us(whole.clock_ahead_us());
   *share.mutable_calls() = whole.calls();
   for (const pb::HostPulses::Instance& instance : whole.instances()) {
-    if (instance.log().empty() && !shard.Has(instance.service())) continue;
-    pb::HostPulses::Instance& part = *share.add_instances();
-    part.set_service(instance.service());
-    part.set_log(instance.log());
-    if (shard.Has(instance.service())) part.set_sums(instance.sums());
+    if (shard.Has(instance.service())) *share.add_instances() = instance;
   }
   return share;
 }

@@ -57,29 +57,43 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
   return *this;
 }
 
-PulseTrials TrialsOf(std::span<const PulseLog* const> logs) {
-  if (logs.empty() || std::ranges::count(logs, nullptr) > 0) return {};
-  PulseTrials trials;
-  uint32_t coin_id = 0;
-  std::bitset<kSlotsPerSpan> tried;
-  std::array<PulseTrials::Slot, kSlotsPerSpan> slots{};
+std::optional<PulseLog> JoinLogs(std::span<const PulseLog* const> logs) {
+  if (logs.empty() || std::ranges::count(logs, nullptr) > 0) return std::nullopt;
+  PulseLog joined;
   for (const PulseLog* log : logs) {
-    trials.requests += log->requests;
-    trials.costs += log->costs;
+    joined.requests += log->requests;
+    joined.costs += log->costs;
     if (log->odds == 0) continue;
-    if (log->coin_id == kMixedCoins) return {};
-    if (trials.odds != 0 && (log->odds != trials.odds || log->coin_id != coin_id)) return {};
-    coin_id = log->coin_id;
-    trials.odds = log->odds;
-    tried |= log->took_part;
-    for (const PulseLog::Mark& mark : log->marks) {
-      PulseTrials::Slot& slot = slots.at(mark.slot);
-      slot.marked = true;
-      slot.requests += static_cast<float>(mark.requests);
-      slot.held += static_cast<float>(mark.held);
-      slot.held_ms += static_cast<float>(mark.held_us) / kMillisecond;
-    }
+    if (log->coin_id == kMixedCoins) return std::nullopt;
+    if (joined.odds != 0 && (log->odds != joined.odds || log->coin_id != joined.coin_id)) return std::nullopt;
+    joined.coin_id = log->coin_id;
+    joined.odds = log->odds;
+    joined.took_part |= log->took_part;
+    Merge(joined.marks, log->marks, &PulseLog::Mark::slot,
+          [](PulseLog::Mark& mark, const PulseLog::Mark& same) {
+            mark.requests += same.requests;
+            mark.held += same.held;
+            mark.held_us += same.held_us;
+          });
   }
+  return joined;
+}
+
+PulseTrials TrialsOf(std::span<const PulseLog* const> logs) {
+  const std::optional<PulseLog> log = JoinLogs(logs);
+  if (!log) return {};
+  PulseTrials trials{.odds = log->odds, .requests = static_cast<double>(log->requests), .costs = log->costs};
+  const std::bitset<kSlotsPerSpan>& tried = log->took_part;
+  if (tried.none()) return trials;
+  std::array<PulseTrials::Slot, kSlotsPerSpan> slots{};
+  for (const PulseLog::Mark& mark : log->marks) {
+    PulseTrials::Slot& slot = slots.at(mark.slot);
+    slot.marked = true;
+    slot.requests += static_cast<float>(mark.requests);
+    slot.held += static_cast<float>(mark.held);
+    slot.held_ms += static_cast<float>(mark.held_us) / kMillisecond;
+  }
+  trials.slots.reserve(tried.count());
   for (uint16_t slot = kFirstTrialSlot; slot <= kLastTrialSlot; ++slot) {
     slots[slot].slot = slot;
     if (!tried[slot]) continue;

@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -148,5 +149,7 @@ struct PulseTrials {
 // at one instance can move a request at another, so only all of them together tell which slots were trials.
 // There are none if a log is missing, or if the logs disagree.
 PulseTrials TrialsOf(std::span<const PulseLog* const> logs);
+// One log that gives the same trials, if there can be any.
+std::optional<PulseLog> JoinLogs(std::span<const PulseLog* const> logs);
 
 }  // namespace ripplemap

@@ -64,7 +64,7 @@ class Controller final : public Control {
   SettingsEditor& editor() { return editor_; }
   // Confirmed settings that turned up after the cluster had gone on without them, or null.
   std::shared_ptr<const pb::StoredSettings> stray() { return elector_.witnesses().Require().stray; }
-  ShardLink& shards() { return *shards_; }
+  LocalShards& shards() { return *shards_; }
 
  private:
   template <typename Reply>

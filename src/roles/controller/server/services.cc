@@ -143,14 +143,20 @@ class LeaderService final : public pb::Leader::Service {
 
 class ShardService final : public pb::Shards::Service {
  public:
-  explicit ShardService(ShardLink& shards) : shards_(shards) {}
+  explicit ShardService(LocalShards& shards) : shards_(shards) {}
 
   Status Step(ServerContext* context, const pb::ShardRequest* request, pb::ShardReply* reply) override {
     return Serve(context, kControllers, reply, [&] { return shards_.Step(*request, {}); });
   }
+  Status GiveSums(ServerContext* context, const pb::SumsParcel* parcel, Empty* reply) override {
+    return Serve(context, {Role::kDetector}, reply, [&] {
+      shards_.GiveSums(*parcel);
+      return Empty();
+    });
+  }
 
  private:
-  ShardLink& shards_;
+  LocalShards& shards_;
 };
 
 class ReplicaService final : public pb::Replica::Service {

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "plumbing/base/clock.h"
 #include "roles/controller/shard/shard.h"
@@ -24,6 +25,8 @@ class LocalShards final : public ShardLink {
       : archive_(archive), clock_(clock), metrics_(metrics), own_traffic_(std::move(own_traffic)) {}
 
   pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override;
+  // They wait for the shard's next step. Throws Unavailable if it isn't here, or is far behind.
+  void GiveSums(pb::SumsParcel parcel);
   // Frees the shards that have been idle for kIdleLife, and updates the metrics. Call it now and then.
   void Sweep();
 
@@ -34,9 +37,12 @@ class LocalShards final : public ShardLink {
     std::unique_ptr<Shard> shard;  // null while a request has it, and after one has failed
     Micros used_at = 0;
     size_t state_bytes = 0;
+    std::vector<pb::SumsParcel> sums;
+    size_t sums_bytes = 0;
   };
 
   std::unique_ptr<Shard> Borrow(const pb::ShardRequest& request);
+  std::vector<pb::SumsParcel> TakeSums(uint32_t shard);
 
   Archive& archive_;
   CatalogCache catalogs_{archive_};

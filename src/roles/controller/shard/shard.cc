@@ -42,7 +42,8 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
       options_{.false_rate = first.settings().settings().false_rate(),
                .shard = first.shard(),
                .shards = first.opening().shards(),
-               .node_sockets = own_traffic.Sockets()} {
+               .node_sockets = own_traffic.Sockets(),
+               .sums_apart = true} {
   if (options_.shard >= options_.shards) throw Error("there is no shard {}", options_.shard);
   const auto& from = first.opening().from();
   if (first.opening().own() && !from.empty()) saved_ = from[0];
@@ -76,10 +77,17 @@ pb::ShardReply Shard::Step(const pb::ShardRequest& request) {
     mapper_->SetCatalog(leases_.catalog());
   }
   if (!request.batches().empty()) Absorb(request.batches());
+  for (const std::string& trials : request.trials()) mapper_->AddTrials(trials);
+  if (request.lull()) mapper_->BetBetweenRounds();
   if (request.has_round_at_us()) RunRound(request.round_at_us(), reply);
   if (request.save()) *reply.mutable_release() = Save(request.checkpoint());
   HandOver(reply);
   return reply;
+}
+
+void Shard::AddSums(pb::SumsParcel parcel) {
+  for (pb::SumsParcel::Instance& one : *parcel.mutable_instances())
+    mapper_->AddSums(one.span(), one.host(), one.service(), std::move(*one.mutable_sums()));
 }
 
 void Shard::Adopt(const pb::StoredSettings& settings) {
@@ -121,6 +129,7 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
 void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   const Micros start = SystemClock().Steady();
   RoundResult result = mapper_->Decide(now);
+  for (std::string& trials : result.trials) reply.add_trials(std::move(trials));
   version_due_ |= result.version_due;
   rates_due_ |= result.rates_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
