@@ -14,6 +14,7 @@
 #include "formats/records/channel_draft.h"
 #include "formats/records/host_owners.h"
 #include "formats/records/lone_trials.h"
+#include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
 #include "formats/records/unix_calls.h"
 #include "plumbing/base/port.h"
@@ -97,6 +98,7 @@ class SpanBuilder {
     for (const Batch& batch : batches_) result_.pulses += batch.pulses;
     AddCensus();
     AddUncountedPools();
+    AddRefusals(catalog_, batches_, result_);
     AddUnixCalls(owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
     return std::move(result_);

@@ -44,6 +44,7 @@ class Controller final : public Control {
   std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) override;
   pb::ClusterStatus GetStatus() override;
   pb::ExperimentList GetExperiments() override;
+  pb::HealthCounts GetHealth(const pb::HealthRequest& request) override;
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
   uint64_t PeekRevision() override;

@@ -96,6 +96,10 @@ class ControlService final : public pb::Controller::Service {
                         pb::ExperimentList* reply) override {
     return Serve(context, kReaders, reply, [&] { return controller_.GetExperiments(); });
   }
+  Status GetHealth(ServerContext* context, const pb::HealthRequest* request,
+                   pb::HealthCounts* reply) override {
+    return Serve(context, kReaders, reply, [&] { return controller_.GetHealth(*request); });
+  }
   Status GetSettings(ServerContext* context, const Empty* /*request*/, pb::Settings* reply) override {
     return Serve(context, kReaders, reply, [&] { return controller_.GetSettings(); });
   }
@@ -153,6 +157,10 @@ class ShardService final : public pb::Shards::Service {
       shards_.GiveSums(*parcel);
       return Empty();
     });
+  }
+  Status GetHealth(ServerContext* context, const pb::HealthRequest* request,
+                   pb::ShardsHealth* reply) override {
+    return Serve(context, kControllers, reply, [&] { return shards_.ReadHealth(*request); });
   }
 
  private:

@@ -27,6 +27,7 @@ class LocalShards final : public ShardLink {
   pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override;
   // They wait for the shard's next step. Throws Unavailable if it isn't here, or is far behind.
   void GiveSums(pb::SumsParcel parcel);
+  pb::ShardsHealth ReadHealth(const pb::HealthRequest& request);
   // Frees the shards that have been idle for kIdleLife, and updates the metrics. Call it now and then.
   void Sweep();
 
@@ -35,6 +36,7 @@ class LocalShards final : public ShardLink {
   struct Slot {
     Grant grant;
     std::unique_ptr<Shard> shard;  // null while a request has it, and after one has failed
+    std::weak_ptr<const HealthBook> health;
     Micros used_at = 0;
     size_t state_bytes = 0;
     std::vector<pb::SumsParcel> sums;
