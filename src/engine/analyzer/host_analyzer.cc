@@ -105,9 +105,11 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   report.set_host(span.host);
   report.set_span(span.span);
   if (span.owners.empty()) span.owners.emplace_back();
+  AgentsWork agents(span);
   state.tick.Add(span);
   const bool calls_itself = state.own_calls.Add(catalog, span);
-  if (auto period = state.health.Add(span)) *report.mutable_health() = *std::move(period);
+  if (auto period = state.health.Add(span, [&](const Channel& calls) { return agents.TimesOf(calls); }))
+    *report.mutable_health() = *std::move(period);
   state.traffic.Add(span);
   if (state.traffic.due()) {
     *report.mutable_summary() = state.traffic.Take();
@@ -123,7 +125,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_owner(doubt.owner);
   }
   state.recording.Add(span);
-  *report.mutable_pulses() = state.pulses.Report(catalog, briefing, span, state.recording.busy());
+  *report.mutable_pulses() = state.pulses.Report(catalog, briefing, span, state.recording.busy(), agents);
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(catalog, briefing, calls_itself, report);
   return report;

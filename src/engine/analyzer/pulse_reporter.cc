@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "engine/pulse/wire.h"
-#include "engine/recording/route_names.h"
-
 namespace ripplemap {
 namespace {
 
@@ -15,30 +12,12 @@ constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 // An exporter's clock drifts by a few milliseconds at most in this long.
 constexpr SpanId kLifeOfFirstSlot = kMinute / kSpanLength;
 
-// Keeps the agent's sums if the catalog bears out the names that it used. Returns the services that it has
-// summed.
-std::optional<std::set<ServiceId>> CheckAgentsSums(const HostSpan& span, pb::HostPulses& pulses) {
-  const RouteNames names(pulses.recording());
-  const std::optional<std::set<ServiceId>> lacking =
-      pulses.has_recording() ? names.Check(span) : std::nullopt;
-  pulses.clear_recording();
-  std::set<ServiceId> summed;
-  for (pb::HostPulses::Instance& instance : *pulses.mutable_instances()) {
-    const ServiceId service = instance.service();
-    if (!lacking || lacking->contains(service) || !names.IsSummed(service)) instance.clear_sums();
-    if (instance.sums().empty()) continue;
-    summed.insert(service);
-    if (HasUntimedCalls(service, span)) NoteUntimedCalls(*instance.mutable_sums());
-  }
-  return lacking ? std::optional(summed) : std::nullopt;
-}
-
 }  // namespace
 
 pb::HostPulses PulseReporter::Report(const Catalog& catalog, const pb::Briefing& briefing,
-                                     const HostSpan& span, const std::set<ServiceId>& busy) {
-  pb::HostPulses pulses;
-  if (!pulses.ParseFromString(span.pulses)) pulses.Clear();
+                                     const HostSpan& span, const std::set<ServiceId>& busy,
+                                     AgentsWork& agents) {
+  pb::HostPulses pulses = agents.TakePulses();
   pulses.clear_calls();
   if (NoteCalls(catalog, span) || std::abs(span.span - calls_told_) >= kSpansBetweenCalls)
     TellCalls(span.span, pulses);
@@ -52,9 +31,9 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const pb::Briefing&
   }
   std::set<ServiceId> left = timed_;
   // An agent that can sum will soon be asked to, and would learn its laws anew.
-  if (const auto summed = CheckAgentsSums(span, pulses))
-    std::erase_if(left,
-                  [&](ServiceId service) { return summed->contains(service) || busy.contains(service); });
+  std::erase_if(left, [&](ServiceId service) {
+    return agents.HasSummed(service) || (agents.CanSum() && busy.contains(service));
+  });
   if (pulses.has_clock_ahead_us()) SumLatencies(span, left, pulses);
   return pulses;
 }

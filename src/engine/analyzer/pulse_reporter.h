@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "engine/analyzer/agents_work.h"
 #include "engine/analyzer/host_summer.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
@@ -17,7 +18,7 @@ class PulseReporter {
  public:
   // `span` must be complete, and later than the last. The `busy` services are left to an agent that can sum.
   pb::HostPulses Report(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
-                        const std::set<ServiceId>& busy);
+                        const std::set<ServiceId>& busy, AgentsWork& agents);
   // The services that want sums, as of that span.
   const std::set<ServiceId>& timed() const { return timed_; }
 

@@ -21,7 +21,7 @@ ServiceId HealthMeter::OnlyCallerOf(ServiceId callee) const {
   return one ? std::get<1>(first->first) : kNoService;
 }
 
-std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span) {
+std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const AgentsTimes& agents_times) {
   for (const Channel& channel : span.channels) {
     if (channel.inbound || IsInDoubt(channel)) continue;
     const Owner& owner = span.owners[channel.owner];
@@ -32,8 +32,15 @@ std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span) {
     if (!calls && !callers_.contains(key)) continue;
     Caller& caller = callers_[key];
     caller.called = span.span;
-    pb::CallCounts counts = caller.timer.Count(channel, span.span);
-    if (span.sensor == Sensor::kConnections) {  // a connection's length is no latency
+    const pb::CallCounts* whole = agents_times ? agents_times(channel) : nullptr;
+    pb::CallCounts counts = whole != nullptr ? *whole : caller.timer.Count(channel, span.span);
+    counts.clear_requests();
+    for (const Channel::Peer& peer : channel.peers)
+      counts.set_requests(counts.requests() + peer.requests - peer.extra_turns);
+    // A connection's length is no latency, and a resting channel's sample may end before its slower replies.
+    const bool is_sample =
+        channel.recorded_until < kWholeSpan && channel.requests.size() < kChannelLimit / 10;
+    if (span.sensor == Sensor::kConnections || (whole == nullptr && is_sample && !span.routes.empty())) {
       counts.clear_buckets();
       counts.clear_latency_s();
     }

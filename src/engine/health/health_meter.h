@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -18,8 +19,11 @@ inline constexpr Micros kHealthPeriod = 30 * kSecond;
 // else on the host has called that callee in the last hour.
 class HealthMeter {
  public:
+  // Null unless the agent has timed the channel itself.
+  using AgentsTimes = std::function<const pb::CallCounts*(const Channel&)>;
+
   // Returns the counts once in each kHealthPeriod.
-  std::optional<pb::HealthPeriod> Add(const HostSpan& span);
+  std::optional<pb::HealthPeriod> Add(const HostSpan& span, const AgentsTimes& agents_times = {});
 
  private:
   struct Caller {

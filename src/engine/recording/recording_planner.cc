@@ -106,7 +106,7 @@ class RecordingPlanner::Draft {
     if (route.udp || std::ranges::any_of(readers, [&](ServiceId reader) { return IsMarked(group, reader); }))
       return;
     const bool is_outside = route.service == kNoService && group.servers.empty();
-    if (!is_outside && !group.is_jobs) {
+    if (!is_outside) {
       for (const ServiceId reader : readers) rests_[reader].second.insert(route.keys.wide);
     } else if (group.busy_until >= planner_.now_) {
       rests_[kNoService].second.insert(route.keys.wide);

@@ -13,7 +13,7 @@
 
 namespace ripplemap {
 
-// About how many requests of a resting channel are shipped in a span. They show its latency and its pools.
+// About how many requests of a resting channel are shipped in a span. They show its pools and its clock.
 inline constexpr uint32_t kSampleLimit = 32;
 // One span in so many is shipped as if nothing rested, for tests that have yet to learn what to ask for.
 inline constexpr SpanId kSpansForEachLesson = 16;

@@ -68,12 +68,29 @@ ChannelRecord TakeWhole(ChannelRecord& record, Offset end) {
   return whole;
 }
 
-std::vector<std::string> Sum(const Kept& kept, HostSummer& summer) {
+// In the order of Kept::Merge().
+std::string TimeCalls(const Kept& kept, const HostSpan& merged, Shipper::Timers& timers) {
+  pb::Recording more;
+  Shipper::Timers last = std::exchange(timers, {});
+  auto channel = merged.channels.begin();
+  const auto& all = kept.names->recording().channels();
+  for (int place = 0; place < all.size(); ++place) {
+    if (!kept.records.contains(&all[place])) continue;
+    const Channel& calls = *channel++;
+    if (calls.inbound) continue;
+    const std::pair key(calls.service, merged.owners[calls.owner].services);
+    (*more.mutable_timed())[place] = (timers[key] = std::move(last[key])).Count(calls, kept.span);
+  }
+  return more.SerializeAsString();
+}
+
+std::vector<std::string> Sum(const Kept& kept, HostSummer& summer, Shipper::Timers& timers) {
   const auto& summed = kept.names->recording().summed();
+  const HostSpan merged = kept.Merge();
   pb::HostPulses all;
-  summer.Sum(kept.Merge(), 0, {summed.begin(), summed.end()}, all);
+  summer.Sum(merged, 0, {summed.begin(), summed.end()}, all);
   pb::HostPulses part;
-  part.set_recording(kept.names->bytes());
+  part.set_recording(kept.names->bytes() + TimeCalls(kept, merged, timers));
   // Without its names the detector believes no sums, and makes its own.
   if (part.ByteSizeLong() > kMostBytesOfPart) return {};
   std::vector<std::string> parts = {part.SerializeAsString()};
@@ -111,7 +128,7 @@ Shipper::Summing Shipper::Ship(SpanId span, Sensor sensor, std::span<const Owner
     }
     CutAt(end, record);
   }
-  return [kept, summer = summer_] { return Sum(*kept, *summer); };
+  return [kept, summer = summer_, timers = timers_] { return Sum(*kept, *summer, *timers); };
 }
 
 }  // namespace ripplemap

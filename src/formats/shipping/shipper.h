@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "engine/analyzer/host_summer.h"
+#include "engine/health/call_timer.h"
 #include "engine/recording/thinner.h"
 #include "formats/records/batch.h"
 
@@ -18,6 +20,7 @@ class Shipper {
   // Gives the parts of Batch::pulses, each of which fits in a batch. It may take some tenths of a second, on
   // any thread. Each span's must have ended before the next one's begins.
   using Summing = std::function<std::vector<std::string>()>;
+  using Timers = std::map<std::pair<ServiceId, std::vector<ServiceId>>, CallTimer>;  // by callee and callers
 
   void SetPlan(const pb::HostPlan& plan) { thinner_.SetPlan(plan); }
   const Thinner& thinner() const { return thinner_; }
@@ -29,6 +32,7 @@ class Shipper {
  private:
   Thinner thinner_;
   std::shared_ptr<HostSummer> summer_ = std::make_shared<HostSummer>();
+  std::shared_ptr<Timers> timers_ = std::make_shared<Timers>();
 };
 
 }  // namespace ripplemap
