@@ -11,14 +11,14 @@ using namespace ripplemap;
 // An agent has room for about this many requests, with a call for each.
 constexpr uint32_t kMostSummed = 200'000;
 
-Route RouteOf(const Channel& channel) {
+KeyedRoute KeyedRouteOf(const Channel& channel) {
   const auto key = static_cast<uint32_t>(
       Scatter(uint64_t{channel.service} << 32 | channel.owner << 1 | uint32_t{channel.inbound}));
-  Route route{.keys = {channel.owner, key, key},
-              .inbound = channel.inbound,
-              .udp = channel.udp,
-              .service = channel.service,
-              .owner = channel.owner};
+  KeyedRoute route{.keys = {channel.owner, key, key},
+                   .inbound = channel.inbound,
+                   .udp = channel.udp,
+                   .service = channel.service,
+                   .owner = channel.owner};
   for (const Channel::Peer& peer : channel.peers) route.requests += peer.requests;
   return route;
 }
@@ -41,7 +41,7 @@ void SimulatedShipper::Sum(HostSpan& span) {
 void SimulatedShipper::Ship(const Catalog& catalog, HostSpan& span) {
   if (span.sensor == Sensor::kConnections) return;
   for (const Channel& channel : span.channels) {
-    Route& route = span.routes.emplace_back(RouteOf(channel));
+    KeyedRoute& route = span.routes.emplace_back(KeyedRouteOf(channel));
     if (route.requests < kChannelLimit / 2) continue;
     for (const ServiceSocket& socket : catalog.ServerSockets(channel.service, span.host))
       route.port = socket.port;

@@ -21,7 +21,7 @@ constexpr size_t kMostServers = 2048;
 
 }  // namespace
 
-void RecordingPlanner::Note(const Route& route, const HostSpan& span) {
+void RecordingPlanner::Note(const KeyedRoute& route, const HostSpan& span) {
   if (groups_.size() >= kMostGroups && !route.inbound && !groups_.contains(route.keys.wide)) return;
   const auto [entry, is_new] = groups_.try_emplace(route.keys.wide);
   Group& group = entry->second;
@@ -49,7 +49,7 @@ void RecordingPlanner::Forget(SpanId now) {
 
 void RecordingPlanner::Add(const HostSpan& span) {
   if (std::exchange(now_, span.span) / kSpansBetweenSweeps != span.span / kSpansBetweenSweeps) Forget(now_);
-  for (const Route& route : span.routes) Note(route, span);
+  for (const KeyedRoute& route : span.routes) Note(route, span);
   for (const OtherTraffic& other : span.other) {
     if (other.kind != OtherTraffic::Kind::kUnix) continue;
     for (const ServiceId caller : span.owners.at(other.owner).services)
@@ -73,7 +73,7 @@ void RecordingPlanner::Add(const HostSpan& span) {
       busy_.insert(group.route.service);
   }
   if (!has_shared_port) return;
-  for (const Route& route : span.routes) {
+  for (const KeyedRoute& route : span.routes) {
     const auto group = groups_.find(route.keys.wide);
     if (group == groups_.end()) continue;
     auto& servers = group->second.servers;
@@ -92,7 +92,7 @@ class RecordingPlanner::Draft {
   }
 
   void Add(const Group& group) {
-    const Route& route = group.route;
+    const KeyedRoute& route = group.route;
     const std::vector<ServiceId> readers = ReadersOf(group);
     if (!readers.empty() && group.servers.empty())
       channels_[{route.inbound, route.service, group.callers}].insert(route.keys.wide);

@@ -33,7 +33,7 @@ class RecordingPlanner {
   };
   // The routes with one wide key.
   struct Group {
-    Route route;  // the last, with the requests of them all in its span
+    KeyedRoute route;  // the last, with the requests of them all in its span
     std::vector<ServiceId> callers;
     bool is_jobs = false;
     SpanId last_seen = -1;
@@ -42,7 +42,7 @@ class RecordingPlanner {
   };
   class Draft;
 
-  void Note(const Route& route, const HostSpan& span);
+  void Note(const KeyedRoute& route, const HostSpan& span);
   void Forget(SpanId now);
 
   absl::flat_hash_map<uint32_t, Group> groups_;

@@ -36,7 +36,7 @@ std::optional<std::set<ServiceId>> RouteNames::Check(const HostSpan& span) const
   std::set<ServiceId> lacking;
   if (summed_.empty()) return lacking;
   absl::flat_hash_map<ServiceId, double> room;  // for calls without names
-  for (const Route& route : span.routes) {
+  for (const KeyedRoute& route : span.routes) {
     const pb::Recording::Channel* named = Find(route.keys);
     const std::span<const ServiceId> callers = CallersOn(route, span);
     if (route.inbound) room[route.service] += kMostUnnamedCalls * route.requests;
@@ -58,11 +58,11 @@ std::optional<std::set<ServiceId>> RouteNames::Check(const HostSpan& span) const
   return lacking;
 }
 
-std::span<const ServiceId> CallersOn(const Route& route, const HostSpan& span) {
+std::span<const ServiceId> CallersOn(const KeyedRoute& route, const HostSpan& span) {
   return span.owners.at(route.inbound ? kUnknownOwner : route.owner).services;
 }
 
-bool IsJobs(const Route& route, const HostSpan& span) {
+bool IsJobs(const KeyedRoute& route, const HostSpan& span) {
   return !route.inbound && route.owner != kUnknownOwner && CallersOn(route, span).empty();
 }
 

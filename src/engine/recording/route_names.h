@@ -41,8 +41,8 @@ class RouteNames {
 };
 
 // As in pb::Recording::Channel.
-std::span<const ServiceId> CallersOn(const Route& route, const HostSpan& span);
+std::span<const ServiceId> CallersOn(const KeyedRoute& route, const HostSpan& span);
 // Whether it has the calls of an owner that is known to be no service.
-bool IsJobs(const Route& route, const HostSpan& span);
+bool IsJobs(const KeyedRoute& route, const HostSpan& span);
 
 }  // namespace ripplemap

@@ -16,11 +16,11 @@ Offset Thinner::NeededUntil(uint16_t port, uint64_t earlier_requests) const {
   return whole_ports_.contains(port) ? kWholeSpan : RecordedUntil(earlier_requests, channel_limit_);
 }
 
-absl::flat_hash_set<uint32_t> Thinner::Resting(SpanId span, std::span<const Route> routes) const {
+absl::flat_hash_set<uint32_t> Thinner::Resting(SpanId span, std::span<const KeyedRoute> routes) const {
   absl::flat_hash_set<uint32_t> resting;
   if (channel_limit_ == 0 || names_->recording().rests().empty()) return resting;
   absl::flat_hash_set<uint32_t> tested_owners;
-  for (const Route& route : routes) {
+  for (const KeyedRoute& route : routes) {
     if (route.inbound) continue;
     const pb::Recording::Channel* channel = names_->Find(route.keys);
     if (channel == nullptr || channel->open()) tested_owners.insert(route.keys.owner);
@@ -40,15 +40,15 @@ absl::flat_hash_set<uint32_t> Thinner::Resting(SpanId span, std::span<const Rout
   return resting;
 }
 
-std::vector<Offset> Thinner::Cut(SpanId span, std::span<const Route> routes, Offset watched) {
+std::vector<Offset> Thinner::Cut(SpanId span, std::span<const KeyedRoute> routes, Offset watched) {
   absl::flat_hash_map<uint32_t, uint64_t> requests;
-  for (const Route& route : routes)
+  for (const KeyedRoute& route : routes)
     requests[route.keys.wide] += uint64_t{route.requests} * kWholeSpan / watched;
   if (watched < kWholeSpan) earlier_requests_ = requests;
   const absl::flat_hash_set<uint32_t> resting = Resting(span, routes);
   std::vector<Offset> ends;
   ends.reserve(routes.size());
-  for (const Route& route : routes) {
+  for (const KeyedRoute& route : routes) {
     const uint64_t earlier = earlier_requests_[route.keys.wide];
     const Offset length = resting.contains(route.keys.wide) ? RecordedUntil(earlier, kSampleLimit)
                                                             : NeededUntil(route.port, earlier);

@@ -30,10 +30,10 @@ class Thinner {
 
   // Gives each route's Channel::recorded_until. Call it for every span, in order. `watched` is how much of
   // the span the routes cover. One that they don't cover is never tested, so it is thinned by its own counts.
-  std::vector<Offset> Cut(SpanId span, std::span<const Route> routes, Offset watched = kWholeSpan);
+  std::vector<Offset> Cut(SpanId span, std::span<const KeyedRoute> routes, Offset watched = kWholeSpan);
 
  private:
-  absl::flat_hash_set<uint32_t> Resting(SpanId span, std::span<const Route> routes) const;
+  absl::flat_hash_set<uint32_t> Resting(SpanId span, std::span<const KeyedRoute> routes) const;
 
   uint32_t channel_limit_ = kChannelLimit;
   std::set<uint32_t> whole_ports_;

@@ -229,10 +229,10 @@ class SpanBuilder {
         {SocketOf(path, parties), WithLeasesDoubt(doubt, path, parties), peer, requests});
   }
 
-  void AddRoute(Route route, ServiceId service, uint32_t owner) {
+  void AddRoute(KeyedRoute route, ServiceId service, uint32_t owner) {
     route.service = service;
     route.owner = owner;
-    Route* last = result_.routes.empty() ? nullptr : &result_.routes.back();
+    KeyedRoute* last = result_.routes.empty() ? nullptr : &result_.routes.back();
     if (last != nullptr && last->keys.narrow == route.keys.narrow && last->service == service &&
         last->owner == owner) {
       last->requests += route.requests;

@@ -18,7 +18,7 @@ uint32_t KeyOfOwner(const OwnerRecord* owner) {
   return static_cast<uint32_t>(hash);
 }
 
-Route RouteOf(const ChannelRecord& record, uint32_t owner_key) {
+KeyedRoute KeyedRouteOf(const ChannelRecord& record, uint32_t owner_key) {
   const uint32_t owner = record.inbound ? 0 : owner_key;
   const uint64_t wide = Scatter(uint64_t{owner} << 32 | uint64_t{record.inbound} << 17 |
                                 uint64_t{record.udp} << 16 | record.server_port);

@@ -11,7 +11,7 @@ namespace ripplemap {
 // Null is the unknown owner.
 uint32_t KeyOfOwner(const OwnerRecord* owner);
 // Without its service and its owner's place.
-Route RouteOf(const ChannelRecord& record, uint32_t owner_key);
+KeyedRoute KeyedRouteOf(const ChannelRecord& record, uint32_t owner_key);
 
 // False for pushed messages alone, and for datagrams whose direction is in doubt. No sums read those.
 inline bool HasRoute(const ChannelRecord& record) {
@@ -22,7 +22,9 @@ inline bool HasRoute(const ChannelRecord& record) {
 class RouteMaker {
  public:
   explicit RouteMaker(std::span<const OwnerRecord> owners);
-  Route Make(const ChannelRecord& record) const { return RouteOf(record, owner_keys_.at(record.owner)); }
+  KeyedRoute Make(const ChannelRecord& record) const {
+    return KeyedRouteOf(record, owner_keys_.at(record.owner));
+  }
 
  private:
   std::vector<uint32_t> owner_keys_ = {0};

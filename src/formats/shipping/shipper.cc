@@ -107,7 +107,7 @@ std::vector<std::string> Sum(const Kept& kept, HostSummer& summer, Shipper::Time
 Shipper::Summing Shipper::Ship(SpanId span, Sensor sensor, std::span<const OwnerRecord> owners,
                                std::vector<ChannelRecord>& channels, Offset watched) {
   const RouteMaker maker(owners);
-  std::vector<Route> routes;
+  std::vector<KeyedRoute> routes;
   routes.reserve(channels.size());
   for (const ChannelRecord& record : channels) {
     if (HasRoute(record)) routes.push_back(maker.Make(record));

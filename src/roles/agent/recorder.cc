@@ -195,7 +195,7 @@ void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
 
 ChannelLog::Placement Recorder::Place(const ChannelRecord& record, SpanId span) const {
   const OwnerRecord* owner = options_.sensor == Sensor::kOwners ? options_.caller(record.owner) : nullptr;
-  const RouteKeys keys = RouteOf(record, KeyOfOwner(owner)).keys;
+  const RouteKeys keys = KeyedRouteOf(record, KeyOfOwner(owner)).keys;
   const auto before = spans_.find(span - 1);
   const ChannelLog& earlier = before != spans_.end() ? before->second.channels : last_sealed_;
   const Thinner& thinner = shipper_.thinner();
