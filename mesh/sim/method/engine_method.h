@@ -64,6 +64,7 @@ class EngineMethod final : public Method {
 
  private:
   struct HostState {
+    SimulatedShipper shipper;
     ripplemap::HostAnalyzer analyzer;
     ripplemap::pb::Briefing briefing;
   };
