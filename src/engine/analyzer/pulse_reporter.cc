@@ -23,8 +23,11 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const pb::Briefing&
     TellCalls(span.span, pulses);
 
   auto& instances = *pulses.mutable_instances();
-  const auto is_unknown = [&](const auto& instance) { return instance.service() >= catalog.service_count(); };
-  instances.erase(std::remove_if(instances.begin(), instances.end(), is_unknown), instances.end());
+  const auto is_void = [&](const auto& instance) {
+    return instance.service() >= catalog.service_count() ||
+           (instance.log().empty() && instance.sums().empty());
+  };
+  instances.erase(std::remove_if(instances.begin(), instances.end(), is_void), instances.end());
   timed_.clear();
   for (const ServiceId service : catalog.ServicesOn(span.host)) {
     if (MayCall(service) && std::ranges::count(briefing.resting(), service) == 0) timed_.insert(service);

@@ -367,7 +367,7 @@ Recorder::OpenSpan& Recorder::SpanFor(SpanId span) {
   if (const auto found = spans_.find(span); found != spans_.end()) return found->second;
   PieceWriter writer({span, next_seal_.host, next_seal_.boot}, options_.source, options_.sink,
                      options_.sensor);
-  return spans_.emplace(span, OpenSpan{.writer = std::move(writer), .thinning = thinning_}).first->second;
+  return spans_.emplace(span, OpenSpan{.writer = std::move(writer)}).first->second;
 }
 
 Micros Recorder::OriginOf(SpanId span, const ClockReading& clocks) {
