@@ -1,11 +1,10 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
-#include <vector>
 
 #include "engine/analyzer/agents_work.h"
+#include "engine/analyzer/call_teller.h"
 #include "engine/analyzer/host_summer.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
@@ -23,15 +22,9 @@ class PulseReporter {
   const std::set<ServiceId>& timed() const { return timed_; }
 
  private:
-  // Returns whether any is new.
-  bool NoteCalls(const Catalog& catalog, const HostSpan& span);
-  void TellCalls(SpanId span, pb::HostPulses& pulses);
-  bool MayCall(ServiceId service) const;
   void SumLatencies(const HostSpan& span, const std::set<ServiceId>& services, pb::HostPulses& pulses);
 
-  // By callers and callee, as in pb::HostPulses::Calls: the last span with such a call.
-  std::map<std::vector<ServiceId>, std::map<ServiceId, SpanId>> calls_;
-  SpanId calls_told_ = 0;
+  CallTeller calls_;
   std::set<ServiceId> timed_;
   HostSummer summer_;
   Offset first_slot_at_ = 0;

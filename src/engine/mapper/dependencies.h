@@ -40,6 +40,8 @@ class Dependencies {
   void BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round);
   std::vector<std::string> TakeTrials() { return std::exchange(trials_, {}); }
 
+  void ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const;
+
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
   PulseSpans& spans() { return spans_; }
@@ -70,6 +72,7 @@ class Dependencies {
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
+  Micros FollowSilence(ClaimKey key, const Sources& sources);
   void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
 
   Shard shard_;

@@ -23,17 +23,29 @@ constexpr uint32_t kSpansOfWrongClock = kMinute / kSpanLength;
 // For a shard that has stopped, or is being moved.
 constexpr Micros kLongestWaitForTrials = 30 * kSecond;
 
-// Empty if they give no trials, as when one can't be read.
-std::string JoinPackedLogs(std::span<const std::string_view> packed) {
-  if (packed.size() == 1) return std::string(packed[0]);
+using PackedLogs = std::vector<std::pair<std::string_view, Turnout*>>;
+
+auto TurnoutsOf(PulseTrials& trials) { return std::array{&trials.turnout, &trials.absent, &trials.least_turnout}; }
+
+// Adds nothing if the logs give no trials, as when one can't be read.
+void AddJoined(ServiceId service, const PackedLogs& packed, pb::JoinedLogs& all_services) {
   std::deque<PulseLog> logs;
   std::vector<const PulseLog*> all;
-  for (const std::string_view bytes : packed) {
+  std::vector<Turnout*> turnouts;
+  for (const auto& [bytes, turnout] : packed) {
     std::optional<PulseLog> log = UnpackLog(bytes);
     all.push_back(log ? &logs.emplace_back(*std::move(log)) : nullptr);
+    turnouts.push_back(turnout);
   }
   const std::optional<PulseLog> joined = JoinLogs(all);
-  return joined ? Pack(*joined) : "";
+  if (!joined) return;
+  PulseTrials trials{.requests = static_cast<double>(joined->requests)};
+  if (joined->odds != 0) Turnout::SumUp(all, turnouts, trials);
+  for (const double* turnout : TurnoutsOf(trials)) all_services.add_turnouts(static_cast<float>(*turnout));
+  const std::string log = packed.size() == 1 ? std::string(packed[0].first) : Pack(*joined);
+  all_services.add_services(service);
+  all_services.add_sizes(log.size());
+  all_services.mutable_logs()->append(log);
 }
 
 void ReadTrials(const pb::JoinedLogs& joined, absl::FunctionRef<bool(ServiceId)> wanted,
@@ -43,8 +55,11 @@ void ReadTrials(const pb::JoinedLogs& joined, absl::FunctionRef<bool(ServiceId)>
     const std::string_view bytes = rest.substr(0, joined.sizes(i));
     rest.remove_prefix(bytes.size());
     if (joined.services(i) >= trials.size() || !wanted(joined.services(i))) continue;
-    if (const std::optional<PulseLog> log = UnpackLog(bytes))
-      trials[joined.services(i)] = TrialsOf(std::array{&*log});
+    const std::optional<PulseLog> log = UnpackLog(bytes);
+    if (!log) continue;
+    const auto turnouts = TurnoutsOf(trials[joined.services(i)] = TrialsOf(std::array{&*log}));
+    int next = i * static_cast<int>(turnouts.size());
+    for (double* turnout : turnouts) *turnout = next < joined.turnouts_size() ? joined.turnouts(next++) : 0;
   }
 }
 
@@ -60,6 +75,7 @@ void PulseSpans::Add(const pb::HostReport& report, Micros now) {
   host.last_span = report.span();
   host.heard = now;
   if (report.untested()) return;
+  host.complete = now;
   const bool has_clock = report.pulses().has_clock_ahead_us();
   if (has_clock || !report.pulses().instances().empty()) host.tested = now;
   if (report.span() <= last_closed_ || !has_clock) return;
@@ -110,6 +126,11 @@ void PulseSpans::RestartAfter(SpanId span) {
   bytes_ = 0;
 }
 
+bool PulseSpans::IsRecorded(HostId host, Micros now) const {
+  return host < hosts_.size() && hosts_[host].complete == hosts_[host].heard &&
+         now - hosts_[host].heard < kLongestUnheard;
+}
+
 bool PulseSpans::IsAwaited(SpanId span, Micros now) const {
   const SpanId oldest = SpanOf(now - kLongestWait);
   // A host whose clock is ahead must not shut out the spans that the others have yet to begin.
@@ -141,16 +162,18 @@ std::optional<Micros> PulseSpans::WrongClock(HostId host) const {
 }
 
 pb::JoinedLogs PulseSpans::JoinOwnLogs(const Catalog& catalog, SpanId span, const std::vector<Part>& parts) {
-  std::map<ServiceId, std::vector<std::string_view>> logs;
+  std::map<ServiceId, PackedLogs> logs;
   std::vector<bool> reported(catalog.host_count());
   for (const Part& part : parts) {
     reported[part.host] = true;
+    std::map<ServiceId, Turnout>& turnouts = hosts_[part.host].turnouts;
+    if (turnouts.size() > 2 * catalog.ServicesOn(part.host).size()) turnouts.clear();
     for (const auto& [service, log] : part.logs) {
-      if (shard_.Has(service)) logs[service].push_back(log);
+      if (shard_.Has(service)) logs[service].emplace_back(log, &turnouts[service]);
     }
   }
   const auto is_known = [&](HostId host) {
-    return reported[host] || HostAt(host).tested < SpanStart(span) - kLongestUntestedHolding;
+    return reported[host] || host >= hosts_.size() || hosts_[host].tested < SpanStart(span) - kLongestUntestedHolding;
   };
   pb::JoinedLogs joined;
   joined.set_shard(shard_.index);
