@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/pulse/wire.h"
 #include "formats/records/codec.h"
+#include "formats/records/route_keys.h"
 #include "formats/records/seal_time.h"
 #include "roles/agent/kernel/wire_address.h"
 
@@ -150,6 +152,38 @@ TEST_F(RecorderTest, AnOwnersBusyChannelsAreThinnedTogetherByTheSpanBefore) {
   plan.add_whole_ports(kTuple.server_port);
   recorder_.SetPlan(plan);
   EXPECT_EQ(call_through(kSpan + 2).recorded_until, kWholeSpan);
+}
+
+TEST_F(RecorderTest, SumsAreOfAllMessagesThoughFewAreShipped) {
+  const ChannelRecord served = {
+      .server = FromWire(kTuple.server), .server_port = kTuple.server_port, .inbound = true};
+  pb::Recording recording;
+  recording.add_summed(0);
+  recording.add_channels()->set_inbound(true);
+  recording.mutable_channels(0)->add_keys(KeyedRouteOf(served, 0).keys.wide);
+  pb::HostPlan plan;
+  plan.set_channel_limit(10);
+  plan.add_recording(recording.SerializeAsString());
+  Sealed(kSpan - 1);
+  recorder_.SetPlan(plan);
+  for (Micros at = 0; at < 2 * kSpanLength; at += kMillisecond) {
+    for (const uint8_t kind : {kEventRequest, kEventReply}) {
+      recorder_.Add({.time_ns = Stamp(at + at % 7 + (kind == kEventReply ? 300 : 0)),
+                     .tuple = kTuple,
+                     .kind = kind,
+                     .side = kSideInbound},
+                    clocks_);
+    }
+  }
+  for (int span = 0; span < 3; ++span) recorder_.SealNext();
+
+  const Batch& second = batches_.back();
+  ASSERT_EQ(second.header.piece.span, kSpan + 1);
+  EXPECT_EQ(second.channels.at(0).requests.size(), 10);
+  pb::HostPulses pulses;
+  pulses.ParseFromString(second.pulses);
+  ASSERT_EQ(pulses.instances_size(), 1);
+  EXPECT_EQ(UnpackSums(pulses.instances(0).sums()).value().streams.at(0).slots.size(), kSlotsPerSpan);
 }
 
 TEST_F(RecorderTest, OnlyTheSpanInWhichItStartedIsIncomplete) {
