@@ -15,6 +15,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from estate import truth
+from estate.calls import TrueCalls
 from exempt import ExemptPods
 from policy_check import misjudged_pairs
 from trial import CHART, HERE, NODES, Trial, new_trial
@@ -79,6 +80,7 @@ class Judge:
     def __init__(self, trial: Trial) -> None:
         self.trial = trial
         self.exempt = ExemptPods(trial)
+        self.calls = TrueCalls(trial.folder)
         self.faults: Counter[str] = Counter()
         self.counts: Counter[str] = Counter()
         self.worst_rate = 0.0
@@ -100,8 +102,12 @@ class Judge:
             self.note(f"lost {pair}")
         errors = truth.rate_errors(graph)
         for pair in (pair for pair, error in errors.items() if error > RATE_TOLERANCE):
-            self.note(f"a rate of {truth.edges(graph)[pair]['calls_per_s']} for {pair}")
-            self.counts["wrong_rates"] += 1
+            self.counts["rates_off_the_nominal"] += 1
+            # Once its API server is back, Kubernetes may take every node for dead, and stop the traffic.
+            rate = truth.edges(graph)[pair]["calls_per_s"]
+            if all(abs(rate / level - 1) > RATE_TOLERANCE for level in self.calls.unusual_levels(pair)):
+                self.note(f"a rate of {rate} for {pair}")
+                self.counts["wrong_rates"] += 1
         self.worst_rate = max([self.worst_rate, *errors.values()])
         self.counts.update(
             maps=1,

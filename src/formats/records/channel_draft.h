@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <vector>
 
 #include "engine/span/cut_at.h"
+#include "engine/span/host_span.h"
 #include "formats/records/batch.h"
 #include "formats/records/merge_by_time.h"
 
