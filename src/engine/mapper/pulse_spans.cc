@@ -25,7 +25,9 @@ constexpr Micros kLongestWaitForTrials = 30 * kSecond;
 
 using PackedLogs = std::vector<std::pair<std::string_view, Turnout*>>;
 
-auto TurnoutsOf(PulseTrials& trials) { return std::array{&trials.turnout, &trials.absent, &trials.least_turnout}; }
+auto TurnoutsOf(PulseTrials& trials) {
+  return std::array{&trials.turnout, &trials.absent, &trials.least_turnout};
+}
 
 // Adds nothing if the logs give no trials, as when one can't be read.
 void AddJoined(ServiceId service, const PackedLogs& packed, pb::JoinedLogs& all_services) {
@@ -173,17 +175,15 @@ pb::JoinedLogs PulseSpans::JoinOwnLogs(const Catalog& catalog, SpanId span, cons
     }
   }
   const auto is_known = [&](HostId host) {
-    return reported[host] || host >= hosts_.size() || hosts_[host].tested < SpanStart(span) - kLongestUntestedHolding;
+    return reported[host] || host >= hosts_.size() ||
+           hosts_[host].tested < SpanStart(span) - kLongestUntestedHolding;
   };
   pb::JoinedLogs joined;
   joined.set_shard(shard_.index);
   joined.set_span(span);
   for (const auto& [id, packed] : logs) {
     if (void_until_.contains(id) || !std::ranges::all_of(catalog.HostsOf(id), is_known)) continue;
-    const std::string log = JoinPackedLogs(packed);
-    joined.add_services(id);
-    joined.add_sizes(log.size());
-    joined.mutable_logs()->append(log);
+    AddJoined(id, packed, joined);
   }
   return joined;
 }
