@@ -4,6 +4,8 @@
 
 #include "cli/question.h"
 #include "formats/mapfile/map_json.h"
+#include "plumbing/base/clock.h"
+#include "questions/query/moment.h"
 #include "questions/query/saved_maps.h"
 
 namespace ripplemap {
@@ -17,12 +19,15 @@ struct Options : QuestionOptions {
 void RunDiff(const Options& options) {
   std::unique_ptr<Control> control;
   const auto load = [&](const std::string& side) -> std::shared_ptr<const pb::Map> {
-    uint32_t version = options.version;
-    if (!side.empty() && !absl::SimpleAtoi(side, &version))
+    uint32_t version = 0;
+    if (!absl::SimpleAtoi(side, &version) &&
+        (std::filesystem::exists(side) || side.ends_with(".json") || side.find('/') != std::string::npos))
       return KeepUntilExit(std::make_shared<pb::Map>(ReadMapFile(side)));
-    if (!side.empty() && version == kNewestVersion) return std::make_shared<pb::Map>();
+    if (side == "0") return std::make_shared<pb::Map>();
     if (!control) control = options.source.Open();
-    return control->GetMap(version);
+    if (side.empty()) return control->GetMap(options.version);
+    version = query::VersionAt(*control, side, SystemClock().Now());
+    return version == 0 ? std::make_shared<pb::Map>() : control->GetMap(version);
   };
   const query::Graph before(load(options.before));
   const query::Graph after(load(options.after));
@@ -35,9 +40,9 @@ void RunDiff(const Options& options) {
 
 void AddDiffCommand(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App* command = app.add_subcommand("diff", "Show what changed between two versions of the map");
+  CLI::App* command = app.add_subcommand("diff", "Show what changed since some time, or between two versions of the map");
   command
-      ->add_option("before", options->before, "A version's number, or a saved map's file; 0 is the empty map")
+      ->add_option("before", options->before, "A time such as 24h, yesterday or 2027-01-08, a version's number, or a saved map's file; 0 is the empty map")
       ->required();
   command->add_option("after", options->after, "Another (default: the newest)");
   options->AddOptions(*command);

@@ -11,14 +11,13 @@ void AddExportCommand(CLI::App& app) {
     std::vector<std::string> kinds = query::kDefaultExportKinds;
   };
   auto options = std::make_shared<Options>();
-  CLI::App* command = app.add_subcommand("export", "Print the map for Graphviz, Gephi and other graph tools");
+  CLI::App* command = app.add_subcommand("export", "Print the map for Graphviz, Gephi, Backstage and other tools");
   command->add_option("--kind", options->kinds, "Any of calls, seen, depends, reaches and precedes")
       ->delimiter(',')
       ->capture_default_str();
-  options->AddOptions(*command, {"dot", "graphml"});
+  options->AddOptions(*command, query::kExportFormats);
   command->callback([options] {
-    std::cout << (options->format == "dot" ? query::ToDot : query::ToGraphMl)(options->LoadGraph(),
-                                                                              options->kinds);
+    std::cout << query::ExportAs(options->format, options->LoadGraph(), options->kinds).text;
   });
 }
 

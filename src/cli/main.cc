@@ -5,6 +5,8 @@ namespace ripplemap {
 void AddBlastRadiusCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
+void AddHealthCommand(CLI::App& app);
+void AddCheckCommand(CLI::App& app);
 void AddCoverageCommand(CLI::App& app);
 void AddPerimeterCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);
@@ -33,6 +35,8 @@ int main(int argc, char** argv) {
   ripplemap::AddBlastRadiusCommand(app);
   ripplemap::AddWhyCommand(app);
   ripplemap::AddDiffCommand(app);
+  ripplemap::AddHealthCommand(app);
+  ripplemap::AddCheckCommand(app);
   ripplemap::AddCoverageCommand(app);
   ripplemap::AddPerimeterCommand(app);
   ripplemap::AddExportCommand(app);

@@ -93,6 +93,10 @@ traffic::Traffic TrafficSource::Read(const std::string& config, const Catalog& c
 void QuestionOptions::AddOptions(CLI::App& command, const std::vector<std::string>& formats) {
   source.AddOptions(command);
   command.add_option("--at", version, "The map's version (default: the newest)")->type_name("VERSION");
+  AddFormats(command, formats);
+}
+
+void QuestionOptions::AddFormats(CLI::App& command, const std::vector<std::string>& formats) {
   format = formats.front();
   command.add_option("--format", format)->check(CLI::IsMember(formats))->capture_default_str();
 }

@@ -38,7 +38,9 @@ struct TrafficSource {
 };
 
 struct QuestionOptions {
-  // Adds the source's options and --at. `formats` are the choices of --format; the first is the default.
+  // `formats` are the choices of --format; the first is the default.
+  void AddFormats(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
+  // Adds the source's options and --at too.
   void AddOptions(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
   query::Graph LoadGraph() const {
     return query::Graph(version == kNewestVersion ? source.Open()->GetCurrentMap()

@@ -8,6 +8,9 @@
 namespace ripplemap {
 namespace {
 
+// A connection has no open request once it has been idle after a reply for this many times as long as it was busy.
+constexpr int kDrainedAfter = 2;
+
 // Without the `dropped` shortest.
 pb::CallCounts Histogram(std::vector<Micros>& latencies, size_t dropped) {
   const auto kept = latencies.begin() + static_cast<ptrdiff_t>(dropped);
@@ -40,17 +43,25 @@ pb::CallCounts CallTimer::Count(const Channel& channel, SpanId span) {
     return uint64_t{channel.peers[message.peer].host} << 16 | message.connection;
   };
   const auto begin = [&](const Message& request) {
-    const auto [entry, added] = open_.try_emplace(connection(request));
-    entry->second = {.since = start + request.at, .overlapped = !added};
+    Open& open = open_[connection(request)];
+    // One request in two messages would otherwise leave its connection untimed for ever.
+    if (open.answered != 0 && start + request.at - open.answered > kDrainedAfter * (open.answered - open.since))
+      open = {};
+    open.answered = 0;
+    if (open.requests == 0) open.since = start + request.at;
+    open.overlapped |= ++open.requests > 1;
   };
   std::vector<Micros> latencies;
   latencies.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
     for (; request != channel.requests.end() && request->at <= reply.at; ++request) begin(*request);
-    const auto answered = open_.extract(connection(reply));
-    if (answered && !answered.mapped().overlapped)
-      latencies.push_back(start + reply.at - answered.mapped().since);
+    const auto found = open_.find(connection(reply));
+    if (found == open_.end()) continue;
+    found->second.answered = start + reply.at;
+    if (--found->second.requests > 0) continue;
+    if (!found->second.overlapped) latencies.push_back(start + reply.at - found->second.since);
+    open_.erase(found);
   }
   std::for_each(request, channel.requests.end(), begin);
   // By the time that an older one is answered, its port may be another connection's.

@@ -17,6 +17,8 @@ class CallTimer {
  private:
   struct Open {
     Micros since = 0;
+    Micros answered = 0;  // 0 unless the last message was a reply
+    uint32_t requests = 0;
     bool overlapped = false;
   };
 

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "formats/catalog_file/adoption.h"
+#include "formats/catalog_file/fields.h"
+#include "formats/catalog_file/never_rules.h"
 #include "formats/catalog_file/ports.h"
 #include "formats/catalog_file/text.h"
 #include "plumbing/base/file.h"
@@ -13,60 +15,6 @@ namespace {
 
 constexpr int kFormat = 1;
 constexpr size_t kMaxCmdbBytes = 64 * kMebibyte;
-
-struct Field {
-  std::string name;
-  std::string alias;
-  bool required;
-  std::function<void(const Tree&)> read;
-};
-
-std::string Text(const Tree& value) {
-  if (value.is_structured()) throw Error("must be one value, not a list or a mapping");
-  if (value.is_null()) return "";
-  return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
-// A list's items; a single value is a list of one.
-Tree Items(const Tree& value) {
-  if (value.is_null()) return Tree::array();
-  return value.is_array() ? value : Tree::array({value});
-}
-
-void ReadFields(const Tree& object, const std::vector<Field>& fields) {
-  if (!object.is_object()) throw Error("must be a mapping with \"{}\"", fields[0].name);
-  std::vector<bool> seen(fields.size());
-  for (const auto& entry : object.items()) {
-    if (entry.key().starts_with("x-") || entry.key() == "$schema") continue;
-    const std::string key = FoldKey(entry.key());
-    const auto field = std::ranges::find_if(fields, [&](auto& f) { return key == f.name || key == f.alias; });
-    if (field == fields.end()) {
-      std::string known;
-      for (const Field& f : fields) known += (known.empty() ? "" : ", ") + f.name;
-      throw Error("unknown field \"{}\"; the fields are {}", entry.key(), known);
-    }
-    if (seen[field - fields.begin()]) throw Error("{}: is given twice", field->name);
-    seen[field - fields.begin()] = true;
-    Within(field->name, [&] { field->read(entry.value()); });
-  }
-  for (size_t i = 0; i < fields.size(); ++i) {
-    if (fields[i].required && !seen[i]) throw Error("{}: is missing", fields[i].name);
-  }
-}
-
-// Reads a list of entries, or a mapping from name to entry.
-void ReadEntries(const Tree& entries, const std::function<void(const Tree&)>& read) {
-  if (!entries.is_structured() && !entries.is_null()) throw Error("must be a list");
-  size_t position = 0;
-  for (const auto& item : entries.items()) {
-    Tree entry = item.value();
-    if (entries.is_object() && entry.is_object()) entry.emplace("name", item.key());
-    std::string place = fmt::format("entry {}", ++position);
-    if (entry.contains("name") && entry["name"].is_string())
-      place += fmt::format(" ({:.60})", entry["name"].dump());
-    Within(place, [&] { read(entry); });
-  }
-}
 
 void ReadHost(const Tree& entry, pb::Catalog::Host& host) {
   const auto addresses = [&](const Tree& value) {
@@ -207,10 +155,14 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   const auto adopt = [&](const Tree& rules) {
     ReadEntries(Items(rules), [&](const Tree& entry) { ReadRule(entry, folder, catalog); });
   };
-  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt"), [&](auto& v) { ReadEntries(v, host); }},
+  const auto never = [&](const Tree& rules) {
+    ReadEntries(rules, [&](const Tree& entry) { ReadNeverRule(entry, catalog); });
+  };
+  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt") && !tree.contains("never"), [&](auto& v) { ReadEntries(v, host); }},
                     {"services", "services", false, [&](auto& v) { ReadEntries(v, service); }},
                     {"adopt", "adopt", false, adopt},
-                    {"format", "format", false, format}});
+                    {"never", "never", false, never},
+{"format", "format", false, format}});
   return catalog;
 }
 
@@ -238,6 +190,7 @@ Tree WriteTree(const pb::Catalog& catalog) {
     tree["services"].push_back(std::move(entry));
   }
   for (const auto& rule : catalog.adopt()) tree["adopt"].push_back(WriteRule(rule));
+  for (const auto& rule : catalog.never()) tree["never"].push_back(WriteNeverRule(rule));
   return tree;
 }
 

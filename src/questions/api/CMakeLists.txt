@@ -1,1 +1,1 @@
-ripple_library(api DEPS http perimeter report pki tasks web_page TEST_DEPS PkgConfig::httplib)
+ripple_library(api DEPS http monitor perimeter report pki tasks web_page TEST_DEPS PkgConfig::httplib)

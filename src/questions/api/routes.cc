@@ -1,4 +1,10 @@
 #include "formats/mapfile/map_json.h"
+#include "plumbing/base/clock.h"
+#include "questions/api/monitoring.h"
+#include "questions/monitor/edge_metrics.h"
+#include "questions/monitor/health.h"
+#include "questions/monitor/rule_check.h"
+#include "questions/query/moment.h"
 #include "questions/api/graph_cache.h"
 #include "questions/api/route.h"
 #include "questions/perimeter/question.h"
@@ -47,8 +53,9 @@ void CutUnknowns(const Arguments& in, auto& answer) {
 }
 
 Reply JsonOrCsv(const Arguments& in, auto answer) {
+  using monitor::Describe, report::Describe;
   CutUnknowns(in, answer);
-  return in.Text("format") == "csv" ? Reply{report::ToCsv(report::Describe(answer)), "text/csv"}
+  return in.Text("format") == "csv" ? Reply{report::ToCsv(Describe(answer)), "text/csv"}
                                     : Json(answer);
 }
 
@@ -86,8 +93,8 @@ Reply Perimeter(const Arguments& in, const Graph& graph) {
 Reply Export(const Arguments& in, const Graph& graph) {
   const std::vector<std::string> kinds =
       in.List("kind").empty() ? query::kDefaultExportKinds : in.List("kind");
-  if (in.Text("format") == "dot") return {query::ToDot(graph, kinds), "text/vnd.graphviz"};
-  return {query::ToGraphMl(graph, kinds), "application/graphml+xml"};
+  auto [text, type] = query::ExportAs(in.Text("format"), graph, kinds);
+  return {std::move(text), type};
 }
 
 // A request may have waited in the network or in a frozen server. A pause need not name a revision, but must
@@ -139,9 +146,9 @@ class RouteTable {
                                                   control.GetHistory(in.Text("from"), in.Text("to"))));
         });
     Ask("diff", "What changed from another version to this one.",
-        {Required("since", "The other version. 0 is the empty map.", kNumber), kRows, kFormat},
-        pb::Diff::descriptor(), [graphs = graphs_](const Arguments& in, const Graph& graph) {
-          const uint32_t since = in.Number("since", 0);
+        {Required("since", "The other version, or a time such as 24h, yesterday or 2027-01-08T14:30Z. 0 is the empty map."), kRows, kFormat},
+        pb::Diff::descriptor(), [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+          const uint32_t since = query::VersionAt(control, in.Text("since"), SystemClock().Now());
           const auto before = since == 0 ? std::make_shared<const Graph>(std::make_shared<pb::Map>())
                                          : graphs->GetAnother(since);
           return JsonOrCsv(in, query::FindDiff(*before, graph, in.Number("limit", kDefaultRows)));
@@ -149,6 +156,23 @@ class RouteTable {
     Ask("coverage", "How much is proved, what is not, and what more time won't prove.", {kRows, kFormat},
         pb::Coverage::descriptor(), [](const Arguments& in, const Graph& graph) {
           return JsonOrCsv(in, query::FindCoverage(graph, in.Number("limit", kDefaultRows)));
+        });
+  }
+
+  void AddMonitoring() {
+    Ask("health", "Each edge's rate, refusals and latencies, now and over the last day.",
+        {{"service", "Only the calls by and to this service."}, kRows, kFormat}, pb::Health::descriptor(),
+        [&control = control_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, monitor::FindHealth(control, graph, in.Text("service"), in.Number("limit", kDefaultRows)));
+        });
+    Ask("check", "Whether the catalog's rules of what should never happen are kept.", {kRows, kFormat},
+        pb::RuleCheck::descriptor(), [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, CheckOwnRules(control, *graphs, graph, in.Number("limit", kDefaultRows)));
+        });
+    Ask("metrics", "The busiest edges and the rules, for Prometheus.",
+        {{"limit", fmt::format("The most edges; {} by default, and at most {}.", monitor::kDefaultMetricEdges, kMaxHealthEdges), kNumber}},
+        nullptr, [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+          return Scrape(control, *graphs, graph, in.Number("limit", monitor::kDefaultMetricEdges));
         });
   }
 
@@ -207,7 +231,7 @@ class RouteTable {
         {{"rates", "Those of the newest version, or of now.", kText, false, {"published", "current"}}},
         pb::Map::descriptor(), [](const Arguments&, const Graph& graph) { return Json(graph.map()); });
     Ask("export", "The map for other graph tools.",
-        {{"format", "The file format.", kText, false, {"dot", "graphml"}},
+        {{"format", "The file format.", kText, false, query::kExportFormats},
          {"kind", "Any of calls and seen (the default), depends, reaches and precedes.", kList}},
         nullptr, Export);
   }
@@ -299,6 +323,7 @@ class RouteTable {
 std::vector<Route> MakeRoutes(Control& control, bool live) {
   RouteTable table(control, live);
   table.AddQuestions();
+  table.AddMonitoring();
   table.AddPerimeters();
   table.AddViews();
   table.AddRecords();

@@ -10,6 +10,7 @@
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/printable.h"
+#include "questions/query/backstage.h"
 #include "questions/query/explanation.h"
 #include "questions/query/seen_calls.h"
 #include "questions/query/unknowns.h"
@@ -180,6 +181,23 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
     writer.Set(element, "doubt", "string", pb::Doubt_Name(call.channel->doubt));
   }
   return writer.Finish();
+}
+
+std::string ToBackstage(const Graph& graph, std::span<const std::string> kinds) {
+  std::vector<std::pair<ServiceId, ServiceId>> pairs;
+  for (const pb::Edge* edge : EdgesOf(graph, kinds)) pairs.emplace_back(graph.Find(edge->from()), graph.Find(edge->to()));
+  for (const SeenCall& call : SeenOf(graph, kinds)) {
+    const Channel& channel = *call.channel;
+    if (channel.from != kNoService && channel.to != kNoService && channel.doubt == pb::CONFIRMED)
+      pairs.emplace_back(channel.from, channel.to);
+  }
+  return BackstageComponents(graph, pairs);
+}
+
+Export ExportAs(const std::string& format, const Graph& graph, std::span<const std::string> kinds) {
+  if (format == "dot") return {ToDot(graph, kinds), "text/vnd.graphviz"};
+  if (format == "graphml") return {ToGraphMl(graph, kinds), "application/graphml+xml"};
+  return {ToBackstage(graph, kinds), "application/yaml"};
 }
 
 }  // namespace ripplemap::query

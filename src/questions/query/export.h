@@ -9,9 +9,19 @@
 namespace ripplemap::query {
 
 inline const std::vector<std::string> kDefaultExportKinds = {"calls", "seen"};
+inline const std::vector<std::string> kExportFormats = {"dot", "graphml", "backstage"};
 
-// Both throw Error for a kind that is not calls, seen, depends, reaches or precedes.
+// Each throws Error for a kind that is not calls, seen, depends, reaches or precedes.
 std::string ToDot(const Graph& graph, std::span<const std::string> kinds);
 std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds);
+// Backstage has no place for a doubt, so it gets only the confirmed calls between two services.
+std::string ToBackstage(const Graph& graph, std::span<const std::string> kinds);
+
+struct Export {
+  std::string text;
+  std::string media_type;
+};
+// `format` is one of kExportFormats.
+Export ExportAs(const std::string& format, const Graph& graph, std::span<const std::string> kinds);
 
 }  // namespace ripplemap::query

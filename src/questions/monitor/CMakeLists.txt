@@ -1,0 +1,1 @@
+ripple_library(monitor DEPS engine_health metrics monitoring_proto report)

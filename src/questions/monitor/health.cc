@@ -1,0 +1,103 @@
+#include "questions/monitor/health.h"
+
+#include <google/protobuf/util/time_util.h>
+
+#include <algorithm>
+
+#include "engine/health/call_counts.h"
+#include "questions/query/moment.h"
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::monitor {
+namespace {
+
+using Figures = pb::Health::Figures;
+
+Figures FiguresOf(const pb::CallCounts& daily) {
+  constexpr double kSecondsInDay = 86'400;
+  Figures figures;
+  figures.set_requests_per_s(static_cast<double>(daily.requests()) / kSecondsInDay);
+  figures.set_refusals_per_s(static_cast<double>(daily.refusals()) / kSecondsInDay);
+  for (const auto& [share, set] : {std::pair(0.5, &Figures::set_p50_ms), std::pair(0.9, &Figures::set_p90_ms),
+                                   std::pair(0.99, &Figures::set_p99_ms)}) {
+    if (const auto seconds = LatencyInSeconds(daily, share)) (figures.*set)(*seconds * 1000);
+  }
+  return figures;
+}
+
+void AddCells(const Figures& figures, std::vector<report::Cell>& row) {
+  const auto add = [&](bool known, double value) {
+    row.push_back(report::Number(known ? std::optional(value) : std::nullopt));
+  };
+  add(figures.has_requests_per_s(), figures.requests_per_s());
+  add(figures.has_refusals_per_s(), figures.refusals_per_s());
+  add(figures.has_p50_ms(), figures.p50_ms());
+  add(figures.has_p99_ms(), figures.p99_ms());
+}
+
+}  // namespace
+
+pb::HealthCounts NamedCounts(Control& control, const query::Graph& graph, const pb::HealthRequest& request) {
+  pb::HealthCounts counts = control.GetHealth(request);
+  auto& edges = *counts.mutable_edges();
+  const auto unnamed = std::ranges::remove_if(edges, [known = graph.catalog().service_count()](const auto& edge) {
+    return edge.callee() >= known || (edge.caller() != kNoService && edge.caller() >= known);
+  });
+  edges.erase(unnamed.begin(), unnamed.end());
+  return counts;
+}
+
+pb::Health FindHealth(Control& control, const query::Graph& graph, const std::string& service, uint32_t limit) {
+  pb::HealthRequest request;
+  if (!service.empty()) request.set_service(graph.Require(service));
+  request.set_limit(limit);
+  const pb::HealthCounts counts = NamedCounts(control, graph, request);
+  pb::Health health;
+  health.set_service(service);
+  health.set_edge_count(counts.edge_count());
+  *health.mutable_day_start() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(counts.day_start_us());
+  for (const pb::HealthCounts::Edge& counted : counts.edges()) {
+    pb::Health::Edge& edge = *health.add_edges();
+    if (counted.caller() != kNoService) edge.set_from(graph.name(counted.caller()));
+    edge.set_to(graph.name(counted.callee()));
+    if (counted.has_now()) *edge.mutable_now() = FiguresOf(counted.now());
+    if (counted.has_day()) *edge.mutable_day() = FiguresOf(counted.day());
+  }
+  const auto note_if_any = [&](auto applies, const char* note) {
+    if (std::ranges::any_of(health.edges(), applies)) health.add_notes(note);
+  };
+  if (counts.shards_missing() > 0) health.add_notes("A controller is out of reach, so some edges are missing.");
+  note_if_any([](const auto& edge) { return !edge.has_now() || !edge.has_day(); },
+              "A rate is unknown while counting has only just begun, or if a calling host has fallen silent.");
+  note_if_any([](const auto& edge) { return edge.now().requests_per_s() > 0 && !edge.now().has_p50_ms(); },
+              "A latency is unknown if requests get no reply, overlap on a connection, or are in flow records alone.");
+  note_if_any([](const auto& edge) { return edge.from().empty(); },
+              "A row without a caller has all calls that are not known to be one service's.");
+  health.add_notes("A refusal is a connection that failed to open. No payload is read, so errors in replies are not seen.");
+  return health;
+}
+
+report::Report Describe(const pb::Health& answer) {
+  report::Table table = {"Now, and over the day",
+                         {"from", "to", "per_s", "refused", "p50_ms", "p99_ms", "day_per_s", "day_refused",
+                          "day_p50_ms", "day_p99_ms"}};
+  std::vector<std::string> refusing;
+  for (const pb::Health::Edge& edge : answer.edges()) {
+    table.rows.push_back({edge.from(), edge.to()});
+    AddCells(edge.now(), table.rows.back());
+    AddCells(edge.day(), table.rows.back());
+    if (edge.now().refusals_per_s() > 0 && std::ranges::count(refusing, edge.to()) == 0)
+      refusing.push_back(edge.to());
+  }
+  report::Report report = {.tables = {std::move(table)},
+                           .unknowns = {answer.notes().begin(), answer.notes().end()}};
+  if (!refusing.empty())
+    report.summary.push_back(fmt::format("Connections to {} are failing.", report::Names(refusing).text));
+  report.summary.push_back(fmt::format("This lists {} of {}{}. Rates are for each second, and the day began at {}.",
+                                       answer.edges_size(), query::Count(answer.edge_count(), "edge"),
+                                       answer.service().empty() ? "" : " at " + answer.service(),
+                                       query::TimeText(answer.day_start())));
+  return report;
+}
+
+}  // namespace ripplemap::monitor

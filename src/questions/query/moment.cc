@@ -1,0 +1,43 @@
+#include "questions/query/moment.h"
+
+#include <absl/time/time.h>
+#include <google/protobuf/util/time_util.h>
+
+#include "plumbing/base/moment.h"
+
+namespace ripplemap::query {
+
+uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
+  const Moment moment = Moment::Parse(text, now);
+  if (!moment.time) return moment.version;
+  // Numbers have gaps, so each probe asks for the highest below some number.
+  uint32_t found = 0;
+  uint32_t none_up_to = 0;  // of the numbers above `found`
+  uint32_t too_new = kNewestVersion;
+  do {
+    const uint32_t before = too_new == kNewestVersion ? too_new : none_up_to + (too_new - none_up_to) / 2 + 1;
+    const pb::VersionList list = control.ListVersions(before, 1);
+    const pb::VersionSummary summary = list.versions().empty() ? pb::VersionSummary() : list.versions(0);
+    if (summary.version() != 0 && !summary.has_published())
+      throw Error("version {} doesn't say when it was published, so give a version's number", summary.version());
+    if (google::protobuf::util::TimeUtil::TimestampToMicroseconds(summary.published()) > *moment.time) {
+      too_new = summary.version();
+    } else {
+      found = summary.version();
+      none_up_to = before - 1;
+    }
+  } while (too_new != kNewestVersion && none_up_to + 1 < too_new);
+  return found;
+}
+
+uint32_t PublishedVersionAt(Control& control, const std::string& text, Micros now) {
+  const uint32_t version = VersionAt(control, text, now);
+  if (version == 0) throw NotFound("the first version is later than {:?}", text);
+  return version;
+}
+
+std::string TimeText(const google::protobuf::Timestamp& time) {
+  return absl::FormatTime("%F %T UTC", absl::FromUnixSeconds(time.seconds()), absl::UTCTimeZone());
+}
+
+}  // namespace ripplemap::query
