@@ -47,3 +47,15 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Over a fifth of the exported spans at {{ $labels.instance }} can't be tested"}
+  # These need the scrape job of edges.yaml.
+  - name: ripplemap-rules
+    rules:
+      - alert: RipplemapRuleBroken
+        expr: max by (rule) (ripplemap_rule_breaches) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The rule {{ $labels.rule }} is broken. `ripplemap check` says by whom"}
+      - alert: RipplemapRuleUnchecked
+        expr: max by (rule) (ripplemap_rule_unchecked) > 0 or max(up{job="ripplemap-edges"}) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A rule is not being checked. Run `ripplemap check`, and look at the scrape job"}

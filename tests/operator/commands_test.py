@@ -8,28 +8,13 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+from command_case import SHOP, CommandCase
 from programs import RIPPLEMAP, ROOT
 
-SHOP = f"--map={ROOT}/src/questions/query/testdata/shop.json"
 EDGE: dict[str, Any] = {"from": "orders", "to": "auth", "kind": "calls", "statistic": 23.4}
 
 
-class CommandsTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-
-    def save(self, name: str, *lines: object) -> str:
-        (self.folder / name).write_text("".join(json.dumps(line) + "\n" for line in lines))
-        return str(self.folder / name)
-
-    def run_command(self, *arguments: str, exit_code: int = 0) -> subprocess.CompletedProcess[str]:
-        result = subprocess.run([RIPPLEMAP, *arguments], capture_output=True, text=True, check=False)
-        self.assertEqual(result.returncode, exit_code, result.stderr)
-        return result
-
-    def ask(self, *arguments: str, exit_code: int = 0) -> Any:
-        return json.loads(self.run_command(*arguments, "--format=json", exit_code=exit_code).stdout)
-
+class CommandsTest(CommandCase):
     def test_a_map_of_edges_alone_is_enough(self) -> None:
         old = self.save("old.json", {"version": 11, "edges": []})
         new = self.save("new.json", {"version": 12, "edges": [EDGE]})

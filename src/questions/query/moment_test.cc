@@ -1,0 +1,34 @@
+#include "questions/query/moment.h"
+
+#include <gtest/gtest.h>
+
+#include "questions/query/saved_maps.h"
+
+namespace ripplemap::query {
+namespace {
+
+TEST(VersionAt, IsTheNewestPublishedByThenWhateverTheGaps) {
+  const std::vector<uint32_t> versions = {3, 4, 5, 90, 91, 1000, 4'000'000'000};
+  std::vector<pb::Map> maps;
+  for (const uint32_t version : versions) {
+    maps.emplace_back().set_version(version);
+    maps.back().mutable_published()->set_seconds(10 * std::ssize(maps));
+  }
+  SavedMaps saved(maps, {});
+  for (int second = 0; second < 90; ++second) {
+    const size_t published = std::min<size_t>(second / 10, versions.size());
+    EXPECT_EQ(VersionAt(saved, "1h", kHour + second * kSecond), published == 0 ? 0 : versions[published - 1]);
+  }
+  EXPECT_EQ(VersionAt(saved, "90", 0), 90);
+  EXPECT_THROW(PublishedVersionAt(saved, "now", 0), NotFound);
+}
+
+TEST(VersionAt, RefusesAMapWithNoTime) {
+  pb::Map map;
+  map.set_version(1);
+  SavedMaps saved({map}, {});
+  EXPECT_THROW(VersionAt(saved, "1h", kDay), Error);
+}
+
+}  // namespace
+}  // namespace ripplemap::query

@@ -1,0 +1,16 @@
+"""Edges' health and the rules of what should never happen, with a real Prometheus. Needs root."""
+
+import subprocess
+import sys
+import unittest
+
+from stack import SOURCE
+
+
+class MonitoringTest(unittest.TestCase):
+    def test_figures_match_the_callers_own_and_a_broken_rule_alerts(self) -> None:
+        subprocess.run([sys.executable, "-B", SOURCE / "monitoring_scene.py"], check=True)
+
+
+if __name__ == "__main__":
+    unittest.main()
