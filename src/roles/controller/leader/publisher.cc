@@ -179,8 +179,10 @@ void Publisher::Publish(Edition edition) {
   if (head().map().has_unread_since() && !edition.caught_up)
     *draft.head.mutable_map()->mutable_unread_since() = head().map().unread_since();
   if (edition.changes && head().has_map() && head().shards_size() != draft.head.shards_size()) {
-    // Shards of a new split have no earlier parts to compare theirs with.
-    pb::StoredMap parts = draft.head.map();
+    // Shards of a new split have no earlier parts to compare theirs with. The draft's other files are not yet
+    // stored.
+    pb::StoredMap parts;
+    *parts.mutable_parts() = draft.head.map().parts();
     parts.set_catalog(draft.head.settings().catalog());
     edition.changes = CompareEdges(ReadNewestMap(archive_, head()), ReadMap(archive_, parts));
   }

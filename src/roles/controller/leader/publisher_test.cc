@@ -3,6 +3,7 @@
 #include <random>
 
 #include "plumbing/base/testing.h"
+#include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/keeper.h"
 #include "roles/controller/archive/map_writer.h"
 #include "roles/controller/testing/fakes.h"
@@ -18,8 +19,10 @@ class Succession : public testing::Test {
     std::unique_ptr<Publisher> publisher;
     std::string state;
 
-    void Publish() const {
-      Edition edition{.changes = pb::VersionSummary(), .settings = publisher->head().settings()};
+    // It adds a shard to those of `edition`.
+    void Publish(Edition edition = {}) const {
+      edition.changes.emplace();
+      edition.settings = publisher->head().settings();
       std::vector<pb::Blob> blobs;
       pb::SavedShard& shard = edition.shards.emplace_back();
       MapWriter writer;
@@ -73,6 +76,18 @@ TEST_F(Succession, ANewLeaderStartsFromThePublishedState) {
   const Term second = Elect(1);
   EXPECT_EQ(second.state, "v2");
   EXPECT_GT(second.publisher->head().term(), first.publisher->head().term());
+}
+
+TEST_F(Succession, TheNumberOfShardsMayChangeInAVersionWithNewLeases) {
+  Elect(0).Publish();
+  const Term second = Elect(1);
+  pb::Leases leases;
+  leases.set_whole(true);
+  const pb::Blob blob = MakeBlob(kMapBlob, leases.SerializeAsString());
+  pb::SavedShard added = second.publisher->head().shards(0);
+  added.mutable_map()->Clear();
+  second.Publish({.shards = {added}, .leases = {blob.id()}, .lease_blobs = {blob}});
+  EXPECT_EQ(Version(), 2);
 }
 
 TEST_F(Succession, ADeposedLeaderCannotPublish) {
