@@ -31,7 +31,8 @@ void RunCheck(const Options& options) {
   const auto any = [&](const char* verdict) {
     return std::ranges::count(check.rules(), verdict, &pb::RuleCheck::Rule::verdict) > 0;
   };
-  if (any(monitor::kBroken) || (options.strict && any(monitor::kInDoubt))) throw CLI::RuntimeError(kExitBroken);
+  if (any(monitor::kBroken) || (options.strict && any(monitor::kInDoubt)))
+    throw CLI::RuntimeError(kExitBroken);
   if (any(monitor::kUnchecked)) throw CLI::RuntimeError(1);
 }
 
@@ -39,12 +40,13 @@ void RunCheck(const Options& options) {
 
 void AddCheckCommand(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App* command =
-      app.add_subcommand("check", "Check the rules of what should never happen; exits with 2 if one is broken");
+  CLI::App* command = app.add_subcommand(
+      "check", "Check the rules of what should never happen; exits with 2 if one is broken");
   command->add_option("rules", options->rules, "A file with rules under `never` (default: the catalog's)")
       ->type_name("FILE");
   command->add_flag("--strict", options->strict, "Take a rule that is in doubt to be broken");
-  command->add_option("--limit", options->limit, "The most pairs to list for each rule")->capture_default_str();
+  command->add_option("--limit", options->limit, "The most pairs to list for each rule")
+      ->capture_default_str();
   options->AddOptions(*command);
   command->callback([options] { RunCheck(*options); });
 }

@@ -40,9 +40,12 @@ void RunDiff(const Options& options) {
 
 void AddDiffCommand(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App* command = app.add_subcommand("diff", "Show what changed since some time, or between two versions of the map");
+  CLI::App* command =
+      app.add_subcommand("diff", "Show what changed since some time, or between two versions of the map");
   command
-      ->add_option("before", options->before, "A time such as 24h, yesterday or 2027-01-08, a version's number, or a saved map's file; 0 is the empty map")
+      ->add_option("before", options->before,
+                   "A time such as 24h, yesterday or 2027-01-08, a version's number, or a saved map's file; "
+                   "0 is the empty map")
       ->required();
   command->add_option("after", options->after, "Another (default: the newest)");
   options->AddOptions(*command);

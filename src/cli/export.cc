@@ -11,7 +11,8 @@ void AddExportCommand(CLI::App& app) {
     std::vector<std::string> kinds = query::kDefaultExportKinds;
   };
   auto options = std::make_shared<Options>();
-  CLI::App* command = app.add_subcommand("export", "Print the map for Graphviz, Gephi, Backstage and other tools");
+  CLI::App* command =
+      app.add_subcommand("export", "Print the map for Graphviz, Gephi, Backstage and other tools");
   command->add_option("--kind", options->kinds, "Any of calls, seen, depends, reaches and precedes")
       ->delimiter(',')
       ->capture_default_str();

@@ -1,15 +1,12 @@
 """Runs the operators' commands on saved maps, as a script would."""
 
 import csv
-import json
 import subprocess
-import tempfile
 import unittest
-from pathlib import Path
 from typing import Any
 
 from command_case import SHOP, CommandCase
-from programs import RIPPLEMAP, ROOT
+from programs import RIPPLEMAP
 
 EDGE: dict[str, Any] = {"from": "orders", "to": "auth", "kind": "calls", "statistic": 23.4}
 

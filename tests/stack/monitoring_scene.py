@@ -16,6 +16,7 @@ from sandbox import enter_sandbox, run
 from stack import SOURCE
 
 PACED = [sys.executable, "-B", SOURCE / "apps/paced.py"]
+CURL = ["curl", "--silent", "--fail-with-body", "--noproxy", "*"]
 CALLS_PER_S = 10
 CLIENTS = Path("/run/ripplemap-cluster/clients")
 SERVICES: list[dict[str, Any]] = [
@@ -38,10 +39,11 @@ class Prometheus:
         config = config.replace('["CONTROLLER:7442"]', json.dumps(self._targets))
         (self._folder / "edges.yaml").write_text(config + "global: {evaluation_interval: 3s}\n")
         options = [f"--config.file={self._folder}/edges.yaml", f"--storage.tsdb.path={self._folder}/data"]
-        self._network.start("users", "prometheus", "prometheus", "--web.listen-address=127.0.0.1:9090", *options)
+        options.append("--web.listen-address=127.0.0.1:9090")
+        self._network.start("users", "prometheus", "prometheus", *options)
 
     def _get(self, *arguments: object) -> str:
-        return self._network.run("users", "curl", "--silent", "--fail-with-body", "--noproxy", "*", *arguments)
+        return self._network.run("users", *CURL, *arguments)
 
     def values(self, query: str) -> list[float]:
         answer = self._get("http://127.0.0.1:9090/api/v1/query", "--data-urlencode", f"query={query}")
@@ -97,9 +99,10 @@ def play() -> None:
     assert said.startswith("Connections to quotes are failing.")
 
     prometheus.lint_a_scrape()
-    mean = "traces_service_graph_request_client_seconds_sum / traces_service_graph_request_client_seconds_count"
-    means = prometheus.values(mean + '{client="orders", server="quotes"}')
-    assert len(means) == len(MACHINES) and all(math.isclose(one, median_s, rel_tol=0.3) for one in means), means
+    seconds = "traces_service_graph_request_client_seconds"
+    means = prometheus.values(f'{seconds}_sum / {seconds}_count{{client="orders", server="quotes"}}')
+    assert len(means) == len(MACHINES)
+    assert all(math.isclose(mean, median_s, rel_tol=0.3) for mean in means), (means, median_s)
     dashboard = json.loads((PACKAGING / "grafana/edges.json").read_text())
     assert prometheus.values(dashboard["templating"]["list"][1]["query"].removeprefix("query_result"))
     for panel in dashboard["panels"]:

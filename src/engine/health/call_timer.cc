@@ -8,7 +8,8 @@
 namespace ripplemap {
 namespace {
 
-// A connection has no open request once it has been idle after a reply for this many times as long as it was busy.
+// A connection has no open request once it has been idle after a reply for this many times as long as it was
+// busy.
 constexpr int kDrainedAfter = 2;
 
 // Without the `dropped` shortest.
@@ -45,7 +46,8 @@ pb::CallCounts CallTimer::Count(const Channel& channel, SpanId span) {
   const auto begin = [&](const Message& request) {
     Open& open = open_[connection(request)];
     // One request in two messages would otherwise leave its connection untimed for ever.
-    if (open.answered != 0 && start + request.at - open.answered > kDrainedAfter * (open.answered - open.since))
+    if (open.answered != 0 &&
+        start + request.at - open.answered > kDrainedAfter * (open.answered - open.since))
       open = {};
     open.answered = 0;
     if (open.requests == 0) open.since = start + request.at;

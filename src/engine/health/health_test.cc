@@ -39,7 +39,8 @@ TEST(CallTimer, PercentilesAreThoseOfTheCalls) {
   std::ranges::sort(latencies);
   const pb::CallCounts counts = CallTimer().Count(channel, 1);
   EXPECT_EQ(counts.requests(), 2000);
-  for (const int rank : {1000, 1800, 1980}) EXPECT_NEAR(LatencyUs(counts, rank / 2000.0) / latencies[rank], 1, 0.05);
+  for (const int rank : {1000, 1800, 1980})
+    EXPECT_NEAR(LatencyUs(counts, rank / 2000.0) / latencies[rank], 1, 0.05);
 }
 
 TEST(CallTimer, AReplyInTheNextSpanCountsUnlessRecordsAreMissingBetween) {
@@ -86,7 +87,8 @@ TEST(CallTimer, ASampleStandsForAllRequestsAndHandshakesAreLeftOut) {
 
 // Who is given the refusals, after these owners have called.
 ServiceId Refused(const std::vector<uint32_t>& owners) {
-  HostSpan span{.span = 1, .sensor = Sensor::kOwners, .owners = {{}, {.services = {kCaller}}, {.name = "cron"}}};
+  HostSpan span{
+      .span = 1, .sensor = Sensor::kOwners, .owners = {{}, {.services = {kCaller}}, {.name = "cron"}}};
   for (const uint32_t owner : owners) AddCall(span.channels.emplace_back(Calls(owner)), 0, 100, 1);
   HealthMeter meter;
   std::optional<pb::HealthPeriod> period = meter.Add(span);

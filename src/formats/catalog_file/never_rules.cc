@@ -12,7 +12,8 @@ using Rule = pb::Catalog::NeverRule;
 
 void CheckNeverRule(const Rule& rule) {
   if (rule.to().empty()) throw Error("needs either calls or depends_on");
-  if (!rule.new_since().empty()) catalog_file::Within("new_since", [&] { Moment::Parse(rule.new_since(), 0); });
+  if (!rule.new_since().empty())
+    catalog_file::Within("new_since", [&] { Moment::Parse(rule.new_since(), 0); });
   if (!rule.depends()) return;
   if (!rule.new_since().empty())
     throw Error("new_since: goes only with calls, since a dependency may be measured long after it began");
@@ -36,7 +37,8 @@ void ReadNeverRule(const Tree& entry, pb::Catalog& catalog) {
       }
       for (std::string& text : SplitList(Text(item))) {
         const size_t equals = text.find('=');
-        equals == std::string::npos ? list.Add(std::move(text)) : add(text.substr(0, equals), text.substr(equals + 1));
+        equals == std::string::npos ? list.Add(std::move(text))
+                                    : add(text.substr(0, equals), text.substr(equals + 1));
       }
     }
     if (list.empty()) throw Error("is empty");
@@ -50,10 +52,14 @@ void ReadNeverRule(const Tree& entry, pb::Catalog& catalog) {
                      {"from", "from", false, [&](auto& v) { read(v, *rule.mutable_from()); }},
                      {"calls", "call", false, [&](auto& v) { read_to(v, false); }},
                      {"depends_on", "dependson", false, [&](auto& v) { read_to(v, true); }},
-                     {"except", "except", false, [&](auto& v) { if (!v.empty()) read(v, *rule.mutable_except()); }},
+                     {"except", "except", false,
+                      [&](auto& v) {
+                        if (!v.empty()) read(v, *rule.mutable_except());
+                      }},
                      {"new_since", "newsince", false, [&](auto& v) { rule.set_new_since(Text(v)); }}});
   if (rule.name().empty()) throw Error("name: is empty");
-  if (std::ranges::count(catalog.never(), rule.name(), &Rule::name) > 0) throw Error("name: is another rule's");
+  if (std::ranges::count(catalog.never(), rule.name(), &Rule::name) > 0)
+    throw Error("name: is another rule's");
   CheckNeverRule(rule);
   *catalog.add_never() = std::move(rule);
 }

@@ -158,11 +158,12 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   const auto never = [&](const Tree& rules) {
     ReadEntries(rules, [&](const Tree& entry) { ReadNeverRule(entry, catalog); });
   };
-  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt") && !tree.contains("never"), [&](auto& v) { ReadEntries(v, host); }},
+  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt") && !tree.contains("never"),
+                     [&](auto& v) { ReadEntries(v, host); }},
                     {"services", "services", false, [&](auto& v) { ReadEntries(v, service); }},
                     {"adopt", "adopt", false, adopt},
                     {"never", "never", false, never},
-{"format", "format", false, format}});
+                    {"format", "format", false, format}});
   return catalog;
 }
 

@@ -42,7 +42,8 @@ Moment Moment::Parse(const std::string& text, Micros now) {
         return {.time = absl::ToUnixMicros(time)};
     }
   }
-  throw Error("{:?} is neither a version's number, nor a time such as 24h, yesterday or 2027-01-08T14:30", text);
+  throw Error("{:?} is neither a version's number, nor a time such as 24h, yesterday or 2027-01-08T14:30",
+              text);
 }
 
 }  // namespace ripplemap

@@ -1,12 +1,11 @@
 #include "formats/mapfile/map_json.h"
 #include "plumbing/base/clock.h"
+#include "questions/api/graph_cache.h"
 #include "questions/api/monitoring.h"
+#include "questions/api/route.h"
 #include "questions/monitor/edge_metrics.h"
 #include "questions/monitor/health.h"
 #include "questions/monitor/rule_check.h"
-#include "questions/query/moment.h"
-#include "questions/api/graph_cache.h"
-#include "questions/api/route.h"
 #include "questions/perimeter/question.h"
 #include "questions/perimeter/suggest.h"
 #include "questions/query/blast_radius.h"
@@ -14,6 +13,7 @@
 #include "questions/query/coverage.h"
 #include "questions/query/diff.h"
 #include "questions/query/export.h"
+#include "questions/query/moment.h"
 #include "questions/query/why.h"
 #include "questions/report/answers.h"
 
@@ -55,8 +55,7 @@ void CutUnknowns(const Arguments& in, auto& answer) {
 Reply JsonOrCsv(const Arguments& in, auto answer) {
   using monitor::Describe, report::Describe;
   CutUnknowns(in, answer);
-  return in.Text("format") == "csv" ? Reply{report::ToCsv(Describe(answer)), "text/csv"}
-                                    : Json(answer);
+  return in.Text("format") == "csv" ? Reply{report::ToCsv(Describe(answer)), "text/csv"} : Json(answer);
 }
 
 Reply BlastRadius(const Arguments& in, const Graph& graph) {
@@ -146,8 +145,12 @@ class RouteTable {
                                                   control.GetHistory(in.Text("from"), in.Text("to"))));
         });
     Ask("diff", "What changed from another version to this one.",
-        {Required("since", "The other version, or a time such as 24h, yesterday or 2027-01-08T14:30Z. 0 is the empty map."), kRows, kFormat},
-        pb::Diff::descriptor(), [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+        {Required(
+             "since",
+             "The other version, or a time such as 24h, yesterday or 2027-01-08T14:30Z. 0 is the empty map."),
+         kRows, kFormat},
+        pb::Diff::descriptor(),
+        [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
           const uint32_t since = query::VersionAt(control, in.Text("since"), SystemClock().Now());
           const auto before = since == 0 ? std::make_shared<const Graph>(std::make_shared<pb::Map>())
                                          : graphs->GetAnother(since);
@@ -163,14 +166,19 @@ class RouteTable {
     Ask("health", "Each edge's rate, refusals and latencies, now and over the last day.",
         {{"service", "Only the calls by and to this service."}, kRows, kFormat}, pb::Health::descriptor(),
         [&control = control_](const Arguments& in, const Graph& graph) {
-          return JsonOrCsv(in, monitor::FindHealth(control, graph, in.Text("service"), in.Number("limit", kDefaultRows)));
+          return JsonOrCsv(
+              in, monitor::FindHealth(control, graph, in.Text("service"), in.Number("limit", kDefaultRows)));
         });
     Ask("check", "Whether the catalog's rules of what should never happen are kept.", {kRows, kFormat},
-        pb::RuleCheck::descriptor(), [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+        pb::RuleCheck::descriptor(),
+        [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
           return JsonOrCsv(in, CheckOwnRules(control, *graphs, graph, in.Number("limit", kDefaultRows)));
         });
     Ask("metrics", "The busiest edges and the rules, for Prometheus.",
-        {{"limit", fmt::format("The most edges; {} by default, and at most {}.", monitor::kDefaultMetricEdges, kMaxHealthEdges), kNumber}},
+        {{"limit",
+          fmt::format("The most edges; {} by default, and at most {}.", monitor::kDefaultMetricEdges,
+                      kMaxHealthEdges),
+          kNumber}},
         nullptr, [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
           return Scrape(control, *graphs, graph, in.Number("limit", monitor::kDefaultMetricEdges));
         });

@@ -35,23 +35,28 @@ ClientMetric::Histogram HistogramOf(const pb::CallCounts& counts) {
   return histogram;
 }
 
-void AddEdges(const query::Graph& graph, const pb::HealthCounts& counts, std::vector<MetricFamily>& families) {
-  MetricFamily requests{"traces_service_graph_request_total", "Requests, and connections that failed", Counter};
-  MetricFamily failed{"traces_service_graph_request_failed_total", "Connections that failed to open", Counter};
+void AddEdges(const query::Graph& graph, const pb::HealthCounts& counts,
+              std::vector<MetricFamily>& families) {
+  MetricFamily requests{"traces_service_graph_request_total", "Requests, and connections that failed",
+                        Counter};
+  MetricFamily failed{"traces_service_graph_request_failed_total", "Connections that failed to open",
+                      Counter};
   MetricFamily seconds{"traces_service_graph_request_client_seconds",
                        "From a request until its reply begins, at the caller", Histogram};
   for (const pb::HealthCounts::Edge& edge : counts.edges()) {
     const bool known = edge.caller() != kNoService;
-    const std::vector<ClientMetric::Label> labels = {{"client", known ? graph.name(edge.caller()) : "unknown"},
-                                                     {"server", graph.name(edge.callee())},
-                                                     {"connection_type", known ? "" : "virtual_node"}};
+    const std::vector<ClientMetric::Label> labels = {
+        {"client", known ? graph.name(edge.caller()) : "unknown"},
+        {"server", graph.name(edge.callee())},
+        {"connection_type", known ? "" : "virtual_node"}};
     const pb::CallCounts& total = edge.total();
     AddSeries(requests, labels).counter.value = static_cast<double>(total.requests() + total.refusals());
     AddSeries(failed, labels).counter.value = static_cast<double>(total.refusals());
     // Otherwise those that were timed would pass for all.
     if (LatencyInSeconds(total, 1)) AddSeries(seconds, labels).histogram = HistogramOf(total);
   }
-  MetricFamily left_out{"ripplemap_edges_left_out", "Edges that are too quiet for this scrape's limit", Gauge};
+  MetricFamily left_out{"ripplemap_edges_left_out", "Edges that are too quiet for this scrape's limit",
+                        Gauge};
   AddSeries(left_out).gauge.value = counts.edge_count() - counts.edges_size();
   MetricFamily missing{"ripplemap_edge_shards_missing", "Shards that did not answer with their edges", Gauge};
   AddSeries(missing).gauge.value = counts.shards_missing();
@@ -60,7 +65,8 @@ void AddEdges(const query::Graph& graph, const pb::HealthCounts& counts, std::ve
 }
 
 void AddRules(const pb::RuleCheck& check, std::vector<MetricFamily>& families) {
-  MetricFamily breaches{"ripplemap_rule_breaches", "Pairs that break a rule of what should never happen", Gauge};
+  MetricFamily breaches{"ripplemap_rule_breaches", "Pairs that break a rule of what should never happen",
+                        Gauge};
   MetricFamily doubts{"ripplemap_rule_doubts", "Pairs that may break it", Gauge};
   MetricFamily unchecked{"ripplemap_rule_unchecked", "1 if the rule can't be checked", Gauge};
   for (const pb::RuleCheck::Rule& rule : check.rules()) {
@@ -74,7 +80,8 @@ void AddRules(const pb::RuleCheck& check, std::vector<MetricFamily>& families) {
 
 }  // namespace
 
-std::string ToPrometheus(const query::Graph& graph, const pb::HealthCounts& counts, const pb::RuleCheck& check) {
+std::string ToPrometheus(const query::Graph& graph, const pb::HealthCounts& counts,
+                         const pb::RuleCheck& check) {
   std::vector<MetricFamily> families;
   AddEdges(graph, counts, families);
   AddRules(check, families);

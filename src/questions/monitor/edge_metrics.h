@@ -11,6 +11,7 @@ namespace ripplemap::monitor {
 inline constexpr uint32_t kDefaultMetricEdges = 1000;
 
 // `counts` are from NamedCounts.
-std::string ToPrometheus(const query::Graph& graph, const pb::HealthCounts& counts, const pb::RuleCheck& check);
+std::string ToPrometheus(const query::Graph& graph, const pb::HealthCounts& counts,
+                         const pb::RuleCheck& check);
 
 }  // namespace ripplemap::monitor

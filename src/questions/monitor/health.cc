@@ -40,14 +40,16 @@ void AddCells(const Figures& figures, std::vector<report::Cell>& row) {
 pb::HealthCounts NamedCounts(Control& control, const query::Graph& graph, const pb::HealthRequest& request) {
   pb::HealthCounts counts = control.GetHealth(request);
   auto& edges = *counts.mutable_edges();
-  const auto unnamed = std::ranges::remove_if(edges, [known = graph.catalog().service_count()](const auto& edge) {
-    return edge.callee() >= known || (edge.caller() != kNoService && edge.caller() >= known);
-  });
+  const auto unnamed =
+      std::ranges::remove_if(edges, [known = graph.catalog().service_count()](const auto& edge) {
+        return edge.callee() >= known || (edge.caller() != kNoService && edge.caller() >= known);
+      });
   edges.erase(unnamed.begin(), unnamed.end());
   return counts;
 }
 
-pb::Health FindHealth(Control& control, const query::Graph& graph, const std::string& service, uint32_t limit) {
+pb::Health FindHealth(Control& control, const query::Graph& graph, const std::string& service,
+                      uint32_t limit) {
   pb::HealthRequest request;
   if (!service.empty()) request.set_service(graph.Require(service));
   request.set_limit(limit);
@@ -55,7 +57,8 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
   pb::Health health;
   health.set_service(service);
   health.set_edge_count(counts.edge_count());
-  *health.mutable_day_start() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(counts.day_start_us());
+  *health.mutable_day_start() =
+      google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(counts.day_start_us());
   for (const pb::HealthCounts::Edge& counted : counts.edges()) {
     pb::Health::Edge& edge = *health.add_edges();
     if (counted.caller() != kNoService) edge.set_from(graph.name(counted.caller()));
@@ -66,14 +69,19 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
   const auto note_if_any = [&](auto applies, const char* note) {
     if (std::ranges::any_of(health.edges(), applies)) health.add_notes(note);
   };
-  if (counts.shards_missing() > 0) health.add_notes("A controller is out of reach, so some edges are missing.");
-  note_if_any([](const auto& edge) { return !edge.has_now() || !edge.has_day(); },
-              "A rate is unknown while counting has only just begun, or if a calling host has fallen silent.");
+  if (counts.shards_missing() > 0)
+    health.add_notes("A controller is out of reach, so some edges are missing.");
+  note_if_any(
+      [](const auto& edge) { return !edge.has_now() || !edge.has_day(); },
+      "A rate is unknown while counting has only just begun, or if a calling host has fallen silent.");
   note_if_any([](const auto& edge) { return edge.now().requests_per_s() > 0 && !edge.now().has_p50_ms(); },
-              "A latency is unknown if requests get no reply, overlap on a connection, or are in flow records alone.");
+              "A latency is unknown if requests get no reply, overlap on a connection, or are in flow "
+              "records alone.");
   note_if_any([](const auto& edge) { return edge.from().empty(); },
               "A row without a caller has all calls that are not known to be one service's.");
-  health.add_notes("A refusal is a connection that failed to open. No payload is read, so errors in replies are not seen.");
+  health.add_notes(
+      "A refusal is a connection that failed to open. No payload is read, so errors in replies are not "
+      "seen.");
   return health;
 }
 
@@ -93,10 +101,10 @@ report::Report Describe(const pb::Health& answer) {
                            .unknowns = {answer.notes().begin(), answer.notes().end()}};
   if (!refusing.empty())
     report.summary.push_back(fmt::format("Connections to {} are failing.", report::Names(refusing).text));
-  report.summary.push_back(fmt::format("This lists {} of {}{}. Rates are for each second, and the day began at {}.",
-                                       answer.edges_size(), query::Count(answer.edge_count(), "edge"),
-                                       answer.service().empty() ? "" : " at " + answer.service(),
-                                       query::TimeText(answer.day_start())));
+  report.summary.push_back(fmt::format(
+      "This lists {} of {}{}. Rates are for each second, and the day began at {}.", answer.edges_size(),
+      query::Count(answer.edge_count(), "edge"), answer.service().empty() ? "" : " at " + answer.service(),
+      query::TimeText(answer.day_start())));
   return report;
 }
 

@@ -9,11 +9,13 @@
 
 namespace ripplemap::monitor {
 
-// The counts of the edges whose services `graph` can name. A service that is newer waits for the next version.
+// The counts of the edges whose services `graph` can name. A service that is newer waits for the next
+// version.
 pb::HealthCounts NamedCounts(Control& control, const query::Graph& graph, const pb::HealthRequest& request);
 
 // Of the calls by and to `service`, or of all calls if that is empty.
-pb::Health FindHealth(Control& control, const query::Graph& graph, const std::string& service, uint32_t limit);
+pb::Health FindHealth(Control& control, const query::Graph& graph, const std::string& service,
+                      uint32_t limit);
 
 report::Report Describe(const pb::Health& answer);
 

@@ -50,7 +50,10 @@ Breach MakeBreach(const std::string& from, const std::string& to, const std::str
 class Sides {
  public:
   Sides(const Graph& graph, const Rule& rule)
-      : graph_(graph), rule_(rule), to_(Select(graph, rule.to(), true)), from_(Select(graph, rule.from(), true)) {
+      : graph_(graph),
+        rule_(rule),
+        to_(Select(graph, rule.to(), true)),
+        from_(Select(graph, rule.from(), true)) {
     const ServiceSet excepted = Select(graph, rule.except(), false);
     for (const ServiceId id : graph.services())
       from_[id] = (rule.from().empty() ? !to_[id] : from_[id]) && !excepted[id];
@@ -76,6 +79,15 @@ class Sides {
 
   std::vector<Breach> Dependencies() const {
     std::vector<Breach> found;
+    for (const ServiceId id : graph_.services()) {
+      if (!to_[id]) continue;
+      const pb::BlastRadius radius = FindBlastRadius(graph_, graph_.name(id), query::NameType::kService);
+      for (const pb::BlastRadius::Hit& hit : radius.affected()) {
+        if (!graph_.Contains(from_, hit.service())) continue;
+        *found.emplace_back(MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis())).mutable_path() =
+            hit.path();
+      }
+    }
     return found;
   }
 
@@ -86,7 +98,9 @@ class Sides {
     size_t callers = channel.clients.size();
     size_t forbidden = std::ranges::count_if(channel.clients, [&](ServiceId id) { return from_[id]; });
     if (channel.from == kNoService) {
-      const auto names_it = [name = call.Caller(graph_)](const auto& text) { return MatchesPattern(text, name); };
+      const auto names_it = [name = call.Caller(graph_)](const auto& text) {
+        return MatchesPattern(text, name);
+      };
       if (std::ranges::any_of(rule_.except(), names_it)) return nullptr;
       ++callers;
       forbidden += rule_.from().empty() || std::ranges::count(rule_.from(), kOutsideSelector) > 0;
@@ -113,7 +127,8 @@ void KeepOnlyNew(const Graph& old, std::vector<Breach>& breaches) {
 void Judge(std::vector<Breach> breaches, size_t limit, pb::RuleCheck::Rule& result) {
   for (Breach& breach : breaches) {
     const bool doubt = breach.basis() == kInDoubt || breach.basis() == kPossible;
-    doubt ? result.set_doubt_count(result.doubt_count() + 1) : result.set_breach_count(result.breach_count() + 1);
+    doubt ? result.set_doubt_count(result.doubt_count() + 1)
+          : result.set_breach_count(result.breach_count() + 1);
     auto& list = *(doubt ? result.mutable_doubts() : result.mutable_breaches());
     if (std::cmp_less(list.size(), limit)) *list.Add() = std::move(breach);
   }
@@ -121,17 +136,20 @@ void Judge(std::vector<Breach> breaches, size_t limit, pb::RuleCheck::Rule& resu
 }
 
 std::string Sentence(const pb::RuleCheck::Rule& rule) {
-  if (rule.verdict() == kUnchecked) return fmt::format("{} can't be checked: {}.", rule.name(), rule.problem());
+  if (rule.verdict() == kUnchecked)
+    return fmt::format("{} can't be checked: {}.", rule.name(), rule.problem());
   if (rule.verdict() == kBroken)
     return fmt::format("{} is BROKEN by {}.", rule.name(), query::Count(rule.breach_count(), "pair"));
   if (rule.verdict() == kInDoubt)
-    return fmt::format("{} is in doubt: {} may break it.", rule.name(), query::Count(rule.doubt_count(), "pair"));
+    return fmt::format("{} is in doubt: {} may break it.", rule.name(),
+                       query::Count(rule.doubt_count(), "pair"));
   return fmt::format("{} is kept.", rule.name());
 }
 
 }  // namespace
 
-pb::RuleCheck CheckRules(const Graph& graph, const NeverRules& rules, const EarlierGraph& earlier, size_t limit) {
+pb::RuleCheck CheckRules(const Graph& graph, const NeverRules& rules, const EarlierGraph& earlier,
+                         size_t limit) {
   pb::RuleCheck check;
   check.set_version(graph.map().version());
   if (rules.empty()) return check;

@@ -18,8 +18,8 @@ using NeverRules = google::protobuf::RepeatedPtrField<pb::Catalog::NeverRule>;
 // The map as of a time or a version. Throws Error if there was none.
 using EarlierGraph = std::function<std::shared_ptr<const query::Graph>(const std::string&)>;
 
-// Lists at most `limit` breaches, and as many doubts, of each rule. A rule with a name or a label that fits no
-// service is unchecked, since a slip must not pass for a rule that is kept.
+// Lists at most `limit` breaches, and as many doubts, of each rule. A rule with a name or a label that fits
+// no service is unchecked, since a slip must not pass for a rule that is kept.
 pb::RuleCheck CheckRules(const query::Graph& graph, const NeverRules& rules, const EarlierGraph& earlier,
                          size_t limit);
 

@@ -51,7 +51,8 @@ std::string LabelOr(const pb::Catalog::Service& service, std::initializer_list<c
 Reference ReferenceTo(const std::string& service) {
   const size_t slash = service.rfind('/');
   if (slash == std::string::npos) return {"default", Plain(service, "-_.")};
-  return {absl::AsciiStrToLower(Plain(service.substr(0, slash), "-")), Plain(service.substr(slash + 1), "-_.")};
+  return {absl::AsciiStrToLower(Plain(service.substr(0, slash), "-")),
+          Plain(service.substr(slash + 1), "-_.")};
 }
 
 // Backstage ignores case. Those that would share a reference each get a hash of their own name.
@@ -82,15 +83,16 @@ std::string BackstageComponents(const Graph& graph, std::span<const std::pair<Se
   for (const ServiceId id : graph.services()) {
     if (graph.IsRetired(id)) continue;
     const pb::Catalog::Service& service = graph.entry(id);
-    const nlohmann::ordered_json entity = {{"apiVersion", "backstage.io/v1alpha1"},
-             {"kind", "Component"},
-             {"metadata",
-              {{"name", references[id].name}, {"namespace", references[id].space}, {"title", service.name()}}},
-             {"spec",
-              {{"type", "service"},
-               {"lifecycle", LabelOr(service, {"lifecycle"}, "production")},
-               {"owner", "group:default/" + Plain(LabelOr(service, {"owner", "team"}, "unknown"), "-_.")},
-               {"dependsOn", depends_on[id]}}}};
+    const nlohmann::ordered_json entity = {
+        {"apiVersion", "backstage.io/v1alpha1"},
+        {"kind", "Component"},
+        {"metadata",
+         {{"name", references[id].name}, {"namespace", references[id].space}, {"title", service.name()}}},
+        {"spec",
+         {{"type", "service"},
+          {"lifecycle", LabelOr(service, {"lifecycle"}, "production")},
+          {"owner", "group:default/" + Plain(LabelOr(service, {"owner", "team"}, "unknown"), "-_.")},
+          {"dependsOn", depends_on[id]}}}};
     // JSON is YAML too, and keeps a name such as 404 text.
     documents.push_back(EscapeOddLetters(entity.dump(2)) + "\n");
   }

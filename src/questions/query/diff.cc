@@ -27,6 +27,10 @@ struct Change {
   bool of_wait = false;
 };
 
+bool IsGainAbove(const pb::Edge& a, const pb::Edge& b) {
+  return b.has_gain_high() && a.gain_low() > b.gain_high();
+}
+
 class Differ {
  public:
   Differ(const Graph& before, const Graph& after)
@@ -76,7 +80,7 @@ class Differ {
       changes_.push_back({.type = edge.waits().stale() ? kStale : kFresh, .edge = &edge, .of_wait = true});
     const auto [low, high] = std::minmax({earlier.calls_per_request(), edge.calls_per_request()});
     if (low > 0 && high >= low * kNotableRateFactor) changes_.push_back({kRate, &edge, &earlier});
-    if (edge.gain_low() > earlier.gain_high() || edge.gain_high() < earlier.gain_low())
+    if (IsGainAbove(edge, earlier) || IsGainAbove(earlier, edge))
       changes_.push_back({kGain, &edge, &earlier});
   }
 

@@ -173,7 +173,7 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
     if (!edge->has_gain()) continue;
     writer.Set(element, "gain", edge->gain());
     writer.Set(element, "gain_low", edge->gain_low());
-    writer.Set(element, "gain_high", edge->gain_high());
+    if (edge->has_gain_high()) writer.Set(element, "gain_high", edge->gain_high());
   }
   for (const SeenCall& call : seen) {
     const pugi::xml_node element = writer.AddEdge(call.Caller(graph), call.Server(graph), "seen");
@@ -185,7 +185,8 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
 
 std::string ToBackstage(const Graph& graph, std::span<const std::string> kinds) {
   std::vector<std::pair<ServiceId, ServiceId>> pairs;
-  for (const pb::Edge* edge : EdgesOf(graph, kinds)) pairs.emplace_back(graph.Find(edge->from()), graph.Find(edge->to()));
+  for (const pb::Edge* edge : EdgesOf(graph, kinds))
+    pairs.emplace_back(graph.Find(edge->from()), graph.Find(edge->to()));
   for (const SeenCall& call : SeenOf(graph, kinds)) {
     const Channel& channel = *call.channel;
     if (channel.from != kNoService && channel.to != kNoService && channel.doubt == pb::CONFIRMED)

@@ -19,7 +19,8 @@ uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
     const pb::VersionList list = control.ListVersions(before, 1);
     const pb::VersionSummary summary = list.versions().empty() ? pb::VersionSummary() : list.versions(0);
     if (summary.version() != 0 && !summary.has_published())
-      throw Error("version {} doesn't say when it was published, so give a version's number", summary.version());
+      throw Error("version {} doesn't say when it was published, so give a version's number",
+                  summary.version());
     if (google::protobuf::util::TimeUtil::TimestampToMicroseconds(summary.published()) > *moment.time) {
       too_new = summary.version();
     } else {

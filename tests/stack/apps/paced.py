@@ -1,5 +1,7 @@
-"""`paced.py PORT` answers each request after 100 ms. `paced.py ADDRESS PORT` calls ten times a second, and prints
-each call's time and latency."""
+"""`paced.py PORT` answers each request after 100 ms.
+
+`paced.py ADDRESS PORT` calls ten times a second, and prints each call's time and latency.
+"""
 
 import socket
 import socketserver
