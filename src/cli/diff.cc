@@ -14,6 +14,7 @@ namespace {
 struct Options : QuestionOptions {
   std::string before;
   std::string after;
+  std::string change;
 };
 
 void RunDiff(const Options& options) {
@@ -33,7 +34,7 @@ void RunDiff(const Options& options) {
   const query::Graph after(load(options.after));
   // A map that was never published has no number.
   if (before.map().version() != kNewestVersion) query::RequireOneMapEach(before.map(), after.map());
-  options.Print(query::FindDiff(before, after));
+  options.Print(query::FindDiff(before, after, query::kNoLimit, options.change));
 }
 
 }  // namespace
@@ -48,6 +49,7 @@ void AddDiffCommand(CLI::App& app) {
                    "0 is the empty map")
       ->required();
   command->add_option("after", options->after, "Another (default: the newest)");
+  command->add_option("--change", options->change, "List only this sort of change, such as added or seen");
   options->AddOptions(*command);
   command->callback([options] { RunDiff(*options); });
 }

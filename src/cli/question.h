@@ -42,9 +42,9 @@ struct QuestionOptions {
   void AddFormats(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
   // Adds the source's options and --at too.
   void AddOptions(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
-  query::Graph LoadGraph() const {
-    return query::Graph(version == kNewestVersion ? source.Open()->GetCurrentMap()
-                                                  : source.Open()->GetMap(version));
+  query::Graph LoadGraph() const { return LoadGraph(*source.Open()); }
+  query::Graph LoadGraph(Control& control) const {
+    return query::Graph(version == kNewestVersion ? control.GetCurrentMap() : control.GetMap(version));
   }
 
   template <typename Answer>

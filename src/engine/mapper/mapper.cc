@@ -81,6 +81,7 @@ struct Mapper::State {
     planner.FollowLeases(*catalog, changes.services, changes.hosts);
     briefer.MakeDue(changes.hosts);
     for (const ServiceId service : changes.services) sections.Add(SectionOfService(service));
+    for (const HostId host : changes.hosts) sections.Add(SectionOfHost(host));
     if (!changes.services.empty() || !changes.hosts.empty()) pace.Ask(VersionPace::kSoon);
   }
 
@@ -228,8 +229,7 @@ struct Mapper::State {
             .policy = policy,
             .inventory = inventory,
             .claims = claims,
-            .depends = dependencies.claims(),
-            .pulse_spans = dependencies.spans(),
+            .dependencies = dependencies,
             .identities = identities,
             .false_rate = options.false_rate,
             .now = last_round.value_or(0)};

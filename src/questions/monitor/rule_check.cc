@@ -78,15 +78,17 @@ class Sides {
   }
 
   std::vector<Breach> Dependencies() const {
-    std::vector<Breach> found;
+    query::BlastQuestion question = {.type = query::NameType::kService};
     for (const ServiceId id : graph_.services()) {
-      if (!to_[id]) continue;
-      const pb::BlastRadius radius = FindBlastRadius(graph_, graph_.name(id), query::NameType::kService);
-      for (const pb::BlastRadius::Hit& hit : radius.affected()) {
-        if (!graph_.Contains(from_, hit.service())) continue;
-        *found.emplace_back(MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis())).mutable_path() =
-            hit.path();
-      }
+      if (to_[id] && from_[id]) throw Error("{:?} is on both sides; put it under except", graph_.name(id));
+      if (to_[id]) question.names.push_back(graph_.name(id));
+    }
+    const pb::BlastRadius radius = FindBlastRadius(graph_, question);
+    std::vector<Breach> found;
+    for (const pb::BlastRadius::Hit& hit : radius.affected()) {
+      if (hit.no_delay_passed() || !graph_.Contains(from_, hit.service())) continue;
+      found.push_back(MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis()));
+      *found.back().mutable_path() = hit.path();
     }
     return found;
   }
