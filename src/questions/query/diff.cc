@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "plumbing/base/error.h"
 #include "questions/query/explanation.h"
 #include "questions/query/outside.h"
 #include "questions/query/seen_calls.h"
