@@ -34,11 +34,7 @@ pb::HostPulses ShareOf(const pb::HostPulses& whole, Shard shard) {
   *share.mutable_calls() = whole.calls();
   *share.mutable_clients() = whole.clients();
   for (const pb::HostPulses::Instance& instance : whole.instances()) {
-    if (instance.log().empty() && !shard.Has(instance.service())) continue;
-    pb::HostPulses::Instance& part = *share.add_instances();
-    part.set_service(instance.service());
-    part.set_log(instance.log());
-    if (shard.Has(instance.service())) part.set_sums(instance.sums());
+    if (shard.Has(instance.service())) *share.add_instances() = instance;
   }
   return share;
 }
