@@ -12,7 +12,7 @@ namespace {
 
 // A stretch lasts for a share of the time for which the gain has been steady.
 constexpr int kStretchesInAge = 6;
-constexpr Micros kShortestStretch = kMinute;
+constexpr Micros kShortestStretch = 30 * kSecond;
 constexpr Micros kLongestStretch = kHour;
 
 bool Refutes(const Gain& lately, const Gain& before) {
@@ -51,15 +51,12 @@ bool GainMeter::Advance(Micros now) {
   const auto read = [&](const GainSums& sums) { return GainOf(sums.Measure(ways_, usual_share_)); };
   const bool changed = !before.empty() && (recent_.ceiling().CallsDiffer(before.ceiling()) ||
                                            Refutes(read(recent_), read(before)));
-  // The stretch in which the change fell is replaced by the next.
-  const bool restarts = std::exchange(mixed_, changed && !mixed_) || changed;
-  if (restarts) {
-    earlier_ = settled_ = {};
-    steady_since_ = *recent_since_;
-  }
   settled_ += std::exchange(recent_, {});
   recent_since_ = now;
-  return true;
+  if (!changed) return true;
+  earlier_ = settled_ = {};
+  steady_since_ = now;
+  return false;
 }
 
 std::optional<Gain> GainMeter::Measure(double former, pb::TestRecord& record) const {

@@ -27,8 +27,8 @@ class GainMeter {
   // Forgets all from before the last call of this.
   void BeginRetest();
 
-  // Ends the present stretch of time if that is due, and returns whether it was. If the gain has changed in
-  // it, the others are forgotten.
+  // Ends the present stretch of time if that is due. If the gain has changed in it, all is forgotten.
+  // Otherwise it returns true.
   bool Advance(Micros now);
 
   // Gives `record` its gain and its times. Empty until a span has had requests. Calls that can no longer
@@ -39,7 +39,7 @@ class GainMeter {
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
-    archive(earlier_, settled_, recent_, times_, ways_, usual_share_, steady_since_, recent_since_, mixed_);
+    archive(earlier_, settled_, recent_, times_, ways_, usual_share_, steady_since_, recent_since_);
   }
 
  private:
@@ -51,7 +51,6 @@ class GainMeter {
   double usual_share_ = 0.8;
   Micros steady_since_ = 0;
   std::optional<Micros> recent_since_;
-  bool mixed_ = false;  // the gain changed within `settled_`
 };
 
 }  // namespace ripplemap
