@@ -116,8 +116,9 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
 }
 
 TEST(Depends, BoundsACallThatIsNotWaitedFor) {
-  Mesh mesh = Load("tests/engine/fading.json");
-  const Outcome outcome = Pulse(Snapshot(mesh, 3 * 60 * kMinute), 60 * kMinute);
+  Mesh mesh = Snapshot(Load("tests/engine/fading.json"), kAfterAllChanges);
+  std::get<CallsStep>(mesh.services[0].endpoints[0].steps.back()).calls.at(0).from_s = 0;
+  const Outcome outcome = Pulse(mesh, 60 * kMinute);
   ASSERT_EQ(outcome.map.gain_bounds_size(), 1);
   EXPECT_EQ(outcome.map.gain_bounds(0).to(), "audit");
   EXPECT_LE(outcome.map.gain_bounds(0).gain_high(), 0.2);
