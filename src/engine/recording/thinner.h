@@ -13,8 +13,9 @@
 
 namespace ripplemap {
 
-// About how many requests of a resting channel are shipped in a span. They show its pools and its clock.
-inline constexpr uint32_t kSampleLimit = 32;
+// About how many requests of a resting channel are shipped in a span. Trials that other hosts relay are
+// followed through those.
+inline constexpr uint32_t kSampleLimit = 300;
 // One span in so many is shipped as if nothing rested, for tests that have yet to learn what to ask for.
 inline constexpr SpanId kSpansForEachLesson = 16;
 

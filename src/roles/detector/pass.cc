@@ -10,8 +10,6 @@
 namespace ripplemap::detector {
 namespace {
 
-// More than there may be cores, since each also waits for collectors, perhaps in another site.
-constexpr size_t kAnalysisThreads = 16;
 constexpr size_t kShortestBacklog = 3;
 
 // Long enough to pass over one incomplete span. Flow exporters report in bursts, up to a minute or so apart.
@@ -191,7 +189,7 @@ void Pass::Analyze(SpanId span) {
   ReplyTrialsByClient reply_trials = GatherReplyTrials(span);
   const std::vector<Host*>& hosts = work_.at(span);
   for (const Host* host : hosts) reply_trials.try_emplace(host->cursor.host);
-  InParallel(hosts.size(), kAnalysisThreads, [&](size_t i) {
+  InParallel(hosts.size(), kThreads, [&](size_t i) {
     AnalyzeHost(*hosts[i], span, std::move(reply_trials.at(hosts[i]->cursor.host)));
   });
 }

@@ -17,6 +17,8 @@ namespace ripplemap::detector {
 // span.
 class Pass {
  public:
+  // More than there may be cores, since each also waits for collectors, perhaps in another site.
+  static constexpr size_t kThreads = 16;
   // How far back a host's tests catch up after it, its site or its detector has been away.
   static constexpr SpanId kLongestBacklog = 120;
   // How far back it is still read for who called.

@@ -1,6 +1,7 @@
 #include "roles/detector/run.h"
 
 #include <malloc.h>
+#include <tbb/global_control.h>
 
 #include <deque>
 
@@ -139,6 +140,9 @@ class Detector {
 
 void RunDetector(const Node& node) {
   node.metrics.SetProblem(kLeaderPart, "not found yet");
+  // TBB starts another thread whenever the last pass's have yet to fall asleep, and each keeps memory for
+  // good.
+  const tbb::global_control pool(tbb::global_control::max_allowed_parallelism, detector::Pass::kThreads);
   const Detector detector(node);
   // Each thread's arena would otherwise keep the room of the largest span that it ever analysed.
   const Repeater trimmer(kMinute, [](const std::stop_token&) { malloc_trim(0); });
