@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -100,7 +101,8 @@ struct Service {
   std::string process;  // empty for its own name: see ProcessName()
   bool multiplex = false;
   uint32_t handshake_turns = 0;
-  std::vector<Move> moves;  // in the order of their times
+  std::map<std::string, std::string> labels;  // for the catalog
+  std::vector<Move> moves;                    // in the order of their times
 };
 
 struct Client {

@@ -22,6 +22,7 @@ ripplemap::pb::Catalog MeshCatalog(const Mesh& mesh, const HostAddresses& addres
     auto& entry = *catalog.add_services();
     entry.set_name(service.name);
     entry.set_port(service.port);
+    entry.mutable_labels()->insert(service.labels.begin(), service.labels.end());
     for (const uint32_t host : service.hosts) entry.add_hosts(mesh.hosts[host].name);
   }
   return catalog;

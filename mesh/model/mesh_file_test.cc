@@ -21,7 +21,7 @@ constexpr std::string_view kEveryField = R"({
               {"name": "tide", "kind": "sine", "period_s": 60, "depth": 0.5}],
   "services": [
     {"name": "a", "port": 80, "hosts": ["h1"], "prefer_local_site": false, "workers": 3,
-     "process": "app", "multiplex": true, "handshake_turns": 2, "endpoints": {
+     "process": "app", "multiplex": true, "handshake_turns": 2, "labels": {"team": "pay"}, "endpoints": {
       "x": [{"work": {"median_ms": 0.5, "sigma": 0.4}}, {"batch_ms": 10}, {"reply": true},
             {"calls": [{"to": "b/y", "probability": 0.3, "count": 2, "wait": false, "reuse": 0.5,
                         "from_s": 10, "until_s": 20}]}],

@@ -151,7 +151,7 @@ class MeshReader {
   // Reads all but the steps, which may name services further on.
   void DeclareService(const Field& field) {
     field.AllowOnly({"name", "port", "hosts", "prefer_local_site", "workers", "process", "multiplex",
-                     "handshake_turns", "moves", "endpoints"});
+                     "handshake_turns", "labels", "moves", "endpoints"});
     Service service{.name = services_.Add(field.Get("name")), .hosts = ReadHostList(field.Get("hosts"))};
     if (service.name.find('/') != std::string::npos) field.Get("name").Fail("must not contain \"/\"");
     const Field port = field.Get("port");
@@ -167,6 +167,9 @@ class MeshReader {
     if (auto f = field.Find("process")) service.process = f->Text();
     if (auto f = field.Find("multiplex")) service.multiplex = f->Bool();
     if (auto f = field.Find("handshake_turns")) service.handshake_turns = f->Whole(0, kMostHandshakeTurns);
+    if (auto f = field.Find("labels")) {
+      for (const auto& [key, value] : f->Members()) service.labels[key] = value.Text();
+    }
     for (const Field& move : field.ItemsOf("moves")) service.moves.push_back(ReadMove(move, service));
     for (const auto& member : field.Get("endpoints").Members()) service.endpoints.push_back({member.first});
     mesh_.services.push_back(std::move(service));

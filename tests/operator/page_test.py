@@ -38,6 +38,12 @@ STORED_TEST = {
         {"at": "2027-01-01T11:00:00Z", "statistic": 25},
     ],
 }
+CATALOG = """
+hosts: [{name: app, site: east, address: 10.9.0.2}]
+services: [{name: front, port: 80, host: app, labels: {team: shop}}]
+outside: [{name: bank, address: 192.0.2.0/24}]
+never: [{name: stays inside, from: front, calls: (outside)}]
+"""
 DEPENDS = {"from": "orders", "to": "auth", "kind": "depends", "experiment": "e-d", "statistic": 30}
 SLOT_TIMES = {"excess_ms": [-2, 0, 2, 4], "marked": [0, 1, 3, 9], "unmarked": [200, 900, 150, 20]}
 
@@ -47,8 +53,9 @@ def shop_versions() -> list[dict[str, Any]]:
     newer = json.loads(text.replace('"admin"', json.dumps(MARKUP)))
     newer["unexplained"].append({"client_address": "203.0.113.5", "to": "web", "doubt": "HANDSHAKE"})
     newer["edges"].append({**DEPENDS, "gain": 2, "gain_low": 1.5})
+    newer["catalog"]["never"] = [{"name": "apart", "from": ["web"], "depends_on": ["ledger"]}]
     removed = {"from": "web", "to": "auth", "kind": "calls"}
-    older = {**newer, "version": 6, "edges": [*newer["edges"][1:], removed]}
+    older = {**newer, "version": 6, "published": "2027-01-01T11:00:00Z", "edges": [*newer["edges"][1:], removed]}
     return [older, {**newer, "tests": [STORED_TEST, {**DEPENDS, "outcome": "confirmed", "slot_times": SLOT_TIMES}]}]
 
 
@@ -111,6 +118,15 @@ class SavedMapTest(unittest.TestCase):
         self.page.find("label:nth-child(2) option:last-child").click()
         self.page.wait_for("6 → 6")
         self.assertEqual(self.page.find_all('nav a:not(.chip)[href*="version="]'), [])
+
+    def test_changes_have_totals_that_filter_them_and_may_begin_at_a_time(self) -> None:
+        self.page.open("/changes?since=7")
+        self.page.find(".card form input").send_keys("2027-01-01T11:30", Keys.ENTER)
+        self.page.wait_for("6 → 7")
+        self.assertEqual([chip.text for chip in self.page.find_all("main .chip")], ["2 in all", "1 added", "1 removed"])
+        self.page.find('.chip[href*="change=added"]').click()
+        self.page.wait(lambda: "a test showed its absence" not in self.page.text())
+        self.assertIn("1 removed", self.page.text())
 
     def test_back_and_reload_keep_the_place(self) -> None:
         self.page.open("/service?name=orders")
@@ -232,6 +248,10 @@ class SavedMapTest(unittest.TestCase):
         self.assertEqual(len(shapes), 2)
         self.assertRegex("".join(shapes), r"^[-\d.,LM]+$")
 
+    def test_a_broken_rule_names_its_pair(self) -> None:
+        self.page.open("/health")
+        self.assertRegex(self.page.text(), r"(?s)broken\s+apart.*web\s+ledger\s+inferred")
+
     def test_a_misspelt_link_offers_the_right_one(self) -> None:
         self.page.open("/service?name=legder")
         self.page.find("main a").click()
@@ -245,11 +265,13 @@ class SavedMapTest(unittest.TestCase):
 
 
 class ClusterTest(unittest.TestCase):
-    def test_only_an_operator_can_pause(self) -> None:
+    def test_it_answers_and_only_an_operator_can_pause_and_resume(self) -> None:
         with contextlib.ExitStack() as stack:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            (folder / "catalog.yaml").write_text(CATALOG)
+            up = [RIPPLEMAP, "up", "--catalog=catalog.yaml"]
             cluster = stack.enter_context(
-                subprocess.Popen([RIPPLEMAP, "up"], cwd=folder, stdout=subprocess.PIPE, text=True)
+                subprocess.Popen(up, cwd=folder, stdout=subprocess.PIPE, text=True)
             )
             stack.callback(cluster.terminate)
             assert cluster.stdout is not None
@@ -277,6 +299,17 @@ class ClusterTest(unittest.TestCase):
             open_as("reader")
             page.wait_for("Paused")
             self.assertIsNotNone(page.find("button.primary:disabled"))
+            for fragment, expected in {
+                "/blast-radius?name=east&name=bank": "By team: shop (1 service).",
+                "/service?name=front": "Health of 0 calls",
+                "/health": "kept",
+            }.items():
+                page.open(fragment)
+                page.wait_for(expected)
+            open_as("operator")
+            page.wait_for("Paused")
+            page.driver.execute_script("document.querySelector('button.primary').click()")
+            page.wait_for("Running")
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ import { blastRadiusView } from "./views/blast_radius";
 import { changesView } from "./views/changes";
 import { coverageView } from "./views/coverage";
 import { experimentsView } from "./views/experiments";
+import { healthView } from "./views/health";
 import { outsideView } from "./views/outside";
 import { overviewView } from "./views/overview";
 import { perimeterView } from "./views/perimeter";
@@ -20,6 +21,7 @@ const VIEWS = new Map<string, Viewer>([
   ["", overviewView],
   ["service", serviceView],
   ["blast-radius", blastRadiusView],
+  ["health", healthView],
   ["outside", outsideView],
   ["why", whyView],
   ["changes", changesView],
@@ -28,8 +30,8 @@ const VIEWS = new Map<string, Viewer>([
   ["experiments", experimentsView],
 ]);
 const TABS = {
-  "": "Overview", "blast-radius": "What if", outside: "Outside", changes: "Changes", coverage: "Coverage", perimeter: "Perimeters",
-  experiments: "Experiments",
+  "": "Overview", "blast-radius": "What if", health: "Health", outside: "Outside", changes: "Changes", coverage: "Coverage",
+  perimeter: "Perimeters", experiments: "Experiments",
 };
 
 const RETRY_MS = 3000;

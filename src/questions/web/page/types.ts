@@ -32,6 +32,8 @@ export interface Test {
 }
 export interface Group { name: string; services: string[]; internal_edges: number }
 export interface Link { from: number; to: number; edges: number; waits: number; seen: number }
+export interface Figures { requests_per_s?: number; refusals_per_s?: number; p50_ms?: number; p99_ms?: number }
+interface Breach { from: string; to: string; basis: string; path: string[] }
 interface Answer { version: number; unknowns: Gaps }
 
 export interface Answers {
@@ -73,8 +75,13 @@ export interface Answers {
   };
   diff: {
     from_version: number; to_version: number; change_count: number; services_added: string[];
-    services_removed: string[]; unknowns: Gaps;
+    services_removed: string[]; counts: Record<string, number>; unknowns: Gaps;
     changes: { change: string; from: string; to: string; kind: string; experiment: string; detail: string }[];
+  };
+  health: { edges: { from: string; to: string; now?: Figures; day?: Figures }[]; edge_count: number; notes: string[] };
+  check: {
+    version: number; notes: string[];
+    rules: { name: string; verdict: string; problem: string; breach_count: number; doubt_count: number; breaches: Breach[]; doubts: Breach[] }[];
   };
   coverage: Gaps & {
     version: number; services: number; calls: number; waits: number; seen: number; stale: number;

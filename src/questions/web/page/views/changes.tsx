@@ -1,12 +1,12 @@
 import { get } from "../api";
 import { Fragment, h } from "../dom";
-import { count, time } from "../format";
+import { count, number, time } from "../format";
 import { link, relink } from "../links";
 import { badge, card, csvButton, heading, MOST_ROWS, names, picker, serviceLink, table, unknowns } from "../parts";
 import { Answers } from "../types";
 import { Viewer } from "./view";
 
-function changeTable(diff: Answers["diff"]): HTMLElement {
+function changeTable(diff: Answers["diff"], total: number): HTMLElement {
   const version = Math.max(diff.from_version, diff.to_version);
   return table(diff.changes, [
     ["Change", (row) => badge(row.change)],
@@ -15,29 +15,49 @@ function changeTable(diff: Answers["diff"]): HTMLElement {
     ["Kind", (row) => row.kind],
     ["Detail", (row) => row.detail],
     ["", ({ from, to, kind }) => kind !== "client" && kind !== "server" && <a class="quiet" href={link("why", { from, to, version })}>evidence</a>, "number"],
-  ], { total: diff.change_count, first: 25 });
+  ], { total, first: 25 });
+}
+
+/** Each total leads to its own changes. */
+function totals({ counts, change_count }: Answers["diff"], chosen: string | null): HTMLElement {
+  const chip = (change: string | null, total: number) =>
+    <a class="chip" href={relink({ change })} aria-current={change === chosen && "true"}>{number(total)} {change ?? "in all"}</a>;
+  return <p>{chip(null, change_count)}{Object.entries(counts).sort().map(([change, total]) => chip(change, total))}</p>;
+}
+
+function sinceForm(): HTMLElement {
+  const input = (<input size="18" placeholder="24h, yesterday or a date" required />) as HTMLInputElement;
+  const submit = (event: Event) => {
+    event.preventDefault();
+    location.hash = relink({ since: input.value.trim() });
+  };
+  return <form onsubmit={submit}><label>Since {input}</label></form>;
 }
 
 export const changesView: Viewer = async (params) => {
   const { versions } = await get("versions");
   const version = Number(params.get("until") ?? params.get("version") ?? versions[0]?.version);
-  const since = Number(params.get("since") ?? versions.find((other) => other.version < version)?.version);
-  if (Number.isNaN(since) && versions.length < 2) {
+  const since = params.get("since") ?? versions.find((other) => other.version < version)?.version;
+  if (since === undefined && versions.length < 2) {
     return { title: "Changes", body: heading("Changes", "Nothing to compare yet", "A comparison needs two versions.") };
   }
-  const diff = await get("diff", { since: since || version, version, limit: MOST_ROWS });
+  const change = params.get("change");
+  const diff = await get("diff", { since: since ?? version, version, change, limit: MOST_ROWS });
   const choose = (label: string, param: string, chosen: number) => picker(
     label,
     versions.map((v) => [`v${v.version}, ${time(v.published)}`, relink({ since: diff.from_version, [param]: v.version })]),
     versions.findIndex((v) => v.version === chosen),
   );
-  const tools = [choose("From", "since", diff.from_version), choose("to", "until", version), csvButton("diff", { since: diff.from_version, version })];
+  const tools = [
+    sinceForm(), choose("From", "since", diff.from_version), choose("to", "until", version),
+    csvButton("diff", { since: diff.from_version, version, change }),
+  ];
   const body = (
     <>
       {heading("Changes", `Version ${diff.from_version} → ${version}`,
         diff.services_added.length > 0 && ["New services: ", names(diff.services_added)],
         diff.services_removed.length > 0 && ["Services gone: ", names(diff.services_removed, String)])}
-      {card(count(diff.change_count, "change"), tools, changeTable(diff))}
+      {card(count(diff.change_count, "change"), tools, totals(diff, change), changeTable(diff, change ? diff.counts[change] ?? 0 : diff.change_count))}
       {unknowns(diff.unknowns)}
     </>
   );

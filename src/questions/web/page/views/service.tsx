@@ -8,6 +8,7 @@ import { badge, card, evidenceLink, heading, hostLink, MOST_ROWS, names, service
 import { Answers } from "../types";
 import { affectedCard } from "./blast_radius";
 import { dependencyCards } from "./dependencies";
+import { healthCard } from "./health";
 import { Viewer } from "./view";
 
 function edgeTable(edges: Call[], end: "from" | "to", total: number): HTMLElement {
@@ -43,9 +44,10 @@ export const serviceView: Viewer = async (params) => {
   const { version } = answer;
   const [callers, callees] = [allCalls(answer.callers, answer.seen_callers), allCalls(answer.callees, answer.seen_callees)];
   const [caller_count, callee_count] = [answer.caller_count + answer.seen_caller_count, answer.callee_count + answer.seen_callee_count];
-  const [blast, dependencies] = await Promise.all([
+  const [blast, dependencies, health] = await Promise.all([
     get("blast-radius", { name, scope: "service", version, limit: MOST_ROWS }),
     get("dependencies", { name, limit: MOST_ROWS }),
+    healthCard(name),
   ]);
   const hint = <span class="more">Figures are calls a second. Click an edge for its evidence.</span>;
   const body = (
@@ -55,6 +57,7 @@ export const serviceView: Viewer = async (params) => {
         callLegend(), neighbourhood(answer, callers, callees))}
       {affectedCard(blast, <a href={link("blast-radius", { name, scope: "service" })}>Teams, and what if it is slow</a>)}
       {dependencyCards(dependencies)}
+      {health()}
       <div class="columns">
         {card(`Callers (${number(caller_count)})`, null, edgeTable(callers, "from", caller_count))}
         {card(`Callees (${number(callee_count)})`, null, edgeTable(callees, "to", callee_count))}
