@@ -90,7 +90,7 @@ class CommandsTest(unittest.TestCase):
 
     def test_outside_servers_are_looked_up_only_on_request(self) -> None:
         names = {"192.0.2.1": "a.bank.example", "2001:db8::1": "B.Bank.example"}
-        calls = [{"from": "orders", "server_address": server, "port": 443} for server in [*names, "192.0.2.3"]]
+        calls = [{"from": "orders", "server_address": at, "port": 443} for at in [*names, "192.0.2.3"]]
         saved = "--map=" + self.save("map.json", {"edges": [], "unexplained": calls})
         with serve_names(names) as (resolver, asked):
             self.assertEqual(self.ask("outside", saved)["group_count"], 3)

@@ -55,8 +55,10 @@ def shop_versions() -> list[dict[str, Any]]:
     newer["edges"].append({**DEPENDS, "gain": 2, "gain_low": 1.5})
     newer["catalog"]["never"] = [{"name": "apart", "from": ["web"], "depends_on": ["ledger"]}]
     removed = {"from": "web", "to": "auth", "kind": "calls"}
-    older = {**newer, "version": 6, "published": "2027-01-01T11:00:00Z", "edges": [*newer["edges"][1:], removed]}
-    return [older, {**newer, "tests": [STORED_TEST, {**DEPENDS, "outcome": "confirmed", "slot_times": SLOT_TIMES}]}]
+    older = {**newer, "version": 6, "edges": [*newer["edges"][1:], removed]}
+    older["published"] = "2027-01-01T11:00:00Z"
+    pulses = {**DEPENDS, "outcome": "confirmed", "slot_times": SLOT_TIMES}
+    return [older, {**newer, "tests": [STORED_TEST, pulses]}]
 
 
 class SavedMapTest(unittest.TestCase):
@@ -123,7 +125,8 @@ class SavedMapTest(unittest.TestCase):
         self.page.open("/changes?since=7")
         self.page.find(".card form input").send_keys("2027-01-01T11:30", Keys.ENTER)
         self.page.wait_for("6 → 7")
-        self.assertEqual([chip.text for chip in self.page.find_all("main .chip")], ["2 in all", "1 added", "1 removed"])
+        totals = [chip.text for chip in self.page.find_all("main .chip")]
+        self.assertEqual(totals, ["2 in all", "1 added", "1 removed"])
         self.page.find('.chip[href*="change=added"]').click()
         self.page.wait(lambda: "a test showed its absence" not in self.page.text())
         self.assertIn("1 removed", self.page.text())

@@ -28,8 +28,8 @@ def serve_names(names: dict[str, str]) -> Iterator[tuple[str, list[bytes]]]:
             end = query.index(0, HEADER_BYTES) + 1
             asked.append(query[HEADER_BYTES:end])
             name = known.get(asked[-1])
-            self.wfile.write(query[:2] + struct.pack("!5H", FOUND if name else NO_SUCH_NAME, 1, bool(name), 0, 0))
-            self.wfile.write(query[HEADER_BYTES : end + 4])
+            header = struct.pack("!5H", FOUND if name else NO_SUCH_NAME, 1, bool(name), 0, 0)
+            self.wfile.write(query[:2] + header + asked[-1] + struct.pack("!2H", PTR, INTERNET))
             if name:
                 self.wfile.write(struct.pack("!3HIH", THE_QUESTION, PTR, INTERNET, 60, len(name)) + name)
 
