@@ -27,9 +27,13 @@ Let *s* be the share of B's requests that wait for D, and *f* the share of B's r
 | And the odds of both times 0.7 | 7 of 7 | 24 of 31 | 57 of 58 |
 | And a rate under 0.93 halved, where no share was measured | 7 of 7 | 21 of 24 | 48 of 49 |
 | And *s* at most the gain, where that is under 0.5 | 7 of 7 | 21 of 22 | 38 of 38 |
-| **And a share from 0.93 no longer rounded up to 1** | 6 of 6 | 21 of 22 | 38 of 38 |
+| And a share from 0.93 no longer rounded up to 1 | 6 of 6 | 21 of 22 | 38 of 38 |
+| **And *s* at most the gain, where that is under 0.7 for each call** | 5 of 5 | 20 of 21 | 38 of 38 |
 
-All but the last two rows are from a model of the rule in Python. Those two are from the command, by `tools/inferred_as_edges.py` and `ripplemesh score`.
+All but the last three rows are from a model of the rule in Python. Those three are from the command, by `tools/inferred_as_edges.py` and `ripplemesh score`.
+
+The last row came from a failed check. On a fresh pooled mesh (seed 72) the rule before it had only 12 true rows of 15. Handshakes on new connections count as calls, so a third of the requests looked like all of them, and only the gain showed it.
+The change mended one of the three. On another fresh mesh (seed 73) the final rule had 43 of 45, where every chain gave 258 of 473. Over all five maps it has 118 of 123, so a single map can well fall short of 95%.
 
 Chains do worst where pulses do best. The true chains with sharp steps get a `depends` edge of their own, and what is left for inference is rich in false ones.
 

@@ -9,7 +9,9 @@ namespace {
 constexpr double kAboutOne = 0.93;  // rates have two digits, and come from different hosts
 constexpr double kRepeats = 2;      // a request that makes a call may make it again
 constexpr double kOddsKept = 0.7;
-constexpr double kLowGain = 0.5;  // under this, many of the calls may not be waited for
+// Under these, many of the calls may be handshakes, or not be waited for.
+constexpr double kLowGain = 0.5;
+constexpr double kLowGainOfACall = 0.7;
 constexpr double kFew = 1e-6;
 
 // Leaves room for the error of a share, which is least near none and all.
@@ -31,7 +33,7 @@ double SurelyWaiting(const Call& step, double calls, double measured) {
   if (calls == 0 && depends != nullptr) calls = IsSharp(*depends) ? depends->gain() : depends->gain_low();
   const double share = calls >= kAboutOne ? calls : calls / kRepeats;
   if (depends == nullptr) return share;
-  if (depends->gain() < kLowGain) return std::min(share, depends->gain());
+  if (depends->gain() < std::max(kLowGain, kLowGainOfACall * calls)) return std::min(share, depends->gain());
   return depends->has_gain_high() ? std::min(share, depends->gain_high()) : share;
 }
 
