@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/mapper/late_leases.h"
+
 namespace ripplemap {
 namespace {
 
@@ -131,6 +133,8 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
                           .late = arrival.late});
       if (counted) {
         row.new_requests += flow.requests();
+        for (int beat = 0; beat < flow.requests_by_beat_size(); ++beat)
+          row.new_by_beat[beat] += flow.requests_by_beat(beat);
         row.new_holds += flow.holds();
         row.newly_tried |= flow.tried();
         row.new_connections += flow.open_connections();
@@ -143,9 +147,24 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
   }
 }
 
+// A program's row from before its lease goes once its service has made the same call.
+void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary) {
+  const auto goes_on = [&](const HostTraffic::Row& row) {
+    const Adoption adoption = AdoptionOf(catalog, id, row.first, row.second.last_seen);
+    const auto is_same = [&](const pb::HostSummary::Flow& flow) {
+      const FlowKey key = KeyIn(flow);
+      return std::ranges::count(adoption.services, key.caller()) > 0 &&
+             static_cast<Doubt>(flow.doubt()) <= row.second.doubt &&
+             HaveOneServer(catalog, id, row.first, key);
+    };
+    return !adoption.services.empty() && std::ranges::any_of(summary.flows(), is_same);
+  };
+  hosts_[id].ErasePrograms(goes_on, [&](const FlowKey& key) { Note(key.SectionOn(id)); });
+}
+
 void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
   HostTraffic& host = hosts_[id];
-  const Micros before = std::exchange(host.summarized, at);
+  host.summarized = at;
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
   if (std::exchange(host.sees_unix, summary.sees_unix()) != summary.sees_unix()) Note(SectionOfHost(id));
@@ -155,14 +174,14 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
   }
   host.spans += summary.spans();
   AddTraffic(catalog, id, summary, {.at = at, .arrived = at}, /*counted=*/true);
-  if (const pb::SourceHost* node = catalog.NodeOf(id); node != nullptr && node->kubernetes()) {
-    host.KeepCounts(summary.spans(), before,
-                    [&](const FlowKey& key) { NoteMove(key.SectionOn(id), Rate::Change::kMoved); });
-  }
   host.EndSummary(
-      summary.spans(), [&](const FlowKey& key) { Note(key.SectionOn(id)); },
+      summary, [&](const FlowKey& key) { Note(key.SectionOn(id)); },
       [&](const FlowKey& key, Rate::Change change) { NoteMove(key.SectionOn(id), change); });
   host.BoundClients();
+  DropAdopted(catalog, id, summary);
+  if (!AnyDoubtedAfter(catalog, at - kLongestUnsummarized)) return;
+  // Their rates become known again, though no count moves.
+  for (const auto& [key, flow] : host.flows()) NoteMove(key.SectionOn(id), Rate::Change::kMoved);
 }
 
 void Inventory::AbsorbSightings(const Catalog& catalog, HostId id, const pb::HostSummary& sightings,

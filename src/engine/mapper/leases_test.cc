@@ -89,6 +89,50 @@ TEST_F(Moving, AJobKeepsItsEdgesBetweenItsRuns) {
   EXPECT_THAT(Edges(), Contains("front calls store, stale"));
 }
 
+TEST_F(Moving, AJobLosesACallThatADayOfItsRunsDidNotMake) {
+  Prove();
+  flows_[kApp].clear();
+  for (int hour = 0; hour < 28; ++hour) {
+    if (hour != 25 && hour != 26) {
+      ASSERT_EQ(Edges().empty(), hour > 24) << hour;
+    }
+    MoveTo(kNoHost);
+    Pass(kHour - kMinute);
+    MoveTo(hour % 2 == 0 ? kData : kApp);
+    Pass(kMinute);
+  }
+  EXPECT_EQ(tests_.back().outcome(), "removed");
+}
+
+TEST_F(Moving, ARareJobLosesACallAfterThreeRecordedRuns) {
+  Prove();
+  flows_ = {{kApp, {}}};
+  MoveTo(kNoHost);
+  Pass(kDay);
+  for (const HostId host : {kApp, kData, kData, kApp, kApp}) {
+    ASSERT_THAT(map_.removed(), IsEmpty());
+    MoveTo(host);
+    Pass(kMinute);
+    MoveTo(kNoHost);
+    Pass(kDay);
+  }
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
+TEST_F(Moving, AJobKeepsACallThatOneRunADayMakes) {
+  Prove();
+  const auto calls = std::exchange(flows_[kApp], {});
+  for (int hour = 0; hour < 72; ++hour) {
+    MoveTo(kNoHost);
+    Pass(kHour - kMinute);
+    MoveTo(kApp);
+    if (hour % 24 == 23) flows_[kApp] = calls;
+    Pass(kMinute);
+    flows_[kApp].clear();
+  }
+  EXPECT_THAT(map_.removed(), IsEmpty());
+}
+
 TEST_F(Moving, APodsCallsStayListedWhenItsNodeHasGone) {
   Pass(kMinute);
   flows_.erase(kApp);
@@ -125,6 +169,71 @@ TEST_F(Moving, ACalleesRuleFollowsItsCallersNewAddress) {
   Pass(kMinute);
   ASSERT_THAT(plans_, ElementsAre(testing::Key(kData)));
   EXPECT_THAT(plans_[kData].instances(0).on_replies().at(0).client_addresses(), ElementsAre("10.244.0.2"));
+}
+
+// front has no instance yet, but its program calls.
+class Adopted : public Moving {
+ protected:
+  Adopted() {
+    MoveTo(kNoHost);
+    flows_[kApp] = {CallsBy({}, kStore)};
+    flows_[kApp][0].mutable_owner()->set_name("web");
+    Pass(kMinute);
+  }
+  void Adopt(const std::string& known_by) {
+    Tell(fmt::format(
+        R"(instances {{ id: "p" source: "k" workload: "front" host: "app" seen_as: "web" start_us: {} {} }})",
+        SpanStart(span_), known_by));
+  }
+  std::vector<std::string> CallersAfter(const std::vector<pb::HostSummary::Flow>& flows) {
+    flows_[kApp] = flows;
+    Pass(5 * kMinute);
+    std::vector<std::string> lines;
+    for (const pb::Unexplained& entry : map_.unexplained())
+      lines.push_back(
+          fmt::format("{}{} [{}]", entry.from(), entry.owner(), fmt::join(entry.candidates(), " ")));
+    return lines;
+  }
+};
+
+TEST_F(Adopted, ItsEarlierCallsAreItsServices) {
+  Adopt(R"(container: "web")");
+  EXPECT_THAT(CallersAfter({}), ElementsAre("front [front]"));
+  EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
+}
+
+TEST_F(Adopted, ByItsPortItIsOnlySuspectedOfThoseThatItDoesNotRepeat) {
+  Adopt("host_ports { port: 80 }");
+  EXPECT_THAT(CallersAfter({}), ElementsAre("web [front]"));
+  EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
+}
+
+TEST_F(Adopted, AnotherProgramOfThatNameStaysListed) {
+  Adopt("host_ports { port: 80 }");
+  EXPECT_THAT(CallersAfter({flows_[kApp][0], CallsBy({kFront}, kStore)}),
+              testing::UnorderedElementsAre("front [front]", "web []"));
+}
+
+TEST_F(Moving, CountsFromWhileItsSourceWasAwayGiveNoRate) {
+  Prove();
+  double rate = map_.edges(0).calls_per_s();
+  const auto rate_after = [&](Micros time, uint32_t calls) {
+    flows_[kApp] = {CallsBy({kFront}, kStore, calls)};
+    Pass(time);
+    rate = map_.edges(0).calls_per_s();
+    mapper_->DrawRates([&](SectionKey, pb::Map& section) {
+      if (!section.edges().empty()) rate = section.edges(0).calls_per_s();
+    });
+    return rate;
+  };
+  EXPECT_EQ(rate_after(5 * kMinute, 600), 10);
+  Tell("", "connection refused");
+  EXPECT_EQ(rate_after(5 * kMinute, 300), 0) << "a new pod, which has no name, makes the others";
+  book_.Apply(FromText<pb::Leases>(
+      fmt::format(R"(sources {{ name: "k" doubted_until_us: {} }})", SpanStart(span_ + 13))));
+  mapper_->SetCatalog(book_.catalog());
+  EXPECT_EQ(rate_after(kMinute, 300), 0);
+  EXPECT_EQ(rate_after(kMinute, 600), 10);
 }
 
 }  // namespace
