@@ -237,7 +237,7 @@ class SavedMapTest(unittest.TestCase):
         self.page.open("/blast-radius")
         self.page.find("textarea").send_keys("auth\nledger")
         self.page.find("input[name=slow]").send_keys("50 ms", Keys.ENTER)
-        self.page.wait_for("Entry points hit: web (+60 ms, inferred).")
+        self.page.wait_for("Entry points hit: web (~60 ms slower, inferred).")
         self.assertIn("extrapolation", self.page.text())
 
     def test_an_address_finds_its_host_which_names_its_site(self) -> None:
@@ -303,7 +303,7 @@ class ClusterTest(unittest.TestCase):
             page.wait_for("Paused")
             self.assertIsNotNone(page.find("button.primary:disabled"))
             for fragment, expected in {
-                "/blast-radius?name=east&name=bank": "By team: shop (1 service).",
+                "/blast-radius?name=east&name=bank": "By team: shop (1 down).",
                 "/service?name=front": "Health of 0 calls",
                 "/health": "kept",
             }.items():

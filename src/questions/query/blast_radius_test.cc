@@ -238,6 +238,7 @@ TEST(BlastRadius, NamesClientsThatAreNoService) {
 
 TEST(BlastRadius, AnAddressStandsForItsHost) {
   EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "fd00:0::1").name(), "db1");
+  EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "10.0.1.1:5432").name(), "ledger");
 }
 
 TEST(BlastRadius, TakesSeveralNamesOfAnySortAtOnce) {
@@ -254,7 +255,7 @@ TEST(BlastRadius, ItsFirstLinesNameTheEntryPointsAndTeams) {
   EXPECT_THAT(FindBlastRadius(GraphOf(ShopMap()), "ledger").summary(),
               testing::IsSupersetOf({"Services hit: 1 measured, 1 inferred, 1 possible.",
                                      "Entry points hit: web (20%, inferred).",
-                                     "By team: pay (2 services), front (1 service)."}));
+                                     "By team: pay (1 down, 1 hit), front (1 hit)."}));
   EXPECT_THAT([] { FindBlastRadius(GraphOf(ShopMap()), {.names = {"ledger"}, .by = "taem"}); },
               ThrowsMessage<UnknownName>(HasSubstr("did you mean team?")));
 }

@@ -11,7 +11,7 @@ TEST(Dependencies, AreRankedByTheWaitsOfOneRequest) {
   EXPECT_THAT(FindDependencies(GraphOf(ShopMap()), "web").summary(),
               testing::IsSupersetOf(
                   {"Services: 1 measured, 2 inferred.",
-                   "It waits most often for: auth (gain 1), orders (gain 0.5), ledger (gain 0.2)."}));
+                   "It waits most often for: auth (gain ~1), orders (gain ~0.5), ledger (gain ~0.2)."}));
 }
 
 TEST(Dependencies, TheTimeOfACalleeIsThatOfAllCallsToIt) {

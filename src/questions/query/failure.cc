@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plumbing/base/endpoint.h"
+
 namespace ripplemap::query {
 namespace {
 
@@ -41,7 +43,7 @@ class FailureFinder {
  private:
   bool Fails(HostId id) const { return id != kNoHost && hosts_[id]; }
 
-  // Puts a host's name in the place of its address.
+  // Puts a service's or a host's name in the place of its address.
   bool TryAs(NameType type, std::string& name) {
     switch (type) {
       case NameType::kService:
@@ -58,10 +60,22 @@ class FailureFinder {
     return false;
   }
 
-  bool TryService(const std::string& name) {
-    const ServiceId id = graph_.Find(name);
-    if (id != kNoService) failure_.lost[id] = 1;
-    return id != kNoService;
+  ServiceId ServiceAt(const std::string& socket) const {
+    const std::optional<Endpoint> endpoint = Endpoint::Parse(socket);
+    const std::optional<Address> address = endpoint ? Address::Parse(endpoint->host) : std::nullopt;
+    if (!address) return kNoService;
+    const ServiceId by_tcp = catalog_.FindServer(kNoHost, {*address, endpoint->port}).service;
+    return by_tcp != kNoService ? by_tcp
+                                : catalog_.FindServer(kNoHost, {*address, endpoint->port, true}).service;
+  }
+
+  bool TryService(std::string& name) {
+    ServiceId id = graph_.Find(name);
+    if (id == kNoService) id = ServiceAt(name);
+    if (id == kNoService) return false;
+    failure_.lost[id] = 1;
+    name = graph_.name(id);
+    return true;
   }
 
   bool TryHost(std::string& name) {

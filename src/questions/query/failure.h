@@ -24,8 +24,8 @@ struct Failure {
   bool Cuts(const Channel& channel) const;
 };
 
-// With no `wanted` type, each name is looked up as each type in turn. A host may be given by its address.
-// Throws UnknownName.
+// With no `wanted` type, each name is looked up as each type in turn. A host may be given by its address, and
+// a service by its socket. Throws UnknownName.
 Failure FindFailure(const Graph& graph, std::span<const std::string> names, std::optional<NameType> wanted,
                     const ReverseLookup& lookup);
 

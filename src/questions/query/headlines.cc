@@ -15,8 +15,9 @@ using Hit = pb::BlastRadius::Hit;
 constexpr size_t kNamesShown = 5;
 constexpr size_t kLongestList = 70;  // in letters
 
-std::string Percent(double share) {
-  return share < 0.001 ? "under 0.1%" : fmt::format("{:.{}f}%", share * 100, share < 0.01 ? 1 : 0);
+std::string Percent(double share, bool estimated = false) {
+  if (share < 0.001) return "under 0.1%";
+  return fmt::format("{}{:.{}f}%", estimated ? "~" : "", share * 100, share < 0.01 ? 1 : 0);
 }
 
 std::string List(const auto& entries, size_t total, const auto& describe) {
@@ -57,15 +58,19 @@ std::string Question(const pb::BlastRadius& answer) {
 
 std::string DescribeEntryPoint(const Hit& hit) {
   std::string amount;
-  if (hit.has_estimated_share()) amount = Percent(hit.estimated_share()) + ", ";
-  if (hit.has_slower_ms()) amount = fmt::format("+{} ms, ", Rounded(hit.slower_ms()));
+  if (hit.has_estimated_share()) amount = Percent(hit.estimated_share(), !hit.has_share()) + ", ";
+  if (hit.has_slower_ms()) amount = fmt::format("~{} ms slower, ", Rounded(hit.slower_ms()));
   return fmt::format("{} ({}{})", hit.service(), amount, hit.basis());
 }
 
-std::string DescribeGroup(const pb::BlastRadius::Group& group) {
-  const uint32_t sure = group.down_count() + group.measured_count() + group.inferred_count();
-  return fmt::format("{} ({})", group.name().empty() ? "no label" : group.name(),
-                     sure > 0 ? Count(sure, "service") : "possible");
+std::string DescribeGroup(bool slow, const pb::BlastRadius::Group& group) {
+  std::vector<std::string> parts;
+  if (group.down_count() > 0)
+    parts.push_back(fmt::format("{} {}", group.down_count(), slow ? "slow" : "down"));
+  if (const uint32_t hit = group.measured_count() + group.inferred_count())
+    parts.push_back(fmt::format("{} hit", hit));
+  if (parts.empty()) parts.emplace_back("possible");
+  return fmt::format("{} ({})", group.name().empty() ? "no label" : group.name(), fmt::join(parts, ", "));
 }
 
 void AddLine(std::string_view title, size_t count, const std::string& text, auto& answer) {
@@ -113,7 +118,8 @@ void AddHeadlines(pb::BlastRadius& answer) {
   AddLine("Entry points hit", answer.entry_point_count(),
           List(answer.entry_points(), answer.entry_point_count(), DescribeEntryPoint), answer);
   AddLine("By " + answer.by(), answer.group_count(),
-          List(answer.groups(), answer.group_count(), DescribeGroup), answer);
+          List(answer.groups(), answer.group_count(), std::bind_front(DescribeGroup, answer.has_slow_ms())),
+          answer);
   AddLine("Other clients", answer.other_client_count(),
           List(answer.other_clients(), answer.other_client_count(), DescribeOther), answer);
   AddLine("Suspects, through traffic whose caller is in doubt", answer.suspect_count(),
@@ -128,7 +134,7 @@ void AddHeadlines(pb::Dependencies& answer) {
   AddLine("Services", sure + answer.possible_count(), Counts(answer), answer);
   const auto describe = [](const Hit& hit) -> std::string {
     if (hit.basis() == "possible") return "";
-    return fmt::format("{} (gain {})", hit.service(), Rounded(hit.estimated_gain()));
+    return fmt::format("{} (gain ~{})", hit.service(), Rounded(hit.estimated_gain()));
   };
   AddLine("It waits most often for", sure, List(answer.dependencies(), sure, describe), answer);
   const auto describe_time = [](const pb::Dependencies::Time& time) {
