@@ -53,7 +53,7 @@ def shop_versions() -> list[dict[str, Any]]:
     newer = json.loads(text.replace('"admin"', json.dumps(MARKUP)))
     newer["unexplained"].append({"client_address": "203.0.113.5", "to": "web", "doubt": "HANDSHAKE"})
     newer["edges"].append({**DEPENDS, "gain": 2, "gain_low": 1.5})
-    newer["catalog"]["never"] = [{"name": "apart", "from": ["web"], "depends_on": ["ledger"]}]
+    newer["catalog"]["never"] = [{"name": "apart", "from": ["web"], "depends": True, "to": ["ledger"]}]
     removed = {"from": "web", "to": "auth", "kind": "calls"}
     older = {**newer, "version": 6, "edges": [*newer["edges"][1:], removed]}
     older["published"] = "2027-01-01T11:00:00Z"

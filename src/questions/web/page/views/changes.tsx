@@ -49,7 +49,7 @@ export const changesView: Viewer = async (params) => {
     versions.findIndex((v) => v.version === chosen),
   );
   const tools = [
-    sinceForm(), choose("From", "since", diff.from_version), choose("to", "until", version),
+    choose("From", "since", diff.from_version), choose("to", "until", version), sinceForm(),
     csvButton("diff", { since: diff.from_version, version, change }),
   ];
   const body = (
