@@ -15,6 +15,8 @@ from history import breach, events, figures
 
 def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int]]:
     for q in events["query"]:
+        if any(e["site"] == q["site"] and e["t"] < q["t"] for e in events["site_lost"]):
+            continue  # the operator has removed the site. Until then, its queries must fail or be whole
         figures["queries"] += 1
         due = [a["batch"] for a in events["ack"] if a["site"] == q["site"] and a["t"] < q["began"]]
         if lost := [b for b in due if not q["intact"].get(str(b[0]), 0) >> b[1] & 1]:
