@@ -3,8 +3,12 @@
 
 namespace ripplemap {
 void AddBlastRadiusCommand(CLI::App& app);
+void AddDependenciesCommand(CLI::App& app);
+void AddOutsideCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
+void AddHealthCommand(CLI::App& app);
+void AddCheckCommand(CLI::App& app);
 void AddCoverageCommand(CLI::App& app);
 void AddPerimeterCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);
@@ -31,8 +35,12 @@ int main(int argc, char** argv) {
   ripplemap::AddUpCommand(app);
   ripplemap::AddJoinCommands(app);
   ripplemap::AddBlastRadiusCommand(app);
+  ripplemap::AddDependenciesCommand(app);
+  ripplemap::AddOutsideCommand(app);
   ripplemap::AddWhyCommand(app);
   ripplemap::AddDiffCommand(app);
+  ripplemap::AddHealthCommand(app);
+  ripplemap::AddCheckCommand(app);
   ripplemap::AddCoverageCommand(app);
   ripplemap::AddPerimeterCommand(app);
   ripplemap::AddExportCommand(app);

@@ -1,10 +1,12 @@
 #include "engine/mapper/dependencies.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "engine/core/split_work.h"
 #include "engine/mapper/retest.h"
+#include "engine/mapper/review.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/pulse/wire.h"
 #include "engine/span/believed_span.h"
@@ -16,6 +18,9 @@ namespace {
 // Evidence grows with time, so looking at it less often as time goes on delays little.
 constexpr uint64_t kMostRoundsBetweenReviews = 24;
 constexpr uint64_t kAgeForEachRoundBetween = 120;
+constexpr Micros kLongestBetweenReviews = 2 * kMostRoundsBetweenReviews * kSpanLength;
+// The calls of one chain are told within this long of each other.
+constexpr Micros kLongestChain = 2 * kMinute;
 // A host that a service has left may follow its old plan for this long.
 constexpr Micros kLifeOfOldPlan = 3 * kSpanLength;
 // One service's bets on a span take about as long as this many messages take an analyzer.
@@ -23,6 +28,8 @@ constexpr size_t kWorkOfService = 3000;
 constexpr size_t kMostFollowedInRound = 256;
 // Saved tests keep their candidates until every host has told its calls again.
 constexpr uint64_t kRoundsToTellCalls = 2 * kMinute / kSpanLength;
+// Sums that come apart are sent within this long after their reports.
+constexpr Micros kWaitForSums = 3 * kSecond;
 
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
@@ -30,7 +37,9 @@ Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took()
 }  // namespace
 
 Dependencies::Dependencies(const MapperOptions& options)
-    : shard_{.index = options.shard, .count = options.shards}, false_rate_(options.false_rate) {
+    : shard_{.index = options.shard, .count = options.shards},
+      false_rate_(options.false_rate),
+      sums_apart_(options.sums_apart) {
   if (options.pulse_secret) orders_.emplace(shard_, *options.pulse_secret);
 }
 
@@ -41,7 +50,7 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
-  calls_.Add(report.pulses(), now);
+  calls_.Add(report.host(), report.pulses(), now);
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -75,11 +84,9 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     claims_lack_tests_ = true;
   }
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
-  const auto trusts = [&](ServiceId id, SpanId span) {
-    return sources.identities.Trusts(id, SpanStart(span + 1)) && sources.catalog.WhyUnvouched(id).empty();
-  };
-  while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
-    Bet(*std::move(span));
+  trials_ = spans_.Close(sources.catalog, sources.now);
+  BetOnSpans(sources.catalog, sources.identities, sources.now,
+             sums_apart_ ? kWaitForSums + 2 * kSpanLength : 0);
   FollowCalls();
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
@@ -88,6 +95,22 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     calls_.ForgetOld(sources.now);
   }
   if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
+}
+
+void Dependencies::BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round) {
+  if (!claims_lack_tests_) BetOnSpans(catalog, identities, last_round, kWaitForSums);
+}
+
+void Dependencies::BetOnSpans(const Catalog& catalog, const Identities& identities, Micros now,
+                              Micros closed_for) {
+  const auto trusts = [&](ServiceId id, SpanId span) {
+    return identities.Trusts(id, SpanStart(span + 1)) && catalog.WhyUnvouched(id).empty();
+  };
+  const auto reads = [&](ServiceId id) {
+    return candidates_.contains(id) || (restored_ && rounds_ < 2 * kRoundsToTellCalls);
+  };
+  while (std::optional<PulseSpans::Joined> span = spans_.Take(catalog, now, {closed_for, trusts, reads}))
+    Bet(*std::move(span));
 }
 
 void Dependencies::Bet(PulseSpans::Joined span) {
@@ -116,10 +139,14 @@ void Dependencies::CountRetestTime(const PulseSpans::Joined& span) {
 void Dependencies::ReopenClaims(Micros now) {
   for (const auto& [key, claim] : claims_.all()) {
     if (claim.has_removal()) continue;
+    candidates_.insert(ToOf(key));
     const pb::Edge& edge = claim.edge();
     ServiceAt(FromOf(key))
         .dependent.Reopen(ToOf(key),
-                          {.estimate = edge.gain(), .low = edge.gain_low(), .high = edge.gain_high()}, now);
+                          {.estimate = edge.gain(),
+                           .low = edge.gain_low(),
+                           .high = edge.has_gain_high() ? edge.gain_high() : INFINITY},
+                          now);
   }
 }
 
@@ -131,8 +158,10 @@ void Dependencies::FollowCalls() {
     auto& [id, service] = *next++;
     last_followed_ = id;
     if (service.loaded && rounds_ < kRoundsToTellCalls) continue;
-    if (std::exchange(service.calls_version, calls_.version()) != calls_.version())
-      service.dependent.SetCandidates(calls_.Reach(id));
+    if (std::exchange(service.calls_version, calls_.version()) == calls_.version()) continue;
+    const std::vector<Dependent::Candidate> reached = calls_.Reach(id);
+    for (const Dependent::Candidate& candidate : reached) candidates_.insert(candidate.service);
+    service.dependent.SetCandidates(reached);
   }
 }
 
@@ -162,24 +191,56 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   Conclude(record, key, finding.gain ? "confirmed" : "removed", sources.catalog, sources.now);
   if (!finding.gain) return claims_.Remove(key, record);
 
-  record.mutable_gain()->set_estimate(finding.gain->estimate);
-  record.mutable_gain()->set_low(finding.gain->low);
-  record.mutable_gain()->set_high(finding.gain->high);
   Claim& claim = claims_.Confirm(key, record);
   claim.set_proof_took(finding.proved - finding.opened);
   pb::Edge& edge = *claim.mutable_edge();
   edge.set_gain(finding.gain->estimate);
   edge.set_gain_low(finding.gain->low);
-  edge.set_gain_high(finding.gain->high);
+  edge.clear_gain_high();
+  edge.clear_why_no_gain_high();
+  if (record.gain().has_high()) {
+    edge.set_gain_high(record.gain().high());
+  } else {
+    edge.set_why_no_gain_high(record.gain().why_no_high());
+  }
   *edge.mutable_last_confirmed() = StampOf(finding.proved);
+}
+
+// Returns for how long complete records have had no chain of calls behind the claim.
+Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
+  const Claim& claim = claims_.all().at(key);
+  const auto is_recorded = [&](ServiceId id) {
+    const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
+    return !hosts.empty() && sources.catalog.WhyUnvouched(id).empty() &&
+           sources.identities.DoubtOf(id, sources.now) == nullptr &&
+           std::ranges::all_of(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
+  };
+  const CallGraph::Chain chain =
+      calls_.ChainSince(FromOf(key), ToOf(key), claim.last_seen() - kLongestChain, is_recorded);
+  const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
+  const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > kHour;
+  claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
+  const bool recorded = chain == CallGraph::Chain::kNone && !sources.identities.HasStranger(ToOf(key)) &&
+                        sources.catalog.WhyUnvouched(ToOf(key)).empty();
+  return claims_.AddSilence(key, sources.now, recorded ? kLongestBetweenReviews : 0);
 }
 
 void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records) {
   const Catalog& catalog = sources.catalog;
+  const auto remove = [&](ClaimKey key, const pb::TestRecord& record) {
+    claims_.Remove(key, record);
+    ServiceAt(FromOf(key)).dependent.Forget(ToOf(key));
+  };
   for (const auto& [key, claim] : claims_.all()) {
     if (claim.has_removal()) continue;
     const bool retired = catalog.service(FromOf(key)).retired() || catalog.service(ToOf(key)).retired();
-    claims_.Review(key, retired ? claim.last_seen() : sources.now, retired || claim.doubted(), sources.now);
+    if (retired) {
+      claims_.Review(key, claim.last_seen(), true, sources.now);
+    } else if (FollowSilence(key, sources) >= kSilenceToRemove) {
+      remove(key,
+             records.emplace_back(SilenceRecord(key, catalog, LowestThreshold(false_rate_), sources.now)));
+      continue;
+    }
     const bool gone = retired && sources.now - claim.last_seen() >= kDay;
     if (!gone && !(claim.doubted() && claim.retested_for() >= RetestTime(claim))) continue;
     pb::TestRecord& record = records.emplace_back();
@@ -188,8 +249,19 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     record.set_grounds(std::string(gone ? kRetired : kUnconfirmed));
     if (gone) record.set_catalog(catalog.data().version());
     Conclude(record, key, "removed", catalog, sources.now);
-    claims_.Remove(key, record);
-    ServiceAt(FromOf(key)).dependent.Forget(ToOf(key));
+    remove(key, record);
+  }
+}
+
+void Dependencies::ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const {
+  const auto service = services_.find(from);
+  if (service == services_.end() || catalog.service(from).retired()) return;
+  for (const auto& [to, high] : service->second.dependent.Bounds()) {
+    if (catalog.service(to).retired()) continue;
+    pb::GainBound& bound = *map.add_gain_bounds();
+    bound.set_from(catalog.service(from).name());
+    bound.set_to(catalog.service(to).name());
+    bound.set_gain_high(high);
   }
 }
 
@@ -234,6 +306,7 @@ void Dependencies::Load(const pb::MapperState::Depends& state, uint32_t sharers)
     if (!shard_.Has(tests.service())) continue;
     Service& service = ServiceAt(tests.service());
     service.loaded = service.dependent.Load(tests.saved());
+    restored_ = true;
   }
   claims_lack_tests_ = true;
 }

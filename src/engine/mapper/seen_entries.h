@@ -16,6 +16,7 @@ class SeenEntries {
     FlowKey key;
     HostId host = kNoHost;  // the client's
     Doubt doubt = Doubt::kConfirmed;
+    std::vector<ServiceId> suspects;  // that its owner may have become
   };
 
   // `recorder` is the host whose row it is.
@@ -28,7 +29,7 @@ class SeenEntries {
     uint16_t port = 0;
     const HostTraffic::Flow* flow = nullptr;
     const HostTraffic* recorder = nullptr;
-    bool current = false;
+    SpanId counted_until = 0;
   };
 
   void BoundOutsiders();

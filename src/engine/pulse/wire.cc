@@ -13,7 +13,7 @@ namespace {
 
 // Each rises when a release changes what a slot, or such a message, means.
 constexpr uint32_t kLogMethod = 2;
-constexpr uint32_t kSumsMethod = 4;
+constexpr uint32_t kSumsMethod = 5;
 constexpr int kNumbersPerMark = 4;
 
 using SlotSet = std::bitset<kSlotsPerSpan>;
@@ -151,6 +151,12 @@ std::string Pack(const SlotSums& sums) {
   packed.set_uncounted_requests(sums.uncounted_requests);
   for (const CallStream& stream : sums.streams) Pack(stream, *packed.add_streams());
   return packed.SerializeAsString();
+}
+
+void NoteUntimedCalls(std::string& packed) {
+  pb::PackedSums more;
+  more.set_untimed_calls(true);
+  more.AppendToString(&packed);
 }
 
 std::optional<SlotSums> UnpackSums(std::string_view bytes) {

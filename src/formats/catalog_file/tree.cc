@@ -3,7 +3,10 @@
 #include <functional>
 #include <map>
 
+#include "engine/catalog/prefix.h"
 #include "formats/catalog_file/adoption.h"
+#include "formats/catalog_file/fields.h"
+#include "formats/catalog_file/never_rules.h"
 #include "formats/catalog_file/ports.h"
 #include "formats/catalog_file/text.h"
 #include "plumbing/base/file.h"
@@ -13,60 +16,6 @@ namespace {
 
 constexpr int kFormat = 1;
 constexpr size_t kMaxCmdbBytes = 64 * kMebibyte;
-
-struct Field {
-  std::string name;
-  std::string alias;
-  bool required;
-  std::function<void(const Tree&)> read;
-};
-
-std::string Text(const Tree& value) {
-  if (value.is_structured()) throw Error("must be one value, not a list or a mapping");
-  if (value.is_null()) return "";
-  return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
-// A list's items; a single value is a list of one.
-Tree Items(const Tree& value) {
-  if (value.is_null()) return Tree::array();
-  return value.is_array() ? value : Tree::array({value});
-}
-
-void ReadFields(const Tree& object, const std::vector<Field>& fields) {
-  if (!object.is_object()) throw Error("must be a mapping with \"{}\"", fields[0].name);
-  std::vector<bool> seen(fields.size());
-  for (const auto& entry : object.items()) {
-    if (entry.key().starts_with("x-") || entry.key() == "$schema") continue;
-    const std::string key = FoldKey(entry.key());
-    const auto field = std::ranges::find_if(fields, [&](auto& f) { return key == f.name || key == f.alias; });
-    if (field == fields.end()) {
-      std::string known;
-      for (const Field& f : fields) known += (known.empty() ? "" : ", ") + f.name;
-      throw Error("unknown field \"{}\"; the fields are {}", entry.key(), known);
-    }
-    if (seen[field - fields.begin()]) throw Error("{}: is given twice", field->name);
-    seen[field - fields.begin()] = true;
-    Within(field->name, [&] { field->read(entry.value()); });
-  }
-  for (size_t i = 0; i < fields.size(); ++i) {
-    if (fields[i].required && !seen[i]) throw Error("{}: is missing", fields[i].name);
-  }
-}
-
-// Reads a list of entries, or a mapping from name to entry.
-void ReadEntries(const Tree& entries, const std::function<void(const Tree&)>& read) {
-  if (!entries.is_structured() && !entries.is_null()) throw Error("must be a list");
-  size_t position = 0;
-  for (const auto& item : entries.items()) {
-    Tree entry = item.value();
-    if (entries.is_object() && entry.is_object()) entry.emplace("name", item.key());
-    std::string place = fmt::format("entry {}", ++position);
-    if (entry.contains("name") && entry["name"].is_string())
-      place += fmt::format(" ({:.60})", entry["name"].dump());
-    Within(place, [&] { read(entry); });
-  }
-}
 
 void ReadHost(const Tree& entry, pb::Catalog::Host& host) {
   const auto addresses = [&](const Tree& value) {
@@ -169,6 +118,35 @@ void ReadService(const Tree& entry, pb::Catalog::Service& service) {
   ReadFields(entry, fields);
 }
 
+// One value may have several items, with commas between.
+std::vector<std::string> Texts(const Tree& value) {
+  std::vector<std::string> texts;
+  for (const Tree& item : Items(value)) std::ranges::move(SplitList(Text(item)), std::back_inserter(texts));
+  return texts;
+}
+
+void ReadOutside(const Tree& entry, pb::Catalog::Outside& outside) {
+  const auto addresses = [&](const Tree& value) {
+    for (const std::string& text : Texts(value)) {
+      const std::optional<Prefix> prefix = Prefix::Parse(text);
+      if (!prefix) throw Error("\"{:.60}\" is neither an IP address nor a prefix such as 192.0.2.0/24", text);
+      outside.add_addresses(prefix->ToString());
+    }
+    if (outside.addresses().empty()) throw Error("is empty");
+  };
+  const auto ports = [&](const Tree& value) {
+    for (const Tree& item : Items(value)) {
+      for (const Listener& listener : ParsePorts(Text(item))) {
+        if (FormatPort(listener) != std::to_string(listener.port())) throw Error("must be plain numbers");
+        outside.add_ports(listener.port());
+      }
+    }
+  };
+  ReadFields(entry, {{"name", "name", true, [&](auto& v) { outside.set_name(ParseName(Text(v))); }},
+                     {"addresses", "address", true, addresses},
+                     {"ports", "port", false, ports}});
+}
+
 void ReadRule(const Tree& entry, const std::filesystem::path& folder, pb::Catalog& catalog) {
   pb::Catalog::AdoptionRule rule;
   pb::Catalog::Service labelled;
@@ -200,6 +178,7 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   pb::Catalog catalog;
   const auto host = [&](const Tree& entry) { ReadHost(entry, *catalog.add_hosts()); };
   const auto service = [&](const Tree& entry) { ReadService(entry, *catalog.add_services()); };
+  const auto outside = [&](const Tree& entry) { ReadOutside(entry, *catalog.add_outside()); };
   const auto format = [](const Tree& value) {
     if (value != kFormat && value != std::to_string(kFormat))
       throw Error("this release reads format {} only", kFormat);
@@ -207,9 +186,16 @@ pb::Catalog ReadTree(const Tree& tree, const std::filesystem::path& folder) {
   const auto adopt = [&](const Tree& rules) {
     ReadEntries(Items(rules), [&](const Tree& entry) { ReadRule(entry, folder, catalog); });
   };
-  ReadFields(tree, {{"hosts", "hosts", !tree.contains("adopt"), [&](auto& v) { ReadEntries(v, host); }},
+  const auto never = [&](const Tree& rules) {
+    ReadEntries(rules, [&](const Tree& entry) { ReadNeverRule(entry, catalog); });
+  };
+  ReadFields(tree, {{"hosts", "hosts",
+                     !tree.contains("adopt") && !tree.contains("never") && !tree.contains("outside"),
+                     [&](auto& v) { ReadEntries(v, host); }},
                     {"services", "services", false, [&](auto& v) { ReadEntries(v, service); }},
+                    {"outside", "outside", false, [&](auto& v) { ReadEntries(v, outside); }},
                     {"adopt", "adopt", false, adopt},
+                    {"never", "never", false, never},
                     {"format", "format", false, format}});
   return catalog;
 }
@@ -237,7 +223,12 @@ Tree WriteTree(const pb::Catalog& catalog) {
     if (!labels.empty()) entry["labels"] = labels;
     tree["services"].push_back(std::move(entry));
   }
+  for (const auto& outside : catalog.outside()) {
+    tree["outside"].push_back({{"name", outside.name()}, {"addresses", outside.addresses()}});
+    if (!outside.ports().empty()) tree["outside"].back()["ports"] = outside.ports();
+  }
   for (const auto& rule : catalog.adopt()) tree["adopt"].push_back(WriteRule(rule));
+  for (const auto& rule : catalog.never()) tree["never"].push_back(WriteNeverRule(rule));
   return tree;
 }
 

@@ -1,15 +1,23 @@
 #include "formats/mapfile/map_json.h"
+#include "plumbing/base/clock.h"
 #include "questions/api/graph_cache.h"
+#include "questions/api/monitoring.h"
 #include "questions/api/route.h"
+#include "questions/monitor/edge_metrics.h"
+#include "questions/monitor/health.h"
+#include "questions/monitor/rule_check.h"
 #include "questions/perimeter/question.h"
 #include "questions/perimeter/suggest.h"
 #include "questions/query/blast_radius.h"
 #include "questions/query/browse.h"
 #include "questions/query/coverage.h"
+#include "questions/query/dependencies.h"
 #include "questions/query/diff.h"
 #include "questions/query/export.h"
+#include "questions/query/moment.h"
 #include "questions/query/why.h"
 #include "questions/report/answers.h"
+#include "questions/report/impact.h"
 
 namespace ripplemap::api {
 namespace {
@@ -47,18 +55,22 @@ void CutUnknowns(const Arguments& in, auto& answer) {
 }
 
 Reply JsonOrCsv(const Arguments& in, auto answer) {
+  using monitor::Describe, report::Describe;
   CutUnknowns(in, answer);
-  return in.Text("format") == "csv" ? Reply{report::ToCsv(report::Describe(answer)), "text/csv"}
-                                    : Json(answer);
+  return in.Text("format") == "csv" ? Reply{report::ToCsv(Describe(answer)), "text/csv"} : Json(answer);
 }
 
-Reply BlastRadius(const Arguments& in, const Graph& graph) {
-  std::optional<query::NameType> scope;
+Reply BlastRadius(const query::ReverseLookup& lookup, const Arguments& in, const Graph& graph) {
+  query::BlastQuestion question = {
+      .names = in.List("name"), .by = in.Text("by"), .limit = in.Number("limit", kDefaultRows)};
   for (const query::NameType type : query::kNameTypes) {
-    if (query::TypeName(type) == in.Text("scope")) scope = type;
+    if (query::TypeName(type) == in.Text("scope")) question.type = type;
   }
-  return JsonOrCsv(in,
-                   query::FindBlastRadius(graph, in.Text("name"), scope, in.Number("limit", kDefaultRows)));
+  if (in.Has("slow")) question.slow_ms = query::ParseDelayMs(in.Text("slow"));
+  pb::BlastRadius answer = query::FindBlastRadius(graph, question, lookup);
+  if (in.Has("by") && in.Text("format") == "csv")
+    return {report::ToCsv(report::DescribeGroups(answer)), "text/csv"};
+  return JsonOrCsv(in, std::move(answer));
 }
 
 Reply Perimeter(const Arguments& in, const Graph& graph) {
@@ -86,8 +98,8 @@ Reply Perimeter(const Arguments& in, const Graph& graph) {
 Reply Export(const Arguments& in, const Graph& graph) {
   const std::vector<std::string> kinds =
       in.List("kind").empty() ? query::kDefaultExportKinds : in.List("kind");
-  if (in.Text("format") == "dot") return {query::ToDot(graph, kinds), "text/vnd.graphviz"};
-  return {query::ToGraphMl(graph, kinds), "application/graphml+xml"};
+  auto [text, type] = query::ExportAs(in.Text("format"), graph, kinds);
+  return {std::move(text), type};
 }
 
 // A request may have waited in the network or in a frozen server. A pause need not name a revision, but must
@@ -120,18 +132,40 @@ void RequireCaughtUp(Control& control, uint32_t shown, const Arguments& in) {
 
 class RouteTable {
  public:
-  RouteTable(Control& control, bool live)
-      : control_(control), graphs_(std::make_shared<GraphCache>(control)) {
+  RouteTable(Control& control, bool live, query::ReverseLookup lookup)
+      : control_(control), lookup_(std::move(lookup)), graphs_(std::make_shared<GraphCache>(control)) {
     if (!live) graphs_->IndexNewest();  // a cluster may not answer yet
   }
 
-  void AddQuestions() {
-    Ask("blast-radius", "Who is hit if a service, a host or a site fails.",
-        {Required("name", "What fails."),
-         {"scope", "What the name is of.", kText, false, {"any", "service", "host", "site"}},
+  void AddImpacts() {
+    Ask("blast-radius", "Who is hit, and how badly, if some services, hosts, sites or outside servers fail.",
+        {Required("name", "What fails. KEY=VALUE stands for the services with that label.", kList),
+         {"scope",
+          "What the names are of.",
+          kText,
+          false,
+          {"any", "service", "host", "site", "label", "outside"}},
+         {"by", "The label to group by. With this, CSV has the groups in the place of the services."},
+         {"slow", "A time such as 50ms: they don't fail, but answer that much later."},
          kRows,
          kFormat},
-        pb::BlastRadius::descriptor(), BlastRadius);
+        pb::BlastRadius::descriptor(), std::bind_front(BlastRadius, lookup_));
+    Ask("dependencies", "What a service depends on, and where its time goes.",
+        {Required("name", "The service."), kRows, kFormat}, pb::Dependencies::descriptor(),
+        [lookup = lookup_, &control = control_](const Arguments& in, const Graph& graph) {
+          const uint32_t limit = in.Number("limit", kDefaultRows);
+          pb::Dependencies answer = query::FindDependencies(graph, in.Text("name"), limit, lookup);
+          if (in.Number("version", kNewestVersion) == kNewestVersion)
+            query::AddTimes(graph, control, limit, answer);
+          return JsonOrCsv(in, std::move(answer));
+        });
+    Ask("outside", "The servers outside the catalog, in groups, with their callers.", {kRows, kFormat},
+        pb::OutsideServers::descriptor(), [lookup = lookup_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, query::ListOutsideServers(graph, lookup, in.Number("limit", kDefaultRows)));
+        });
+  }
+
+  void AddQuestions() {
     Ask("why", "The edges from one service to another, with their history and evidence.",
         {Required("from", "The caller."), Required("to", "The callee."), kFormat}, pb::Why::descriptor(),
         [&control = control_](const Arguments& in, const Graph& graph) {
@@ -139,16 +173,45 @@ class RouteTable {
                                                   control.GetHistory(in.Text("from"), in.Text("to"))));
         });
     Ask("diff", "What changed from another version to this one.",
-        {Required("since", "The other version. 0 is the empty map.", kNumber), kRows, kFormat},
-        pb::Diff::descriptor(), [graphs = graphs_](const Arguments& in, const Graph& graph) {
-          const uint32_t since = in.Number("since", 0);
+        {Required(
+             "since",
+             "The other version, or a time such as 24h, yesterday or 2027-01-08T14:30Z. 0 is the empty map."),
+         {"change", "List only this sort of change, such as added. The counts are of all."},
+         kRows,
+         kFormat},
+        pb::Diff::descriptor(),
+        [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+          const uint32_t since = query::VersionAt(control, in.Text("since"), SystemClock().Now());
           const auto before = since == 0 ? std::make_shared<const Graph>(std::make_shared<pb::Map>())
                                          : graphs->GetAnother(since);
-          return JsonOrCsv(in, query::FindDiff(*before, graph, in.Number("limit", kDefaultRows)));
+          return JsonOrCsv(
+              in, query::FindDiff(*before, graph, in.Number("limit", kDefaultRows), in.Text("change")));
         });
     Ask("coverage", "How much is proved, what is not, and what more time won't prove.", {kRows, kFormat},
         pb::Coverage::descriptor(), [](const Arguments& in, const Graph& graph) {
           return JsonOrCsv(in, query::FindCoverage(graph, in.Number("limit", kDefaultRows)));
+        });
+  }
+
+  void AddMonitoring() {
+    Ask("health", "Each edge's rate, refusals and latencies, now and over the last day.",
+        {{"service", "Only the calls by and to this service."}, kRows, kFormat}, pb::Health::descriptor(),
+        [&control = control_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(
+              in, monitor::FindHealth(control, graph, in.Text("service"), in.Number("limit", kDefaultRows)));
+        });
+    Ask("check", "Whether the catalog's rules of what should never happen are kept.", {kRows, kFormat},
+        pb::RuleCheck::descriptor(),
+        [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, CheckOwnRules(control, *graphs, graph, in.Number("limit", kDefaultRows)));
+        });
+    Ask("metrics", "The busiest edges and the rules, for Prometheus.",
+        {{"limit",
+          fmt::format("The most edges; {} by default, and at most {}.", monitor::kDefaultMetricEdges,
+                      kMaxHealthEdges),
+          kNumber}},
+        nullptr, [graphs = graphs_, &control = control_](const Arguments& in, const Graph& graph) {
+          return Scrape(control, *graphs, graph, in.Number("limit", monitor::kDefaultMetricEdges));
         });
   }
 
@@ -207,7 +270,7 @@ class RouteTable {
         {{"rates", "Those of the newest version, or of now.", kText, false, {"published", "current"}}},
         pb::Map::descriptor(), [](const Arguments&, const Graph& graph) { return Json(graph.map()); });
     Ask("export", "The map for other graph tools.",
-        {{"format", "The file format.", kText, false, {"dot", "graphml"}},
+        {{"format", "The file format.", kText, false, query::kExportFormats},
          {"kind", "Any of calls and seen (the default), depends, reaches and precedes.", kList}},
         nullptr, Export);
   }
@@ -290,15 +353,18 @@ class RouteTable {
   }
 
   Control& control_;
+  query::ReverseLookup lookup_;
   std::shared_ptr<GraphCache> graphs_;
   std::vector<Route> routes_;
 };
 
 }  // namespace
 
-std::vector<Route> MakeRoutes(Control& control, bool live) {
-  RouteTable table(control, live);
+std::vector<Route> MakeRoutes(Control& control, bool live, query::ReverseLookup lookup) {
+  RouteTable table(control, live, std::move(lookup));
+  table.AddImpacts();
   table.AddQuestions();
+  table.AddMonitoring();
   table.AddPerimeters();
   table.AddViews();
   table.AddRecords();

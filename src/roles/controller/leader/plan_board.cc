@@ -8,6 +8,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/base/packed_addresses.h"
 #include "questions/source/packing.h"
+#include "roles/controller/leader/reply_clients.h"
 
 namespace ripplemap::controller {
 
@@ -31,8 +32,7 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
   for (; !changed.empty(); changed.erase(changed.begin())) {
     const HostId id = changed.begin()->first;
     plans_.at(id) = std::move(changed.begin()->second);
-    const auto sent = sent_.find(catalog_->host(id).site());
-    if (sent != sent_.end()) sent->second.unsent.insert(id);
+    Renew(id);
   }
 }
 
@@ -68,6 +68,16 @@ void PlanBoard::NoteAddresses(const std::vector<pb::AgentState>& agents) {
   if (changed) ResetLimits();
 }
 
+void PlanBoard::NoteCommands(const std::vector<pb::AgentState>& agents) {
+  const absl::MutexLock lock(&mutex_);
+  for (const pb::AgentState& agent : agents) {
+    if (!agent.has_health()) continue;
+    for (const std::string& name : namesakes_.Note(agent.host(), agent.health())) {
+      if (const HostId host = catalog_ ? catalog_->FindHost(name) : kNoHost; host != kNoHost) Renew(host);
+    }
+  }
+}
+
 std::vector<pb::FoundAddresses> PlanBoard::AddressesToKeep(const Catalog& catalog,
                                                            const pb::Policy& policy) const {
   const std::set<HostId> exempt = ExemptHosts(catalog, policy);
@@ -96,19 +106,27 @@ void PlanBoard::InheritAddresses(const pb::Head& head) {
 
 void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts) {
   const absl::MutexLock lock(&mutex_);
-  const auto known = unread_.find(site);
-  if (known == unread_.end() ? hosts.empty() : known->second == hosts) return;
+  std::set<HostId> changed;
+  std::ranges::set_symmetric_difference(unread_[site], hosts, std::inserter(changed, changed.end()));
   unread_.erase(site);
   if (!hosts.empty()) unread_[site] = std::move(hosts);
-  RenewAll();
+  for (HostId id = 0; !changed.empty() && id < plans_.size(); ++id) {
+    if (Concerns(changed, id)) Renew(id);
+  }
+}
+
+bool PlanBoard::Concerns(const std::set<HostId>& unread, HostId host) const {
+  return unread.contains(host) || HoldsRepliesTo(unread, plans_[host]);
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
 void PlanBoard::RenewAll() {
-  for (HostId id = 0; id < plans_.size(); ++id) {
-    const auto sent = sent_.find(catalog_->host(id).site());
-    if (sent != sent_.end()) sent->second.unsent.insert(id);
-  }
+  for (HostId id = 0; id < plans_.size(); ++id) Renew(id);
+}
+
+void PlanBoard::Renew(HostId host) {
+  const auto sent = sent_.find(catalog_->host(host).site());
+  if (sent != sent_.end()) sent->second.unsent.insert(host);
 }
 
 std::set<HostId> PlanBoard::Unread(const std::string& site) const {
@@ -138,9 +156,13 @@ void PlanBoard::MoveSome(std::set<HostId>& hosts,
     if (catalog_->host(host).retired()) continue;
     std::string& sent = plans[catalog_->host(host).name()] = plans_[host];
     bytes += sent.size();
-    if (limits_.AllowAll() && unread_.empty() && !sent.empty()) continue;
+    const std::set<ServiceId> namesakes = namesakes_.On(catalog_->host(host).name());
+    bool spares_unread = false;
+    for (const auto& [site, unread] : unread_) spares_unread |= Concerns(unread, host);
+    if (limits_.AllowAll() && !spares_unread && namesakes.empty() && !sent.empty()) continue;
     auto plan = ParseMessage<pb::HostPlan>(sent);
     plan.set_host(host);
+    plan.mutable_namesakes()->Assign(namesakes.begin(), namesakes.end());
     limits_.Apply(plan);
     SpareUnread(plan);
     sent = plan.SerializeAsString();
