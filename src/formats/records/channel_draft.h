@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/span/cut_at.h"
 #include "engine/span/host_span.h"
 #include "formats/records/batch.h"
 #include "formats/records/merge_by_time.h"
@@ -38,11 +39,7 @@ struct ChannelDraft {
     const auto is_pulsed = [](const Trial& trial) { return trial.coin.odds == kOddsOfPulse; };
     std::ranges::copy_if(channel.trials, std::back_inserter(channel.pulsed), is_pulsed);
     std::erase_if(channel.trials, is_pulsed);
-    if (channel.recorded_until < kWholeSpan) {
-      for (std::vector<Message>* list : {&channel.requests, &channel.replies}) {
-        list->erase(std::ranges::lower_bound(*list, channel.recorded_until, {}, &Message::at), list->end());
-      }
-    }
+    CutAt(channel.recorded_until, channel);
     return std::move(channel);
   }
 };
