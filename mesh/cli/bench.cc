@@ -8,6 +8,7 @@
 #include "mesh/bench/exports.h"
 #include "mesh/bench/ingest.h"
 #include "mesh/bench/pipeline.h"
+#include "mesh/bench/questions.h"
 #include "mesh/bench/rounds.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/failover/failover.h"
@@ -118,6 +119,14 @@ void AddRounds(CLI::App& parent) {
   command.callback([options] { fmt::print("{}\n", bench::BenchRounds(*options).dump()); });
 }
 
+void AddQuestions(CLI::App& parent) {
+  auto options = std::make_shared<bench::Traffic::Options>();
+  CLI::App& command =
+      *parent.add_subcommand("questions", "Time discover and a dry run on a day of generated sums");
+  AddTrafficOptions(command, *options);
+  command.callback([options] { fmt::print("{}\n", bench::BenchQuestions(*options).dump()); });
+}
+
 void AddExports(CLI::App& parent) {
   auto options = std::make_shared<bench::ExportsOptions>();
   CLI::App& command =
@@ -156,6 +165,7 @@ void AddBenchCommand(CLI::App& app) {
   AddPipeline(*command);
   AddRounds(*command);
   AddExports(*command);
+  AddQuestions(*command);
   AddFailover(*command);
 }
 

@@ -68,6 +68,7 @@ void Query(const QueryOptions& options) {
   }
   std::optional<traffic::NamedFlows> named;
   if (catalogs) named.emplace(*catalogs, lines);
+  if (named) query.sockets = named->Sieve(query.from - kSpanLength);
   const std::vector<std::string> site_notes = CheckSites(config, options.partial);
   const FlowQueryReport report = QueryFlows(
       DialCollectors(config, LoadCredentials(config.tls())), query, [&](const Batch& batch, bool complete) {

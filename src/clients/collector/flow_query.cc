@@ -10,7 +10,10 @@
 #include <utility>
 
 #include "clients/collector/site_client.h"
+#include "clients/collector/sum_calls.h"
+#include "formats/sums/host_sum.h"
 #include "plumbing/base/error.h"
+#include "plumbing/tasks/in_parallel.h"
 
 namespace ripplemap {
 namespace {
@@ -21,14 +24,15 @@ using Visitor = std::function<void(const Batch&, bool)>;
 constexpr SpanId kSpanMargin = 1;
 // For collectors that are only busy. It is waited out only where the answer would otherwise be refused.
 constexpr Micros kLongPatience = 10 * kSecond;
+constexpr size_t kSiftsAtOnce = 16;
 
 std::string TimeOf(SpanId span) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(SpanStart(span)), absl::UTCTimeZone());
 }
 
-// The spans in which the listing shows fewer batches than `stored`.
-std::vector<SpanId> SpansShortOf(const std::map<SpanId, uint32_t>& stored, const Listing& listing) {
-  std::map<SpanId, uint32_t> found = listing.CountBatches(/*least_copies=*/1);
+// The unexpired spans in which fewer batches were found than `stored`.
+std::vector<SpanId> SpansShortOf(const std::map<SpanId, uint32_t>& stored, std::map<SpanId, uint32_t> found,
+                                 const Listing& listing) {
   std::vector<SpanId> spans;
   for (const auto& [span, count] : stored) {
     if (span >= listing.first_kept_span && found[span] < count) spans.push_back(span);
@@ -79,7 +83,107 @@ class SiteQuery {
         report_(report) {}
 
   void Run() {
-    const auto [first, end] = SpansToRead();
+    const auto [first, end] = SpansToRead(kSpanMargin);
+    if (query_.sockets && end - first <= kMaxSurveyedSpans) {
+      Sift({first, end});
+    } else {
+      ReadAll(first, end);
+    }
+    Finish();
+  }
+
+  void RunSums(const SumVisitor& visit) {
+    const auto [first, end] = SpansToRead(/*margin=*/0);
+    const SumPlan plan = Sum({first, std::min(end, SpanOf(query_.until - 1) + 1)}, visit);
+    report_.pieces += plan.pieces;
+    report_.incomplete_pieces += plan.incomplete_pieces;
+    ForEachListing(plan.overlaps, [&](Listing& listing) {
+      for (auto& [key, copies] : listing.host_spans) {
+        std::erase_if(copies.pieces,
+                      [](const PieceCopies& piece) { return piece.source != Source::kExporter; });
+        Visit(copies);
+      }
+    });
+    Finish();
+  }
+
+ private:
+  SumPlan Sum(SpanRun spans, const SumVisitor& visit) {
+    if (boost::icl::is_empty(spans)) return {};
+    std::set<size_t> absent;
+    for (size_t i = 0; i < collectors_.size(); ++i) {
+      if (!collectors_[i].error.empty()) absent.insert(i);
+    }
+    SiteSums site = SumSite(links_, absent, spans);
+    NoteExpiry(spans.lower(), site.listing);
+    Check(site.listing, SpansShortOf(site.listing.site_batches, std::move(site.batches), site.listing));
+    for (const pb::Stint& stint : site.sums) {
+      HostSum sum;
+      sum.AddEncoded(stint.sum(), /*origin=*/0);
+      visit(stint.host(), static_cast<Source>(stint.source()), sum);
+    }
+    return std::move(site.plan);
+  }
+
+  // The sums tell which hosts have recorded the sockets, and when.
+  void Sift(SpanRun spans) {
+    std::map<std::string, SpanSet> wanted;
+    std::map<std::string, std::set<Destination>> sockets;
+    const SumPlan plan = Sum(spans, [&](const std::string& host, Source, const HostSum& sum) {
+      for (const auto& [key, row] : sum.rows) {
+        const Destination to = {key.server, key.port};
+        if (key.udp || !query_.sockets(host, to, key.direction == Direction::kOutbound)) continue;
+        wanted[host] += SpanRun(row.first, row.last + 1);
+        sockets[host].insert(to);
+      }
+    });
+    for (const auto& [host, unsummed] : plan.overlaps) {
+      wanted[host] += unsummed;
+      sockets.erase(host);
+    }
+    if (query_.hosts) std::erase_if(wanted, [&](const auto& entry) { return !query_.hosts(entry.first); });
+    const FlowQueryReport before = report_;
+    ForEachListing(wanted, [&](const Listing& listing) {
+      std::map<std::string, std::vector<const PieceCopies*>> pieces;
+      for (const auto& [key, copies] : listing.host_spans) {
+        if (!sockets.contains(key.second)) continue;
+        for (const PieceCopies& piece : copies.pieces) pieces[key.second].push_back(&piece);
+      }
+      const std::vector<decltype(pieces)::value_type> jobs(pieces.begin(), pieces.end());
+      std::vector<decltype(sifted_)> read(jobs.size());
+      InParallel(jobs.size(), kSiftsAtOnce,
+                 [&](size_t i) { read[i] = ReadSifted(links_, jobs[i].second, sockets.at(jobs[i].first)); });
+      for (auto& some : read) sifted_.merge(some);
+      for (const auto& [key, copies] : listing.host_spans) Visit(copies);
+    });
+    report_.pieces = std::max(report_.pieces, before.pieces + plan.pieces);
+    report_.incomplete_pieces =
+        std::max(report_.incomplete_pieces, before.incomplete_pieces + plan.incomplete_pieces);
+  }
+
+  // Lists just those spans of those hosts, in order. The sums have been checked against the ledgers already.
+  void ForEachListing(const std::map<std::string, SpanSet>& wanted,
+                      const std::function<void(Listing&)>& use) {
+    SpanSet left;
+    for (const auto& [host, spans] : wanted) left += spans;
+    while (!left.empty()) {
+      const SpanRun run(left.begin()->lower(), left.begin()->lower() + SiteClient::kMaxListedSpans);
+      left -= run;
+      std::vector<std::string> hosts;
+      for (const auto& [host, spans] : wanted) {
+        if (boost::icl::intersects(spans, run)) hosts.push_back(host);
+      }
+      Listing listing = ListPatiently(run.lower(), run.upper(), hosts);
+      Check(listing, {});
+      NoteExpiry(run.lower(), listing);
+      std::erase_if(listing.host_spans, [&](const auto& entry) {
+        return !boost::icl::contains(wanted.at(entry.first.second), entry.first.first);
+      });
+      use(listing);
+    }
+  }
+
+  void ReadAll(SpanId first, SpanId end) {
     for (SpanId span = first; span < end;) {
       const Listing listing = List(span, std::min(span + SiteClient::kMaxListedSpans, end));
       // A collector with a longer retention than the rest has only its share of such spans.
@@ -91,6 +195,9 @@ class SiteQuery {
       // A host with a wrong clock can leave records years before the rest.
       span = std::max(span + SiteClient::kMaxListedSpans, listing.next_span);
     }
+  }
+
+  void Finish() {
     if (expired_before_ > 0) {
       report_.notes.push_back(fmt::format("Some of site {}'s records from before {} have expired.", site_,
                                           TimeOf(expired_before_)));
@@ -104,7 +211,6 @@ class SiteQuery {
     }
   }
 
- private:
   // Returns whether the span has expired, as any may while the query runs.
   bool NoteExpiry(SpanId span, const Listing& listing) {
     if (listing.first_kept_span > std::max(span, SpanOf(query_.from)))
@@ -121,27 +227,34 @@ class SiteQuery {
   }
 
   // Asks again, and waits longer, if two machines or all collectors were too slow.
-  Listing ListPatiently(SpanId first, SpanId end) {
+  Listing ListPatiently(SpanId first, SpanId end, const std::optional<std::vector<std::string>>& hosts = {}) {
     try {
-      Listing listing = client_->List(first, end);
+      Listing listing = client_->List(first, end, hosts);
       if (!BecomesPatient(listing.unreachable, listing.catching_up)) return listing;
     } catch (const Error&) {
       if (!BecomesPatient()) throw;
     }
-    return client_->List(first, end);
+    return client_->List(first, end, hosts);
   }
 
   Listing List(SpanId first, SpanId end) {
     Listing listing = ListPatiently(first, end);
     // One collector may have counted a batch that the others stored just after they answered.
     const std::map<SpanId, uint32_t> stored = listing.site_batches;
-    if (!SpansShortOf(stored, listing).empty()) listing = ListPatiently(first, end);
+    const auto short_spans = [&] {
+      return SpansShortOf(stored, listing.CountBatches(/*least_copies=*/1), listing);
+    };
+    if (!short_spans().empty()) listing = ListPatiently(first, end);
+    Check(listing, short_spans());
+    return listing;
+  }
+
+  void Check(const Listing& listing, const std::vector<SpanId>& lost) {
     CheckWhole(listing.unreachable, listing.catching_up);
-    if (const std::vector<SpanId> lost = SpansShortOf(stored, listing); !lost.empty()) {
+    if (!lost.empty()) {
       Doubt(fmt::format("records are missing: site {} has lost some that it stored between {} and {}", site_,
                         TimeOf(lost.front()), TimeOf(lost.back() + 1)));
     }
-    return listing;
   }
 
   // The names of the collectors that are out of reach, or else of those that are catching up.
@@ -154,7 +267,7 @@ class SiteQuery {
     return names;
   }
 
-  std::pair<SpanId, SpanId> SpansToRead() {
+  std::pair<SpanId, SpanId> SpansToRead(SpanId margin) {
     if (BecomesPatient(Absent(true), Absent(false))) collectors_ = client_->Collectors();
     CheckWhole(Absent(true), Absent(false));
     SpanId first = kMaxSpan;
@@ -166,8 +279,7 @@ class SiteQuery {
     }
     if (end != 0 && first > SpanOf(query_.from))
       report_.notes.push_back(fmt::format("Site {} has no records from before {}.", site_, TimeOf(first)));
-    return {std::max(first, SpanOf(query_.from) - kSpanMargin),
-            std::min(end, SpanOf(query_.until) + 1 + kSpanMargin)};
+    return {std::max(first, SpanOf(query_.from) - margin), std::min(end, SpanOf(query_.until) + 1 + margin)};
   }
 
   bool LacksTwoMachines(const std::vector<std::string>& unreachable,
@@ -224,7 +336,8 @@ class SiteQuery {
   void Visit(const PieceCopies& piece, ExportedRecords* seen) {
     std::vector<Batch> batches;
     try {
-      batches = client_->ReadPiece(piece);
+      auto sifted = sifted_.extract(piece.id);
+      batches = sifted ? std::move(sifted.mapped()) : client_->ReadPiece(piece);
     } catch (const Error& error) {
       if (!HasExpired(piece.id.span)) Doubt(error.what());
       return;
@@ -254,6 +367,7 @@ class SiteQuery {
   SpanId expired_before_ = 0;  // 0 unless some of the period is missing for that
   std::unique_ptr<SiteClient> client_;
   std::vector<CollectorStatus> collectors_;
+  std::map<PieceId, std::vector<Batch>> sifted_;  // read, and not yet visited
   const FlowQuery& query_;
   const Visitor& visit_;
   FlowQueryReport& report_;
@@ -265,6 +379,18 @@ FlowQueryReport QueryFlows(const std::map<std::string, CollectorSet>& sites, con
                            const Visitor& visit) {
   FlowQueryReport report;
   for (const auto& [site, collectors] : sites) SiteQuery(site, collectors, query, visit, report).Run();
+  return report;
+}
+
+FlowQueryReport SumFlows(const std::string& site, const CollectorSet& collectors, const FlowQuery& query,
+                         const SumVisitor& visit) {
+  FlowQueryReport report;
+  const Visitor sum_batch = [&](const Batch& batch, bool) {
+    HostSum sum;
+    sum.Add(batch);
+    visit(batch.header.piece.host, batch.header.source, sum);
+  };
+  SiteQuery(site, collectors, query, sum_batch, report).RunSums(visit);
   return report;
 }
 

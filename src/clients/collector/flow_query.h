@@ -12,6 +12,8 @@
 
 namespace ripplemap {
 
+struct HostSum;
+
 struct FlowQuery {
   // Connections that started from `from` up to but not including `until`, by their host's record clock.
   Micros from = 0;
@@ -20,6 +22,9 @@ struct FlowQuery {
   std::function<bool(const std::string& host)> hosts;
   // Go on even if some acknowledged records may be out of reach.
   bool partial = false;
+  // If not empty, only flows to the sockets that it accepts are wanted, and the collectors may leave out all
+  // other records. It is also told who recorded the flow, and whether as the client.
+  std::function<bool(const std::string& host, const Destination& socket, bool outbound)> sockets;
 };
 
 struct FlowQueryReport {
@@ -36,5 +41,11 @@ struct FlowQueryReport {
 // reach or catching up, or the collectors know of batches that none of them holds. Then it throws Error.
 FlowQueryReport QueryFlows(const std::map<std::string, CollectorSet>& sites, const FlowQuery& query,
                            const std::function<void(const Batch& batch, bool complete)>& visit);
+
+// The same records as sums, which the collectors make. The period is widened to whole spans, and may be a
+// week long. A host may be visited several times, and the query's filters are ignored.
+using SumVisitor = std::function<void(const std::string& host, Source source, const HostSum& sum)>;
+FlowQueryReport SumFlows(const std::string& site, const CollectorSet& collectors, const FlowQuery& query,
+                         const SumVisitor& visit);
 
 }  // namespace ripplemap

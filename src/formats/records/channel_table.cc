@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "formats/records/coin_codes.h"
+#include "formats/records/outline.h"
 #include "formats/records/packed.h"
 #include "formats/records/routes.h"
 
@@ -173,6 +174,14 @@ class ChannelReader {
     GetTrials(channel);
   }
 
+  void GetOutline(ChannelRecord& channel) {
+    channel.request_count = GetSize();
+    channel.replies.resize(std::min<size_t>(GetSize(), 1));
+    GetSize();                // of its trials
+    columns_[kShapes].Get();  // its connections
+    channel.owner = columns_[kShapes].Get();
+  }
+
   size_t messages_left() const { return messages_left_; }
 
  private:
@@ -225,24 +234,7 @@ class ChannelReader {
   std::vector<ConnectionState> connections_;
 };
 
-}  // namespace
-
-std::string EncodeChannels(std::span<const ChannelRecord> channels) {
-  if (channels.empty()) return {};
-  std::vector<const ChannelRecord*> sorted;
-  for (const ChannelRecord& channel : channels) sorted.push_back(&channel);
-  std::ranges::stable_sort(sorted, {},
-                           [](const ChannelRecord* channel) { return RouteOf(*channel).SortKey(); });
-  std::vector<Route> routes;
-  ChannelWriter writer;
-  for (const ChannelRecord* channel : sorted) {
-    routes.push_back(RouteOf(*channel));
-    writer.PutChannel(*channel);
-  }
-  return std::move(writer).Finish(routes);
-}
-
-std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, size_t messages) {
+std::vector<ChannelRecord> ReadChannels(std::string_view bytes, size_t count, size_t messages, bool outline) {
   std::vector<ChannelRecord> channels(count);
   if (count == 0) return channels;
   ColumnReader in(bytes);
@@ -261,12 +253,37 @@ std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, 
     channel.inbound = (routes[i].tag & kInboundTag) != 0;
     channel.udp = (routes[i].tag & kUdpTag) != 0;
     channel.recorded_until = static_cast<Offset>(until[i]);
-    reader.GetChannel(channel);
-    channel.request_count = channel.requests.size() + left_out[i];
+    outline ? reader.GetOutline(channel) : reader.GetChannel(channel);
+    channel.request_count += channel.requests.size() + left_out[i];
     channel.extra_turns = std::min<uint64_t>(extra_turns[i], channel.request_count);
   }
   if (reader.messages_left() != 0) throw Error("a batch has fewer messages than its header says");
   return channels;
+}
+
+}  // namespace
+
+std::string EncodeChannels(std::span<const ChannelRecord> channels) {
+  if (channels.empty()) return {};
+  std::vector<const ChannelRecord*> sorted;
+  for (const ChannelRecord& channel : channels) sorted.push_back(&channel);
+  std::ranges::stable_sort(sorted, {},
+                           [](const ChannelRecord* channel) { return RouteOf(*channel).SortKey(); });
+  std::vector<Route> routes;
+  ChannelWriter writer;
+  for (const ChannelRecord* channel : sorted) {
+    routes.push_back(RouteOf(*channel));
+    writer.PutChannel(*channel);
+  }
+  return std::move(writer).Finish(routes);
+}
+
+std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, size_t messages) {
+  return ReadChannels(bytes, count, messages, /*outline=*/false);
+}
+
+std::vector<ChannelRecord> OutlineChannels(std::string_view bytes, size_t count, size_t messages) {
+  return ReadChannels(bytes, count, messages, /*outline=*/true);
 }
 
 }  // namespace ripplemap

@@ -10,6 +10,7 @@
 
 #include "formats/records/bits.h"
 #include "formats/records/channel_table.h"
+#include "formats/records/outline.h"
 #include "formats/records/owner_table.h"
 #include "plumbing/base/error.h"
 
@@ -194,13 +195,16 @@ std::vector<ReplyRecord> DecodeReplyTables(const Head& head) {
   return replies;
 }
 
-Batch Decode(std::string_view bytes, bool for_analysis) {
+// With `outline`, it puts the flows there, and lists no messages.
+Batch Decode(std::string_view bytes, bool for_analysis, std::vector<FlowCount>* outline = nullptr) {
   const Head head = ReadWhole(bytes);
   const BatchSummary& summary = head.summary;
   std::string_view body = bytes.substr(summary.head_bytes);
   Batch batch{.header = summary.header, .pulses = std::string(TakeBytes(body, head.pulse_bytes))};
   const StoredRows flows = head.Rows(TakeBytes(body, head.flow_table_bytes), summary.flows);
-  if (for_analysis && summary.header.sensor != Sensor::kConnections) {
+  if (outline != nullptr) {
+    *outline = OutlineFlows(flows);
+  } else if (for_analysis && summary.header.sensor != Sensor::kConnections) {
     CountFlows(flows, batch);
   } else {
     batch.flows = DecodeFlows(flows);
@@ -212,7 +216,8 @@ Batch Decode(std::string_view bytes, bool for_analysis) {
   }
   batch.census = DecodeCensus(head.Rows(TakeBytes(body, head.census_table_bytes), summary.census));
   batch.owners = DecodeOwners(TakeBytes(body, head.owner_table_bytes), summary.owners);
-  batch.channels = DecodeChannels(body, summary.channels, summary.messages);
+  batch.channels =
+      (outline != nullptr ? OutlineChannels : DecodeChannels)(body, summary.channels, summary.messages);
   CheckOwners(batch);
   return batch;
 }
@@ -294,6 +299,12 @@ std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> more_fl
 Batch DecodeBatch(std::string_view bytes) { return Decode(bytes, false); }
 
 Batch DecodeForAnalysis(std::string_view bytes) { return Decode(bytes, true); }
+
+Outline DecodeOutline(std::string_view bytes) {
+  Outline outline;
+  outline.batch = Decode(bytes, true, &outline.flows);
+  return outline;
+}
 
 BatchSummary CheckBatch(std::string_view bytes) { return ReadWhole(bytes).summary; }
 

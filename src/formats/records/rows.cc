@@ -1,5 +1,6 @@
 #include "formats/records/rows.h"
 
+#include "formats/records/outline.h"
 #include "formats/records/table.h"
 #include "plumbing/base/error.h"
 
@@ -126,6 +127,19 @@ void CountFlows(const StoredRows& table, Batch& batch) {
     (tag.refused ? batch.counted_refusals : batch.counted_flows)
         .push_back(CensusOf(group.route, tag.direction, group.size));
   }
+}
+
+std::vector<FlowCount> OutlineFlows(const StoredRows& table) {
+  std::vector<FlowCount> counts;
+  for (const Table::Group& group : DecodeGroups(table.bytes, table.count)) {
+    const Tag tag = FlowTag(group.route);
+    counts.push_back({{.ends = EndsOf(group.route, {}),
+                       .direction = tag.direction,
+                       .kind = StartKind{tag.kind},
+                       .refused = tag.refused},
+                      group.size});
+  }
+  return counts;
 }
 
 std::string EncodeReplyTrials(std::span<const ReplyRecord> replies, SpanId span) {

@@ -118,8 +118,8 @@ class Finder {
 
   bool IsBrief(uint16_t port) const {
     const auto called = host_.spans_called.find(port);
-    const size_t spans = called == host_.spans_called.end() ? 0 : called->second.size();
-    return spans < host_.spans.size() && spans <= std::max<size_t>(host_.spans.size() / 4, 2);
+    const size_t spans = called == host_.spans_called.end() ? 0 : called->second.count;
+    return spans < host_.spans.count && spans <= std::max<size_t>(host_.spans.count / 4, 2);
   }
 
   // The ports whose owner is unknown count as one program's.

@@ -34,6 +34,34 @@ std::string NamedFlows::Lines(const Batch& batch, bool complete) {
   return text;
 }
 
+// A host that one of several catalogs lacks may have an heir there, so only the port counts for it.
+std::function<bool(const std::string&, const Destination&, bool)> NamedFlows::Sieve(Micros from) const {
+  const Catalog* first = catalogs_.At(from);
+  const ServiceId service = options_.service;
+  if (first == nullptr || service == kNoService || options_.everything) return nullptr;
+  std::vector<const Catalog*> catalogs = catalogs_.After(*first);
+  catalogs.push_back(first);
+  std::set<uint16_t> ports;
+  for (const Catalog* catalog : catalogs) {
+    if (catalog->leases()) return nullptr;  // a pod's address may stand for it on any port
+    if (service >= catalog->service_count()) continue;
+    for (const HostId host : catalog->HostsOf(service)) {
+      for (const ServiceSocket& socket : catalog->InstanceSockets(service, host)) ports.insert(socket.port);
+    }
+  }
+  return [=](const std::string& host, const Destination& socket, bool outbound) {
+    return ports.contains(socket.port) && std::ranges::any_of(catalogs, [&](const Catalog* catalog) {
+             const HostId reporter = catalog->FindHost(host);
+             if (reporter == kNoHost)
+               return catalogs.size() > 1 ||
+                      (outbound && catalog->FindServer(reporter, socket).service == service);
+             if (outbound) return catalog->FindServer(reporter, socket).service == service;
+             return catalog->FindService(reporter, socket) == service ||
+                    HeirOfSocket(*catalog, reporter, socket) == service;
+           });
+  };
+}
+
 std::vector<std::string> NamedFlows::Notes() const {
   const auto name = [&](ServiceId service) { return catalogs_.newest().service(service).name(); };
   std::vector<std::string> notes;

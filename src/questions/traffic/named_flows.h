@@ -19,6 +19,9 @@ class NamedFlows {
 
   // Throws Error if it keeps to one service, and the catalog of a record's time is unknown.
   std::string Lines(const Batch& batch, bool complete);
+  // Whether any catalog from `from` on could give the service a TCP flow to the socket. It errs towards true.
+  std::function<bool(const std::string& host, const Destination& socket, bool outbound)> Sieve(
+      Micros from) const;
   // What the lines so far took in or left out because the service's sockets have changed hands.
   std::vector<std::string> Notes() const;
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "engine/catalog/catalog.h"
-#include "formats/records/batch.h"
+#include "formats/sums/host_sum.h"
 
 namespace ripplemap::traffic {
 
@@ -37,8 +37,8 @@ struct Host {
   std::string site;
   std::set<Destination> served;     // where it took a completed connection or a datagram
   std::set<Destination> delivered;  // the UDP ones among them at which its agent saw a flow begin and arrive
-  std::set<SpanId> spans;           // that have records
-  std::map<uint16_t, std::set<SpanId>> spans_called;  // by port
+  SpanCount spans;                  // that have records
+  std::map<uint16_t, SpanCount> spans_called;  // by port
   std::set<OwnerRecord> owners;
   std::set<OwnerRecord> callers;  // the owners that made calls
   std::map<Address, End> ends;

@@ -121,6 +121,60 @@ TEST_F(Collected, CallsToAServerThatSendsNoRecordsAreKept) {
   EXPECT_EQ(traffic.outbound.at({pool.client, pool.server, pool.server_port, /*pooled=*/true}), pool.count);
 }
 
+TEST_F(Collected, SumsCountEachRecordOnceWhereverItsCopiesAre) {
+  const auto expect_all_sent = [&] {
+    Traffic sent;
+    for (const Batch& batch : agent_.sent()) AddBatch("site", batch, sent);
+    const Traffic summed = ReadCollectors({{"site", links_}}, SpanStart(span_ - 1000), SpanStart(span_ + 1));
+    for (const auto counts : {&Traffic::connections, &Traffic::outbound}) {
+      for (const auto& [channel, count] : sent.*counts) {
+        EXPECT_TRUE(channel.pooled || (summed.*counts).at(channel) == count);
+      }
+    }
+    EXPECT_EQ(summed.hosts.at("h0").owners, sent.hosts.at("h0").owners);
+    EXPECT_EQ(summed.hosts.at("h0").served, sent.hosts.at("h0").served);
+  };
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - 1000, span_ - 100, span_ - 99}));
+  expect_all_sent();
+  ASSERT_TRUE(Eventually([&] {
+    return std::ranges::any_of(site_.disk(Choice(0)).List(), [](const Disk::Entry& file) {
+      return file.name.find("+64-") != std::string::npos;
+    });
+  }));
+  expect_all_sent();
+  site_.Crash(Choice(1));
+  agent_.SendSpan(span_ - 98);
+  agent_.Send({.piece = {span_, "h0", 7}});
+  ASSERT_TRUE(Acknowledged());
+  expect_all_sent();
+  site_.Start(Choice(1));
+  ASSERT_TRUE(AllCaughtUp());
+  expect_all_sent();
+}
+
+TEST_F(Collected, ExportedRecordsThatSeveralPiecesHoldCountOnceAndAreSifted) {
+  const Channel channel = {*Address::Parse("10.0.0.1"), *Address::Parse("10.0.0.2"), 80};
+  const auto send = [&](SpanId span, uint64_t boot, std::optional<Seal> seal, uint16_t flows) {
+    Batch batch = {.header = {.piece = {span, "h0", boot}, .source = Source::kExporter, .seal = seal}};
+    for (uint16_t port = 1; port <= flows; ++port) {
+      for (const uint16_t called : {80, 81})
+        batch.flows.push_back({{channel.client, channel.server, port, called}, SpanStart(span)});
+    }
+    agent_.uplink().Send(EncodeBatch(batch));
+    return Eventually([&] { return agent_.uplink().unacknowledged_bytes() == 0; });
+  };
+  ASSERT_TRUE(send(span_, 1, Seal(), 2) && send(span_, 2, Seal(), 2) && send(span_, 3, {}, 1) &&
+              AllCaughtUp());
+  const auto only_80 = [](const std::string&, const Destination& to, bool) { return to.port == 80; };
+  const std::vector<Batch> sifted =
+      Query({.from = SpanStart(span_), .until = SpanStart(span_ + 1), .sockets = only_80});
+  ASSERT_EQ(sifted.size(), 1);
+  EXPECT_EQ(sifted[0].flows.size(), 2);
+  ASSERT_TRUE(send(span_ - 1, 1, Seal(), 2) && send(span_ - 1, 2, Seal{.gap = true}, 3));
+  EXPECT_EQ(
+      ReadCollectors({{"site", links_}}, SpanStart(span_ - 1), SpanStart(span_ + 1)).outbound.at(channel), 5);
+}
+
 TEST(Discover, AddsOnlyWhatTheCatalogLacks) {
   const pb::Catalog draft = DiscoverCatalog(Read(kFlows), {});
   ASSERT_EQ(draft.services_size(), 1);

@@ -7,6 +7,7 @@
 #include "plumbing/config/retention.h"
 #include "roles/collector/exports/exports.h"
 #include "roles/collector/server/site_folder.h"
+#include "roles/collector/server/sum_service.h"
 
 namespace ripplemap {
 namespace {
@@ -80,7 +81,8 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                 .on_plans = [this] { writes_->RelayPlans(); },
                 .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); },
                 .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
-      server_(options.listen, credentials, {&service_}, [&](grpc::ServerBuilder& builder) {
+      sums_(MakeSumService(disk, store_, ledger_, [this] { return CaughtUp(); })),
+      server_(options.listen, credentials, {&service_, sums_.get()}, [&](grpc::ServerBuilder& builder) {
         const WriteService::Parts parts{.service = service_,
                                         .clock = clock_,
                                         .store = store_,

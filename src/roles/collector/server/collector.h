@@ -70,6 +70,7 @@ class Collector {
   PeerView view_;
   Restorer restorer_;
   CollectorService service_;
+  std::unique_ptr<grpc::Service> sums_;
   std::optional<WriteService> writes_;
   RpcServer server_;
   std::optional<Upkeep> upkeep_;

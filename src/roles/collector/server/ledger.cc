@@ -98,15 +98,20 @@ void SpanLedger::Save() try {
 }
 
 void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {
-  if (request.has_only()) return;
   const std::scoped_lock lock(mutex_);
   inventory.set_first_kept_span(first_kept_);
+  if (request.has_only()) return;
   inventory.set_next_span(std::min(inventory.next_span(), first_kept_));
-  for (SpanId span = std::max(request.first_span(), first_kept_); span < request.end_span(); ++span) {
+  const SpanId first = std::max(request.first_span(), first_kept_);
+  std::map<SpanId, int> steps;  // in the number of hosts with an acknowledged batch
+  for (const auto& [host, spans] : acknowledged_) {
+    ++steps[std::max(first, spans.first)];
+    --steps[std::max(first, spans.second)];
+  }
+  uint32_t hosts = 0;
+  for (SpanId span = first; span < request.end_span(); ++span) {
     const auto counted = batches_.find(span);
-    const uint32_t hosts = std::ranges::count_if(acknowledged_, [&](const auto& entry) {
-      return entry.second.first <= span && span < entry.second.second;
-    });
+    if (const auto step = steps.find(span); step != steps.end()) hosts += step->second;
     const uint32_t count = std::max(hosts, counted == batches_.end() ? 0 : counted->second);
     if (count > 0) (*inventory.mutable_site_batches())[span] = count;
   }

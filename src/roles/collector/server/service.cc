@@ -4,6 +4,7 @@
 
 #include "clients/collector/site_client.h"
 #include "plumbing/rpc/rpc.h"
+#include "roles/collector/sums/sum_store.h"
 
 namespace ripplemap {
 namespace {
@@ -60,6 +61,13 @@ grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::List
 grpc::Status CollectorService::Read(grpc::ServerContext* context, const pb::ReadRequest* request,
                                     grpc::ServerWriter<pb::ReadReply>* writer) {
   return Serve(*context, kRecordReaders, [&] {
+    std::set<std::pair<Address, uint16_t>> sockets;
+    for (const pb::ReadRequest::Socket& socket : request->sockets()) {
+      Address address;
+      if (socket.address().size() != address.bytes.size()) throw Error("an address must have 16 bytes");
+      std::ranges::copy(socket.address(), address.bytes.begin());
+      sockets.emplace(address, socket.port());
+    }
     pb::ReadReply reply;
     size_t size = 0;
     for (const pb::Piece& piece : request->pieces()) {
@@ -67,6 +75,7 @@ grpc::Status CollectorService::Read(grpc::ServerContext* context, const pb::Read
       for (const uint32_t index : piece.batches()) {
         std::optional<std::string> bytes = store_.Read(id, index);
         if (!bytes) continue;
+        if (!sockets.empty()) bytes = SiftBatch(*bytes, sockets);
         size += bytes->size();
         reply.add_batches(*std::move(bytes));
         if (size < kReplyBytes) continue;

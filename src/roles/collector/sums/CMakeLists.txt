@@ -1,0 +1,1 @@
+ripple_library(collector_sums DEPS collector_store sums tasks)

@@ -1,0 +1,19 @@
+#include <algorithm>
+
+#include "formats/records/outline.h"
+#include "roles/collector/sums/sum_store.h"
+
+namespace ripplemap {
+
+std::string SiftBatch(std::string_view bytes, const std::set<std::pair<Address, uint16_t>>& sockets) {
+  const auto other = [&](const auto& call) { return !sockets.contains({call.server, call.server_port}); };
+  const Outline outline = DecodeOutline(bytes);
+  Batch sifted = {.header = outline.batch.header};
+  if (std::ranges::all_of(outline.flows, other, [](const FlowCount& one) { return one.flow.ends; }))
+    return EncodeBatch(sifted);
+  sifted.flows = DecodeBatch(bytes).flows;
+  std::erase_if(sifted.flows, [&](const FlowRecord& flow) { return other(flow.ends); });
+  return EncodeBatch(sifted);
+}
+
+}  // namespace ripplemap

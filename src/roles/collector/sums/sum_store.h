@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
+#include <set>
+#include <stop_token>
+
+#include "proto/sums.pb.h"
+#include "roles/collector/store/batch_store.h"
+#include "roles/collector/sums/block.h"
+
+namespace ripplemap {
+
+// Sums a store's records. Its files only spare it reading them, so a missing or damaged one costs only time.
+// docs/internals/sums.md says more. Thread-safe.
+class SumStore {
+ public:
+  // Both must outlive it.
+  SumStore(Disk& disk, BatchStore& store);
+
+  // Without sums.
+  pb::Holdings Survey(SpanRun spans);
+  // Gives `send` the answer in parts. Throws Error if it no longer has a batch that is asked for.
+  void Sum(const pb::SumRequest& request, const std::function<void(const pb::SumReply&)>& send);
+
+  // Writes the files of the blocks that have not changed since the last call, newest first, and deletes
+  // outdated ones. One thread at a time. Throws Error.
+  void Maintain(const std::stop_token& stop);
+
+ private:
+  class Surveyor;
+  class Summer;
+
+  // Any of the block's files, or with `logs` only one that is up to date.
+  std::optional<pb::Holdings> Load(const SumBlock& block, const LogSizes* logs = nullptr);
+  void Write(const SumBlock& block, const LogSizes& logs);
+  std::set<std::string> Files();
+
+  Disk& disk_;
+  BatchStore& store_;
+  std::set<std::string> last_wanted_;  // by Maintain
+  absl::Mutex mutex_;
+  std::set<std::string> files_ ABSL_GUARDED_BY(mutex_);
+};
+
+// The batch with nothing but its flows to the sockets. Throws Error if the bytes are no batch.
+std::string SiftBatch(std::string_view bytes, const std::set<std::pair<Address, uint16_t>>& sockets);
+
+}  // namespace ripplemap
