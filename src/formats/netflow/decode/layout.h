@@ -65,6 +65,14 @@ class Record {
 
   Record(const char* data, const Places& places) : data_(data), places_(places), present_(places.present_) {}
 
+  // The same record without any other slots. The compiler then drops the code that would read those.
+  Record Only(std::same_as<Slot> auto... slots) const {
+    Record part = *this;
+    part.present_ &= (Places::Bit(slots) | ...);
+    return part;
+  }
+  bool HasSlotsOf(const Record& other) const { return present_ == other.present_; }
+
   // Whether it has any of them.
   bool Has(std::same_as<Slot> auto... slots) const { return (present_ & (Places::Bit(slots) | ...)) != 0; }
   // 0 if absent.

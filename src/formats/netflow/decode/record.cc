@@ -126,6 +126,12 @@ void ReadReverse(const Record& record, const Header& header, const Options& opti
   flow.unit = std::max(flow.unit, start.unit);
 }
 
+// Most exporters send no more.
+Record Plain(const Record& record) {
+  return record.Only(kSource4, kDestination4, kSourcePort, kDestinationPort, kProtocol, kTcpFlags, kPackets,
+                     kOctets, kEndReason, kStartMillis, kEndMillis, kIngress, kEgress);
+}
+
 }  // namespace
 
 void AppendFlow(const Record& record, const Header& header, const Options& options,
@@ -147,7 +153,9 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   flow.destination_port = record.Number(kDestinationPort);
   flow.protocol = record.Number(kProtocol);
   flow.tcp_flags = record.Number(kTcpFlags);
-  flow.sampling = SamplingOf(record, options.sampling, options.presumed_sampling);
+  flow.sampling = Plain(record).HasSlotsOf(record) && options.sampling.all().empty()
+                      ? options.presumed_sampling
+                      : SamplingOf(record, options.sampling, options.presumed_sampling);
   flow.denied = record.Number(kFirewallEvent) == kFlowDenied ||
                 record.Number(kForwardingStatus) >> kForwardingReasonBits == kDropped;
   if (const uint64_t end = record.Number(kInitiator); end <= static_cast<uint64_t>(Initiator::kDestination))
@@ -199,7 +207,11 @@ bool CompleteFlags(std::span<Flow> flows, Options& options) {
 [[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                                 std::vector<Flow>& flows) {
   while (const std::optional<Record> record = layout.Next(set)) {
-    AppendFlow(*record, header, options, flows);
+    if (const Record plain = Plain(*record); plain.HasSlotsOf(*record)) {
+      AppendFlow(plain, header, options, flows);
+    } else {
+      AppendFlow(*record, header, options, flows);
+    }
     flows.back().template_id = layout.definition().id();
     if (layout.two_way()) ReadReverse(*record, header, options, flows.back());
   }

@@ -34,6 +34,21 @@ uint32_t DurationOf(const Half& half) {
   return closed && !Outlasts(half) ? half.end - half.start : FlowRecord::kStillOpen;
 }
 
+// One direction of a short connection that opened and closed in order, with nothing else to tell.
+bool IsWholeAndPlain(const Flow& flow) {
+  constexpr uint8_t kWhole = TH_SYN | TH_ACK | TH_FIN;
+  return flow.protocol == IPPROTO_TCP && (flow.tcp_flags & (kWhole | TH_RST)) == kWhole && !flow.two_way &&
+         !flow.denied && flow.initiator == Initiator::kUnknown && Exporter::Times(flow) && flow.end &&
+         *flow.end - *flow.start < std::min(kSecond, kSealGrace) && flow.translated_source == Address() &&
+         flow.real_destination == flow.destination && flow.real_destination_port == flow.destination_port;
+}
+
+bool AreOneConnection(const Flow& a, const Flow& b) {
+  return a.source_port == b.destination_port && a.destination_port == b.source_port &&
+         a.source == b.destination && a.destination == b.source && IsWholeAndPlain(a) && IsWholeAndPlain(b) &&
+         std::abs(*a.start - *b.start) <= kSameStart;
+}
+
 // Not so after the controllers start afresh, or go back to a backup.
 bool KeepsHostIds(const Catalog& before, const Catalog& after) {
   if (after.host_count() < before.host_count()) return false;
@@ -127,12 +142,15 @@ void Assembler::Close(Micros now) {
     exporters_[exporter].Count(Drop::kDiskFull, flows_.size());
     return exporters_[exporter].NoteMissed(kDiskFull, now - Exporter::kClockTolerance, now);
   }
-  for (Flow& flow : flows_) {
+  for (size_t i = 0; i < flows_.size(); ++i) {
+    Flow& flow = flows_[i];
     if (flow.protocol != IPPROTO_TCP && flow.protocol != IPPROTO_UDP) {
       Count(exporter, Drop::kOtherProtocol);
     } else if (flow.source_port == 0 && flow.destination_port == 0) {
       // It is a fragment, or the cut-down copy with which a hold is timed.
       Count(exporter, Drop::kNoConnection);
+    } else if (!eras_.empty() && i + 1 < flows_.size() && AddPair(exporter, flow, flows_[i + 1], now)) {
+      ++i;
     } else if (!eras_.empty()) {
       Add(exporter, flow, now);
     } else if (unplaced_.size() < kMaxUnplacedFlows) {
@@ -297,6 +315,20 @@ void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
   AddDecided(exporter, flow, initiator, now);
 }
 
+// Exporters often send a connection's two directions together. The server's then adds nothing to the
+// client's, and the seal would only merge them. Returns false, having added neither, if they are not such a
+// pair.
+bool Assembler::AddPair(size_t exporter, Flow& first, Flow& second, Micros now) {
+  if (!AreOneConnection(first, second)) return false;
+  const auto [earlier, later] = std::minmax(*first.start, *second.start);
+  if (earlier < eras_.back().since || later > now) return false;
+  const Initiator initiator = eras_.back().placement.InitiatorByCatalog(exporter, first);
+  if (initiator == Initiator::kUnknown) return false;
+  const bool forth = initiator == Initiator::kSource;
+  if (!AddOriented(exporter, forth ? first : second, {}, now)) Add(exporter, forth ? second : first, now);
+  return true;
+}
+
 // A new connection's start can't be recorded without its client, so its span is incomplete. Other traffic is
 // never tested, and is only listed: both ways round, unless the ports make one unlikely.
 void Assembler::AddUnoriented(size_t exporter, const Flow& flow, Micros now) {
@@ -337,15 +369,19 @@ void Assembler::AddDecided(size_t exporter, const Flow& flow, Initiator initiato
   AddOriented(exporter, flow, {.from_client = initiator == Initiator::kSource}, now);
 }
 
-void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros now) {
+// Returns whether it was of a connection, and came in time.
+bool Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros now) {
   Half half = HalfOf(flow, way.from_client, now);
   const Placed placed = PlacementAt(half.start).Place(exporter, flow, way.from_client);
+  const auto drop = [&](Drop cause) {
+    Count(exporter, cause);
+    return false;
+  };
   // A router may see only the replies of a connection, which must not make its own span untimed.
-  if (!placed.watched() || (placed.guessed && !half.udp && !half.of_client))
-    return Count(exporter, Drop::kUnwatched);
+  if (!placed.watched() || (placed.guessed && !half.udp && !half.of_client)) return drop(Drop::kUnwatched);
   const SpanId first = SpanOf(half.start);
   if (Refused(flow) || flow.unclear) {
-    if (half.udp || !half.of_client) return Count(exporter, Drop::kNoConnection);
+    if (half.udp || !half.of_client) return drop(Drop::kNoConnection);
     placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
       WaitingPiece* piece = PieceOf(id, first);
       if (piece != nullptr && !sure) piece->MarkUntimed();
@@ -354,9 +390,9 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros n
       (piece != nullptr ? *piece : late_[{id, first}])
           .AddRefused(placed.ends, direction, half.start, flow.unclear);
     });
-    return;
+    return false;
   }
-  if (!ShowsEstablished(half.flags, half.of_client)) return Count(exporter, Drop::kNoConnection);
+  if (!ShowsEstablished(half.flags, half.of_client)) return drop(Drop::kNoConnection);
   Exporter& source = exporters_[exporter];
   if (parts_.full()) Spoil(exporter, placed, first, kTooMany, now);
   const bool timed = !half.udp && Exporter::Times(flow);
@@ -367,11 +403,12 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros n
     in_time &= AddPart(exporter, HalfOf(flow, !way.from_client, now),
                        PlacementAt(half.start).Place(exporter, flow, !way.from_client), part, timed);
   }
-  if (in_time) return;
+  if (in_time) return true;
   // A part that repeats its start doesn't say how long the connection was idle.
   const bool was_idle =
       part.news_from > half.start && now - part.news_from > Exporter::kLongestDelay - kSpanLength;
   if (!flow.waited && !was_idle) source.NoteLate(part.news_from, half.end, now);
+  return false;
 }
 
 bool Assembler::TimesEveryStart(HostId id, SpanId span) const {
@@ -481,8 +518,9 @@ std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
 void Assembler::LogNews() {
   for (HostId id = 0; id < hosts_.size(); ++id) {
     SpanId span = hosts_[id].first_open;
+    const std::string& name = NameOf(id);
     for (WaitingPiece& piece : hosts_[id].open) {
-      piece.Log(log_, span, NameOf(id), boot_, !TimesEveryStart(id, span));
+      piece.Log(log_, span, name, boot_, !TimesEveryStart(id, span));
       ++span;
     }
   }

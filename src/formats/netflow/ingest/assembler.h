@@ -86,7 +86,8 @@ class Assembler {
   const Placement& PlacementAt(Micros time) const;
   void Add(size_t exporter, Flow& flow, Micros now);
   void AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
-  void AddOriented(size_t exporter, const Flow& flow, Way way, Micros now);
+  bool AddPair(size_t exporter, Flow& first, Flow& second, Micros now);
+  bool AddOriented(size_t exporter, const Flow& flow, Way way, Micros now);
   void AddUnoriented(size_t exporter, const Flow& flow, Micros now);
   bool AddPart(size_t exporter, const Half& half, const Placed& placed, Parts::Part part, bool timed);
   bool Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
