@@ -18,6 +18,11 @@ constexpr Micros kLedgerPeriod = 2 * kSecond;
 constexpr Micros kGenerationPeriod = 2 * kSecond;  // each costs every collector a sync
 constexpr uint64_t kLooksPerWholeLedger = kMinute / kWatchPeriod;
 constexpr SpanId kNewSpans = 3;
+// Asking every peer costs the square of a site's size, so a large site does it less often while all is well.
+// Agents and second copies leave a failed collector without waiting for that.
+constexpr size_t kPeersPerPeriod = 2;
+constexpr size_t kMostPeriodsPerLook = 10;
+constexpr size_t kMostPeriodsPerCount = 4;  // which stays within kNewSpans
 constexpr Micros kTrimPeriod = 10 * kSecond;
 constexpr Micros kScrubPeriod = kHour;
 constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
@@ -25,7 +30,7 @@ constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
 }  // namespace
 
 Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>& report)
-    : parts_(parts), retention_(retention) {
+    : parts_(parts), retention_(retention), counts_(parts.store.disk_id() / 2) {
   Every(kWatchPeriod, [this, report](const std::stop_token&) {
     WatchPeers();
     WatchDisk();
@@ -62,11 +67,21 @@ void Upkeep::Every(Micros period, const Repeater::Step& task) {
 // The ledgers come first, so that a collector that has caught up knows of the minutes that it missed.
 void Upkeep::WatchPeers() {
   const uint64_t epoch = parts_.store.epoch();
+  const bool with_ledger = looks_++ % kLooksPerWholeLedger == 0 || !parts_.view.RestoredFor(epoch);
+  if (looks_to_skip_ > 0 && !with_ledger && parts_.restorer.Settled()) {
+    --looks_to_skip_;
+    return;
+  }
   pb::StateRequest request;
   request.mutable_caller()->set_name(parts_.view.own_name());
   request.mutable_caller()->set_epoch(epoch);
-  request.set_with_ledger(looks_++ % kLooksPerWholeLedger == 0 || !parts_.view.RestoredFor(epoch));
+  request.set_with_ledger(with_ledger);
   std::vector<CollectorStatus> statuses = parts_.peers.Collectors(request);
+  const bool calm = std::ranges::all_of(statuses, [](const CollectorStatus& peer) {
+    return peer.state.caught_up() && peer.state.settled() && peer.state.refusal().empty();
+  });
+  periods_ = calm ? std::max<size_t>(statuses.size() / kPeersPerPeriod, 1) : 1;
+  looks_to_skip_ = std::min<size_t>(periods_, kMostPeriodsPerLook) - 1;
   for (CollectorStatus& peer : statuses) {
     parts_.ledger.Learn(peer.state.ledger());
     parts_.ledger.NoteDoubt(peer.state.doubted_end_span());
@@ -104,6 +119,7 @@ void Upkeep::Expire() {
 
 // The restorer counts the rest, once their minute has stopped growing.
 void Upkeep::CountNewBatches() {
+  if (counts_++ % std::min<size_t>(periods_, kMostPeriodsPerCount) != 0) return;
   pb::ListRequest request;
   request.set_end_span(SpanOf(parts_.clock.Now()) + 1);
   request.set_first_span(request.end_span() - kNewSpans);

@@ -46,7 +46,10 @@ class Upkeep {
 
   const Parts parts_;
   const Micros retention_;
-  uint64_t looks_ = 0;  // these five are the watching thread's
+  std::atomic<size_t> periods_ = 1;  // that a round of all the peers should take
+  uint64_t counts_;                  // from a random start, so that the collectors take turns
+  uint64_t looks_ = 0;               // these six are the watching thread's
+  size_t looks_to_skip_ = 0;
   bool double_loss_noted_ = false;
   uint64_t upkeep_steps_ = 0;
   int64_t looks_without_upkeep_ = 0;
