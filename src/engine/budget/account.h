@@ -37,8 +37,9 @@ struct Account {
   struct Budget sizes[kPushClass + 1];
   // A Pulser shares the budget with single trials through these.
   uint64_t reserved_until;  // by BudgetTime::steady
-  uint32_t reserved;        // holds that single trials leave unspent
-  uint32_t single_holds;    // since the Pulser last looked. Those of the most urgent rules count twice
+  uint16_t reserved;        // holds that single trials leave unspent,
+  uint16_t wanted;          // and that those leave which yield
+  uint32_t single_holds;    // that didn't yield, since the Pulser last looked
 };
 
 RIPPLE_INLINE uint32_t SizeClassOf(uint32_t bytes) {

@@ -13,6 +13,9 @@ enum {
   // largest.
   kPulsesInAdvance = 7,
   kSingleHoldsInAdvance = kMaxCredit / kCreditPerHold + 1,
+  // A client that owes more than this repays with one of so many requests, even if single trials want all.
+  kOverdueDebt = 2 * kCreditPerHold,
+  kRequestsForEachRepaid = 4,
 
   kLaneSeats = 8,
   // A request takes a lane of its own, unless riding would come within this much of its hold.
@@ -87,14 +90,17 @@ RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotH
   return ride;
 }
 
+RIPPLE_INLINE bool DebtAllowsHold(uint32_t debt, uint32_t largest_pulse) {
+  const uint32_t advance = kPulsesInAdvance * (largest_pulse > 1 ? largest_pulse : 1) - kSingleHoldsInAdvance;
+  return debt <= (advance - 1) * kCreditPerHold;
+}
+
 // Charges for the request if it gets a ride. It gets none if the slot has brought more than was saved or than
 // the line takes, or its client has had too many. That only weakens the pulse: the slot stays a marked trial.
 RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, uint32_t* debt,
                                       struct BudgetTime now, const struct SlotHold* hold) {
   struct Ride ride = {0, 0, 0};
-  const uint32_t advance =
-      kPulsesInAdvance * (hold->largest_pulse > 1 ? hold->largest_pulse : 1) - kSingleHoldsInAdvance;
-  if (!InjectorMayHold(injector, now.steady) || *debt > (advance - 1) * kCreditPerHold ||
+  if (!InjectorMayHold(injector, now.steady) || !DebtAllowsHold(*debt, hold->largest_pulse) ||
       !AccountCovers(account, now, hold->ppm, hold->cost))
     return ride;
   ride = TakeRide(injector, hold, now.steady);
@@ -105,5 +111,13 @@ RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account*
   return ride;
 }
 
-// A client pays for pulses with the credit that single trials leave unused, so they never lack any for it.
-RIPPLE_INLINE void DebtRepay(uint32_t* debt, uint32_t unused_credit) { *debt -= Least(*debt, unused_credit); }
+// As AccountEarn(). A client pays for pulses with the credit that single trials leave unused. Where they leave
+// none, pulses would soon pass over that very client, so an overdue debt takes a share.
+RIPPLE_INLINE void ClientEarns(struct Account* account, int32_t* credit, uint32_t* debt, struct BudgetTime now,
+                               struct Load load) {
+  *debt -= Least(*debt, AccountEarn(account, credit, now, load));
+  if (load.requests == 0 || *debt <= kOverdueDebt || account->requests.in_minute.seen % kRequestsForEachRepaid != 0)
+    return;
+  --*credit;
+  --*debt;
+}

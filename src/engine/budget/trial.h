@@ -66,6 +66,7 @@ struct TrialRule {
   uint32_t budget_ppm;  // see RuleBudgetPpm
   uint32_t longest_hold_us;
   uint32_t quiet_odds;  // in place of `odds`, if higher, while the instance has under kQuietRequests
+  uint32_t yields;      // to pulses
 };
 
 // A rule's limit, from the two that a plan gives.
@@ -197,7 +198,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   const uint32_t longest_us = Least(moment->rule.longest_hold_us, LongestHoldOn(injector));
   if (now.steady >= injector->lease_until || longest_us < kShortestHoldUs) return TrialRefused(kTrialNoLease);
   struct Load needed = moment->cost;
-  if (now.steady < account->reserved_until) needed.requests += account->reserved;
+  if (now.steady < account->reserved_until) needed.requests += moment->rule.yields ? account->wanted : account->reserved;
   if (now.steady < injector->not_before || !CreditCovers(*credit, moment->cost.requests) ||
       !AccountCovers(account, now, moment->rule.budget_ppm, needed)) {
     return TrialRefused(kTrialNoBudget);
@@ -212,7 +213,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
     return result;
   }
   AccountCharge(account, credit, moment->cost);
-  account->single_holds += moment->rule.budget_ppm >= kBudgetMaxPpm ? 2 : 1;
+  account->single_holds += !moment->rule.yields;
   LaneClaim(lane, now.steady);
   result.outcome = kTrialMarked;
   return result;

@@ -22,6 +22,8 @@ constexpr double kMostInformation = 3;
 // Long holds are for tests that take longer than this, and gain that much from them.
 constexpr Micros kPatienceForShortHolds = 2 * kMinute;
 constexpr double kWorthLongHolds = 1.5;
+// A wait comes before pulses for this long, if that may be enough.
+const Micros kTurnOfWait = (getenv("TW") ? atoi(getenv("TW")) : 5) * kMinute;
 // Values are compared in steps of this factor.
 constexpr double kValueStep = 4;
 
@@ -43,6 +45,7 @@ struct Bid {
   double value = 0;  // of one mark
   double marks_per_s = 0;
   bool long_holds = false;
+  bool yields = true;
 };
 
 // What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth
@@ -64,6 +67,8 @@ Bid BidFor(const Demand& demand) {
     bid.marks_per_s = std::max(
         bid.marks_per_s, need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply));
     bid.long_holds |= long_holds;
+    bid.yields &= KindOf(need.claim) == ClaimKind::kWaits &&
+                  (need.age > kTurnOfWait || information * supply * kTurnOfWait / kSecond < kNatsForProof);
   }
   return bid;
 }
@@ -108,6 +113,7 @@ void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, pb::Wis
   rule.set_share(static_cast<uint32_t>(std::ceil(held / odds * kChances)));
   rule.set_longest_hold_us(bid.long_holds ? kLongHold : kUsualHold);
   rule.set_budget_ppm(LimitPpm(bid.value, demand.per_s));
+  rule.set_yields(bid.yields);
 }
 
 }  // namespace

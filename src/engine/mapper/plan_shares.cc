@@ -10,9 +10,27 @@
 namespace ripplemap {
 namespace {
 
+void MergeDemand(const pb::PulseDemand& part, pb::PulseDemand& whole) {
+  whole.set_level(std::max(whole.level(), part.level()));
+  if (whole.most_odds() == 0 || (part.most_odds() != 0 && part.most_odds() < whole.most_odds()))
+    whole.set_most_odds(part.most_odds());
+}
+
+// The odds are a part of the coin. So if a change reaches the instances in mid-span, that span has no trials.
+void FollowDemand(pb::InstancePlan& instance) {
+  const pb::PulseDemand& demand = instance.demand();
+  if (demand.level() == pb::PulseDemand::NONE) instance.clear_pulses();
+  for (pb::PulseOrder& order : *instance.mutable_pulses()) {
+    if (demand.level() == pb::PulseDemand::URGENT) order.set_odds(order.urgent_odds());
+    if (demand.most_odds() != 0) order.set_odds(std::min(order.odds(), demand.most_odds()));
+    order.clear_urgent_odds();
+  }
+}
+
 void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
   if (part.has_own_clients()) whole.mutable_own_clients()->Swap(part.mutable_own_clients());
+  if (part.has_demand()) MergeDemand(part.demand(), *whole.mutable_demand());
   if (!part.pulses().empty()) whole.mutable_pulses()->Swap(part.mutable_pulses());
   if (whole.on_replies().empty()) return whole.mutable_on_replies()->Swap(part.mutable_on_replies());
   absl::flat_hash_map<HostId, pb::InstancePlan::ReplyRule*> by_client;
@@ -81,14 +99,17 @@ pb::HostPlan JoinShares(const std::string& bytes) {
       whole->Swap(&part);
     }
   }
+  for (pb::InstancePlan& instance : *plan.mutable_instances()) FollowDemand(instance);
   return plan;
 }
 
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
   const auto holds = [](const pb::TrialRule& one) { return uint64_t{one.share()} * one.odds(); };
   const uint32_t budget_ppm = std::max(other.budget_ppm(), rule.budget_ppm());
+  const bool yields = (other.yields() || holds(other) == 0) && (rule.yields() || holds(rule) == 0);
   if (holds(other) > holds(rule)) rule = other;
   rule.set_budget_ppm(budget_ppm);
+  rule.set_yields(yields);
 }
 
 }  // namespace ripplemap

@@ -107,6 +107,13 @@ void Planner::SetPulses(ServiceId service, std::span<const pb::PulseOrder> order
   for (const HostId host : catalog.HostsOf(service)) hosts_[host].due = true;
 }
 
+void Planner::SetDemand(ServiceId service, const pb::PulseDemand& demand, const Catalog& catalog) {
+  std::string bytes;
+  if (demand.ByteSizeLong() > 0) AppendField(pb::InstancePlan::kDemandFieldNumber, demand.SerializeAsString(), bytes);
+  if (std::exchange(demands_[service], bytes) == bytes) return;
+  for (const HostId host : catalog.HostsOf(service)) hosts_[host].due = true;
+}
+
 void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
   std::map<ServiceId, pb::InstancePlan> instances;
   absl::btree_set<uint32_t> ports;
@@ -231,6 +238,7 @@ std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {
                   OwnClientsOf(service, id, catalog).SerializeAsString(), rules);
       if (const auto pulses = pulses_.find(service); pulses != pulses_.end()) rules += pulses->second;
     }
+    if (const auto demand = demands_.find(service); demand != demands_.end()) rules += demand->second;
     if (rules.empty()) continue;
     name.set_service(service);
     name.AppendToString(&rules);

@@ -35,6 +35,8 @@ class Planner {
   void SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog);
   // Replaces the orders of one of this shard's services. They last through changes of the catalog.
   void SetPulses(ServiceId service, std::span<const pb::PulseOrder> orders, const Catalog& catalog);
+  // Replaces what this shard asks of any service's pulses.
+  void SetDemand(ServiceId service, const pb::PulseDemand& demand, const Catalog& catalog);
   void NoteHeard(HostId host) { hosts_[host].heard = hosts_[host].reports = true; }
   // A serialized Wishes.
   const std::string& wishes(HostId host) const { return hosts_[host].wishes; }
@@ -80,6 +82,7 @@ class Planner {
   Shard shard_;
   std::vector<Host> hosts_;
   absl::btree_map<ServiceId, std::string> pulses_;  // InstancePlans with orders alone
+  absl::btree_map<ServiceId, std::string> demands_;  // and with a demand alone
 };
 
 }  // namespace ripplemap

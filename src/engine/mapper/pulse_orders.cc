@@ -15,9 +15,10 @@ constexpr SpanId kNotice = 2;
 // A smaller change of the odds isn't worth new plans for all of a service's hosts.
 constexpr double kSmallestChange = 0.1;
 
-bool Differs(const pb::PulseOrder& given, const pb::PulseOrder& wanted, uint32_t most_odds) {
-  return given.odds() > most_odds || given.budget_ppm() != wanted.budget_ppm() ||
-         std::abs(1.0 * given.odds() - wanted.odds()) > kSmallestChange * given.odds();
+// A busy instance takes no part at odds above `busy_odds`, so crossing those always matters.
+bool Differs(uint32_t given, uint32_t wanted, uint32_t busy_odds) {
+  return (given > busy_odds && wanted <= busy_odds) || given > kQuietChanceInBudgets * (busy_odds + 1) ||
+         std::abs(1.0 * given - wanted) > kSmallestChange * given;
 }
 
 }  // namespace
@@ -35,17 +36,20 @@ std::string PulseOrders::NextSecret() {
 
 void PulseOrders::Give(const Catalog& catalog, const pb::Policy& policy, Micros now, Planner& planner) {
   for (ServiceId id = shard_.index; id < catalog.service_count(); id += shard_.count) {
-    auto& [schedule, orders] = services_.try_emplace(id, Service{PulseSchedule(id)}).first->second;
+    auto& [schedule, orders] = services_[id];
     pb::PulseOrder wanted;
     wanted.set_from_span(SpanOf(now) + kNotice);
-    // A busy instance takes no part at odds above its budget.
-    const uint32_t most_odds = OddsForChance(kTrialChanceScale, BudgetOf(policy, catalog, id));
-    wanted.set_odds(std::min<uint32_t>(schedule.order().odds, most_odds));
-    wanted.set_budget_ppm(schedule.order().budget_ppm);
+    const uint32_t budget_ppm = BudgetOf(policy, catalog, id);
+    const PulseSchedule::Odds odds = schedule.OddsWithin(budget_ppm);
+    wanted.set_odds(odds.spare);
+    wanted.set_urgent_odds(odds.urgent);
+    const auto is_outdated = [&, busy = OddsForChance(kTrialChanceScale, budget_ppm)](const pb::PulseOrder& given) {
+      return Differs(given.odds(), odds.spare, busy) || Differs(given.urgent_odds(), odds.urgent, busy);
+    };
     // After the clocks are set back, the same slots come again, and need new coins.
     if (!orders.empty() && orders.back().from_span() > wanted.from_span()) orders.clear();
     if (!orders.empty() &&
-        (orders.back().from_span() >= SpanOf(now) || !Differs(orders.back(), wanted, most_odds)))
+        (orders.back().from_span() >= SpanOf(now) || !is_outdated(orders.back())))
       continue;
     wanted.set_secret(NextSecret());
     if (orders.size() == 2) orders.erase(orders.begin());

@@ -14,13 +14,11 @@ enum {
   kCrowdMemorySlots = 16,
 
   kSpansPerMinute = (int)kBudgetMinuteUs / kPulseSpanUs,
-  kSinglesMemorySpans = 2 * kSpansPerMinute,
-  // journal/sharing-the-budget.md has the recall at other values of these.
-  kSinglesRoomPercent = 150,
-  kFewHolds = 10,
-  kLeastPulsePercent = 20,
+  kSpansOfShareSaved = 6,
   kReservedSlots = 2,
   kHoldsForEachReserved = 8,
+  // From this many connections in a slot, one that can't be held doesn't spoil it.
+  kCrowdThatBearsALoss = 4,
 };
 
 // The last two orders of a plan. All-zero has no pulses.
@@ -37,7 +35,7 @@ struct Pulser {
   uint32_t usual_crowd;    // the largest of late, times kCrowdScale
   uint32_t holds;          // in the slot
   uint32_t largest_pulse;  // the most in one slot, of late
-  uint32_t single_holds;   // in the last kSinglesMemorySpans or so, times kCrowdScale
+  uint32_t owed;           // holds of its share that it has yet to make, times kCrowdScale
   bool opens_span;         // the slot is the first that it has entered in its span
   bool takes_part;
 };
@@ -48,9 +46,11 @@ struct SlotNote {
   uint32_t service;
   uint32_t coin_id;
   uint32_t requests;   // since its last note, without the turns of handshakes
-  uint32_t allowance;  // see PulserAllowance()
+  uint32_t budget;     // holds a minute, times kCrowdScale
+  uint32_t singles;    // as Account::single_holds
   uint16_t slot;       // in its span
   uint16_t odds;
+  bool nearly_busy;  // it has about kQuietRequests, or more
   bool opens_span;
   bool takes_part;
   bool marked;
@@ -78,9 +78,7 @@ RIPPLE_INLINE bool PulserEnters(struct Pulser* pulser, uint64_t slot) {
   pulser->hold_us = 0;
   pulser->takes_part = false;
   if (slot < pulser->slot) return false;
-  const uint64_t spans = slot / kSlotsPerSpan - pulser->slot / kSlotsPerSpan;
-  pulser->opens_span = spans != 0;
-  pulser->single_holds = (uint64_t)pulser->single_holds * kSinglesMemorySpans / (kSinglesMemorySpans + spans);
+  pulser->opens_span = slot / kSlotsPerSpan != pulser->slot / kSlotsPerSpan;
   pulser->slot = slot;
   pulser->usual_crowd -= pulser->usual_crowd / kCrowdMemorySlots;
   if (pulser->usual_crowd < pulser->crowd * kCrowdScale) pulser->usual_crowd = pulser->crowd * kCrowdScale;
@@ -103,22 +101,34 @@ RIPPLE_INLINE bool SitsOut(const struct Injector* injector, uint64_t slot) {
   return slot * kGoldenStep % kTrialChanceScale < injector->slots_sat_out;
 }
 
-// Whether the instance could hold all that a slot has lately brought. Skipping a slot costs less than holding
-// a part of it, unless the whole would take over a third of a minute's budget. This reads nothing that the
-// slot's coin can move.
+// Holds a minute, times kCrowdScale.
+RIPPLE_INLINE uint32_t MinuteBudget(const struct PulseRule* rule, const struct Account* account) {
+  return (uint32_t)((uint64_t)account->requests.in_window.seen * rule->budget_ppm * kCrowdScale / kBudgetPpmScale);
+}
+
+// All that a slot has lately brought. Skipping a slot costs less than holding a part of it, unless the whole
+// would take over a third of a minute's budget.
+RIPPLE_INLINE uint32_t HoldsForSlot(const struct Pulser* pulser, uint32_t budget) {
+  const uint32_t crowd = Least(pulser->usual_crowd, budget / 3) / kCrowdScale;
+  return crowd > 1 ? crowd : 1;
+}
+
+// Whether the instance could hold the slot, of which `first` is the first request. It has no requests if it
+// can't be held. Beyond its share, a pulse takes only what leaves its rivals a hold. This reads nothing that
+// the slot's coin can move.
 RIPPLE_INLINE bool PulserCanPay(const struct Pulser* pulser, const struct PulseRule* rule,
                                 const struct Injector* injector, const struct Account* account,
                                 struct BudgetTime now, struct Load first) {
-  const uint32_t earned = account->requests.in_window.seen;
-  if (!HasBegun(rule, pulser->slot) || (rule->only_if_quiet && earned >= kQuietRequests) ||
+  if (!HasBegun(rule, pulser->slot) ||
+      (rule->only_if_quiet && account->requests.in_window.seen >= kQuietRequests) ||
+      (first.requests == 0 && pulser->usual_crowd < kCrowdThatBearsALoss * kCrowdScale) ||
       !InjectorMayHold(injector, now.steady) || SitsOut(injector, pulser->slot) ||
       LongestHoldOn(injector) + kShortestPulseHoldUs < kLongestHoldUs + kShortestHoldUs) {
     return false;
   }
-  const uint32_t third = (uint32_t)((uint64_t)earned * rule->budget_ppm / kBudgetPpmScale / 3);
-  const uint32_t crowd = Least(pulser->usual_crowd / kCrowdScale, third);
-  first.requests = first.messages = crowd > 1 ? crowd : 1;
-  return AccountCovers(account, now, rule->budget_ppm, first);
+  const bool defers = rule->rival_ppm != 0 && pulser->owed < kCrowdScale;
+  first.requests = first.messages = HoldsForSlot(pulser, MinuteBudget(rule, account)) + defers;
+  return AccountCovers(account, now, defers ? rule->rival_ppm : rule->budget_ppm, first);
 }
 
 // The coin is read only here, so `can_pay` can't depend on it.
@@ -133,36 +143,32 @@ RIPPLE_INLINE struct Ride PulserHolds(struct Pulser* pulser, struct Injector* in
                                       struct SlotHold* hold) {
   hold->largest_pulse = pulser->largest_pulse;
   const struct Ride ride = SlotHoldRun(injector, account, debt, now, hold);
-  pulser->holds += ride.hold_us != 0;
+  if (ride.hold_us == 0) return ride;
+  ++pulser->holds;
+  pulser->owed -= Least(pulser->owed, kCrowdScale);
   if (pulser->largest_pulse < pulser->holds) pulser->largest_pulse = pulser->holds;
   return ride;
 }
 
-// How many holds a minute the schedule may plan with, times kCrowdScale. Single trials come first, with room
-// to grow. Pulses get all that they leave, and a share in any case, unless the instance has few holds to
-// share.
-RIPPLE_INLINE uint32_t PulserAllowance(const struct Pulser* pulser, uint64_t budget) {
-  const uint64_t singles =
-      (uint64_t)pulser->single_holds * kSpansPerMinute / kSinglesMemorySpans * kSinglesRoomPercent / 100;
-  const uint64_t few = kFewHolds * kCrowdScale;
-  const uint64_t share = budget > few ? (budget - few) * kLeastPulsePercent / 100 : 0;
-  return (uint32_t)(budget > singles + share ? budget - singles : share);
-}
-
-// After PulserDecide(). It has single trials leave room for the next slots, since they would otherwise keep
+// After PulserDecide(). While it is owed holds, it has single trials leave room for the next slots, since they would otherwise keep
 // the account too full for any. The caller sets the note's `requests`.
 RIPPLE_INLINE void PulserNote(struct Pulser* pulser, const struct PulseRule* rule, struct Account* account,
                               struct BudgetTime now, struct SlotNote* note) {
-  const uint64_t budget =
-      (uint64_t)account->requests.in_window.seen * rule->budget_ppm * kCrowdScale / kBudgetPpmScale;
-  pulser->single_holds += account->single_holds * kCrowdScale;
-  account->single_holds = 0;
-  account->reserved =
-      Least(kReservedSlots * pulser->usual_crowd, (uint32_t)(budget / kHoldsForEachReserved)) / kCrowdScale;
+  const uint32_t budget = MinuteBudget(rule, account);
+  const uint32_t for_slot = HoldsForSlot(pulser, budget);
+  const uint32_t share = budget * rule->share_percent / (100 * kSpansPerMinute);
+  if (pulser->opens_span)
+    pulser->owed = Least(pulser->owed + share, kSpansOfShareSaved * share + for_slot * kCrowdScale);
+  const bool ample = kReservedSlots * for_slot * kHoldsForEachReserved * kCrowdScale <= budget;
+  account->wanted = (uint16_t)Least(ample ? kReservedSlots * for_slot : for_slot, UINT16_MAX);
+  account->reserved = pulser->owed >= kCrowdScale ? account->wanted : 0;
   account->reserved_until = rule->odds != 0 ? now.steady + kPulseSpanUs : 0;
   NameSlot(rule, pulser->slot, note);
   note->coin_id = rule->coin_id;
-  note->allowance = PulserAllowance(pulser, budget);
+  note->budget = budget;
+  note->singles = account->single_holds;
+  account->single_holds = 0;
+  note->nearly_busy = account->requests.in_window.seen >= kQuietRequests - kQuietRequests / 16;
   note->odds = HasBegun(rule, pulser->slot) ? (uint16_t)rule->odds : 0;
   note->opens_span = pulser->opens_span;
   note->takes_part = pulser->takes_part;

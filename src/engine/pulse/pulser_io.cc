@@ -5,8 +5,20 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/pulse/schedule.h"
+
 namespace ripplemap {
 namespace {
+
+uint32_t RivalPpm(const pb::InstancePlan& plan, uint32_t own_ppm) {
+  uint32_t lowest = 0;
+  const auto add = [&](const pb::TrialRule& rule) {
+    if (rule.share() != 0 && !rule.yields()) lowest = RuleBudgetPpm(lowest == 0 ? own_ppm : lowest, rule.budget_ppm());
+  };
+  add(plan.on_requests());
+  for (const pb::InstancePlan::ReplyRule& reply : plan.on_replies()) add(reply.rule());
+  return lowest;
+}
 
 PulseRule RuleOf(const pb::PulseOrder& order, const pb::InstancePlan& plan) {
   const uint32_t instance_ppm = Least(plan.budget_ppm(), kBudgetMaxPpm);
@@ -20,6 +32,8 @@ PulseRule RuleOf(const pb::PulseOrder& order, const pb::InstancePlan& plan) {
   std::memcpy(rule.secret, order.secret().data(), kPulseSecretBytes);
   for (uint64_t& word : rule.secret) word = le64toh(word);
   rule.odds = order.odds();
+  rule.rival_ppm = RivalPpm(plan, rule.budget_ppm);
+  rule.share_percent = plan.demand().level() == pb::PulseDemand::SPARE ? kSpareSharePercent : kUrgentSharePercent;
   rule.only_if_quiet = rule.odds > OddsForChance(kTrialChanceScale, instance_ppm);
   const uint64_t hash = SipHash(rule.secret[0], rule.secret[1], uint64_t{rule.service} << 32 | rule.odds);
   rule.coin_id = 1 + hash % (kMixedCoins - 1);
@@ -38,7 +52,12 @@ PulseRules PulseRulesOf(const pb::InstancePlan& plan) {
 void LogSlot(const SlotNote& note, PulseLog& log) {
   log.requests += note.requests;
   ++log.costs.slots;
-  if (note.opens_span) log.costs.earned += 1.0 * note.allowance / int{kCrowdScale} / int{kSpansPerMinute};
+  log.costs.singles += note.singles;
+  if (note.opens_span) {
+    log.costs += {.earned = 1.0 * note.budget / int{kCrowdScale} / int{kSpansPerMinute},
+                  .instances = 1,
+                  .busy = note.nearly_busy ? 1.0 : 0.0};
+  }
   if (note.odds == 0) return;
   log.odds = note.odds;
   log.coin_id = log.coin_id == 0 || log.coin_id == note.coin_id ? note.coin_id : kMixedCoins;

@@ -1,29 +1,60 @@
 #include "engine/pulse/schedule.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "engine/pulse/pulser.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr double kMostOdds = double{kBudgetMaxPpm} / int{kBudgetPpmScale} * int{kPulseOddsScale};
-constexpr double kLeastOdds = kMostOdds / 32;
-constexpr double kShareForPulses = 0.8;
-constexpr int kSpansBetweenChanges = 12;
-constexpr double kFade = 0.9;  // with each change
+constexpr double kLeastChance = 1.0 / 1600;
+// Of the odds that would spend the budget exactly.
+const double kCrowdedBooking = Knob("CB", 0.85);
+const double kMostOverbooking = Knob("MO", 2);
+// A minute's marks vary by their square root, and the odds allow for this many times that.
+const double kSpreadsOverbooked = Knob("SO", 4);
+// This leaves the rest to slow tests of waits.
+const double kSpareBooking = Knob("SB", 0.7);
+const double kRoomForSingles = Knob("RS", 1.1);
+const double kMostBusyShare = Knob("MB", 0.1);
+constexpr double kFade = 0.8;  // each minute
 
 }  // namespace
 
-PulseSchedule::PulseSchedule(ServiceId service)
-    : order_{.service = service, .odds = static_cast<uint16_t>(kMostOdds / 2), .budget_ppm = kBudgetMaxPpm} {}
-
 void PulseSchedule::Add(const PulseTrials& trials) {
+  if (trials.costs.instances == 0) return;
   costs_ += trials.costs;
-  if (++spans_ % kSpansBetweenChanges != 0) return;
+  ++counted_spans_;
+  if (++spans_ % kSpansPerMinute != 0) return;
+  spare_ = Affordable(kSpareSharePercent) * Overbooking() * kSpareBooking;
+  urgent_ = Affordable(kUrgentSharePercent) * Overbooking();
+  quiet_ = costs_.busy <= kMostBusyShare * costs_.instances;
+  for (double* sum : {&counted_spans_, &costs_.earned, &costs_.slots, &costs_.marks, &costs_.charged,
+                      &costs_.singles, &costs_.instances, &costs_.busy})
+    *sum *= kFade;
+}
+
+double PulseSchedule::Affordable(uint32_t share_percent) const {
   // Until marks tell otherwise, a slot costs one request.
-  const double if_all_marked = costs_.slots * (costs_.charged + 1) / (costs_.marks + 1);
-  const double affordable = kShareForPulses * costs_.earned / std::max(if_all_marked, 1.0);
-  order_.odds = static_cast<uint16_t>(std::clamp(affordable * int{kPulseOddsScale}, kLeastOdds, kMostOdds));
-  for (double* sum : {&costs_.earned, &costs_.slots, &costs_.marks, &costs_.charged}) *sum *= kFade;
+  const double if_all_marked = costs_.slots * std::max(1.0, (costs_.charged + 1) / (costs_.marks + 1));
+  const double left = std::max(costs_.earned - kRoomForSingles * costs_.singles, costs_.earned * share_percent / 100);
+  return left / std::max(if_all_marked, 1.0);
+}
+
+double PulseSchedule::Overbooking() const {
+  const double others = std::max(0.0, costs_.slots / counted_spans_ - costs_.slots / costs_.instances) / int{kSlotsPerSpan};
+  const double marks_in_minute = Affordable(100) * costs_.slots / costs_.instances * int{kSpansPerMinute};
+  return kCrowdedBooking +
+         std::exp(-2 * others) * std::min(kSpreadsOverbooked / std::sqrt(marks_in_minute + 1), kMostOverbooking);
+}
+
+PulseSchedule::Odds PulseSchedule::OddsWithin(uint32_t budget_ppm) const {
+  const double most = OddsForChance(kTrialChanceScale, quiet_ ? kQuietChanceInBudgets * budget_ppm : budget_ppm);
+  const auto odds = [&](double chance) {
+    return static_cast<uint32_t>(std::min(most, std::max(kLeastChance, chance) * int{kPulseOddsScale}));
+  };
+  return {.spare = odds(spare_), .urgent = odds(urgent_)};
 }
 
 }  // namespace ripplemap

@@ -2,33 +2,41 @@
 
 #include "engine/pulse/slots.h"
 
+#include <cstdlib> // KNOB
 namespace ripplemap {
+inline double Knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } // KNOB
 
-// What all instances of a service are asked to do, from the start of a span.
-struct PulseOrder {
-  ServiceId service = kNoService;
-  uint16_t odds = 0;
-  uint32_t budget_ppm = 0;  // no slot is a trial once the instance's holds of all kinds are at this share
+// Of an instance's budget, pulses get this much even if the tests of calls want all.
+// journal/scheduling-pulses.md has the recall at other values.
+inline const uint32_t kSpareSharePercent = Knob("SP", 10);
+inline const uint32_t kUrgentSharePercent = Knob("UP", 25);
 
-  friend bool operator==(const PulseOrder&, const PulseOrder&) = default;
-};
-
-// Decides how much one service pulses, from its own trials alone.
+// Works out the odds that one service's pulses can afford, from its own logs alone.
 //
 // Evidence grows with the number of marks, but with the square of the share of requests that each one holds.
-// So the odds are kept low enough that all instances can nearly always pay, beside what the tests of calls
-// spend.
+// So where instances share their slots, the odds are kept low enough that all can nearly always pay. Elsewhere
+// a refusal only makes one trial fewer, so the odds are higher, and no hold is lost as its minute ends.
 class PulseSchedule {
  public:
-  explicit PulseSchedule(ServiceId service);
+  // In 1/65536.
+  struct Odds {
+    uint32_t spare = 0;
+    uint32_t urgent = 0;
+  };
 
   void Add(const PulseTrials& trials);
-  const PulseOrder& order() const { return order_; }
+  Odds OddsWithin(uint32_t budget_ppm) const;
 
  private:
-  PulseOrder order_;
+  double Affordable(uint32_t share_percent) const;
+  double Overbooking() const;
+
   int spans_ = 0;
-  PulseCosts costs_;  // they fade
+  double counted_spans_ = 0;  // these two fade
+  PulseCosts costs_;
+  double spare_ = 0.01;  // chances
+  double urgent_ = 0.01;
+  bool quiet_ = false;
 };
 
 }  // namespace ripplemap

@@ -22,9 +22,13 @@ struct PulseCosts {
   double slots = 0;    // that had a request
   double marks = 0;    // those of them that were marked trials
   double charged = 0;  // holds that those were counted as
+  double singles = 0;  // holds of the single trials that don't yield to pulses
+  double instances = 0;
+  double busy = 0;  // those of them that are about too busy for odds above their budget
 
   PulseCosts& operator+=(const PulseCosts& other) {
-    return *this = {earned + other.earned, slots + other.slots, marks + other.marks, charged + other.charged};
+    return *this = {earned + other.earned, slots + other.slots, marks + other.marks, charged + other.charged,
+ singles + other.singles, instances + other.instances, busy + other.busy};
   }
 };
 

@@ -21,15 +21,16 @@ using Floats = FloatsOf<SlotSum>;
 static_assert(std::tuple_size_v<Floats> <= 16);
 
 auto CostsOf(auto& log) {
-  return std::array{&log.costs.earned, &log.costs.slots, &log.costs.marks, &log.costs.charged};
+  return std::array{&log.costs.earned, &log.costs.slots, &log.costs.marks, &log.costs.charged, &log.costs.singles, &log.costs.instances, &log.costs.busy};
 }
 
 bool AreFinite(const auto& numbers) {
   return std::ranges::all_of(numbers, [](float number) { return std::isfinite(number); });
 }
 
+// Stored logs may lack the last ones.
 bool ReadNumbers(const google::protobuf::RepeatedField<float>& numbers, const auto& places) {
-  if (std::cmp_not_equal(numbers.size(), places.size())) return false;
+  if (std::cmp_greater(numbers.size(), places.size())) return false;
   for (int i = 0; i < numbers.size(); ++i) *places[i] = numbers[i];
   return AreFinite(numbers);
 }

@@ -159,7 +159,7 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, bool advanced) {
   if (visit->earned.size_class != kPushClass) state->requests += visit->earned.requests;
   state->unlogged_requests += flow->unlogged_requests;
   flow->unlogged_requests = 0;
-  DebtRepay(&client->debt, AccountEarn(&state->account, &client->credit, now, visit->earned));
+  ClientEarns(&state->account, &client->credit, &client->debt, now, visit->earned);
   visit->covered =
       visit->waits && AccountPays(&state->account, &client->credit, now, visit->budget_ppm, visit->cost);
   bpf_spin_unlock(&instance->lock);

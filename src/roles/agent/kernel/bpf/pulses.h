@@ -42,6 +42,13 @@ __noinline int PreparePulse(const struct Visit* visit, const struct Flow* flow,
   return true;
 }
 
+// Whether the request would be held, if it opened a marked slot that the account can pay for.
+__noinline int CouldBePulsed(const struct Visit* visit, const struct Flow* flow, uint32_t largest_pulse) {
+  if (!visit || !flow || !visit->may_be_pulsed) return false;
+  const struct Balance* client = BalanceOf(visit, flow);
+  return client && DebtAllowsHold(client->debt, largest_pulse);
+}
+
 // Sets the scratch's hold. The account must have been settled for this visit.
 __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScratch* scratch) {
   if (!visit || !flow || !scratch) return 0;
@@ -53,6 +60,7 @@ __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScr
   struct Pulser* pulser = &state->pulser;
   const struct BudgetTime now = TimeOf(visit);
   const uint64_t slot = SlotOf(now.wall);
+  scratch->hold.cost.requests = slot > pulser->slot && CouldBePulsed(visit, flow, pulser->largest_pulse);
 
   bpf_spin_lock(&instance->lock);
   visit->sampled = slot / kSlotsForEachSample > pulser->slot / kSlotsForEachSample;
@@ -67,6 +75,7 @@ __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScr
   scratch->hold.hold_us = PulserMeets(pulser, &flow->connection, slot);
   bpf_spin_unlock(&instance->lock);
 
+  scratch->hold.cost.requests = 1;
   if (enters) Emit(&scratch->event);
   return 0;
 }
