@@ -138,6 +138,15 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
 
 double LagLaw::OutputsBefore(Offset lag) const { return outputs_before_[BinOf(std::min(lag, kUncut - 1))]; }
 
+float LagLaw::ScoreAmong(Offset lag, Offset hold, std::span<const Offset> earlier, double inputs_per_us) const {
+  static const double kLeastUnexplained = getenv("LU") ? atof(getenv("LU")) : 0.1;
+  const auto caused = [&](Offset after) { return std::expm1(LogRatio(after)); };
+  const double explained = std::min(inputs_per_us * outputs_per_input_ / usual_per_us_, 1 - kLeastUnexplained);
+  double others = 1 - explained * (1 - OutputsBefore(std::max(lag, 0)) / outputs_per_input_);
+  for (const Offset before : earlier) others += caused(before + lag);
+  return static_cast<float>(std::log((others + caused(lag - hold)) / (others + caused(lag))));
+}
+
 // Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that
 // is the expected score, and for a perfect one it is about what the odds let a mark win.
 double LagLaw::Information(Offset hold, Offset cut) const {

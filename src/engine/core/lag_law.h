@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <span>
 
 #include "engine/core/lag_histogram.h"
 
@@ -31,6 +32,11 @@ class LagLaw {
   float Score(Offset lag, Offset hold, Offset cut = kUncut) const {
     return Before(cut, lag - hold) - Before(cut, lag);
   }
+
+  // The same, with the outputs that other inputs cause where they are due, and not at their mean rate. Then
+  // the edges of a wide law stand out after an input that came alone. `earlier` is how long before this one
+  // each of them came, and `inputs_per_us` stands for the later ones, which the hold may have moved.
+  float ScoreAmong(Offset lag, Offset hold, std::span<const Offset> earlier, double inputs_per_us) const;
 
   // About how much evidence one mark gives, in nats, if the input does cause the outputs.
   double Information(Offset hold, Offset cut = kUncut) const;

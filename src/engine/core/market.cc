@@ -48,6 +48,13 @@ struct Bid {
   bool yields = true;
 };
 
+// Tests of calls come before pulses. Others do only while a verdict is near.
+bool Yields(const Need& need, double nats_per_s) {
+  const double time_needed = kNatsForProof / nats_per_s * kSecond;
+  if (KindOf(need.claim) == ClaimKind::kWaits) return need.age > kTurnOfWait || time_needed > kTurnOfWait;
+  return KindOf(need.claim) != ClaimKind::kCalls && time_needed > kYouth;
+}
+
 // What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth
 // of its age, or in 10 s at first. One that can't finish gets none.
 Bid BidFor(const Demand& demand) {
@@ -67,8 +74,7 @@ Bid BidFor(const Demand& demand) {
     bid.marks_per_s = std::max(
         bid.marks_per_s, need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply));
     bid.long_holds |= long_holds;
-    bid.yields &= KindOf(need.claim) == ClaimKind::kWaits &&
-                  (need.age > kTurnOfWait || information * supply * kTurnOfWait / kSecond < kNatsForProof);
+    bid.yields &= Yields(need, information * supply);
   }
   return bid;
 }

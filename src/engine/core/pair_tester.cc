@@ -1,5 +1,7 @@
 #include "engine/core/pair_tester.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "engine/core/hold_window.h"
@@ -39,6 +41,19 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
   const Offset cut = CutOf(reading, hold);
   const Offset end = flip.at + std::min(law_->end(), cut) + hold;
   float score = 0;
+  static const double kMostNeighbours = getenv("MN") ? atof(getenv("MN")) : 8;
+  const double inputs_per_us = inputs_ / (watched_us_ + 1);
+  if (reading == pb::WHOLE && inputs_per_us * law_->end() < kMostNeighbours) {
+    const auto outputs = Between(output.outputs, flip.at + law_->first(), end);
+    if (outputs.empty()) return 0;
+    absl::InlinedVector<Offset, 32> earlier;
+    auto before = Between(input.inputs, flip.at - law_->end() - 1000 - input.lead, flip.at - 1000 - input.lead);
+    for (const Offset at : before.last(std::min<size_t>(before.size(), 32))) earlier.push_back(flip.at - at);
+    for (const Offset& at : outputs) {
+      if (output.MayWaitFor(flip, &at - output.outputs.data())) score += law_->ScoreAmong(at - flip.at, hold, earlier, inputs_per_us);
+    }
+    return score;
+  }
   for (size_t i = CountBefore(output.outputs, flip.at + (reading == pb::PROMPT ? 0 : law_->first()));
        i < output.outputs.size() && output.outputs[i] < end; ++i) {
     if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold, cut);
@@ -78,6 +93,8 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
     histogram_.Fade();
     pairs_at_fit_ = 0;
   }
+  inputs_ += static_cast<double>(input.inputs.size());
+  watched_us_ += input.until;
   if (histogram_.pairs() > kManyPairs && spans_ % kSpansForEachLesson != 0) return;
   if (output == nullptr) return histogram_.Add(input.inputs, {}, input.until, work);
   histogram_.Add(input.inputs, output->outputs, std::min(input.until, output->until), work);

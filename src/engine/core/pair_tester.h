@@ -48,6 +48,8 @@ class PairTester {
   std::unique_ptr<const LagLaw> law_;
   std::array<Bets, pb::Reading_ARRAYSIZE> bets_;
   CallingShare calling_share_;
+  double inputs_ = 0;
+  double watched_us_ = 0;
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
 };

@@ -10,12 +10,6 @@
 namespace ripplemap {
 namespace {
 
-void MergeDemand(const pb::PulseDemand& part, pb::PulseDemand& whole) {
-  whole.set_level(std::max(whole.level(), part.level()));
-  if (whole.most_odds() == 0 || (part.most_odds() != 0 && part.most_odds() < whole.most_odds()))
-    whole.set_most_odds(part.most_odds());
-}
-
 // The odds are a part of the coin. So if a change reaches the instances in mid-span, that span has no trials.
 void FollowDemand(pb::InstancePlan& instance) {
   const pb::PulseDemand& demand = instance.demand();
@@ -101,6 +95,12 @@ pb::HostPlan JoinShares(const std::string& bytes) {
   }
   for (pb::InstancePlan& instance : *plan.mutable_instances()) FollowDemand(instance);
   return plan;
+}
+
+void MergeDemand(const pb::PulseDemand& part, pb::PulseDemand& whole) {
+  whole.set_level(std::max(whole.level(), part.level()));
+  if (whole.most_odds() == 0 || (part.most_odds() != 0 && part.most_odds() < whole.most_odds()))
+    whole.set_most_odds(part.most_odds());
 }
 
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
