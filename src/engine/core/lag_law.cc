@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
+#include <tuple>
 
 namespace ripplemap {
 namespace {
@@ -13,6 +15,11 @@ constexpr double kClearExcess = 8;
 constexpr double kChanceExcess = 4;
 // Two estimates agree if the square roots of their counts are this close: a little over one standard error.
 constexpr double kAgreement = 0.65;
+// What a wide law must gain in chi-square for each further level, and the earliest that its peak can be.
+constexpr double kCostOfDetail = 8;
+constexpr Offset kLeastWideLag = 3000;
+// This share of the outputs is taken to come at random, even if the inputs explain them all.
+constexpr double kLeastUnexplained = 0.1;
 
 // Pairs in a run of bins.
 struct Run {
@@ -97,6 +104,54 @@ class Sums {
   double level_ahead_ = 1;
 };
 
+// By bin, how far the outputs are above chance, as a share of it.
+using Curve = std::array<float, kLagBins>;
+
+// Three passes of a moving average are nearly a Gaussian's.
+Curve Blurred(const Curve& above, int reach) {
+  Curve outputs;
+  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] = above[bin] * static_cast<float>(BinWidth(bin));
+  for (int pass = 0; pass < 3; ++pass) {
+    std::array<double, kLagBins + 1> sums{};
+    for (int bin = 0; bin < kLagBins; ++bin) sums[bin + 1] = sums[bin] + outputs[bin];
+    for (int bin = 0; bin < kLagBins; ++bin) {
+      const int first = std::max(0, bin - reach);
+      const int end = std::min(kLagBins, bin + reach + 1);
+      outputs[bin] = static_cast<float>((sums[end] - sums[first]) / (end - first));
+    }
+  }
+  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] /= static_cast<float>(BinWidth(bin));
+  return outputs;
+}
+
+// A wide law's scores are its slopes, which noise spoils far sooner than its levels. So it is blurred half as far as
+// still fits the counts, once what is left over has been blurred and added back. A sharp peak allows none.
+void SmoothIfWide(const Sums& sums, int first, int end, Curve& above) {
+  Curve raw{};
+  for (int bin = 0; bin < kLagBins; ++bin) {
+    const Run run = sums.Of(bin, bin + 1);
+    if (run.chance > 0) raw[bin] = static_cast<float>(run.count / run.chance - 1);
+  }
+  int best = 0;
+  double least_cost = std::numeric_limits<double>::infinity();
+  for (const int reach : {0, 1, 2, 3, 4, 6, 8, 11}) {
+    const Curve blurred = Blurred(raw, reach);
+    Curve rest;
+    std::ranges::transform(raw, blurred, rest.begin(), std::minus());
+    rest = Blurred(rest, reach);
+    double cost = kCostOfDetail * (end - first) / (2 * reach + 1);
+    for (int bin = first; bin < end; ++bin) {
+      const double fitted = std::max(1 + blurred[bin] + rest[bin], 1.F);
+      cost += 4 * sums.Of(bin, bin + 1).chance * std::pow(std::sqrt(1 + raw[bin]) - std::sqrt(fitted), 2);
+    }
+    if (cost < least_cost) std::tie(least_cost, best) = std::pair(cost, reach);
+  }
+  if (best < 2) return;
+  const Curve blurred = Blurred(raw, (best + 1) / 2);
+  for (int bin = std::max(first - 3 * best, 0); bin < std::min(end + 3 * best, kLagBins); ++bin)
+    above[bin] = std::max(blurred[bin], 0.F);
+}
+
 }  // namespace
 
 std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
@@ -109,9 +164,10 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
   double net_outputs = 0;  // with the dips, up to the bin at hand
   int first = kLagBins;
   int end = 0;
+  Curve above{};
+  double outputs = 0;
   for (int bin = 0; bin < kLagBins; ++bin) {
     const double usual = law.usual_per_us_ * BinWidth(bin);
-    law.outputs_before_[bin] = static_cast<float>(law.outputs_per_input_);
     const Run own = sums.Of(bin, bin + 1);
     if (own.chance > 0) net_outputs += usual * (own.count / own.chance - 1);
     if (bounds[bin] <= kChanceExcess) continue;
@@ -119,18 +175,26 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
     run.chance *= sums.Spill(bin);
     const double excess = run.Excess();
     if (excess <= kChanceExcess) continue;
-    const double above = (run.count / run.chance - 1) * (1 - kChanceExcess / excess);
-    law.log_ratios_[bin + 1] = static_cast<float>(std::log1p(above));
-    law.outputs_per_input_ += usual * above;
-    law.adds_outputs_ = net_outputs > law.outputs_per_input_ / 2;
+    above[bin] = static_cast<float>((run.count / run.chance - 1) * (1 - kChanceExcess / excess));
+    outputs += usual * above[bin];
+    law.adds_outputs_ = net_outputs > outputs / 2;
     clearest = std::max(clearest, excess);
     first = std::min(first, bin);
     end = bin + 1;
   }
   if (clearest < kClearExcess || !(law.usual_per_us_ > 0)) return std::nullopt;
+  const auto highest = static_cast<int>(std::ranges::max_element(above) - above.begin());
+  if (BinStart(highest) >= kLeastWideLag) SmoothIfWide(sums, first, end, above);
+  for (int bin = 0; bin < kLagBins; ++bin) {
+    law.outputs_before_[bin] = static_cast<float>(law.outputs_per_input_);
+    if (above[bin] == 0) continue;
+    if (law.end_ == 0) law.first_ = BinStart(std::max(bin - 1, 0));
+    law.end_ = BinStart(std::min(bin + 2, kLagBins));
+    law.log_ratios_[bin + 1] = std::log1p(above[bin]);
+    law.outputs_per_input_ += law.usual_per_us_ * BinWidth(bin) * above[bin];
+  }
+  if (law.end_ == 0) return std::nullopt;
   law.log_ratios_[0] = law.log_ratios_[1];
-  law.first_ = BinStart(std::max(first - 1, 0));
-  law.end_ = BinStart(std::min(end + 1, kLagBins));
   const auto peak = std::max_element(law.log_ratios_.begin() + 1, law.log_ratios_.end());
   law.likeliest_ = BinMiddle(static_cast<int>(peak - law.log_ratios_.begin()) - 1);
   return law;
@@ -139,7 +203,6 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
 double LagLaw::OutputsBefore(Offset lag) const { return outputs_before_[BinOf(std::min(lag, kUncut - 1))]; }
 
 float LagLaw::ScoreAmong(Offset lag, Offset hold, std::span<const Offset> earlier, double inputs_per_us) const {
-  static const double kLeastUnexplained = getenv("LU") ? atof(getenv("LU")) : 0.1;
   const auto caused = [&](Offset after) { return std::expm1(LogRatio(after)); };
   const double explained = std::min(inputs_per_us * outputs_per_input_ / usual_per_us_, 1 - kLeastUnexplained);
   double others = 1 - explained * (1 - OutputsBefore(std::max(lag, 0)) / outputs_per_input_);

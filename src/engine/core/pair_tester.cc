@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "engine/core/hold_window.h"
 #include "engine/core/times.h"
@@ -21,6 +22,21 @@ constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
 
 bool IsPrompt(pb::Reading reading) { return reading == pb::PROMPT || reading == pb::DURING_HOLD; }
 Offset CutOf(pb::Reading reading, Offset hold) { return IsPrompt(reading) ? hold : LagLaw::kUncut; }
+
+// Where more inputs than this come within a law's length, their mean rate says about all.
+constexpr size_t kFewNeighbours = 8;
+constexpr size_t kMostNeighbours = 4 * kFewNeighbours;
+using Neighbours = absl::InlinedVector<Offset, kMostNeighbours>;
+
+// How long before the flip the last inputs came. Their times are blurred, so it takes a margin to be sure that
+// they came first, and that the coin can't have moved them.
+Neighbours InputsBefore(const Stream& input, const Flip& flip, Offset longest) {
+  const Offset surely_before = flip.at - kMillisecond - input.lead;
+  const auto times = Between(input.inputs, surely_before - longest, surely_before);
+  Neighbours earlier;
+  for (const Offset at : times.last(std::min(times.size(), kMostNeighbours))) earlier.push_back(flip.at - at);
+  return earlier;
+}
 
 }  // namespace
 
@@ -41,22 +57,14 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
   const Offset cut = CutOf(reading, hold);
   const Offset end = flip.at + std::min(law_->end(), cut) + hold;
   float score = 0;
-  static const double kMostNeighbours = getenv("MN") ? atof(getenv("MN")) : 8;
-  const double inputs_per_us = inputs_ / (watched_us_ + 1);
-  if (reading == pb::WHOLE && inputs_per_us * law_->end() < kMostNeighbours) {
-    const auto outputs = Between(output.outputs, flip.at + law_->first(), end);
-    if (outputs.empty()) return 0;
-    absl::InlinedVector<Offset, 32> earlier;
-    auto before = Between(input.inputs, flip.at - law_->end() - 1000 - input.lead, flip.at - 1000 - input.lead);
-    for (const Offset at : before.last(std::min<size_t>(before.size(), 32))) earlier.push_back(flip.at - at);
-    for (const Offset& at : outputs) {
-      if (output.MayWaitFor(flip, &at - output.outputs.data())) score += law_->ScoreAmong(at - flip.at, hold, earlier, inputs_per_us);
-    }
-    return score;
-  }
+  const bool sparse = reading == pb::WHOLE && InputsPerUs() * law_->end() < kFewNeighbours;
+  std::optional<Neighbours> earlier;
   for (size_t i = CountBefore(output.outputs, flip.at + (reading == pb::PROMPT ? 0 : law_->first()));
        i < output.outputs.size() && output.outputs[i] < end; ++i) {
-    if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold, cut);
+    if (!output.MayWaitFor(flip, i)) continue;
+    if (sparse && !earlier) earlier = InputsBefore(input, flip, law_->end());
+    const Offset lag = output.outputs[i] - flip.at;
+    score += earlier ? law_->ScoreAmong(lag, hold, *earlier, InputsPerUs()) : law_->Score(lag, hold, cut);
   }
   return score;
 }
@@ -91,6 +99,8 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
 void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (++spans_ % kHalfLifeSpans == 0) {
     histogram_.Fade();
+    inputs_ /= 2;
+    watched_us_ /= 2;
     pairs_at_fit_ = 0;
   }
   inputs_ += static_cast<double>(input.inputs.size());

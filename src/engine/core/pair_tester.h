@@ -41,6 +41,7 @@ class PairTester {
     Offset scored_until = kWholeSpan;
   };
 
+  double InputsPerUs() const { return inputs_ / (watched_us_ + 1); }
   void Fit(bool on_replies);
   double Score(const Stream& input, const Flip& flip, const Stream& output, pb::Reading reading) const;
 
