@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "engine/analyzer/call_samples.h"
 #include "engine/pulse/wire.h"
 
 namespace ripplemap {
@@ -57,6 +58,7 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& spa
   for (pb::HostPulses::Instance& instance : instances) instance.clear_sums();
   std::erase_if(summers_, [&](const auto& entry) { return !is_here(entry.first); });
   if (pulses.has_clock_ahead_us()) SumLatencies(span, pulses);
+  AddCallSamples(pulses);
   return pulses;
 }
 

@@ -42,6 +42,7 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
   calls_.Add(report.pulses(), now);
+  demands_.Add(report.pulses(), now);
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -87,7 +88,14 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     ReviewClaims(sources, records);
     calls_.ForgetOld(sources.now);
   }
-  if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
+  Schedule(sources, planner);
+}
+
+void Dependencies::Schedule(const Sources& sources, Planner& planner) {
+  if (!orders_) return;
+  for (const auto& [id, service] : services_) demands_.Follow(id, service.dependent, sources.now);
+  demands_.Give(sources.catalog, sources.now, planner);
+  orders_->Give(sources.catalog, sources.policy, sources.now, planner);
 }
 
 void Dependencies::Bet(PulseSpans::Joined span) {

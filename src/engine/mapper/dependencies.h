@@ -9,6 +9,7 @@
 #include "engine/mapper/claims.h"
 #include "engine/mapper/identities.h"
 #include "engine/mapper/mapper.h"
+#include "engine/mapper/pulse_demands.h"
 #include "engine/mapper/pulse_orders.h"
 #include "engine/mapper/pulse_spans.h"
 
@@ -61,6 +62,7 @@ class Dependencies {
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
   void FollowCalls();
+  void Schedule(const Sources& sources, Planner& planner);
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
@@ -71,6 +73,7 @@ class Dependencies {
   PulseSpans spans_{shard_};
   CallGraph calls_;
   std::optional<PulseOrders> orders_;
+  PulseDemands demands_;
   std::map<ServiceId, Service> services_;  // this shard's that have had sums or claims
   Claims claims_;
   uint64_t opened_ = 0;  // tests, ever

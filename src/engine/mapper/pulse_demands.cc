@@ -7,6 +7,9 @@
 namespace ripplemap {
 namespace {
 
+// A service that gets no requests can learn nothing from pulses.
+constexpr Micros kLongestUntimed = kHour;
+
 // Each change costs a span's trials, so there are only two limits to an octave.
 uint32_t RoundOdds(double chance) {
   const double odds = std::max(chance * int{kPulseOddsScale}, 1.0);
@@ -15,33 +18,51 @@ uint32_t RoundOdds(double chance) {
 
 }  // namespace
 
-void PulseDemands::Ask(ServiceId asker, Needs needs) {
+void PulseDemands::Add(const pb::HostPulses& pulses, Micros now) {
+  pile_up_.Add(pulses);
+  for (const pb::HostPulses::Instance& instance : pulses.instances()) {
+    if (!instance.sums().empty()) askers_[instance.service()].timed = now;
+  }
+}
+
+void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) {
+  const auto found = askers_.find(id);
+  if (found == askers_.end()) return;
+  Asker& asker = found->second;
+  if (asker.followed && std::abs(now - *asker.followed) < asker.pause) return;
+  asker.followed = now;
+  // The pauses differ, which spreads the work over the rounds.
+  asker.pause = std::min<Micros>(asker.pause + kSpanLength, kMinute + id % 7 * kSpanLength);
   Demands demands;
-  for (const auto& [dependency, need] : needs) {
+  for (const auto& [dependency, need] : dependent.Needs()) {
     const auto level = need == Dependent::Need::kVerdict ? pb::PulseDemand::URGENT : pb::PulseDemand::SPARE;
     // Its own pulses are the tests' control.
-    for (const ServiceId id : {dependency, asker}) demands[id].level = std::max(demands[id].level, level);
+    for (const ServiceId pulsed : {dependency, id}) demands[pulsed].level = std::max(demands[pulsed].level, level);
   }
   if (Knob("PILE", 1)) // KNOB
-  for (const auto& [service, chance] : pile_up_.LimitsFor(asker)) demands[service].most_odds = RoundOdds(chance);
-  Demands& asked = by_asker_[asker];
-  if (asked == demands) return;
+  for (const auto& [service, chance] : pile_up_.LimitsFor(id)) demands[service].most_odds = RoundOdds(chance);
+  if (asker.demands == demands) return;
   Count(demands, 1);
-  Count(std::exchange(asked, std::move(demands)), -1);
+  Count(std::exchange(asker.demands, std::move(demands)), -1);
 }
 
 void PulseDemands::Count(const Demands& demands, int change) {
   for (const auto& [service, demand] : demands) {
-    auto& askers = askers_[service];
+    auto& askers = counts_[service];
     if ((askers[demand] += change) == 0) askers.erase(demand);
     changed_.insert(service);
   }
 }
 
-void PulseDemands::Give(const Catalog& catalog, Planner& planner) {
+void PulseDemands::Give(const Catalog& catalog, Micros now, Planner& planner) {
+  absl::erase_if(askers_, [&](const auto& entry) {
+    const bool idle = std::abs(now - entry.second.timed) > kLongestUntimed;
+    if (idle) Count(entry.second.demands, -1);
+    return idle;
+  });
   for (const ServiceId service : std::exchange(changed_, {})) {
     pb::PulseDemand whole;
-    for (const auto& [demand, askers] : askers_[service]) {
+    for (const auto& [demand, askers] : counts_[service]) {
       pb::PulseDemand part;
       part.set_level(demand.level);
       part.set_most_odds(demand.most_odds);

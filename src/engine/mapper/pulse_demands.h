@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <span>
+#include <optional>
 
 #include "engine/mapper/pile_up.h"
 #include "engine/mapper/planner.h"
@@ -15,13 +15,12 @@ namespace ripplemap {
 // shards need not hear from each other: a service follows the highest level and the lowest limit of any.
 class PulseDemands {
  public:
-  using Needs = std::span<const std::pair<ServiceId, Dependent::Need>>;
-
-  void Add(const pb::HostPulses& pulses) { pile_up_.Add(pulses); }
-  // Replaces what one of the shard's services asks.
-  void Ask(ServiceId asker, Needs needs);
+  // For each report that counts.
+  void Add(const pb::HostPulses& pulses, Micros now);
+  // For each of the shard's services, in each round. What it asks is replaced about once a minute.
+  void Follow(ServiceId id, const Dependent& dependent, Micros now);
   // Gives the planner the demands that have changed.
-  void Give(const Catalog& catalog, Planner& planner);
+  void Give(const Catalog& catalog, Micros now, Planner& planner);
 
  private:
   struct Demand {
@@ -31,12 +30,18 @@ class PulseDemands {
     friend auto operator<=>(const Demand&, const Demand&) = default;
   };
   using Demands = absl::btree_map<ServiceId, Demand>;
+  struct Asker {
+    Micros timed = 0;  // when it last had sums
+    std::optional<Micros> followed;
+    Micros pause = 0;  // until the next time
+    Demands demands;
+  };
 
   void Count(const Demands& demands, int change);
 
   PileUp pile_up_;
-  absl::btree_map<ServiceId, Demands> by_asker_;
-  absl::btree_map<ServiceId, absl::btree_map<Demand, int>> askers_;  // how many ask that of each service
+  absl::btree_map<ServiceId, Asker> askers_;
+  absl::btree_map<ServiceId, absl::btree_map<Demand, int>> counts_;  // how many ask that of each service
   absl::btree_set<ServiceId> changed_;
 };
 
