@@ -29,7 +29,8 @@ TrialRule ToRule(const pb::TrialRule& rule, const pb::InstancePlan& plan) {
   return RuleWithinLimits({.share = rule.share(),
                            .odds = rule.odds(),
                            .budget_ppm = rule.budget_ppm(),
-                           .longest_hold_us = rule.longest_hold_us(), .yields = rule.yields() ? 1U : 0U},
+                           .longest_hold_us = rule.longest_hold_us(),
+                           .yields = rule.yields() ? 1U : 0U},
                           plan.budget_ppm());
 }
 
@@ -114,7 +115,8 @@ void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
   const Gate& gate = gates_[link][kRequestIn];
   if (gate.own) return;
   Instance& instance = instances_[gate.payer];
-  ClientEarns(&instance.account, &CreditOf(gate), &credits_[gate.credit].debt, Advance(instance, now), {.requests = requests, .messages = 1});
+  ClientEarns(&instance.account, &CreditOf(gate), &credits_[gate.credit].debt, Advance(instance, now),
+              {.requests = requests, .messages = 1});
 }
 
 Injectors::Verdict Injectors::Decide(const Passage& passage) {
@@ -201,10 +203,12 @@ SlotNote Injectors::DecideSlot(const Passage& passage, const PulseRule& rule, Pu
   Instance& instance = PayerOf(passage);
   const BudgetTime now = Advance(instance, passage.now);
   const Connection* pooled = ConnectionOf(passage);
-  const bool holdable = passage.eligible && (pooled == nullptr || ConnectionIsRested(pooled, now.steady)) &&
-                        DebtAllowsHold(credits_[gates_[passage.link][kRequestIn].credit].debt, pulser.largest_pulse);
+  const bool holdable =
+      passage.eligible && (pooled == nullptr || ConnectionIsRested(pooled, now.steady)) &&
+      DebtAllowsHold(credits_[gates_[passage.link][kRequestIn].credit].debt, pulser.largest_pulse);
   PulserDecide(&pulser, &rule,
-      PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now, holdable ? kOneRequest : Load{}));
+               PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now,
+                            holdable ? kOneRequest : Load{}));
   SlotNote note{};
   PulserNote(&pulser, &rule, &instance.account, now, &note);
   return note;

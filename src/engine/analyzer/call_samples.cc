@@ -19,7 +19,8 @@ void AddCallSamples(pb::HostPulses& pulses) {
     const auto scale = static_cast<float>(sums->requests / std::max(sums->timed, 1.0));
     for (const ServiceId callee : calls.callees()) {
       const auto stream = std::ranges::find(sums->streams, callee, &CallStream::callee);
-      const StreamTotals totals = callee != kNoService && stream != sums->streams.end() ? stream->totals : StreamTotals();
+      const StreamTotals totals =
+          callee != kNoService && stream != sums->streams.end() ? stream->totals : StreamTotals();
       calls.add_rows(scale * totals.weight);
       // A connection rests after a hold, so calls that follow each other on one count once.
       calls.add_calls_in_rows(scale * (totals.weight + totals.repeated));

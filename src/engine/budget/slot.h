@@ -111,12 +111,13 @@ RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account*
   return ride;
 }
 
-// As AccountEarn(). A client pays for pulses with the credit that single trials leave unused. Where they leave
-// none, pulses would soon pass over that very client, so an overdue debt takes a share.
-RIPPLE_INLINE void ClientEarns(struct Account* account, int32_t* credit, uint32_t* debt, struct BudgetTime now,
-                               struct Load load) {
+// As AccountEarn(). A client pays for pulses with the credit that single trials leave unused. Where they
+// leave none, pulses would soon pass over that very client, so an overdue debt takes a share.
+RIPPLE_INLINE void ClientEarns(struct Account* account, int32_t* credit, uint32_t* debt,
+                               struct BudgetTime now, struct Load load) {
   *debt -= Least(*debt, AccountEarn(account, credit, now, load));
-  if (load.requests == 0 || *debt <= kOverdueDebt || account->requests.in_minute.seen % kRequestsForEachRepaid != 0)
+  if (load.requests == 0 || *debt <= kOverdueDebt ||
+      account->requests.in_minute.seen % kRequestsForEachRepaid != 0)
     return;
   --*credit;
   --*debt;

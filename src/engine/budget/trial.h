@@ -186,6 +186,11 @@ RIPPLE_INLINE uint32_t OddsOf(const struct Moment* moment, const struct Account*
                unearned ? kTrialChanceScale / (uint32_t)kCreditPerHold : (uint32_t)kTrialMaxOdds);
 }
 
+// A rule for replies can take only its own client's part of the budget, which may be a rare call's only hope.
+RIPPLE_INLINE uint32_t LeftForPulses(const struct Moment* moment, const struct Account* account) {
+  return moment->rule.yields ? account->wanted : moment->kind == kTrialOnRequest ? account->reserved : 0;
+}
+
 // The coin is read only once nothing can stop a hold, so neither the trial nor its length depends on it. A
 // mark is charged, and takes a lane. `credit` is the client's. Accounts that share an injector may run at the
 // same time.
@@ -198,7 +203,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   const uint32_t longest_us = Least(moment->rule.longest_hold_us, LongestHoldOn(injector));
   if (now.steady >= injector->lease_until || longest_us < kShortestHoldUs) return TrialRefused(kTrialNoLease);
   struct Load needed = moment->cost;
-  if (now.steady < account->reserved_until) needed.requests += moment->rule.yields ? account->wanted : account->reserved;
+  if (now.steady < account->reserved_until) needed.requests += LeftForPulses(moment, account);
   if (now.steady < injector->not_before || !CreditCovers(*credit, moment->cost.requests) ||
       !AccountCovers(account, now, moment->rule.budget_ppm, needed)) {
     return TrialRefused(kTrialNoBudget);

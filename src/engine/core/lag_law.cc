@@ -124,8 +124,9 @@ Curve Blurred(const Curve& above, int reach) {
   return outputs;
 }
 
-// A wide law's scores are its slopes, which noise spoils far sooner than its levels. So it is blurred half as far as
-// still fits the counts, once what is left over has been blurred and added back. A sharp peak allows none.
+// A wide law's scores are its slopes, which noise spoils far sooner than its levels. So it is blurred half as
+// far as still fits the counts, once what is left over has been blurred and added back. A sharp peak allows
+// none.
 void SmoothIfWide(const Sums& sums, int first, int end, Curve& above) {
   Curve raw{};
   for (int bin = 0; bin < kLagBins; ++bin) {
@@ -202,9 +203,11 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
 
 double LagLaw::OutputsBefore(Offset lag) const { return outputs_before_[BinOf(std::min(lag, kUncut - 1))]; }
 
-float LagLaw::ScoreAmong(Offset lag, Offset hold, std::span<const Offset> earlier, double inputs_per_us) const {
+float LagLaw::ScoreAmong(Offset lag, Offset hold, std::span<const Offset> earlier,
+                         double inputs_per_us) const {
   const auto caused = [&](Offset after) { return std::expm1(LogRatio(after)); };
-  const double explained = std::min(inputs_per_us * outputs_per_input_ / usual_per_us_, 1 - kLeastUnexplained);
+  const double explained =
+      std::min(inputs_per_us * outputs_per_input_ / usual_per_us_, 1 - kLeastUnexplained);
   double others = 1 - explained * (1 - OutputsBefore(std::max(lag, 0)) / outputs_per_input_);
   for (const Offset before : earlier) others += caused(before + lag);
   return static_cast<float>(std::log((others + caused(lag - hold)) / (others + caused(lag))));

@@ -64,6 +64,14 @@ TEST(TimesTest, CountsAsTheStandardSearchDoes) {
 
 TEST(LagLawTest, UnrelatedTrafficHasNone) { EXPECT_FALSE(Learn(100, 100, 20, Following(0, 0, 1))); }
 
+TEST(LagLawTest, AWideLawScoresLaterOutputsHigherAndALoneInputsMost) {
+  const LagLaw law = Learn(10, 0, 100, Following(1, 30'000, 8000)).value();
+  const auto alone = [&](Offset lag) { return law.ScoreAmong(lag, 2500, {}, 1e-5); };
+  for (Offset lag = 18'000; lag < 40'000; lag += 3000) EXPECT_LT(alone(lag), alone(lag + 3000)) << lag;
+  EXPECT_LT(alone(14'000), 1.5 * law.Score(14'000, 2500));
+  EXPECT_GT(law.ScoreAmong(14'000, 2500, Times{16'000}, 1e-5), law.Score(14'000, 2500));
+}
+
 TEST(LagLawTest, FindsARareCallAmongBusyRequests) {
   const LagLaw law = Learn(2000, 0.1, 20, Following(0.001, 500, 30)).value();
   EXPECT_NEAR(law.likeliest(), 500, 64);

@@ -23,7 +23,8 @@ constexpr double kMostInformation = 3;
 constexpr Micros kPatienceForShortHolds = 2 * kMinute;
 constexpr double kWorthLongHolds = 1.5;
 // A wait comes before pulses for this long, if that may be enough.
-const Micros kTurnOfWait = (getenv("TW") ? atoi(getenv("TW")) : 5) * kMinute;
+constexpr Micros kTurnOfWait = 5 * kMinute;
+constexpr Micros kSlowCall = kHour;
 // Values are compared in steps of this factor.
 constexpr double kValueStep = 4;
 
@@ -48,11 +49,13 @@ struct Bid {
   bool yields = true;
 };
 
-// Tests of calls come before pulses. Others do only while a verdict is near.
+// The budget goes first to what is nearest a verdict. Most pairs that pulses can prove are proved early, so a
+// call that needs hours lets them go first, at the price of a fiftieth of its day.
 bool Yields(const Need& need, double nats_per_s) {
   const double time_needed = kNatsForProof / nats_per_s * kSecond;
+  if (KindOf(need.claim) == ClaimKind::kCalls) return need.age < kYouth && time_needed > kSlowCall;
   if (KindOf(need.claim) == ClaimKind::kWaits) return need.age > kTurnOfWait || time_needed > kTurnOfWait;
-  return KindOf(need.claim) != ClaimKind::kCalls && time_needed > kYouth;
+  return time_needed > kYouth;
 }
 
 // What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth

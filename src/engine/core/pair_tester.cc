@@ -28,8 +28,8 @@ constexpr size_t kFewNeighbours = 8;
 constexpr size_t kMostNeighbours = 4 * kFewNeighbours;
 using Neighbours = absl::InlinedVector<Offset, kMostNeighbours>;
 
-// How long before the flip the last inputs came. Their times are blurred, so it takes a margin to be sure that
-// they came first, and that the coin can't have moved them.
+// How long before the flip the last inputs came. Their times are blurred, so it takes a margin to be sure
+// that they came first, and that the coin can't have moved them.
 Neighbours InputsBefore(const Stream& input, const Flip& flip, Offset longest) {
   const Offset surely_before = flip.at - kMillisecond - input.lead;
   const auto times = Between(input.inputs, surely_before - longest, surely_before);

@@ -18,7 +18,8 @@ struct PlanShare {
 // A serialized HostPlan with all of the host's instances, and no rules.
 std::string BarePlan(const Catalog& catalog, HostId host);
 
-// Gives each instance one entry, and the pulses that the shards ask of it. Malformed bytes give a plan that holds nothing.
+// Gives each instance one entry, and the pulses that the shards ask of it. Malformed bytes give a plan that
+// holds nothing.
 pb::HostPlan JoinShares(const std::string& bytes);
 
 // Keeps the higher level and the lower limit.

@@ -109,7 +109,8 @@ void Planner::SetPulses(ServiceId service, std::span<const pb::PulseOrder> order
 
 void Planner::SetDemand(ServiceId service, const pb::PulseDemand& demand, const Catalog& catalog) {
   std::string bytes;
-  if (demand.ByteSizeLong() > 0) AppendField(pb::InstancePlan::kDemandFieldNumber, demand.SerializeAsString(), bytes);
+  if (demand.ByteSizeLong() > 0)
+    AppendField(pb::InstancePlan::kDemandFieldNumber, demand.SerializeAsString(), bytes);
   if (std::exchange(demands_[service], bytes) == bytes) return;
   for (const HostId host : catalog.HostsOf(service)) hosts_[host].due = true;
 }

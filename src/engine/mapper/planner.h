@@ -81,7 +81,7 @@ class Planner {
 
   Shard shard_;
   std::vector<Host> hosts_;
-  absl::btree_map<ServiceId, std::string> pulses_;  // InstancePlans with orders alone
+  absl::btree_map<ServiceId, std::string> pulses_;   // InstancePlans with orders alone
   absl::btree_map<ServiceId, std::string> demands_;  // and with a demand alone
 };
 

@@ -37,9 +37,9 @@ void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) 
   for (const auto& [dependency, need] : dependent.Needs()) {
     const auto level = need == Dependent::Need::kVerdict ? pb::PulseDemand::URGENT : pb::PulseDemand::SPARE;
     // Its own pulses are the tests' control.
-    for (const ServiceId pulsed : {dependency, id}) demands[pulsed].level = std::max(demands[pulsed].level, level);
+    for (const ServiceId pulsed : {dependency, id})
+      demands[pulsed].level = std::max(demands[pulsed].level, level);
   }
-  if (Knob("PILE", 1)) // KNOB
   for (const auto& [service, chance] : pile_up_.LimitsFor(id)) demands[service].most_odds = RoundOdds(chance);
   if (asker.demands == demands) return;
   Count(demands, 1);

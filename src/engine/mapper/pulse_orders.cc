@@ -43,13 +43,13 @@ void PulseOrders::Give(const Catalog& catalog, const pb::Policy& policy, Micros 
     const PulseSchedule::Odds odds = schedule.OddsWithin(budget_ppm);
     wanted.set_odds(odds.spare);
     wanted.set_urgent_odds(odds.urgent);
-    const auto is_outdated = [&, busy = OddsForChance(kTrialChanceScale, budget_ppm)](const pb::PulseOrder& given) {
-      return Differs(given.odds(), odds.spare, busy) || Differs(given.urgent_odds(), odds.urgent, busy);
-    };
+    const auto is_outdated =
+        [&, busy = OddsForChance(kTrialChanceScale, budget_ppm)](const pb::PulseOrder& given) {
+          return Differs(given.odds(), odds.spare, busy) || Differs(given.urgent_odds(), odds.urgent, busy);
+        };
     // After the clocks are set back, the same slots come again, and need new coins.
     if (!orders.empty() && orders.back().from_span() > wanted.from_span()) orders.clear();
-    if (!orders.empty() &&
-        (orders.back().from_span() >= SpanOf(now) || !is_outdated(orders.back())))
+    if (!orders.empty() && (orders.back().from_span() >= SpanOf(now) || !is_outdated(orders.back())))
       continue;
     wanted.set_secret(NextSecret());
     if (orders.size() == 2) orders.erase(orders.begin());

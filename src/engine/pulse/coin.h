@@ -22,11 +22,11 @@ struct PulseRule {
   uint32_t odds;  // of a mark, in 1/65536; 0 for no pulses
   // The coins don't depend on the rest.
   uint64_t from_span;
-  uint32_t budget_ppm;  // as in TrialRule
-  uint32_t rival_ppm;   // the lowest of the instance's single trials that don't yield, or 0 if it has none
+  uint32_t budget_ppm;     // as in TrialRule
+  uint32_t rival_ppm;      // the lowest of the instance's single trials that don't yield, or 0 if it has none
   uint32_t share_percent;  // of the budget, that comes before those
-  uint32_t coin_id;     // tells rules with other coins apart, and gives none away
-  bool only_if_quiet;   // the odds are above the budget's share: see kQuietRequests
+  uint32_t coin_id;        // tells rules with other coins apart, and gives none away
+  bool only_if_quiet;      // the odds are above the budget's share: see kQuietRequests
 };
 
 // Counted from the Unix epoch.

@@ -14,8 +14,8 @@ enum {
   kCrowdMemorySlots = 16,
 
   kSpansPerMinute = (int)kBudgetMinuteUs / kPulseSpanUs,
+  kFewHolds = 3,  // in a minute, of which pulses have no share
   kSpansOfShareSaved = 6,
-  kReservedSlots = 2,
   kHoldsForEachReserved = 8,
   // From this many connections in a slot, one that can't be held doesn't spoil it.
   kCrowdThatBearsALoss = 4,
@@ -45,10 +45,10 @@ struct SlotNote {
   uint32_t span;  // its low bits, which last until the year 2650
   uint32_t service;
   uint32_t coin_id;
-  uint32_t requests;   // since its last note, without the turns of handshakes
-  uint32_t budget;     // holds a minute, times kCrowdScale
-  uint32_t singles;    // as Account::single_holds
-  uint16_t slot;       // in its span
+  uint32_t requests;  // since its last note, without the turns of handshakes
+  uint32_t budget;    // holds a minute, times kCrowdScale
+  uint32_t singles;   // as Account::single_holds
+  uint16_t slot;      // in its span
   uint16_t odds;
   bool nearly_busy;  // it has about kQuietRequests, or more
   bool opens_span;
@@ -103,7 +103,8 @@ RIPPLE_INLINE bool SitsOut(const struct Injector* injector, uint64_t slot) {
 
 // Holds a minute, times kCrowdScale.
 RIPPLE_INLINE uint32_t MinuteBudget(const struct PulseRule* rule, const struct Account* account) {
-  return (uint32_t)((uint64_t)account->requests.in_window.seen * rule->budget_ppm * kCrowdScale / kBudgetPpmScale);
+  return (uint32_t)((uint64_t)account->requests.in_window.seen * rule->budget_ppm * kCrowdScale /
+                    kBudgetPpmScale);
 }
 
 // All that a slot has lately brought. Skipping a slot costs less than holding a part of it, unless the whole
@@ -150,18 +151,19 @@ RIPPLE_INLINE struct Ride PulserHolds(struct Pulser* pulser, struct Injector* in
   return ride;
 }
 
-// After PulserDecide(). While it is owed holds, it has single trials leave room for the next slots, since they would otherwise keep
-// the account too full for any. The caller sets the note's `requests`.
+// After PulserDecide(). While it is owed holds, it has single trials leave room for the next slots, since
+// they would otherwise keep the account too full for any. The caller sets the note's `requests`.
 RIPPLE_INLINE void PulserNote(struct Pulser* pulser, const struct PulseRule* rule, struct Account* account,
                               struct BudgetTime now, struct SlotNote* note) {
   const uint32_t budget = MinuteBudget(rule, account);
   const uint32_t for_slot = HoldsForSlot(pulser, budget);
-  const uint32_t share = budget * rule->share_percent / (100 * kSpansPerMinute);
+  const uint32_t share =
+      (budget - Least(budget, kFewHolds * kCrowdScale)) * rule->share_percent / (100 * kSpansPerMinute);
   if (pulser->opens_span)
     pulser->owed = Least(pulser->owed + share, kSpansOfShareSaved * share + for_slot * kCrowdScale);
-  const bool ample = kReservedSlots * for_slot * kHoldsForEachReserved * kCrowdScale <= budget;
-  account->wanted = (uint16_t)Least(ample ? kReservedSlots * for_slot : for_slot, UINT16_MAX);
-  account->reserved = pulser->owed >= kCrowdScale ? account->wanted : 0;
+  const uint32_t bearable = 1 + budget / (kHoldsForEachReserved * kCrowdScale);
+  account->wanted = (uint16_t)Least(for_slot + Least(for_slot, bearable - 1), UINT16_MAX);
+  account->reserved = pulser->owed >= kCrowdScale ? (uint16_t)Least(account->wanted, bearable) : 0;
   account->reserved_until = rule->odds != 0 ? now.steady + kPulseSpanUs : 0;
   NameSlot(rule, pulser->slot, note);
   note->coin_id = rule->coin_id;

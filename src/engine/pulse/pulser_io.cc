@@ -13,7 +13,8 @@ namespace {
 uint32_t RivalPpm(const pb::InstancePlan& plan, uint32_t own_ppm) {
   uint32_t lowest = 0;
   const auto add = [&](const pb::TrialRule& rule) {
-    if (rule.share() != 0 && !rule.yields()) lowest = RuleBudgetPpm(lowest == 0 ? own_ppm : lowest, rule.budget_ppm());
+    if (rule.share() != 0 && !rule.yields())
+      lowest = RuleBudgetPpm(lowest == 0 ? own_ppm : lowest, rule.budget_ppm());
   };
   add(plan.on_requests());
   for (const pb::InstancePlan::ReplyRule& reply : plan.on_replies()) add(reply.rule());
@@ -33,7 +34,8 @@ PulseRule RuleOf(const pb::PulseOrder& order, const pb::InstancePlan& plan) {
   for (uint64_t& word : rule.secret) word = le64toh(word);
   rule.odds = order.odds();
   rule.rival_ppm = RivalPpm(plan, rule.budget_ppm);
-  rule.share_percent = plan.demand().level() == pb::PulseDemand::SPARE ? kSpareSharePercent : kUrgentSharePercent;
+  rule.share_percent =
+      plan.demand().level() == pb::PulseDemand::SPARE ? kSpareSharePercent : kUrgentSharePercent;
   rule.only_if_quiet = rule.odds > OddsForChance(kTrialChanceScale, instance_ppm);
   const uint64_t hash = SipHash(rule.secret[0], rule.secret[1], uint64_t{rule.service} << 32 | rule.odds);
   rule.coin_id = 1 + hash % (kMixedCoins - 1);

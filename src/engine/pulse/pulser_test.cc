@@ -61,6 +61,9 @@ class PulserTest : public testing::Test {
     }
     return holds;
   }
+  bool CanPay(Load first = {.requests = 1}) const {
+    return PulserCanPay(&pulser_, &rules_.latest, &injector_, &account_, TimeOf(kFirstSlot), first);
+  }
   bool TakesPart() {
     Send(std::max(pulser_.slot + 1, kFirstSlot));
     return pulser_.takes_part;
@@ -145,21 +148,47 @@ TEST_F(PulserTest, TakesNoPartWithoutALeaseOrRoomOrAfterALostBudget) {
   EXPECT_NEAR(parts, 100, 3);
 }
 
-TEST_F(PulserTest, IsAllowedWhatSingleTrialsLeaveAndAShareInAnyCase) {
-  Earn(5500);
-  const auto allowance = [&](uint32_t single_holds_in_span) {
-    SlotNote note{};
-    for (int span = 0; span < 200; ++span) {
-      account_.single_holds = single_holds_in_span;
-      PulserEnters(&pulser_, pulser_.slot + kSlotsPerSpan);
-      PulserNote(&pulser_, &rules_.latest, &account_, TimeOf(kFirstSlot), &note);
-    }
-    return note.allowance / double{kCrowdScale};
-  };
-  EXPECT_EQ(allowance(0), 110);
-  EXPECT_NEAR(allowance(2), 110 - 1.5 * 24, 2);
-  EXPECT_EQ(allowance(9), 20);
-  EXPECT_NEAR(allowance(0), 110, 1);
+TEST_F(PulserTest, LeavesATestOfCallsOneHoldUnlessItIsOwedItsShare) {
+  pb::InstancePlan plan = PlanWith(1300);
+  plan.mutable_on_requests()->set_share(kTrialChanceScale);
+  rules_ = PulseRulesOf(plan);
+  Earn(99);
+  EXPECT_FALSE(CanPay());
+  pulser_.owed = kCrowdScale;
+  EXPECT_TRUE(CanPay());
+  pulser_.owed = 0;
+  Earn(1);
+  EXPECT_TRUE(CanPay());
+}
+
+TEST_F(PulserTest, TakesAQuietInstancesOnlyHoldFromATestThatYields) {
+  pb::InstancePlan plan = PlanWith(1300);
+  plan.mutable_on_requests()->set_share(kTrialChanceScale);
+  plan.mutable_on_requests()->set_yields(true);
+  rules_ = PulseRulesOf(plan);
+  Earn(50);
+  EXPECT_TRUE(CanPay());
+}
+
+TEST_F(PulserTest, ARequestThatCannotBeHeldMakesATrialOnlyInACrowd) {
+  Earn(10000);
+  EXPECT_FALSE(CanPay({}));
+  pulser_.usual_crowd = kCrowdThatBearsALoss * kCrowdScale;
+  EXPECT_TRUE(CanPay({}));
+}
+
+TEST_F(PulserTest, AClientWhoseCreditSingleTrialsUseUpStillMeetsPulsesWithinItsShare) {
+  constexpr int kRequests = 10000;
+  int singles = 0;
+  int pulsed = 0;
+  AccountAdvance(&account_, TimeOf(kFirstSlot), 0);
+  for (int i = 0; i < kRequests; ++i) {
+    ClientEarns(&account_, &credit_, &debt_, TimeOf(kFirstSlot), {.requests = 1});
+    for (; CreditCovers(credit_, 1); ++singles) credit_ -= kCreditPerHold;
+    for (; DebtAllowsHold(debt_, 1); ++pulsed) debt_ += kCreditPerHold;
+  }
+  EXPECT_NEAR(pulsed, 50, 4);
+  EXPECT_LE(singles + pulsed, kRequests / kCreditPerHold + kPulsesInAdvance);
 }
 
 TEST_F(PulserTest, SingleTrialsThatTakeAllTheyCanLeaveRoomForASlot) {
@@ -167,6 +196,7 @@ TEST_F(PulserTest, SingleTrialsThatTakeAllTheyCanLeaveRoomForASlot) {
   Send(SlotFrom(kFirstSlot, false), 5);
   ASSERT_TRUE(TakesPart());
   SlotNote note{};
+  pulser_.opens_span = true;
   PulserNote(&pulser_, &rules_.latest, &account_, TimeOf(pulser_.slot), &note);
   const Moment moment{.rule = {kTrialChanceScale, kTrialMaxOdds, kBudgetMaxPpm, kLongestHoldUs},
                       .cost = {.requests = 1}};

@@ -10,14 +10,14 @@ namespace {
 
 constexpr double kLeastChance = 1.0 / 1600;
 // Of the odds that would spend the budget exactly.
-const double kCrowdedBooking = Knob("CB", 0.85);
-const double kMostOverbooking = Knob("MO", 2);
+constexpr double kCrowdedBooking = 0.85;
+constexpr double kMostOverbooking = 2;
 // A minute's marks vary by their square root, and the odds allow for this many times that.
-const double kSpreadsOverbooked = Knob("SO", 4);
+constexpr double kSpreadsOverbooked = 4;
 // This leaves the rest to slow tests of waits.
-const double kSpareBooking = Knob("SB", 0.7);
-const double kRoomForSingles = Knob("RS", 1.1);
-const double kMostBusyShare = Knob("MB", 0.1);
+constexpr double kSpareBooking = 0.7;
+constexpr double kRoomForSingles = 1.1;
+constexpr double kMostBusyShare = 0.1;
 constexpr double kFade = 0.8;  // each minute
 
 }  // namespace
@@ -38,19 +38,23 @@ void PulseSchedule::Add(const PulseTrials& trials) {
 double PulseSchedule::Affordable(uint32_t share_percent) const {
   // Until marks tell otherwise, a slot costs one request.
   const double if_all_marked = costs_.slots * std::max(1.0, (costs_.charged + 1) / (costs_.marks + 1));
-  const double left = std::max(costs_.earned - kRoomForSingles * costs_.singles, costs_.earned * share_percent / 100);
+  const double left =
+      std::max(costs_.earned - kRoomForSingles * costs_.singles, costs_.earned * share_percent / 100);
   return left / std::max(if_all_marked, 1.0);
 }
 
 double PulseSchedule::Overbooking() const {
-  const double others = std::max(0.0, costs_.slots / counted_spans_ - costs_.slots / costs_.instances) / int{kSlotsPerSpan};
+  const double others =
+      std::max(0.0, costs_.slots / counted_spans_ - costs_.slots / costs_.instances) / int{kSlotsPerSpan};
   const double marks_in_minute = Affordable(100) * costs_.slots / costs_.instances * int{kSpansPerMinute};
   return kCrowdedBooking +
-         std::exp(-2 * others) * std::min(kSpreadsOverbooked / std::sqrt(marks_in_minute + 1), kMostOverbooking);
+         std::exp(-2 * others) *
+             std::min(kSpreadsOverbooked / std::sqrt(marks_in_minute + 1), kMostOverbooking);
 }
 
 PulseSchedule::Odds PulseSchedule::OddsWithin(uint32_t budget_ppm) const {
-  const double most = OddsForChance(kTrialChanceScale, quiet_ ? kQuietChanceInBudgets * budget_ppm : budget_ppm);
+  const double most =
+      OddsForChance(kTrialChanceScale, quiet_ ? kQuietChanceInBudgets * budget_ppm : budget_ppm);
   const auto odds = [&](double chance) {
     return static_cast<uint32_t>(std::min(most, std::max(kLeastChance, chance) * int{kPulseOddsScale}));
   };

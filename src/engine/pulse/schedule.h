@@ -2,20 +2,19 @@
 
 #include "engine/pulse/slots.h"
 
-#include <cstdlib> // KNOB
 namespace ripplemap {
-inline double Knob(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } // KNOB
 
 // Of an instance's budget, pulses get this much even if the tests of calls want all.
 // journal/scheduling-pulses.md has the recall at other values.
-inline const uint32_t kSpareSharePercent = Knob("SP", 10);
-inline const uint32_t kUrgentSharePercent = Knob("UP", 25);
+inline constexpr uint32_t kSpareSharePercent = 10;
+inline constexpr uint32_t kUrgentSharePercent = 25;
 
 // Works out the odds that one service's pulses can afford, from its own logs alone.
 //
 // Evidence grows with the number of marks, but with the square of the share of requests that each one holds.
-// So where instances share their slots, the odds are kept low enough that all can nearly always pay. Elsewhere
-// a refusal only makes one trial fewer, so the odds are higher, and no hold is lost as its minute ends.
+// So where instances share their slots, the odds are kept low enough that all can nearly always pay.
+// Elsewhere a refusal only makes one trial fewer, so the odds are higher, and no hold is lost as its minute
+// ends.
 class PulseSchedule {
  public:
   // In 1/65536.

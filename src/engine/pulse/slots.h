@@ -27,8 +27,9 @@ struct PulseCosts {
   double busy = 0;  // those of them that are about too busy for odds above their budget
 
   PulseCosts& operator+=(const PulseCosts& other) {
-    return *this = {earned + other.earned, slots + other.slots, marks + other.marks, charged + other.charged,
- singles + other.singles, instances + other.instances, busy + other.busy};
+    return *this = {earned + other.earned,   slots + other.slots,     marks + other.marks,
+                    charged + other.charged, singles + other.singles, instances + other.instances,
+                    busy + other.busy};
   }
 };
 

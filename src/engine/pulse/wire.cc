@@ -21,7 +21,8 @@ using Floats = FloatsOf<SlotSum>;
 static_assert(std::tuple_size_v<Floats> <= 16);
 
 auto CostsOf(auto& log) {
-  return std::array{&log.costs.earned, &log.costs.slots, &log.costs.marks, &log.costs.charged, &log.costs.singles, &log.costs.instances, &log.costs.busy};
+  return std::array{&log.costs.earned,  &log.costs.slots,     &log.costs.marks, &log.costs.charged,
+                    &log.costs.singles, &log.costs.instances, &log.costs.busy};
 }
 
 bool AreFinite(const auto& numbers) {
