@@ -70,7 +70,7 @@ class Instance {
     Load load = {ConnectionCounts(&connection, now.steady, longest_request_us_), 1, message.bytes,
                  SizeClassOf(message.bytes)};
     AccountAdvance(&account_, now, load.size_class);
-    DebtRepay(&debt_, AccountEarn(&account_, &credit_, now, load));
+    ClientEarns(&account_, &credit_, &debt_, now, load);
     load.requests = 1;
     return in_pulses ? Pulse(connection, now, load) : Try(connection, now, load);
   }

@@ -147,7 +147,7 @@ void SmoothIfWide(const Sums& sums, int first, int end, Curve& above) {
     }
     if (cost < least_cost) std::tie(least_cost, best) = std::pair(cost, reach);
   }
-  if (best < 2) return;
+  if (best == 0) return;
   const Curve blurred = Blurred(raw, (best + 1) / 2);
   for (int bin = std::max(first - 3 * best, 0); bin < std::min(end + 3 * best, kLagBins); ++bin)
     above[bin] = std::max(blurred[bin], 0.F);

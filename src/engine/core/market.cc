@@ -23,7 +23,7 @@ constexpr double kMostInformation = 3;
 constexpr Micros kPatienceForShortHolds = 2 * kMinute;
 constexpr double kWorthLongHolds = 1.5;
 // A wait comes before pulses for this long, if that may be enough.
-constexpr Micros kTurnOfWait = 5 * kMinute;
+constexpr Micros kTurnOfWait = 3 * kMinute;
 constexpr Micros kSlowCall = kHour;
 // Values are compared in steps of this factor.
 constexpr double kValueStep = 4;
@@ -38,6 +38,7 @@ struct Priority {
 Priority PriorityOf(ClaimKind kind, Micros age = 0) {
   const bool young = age < kYouth;
   if (kind == ClaimKind::kCalls) return {.weight = young ? 64.0 : 1.0, .days = 4, .most_marks = 1e7};
+  if (kind == ClaimKind::kDepends) return {.weight = 1.0 / 16, .days = 1, .most_marks = 5000};
   return {.weight = young ? 0 : 1.0 / 16, .days = 1, .most_marks = 5000};
 }
 
