@@ -109,8 +109,10 @@ using Curve = std::array<float, kLagBins>;
 
 // Three passes of a moving average are nearly a Gaussian's.
 Curve Blurred(const Curve& above, int reach) {
+  // The true widths double at each octave, which would leave a ripple there.
+  const auto width = [](int bin) { return static_cast<float>(BinMiddle(bin) + BinStart(kBinsPerOctave)); };
   Curve outputs;
-  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] = above[bin] * static_cast<float>(BinWidth(bin));
+  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] = above[bin] * width(bin);
   for (int pass = 0; pass < 3; ++pass) {
     std::array<double, kLagBins + 1> sums{};
     for (int bin = 0; bin < kLagBins; ++bin) sums[bin + 1] = sums[bin] + outputs[bin];
@@ -120,7 +122,7 @@ Curve Blurred(const Curve& above, int reach) {
       outputs[bin] = static_cast<float>((sums[end] - sums[first]) / (end - first));
     }
   }
-  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] /= static_cast<float>(BinWidth(bin));
+  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] /= width(bin);
   return outputs;
 }
 
