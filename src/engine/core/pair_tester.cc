@@ -121,6 +121,7 @@ void PairTester::Fit(bool on_replies) {
   const std::optional<LagLaw> law = LagLaw::Fit(histogram_);
   law_ = law ? std::make_unique<const LagLaw>(*law) : nullptr;
   if (!law) return;
+  outputs_per_us_at_fit_ = histogram_.OutputsPerUs();
   for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::DURING_HOLD}) {
     Bets& bets = bets_[reading];
     const auto information = [&](Offset hold) {
@@ -136,8 +137,11 @@ void PairTester::Fit(bool on_replies) {
   }
 }
 
+// A law is fitted again only after more outputs, so that of a burst of calls at the start stays for good.
 double PairTester::Information(Offset hold, pb::Reading reading) const {
-  return bets_[reading].information[hold == kLongHold] * bets_[reading].strength;
+  if (law_ == nullptr) return 0;
+  const double still_made = std::min(histogram_.OutputsPerUs() / outputs_per_us_at_fit_, 1.0);
+  return still_made * bets_[reading].information[hold == kLongHold] * bets_[reading].strength;
 }
 
 }  // namespace ripplemap

@@ -51,6 +51,7 @@ class PairTester {
   CallingShare calling_share_;
   double inputs_ = 0;
   double watched_us_ = 0;
+  double outputs_per_us_at_fit_ = 0;
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
 };

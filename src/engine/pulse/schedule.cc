@@ -18,7 +18,7 @@ constexpr double kSpreadsOverbooked = 4;
 constexpr double kSpareBooking = 0.7;
 constexpr double kRoomForSingles = 1.1;
 constexpr double kMostBusyShare = 0.1;
-constexpr double kFade = 0.8;  // each minute
+constexpr double kFade = 0.6;  // each minute
 
 }  // namespace
 
@@ -27,8 +27,8 @@ void PulseSchedule::Add(const PulseTrials& trials) {
   costs_ += trials.costs;
   ++counted_spans_;
   if (++spans_ % kSpansPerMinute != 0) return;
-  spare_ = Affordable(kSpareSharePercent) * Overbooking() * kSpareBooking;
-  urgent_ = Affordable(kUrgentSharePercent) * Overbooking();
+  spare_ = (kCrowdedBooking * Affordable(kSpareSharePercent) + Overbooking()) * kSpareBooking;
+  urgent_ = kCrowdedBooking * Affordable(kUrgentSharePercent) + Overbooking();
   quiet_ = costs_.busy <= kMostBusyShare * costs_.instances;
   for (double* sum : {&counted_spans_, &costs_.earned, &costs_.slots, &costs_.marks, &costs_.charged,
                       &costs_.singles, &costs_.instances, &costs_.busy})
@@ -43,13 +43,13 @@ double PulseSchedule::Affordable(uint32_t share_percent) const {
   return left / std::max(if_all_marked, 1.0);
 }
 
+// A chance on top. The account gives single trials their turn, so it need leave them no room.
 double PulseSchedule::Overbooking() const {
   const double others =
       std::max(0.0, costs_.slots / counted_spans_ - costs_.slots / costs_.instances) / int{kSlotsPerSpan};
   const double marks_in_minute = Affordable(100) * costs_.slots / costs_.instances * int{kSpansPerMinute};
-  return kCrowdedBooking +
-         std::exp(-2 * others) *
-             std::min(kSpreadsOverbooked / std::sqrt(marks_in_minute + 1), kMostOverbooking);
+  return Affordable(100) * std::exp(-2 * others) *
+         std::min(kSpreadsOverbooked / std::sqrt(marks_in_minute + 1), kMostOverbooking);
 }
 
 PulseSchedule::Odds PulseSchedule::OddsWithin(uint32_t budget_ppm) const {
