@@ -22,9 +22,9 @@ constexpr double kMostInformation = 3;
 // Long holds are for tests that take longer than this, and gain that much from them.
 constexpr Micros kPatienceForShortHolds = 2 * kMinute;
 constexpr double kWorthLongHolds = 1.5;
-// A wait comes before pulses for this long, if that may be enough.
-constexpr Micros kTurnOfWait = 3 * kMinute;
-constexpr Micros kSlowCall = kHour;
+// Other tests come before pulses if they need no longer than they have waited, within these limits.
+constexpr Micros kQuickTest = 3 * kMinute;
+constexpr Micros kSlowTest = kHour;
 // Values are compared in steps of this factor.
 constexpr double kValueStep = 4;
 
@@ -53,10 +53,9 @@ struct Bid {
 // The budget goes first to what is nearest a verdict. Most pairs that pulses can prove are proved early, so a
 // call that needs hours lets them go first, at the price of a fiftieth of its day.
 bool Yields(const Need& need, double nats_per_s) {
-  const double time_needed = kNatsForProof / nats_per_s * kSecond;
-  if (KindOf(need.claim) == ClaimKind::kCalls) return need.age < kYouth && time_needed > kSlowCall;
-  if (KindOf(need.claim) == ClaimKind::kWaits) return need.age > kTurnOfWait || time_needed > kTurnOfWait;
-  return time_needed > kYouth;
+  const auto time_needed = static_cast<Micros>(kNatsForProof / nats_per_s * kSecond);
+  if (KindOf(need.claim) == ClaimKind::kCalls) return need.age < kYouth && time_needed > kSlowTest;
+  return time_needed > std::clamp(need.age, kQuickTest, kSlowTest);
 }
 
 // What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth

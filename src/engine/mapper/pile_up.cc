@@ -54,8 +54,8 @@ void PileUp::Add(const pb::HostPulses& pulses) {
   }
 }
 
-absl::btree_map<ServiceId, PileUp::Calls> PileUp::CallsBelow(ServiceId service) const {
-  absl::btree_map<ServiceId, Calls> below;
+PileUp::ByCallee PileUp::CallsBelow(ServiceId service) const {
+  ByCallee below;
   absl::btree_map<ServiceId, double> level = {{service, 1}};
   for (int depth = 0; depth < kDeepestChain; ++depth) {
     for (const auto& [id, requests] : std::exchange(level, {})) {
@@ -74,7 +74,7 @@ absl::btree_map<ServiceId, PileUp::Calls> PileUp::CallsBelow(ServiceId service) 
 
 // Each service may add the same mean number of holds, so those that are called most give up most.
 absl::btree_map<ServiceId, double> PileUp::LimitsFor(ServiceId service) const {
-  const absl::btree_map<ServiceId, Calls> below = CallsBelow(service);
+  const ByCallee below = CallsBelow(service);
   if (below.empty()) return {};
   const Caller& caller = callers_.at(service);
   const double allowed =

@@ -21,26 +21,28 @@ class PileUp {
   static constexpr double kChanceOfMore = 1e-3;
   static constexpr Micros kTimeBetweenMore = 10 * kMinute;
 
+  struct Calls {
+    double rows = 0;  // of calls that each follow the last at once
+    double calls = 0;
+  };
+  using ByCallee = absl::btree_map<ServiceId, Calls>;
+
   void Add(const pb::HostPulses& pulses);
+
+  // For one request, directly or not.
+  ByCallee CallsBelow(ServiceId service) const;
 
   // The highest chance of a mark that each service may have, for the sake of this one's requests. Those that
   // their budgets limit anyway are left out.
   absl::btree_map<ServiceId, double> LimitsFor(ServiceId service) const;
 
  private:
-  struct Calls {
-    double rows = 0;
-    double calls = 0;
-  };
   // The sums fade.
   struct Caller {
     double spans = 0;  // of one instance each
     double requests = 0;
-    absl::btree_map<ServiceId, Calls> callees;
+    ByCallee callees;
   };
-
-  // For one request, directly or not.
-  absl::btree_map<ServiceId, Calls> CallsBelow(ServiceId service) const;
 
   absl::btree_map<ServiceId, Caller> callers_;
 };

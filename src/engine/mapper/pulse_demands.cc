@@ -10,6 +10,11 @@ namespace {
 // A service that gets no requests can learn nothing from pulses.
 constexpr Micros kLongestUntimed = kHour;
 
+// A settled pair is measured again for a while, once the calls behind it have changed by both of these.
+constexpr double kChangedShare = 0.2;
+constexpr double kChangedCalls = 0.05;
+constexpr Micros kTimeToMeasureAgain = 30 * kMinute;
+
 // Each change costs a span's trials, so there are only two limits to an octave.
 uint32_t RoundOdds(double chance) {
   const double odds = std::max(chance * int{kPulseOddsScale}, 1.0);
@@ -40,10 +45,27 @@ void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) 
     for (const ServiceId pulsed : {dependency, id})
       demands[pulsed].level = std::max(demands[pulsed].level, level);
   }
+  FollowUsage(id, now, asker);
+  for (const auto& [service, usage] : asker.usage) {
+    if (std::abs(now - usage.changed) < kTimeToMeasureAgain)
+      demands.try_emplace(service, Demand{pb::PulseDemand::SPARE});
+  }
   for (const auto& [service, chance] : pile_up_.LimitsFor(id)) demands[service].most_odds = RoundOdds(chance);
   if (asker.demands == demands) return;
   Count(demands, 1);
   Count(std::exchange(asker.demands, std::move(demands)), -1);
+}
+
+void PulseDemands::FollowUsage(ServiceId id, Micros now, Asker& asker) const {
+  PileUp::ByCallee below = pile_up_.CallsBelow(id);
+  for (const auto& [service, made] : below) {
+    if (made.calls > kChangedCalls) asker.usage.try_emplace(service);
+  }
+  for (auto& [service, usage] : asker.usage) {
+    const double calls = below[service].calls;
+    if (std::abs(calls - usage.calls) > std::max(kChangedShare * usage.calls, kChangedCalls))
+      usage = {calls, now};
+  }
 }
 
 void PulseDemands::Count(const Demands& demands, int change) {

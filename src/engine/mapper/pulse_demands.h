@@ -30,13 +30,19 @@ class PulseDemands {
     friend auto operator<=>(const Demand&, const Demand&) = default;
   };
   using Demands = absl::btree_map<ServiceId, Demand>;
+  struct Usage {
+    double calls = 0;  // for each request, at the last change
+    Micros changed = 0;
+  };
   struct Asker {
     Micros timed = 0;  // when it last had sums
     std::optional<Micros> followed;
     Micros pause = 0;  // until the next time
     Demands demands;
+    absl::btree_map<ServiceId, Usage> usage;
   };
 
+  void FollowUsage(ServiceId id, Micros now, Asker& asker) const;
   void Count(const Demands& demands, int change);
 
   PileUp pile_up_;
