@@ -27,7 +27,8 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const pb::Briefing&
   instances.erase(std::remove_if(instances.begin(), instances.end(), is_void), instances.end());
   timed_.clear();
   for (const ServiceId service : catalog.ServicesOn(span.host)) {
-    if (calls_.MayCall(service) && std::ranges::count(briefing.resting(), service) == 0) timed_.insert(service);
+    if (calls_.MayCall(service) && std::ranges::count(briefing.resting(), service) == 0)
+      timed_.insert(service);
   }
   std::set<ServiceId> left = timed_;
   // An agent that can sum will soon be asked to, and would learn its laws anew.

@@ -169,8 +169,10 @@ RIPPLE_INLINE uint32_t LongestHoldOn(const struct Injector* injector) {
 RIPPLE_INLINE uint32_t TakeLane(struct Injector* injector, uint32_t longest_us, uint32_t draw, uint64_t now) {
   const uint32_t last = LaneOfHold(longest_us);
   const uint32_t choices = Least(last + 1, kHoldChoices);
+  // Where all are short, the longest tells far more than the others, so it gets three draws in four.
+  const uint32_t first = longest_us <= kOverlappedHoldUs ? draw % 4 == 0 : draw % choices;
   for (uint32_t i = 0; i < kHoldChoices; ++i) {
-    const uint32_t index = (last - (draw % choices + i) % choices) % kHoldLengths;
+    const uint32_t index = (last - (first + i) % choices) % kHoldLengths;
     if (LaneReserve(&injector->lanes[index], HoldOfLane(index), now)) return HoldOfLane(index);
   }
   return 0;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kMostCaused = 0.95;
 constexpr double kLeastByChance = 0.02;
+constexpr Offset kUsualBlur = 256;  // by which a law's lags begin before the reply
 
 }  // namespace
 
@@ -18,9 +19,9 @@ HoldWindow::Bounds HoldWindow::Of(const Stream& input, const Flip& flip) {
   return {.first = flip.at - (input.channel->inbound ? 0 : kHoldError), .end = end};
 }
 
-HoldWindow::HoldWindow(const LagLaw& law)
-    : caused_(std::min(law.OutputsBefore(kAfterSham), kMostCaused)),
-      by_chance_(std::max(law.usual_per_us() * kAfterMark, kLeastByChance)) {}
+HoldWindow::HoldWindow(const LagLaw& law, Offset hold)
+    : caused_(std::min(law.OutputsBefore(std::min(hold - kHastened + kUsualBlur, kAfterSham)), kMostCaused)),
+      by_chance_(std::max(law.usual_per_us() * std::min(hold, kAfterMark), kLeastByChance)) {}
 
 double HoldWindow::Score(size_t outputs) const {
   return -std::log1p(caused_ * (static_cast<double>(outputs) / by_chance_ - 1));

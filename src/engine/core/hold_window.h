@@ -28,7 +28,7 @@ class HoldWindow {
   };
   static Bounds Of(const Stream& input, const Flip& flip);
 
-  explicit HoldWindow(const LagLaw& law);
+  explicit HoldWindow(const LagLaw& law, Offset hold = kAfterMark);
 
   // The log likelihood ratio of "held" to "not held". It falls with each output, wherever that comes.
   double Score(size_t outputs) const;

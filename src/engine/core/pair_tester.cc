@@ -52,7 +52,7 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
   if (reading == pb::DURING_HOLD) {
     if (!HoldWindow::Fits(hold)) return 0;
     const auto [first, end] = HoldWindow::Of(input, flip);
-    return HoldWindow(*law_).Score(output.CountWaiting(flip, first, end));
+    return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, first, end));
   }
   const Offset cut = CutOf(reading, hold);
   const Offset end = flip.at + std::min(law_->end(), cut) + hold;

@@ -51,7 +51,7 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
   calls_.Add(report.host(), report.pulses(), now);
-  demands_.Add(report.pulses(), now);
+  demands_.Add(report.pulses());
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -123,6 +123,7 @@ void Dependencies::BetOnSpans(const Catalog& catalog, const Identities& identiti
 
 void Dependencies::Bet(PulseSpans::Joined span) {
   if (orders_) orders_->Add(span.trials);
+  for (const auto& [id, sums] : span.sums) demands_.NoteTimed(id, SpanStart(span.span));
   CountRetestTime(span);
   const PulseBoard board(std::move(span.trials));
   std::vector<std::pair<Dependent*, const std::vector<std::string>*>> jobs;

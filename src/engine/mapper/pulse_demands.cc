@@ -23,13 +23,6 @@ uint32_t RoundOdds(double chance) {
 
 }  // namespace
 
-void PulseDemands::Add(const pb::HostPulses& pulses, Micros now) {
-  pile_up_.Add(pulses);
-  for (const pb::HostPulses::Instance& instance : pulses.instances()) {
-    if (!instance.sums().empty()) askers_[instance.service()].timed = now;
-  }
-}
-
 void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) {
   const auto found = askers_.find(id);
   if (found == askers_.end()) return;

@@ -16,7 +16,9 @@ namespace ripplemap {
 class PulseDemands {
  public:
   // For each report that counts.
-  void Add(const pb::HostPulses& pulses, Micros now);
+  void Add(const pb::HostPulses& pulses) { pile_up_.Add(pulses); }
+  // For each span in which one of the shard's services has sums.
+  void NoteTimed(ServiceId id, Micros at) { askers_[id].timed = at; }
   // For each of the shard's services, in each round. What it asks is replaced about once a minute.
   void Follow(ServiceId id, const Dependent& dependent, Micros now);
   // Gives the planner the demands that have changed.
