@@ -81,7 +81,7 @@ TEST(EngineTest, FindsNothingIfMarksHoldNothing) {
 TEST(EngineTest, MapsEveryCallOfTheDemo) {
   const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute).score;
   EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
-  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.65);  // 13 of 20
+  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.7);  // 14 of 20
 }
 
 TEST(EngineTest, AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake) {

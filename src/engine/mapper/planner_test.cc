@@ -53,6 +53,9 @@ TEST_F(Planning, EveryInstanceGetsItsServicesPulseOrdersUntilTheyAreTakenBack) {
   std::vector<pb::PulseOrder> orders(2);
   orders[1].set_odds(500);
   planner_.SetPulses(kFront, orders, catalog_);
+  pb::PulseDemand demand;
+  demand.set_level(pb::PulseDemand::SPARE);
+  planner_.SetDemand(kFront, demand, catalog_);
   Round({kApp, kEdge});
   for (const HostId host : {kApp, kEdge}) {
     ASSERT_EQ(fronts_[host].pulses_size(), 2);

@@ -13,7 +13,10 @@ constexpr Micros kLongestUntimed = kHour;
 // A settled pair is measured again for a while, once the calls behind it have changed by both of these.
 constexpr double kChangedShare = 0.2;
 constexpr double kChangedCalls = 0.05;
-constexpr Micros kTimeToMeasureAgain = 30 * kMinute;
+constexpr Micros kTimeToMeasureAgain = kHour;
+// Pairs that have shown nothing in a day may never be settled. They then get one hour in so many.
+constexpr Micros kLongestFullSearch = kDay;
+constexpr int kHoursForEachSearch = 4;
 
 // Each change costs a span's trials, so there are only two limits to an octave.
 uint32_t RoundOdds(double chance) {
@@ -28,11 +31,14 @@ void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) 
   if (found == askers_.end()) return;
   Asker& asker = found->second;
   if (asker.followed && std::abs(now - *asker.followed) < asker.pause) return;
+  if (!asker.followed) asker.since = now;
   asker.followed = now;
   // The pauses differ, which spreads the work over the rounds.
   asker.pause = std::min<Micros>(asker.pause + kSpanLength, kMinute + id % 7 * kSpanLength);
   Demands demands;
   for (const auto& [dependency, need] : dependent.Needs()) {
+    const bool its_hour = (now / kHour + dependency) % kHoursForEachSearch == 0;
+    if (need == Dependent::Need::kSearch && now - asker.since > kLongestFullSearch && !its_hour) continue;
     const auto level = need == Dependent::Need::kVerdict ? pb::PulseDemand::URGENT : pb::PulseDemand::SPARE;
     // Its own pulses are the tests' control.
     for (const ServiceId pulsed : {dependency, id})

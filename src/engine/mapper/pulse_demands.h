@@ -37,6 +37,7 @@ class PulseDemands {
     Micros changed = 0;
   };
   struct Asker {
+    Micros since = 0;
     Micros timed = 0;  // when it last had sums
     std::optional<Micros> followed;
     Micros pause = 0;  // until the next time

@@ -1,3 +1,4 @@
+#include "engine/mapper/planner.h"
 #include "engine/mapper/test_estate.h"
 
 namespace ripplemap {
