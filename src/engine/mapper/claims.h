@@ -28,6 +28,8 @@ class Claims {
   bool Settled(ClaimKey key) const;
 
   Claim& Confirm(ClaimKey key, const pb::TestRecord& record);
+  // For a record that has the same proof as the last, and other figures.
+  Claim& Restate(ClaimKey key, const pb::TestRecord& record);
   void Remove(ClaimKey key, const pb::TestRecord& record);
   // Notes when a call that could be the claim's own was last seen, and whether it is stale whatever its age.
   void Review(ClaimKey key, Micros last_seen, bool suspect, Micros now);
