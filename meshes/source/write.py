@@ -13,8 +13,8 @@ from builder import Mesh, Scene, work
 from traps import (
     bursts, chains, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, lockstep, owners,
     placement, pulse_arrivals, pulse_changes, pulse_clocks, pulse_commits, pulse_controls, pulse_gains,
-    pulse_hidden_ticks, pulse_intervals, pulse_mends, pulse_open, pulse_queues, pulse_remainders,
-    pulse_rhythms, routes, twins, waits,
+    pulse_hidden_ticks, pulse_intervals, pulse_lockstep, pulse_mends, pulse_queues, pulse_remainders,
+    pulse_rhythms, pulse_steps, routes, twins, waits,
 )
 
 Trap = Callable[[Scene], None]
@@ -87,7 +87,8 @@ def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(traps_in(pulse_intervals), "pulse-traps-intervals")
     yield trap_mesh(traps_in(pulse_changes), "pulse-traps-changes")
     yield trap_mesh(traps_in(pulse_mends), "pulse-traps-mends")
-    yield trap_mesh(traps_in(pulse_open), "pulse-traps-open")
+    yield trap_mesh(traps_in(pulse_lockstep), "pulse-traps-lockstep")
+    yield trap_mesh(traps_in(pulse_steps), "pulse-traps-steps")
     yield in_one_process(trap_mesh(TRAPS, "shared-traps"))
     yield starved(trap_mesh(TRAPS + HARD_TRAPS, "slow-traps"))
     for scenario in (scenarios.no_dependencies, scenarios.hot, scenarios.churn):

@@ -1,8 +1,6 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/engine/sharded_method.h"
 
 namespace ripplemesh {
@@ -10,6 +8,7 @@ namespace {
 
 using testing::Contains;
 using testing::IsEmpty;
+using testing::Not;
 
 Outcome Pulse(const Mesh& mesh, double seconds, sim::TrafficOptions traffic = {}, uint32_t shards = 1) {
   traffic.skewed_slots = true;
@@ -43,15 +42,20 @@ TEST_P(Deceptive, GivesNoFalseClaim) {
 INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
                                          "traps-hidden-ticks", "traps-queues", "traps-remainders",
-                                         "traps-commits", "traps-mends"));
+                                         "traps-commits", "traps-mends", "traps-lockstep", "traps-steps"));
 
-TEST(KnownIssue, WorkInLockstepAtAQueueThatLeadsToAServicePassesForADependency) {
-  for (const std::string scene : {"logged-disk", "one-thread"}) {
-    Mesh mesh = Load("meshes/pulse-traps-open.json");
-    std::erase_if(mesh.clients, [&](const Client& client) { return !client.name.starts_with(scene); });
-    EXPECT_NONFATAL_FAILURE(Pulse(mesh, 30 * kMinute), "depends " + scene + "-d");
-  }
+class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
+
+// Some scenes need uneven round trips, and flow records have other guards than an agent's.
+TEST_P(DeceptiveAnywhere, GivesNoFalseClaim) {
+  const Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
+  for (const auto sensor : {ripplemap::Sensor::kRequests, ripplemap::Sensor::kConnections})
+    EXPECT_THAT(Pulse(WithSensor(mesh, sensor, 1), 30 * kMinute).Edges("depends"), Not(IsEmpty()));
+  EXPECT_THAT(Pulse(mesh, 30 * kMinute, {.physics = {.cloud = true}}).Edges("depends"), Not(IsEmpty()));
 }
+
+INSTANTIATE_TEST_SUITE_P(Depends, DeceptiveAnywhere,
+                         testing::Values("traps-commits", "traps-mends", "traps-lockstep", "traps-steps"));
 
 TEST(Depends, ProvesAChainWithItsGains) {
   const Outcome outcome = Pulse(Load("tests/engine/chain.json"), 30 * kMinute);

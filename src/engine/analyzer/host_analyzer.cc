@@ -6,6 +6,7 @@
 #include "engine/analyzer/own_calls.h"
 #include "engine/analyzer/pulse_reporter.h"
 #include "engine/analyzer/sightings.h"
+#include "engine/analyzer/step_tests.h"
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
@@ -27,6 +28,7 @@ struct HostAnalyzer::State {
   HealthMeter health;
   Sightings sightings;
   PulseReporter pulses;
+  StepTests steps;
   // Of the owners that a service has to itself, and of those that it is the first to share.
   struct Tests {
     explicit Tests(ServiceId service) : alone(service, false), shared(service, true) {}
@@ -43,6 +45,7 @@ struct HostAnalyzer::State {
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
     const StreamMaker maker(span, tick.us());
+    steps.Analyze(catalog, briefing, span, maker, tick.us(), report);
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;
     for (const Channel& channel : span.channels) messages += MessagesIn(channel);
@@ -69,6 +72,7 @@ struct HostAnalyzer::State {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
+    steps.AddWishes(wishes);
     for (const auto& [service, tests] : services) {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);
@@ -108,6 +112,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_owner(doubt.owner);
   }
   *report.mutable_pulses() = state.pulses.Report(catalog, span);
+  if (report.pulses().calls_size() > 0) *report.mutable_pulses()->mutable_vouched() = briefing.vouched();
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(calls_itself, report);
   return report;

@@ -28,6 +28,7 @@ struct Demand {
   double per_s = 0;                 // its messages
   std::span<const HostId> servers;  // where replies come from
   std::vector<Need> needs;
+  double relayed_per_s = 0;  // long marks that other hosts' tests can use, whatever the needs
 };
 
 // Asks for marks on the inputs of `caller`. The service whose requests or replies they are makes them, and

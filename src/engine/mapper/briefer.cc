@@ -35,7 +35,9 @@ void Briefer::Add(const pb::HostReport& report) {
   }
 }
 
-std::vector<pb::Briefing> Briefer::TakeBriefings(const Catalog& catalog, Micros now, Claims& claims) {
+std::vector<pb::Briefing> Briefer::TakeBriefings(const Catalog& catalog, Micros now, Claims& claims,
+                                                 Dependencies& dependencies) {
+  for (const ServiceId service : dependencies.TakeNewlyBriefed()) MakeDue(catalog.HostsOf(service));
   for (const ClaimKey key : claims.TakeReopenedOrSettled()) {
     const std::span<const HostId> hosts = catalog.HostsOf(FromOf(key));
     due_.insert(hosts.begin(), hosts.end());
@@ -46,8 +48,11 @@ std::vector<pb::Briefing> Briefer::TakeBriefings(const Catalog& catalog, Micros 
     return lapsed;
   });
   std::vector<pb::Briefing> briefings;
-  for (const HostId host : std::exchange(due_, {}))
-    briefings.push_back(BriefingOf(host, catalog, now, claims));
+  for (const HostId host : std::exchange(due_, {})) {
+    pb::Briefing& briefing = briefings.emplace_back(BriefingOf(host, catalog, now, claims));
+    for (const ServiceId service : catalog.ServicesOn(host)) dependencies.Brief(service, briefing);
+    std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
+  }
   return briefings;
 }
 
@@ -62,7 +67,6 @@ pb::Briefing Briefer::BriefingOf(HostId id, const Catalog& catalog, Micros now, 
       if (IsTested(KindOf(key)) && !claim.has_removal() && !claim.retest_due()) briefing.add_settled(key);
     }
   }
-  std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
   // An analyzer runs some seconds behind the clock, or much longer if it has failed.
   const SpanId done = std::max(host.last_span, SpanOf(now - kMinute));
   std::erase_if(host.relays, [done](const pb::Relay& relay) { return DueSpan(relay) <= done; });

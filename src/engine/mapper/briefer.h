@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/mapper/claims.h"
+#include "engine/mapper/dependencies.h"
 #include "engine/mapper/shard.h"
 #include "proto/analysis.pb.h"
 
@@ -22,7 +23,8 @@ class Briefer {
   void MakeDue(std::span<const HostId> hosts) { due_.insert(hosts.begin(), hosts.end()); }
   void Add(const pb::HostReport& report);
   // Those that have changed since the last call.
-  std::vector<pb::Briefing> TakeBriefings(const Catalog& catalog, Micros now, Claims& claims);
+  std::vector<pb::Briefing> TakeBriefings(const Catalog& catalog, Micros now, Claims& claims,
+                                          Dependencies& dependencies);
 
  private:
   struct Host {

@@ -9,6 +9,7 @@ namespace {
 
 // A host's new analyzer knows only of the calls that it has seen itself, so the rare ones are kept here.
 constexpr Micros kLongestUntold = 6 * kHour;
+constexpr Micros kLongestUnvouched = 2 * kMinute;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ CallGraph::Callees& CallGraph::CalleesOf(ServiceId caller) {
 }
 
 void CallGraph::Add(const pb::HostPulses& pulses, Micros now) {
+  for (const ClaimKey claim : pulses.vouched()) vouched_[claim] = now;
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
     for (const ServiceId caller : calls.callers()) {
       Callees& known = CalleesOf(caller);
@@ -32,6 +34,7 @@ void CallGraph::ForgetOld(Micros now) {
   const auto is_old = [&](const auto& call) { return std::abs(now - call.second) > kLongestUntold; };
   for (Callees& callees : callees_) version_ += absl::erase_if(callees, is_old);
   version_ += absl::erase_if(called_by_others_, is_old);
+  absl::erase_if(vouched_, [&](const auto& told) { return std::abs(now - told.second) > kLongestUnvouched; });
 }
 
 std::vector<Dependent::Candidate> CallGraph::Reach(ServiceId from) const {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
 #include "engine/pulse/dependent.h"
+#include "engine/span/claim_key.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
@@ -22,6 +24,10 @@ class CallGraph {
   uint64_t version() const { return version_; }
   // One that calls nothing can wait for nothing.
   bool MayCall(ServiceId service) const { return service < callees_.size() && !callees_[service].empty(); }
+  // Whether `callee` has an edge to `service` on which its callers may build.
+  bool Vouches(ServiceId callee, ServiceId service) const {
+    return vouched_.contains(ClaimOf(callee, ClaimKind::kDepends, service));
+  }
   // The nearest first. A server outside the catalog, such as a balancer, may pass a call on to any service
   // that has a client which is no service.
   std::vector<Dependent::Candidate> Reach(ServiceId from) const;
@@ -33,6 +39,7 @@ class CallGraph {
 
   std::vector<Callees> callees_;  // by caller
   Callees called_by_others_;
+  absl::flat_hash_map<ClaimKey, Micros> vouched_;
   uint64_t version_ = 0;
 };
 

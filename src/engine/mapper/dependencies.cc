@@ -8,6 +8,7 @@
 #include "engine/mapper/timestamps.h"
 #include "engine/pulse/wire.h"
 #include "engine/span/believed_span.h"
+#include "engine/span/channel_key.h"
 #include "engine/stats/recompute.h"
 
 namespace ripplemap {
@@ -42,6 +43,26 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
   calls_.Add(report.pulses(), now);
+}
+
+void Dependencies::Add(const pb::Evidence& evidence) {
+  Steps& steps = ServiceAt(FromOf(evidence.claim())).dependent.steps();
+  steps.Add({.origin = ToOf(evidence.claim()),
+             .via = ServiceOf(evidence.input()),
+             .on_tails = evidence.reading() != pb::DURING_HOLD,
+             .critical_share = evidence.calls_per_request(),
+             .calls = evidence.requests()},
+            evidence.tally());
+}
+
+void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
+  const auto service = services_.find(id);
+  if (service == services_.end() || !service->second.brief) return;
+  const Dependent::Brief& brief = *service->second.brief;
+  for (const ServiceId to : brief.settled) briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
+  for (const ServiceId to : brief.steps_wanted)
+    briefing.add_steps_wanted(ClaimOf(id, ClaimKind::kDepends, to));
+  for (const ServiceId to : brief.vouched) briefing.add_vouched(ClaimOf(id, ClaimKind::kDepends, to));
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -138,11 +159,17 @@ void Dependencies::FollowCalls() {
 
 void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records) {
   for (auto& [id, service] : services_) {
-    Dependent::Findings findings = service.dependent.Review(
-        sources.now, {.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_,
-                                                 shard_.count),
-                      .to_remove = LowestThreshold(false_rate_),
-                      .retest_after = TimeToRetest(id)});
+    const Dependent::Rules rules{
+        .to_prove =
+            ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count),
+        .to_remove = LowestThreshold(false_rate_),
+        .retest_after = TimeToRetest(id),
+        .vouches = [&](ServiceId callee, ServiceId to) { return calls_.Vouches(callee, to); }};
+    Dependent::Findings findings = service.dependent.Review(sources.now, rules);
+    if (Dependent::Brief brief = service.dependent.Briefed(rules); brief != service.brief) {
+      service.brief = std::move(brief);
+      newly_briefed_.insert(id);
+    }
     opened_ += findings.opened;
     for (Dependent::Finding& finding : findings.list) Publish(id, std::move(finding), sources, records);
   }

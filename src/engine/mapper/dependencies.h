@@ -29,11 +29,18 @@ class Dependencies {
 
   // For each report that counts.
   void Add(const pb::HostReport& report, Micros now);
+  // For each piece of evidence on a `depends` that counts.
+  void Add(const pb::Evidence& evidence);
   void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
   // What has been learned of these services since then may have been of other workloads, until `until`.
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
   // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
   void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
+
+  // Adds what the analyzers of the service's hosts are to know.
+  void Brief(ServiceId id, pb::Briefing& briefing) const;
+  // The services for which that has changed since the last call.
+  absl::btree_set<ServiceId> TakeNewlyBriefed() { return std::exchange(newly_briefed_, {}); }
 
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
@@ -54,6 +61,7 @@ class Dependencies {
     Dependent dependent;
     std::optional<uint64_t> calls_version;  // that its candidates are from
     bool loaded = false;
+    std::optional<Dependent::Brief> brief;
   };
 
   Service& ServiceAt(ServiceId id);
@@ -75,6 +83,7 @@ class Dependencies {
   Claims claims_;
   uint64_t opened_ = 0;  // tests, ever
   absl::btree_set<ClaimKey> unsaved_;
+  absl::btree_set<ServiceId> newly_briefed_;
   bool claims_lack_tests_ = false;
   ServiceId last_followed_ = kNoService;
   uint64_t rounds_ = 0;

@@ -171,7 +171,12 @@ struct Mapper::State {
       if (!identities.Trusts(FromOf(evidence.claim()), at) || !identities.Trusts(ToOf(evidence.claim()), at))
         continue;
       if (inventory.HasOnlyDoubts(host, ToOf(evidence.claim()))) continue;
-      if (shard.Has(FromOf(evidence.claim()))) ledger.Add(evidence, host, at, claims);
+      if (!shard.Has(FromOf(evidence.claim()))) continue;
+      if (IsTested(KindOf(evidence.claim()))) {
+        ledger.Add(evidence, host, at, claims);
+      } else {
+        dependencies.Add(evidence);
+      }
     }
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
     briefer.Add(report);
@@ -321,7 +326,7 @@ RoundResult Mapper::Decide(Micros now) {
   result.version_due = state.VersionIsDue(now);
   result.rates_due =
       !state.moved.empty() && std::abs(now - state.rates_drawn) + kSpanLength / 2 >= VersionPace::kSoon;
-  result.briefings = state.briefer.TakeBriefings(*state.catalog, now, state.claims);
+  result.briefings = state.briefer.TakeBriefings(*state.catalog, now, state.claims, state.dependencies);
   return result;
 }
 

@@ -30,6 +30,7 @@ pb::HostPulses ShareOf(const pb::HostPulses& whole, Shard shard) {
   pb::HostPulses share;
   if (whole.has_clock_ahead_us()) share.set_clock_ahead_us(whole.clock_ahead_us());
   *share.mutable_calls() = whole.calls();
+  *share.mutable_vouched() = whole.vouched();
   for (const pb::HostPulses::Instance& instance : whole.instances()) {
     if (instance.log().empty() && !shard.Has(instance.service())) continue;
     pb::HostPulses::Instance& part = *share.add_instances();

@@ -57,6 +57,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
   // Where injectors have counted the requests, they have done so as for the other services.
   const double logged = board.TrialsOf(id_).requests;
   const double requests = logged > 0 ? logged : sums.requests;
+  steps_.CountRequests(requests);
   std::map<ServiceId, StreamView> views;
   for (const CallStream& stream : sums.streams)
     views.try_emplace(stream.callee, stream, streams_[stream.callee]);
@@ -73,17 +74,16 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
       if (pair.study) pair.study->meter.AddStream(via, via == service, view->second, trials);
       if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
     }
-    if (!pair.study || pair.study->proof) continue;
+    if (!pair.study) continue;
     pair.study->missed_requests |= sums.uncounted_requests;
     for (const auto& [callee, view] : views)
-      pair.study->doubts.Add(view.stream(), pair.routes.contains(callee), trials);
+      pair.study->doubts.Add(view.stream(), !pair.study->proof && pair.routes.contains(callee), trials);
   }
 }
 
-uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
+uint32_t Dependent::FollowLeads(Pair& pair, bool tested, Micros now, size_t& room) {
   if (pair.study && pair.study->proof) return 0;
   uint32_t opened = 0;
-  bool tested = false;
   for (auto& [via, route] : pair.routes) {
     if (route.tester) {
       const double statistic = route.tester->Statistic();
@@ -101,7 +101,8 @@ uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
   return opened;
 }
 
-std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, const Rules& rules) {
+std::optional<Dependent::Finding> Dependent::Conclude(ServiceId service, Pair& pair, Micros now,
+                                                      const Rules& rules) const {
   Study& study = *pair.study;
   const Gain old = study.published.value_or(Gain{});
   Finding finding{.opened = study.opened};
@@ -111,17 +112,12 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
     finding.gain = study.meter.Measure();
     if (!finding.gain || !IsNews(*finding.gain, old)) return std::nullopt;
   } else {
-    double highest = 0;
-    const RouteTester* passed = nullptr;
+    double highest = steps_.Statistic(service);
     for (const auto& [via, route] : pair.routes) {
-      if (!route.tester) continue;
-      const double statistic = route.tester->Statistic();
-      highest = std::max(highest, statistic);
-      if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) &&
-          !study.doubts.StandAgainst(via, *route.tester))
-        passed = route.tester.get();
+      if (route.tester) highest = std::max(highest, route.tester->Statistic());
     }
-    if (passed == nullptr) {
+    std::optional<pb::TestRecord> proof = Prove(service, pair, rules);
+    if (!proof) {
       // A new test must bound the gain below this, to remove the edge.
       const double bar = std::max(old.low, old.estimate / 4);
       finding.record.set_threshold(rules.to_remove);
@@ -132,8 +128,7 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
     }
     finding.gain = study.meter.Measure();
     if (!finding.gain) return std::nullopt;
-    study.proof.emplace().set_threshold(rules.to_prove);
-    passed->StoreProof(rules.to_prove, *study.proof);
+    study.proof = std::move(proof);
     study.proved = now;
     for (auto& [via, route] : pair.routes) route.tester.reset();
   }
@@ -156,13 +151,16 @@ Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
     if (!pair.study) continue;
     if (pair.study->proof && now - pair.study->proved >= rules.retest_after) {
       *pair.study = {.opened = now, .published = pair.study->published};
-    } else if (std::optional<Finding> finding = Conclude(pair, now, rules)) {
+      steps_.Restart(service);
+    } else if (std::optional<Finding> finding = Conclude(service, pair, now, rules)) {
       finding->dependency = service;
       if (!finding->gain) Forget(service);
       findings.list.push_back(*std::move(finding));
     }
   }
-  for (auto& [service, pair] : pairs_) findings.opened += FollowLeads(pair, now, room);
+  findings.opened = steps_.Review(now, 2 * rules.retest_after);
+  for (auto& [service, pair] : pairs_)
+    findings.opened += FollowLeads(pair, steps_.Statistic(service) > 0, now, room);
   return findings;
 }
 
@@ -174,6 +172,7 @@ void Dependent::Reopen(ServiceId dependency, const Gain& published, Micros now) 
 }
 
 void Dependent::Forget(ServiceId dependency) {
+  steps_.Restart(dependency);
   const auto found = pairs_.find(dependency);
   if (found == pairs_.end()) return;
   found->second.study.reset();

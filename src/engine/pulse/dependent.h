@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -9,6 +10,7 @@
 #include "engine/pulse/doubts.h"
 #include "engine/pulse/gain_meter.h"
 #include "engine/pulse/route_tester.h"
+#include "engine/pulse/steps.h"
 
 namespace ripplemap {
 
@@ -26,6 +28,10 @@ class Dependent {
     double to_prove = 0;  // thresholds
     double to_remove = 0;
     Micros retest_after = 0;  // a proof
+    // Whether a callee vouches that its own answers wait for a service.
+    std::function<bool(ServiceId callee, ServiceId service)> vouches = [](ServiceId, ServiceId) {
+      return false;
+    };
   };
   struct Finding {
     ServiceId dependency = kNoService;
@@ -39,14 +45,25 @@ class Dependent {
     uint32_t opened = 0;  // tests
   };
 
+  // What the service's hosts are to know. Each list is in rising order.
+  struct Brief {
+    std::vector<ServiceId> settled;       // callees whose edges need no more evidence for now
+    std::vector<ServiceId> steps_wanted;  // callees with which promising routes begin
+    std::vector<ServiceId> vouched;       // dependencies on which the service's callers may build
+
+    friend bool operator==(const Brief&, const Brief&) = default;
+  };
+
   explicit Dependent(ServiceId id) : id_(id) {}
 
   // Give it the spans in order. There may be gaps.
   void Add(const SlotSums& sums, const PulseBoard& board);
+  Steps& steps() { return steps_; }
   // The nearest first.
   void SetCandidates(const std::vector<Candidate>& candidates);
   // Ends the tests that are decided, drops those that lead nowhere, and opens others.
   Findings Review(Micros now, const Rules& rules);
+  Brief Briefed(const Rules& rules) const;
   // Says that the map has this edge. Its retest begins, unless a test of the pair is under way.
   void Reopen(ServiceId dependency, const Gain& published, Micros now);
   // Drops all that is known of the pair.
@@ -90,12 +107,15 @@ class Dependent {
   };
 
   bool NeedsWholeLatencies(const Pair& pair) const;
-  static std::optional<Finding> Conclude(Pair& pair, Micros now, const Rules& rules);
-  static uint32_t FollowLeads(Pair& pair, Micros now, size_t& room);
+  std::optional<pb::TestRecord> Prove(ServiceId service, const Pair& pair, const Rules& rules) const;
+  bool Passes(ServiceId service, const Pair& pair, ServiceId via, const Rules& rules) const;
+  std::optional<Finding> Conclude(ServiceId service, Pair& pair, Micros now, const Rules& rules) const;
+  static uint32_t FollowLeads(Pair& pair, bool tested, Micros now, size_t& room);
 
   ServiceId id_;
   std::map<ServiceId, StreamPast> streams_;  // by callee
   std::map<ServiceId, Pair> pairs_;          // by dependency
+  Steps steps_;
   bool untimed_calls_ = false;
   bool untimed_pools_ = false;
   Micros faded_ = 0;

@@ -6,14 +6,18 @@ namespace ripplemap {
 namespace {
 
 // In standard errors.
+constexpr float kPlain = 3.5;
 constexpr float kClear = 2.5;
 constexpr float kShown = 2;
-constexpr float kFaint = 1;
-constexpr float kAboutAsSharp = 0.5;
 // A score sees less of a part of a hold than that part.
 constexpr double kShareOfForecast = 0.7;
 constexpr double kShareElsewhere = 0.15;
 constexpr double kLikelierWithout = 0.5;  // as a log likelihood ratio
+
+// What `seen` would come to, if as many of its times had moved by a hold as the route's remainders seem to.
+double Forecast(const Lead& seen, float StreamTotals::*shift, const RouteTester& tester) {
+  return tester.ShiftedShare() * tester.totals().*shift / tester.totals().weight * seen.marked_weight;
+}
 
 bool BearsOut(const Lead& seen, double forecast) {
   return seen.strength() >= kShown && seen.score >= forecast / 2;
@@ -26,46 +30,53 @@ bool SpeaksAgainst(const Lead& seen, double forecast) {
 
 }  // namespace
 
-void Doubts::Add(const CallStream& stream, bool is_route, const PulseTrials& at_d) {
+void Doubts::Add(const CallStream& stream, bool tested, const PulseTrials& at_d) {
   Signs& signs = signs_[stream.callee];
-  if (signs.is_route != is_route) signs = {.is_route = is_route};
-  signs.late.Add(stream, &SlotSum::score, at_d);
-  if (is_route) {
-    signs.rank.Add(stream, &SlotSum::rank, at_d);
-    signs.arrival_rank.Add(stream, &SlotSum::arrival_rank, at_d);
-  } else {
-    signs.added_ms.Add(stream, &SlotSum::slower, at_d);
-  }
+  if (tested) signs.late.Add(stream, &SlotSum::score, at_d);
+  if (stream.callee == kNoService) return;
+  signs.call_rank.Add(stream, &SlotSum::call_rank, at_d);
+  signs.added_ms.Add(stream, &SlotSum::slower, at_d);
+  if (!tested) return;
+  signs.rank.Add(stream, &SlotSum::rank, at_d);
+  signs.younger.Add(stream, &SlotSum::younger, at_d);
 }
 
-bool Doubts::StandAgainst(ServiceId via, const RouteTester& tester) const {
-  const auto route = signs_.find(via);
-  if (route == signs_.end() || EntersElsewhere(route->second, tester)) return true;
-  return via != kNoService &&
-         (AddsNoTime(route->second, tester) || LeavesLatenciesAlone(route->second, tester));
+bool Doubts::StandAgainst(ServiceId via, bool direct, const RouteTester& tester, Leads leads) const {
+  const auto found = signs_.find(via);
+  if (found == signs_.end() || EntersElsewhere(found->second, tester, leads)) return true;
+  const Signs& route = found->second;
+  return via != kNoService && (AddsNoTime(route, tester) || LeavesLatenciesAlone(route, tester) ||
+                               (!direct && LeavesCallsAlone(route, tester)));
+}
+
+bool Doubts::Leak(Leads leads) const {
+  return std::ranges::any_of(signs_, [&](const auto& entry) {
+    return entry.second.call_rank.strength() >= kPlain && !leads(entry.first);
+  });
 }
 
 // A hold on a call that nobody waits for can shorten remainders, and under a law with two peaks that looks
-// late too. It lengthens them if it moves a request, and the call was not that request's. But then the times
-// before and after the call are about equally noisy, so their sum must grow too.
+// late too. It lengthens them if it moves a request, and the call was not that request's. But then the
+// request's age is at least as sharp as the remainder, and falls by as much.
 bool Doubts::AddsNoTime(const Signs& route, const RouteTester& tester) {
-  const StreamTotals& totals = tester.totals();
-  const double for_each = tester.ShiftedShare() * totals.rank_shift / totals.weight;
-  if (!BearsOut(route.rank, for_each * route.rank.marked_weight)) return true;
-  const double sharpness = totals.arrival_rank_shift / totals.rank_shift;
-  const double forecast = sharpness * route.rank.score;
-  if (sharpness < kAboutAsSharp) return SpeaksAgainst(route.arrival_rank, forecast);
-  return !BearsOut(route.arrival_rank, forecast);
+  return !BearsOut(route.rank, Forecast(route.rank, &StreamTotals::rank_shift, tester)) ||
+         BearsOut(route.younger,
+                  kShareOfForecast * Forecast(route.younger, &StreamTotals::younger_shift, tester));
 }
 
-// If the time is lost in calls to a service that leads nowhere near the dependency, then it is lost in a
-// queue, behind other work that the pulses moved.
-bool Doubts::EntersElsewhere(const Signs& route, const RouteTester& tester) const {
+bool Doubts::LeavesCallsAlone(const Signs& route, const RouteTester& tester) {
+  return !BearsOut(route.call_rank, Forecast(route.call_rank, &StreamTotals::call_rank_shift, tester));
+}
+
+// If the time is lost in calls to a service that doesn't wait for the dependency, then it is lost in a queue,
+// behind other work that the pulses moved.
+bool Doubts::EntersElsewhere(const Signs& route, const RouteTester& tester, Leads leads) const {
   const double at_answers_ms = tester.ShiftedShare() * route.late.marked_weight * kPulseHoldUs / kMillisecond;
   return std::ranges::any_of(signs_, [&](const auto& entry) {
     const Signs& other = entry.second;
-    return !other.is_route && other.added_ms.score >= kShareElsewhere * at_answers_ms &&
-           other.added_ms.strength() >= (other.late.strength() >= kClear ? kFaint : kClear);
+    return std::max(other.call_rank.strength(), other.added_ms.strength()) >= kClear &&
+           other.added_ms.score + std::sqrt(other.added_ms.variance) >= kShareElsewhere * at_answers_ms &&
+           !leads(entry.first);
   });
 }
 

@@ -1,35 +1,45 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "engine/pulse/route_tester.h"
 
 namespace ripplemap {
 
-// Looks for signs that a stream's late remainders are no dependency, in their times and in the service's
-// other streams. These can only hold an edge back.
+// Whether a callee is the dependency, or its answers are known to wait for that.
+using Leads = absl::FunctionRef<bool(ServiceId callee)>;
+
+// Accounts for the time that one service's pulses add at another. It must enter in a call that leads to that
+// service, and reach the answer. This can only hold an edge back.
 class Doubts {
  public:
-  // For each stream of each span. `is_route` says whether its callee may lead to the dependency.
-  void Add(const CallStream& stream, bool is_route, const PulseTrials& at_d);
+  // For each stream of each span. `tested` says whether a route's test reads it.
+  void Add(const CallStream& stream, bool tested, const PulseTrials& at_d);
 
-  bool StandAgainst(ServiceId via, const RouteTester& tester) const;
+  bool StandAgainst(ServiceId via, bool direct, const RouteTester& tester, Leads leads) const;
+  // Whether the pulses clearly lengthen any call that doesn't lead to them, however little. Then the
+  // service's callers may be those who lose that time.
+  bool Leak(Leads leads) const;
 
   void serialize(auto& archive) { archive(signs_); }
 
  private:
   struct Signs {
-    bool is_route = false;
+    Lead call_rank;
+    Lead added_ms;  // to the calls
+    // Only while it is tested.
     Lead late;
-    Lead added_ms;  // to the calls themselves, unless it is a route
     Lead rank;
-    Lead arrival_rank;
+    Lead younger;
 
-    void serialize(auto& archive) { archive(is_route, late, added_ms, rank, arrival_rank); }
+    void serialize(auto& archive) { archive(call_rank, added_ms, late, rank, younger); }
   };
 
   static bool AddsNoTime(const Signs& route, const RouteTester& tester);
-  bool EntersElsewhere(const Signs& route, const RouteTester& tester) const;
+  static bool LeavesCallsAlone(const Signs& route, const RouteTester& tester);
+  bool EntersElsewhere(const Signs& route, const RouteTester& tester, Leads leads) const;
   bool LeavesLatenciesAlone(const Signs& route, const RouteTester& tester) const;
 
   std::map<ServiceId, Signs> signs_;  // by callee

@@ -42,8 +42,10 @@ void Follow(const Exchange& last, Exchange& next) {
 
 std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset tick) {
   absl::flat_hash_map<std::pair<Offset, uint32_t>, uint16_t> holds;
-  for (const Trial& trial : channel.trials) {
-    if (trial.coin.marked) holds[{trial.at, trial.name}] = trial.coin.held_us;
+  for (const std::vector<Trial>* trials : {&channel.trials, &channel.pulsed}) {
+    for (const Trial& trial : *trials) {
+      if (trial.coin.marked) holds[{trial.at, trial.name}] = trial.coin.held_us;
+    }
   }
   std::vector<Exchange> exchanges;
   std::vector<int> open_before;  // for each, the one that was open on its connection when it came
@@ -75,6 +77,7 @@ std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset 
     if (connection.open == kNone) continue;
     Exchange& exchange = exchanges[connection.open];
     exchange.end = Dithered(reply, tick, 1);
+    exchange.reply = static_cast<uint32_t>(&reply - channel.replies.data());
     exchange.sure_from = std::max(exchange.start, exchanges[connection.last].start);
     connection.open = open_before[connection.open];
   }

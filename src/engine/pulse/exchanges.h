@@ -6,18 +6,23 @@
 
 namespace ripplemap {
 
+// One thread sends the calls of a step at most about this far apart.
+inline constexpr float kCalledTogetherUs = 130;
+
 // A request and its reply. Times are in microseconds, as in the channel.
 struct Exchange {
   static constexpr float kNever = 2 * kSpanLength;
+  static constexpr uint32_t kNoReply = UINT32_MAX;
 
   float start = 0;  // after any hold on this host
   float end = kNever;
   // Where requests overlap on a connection, a reply may answer any of them. By this time all had started.
   float sure_from = 0;
   HostId peer = kNoHost;
-  bool moved = false;      // it was held on this host, or so was the handshake before it
-  bool continues = false;  // it follows the last reply on its connection at once
-  bool overlaps = false;   // another on its connection
+  uint32_t reply = kNoReply;  // its place in the channel
+  bool moved = false;         // it was held on this host, or so was the handshake before it
+  bool continues = false;     // it follows the last reply on its connection at once
+  bool overlaps = false;      // another on its connection
 
   // Whether holds elsewhere could put the latest of those requests behind the reply.
   bool IsNearlySure() const { return end - sure_from <= 2 * kPulseHoldUs; }

@@ -20,6 +20,7 @@ constexpr float kShareHeld = 0.5;
 constexpr float kLargestRatio = 30;
 constexpr double kGrowthBetweenFits = 1.8;
 constexpr double kMostCounted = 50'000;  // then the counts are halved, so that the law follows a change
+constexpr float kCommon = 0.5;           // of the usual density. Times with less are more or less rare
 constexpr double kSlowest = 0.03;        // the share whose excess is cut short
 
 // A finer curve must beat a smoother one by about this many standard errors.
@@ -140,6 +141,17 @@ float MeanAfterHold(const Curve& score, const Curve& counts) {
   return MeanOver(counts, [&](int bin) { return by_a_hold(score, bin); });
 }
 
+// The share of the times that lie within half a hold of each bin.
+Curve Nearby(const Curve& counts) {
+  static const Mover back(-kHoldMs / 2);
+  static const Mover ahead(kHoldMs / 2);
+  Curve below;
+  std::partial_sum(counts.begin(), counts.end(), below.begin());
+  Curve shares;
+  for (int bin = 0; bin < kBins; ++bin) shares[bin] = (ahead(below, bin) - back(below, bin)) / below.back();
+  return shares;
+}
+
 // About the share of the times that are shorter. It is flat over a sharp peak, rises behind it, and falls a
 // little before it.
 Curve Ranks(const Curve& counts) {
@@ -159,7 +171,8 @@ Curve Ranks(const Curve& counts) {
 void LatencyLaw::Learn(const Remainder& remainder) {
   halves_[learned_++ % 2][BinOf(remainder.time / kMillisecond)] += remainder.weight;
   calls_ms_ += remainder.weight * std::min(remainder.call_time / kMillisecond, longest_ms_);
-  from_arrival_[BinOf((remainder.age() + remainder.time) / kMillisecond)] += remainder.weight;
+  calls_[BinOf(remainder.call_time / kMillisecond)] += remainder.weight;
+  ages_[BinOf(remainder.age() / kMillisecond)] += remainder.weight;
   counted_ += remainder.weight;
 }
 
@@ -192,11 +205,14 @@ void LatencyLaw::Refit(double fewest) {
   reach_ = ChooseSmoothing();
   later_ = Centred(LogRatio(all, reach_, true), all);
   full_shift_ = std::max(0.F, MeanAfterHold(later_, all));
-  // A time that is unlike all others, as after a long tick was missed, counts as fully changed.
-  earlier_ = LogRatio(all, reach_, false);
-  const Curve usual = Density(all, reach_);
+  // A rare time, as after a long tick was missed, counts as fully changed.
+  earlier_ = Centred(LogRatio(all, reach_, false), all);
+  const Curve nearby = Nearby(all);
+  const float common = kCommon * MeanOver(all, [&](int each) { return nearby[each]; });
   for (int each = 0; each < kBins; ++each) {
-    if (usual[each] == 0) earlier_[each] = std::max(earlier_[each], full_shift_);
+    if (nearby[each] < common)
+      earlier_[each] +=
+          (1 - nearby[each] / common) * std::clamp(full_shift_ - earlier_[each], 0.F, full_shift_);
   }
   earlier_ = Centred(earlier_, all);
   range_ = std::ranges::max(later_) - std::ranges::min(later_);
@@ -207,12 +223,15 @@ void LatencyLaw::Refit(double fewest) {
   mean_ms_ = MeanOver(all, [&](int each) { return std::min(MiddleOf(each), longest_ms_); });
   call_ms_ = static_cast<float>(calls_ms_ / counted_);
   ranks_ = Ranks(all);
-  arrival_ranks_ = Ranks(from_arrival_);
+  call_ranks_ = Ranks(calls_);
   rank_shift_ = MeanAfterHold(ranks_, all);
-  arrival_rank_shift_ = MeanAfterHold(arrival_ranks_, from_arrival_);
+  call_rank_shift_ = MeanAfterHold(call_ranks_, calls_);
+  static const Mover back_by_a_hold(-kHoldMs);
+  younger_ = Centred(LogRatio(ages_, std::max(reach_, 1), false), ages_);
+  younger_shift_ = MeanOver(ages_, [&](int each) { return back_by_a_hold(younger_, each); });
 
   for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2) {
-    for (Curve* counts : {&halves_.front(), &halves_.back(), &from_arrival_})
+    for (Curve* counts : {&halves_.front(), &halves_.back(), &calls_, &ages_})
       std::ranges::transform(*counts, counts->begin(), [](float n) { return n / 2; });
   }
   fitted_ = counted_;
@@ -226,7 +245,8 @@ LatencyLaw::Reading LatencyLaw::Read(const Remainder& remainder) const {
           .excess = std::min(ms, longest_ms_) - mean_ms_,
           .slower = std::min(remainder.call_time / kMillisecond, longest_ms_) - call_ms_,
           .rank = ValueAt(ranks_, ms),
-          .arrival_rank = ValueAt(arrival_ranks_, ms + remainder.age() / kMillisecond)};
+          .call_rank = ValueAt(call_ranks_, remainder.call_time / kMillisecond),
+          .younger = ValueAt(younger_, remainder.age() / kMillisecond)};
 }
 
 float LatencyLaw::RiseAt(float time_us) const {

@@ -20,7 +20,8 @@ class LatencyLaw {
     float excess = 0;  // milliseconds over the mean. The slowest few are cut short
     float slower = 0;  // the same for the call
     float rank = 0;    // as in SlotSum
-    float arrival_rank = 0;
+    float call_rank = 0;
+    float younger = 0;
   };
 
   // Takes effect with a later Refit().
@@ -31,14 +32,15 @@ class LatencyLaw {
   // How many times the present fit rests on; 0 before the first.
   double fitted() const { return fitted_; }
   Reading Read(const Remainder& remainder) const;
-  // Like Reading::score, but for being a hold shorter, or far from all usual times.
+  // Like Reading::score, but for being a hold shorter, or among times that are rare.
   float EarlyScore(float time_us) const;
   // What the score of this time would gain by a hold.
   float RiseAt(float time_us) const;
   // The mean score of remainders that all take a hold longer.
   float full_shift() const { return full_shift_; }
   float rank_shift() const { return rank_shift_; }
-  float arrival_rank_shift() const { return arrival_rank_shift_; }
+  float call_rank_shift() const { return call_rank_shift_; }
+  float younger_shift() const { return younger_shift_; }
   // From the lowest score to the highest.
   float range() const { return range_; }
   float call_ms() const { return call_ms_; }
@@ -49,9 +51,11 @@ class LatencyLaw {
   std::array<Curve, 2> halves_{};  // counts of alternate times
   Curve later_{};                  // scores
   Curve earlier_{};
-  Curve from_arrival_{};  // counts
+  Curve younger_{};
+  Curve calls_{};  // counts
+  Curve ages_{};
   Curve ranks_{};
-  Curve arrival_ranks_{};
+  Curve call_ranks_{};
   uint64_t learned_ = 0;
   double counted_ = 0;  // less what has faded
   double calls_ms_ = 0;
@@ -62,7 +66,8 @@ class LatencyLaw {
   float mean_ms_ = 0;
   float call_ms_ = 0;
   float rank_shift_ = 0;
-  float arrival_rank_shift_ = 0;
+  float call_rank_shift_ = 0;
+  float younger_shift_ = 0;
   float longest_ms_ = 2000;
 };
 

@@ -10,7 +10,6 @@
 namespace ripplemap {
 namespace {
 
-constexpr float kTogetherUs = 130;
 constexpr float kRightAfterUs = 400;
 constexpr float kLeastWeight = 0.1;    // of the likeliest request's
 constexpr size_t kMostWork = 200'000;  // calls times the requests that were open, in a span
@@ -100,7 +99,7 @@ class RemainderFinder::Sweep {
     constexpr size_t kMostTogether = 64;
     size_t size = 1;
     while (size < std::min(rest.size(), kMostTogether) && rest[0].owned && rest[size].owned &&
-           rest[size].start - rest[size - 1].start < kTogetherUs) {
+           rest[size].start - rest[size - 1].start < kCalledTogetherUs) {
       ++size;
     }
     return std::exchange(rest, rest.subspan(size)).first(size);
@@ -169,6 +168,7 @@ class RemainderFinder::Sweep {
                       .start = call.start,
                       .time = request->end - call.start,
                       .call_time = std::min(call.end, request->end + kOverrunUs) - call.start,
+                      .reply = call.reply,
                       .weight = weight,
                       .kind = step.callees,
                       .together = step.count,

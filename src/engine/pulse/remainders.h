@@ -18,11 +18,12 @@ struct Remainder {
   float start = 0;  // of the call. Times are in microseconds
   float time = 0;
   float call_time = 0;
-  float weight = 1;       // the chance that the call is this request's
-  uint32_t family = 0;    // those of one callee and family are somewhat alike,
-  uint64_t kind = 0;      // and those of one kind more so
-  uint16_t together = 1;  // callees that were called at once
-  uint16_t repeated = 0;  // as in StreamTotals
+  uint32_t reply = Exchange::kNoReply;  // to the call
+  float weight = 1;                     // the chance that the call is this request's
+  uint32_t family = 0;                  // those of one callee and family are somewhat alike,
+  uint64_t kind = 0;                    // and those of one kind more so
+  uint16_t together = 1;                // callees that were called at once
+  uint16_t repeated = 0;                // as in StreamTotals
   uint16_t continued = 0;
   // Another request came on its connection just before the answer. It doesn't count, but would if a hold had
   // moved that one.

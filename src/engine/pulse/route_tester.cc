@@ -19,6 +19,7 @@ constexpr double kCheckThreshold = 5;
 constexpr double kCheckGrowth = 0.1;
 constexpr double kMarginThreshold = 2;  // standard errors, on each side of the margin
 constexpr double kControlThreshold = 2;
+constexpr double kPlainInRanks = 2.5;
 // D's holds may move the same requests further than A's own do.
 constexpr double kFurtherThanOwn = 1.5;
 // Where the margin is passed even with this share, the control is not asked.
@@ -79,6 +80,8 @@ void RouteTester::Add(const StreamView& at_a, const PulseTrials& at_d) {
   shifted_.Add(effect, marked_weight * totals.full_shift / totals.weight);
   not_late_.Add(-in_trials.moved_late, in_trials.moved_shift);
   not_early_.Add(-in_trials.moved_early, in_trials.moved_shift);
+  if (totals.rank_shift > 0)
+    moved_rank_.Add(in_trials.moved_rank * totals.full_shift / totals.rank_shift, in_trials.moved_shift);
 }
 
 double RouteTester::Statistic() const { return RippleStatistic(proof_.tally()); }
@@ -99,6 +102,10 @@ std::optional<double> RouteTester::BoundOnMoves() const {
   constexpr double kStep = 0.9;
   constexpr double kLeast = 1e-3;
   if (shifted_.Exceeds(Margin(kWorstShare)) >= kMarginThreshold) return kWorstShare;
+  // A move can take a request to where others usually are, which no score shows.
+  const double by_rank = std::abs(moved_rank_.ratio());
+  if (std::abs(moved_rank_.Exceeds(0)) >= kPlainInRanks && kFurtherThanOwn * by_rank >= ShiftedShare())
+    return std::nullopt;
   for (double share = 2; share > kLeast; share *= kStep) {
     if (shifted_.Exceeds(Margin(share)) < kMarginThreshold) continue;
     if (std::min(not_late_.Exceeds(-share), not_early_.Exceeds(-share)) < kControlThreshold) break;
@@ -116,9 +123,14 @@ bool RouteTester::RulesOutMovedArrivals(double threshold) const {
          BoundOnMoves();
 }
 
+bool RouteTester::RulesOutQueues() const { return shifted_.Exceeds(kContention) >= kMarginThreshold; }
+
 void RouteTester::StoreProof(double threshold, pb::TestRecord& record) const {
-  const double share = BoundOnMoves().value();
   StoreBet(proof_, AddPart("answers follow the pulses", threshold, record));
+  if (!RulesOutMovedArrivals(threshold))
+    return StoreExcess(shifted_, kContention,
+                       AddPart("more are late than queues explain", kMarginThreshold, record));
+  const double share = BoundOnMoves().value();
   StoreBet(check_, AddPart("late answers are added, and not just moved", CheckThreshold(threshold), record));
   StoreExcess(
       shifted_, Margin(share),

@@ -53,7 +53,11 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
   for (int slot = std::max(first, 0); slot < kSlotsPerSpan && slot < start + length; ++slot) {
     const float share = ShareIn(slot, start, start + length);
     const float part = weight * share;
-    if (!whole) slots[slot] += {.rank = part * reading.rank, .arrival_rank = part * reading.arrival_rank};
+    if (!whole) {
+      slots[slot] += {.rank = part * reading.rank,
+                      .call_rank = part * reading.call_rank,
+                      .younger = part * reading.younger};
+    }
     if (remainder.dropped) continue;
     slots[slot] += {.weight = part,
                     .score = part * reading.score,
@@ -63,7 +67,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
     if (remainder.request->moved) {
       slots[slot] += {.moved_shift = part * law.full_shift(),
                       .moved_late = part * reading.score,
-                      .moved_early = part * law.EarlyScore(remainder.time)};
+                      .moved_early = part * law.EarlyScore(remainder.time),
+                      .moved_rank = part * reading.rank};
     }
     totals.focused += part * share;
   }
@@ -78,7 +83,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
              .full_shift = weight * law.full_shift(),
              .whole_shift = weight * whole_rise * whole_share,
              .rank_shift = weight * law.rank_shift(),
-             .arrival_rank_shift = weight * law.arrival_rank_shift(),
+             .call_rank_shift = weight * law.call_rank_shift(),
+             .younger_shift = weight * law.younger_shift(),
              .sure = weight * weight,
              .unshared = weight / static_cast<float>(remainder.together),
              .repeated = static_cast<float>(remainder.repeated),
@@ -173,6 +179,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
     } else {
       totals.controlled_shift = totals.full_shift;
     }
+    if (served.sensor == Sensor::kConnections) totals.from_flows = totals.weight;
     sums.streams.push_back(stream.Close(callee));
   }
   EndSpan();

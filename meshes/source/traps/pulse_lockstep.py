@@ -1,4 +1,4 @@
-"""Scenes that still get a false depends on d. journal/second-review-of-the-pulses.md has the counts."""
+"""Holds at d really delay a's answers, by work in lockstep. But a depends on d is false."""
 
 from builder import Scene, batch, call, to, together, work
 

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <span>
+
+#include "engine/analyzer/timed_channel.h"
+#include "engine/budget/trial.h"
+#include "engine/pulse/held_answer.h"
+#include "engine/pulse/tracer.h"
+#include "engine/span/claim_key.h"
+#include "engine/stats/bets.h"
+#include "proto/analysis.pb.h"
+
+namespace ripplemap {
+
+// One process's bets that an answer which is due doesn't leave while a reply is held. Each trial is then
+// relayed to the host that got the answer, which makes the same bet on its own answer, and so on upwards.
+// docs/internals/held-replies.md gives the argument.
+class PromptBets {
+ public:
+  // What a span adds to the host's report.
+  class Results {
+   public:
+    explicit Results(const Catalog& catalog) : catalog_(catalog) {}
+    void Report(pb::HostReport& report) &&;
+
+   private:
+    friend PromptBets;
+    struct Bets {
+      Tally tally;
+      float calls = 0;
+      float critical_share = 0;
+    };
+    const Catalog& catalog_;
+    std::map<std::pair<ClaimKey, ServiceId>, Bets> bets_;  // with the callee that the trials came by
+    std::map<std::tuple<ServiceId, HostId, SpanId>, std::string> answers_;
+  };
+  struct Prospect {
+    double information = 0;  // nats for each mark
+    bool relayed = false;    // some of the answers go to hosts that have services
+  };
+
+  // Call it for every span, with or without channels. Returns whether callees have lately relayed trials.
+  bool Count(SpanId span, std::span<const Channel* const> channels);
+  // Bets on the trials of the span that was last counted.
+  void Analyze(std::span<const TimedChannel> channels, Results& results);
+  // Bets on a callee's trials. Give it each relay only once.
+  void Follow(const pb::Relay& relay, Results& results);
+
+  Prospect ProspectOf(ServiceId caller, ServiceId callee) const;
+
+ private:
+  // Calls that are alike until their replies come.
+  struct Kind {
+    float calls = 0;
+    float mistaken = 0;  // that would pass for prompt, had they been held and waited for
+    std::array<float, kHoldLengths> prompt{};  // for each length of hold
+  };
+  // One service's calls to a callee. The counts fade.
+  struct Link {
+    std::array<Kind, 6> kinds;
+    float placed = 0;    // calls that are critical, or beside a slower one
+    float critical = 0;  // the shares of a hold that those would pass on
+    float unproved = 0;  // a share of the latest prompt ones
+    bool relayed = false;
+    RippleBelief belief;
+
+    float CriticalShare() const { return critical / std::max(placed, 1.F); }
+  };
+  struct Callee {
+    std::map<ServiceId, Link> links;  // by caller
+    SpanId first_seen = 0;
+    SpanId last_seen = 0;
+    std::optional<SpanId> last_relay;
+    bool tried = false;
+    int stopped = 0;  // marks that stopped the work, less those that didn't
+    float in_span = 0;
+    float since_bet = 0;  // calls
+    // In the spans that were traced. These fade.
+    float calls = 0;
+    float traced = 0;
+    float usable = 0;
+  };
+  // A call that a trial may yet be relayed for.
+  struct Call {
+    uint32_t reply = 0;  // names
+    uint32_t answer = 0;
+    ServiceId caller = kNoService;
+    ServiceId callee = kNoService;
+    HostId client = kNoHost;  // if it has services
+    Sequel sequel;
+  };
+  struct Kept {
+    SpanId span = 0;
+    std::vector<Call> calls;  // by reply
+  };
+
+  Heed HeedOf(const Callee& callee) const;
+  static HeldAnswer Through(HeldAnswer trial, const Link& link, const Kind& kind);
+  void Begin(const Call& call, const Flip& flip, Callee& callee, Results& results);
+  static std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, SpanId span,
+                                       const Callee& callee, Results& results);
+  static bool Learn(const Call& call, bool held, Callee& callee);
+  static void Fade(Callee& callee);
+
+  Tracer tracer_;
+  SpanId span_ = 0;
+  std::map<ServiceId, Callee> callees_;
+  std::deque<Kept> kept_;
+};
+
+}  // namespace ripplemap

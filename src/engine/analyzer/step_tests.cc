@@ -1,0 +1,124 @@
+#include "engine/analyzer/step_tests.h"
+
+#include <algorithm>
+
+#include "engine/core/market.h"
+#include "engine/core/settled.h"
+#include "engine/core/split_work.h"
+#include "engine/span/due_span.h"
+
+namespace ripplemap {
+namespace {
+
+// Without trials, a process is traced only to learn, and for about this many messages in each span.
+constexpr size_t kMessagesToLearn = 200;
+constexpr size_t kSpansToSaveUp = 32;
+constexpr double kLeastInformationToRelay = 0.1;
+
+// A settled link is still held, for the sake of the services above it. Those that are left to find are ever
+// quieter, and the retests need only a few marks a day.
+double MarksToRelay(double calls_per_s, Micros age) {
+  constexpr double kFirstShare = 1.0 / 128;
+  constexpr double kMostPerSecond = 0.5;
+  constexpr double kLeastPace = 0.25;
+  constexpr double kTimeAtFullPace = 2 * kHour;
+  const double pace = std::clamp(kTimeAtFullPace / static_cast<double>(std::abs(age) + 1), kLeastPace, 1.0);
+  return pace * std::min<double>(kFirstShare * calls_per_s, kMostPerSecond);
+}
+
+}  // namespace
+
+void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
+                        const StreamMaker& maker, Offset tick, pb::HostReport& report) {
+  span_ = span.span;
+  // A connection needn't end as its reply comes, so flow records don't show when a held one would have.
+  if (span.sensor == Sensor::kConnections) return processes_.clear();
+  std::map<std::vector<ServiceId>, std::vector<const Channel*>> by_process;
+  for (const Channel& channel : span.channels) {
+    const std::vector<ServiceId>& services = span.owners[channel.owner].services;
+    if ((channel.owner == kUnknownOwner || !services.empty()) &&
+        catalog.WhyUnvouched(channel.service).empty())
+      by_process[services].push_back(&channel);
+  }
+  for (const auto& [services, channels] : by_process) {
+    if (!processes_.contains(services)) processes_[services].first_seen = span_;
+  }
+  PromptBets::Results results(catalog);
+  for (auto& [services, process] : processes_) {
+    const std::vector<const Channel*>& channels = by_process[services];
+    process.history.Add(span_, channels);
+    const Wanted wanted = Ask(briefing, process);
+    bool has_trials = process.prompt.Count(span_, channels);
+    size_t messages = 0;
+    for (const Channel* channel : channels) {
+      messages += MessagesIn(*channel);
+      has_trials |= TimedChannel::HasTrials(*channel, span);
+    }
+    const auto has_prospect = [&prompt = process.prompt](const auto& question) {
+      return prompt.ProspectOf(FromOf(question.first), ToOf(question.first)).information > 0;
+    };
+    process.traced -= process.traced / kSpansToSaveUp;
+    const bool traces = tick <= kHoldError && !process.questions.empty() &&
+                        (process.traced < kMessagesToLearn * kSpansToSaveUp ||
+                         (has_trials && std::ranges::any_of(process.questions, has_prospect)));
+    std::vector<TimedChannel> timed;
+    for (size_t i = 0; i < channels.size() && (traces || !wanted.empty()); ++i)
+      timed.emplace_back(*channels[i], span, maker);
+    if (traces) {
+      process.prompt.Analyze(timed, results);
+      process.traced += messages;
+    }
+    for (const auto& [caller, callees] : wanted)
+      process.tails[caller].Analyze(caller, callees, timed, !services.empty(), report);
+    for (const pb::Relay& relay : briefing.relays()) {
+      if (DueSpan(relay) == span_ && !relay.answers().empty()) process.prompt.Follow(relay, results);
+    }
+  }
+  std::move(results).Report(report);
+  std::erase_if(processes_, [](const auto& entry) { return entry.second.history.entries().empty(); });
+}
+
+// Returns the calls whose tails the mapper wants tested.
+StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, Process& process) const {
+  const auto& channels = process.history.entries();
+  std::erase_if(process.questions, [&](const auto& entry) {
+    return !channels.contains(KeyOf(FromOf(entry.first), true)) ||
+           !channels.contains(KeyOf(ToOf(entry.first), false));
+  });
+  Wanted wanted;
+  for (const auto& [in, served] : channels) {
+    if (!IsInbound(in)) continue;
+    for (const auto& [out, called] : channels) {
+      if (IsInbound(out) || ServiceOf(out) == ServiceOf(in)) continue;
+      const ClaimKey claim = ClaimOf(ServiceOf(in), ClaimKind::kDepends, ServiceOf(out));
+      const Question fresh{.opened = span_, .settled = IsSettled(briefing, claim)};
+      Question& question = process.questions.try_emplace(claim, fresh).first->second;
+      if (question.settled != fresh.settled) question = fresh;
+      if (std::ranges::count(briefing.steps_wanted(), claim) > 0)
+        wanted[ServiceOf(in)].push_back(ServiceOf(out));
+    }
+  }
+  std::erase_if(process.tails, [&](const auto& entry) { return !wanted.contains(entry.first); });
+  return wanted;
+}
+
+void StepTests::AddWishes(pb::Wishes& wishes) const {
+  for (const auto& [services, process] : processes_) {
+    for (const auto& [claim, question] : process.questions) {
+      const auto& [input, channel] = *process.history.entries().find(KeyOf(ToOf(claim), false));
+      const PromptBets::Prospect prospect = process.prompt.ProspectOf(FromOf(claim), ToOf(claim));
+      Need need{.claim = claim,
+                .long_information = question.settled ? 0 : prospect.information,
+                .age = SpanStart(span_ - question.opened)};
+      if (const auto tails = process.tails.find(FromOf(claim)); tails != process.tails.end())
+        need.long_information = std::max(need.long_information, tails->second.Information(ToOf(claim)));
+      Demand demand{.input = input, .per_s = channel.per_s, .servers = channel.servers};
+      if (need.long_information > 0) demand.needs.push_back(need);
+      if (prospect.relayed && prospect.information > kLeastInformationToRelay)
+        demand.relayed_per_s = MarksToRelay(channel.per_s, SpanStart(span_ - process.first_seen));
+      ripplemap::AddWishes(FromOf(claim), {&demand, 1}, wishes);
+    }
+  }
+}
+
+}  // namespace ripplemap

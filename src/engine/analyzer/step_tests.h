@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "engine/analyzer/prompt_bets.h"
+#include "engine/analyzer/tail_bets.h"
+#include "engine/core/channel_history.h"
+
+namespace ripplemap {
+
+// One host's tests of what its services' answers wait for. They bet on holds of single replies, which come
+// after the request and its call, and so can move neither. This runs them, and wishes for their marks.
+class StepTests {
+ public:
+  // `maker` is that of `span`, and `tick` that of its clock.
+  void Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
+               const StreamMaker& maker, Offset tick, pb::HostReport& report);
+  void AddWishes(pb::Wishes& wishes) const;
+
+ private:
+  // Whether a service waits for one of its process's callees.
+  struct Question {
+    SpanId opened = 0;
+    bool settled = false;
+  };
+  // An owner, or all of the host's programs whose owner is unknown.
+  struct Process {
+    SpanId first_seen = 0;
+    ChannelHistory history;
+    std::map<ClaimKey, Question> questions;
+    PromptBets prompt;
+    std::map<ServiceId, TailBets> tails;  // by caller, while the mapper wants any
+    size_t traced = 0;                    // messages, which fade
+  };
+  using Wanted = std::map<ServiceId, std::vector<ServiceId>>;  // callees, by caller
+
+  Wanted Ask(const pb::Briefing& briefing, Process& process) const;
+
+  std::map<std::vector<ServiceId>, Process> processes_;  // by their services
+  SpanId span_ = 0;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,83 @@
+// The part of Dependent that decides whether a pair is proved, and what others may build on.
+#include <algorithm>
+
+#include "engine/pulse/dependent.h"
+
+namespace ripplemap {
+namespace {
+
+// Thresholds of a route's first step. Only the few false routes whose streams do change ever rely on it.
+constexpr double kShownAt = 6;
+constexpr double kSureAt = 10;
+constexpr double kStepWantedAt = 2;  // of a route's statistic
+
+auto LeadsTo(ServiceId service, const Dependent::Rules& rules) {
+  return [service, &rules](ServiceId callee) { return callee == service || rules.vouches(callee, service); };
+}
+
+// No reply can be tested by flow records.
+bool NeedsFirstStep(ServiceId via, const RouteTester& tester) {
+  return via != kNoService && 2 * tester.totals().from_flows < tester.totals().weight;
+}
+
+}  // namespace
+
+bool Dependent::Passes(ServiceId service, const Pair& pair, ServiceId via, const Rules& rules) const {
+  const RouteTester& tester = *pair.routes.at(via).tester;
+  const auto leads = LeadsTo(service, rules);
+  if (tester.Statistic() < rules.to_prove || (NeedsFirstStep(via, tester) && !steps_.IsShown(via, kShownAt)))
+    return false;
+  const auto is_way = [&](const auto& route) {
+    if (via != kNoService) return route.first == via && leads(via);
+    // Neither a server outside the catalog nor one behind a Unix socket can vouch for anything. A pool that
+    // flow records don't show is no way at all, since a queue looks just like it.
+    if (route.first == kNoService) return pair.through_outsider;
+    return !untimed_pools_ && !streams_.contains(route.first);
+  };
+  // A hold on a reply moves no arrival.
+  const bool needs_no_control = via == service && steps_.IsShown(via, kSureAt) && tester.RulesOutQueues();
+  return std::ranges::any_of(pair.routes, is_way) &&
+         (needs_no_control || tester.RulesOutMovedArrivals(rules.to_prove)) &&
+         !pair.study->doubts.StandAgainst(via, via == service, tester, leads);
+}
+
+std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pair,
+                                               const Rules& rules) const {
+  pb::TestRecord record;
+  record.set_threshold(rules.to_prove);
+  if (steps_.Statistic(service) >= rules.to_prove) {
+    steps_.StoreProof(service, rules.to_prove, record);
+    return record;
+  }
+  for (const auto& [via, route] : pair.routes) {
+    if (!route.tester || !Passes(service, pair, via, rules)) continue;
+    route.tester->StoreProof(rules.to_prove, record);
+    if (NeedsFirstStep(via, *route.tester))
+      steps_.StoreShown(via, route.tester->RulesOutMovedArrivals(rules.to_prove) ? kShownAt : kSureAt,
+                        record);
+    return record;
+  }
+  return std::nullopt;
+}
+
+Dependent::Brief Dependent::Briefed(const Rules& rules) const {
+  Brief brief;
+  for (const auto& [service, pair] : pairs_) {
+    if (!pair.study) continue;
+    if (pair.study->proof && pair.routes.contains(service)) brief.settled.push_back(service);
+    if (pair.study->published && !pair.study->doubts.Leak(LeadsTo(service, rules)))
+      brief.vouched.push_back(service);
+    for (const auto& [via, route] : pair.routes) {
+      if (route.tester && NeedsFirstStep(via, *route.tester) &&
+          !steps_.IsShown(via, via == service ? kSureAt : kShownAt) &&
+          route.tester->Statistic() >= kStepWantedAt)
+        brief.steps_wanted.push_back(via);
+    }
+  }
+  std::vector<ServiceId>& wanted = brief.steps_wanted;
+  std::ranges::sort(wanted);
+  wanted.erase(std::unique(wanted.begin(), wanted.end()), wanted.end());
+  return brief;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/span/host_span.h"
+
+namespace ripplemap {
+
+// A trial on a reply from `origin`, on its way up through the answers that may have waited for it.
+struct HeldAnswer {
+  uint32_t name = 0;  // of the last such answer
+  ServiceId origin = kNoService;
+  uint32_t passed = 0;     // a bit for each service on the way, by a hash
+  float prompt_share = 1;  // the chance that a sham is `prompt`
+  float kept_share = 1;    // and that a mark isn't, if all of them wait
+  float calls = 0;    // those to `origin` that the trial stands for, less what the answers don't wait for
+  uint16_t odds = 0;  // as in Coin
+  uint16_t hold_us = 0;
+  uint16_t held_us = 0;
+  uint8_t marked = 0;
+  // Of a sham: every answer followed within the hold's length. Of a mark: some answer may not have waited.
+  uint8_t prompt = 0;
+
+  Coin coin() const { return {.odds = odds, .hold_us = hold_us, .marked = marked != 0, .held_us = held_us}; }
+  // Whether marks and shams differ so much that no small flaw in a trace can win the bet.
+  bool HasMargin() const;
+  // The log likelihood ratio of a mark. This and the next are 0 without a margin.
+  double Score() const;
+  // What a mark is expected to add to the statistic.
+  double Information() const;
+};
+
+void Append(const HeldAnswer& answer, std::string& bytes);
+// Leaves out any that are malformed.
+std::vector<HeldAnswer> UnpackAnswers(std::string_view bytes);
+
+}  // namespace ripplemap
