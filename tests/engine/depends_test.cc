@@ -57,6 +57,10 @@ TEST_P(DeceptiveAnywhere, GivesNoFalseClaim) {
 INSTANTIATE_TEST_SUITE_P(Depends, DeceptiveAnywhere,
                          testing::Values("traps-commits", "traps-mends", "traps-lockstep", "traps-steps"));
 
+TEST(Depends, IsNotClaimedOfAJobThatGetsAheadInAQueue) {
+  EXPECT_GE(Pulse(Load("meshes/wait-traps.json"), 30 * kMinute).score.gains.Recall(0).value(), 0.5);
+}
+
 TEST(Depends, ProvesAChainWithItsGains) {
   const Outcome outcome = Pulse(Load("tests/engine/chain.json"), 30 * kMinute);
   const GainScore& gains = outcome.score.gains;

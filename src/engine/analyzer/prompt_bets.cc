@@ -105,6 +105,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     if (traced[i].inbound) continue;
     Callee& callee = callees_[traced[i].service];
     ++callee.traced;
+    if (sequels[i].sets_off && sequels[i].crowd == 1) callee.astray += sequels[i].critical ? -1 : 1;
     if (sequels[i].request == Sequel::kNoRequest) continue;
     const Traced& request = traced[sequels[i].request];
     if (request.service == traced[i].service || request.exchange->end + int{kHoldLimitUs} > until) continue;
@@ -196,7 +197,7 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
 // Returns the trial as it goes on from the call's answer, if it was bet on. A mark counts as prompt wherever
 // a sham could have been, had the answer come at the same time.
 std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& call, SpanId span,
-                                          const Callee& callee, Results& results) {
+                                          const Callee& callee, Results& results) const {
   const auto link = callee.links.find(call.caller);
   // No service may bet on one coin twice.
   const uint32_t own_bit = 1U << Scatter(static_cast<uint64_t>(span) << 32 | call.caller) % 32;
@@ -204,15 +205,17 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
       trial.origin == call.caller)
     return std::nullopt;
   // A relayed hold may have been swallowed on its way, and then only a hold of the reply itself shows a wait.
-  if (trial.origin != call.callee && callee.stopped <= 0) return std::nullopt;
+  const bool relayed = trial.origin != call.callee;
+  if (relayed && HeedOf(callee) > Heed::kNeverHeld) return std::nullopt;
   const Sequel& sequel = call.sequel;
   const bool goes_on = trial.marked != 0 && GoesOn(sequel, trial.coin());
   HeldAnswer passed = trial;
   passed.name = call.answer;
   passed.passed |= own_bit;
-  passed.prompt = trial.marked != 0 ? trial.prompt != 0 || goes_on || sequel.overtaken
-                                    : trial.prompt != 0 && !sequel.unproved &&
-                                          sequel.hold_needed <= static_cast<float>(trial.hold_us);
+  passed.prompt = trial.marked != 0
+                      ? trial.prompt != 0 || goes_on || sequel.overtaken
+                      : trial.prompt != 0 && !sequel.unproved && !(relayed && sequel.rivalled) &&
+                            sequel.hold_needed <= static_cast<float>(trial.hold_us);
   const size_t kind = KindOf(sequel, call.reply, trial.held_us);
   HeldAnswer next = Through(passed, link->second, link->second.kinds[kind]);
   if (goes_on || (trial.marked != 0 && passed.prompt != 0 && kind != KindOf(sequel, call.reply, 0))) {
@@ -256,7 +259,7 @@ bool PromptBets::Learn(const Call& call, bool held, Callee& callee) {
 }
 
 void PromptBets::Fade(Callee& callee) {
-  for (float* count : {&callee.calls, &callee.traced, &callee.usable}) *count /= 2;
+  for (float* count : {&callee.calls, &callee.traced, &callee.usable, &callee.astray}) *count /= 2;
   for (auto& [caller, link] : callee.links) {
     link.placed /= 2;
     link.critical /= 2;
@@ -267,6 +270,11 @@ void PromptBets::Fade(Callee& callee) {
       for (float& count : kind.prompt) count /= 2;
     }
   }
+}
+
+bool PromptBets::DrivesOtherWork(ServiceId callee) const {
+  const auto found = callees_.find(callee);
+  return found != callees_.end() && found->second.astray > 0;
 }
 
 PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) const {

@@ -50,6 +50,8 @@ class PromptBets {
   void Follow(const pb::Relay& relay, Results& results);
 
   Prospect ProspectOf(ServiceId caller, ServiceId callee) const;
+  // Whether, where one request is open, the callee's replies mostly set off work that leads to no answer.
+  bool DrivesOtherWork(ServiceId callee) const;
 
  private:
   // Calls that are alike until their replies come.
@@ -82,6 +84,7 @@ class PromptBets {
     float calls = 0;
     float traced = 0;
     float usable = 0;
+    float astray = 0;  // as in DrivesOtherWork(), less the others
   };
   // A call that a trial may yet be relayed for.
   struct Call {
@@ -100,8 +103,8 @@ class PromptBets {
   Heed HeedOf(const Callee& callee) const;
   static HeldAnswer Through(HeldAnswer trial, const Link& link, const Kind& kind);
   void Begin(const Call& call, const Flip& flip, Callee& callee, Results& results);
-  static std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, SpanId span,
-                                       const Callee& callee, Results& results);
+  std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, SpanId span, const Callee& callee,
+                                Results& results) const;
   static bool Learn(const Call& call, bool held, Callee& callee);
   static void Fade(Callee& callee);
 

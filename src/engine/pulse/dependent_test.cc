@@ -18,13 +18,13 @@ constexpr Offset kHoldUs = 2500;
 // A request comes in each slot, and makes a call that may be held.
 class Scene {
  public:
-  explicit Scene(bool waits) : waits_(waits) {}
+  explicit Scene(bool waits, Sensor sensor = Sensor::kConnections) : waits_(waits), sensor_(sensor) {}
 
   // Returns the span's sums as they are shipped.
   std::string Run(Dependent& dependent) {
     Channel out{.service = kCallee, .owner = 1, .peers = {{.host = 2}}};
     Served served{.span = span_++,
-                  .sensor = Sensor::kOwners,
+                  .sensor = sensor_,
                   .channel = {.peers = {{.host = 3}}},
                   .log = {.requests = kSlotsPerSpan},
                   .calls = {&out}};
@@ -54,6 +54,7 @@ class Scene {
   bool Flip() { return Below(kPulseOddsScale) < kOdds; }
 
   bool waits_;
+  Sensor sensor_;
   SpanId span_ = 0;
   std::mt19937 random_{1};
   SlotSummer summer_;
@@ -83,6 +84,32 @@ TEST(Dependent, ProvesAWaitWithItsGain) {
 }
 
 TEST(Dependent, ClaimsNothingOfACallThatIsNotWaitedFor) { EXPECT_FALSE(FirstFinding(false, false)); }
+
+// Whether the callee's pulses prove the edge, within a few minutes.
+bool Proves(Scene& scene, Dependent& dependent, const Dependent::Rules& rules) {
+  for (SpanId span = 0; span < 60; ++span) {
+    scene.Run(dependent);
+    if (!dependent.Review(SpanStart(span), rules).list.empty()) return true;
+  }
+  return false;
+}
+
+TEST(Dependent, NeedsHoldsOnRepliesWhereTheyCanBeMade) {
+  Scene scene(true, Sensor::kOwners);
+  Dependent dependent(kCaller);
+  dependent.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}});
+  const Dependent::Rules rules{.to_prove = 30, .to_remove = 12, .retest_after = kDay};
+  EXPECT_FALSE(Proves(scene, dependent, rules));
+  EXPECT_EQ(dependent.Briefed(rules), Dependent::Brief{.steps_wanted = {kCallee}});
+
+  Tally tally;
+  tally.Add({.odds = kOdds, .marked = true}, LevelOf(3), 4);
+  pb::Tally stored;
+  tally.Store(stored);
+  dependent.steps().Add({.origin = kCallee, .via = kCallee, .on_tails = true}, stored);
+  EXPECT_TRUE(Proves(scene, dependent, rules));
+  EXPECT_EQ(dependent.Briefed(rules), (Dependent::Brief{.settled = {kCallee}, .vouched = {kCallee}}));
+}
 
 TEST(Dependent, LosesNothingBySavingAndLoading) {
   const Dependent::Finding steady = FirstFinding(true, false).value();

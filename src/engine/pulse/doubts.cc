@@ -9,6 +9,7 @@ namespace {
 constexpr float kPlain = 3.5;
 constexpr float kClear = 2.5;
 constexpr float kShown = 2;
+constexpr float kFaint = 1;
 // A score sees less of a part of a hold than that part.
 constexpr double kShareOfForecast = 0.7;
 constexpr double kShareElsewhere = 0.15;
@@ -32,7 +33,7 @@ bool SpeaksAgainst(const Lead& seen, double forecast) {
 
 void Doubts::Add(const CallStream& stream, bool tested, const PulseTrials& at_d) {
   Signs& signs = signs_[stream.callee];
-  if (tested) signs.late.Add(stream, &SlotSum::score, at_d);
+  signs.late.Add(stream, &SlotSum::score, at_d);
   if (stream.callee == kNoService) return;
   signs.call_rank.Add(stream, &SlotSum::call_rank, at_d);
   signs.added_ms.Add(stream, &SlotSum::slower, at_d);
@@ -74,8 +75,12 @@ bool Doubts::EntersElsewhere(const Signs& route, const RouteTester& tester, Lead
   const double at_answers_ms = tester.ShiftedShare() * route.late.marked_weight * kPulseHoldUs / kMillisecond;
   return std::ranges::any_of(signs_, [&](const auto& entry) {
     const Signs& other = entry.second;
-    return std::max(other.call_rank.strength(), other.added_ms.strength()) >= kClear &&
-           other.added_ms.score + std::sqrt(other.added_ms.variance) >= kShareElsewhere * at_answers_ms &&
+    const float bar = other.late.strength() >= kClear ? kFaint : kClear;
+    // Calls that a hold moves into a request can hide the others' time, but not their scores.
+    const bool enough =
+        other.added_ms.score >= kShareElsewhere * at_answers_ms ||
+        (other.call_rank.strength() >= kClear && other.late.score >= kShareElsewhere * route.late.score);
+    return enough && std::max(other.call_rank.strength(), other.added_ms.strength()) >= bar &&
            !leads(entry.first);
   });
 }

@@ -18,7 +18,7 @@ constexpr float kChanceOfSecondUse = 0.02;
 constexpr float kLeastShareToCarry = 0.1;
 constexpr size_t kMostCounted = 100'000;  // then the habits are halved
 // An input wakes an event loop, which then runs timers that it had rounded up to the next millisecond.
-constexpr float kHasteUs = 1250;
+constexpr float kHasteUs = 1064;
 constexpr float kTimingErrorUs = 128;
 constexpr float kReachUs = int{kLongestHoldUs} + kTimingErrorUs;
 
@@ -52,7 +52,7 @@ class Tracer::Sweep {
     const std::vector<float> dead_ends = FindDeadEnds();
     for (size_t i = 0; i < events_.size(); ++i) {
       if (events_[i].role == kAnswer) FollowBack(events_[i].node, dead_ends);
-      if (IsReply(events_[i]) && sequels_[events_[i].node].request != Sequel::kNoRequest) LookBack(i);
+      if (IsReply(events_[i])) LookBack(i);
     }
     FindOvertaken();
     Learn();
@@ -130,6 +130,8 @@ class Tracer::Sweep {
   void PlaceCall(size_t place) {
     Event& call = events_[place];
     Node& node = nodes_[call.node];
+    Sequel& sequel = sequels_[call.node];
+    sequel.crowd = static_cast<uint8_t>(std::min<size_t>(open_.size(), UINT8_MAX));
     ChooseCause(place);
     if (call.cause == kNone) {
       call.cause = OnlyIdleInput();
@@ -143,8 +145,6 @@ class Tracer::Sweep {
     node.thread = nodes_[cause.node].thread;
     node.loose |= nodes_[cause.node].loose;
     if (node.parent != kNone) ++nodes_[node.parent].pending;
-    Sequel& sequel = sequels_[call.node];
-    sequel.crowd = static_cast<uint8_t>(std::min<size_t>(open_.size(), UINT8_MAX));
     if (traced_[node.thread].inbound && traced_[node.thread].exchange->end > call.at)
       sequel.request = node.thread;
   }
@@ -208,7 +208,8 @@ class Tracer::Sweep {
       // A commit releases many calls at once, and swallows any hold before it. So the next output may belong
       // to another input, which is then left without any.
       const auto rival = std::ranges::lower_bound(dead_ends, next_at - kReachUs);
-      broken |= (rival != dead_ends.end() && *rival < next_at) || !MayCarry(call);
+      sequel.rivalled = rival != dead_ends.end() && *rival < next_at;
+      broken |= sequel.rivalled || !MayCarry(call);
       heed = std::max(heed, traced_[call].heed);
       next_at = traced_[call].exchange->start;
       next_callee = traced_[call].service;
@@ -220,6 +221,7 @@ class Tracer::Sweep {
     const Node& node = nodes_[reply.node];
     Sequel& sequel = sequels_[reply.node];
     sequel.sets_off = reply.used;
+    if (sequel.request == Sequel::kNoRequest) return;
     sequel.sibling_after = nodes_[node.parent].last_replies[reply.role == kLastReply ? 1 : 0] - reply.at;
     for (size_t i = place; i-- > 0 && reply.at - events_[i].at < int{kHoldLimitUs};) {
       const Event& event = events_[i];

@@ -36,6 +36,7 @@ struct Sequel {
   bool disturbed = false;                   // that last output was of other work
   bool sets_off = false;                    // some output
   bool critical = false;                    // it leads to the answer, however slowly
+  bool rivalled = false;                    // though the next output may be another input's
   bool repeated = false;                    // by way of another call to the same callee
   bool unproved = false;                    // by way of a callee that is not known to stop the work
   bool overtaken = false;                   // the answer may have left before all that it set off had ended
