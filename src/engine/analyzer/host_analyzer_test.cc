@@ -234,6 +234,7 @@ TEST_F(Analyzing, SettledClaimsAskForNoMarks) {
   EXPECT_GT(wishes_.list_size(), 0);
   briefing_.add_settled(kCall);
   briefing_.add_settled(kWait);
+  briefing_.add_settled(WithKind(kCall, ClaimKind::kDepends));
   EXPECT_THAT(Run(2), testing::IsEmpty());
   EXPECT_EQ(wishes_.list_size(), 0);
 }

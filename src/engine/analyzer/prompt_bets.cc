@@ -105,7 +105,6 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     if (traced[i].inbound) continue;
     Callee& callee = callees_[traced[i].service];
     ++callee.traced;
-    if (sequels[i].sets_off && sequels[i].crowd == 1) callee.astray += sequels[i].critical ? -1 : 1;
     if (sequels[i].request == Sequel::kNoRequest) continue;
     const Traced& request = traced[sequels[i].request];
     if (request.service == traced[i].service || request.exchange->end + int{kHoldLimitUs} > until) continue;
@@ -259,7 +258,7 @@ bool PromptBets::Learn(const Call& call, bool held, Callee& callee) {
 }
 
 void PromptBets::Fade(Callee& callee) {
-  for (float* count : {&callee.calls, &callee.traced, &callee.usable, &callee.astray}) *count /= 2;
+  for (float* count : {&callee.calls, &callee.traced, &callee.usable}) *count /= 2;
   for (auto& [caller, link] : callee.links) {
     link.placed /= 2;
     link.critical /= 2;
@@ -270,11 +269,6 @@ void PromptBets::Fade(Callee& callee) {
       for (float& count : kind.prompt) count /= 2;
     }
   }
-}
-
-bool PromptBets::DrivesOtherWork(ServiceId callee) const {
-  const auto found = callees_.find(callee);
-  return found != callees_.end() && found->second.astray > 0;
 }
 
 PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) const {

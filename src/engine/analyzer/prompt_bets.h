@@ -50,8 +50,6 @@ class PromptBets {
   void Follow(const pb::Relay& relay, Results& results);
 
   Prospect ProspectOf(ServiceId caller, ServiceId callee) const;
-  // Whether, where one request is open, the callee's replies mostly set off work that leads to no answer.
-  bool DrivesOtherWork(ServiceId callee) const;
 
  private:
   // Calls that are alike until their replies come.
@@ -84,7 +82,6 @@ class PromptBets {
     float calls = 0;
     float traced = 0;
     float usable = 0;
-    float astray = 0;  // as in DrivesOtherWork(), less the others
   };
   // A call that a trial may yet be relayed for.
   struct Call {

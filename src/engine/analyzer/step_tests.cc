@@ -94,8 +94,7 @@ StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, Process& process)
       const Question fresh{.opened = span_, .settled = IsSettled(briefing, claim)};
       Question& question = process.questions.try_emplace(claim, fresh).first->second;
       if (question.settled != fresh.settled) question = fresh;
-      if (std::ranges::count(briefing.steps_wanted(), claim) > 0 &&
-          !process.prompt.DrivesOtherWork(ServiceOf(out)))
+      if (std::ranges::count(briefing.steps_wanted(), claim) > 0)
         wanted[ServiceOf(in)].push_back(ServiceOf(out));
     }
   }

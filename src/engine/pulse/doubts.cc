@@ -12,6 +12,8 @@ constexpr float kShown = 2;
 constexpr float kFaint = 1;
 // A score sees less of a part of a hold than that part.
 constexpr double kShareOfForecast = 0.7;
+// A few sharp marks can prove a route before any of these signs could have shown.
+constexpr double kFewestLate = 20;
 constexpr double kShareElsewhere = 0.15;
 constexpr double kLikelierWithout = 0.5;  // as a log likelihood ratio
 
@@ -46,6 +48,7 @@ bool Doubts::StandAgainst(ServiceId via, bool direct, const RouteTester& tester,
   const auto found = signs_.find(via);
   if (found == signs_.end() || EntersElsewhere(found->second, tester, leads)) return true;
   const Signs& route = found->second;
+  if (tester.ShiftedShare() * route.late.marked_weight < kFewestLate) return true;
   return via != kNoService && (AddsNoTime(route, tester) || LeavesLatenciesAlone(route, tester) ||
                                (!direct && LeavesCallsAlone(route, tester)));
 }
