@@ -37,7 +37,7 @@ void Doubts::Add(const CallStream& stream, bool tested, const PulseTrials& at_d)
   Signs& signs = signs_[stream.callee];
   signs.late.Add(stream, &SlotSum::score, at_d);
   if (stream.callee == kNoService) return;
-  signs.call_rank.Add(stream, &SlotSum::call_rank, at_d);
+  signs.call_score.Add(stream, &SlotSum::call_score, at_d);
   signs.added_ms.Add(stream, &SlotSum::slower, at_d);
   if (!tested) return;
   signs.rank.Add(stream, &SlotSum::rank, at_d);
@@ -55,7 +55,7 @@ bool Doubts::StandAgainst(ServiceId via, bool direct, const RouteTester& tester,
 
 bool Doubts::Leak(Leads leads) const {
   return std::ranges::any_of(signs_, [&](const auto& entry) {
-    return entry.second.call_rank.strength() >= kPlain && !leads(entry.first);
+    return entry.second.call_score.strength() >= kPlain && !leads(entry.first);
   });
 }
 
@@ -69,7 +69,7 @@ bool Doubts::AddsNoTime(const Signs& route, const RouteTester& tester) {
 }
 
 bool Doubts::LeavesCallsAlone(const Signs& route, const RouteTester& tester) {
-  return !BearsOut(route.call_rank, Forecast(route.call_rank, &StreamTotals::call_rank_shift, tester));
+  return !BearsOut(route.call_score, Forecast(route.call_score, &StreamTotals::call_shift, tester));
 }
 
 // If the time is lost in calls to a service that doesn't wait for the dependency, then it is lost in a queue,
@@ -82,8 +82,8 @@ bool Doubts::EntersElsewhere(const Signs& route, const RouteTester& tester, Lead
     // Calls that a hold moves into a request can hide the others' time, but not their scores.
     const bool enough =
         other.added_ms.score >= kShareElsewhere * at_answers_ms ||
-        (other.call_rank.strength() >= kClear && other.late.score >= kShareElsewhere * route.late.score);
-    return enough && std::max(other.call_rank.strength(), other.added_ms.strength()) >= bar &&
+        (other.call_score.strength() >= kClear && other.late.score >= kShareElsewhere * route.late.score);
+    return enough && std::max(other.call_score.strength(), other.added_ms.strength()) >= bar &&
            !leads(entry.first);
   });
 }

@@ -27,14 +27,14 @@ class Doubts {
 
  private:
   struct Signs {
-    Lead call_rank;
+    Lead call_score;
     Lead added_ms;  // to the calls
     // Only while it is tested.
     Lead late;
     Lead rank;
     Lead younger;
 
-    void serialize(auto& archive) { archive(call_rank, added_ms, late, rank, younger); }
+    void serialize(auto& archive) { archive(call_score, added_ms, late, rank, younger); }
   };
 
   static bool AddsNoTime(const Signs& route, const RouteTester& tester);

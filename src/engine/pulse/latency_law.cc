@@ -223,9 +223,9 @@ void LatencyLaw::Refit(double fewest) {
   mean_ms_ = MeanOver(all, [&](int each) { return std::min(MiddleOf(each), longest_ms_); });
   call_ms_ = static_cast<float>(calls_ms_ / counted_);
   ranks_ = Ranks(all);
-  call_ranks_ = Ranks(calls_);
+  call_later_ = Centred(LogRatio(calls_, std::max(reach_, 1), true), calls_);
   rank_shift_ = MeanAfterHold(ranks_, all);
-  call_rank_shift_ = MeanAfterHold(call_ranks_, calls_);
+  call_shift_ = MeanAfterHold(call_later_, calls_);
   static const Mover back_by_a_hold(-kHoldMs);
   younger_ = Centred(LogRatio(ages_, std::max(reach_, 1), false), ages_);
   younger_shift_ = MeanOver(ages_, [&](int each) { return back_by_a_hold(younger_, each); });
@@ -245,7 +245,7 @@ LatencyLaw::Reading LatencyLaw::Read(const Remainder& remainder) const {
           .excess = std::min(ms, longest_ms_) - mean_ms_,
           .slower = std::min(remainder.call_time / kMillisecond, longest_ms_) - call_ms_,
           .rank = ValueAt(ranks_, ms),
-          .call_rank = ValueAt(call_ranks_, remainder.call_time / kMillisecond),
+          .call_score = ValueAt(call_later_, remainder.call_time / kMillisecond),
           .younger = ValueAt(younger_, remainder.age() / kMillisecond)};
 }
 

@@ -20,7 +20,7 @@ class LatencyLaw {
     float excess = 0;  // milliseconds over the mean. The slowest few are cut short
     float slower = 0;  // the same for the call
     float rank = 0;    // as in SlotSum
-    float call_rank = 0;
+    float call_score = 0;
     float younger = 0;
   };
 
@@ -39,7 +39,7 @@ class LatencyLaw {
   // The mean score of remainders that all take a hold longer.
   float full_shift() const { return full_shift_; }
   float rank_shift() const { return rank_shift_; }
-  float call_rank_shift() const { return call_rank_shift_; }
+  float call_shift() const { return call_shift_; }
   float younger_shift() const { return younger_shift_; }
   // From the lowest score to the highest.
   float range() const { return range_; }
@@ -55,7 +55,7 @@ class LatencyLaw {
   Curve calls_{};  // counts
   Curve ages_{};
   Curve ranks_{};
-  Curve call_ranks_{};
+  Curve call_later_{};
   uint64_t learned_ = 0;
   double counted_ = 0;  // less what has faded
   double calls_ms_ = 0;
@@ -66,7 +66,7 @@ class LatencyLaw {
   float mean_ms_ = 0;
   float call_ms_ = 0;
   float rank_shift_ = 0;
-  float call_rank_shift_ = 0;
+  float call_shift_ = 0;
   float younger_shift_ = 0;
   float longest_ms_ = 2000;
 };

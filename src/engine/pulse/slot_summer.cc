@@ -55,7 +55,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
     const float part = weight * share;
     if (!whole) {
       slots[slot] += {.rank = part * reading.rank,
-                      .call_rank = part * reading.call_rank,
+                      .call_score = part * reading.call_score,
                       .younger = part * reading.younger};
     }
     if (remainder.dropped) continue;
@@ -83,7 +83,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
              .full_shift = weight * law.full_shift(),
              .whole_shift = weight * whole_rise * whole_share,
              .rank_shift = weight * law.rank_shift(),
-             .call_rank_shift = weight * law.call_rank_shift(),
+             .call_shift = weight * law.call_shift(),
              .younger_shift = weight * law.younger_shift(),
              .sure = weight * weight,
              .unshared = weight / static_cast<float>(remainder.together),

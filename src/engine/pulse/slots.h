@@ -70,7 +70,7 @@ struct SlotSum {
   float slower = 0;  // and over the usual time of the call itself
   // Unlike a score, a rank among the usual times can only fall if a time gets shorter.
   float rank = 0;
-  float call_rank = 0;
+  float call_score = 0;  // as `score`, for the call alone
   float younger = 0;  // the score for a request that came a hold closer to the call than usual
   // The control: those whose request's arrival the service's own holds moved.
   float moved_shift = 0;  // what their scores would gain if each took a hold longer
@@ -87,7 +87,7 @@ struct StreamTotals {
   float full_shift = 0;   // what the scores would gain if each remainder took a hold longer
   float whole_shift = 0;  // and what those of their whole latencies would, in the slots of the calls
   float rank_shift = 0;   // and their ranks
-  float call_rank_shift = 0;
+  float call_shift = 0;
   float younger_shift = 0;
   float from_flows = 0;  // the part of `weight` that flow records timed
   float explicable = 0;  // the most that they could gain by overlaps, and by ticks where there is no control
