@@ -41,6 +41,7 @@ class Dependencies {
   void Brief(ServiceId id, pb::Briefing& briefing) const;
   // The services for which that has changed since the last call.
   absl::btree_set<ServiceId> TakeNewlyBriefed() { return std::exchange(newly_briefed_, {}); }
+  void ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const;
 
   Claims& claims() { return claims_; }
   const Claims& claims() const { return claims_; }
@@ -72,6 +73,7 @@ class Dependencies {
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
+  Micros FollowSilence(ClaimKey key, const Sources& sources);
   void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
 
   Shard shard_;

@@ -15,6 +15,13 @@ auto LeadsTo(ServiceId service, const Dependent::Rules& rules) {
   return [service, &rules](ServiceId callee) { return callee == service || rules.vouches(callee, service); };
 }
 
+// Without owners, a host's calls to the service itself, and to those that wait for it, pass for its own.
+auto MayBeLengthened(ServiceId caller, ServiceId service, const Dependent::Rules& rules) {
+  return [=, &rules](ServiceId callee) {
+    return LeadsTo(service, rules)(callee) || LeadsTo(caller, rules)(callee);
+  };
+}
+
 // No reply can be tested by flow records.
 bool NeedsFirstStep(ServiceId via, const RouteTester& tester) {
   return via != kNoService && 2 * tester.totals().from_flows < tester.totals().weight;
@@ -38,7 +45,7 @@ bool Dependent::Passes(ServiceId service, const Pair& pair, ServiceId via, const
   const bool needs_no_control = via == service && steps_.IsShown(via, kSureAt) && tester.RulesOutQueues();
   return std::ranges::any_of(pair.routes, is_way) &&
          (needs_no_control || tester.RulesOutMovedArrivals(rules.to_prove)) &&
-         !pair.study->doubts.StandAgainst(via, via == service, tester, leads);
+         !pair.study->doubts.StandAgainst(via, via == service, tester, MayBeLengthened(id_, service, rules));
 }
 
 std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pair,
@@ -65,7 +72,7 @@ Dependent::Brief Dependent::Briefed(const Rules& rules) const {
   for (const auto& [service, pair] : pairs_) {
     if (!pair.study) continue;
     if (pair.study->proof && pair.routes.contains(service)) brief.settled.push_back(service);
-    if (pair.study->published && !pair.study->doubts.Leak(LeadsTo(service, rules)))
+    if (pair.study->published && !pair.study->doubts.Leak(MayBeLengthened(id_, service, rules)))
       brief.vouched.push_back(service);
     for (const auto& [via, route] : pair.routes) {
       if (route.tester && NeedsFirstStep(via, *route.tester) &&

@@ -8,7 +8,7 @@
 
 namespace ripplemap {
 
-// Whether a callee is the dependency, or its answers are known to wait for that.
+// Whether it is known why a callee's replies wait for the dependency.
 using Leads = absl::FunctionRef<bool(ServiceId callee)>;
 
 // Accounts for the time that one service's pulses add at another. It must enter in a call that leads to that

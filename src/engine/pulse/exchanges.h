@@ -18,6 +18,7 @@ struct Exchange {
   float end = kNever;
   // Where requests overlap on a connection, a reply may answer any of them. By this time all had started.
   float sure_from = 0;
+  float busy_since = 0;  // and this is when the first of them did
   HostId peer = kNoHost;
   uint32_t reply = kNoReply;  // its place in the channel
   bool moved = false;         // it was held on this host, or so was the handshake before it

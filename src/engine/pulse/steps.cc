@@ -89,7 +89,8 @@ std::optional<double> Steps::CriticalShare(ServiceId callee) const {
 
 std::optional<double> Steps::Gain(ServiceId origin) const {
   const auto step = steps_.find(origin);
-  if (step == steps_.end() || !(step->second.calls > 0) || requests_ <= step->second.requests_before)
+  if (step == steps_.end() || step->second.prompt.statistic < kPromisingAt ||
+      requests_ <= step->second.requests_before)
     return std::nullopt;
   return step->second.calls / (requests_ - step->second.requests_before);
 }
