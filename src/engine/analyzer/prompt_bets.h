@@ -50,6 +50,8 @@ class PromptBets {
   void Follow(const pb::Relay& relay, Results& results);
 
   Prospect ProspectOf(ServiceId caller, ServiceId callee) const;
+  // Whether holds on its replies stop the work, or can't be made.
+  bool MayBeAwaited(ServiceId callee) const { return HeedOf(callees_.at(callee)) <= Heed::kNeverHeld; }
 
  private:
   // Calls that are alike until their replies come.

@@ -69,7 +69,7 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
       process.traced += messages;
     }
     for (const auto& [caller, callees] : wanted)
-      process.tails[caller].Analyze(caller, callees, timed, !services.empty(), report);
+      process.tails[caller].Analyze(caller, callees, timed, !services.empty(), process.prompt, report);
     for (const pb::Relay& relay : briefing.relays()) {
       if (DueSpan(relay) == span_ && !relay.answers().empty()) process.prompt.Follow(relay, results);
     }

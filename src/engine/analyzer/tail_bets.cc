@@ -5,7 +5,8 @@
 namespace ripplemap {
 
 void TailBets::Analyze(ServiceId caller, std::span<const ServiceId> callees,
-                       std::span<const TimedChannel> channels, bool owned, pb::HostReport& report) {
+                       std::span<const TimedChannel> channels, bool owned, const PromptBets& prompt,
+                       pb::HostReport& report) {
   constexpr double kFewestForLaw = 16;
   std::erase_if(laws_, [&](const auto& entry) { return std::ranges::count(callees, entry.first) == 0; });
   for (const ServiceId callee : callees) {
@@ -23,7 +24,7 @@ void TailBets::Analyze(ServiceId caller, std::span<const ServiceId> callees,
       requests = timed.exchanges;
       continue;
     }
-    calls.push_back({channel.service, owned, timed.exchanges});
+    calls.push_back({channel.service, owned, timed.exchanges, prompt.MayBeAwaited(channel.service)});
     if (laws_.contains(channel.service)) tested[channel.service] = &timed;
   }
   std::vector<Remainder> tails;

@@ -4,7 +4,7 @@
 #include <map>
 #include <span>
 
-#include "engine/analyzer/timed_channel.h"
+#include "engine/analyzer/prompt_bets.h"
 #include "engine/pulse/latency_law.h"
 #include "proto/analysis.pb.h"
 
@@ -17,7 +17,7 @@ class TailBets {
  public:
   // `channels` are all of its process's. They are `owned` if no other program's calls are among them.
   void Analyze(ServiceId caller, std::span<const ServiceId> callees, std::span<const TimedChannel> channels,
-               bool owned, pb::HostReport& report);
+               bool owned, const PromptBets& prompt, pb::HostReport& report);
   // Nats for each mark.
   double Information(ServiceId callee) const;
 

@@ -37,6 +37,7 @@ class RemainderFinder::Sweep {
   Sweep(RemainderFinder& finder, std::span<const CallsTo> lists, std::vector<Remainder>& out) : out_(out) {
     for (const CallsTo& list : lists) {
       Habits& habits = finder.habits_[list.callee];
+      habits.awaited &= list.may_be_awaited;
       std::vector<float> ends;
       for (const Exchange& exchange : list.exchanges) ends.push_back(exchange.end);
       std::ranges::sort(ends);
@@ -85,6 +86,7 @@ class RemainderFinder::Sweep {
     uint16_t count = 0;    // of callees
     size_t first_out = 0;  // its remainders
     size_t end_out = 0;
+    bool beside_others = false;  // an earlier call that seems awaited was still under way
   };
   struct Uncounted {
     uint16_t repeated = 0;
@@ -125,8 +127,12 @@ class RemainderFinder::Sweep {
     const Exchange* lone = open_.size() == 1 && calls[0].owned ? open_[0] : nullptr;
     if (lone != lone_) EndLoneRequest(std::ranges::count(open_, lone_) > 0);
     lone_ = lone;
+    Step step{.calls = calls, .first_out = out_.size(), .beside_others = awaited_until_ > calls[0].start};
+    for (const Call& call : calls) {
+      if (call.habits->awaited && call.end != Exchange::kNever)
+        awaited_until_ = std::max(awaited_until_, call.end);
+    }
     if (open_.empty()) return;
-    Step step{.calls = calls, .first_out = out_.size()};
     for (Call& call : calls) {
       if (call.follows) Join(call);
       if (call.continues) ++uncounted_[call.callee].continued;
@@ -187,7 +193,8 @@ class RemainderFinder::Sweep {
     bool swapped = false;  // replies may be
     for (; !lone_steps_.empty(); lone_steps_.pop_back()) {
       const Step& step = lone_steps_.back();
-      for (size_t i = step.first_out; i < step.end_out; ++i) {
+      // That call may be the request's, and these steps a job's, which ends at the same commit however late.
+      for (size_t i = step.first_out; i < step.end_out && !step.beside_others; ++i) {
         out_[i].time -= later;
         out_[i].family = later > 0 ? 1 : 0;
         // A hold can bring a reply just before another call by chance, whose time would then stay in.
@@ -222,6 +229,7 @@ class RemainderFinder::Sweep {
   std::vector<Call> calls_;
   std::vector<const Exchange*> open_;
   std::map<ServiceId, Uncounted> uncounted_;
+  float awaited_until_ = 0;
   const Exchange* lone_ = nullptr;
   std::vector<Step> lone_steps_;
 };
