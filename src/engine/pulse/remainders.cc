@@ -193,13 +193,15 @@ class RemainderFinder::Sweep {
     bool swapped = false;  // replies may be
     for (; !lone_steps_.empty(); lone_steps_.pop_back()) {
       const Step& step = lone_steps_.back();
-      // That call may be the request's, and these steps a job's, which ends at the same commit however late.
-      for (size_t i = step.first_out; i < step.end_out && !step.beside_others; ++i) {
+      for (size_t i = step.first_out; i < step.end_out; ++i) {
         out_[i].time -= later;
         out_[i].family = later > 0 ? 1 : 0;
         // A hold can bring a reply just before another call by chance, whose time would then stay in.
         const auto is_chance = [](const Call& call) { return call.extended && !call.habits->comes_in_rows; };
-        const bool too_long = swapped || std::ranges::any_of(step.calls, is_chance);
+        // An earlier call may be the request's, and these a job's, which ends at the same commit however
+        // late.
+        const bool too_long =
+            swapped || (step.beside_others && later > 0) || std::ranges::any_of(step.calls, is_chance);
         out_[i].dropped = too_long || !regular;
         if (too_long) out_[i].time = 0;
       }
