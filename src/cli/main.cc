@@ -7,6 +7,8 @@ void AddDependenciesCommand(CLI::App& app);
 void AddOutsideCommand(CLI::App& app);
 void AddWhyCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
+void AddHealthCommand(CLI::App& app);
+void AddCheckCommand(CLI::App& app);
 void AddCoverageCommand(CLI::App& app);
 void AddPerimeterCommand(CLI::App& app);
 void AddExportCommand(CLI::App& app);
@@ -37,6 +39,8 @@ int main(int argc, char** argv) {
   ripplemap::AddOutsideCommand(app);
   ripplemap::AddWhyCommand(app);
   ripplemap::AddDiffCommand(app);
+  ripplemap::AddHealthCommand(app);
+  ripplemap::AddCheckCommand(app);
   ripplemap::AddCoverageCommand(app);
   ripplemap::AddPerimeterCommand(app);
   ripplemap::AddExportCommand(app);

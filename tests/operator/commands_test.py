@@ -1,37 +1,19 @@
 """Runs the operators' commands on saved maps, as a script would."""
 
 import csv
-import json
 import subprocess
-import tempfile
 import unittest
-from pathlib import Path
 from typing import Any
 
+from command_case import SHOP, CommandCase
 from large_map import make_versions
-from programs import RIPPLEMAP, ROOT
+from programs import RIPPLEMAP
 from resolver import serve_names
 
-SHOP = f"--map={ROOT}/src/questions/query/testdata/shop.json"
 EDGE: dict[str, Any] = {"from": "orders", "to": "auth", "kind": "calls", "statistic": 23.4}
 
 
-class CommandsTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-
-    def save(self, name: str, *lines: object) -> str:
-        (self.folder / name).write_text("".join(json.dumps(line) + "\n" for line in lines))
-        return str(self.folder / name)
-
-    def run_command(self, *arguments: str, exit_code: int = 0) -> subprocess.CompletedProcess[str]:
-        result = subprocess.run([RIPPLEMAP, *arguments], capture_output=True, text=True, check=False)
-        self.assertEqual(result.returncode, exit_code, result.stderr)
-        return result
-
-    def ask(self, *arguments: str, exit_code: int = 0) -> Any:
-        return json.loads(self.run_command(*arguments, "--format=json", exit_code=exit_code).stdout)
-
+class CommandsTest(CommandCase):
     def test_a_map_of_edges_alone_is_enough(self) -> None:
         old = self.save("old.json", {"version": 11, "edges": []})
         new = self.save("new.json", {"version": 12, "edges": [EDGE]})
@@ -46,6 +28,19 @@ class CommandsTest(unittest.TestCase):
         found = self.save("map.json", {"edges": [EDGE, {**EDGE, "to": "eu,west"}]})
         for argument, inside in (("eu,west", ["eu,west"]), ("auth,orders", ["auth", "orders"])):
             self.assertCountEqual(self.ask("perimeter", argument, "--map", found)["services"], inside)
+
+    def test_a_named_outside_server_is_one_change_whatever_its_addresses(self) -> None:
+        catalog = {"outside": [{"name": "cdn", "addresses": ["192.0.2.0/24"]}]}
+
+        def version(number: int, *hosts: int) -> str:
+            calls = [{"from": "orders", "server_address": f"192.0.2.{host}", "port": 443} for host in hosts]
+            found = {"version": number, "edges": [EDGE], "unexplained": calls, "catalog": catalog}
+            return self.save(f"{number}.json", found)
+
+        first = self.ask("diff", "0", version(1, 1, 2), "--change=seen")
+        self.assertEqual([(change["from"], change["to"]) for change in first["changes"]], [("orders", "cdn")])
+        self.assertEqual(first["counts"], {"added": 1, "seen": 1})
+        self.assertFalse(self.ask("diff", version(1, 1, 2), version(2, 2, 3))["changes"])
 
     def test_two_maps_cannot_share_a_version(self) -> None:
         maps = [f"--map={self.save(f'{to}.json', {'edges': [{**EDGE, 'to': to}]})}" for to in ("auth", "db")]

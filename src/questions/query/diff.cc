@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "plumbing/base/error.h"
 #include "questions/query/explanation.h"
+#include "questions/query/outside.h"
 #include "questions/query/seen_calls.h"
 
 namespace ripplemap::query {
@@ -26,6 +28,10 @@ struct Change {
   const pb::Removal* removal = nullptr;
   bool of_wait = false;
 };
+
+bool IsGainAbove(const pb::Edge& a, const pb::Edge& b) {
+  return b.has_gain_high() && a.gain_low() > b.gain_high();
+}
 
 class Differ {
  public:
@@ -76,7 +82,7 @@ class Differ {
       changes_.push_back({.type = edge.waits().stale() ? kStale : kFresh, .edge = &edge, .of_wait = true});
     const auto [low, high] = std::minmax({earlier.calls_per_request(), edge.calls_per_request()});
     if (low > 0 && high >= low * kNotableRateFactor) changes_.push_back({kRate, &edge, &earlier});
-    if (edge.gain_low() > earlier.gain_high() || edge.gain_high() < earlier.gain_low())
+    if (IsGainAbove(edge, earlier) || IsGainAbove(earlier, edge))
       changes_.push_back({kGain, &edge, &earlier});
   }
 
@@ -124,7 +130,6 @@ std::string Detail(const Change& change) {
 }
 
 void Describe(const Change& change, pb::Diff::Change& out) {
-  out.set_change(kTypeNames[change.type]);
   out.set_from(change.edge->from());
   out.set_to(change.edge->to());
   out.set_kind(change.removal ? change.removal->kind() : change.edge->kind());
@@ -138,16 +143,33 @@ void Describe(const Change& change, pb::Diff::Change& out) {
   out.set_detail(Detail(change));
 }
 
+// Counts a change of some sort. Returns its entry, or null if it is not to be listed.
+using Lister = std::function<pb::Diff::Change*(const char*)>;
+
+// The outside servers that the catalog names. Such a server is one, however its addresses come and go.
+absl::flat_hash_map<const Channel*, std::string> NamedServers(const Graph& graph) {
+  absl::flat_hash_map<const Channel*, std::string> names;
+  for (const NamedCall& call : NameServers(graph, graph.outside_calls(), {})) {
+    if (call.named_by == "catalog") names[call.channel] = call.group;
+  }
+  return names;
+}
+
 void AddSeenCalls(const Graph& graph, const Graph& other, const char* change, const char* detail,
-                  size_t limit, pb::Diff& diff) {
+                  const Lister& list) {
+  const auto names = NamedServers(graph);
+  absl::flat_hash_set<std::pair<std::string, std::string>> known;
+  for (const auto& [channel, name] : NamedServers(other))
+    known.emplace(SeenCall{channel}.Caller(other), name);
   for (const SeenCall& call : SeenCallsOnlyIn(graph, other)) {
-    diff.set_change_count(diff.change_count() + 1);
-    if (diff.change_count() > limit) continue;
+    const auto named = names.find(call.channel);
+    if (named != names.end() && !known.emplace(call.Caller(graph), named->second).second) continue;
+    pb::Diff::Change* entry = list(change);
+    if (entry == nullptr) continue;
     const Channel& channel = *call.channel;
-    pb::Diff::Change& out = *diff.add_changes();
-    out.set_change(change);
+    pb::Diff::Change& out = *entry;
     out.set_from(call.Caller(graph));
-    out.set_to(call.Server(graph));
+    out.set_to(named == names.end() ? call.Server(graph) : named->second);
     out.set_kind(channel.to == kNoService ? "server" : channel.from == kNoService ? "client" : "seen");
     out.set_detail(channel.doubt == pb::CONFIRMED
                        ? detail
@@ -157,8 +179,12 @@ void AddSeenCalls(const Graph& graph, const Graph& other, const char* change, co
 
 }  // namespace
 
-pb::Diff FindDiff(const Graph& before, const Graph& after, size_t limit) {
+pb::Diff FindDiff(const Graph& before, const Graph& after, size_t limit, const std::string& only) {
+  if (!only.empty() && only != "seen" && only != "unseen" && std::ranges::count(kTypeNames, only) == 0)
+    throw Error("change: {:?} is not one of {}, seen, unseen", only, fmt::join(kTypeNames, ", "));
   pb::Diff diff;
+  if (before.map().has_published()) *diff.mutable_from_published() = before.map().published();
+  if (after.map().has_published()) *diff.mutable_to_published() = after.map().published();
   diff.set_from_version(before.map().version());
   diff.set_to_version(after.map().version());
   Differ differ(before, after);
@@ -176,12 +202,18 @@ pb::Diff FindDiff(const Graph& before, const Graph& after, size_t limit) {
       diff.add_services_removed(before.name(id));
     if (later == kNoService) differ.CompareEdgesOf(id, kNoService);
   }
-  std::vector<Change> changes = differ.Finish();
-  diff.set_change_count(changes.size());
-  changes.resize(std::min(limit, changes.size()));
-  for (const Change& change : changes) Describe(change, *diff.add_changes());
-  AddSeenCalls(after, before, "seen", "recorded, and not proved", limit, diff);
-  AddSeenCalls(before, after, "unseen", "no longer listed", limit, diff);
+  const Lister list = [&](const char* change) -> pb::Diff::Change* {
+    diff.set_change_count(diff.change_count() + 1);
+    ++(*diff.mutable_counts())[change];
+    if (std::cmp_equal(diff.changes_size(), limit) || (!only.empty() && only != change)) return nullptr;
+    diff.add_changes()->set_change(change);
+    return &*diff.mutable_changes()->rbegin();
+  };
+  for (const Change& change : differ.Finish()) {
+    if (pb::Diff::Change* entry = list(kTypeNames[change.type])) Describe(change, *entry);
+  }
+  AddSeenCalls(after, before, "seen", "recorded, and not proved", list);
+  AddSeenCalls(before, after, "unseen", "no longer listed", list);
   *diff.mutable_unknowns() = FindUnknowns(after, {});
   diff.mutable_unknowns()->add_notes("An added edge is newly proved; the call itself may be older.");
   return diff;

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/time_util.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "questions/query/moment.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::report {
@@ -168,8 +170,16 @@ Report Describe(const pb::Why& answer) {
 
 Report Describe(const pb::Diff& answer) {
   Report report = {.unknowns = Lines(answer.unknowns())};
+  std::vector<std::string> counts;
+  for (const auto& [change, count] : answer.counts()) counts.push_back(fmt::format("{} {}", change, count));
+  std::ranges::sort(counts);
   report.summary = {fmt::format("From version {} to {}: {}.", answer.from_version(), answer.to_version(),
                                 Count(answer.change_count(), "change"))};
+  if (answer.has_from_published() && answer.has_to_published())
+    report.summary.push_back(fmt::format("They were published at {} and {}.",
+                                         query::TimeText(answer.from_published()),
+                                         query::TimeText(answer.to_published())));
+  if (counts.size() > 1) report.summary.push_back(fmt::format("By sort: {}.", fmt::join(counts, ", ")));
   if (answer.services_added_size() > 0)
     report.summary.push_back("New services: " + Names(answer.services_added()).text);
   if (answer.services_removed_size() > 0)
