@@ -1,6 +1,7 @@
 # Why a `depends` edge can be believed
 
-This is written to be attacked. It is the fifth version: the first is in commit 8cc478fd, and the fourth, which scored whole latencies, in ed6b9256.
+This is written to be attacked. It is the sixth version: the first is in commit 8cc478fd, the fourth, which scored whole latencies, in ed6b9256, and the fifth in 8213c7ff.
+It covers the edges that pulses prove. Most are now proved by [held replies](held-replies-argument.md).
 [reviewing-the-pulses.md](reviewing-the-pulses.md) has the attacks, and [pulses.md](pulses.md) the measurements.
 Section 1 is a theorem, 2 is one but for small terms, 3 is an experiment under stated assumptions, and 4 is a set of guards with no bound.
 
@@ -15,13 +16,16 @@ asks its account whether it can pay, and only then reads the coin. The slot is a
 A **remainder** is the time from the start of one of A's calls, to a callee B, until the answer to a request that was open then. A's remainders for B are one **stream**.
 A **route** is a stream and a service D, where B is D or seen calls lead from B to D. Each route is tested by itself, and one that passes proves the pair.
 
+**Each step of a route must be measured by itself.** Holds on B's replies must delay A's answers, unless A has only flow records. And B must be D, or **vouch** for D: it has its own edge to D, and D's pulses plainly lengthen no call of B's that doesn't lead there.
+So what follows has only to show that two true steps are joined.
+
 - Nothing is traced. Where several requests are open, the call is shared among them by their ages alone. No reply's time enters those weights.
 - A call that starts within 0.4 ms of a reply from the same callee has no remainder, since a hold there would move its start.
 - Where the request is alone in a known process from the call on, the time of its **later** steps is taken off. That covers only callees whose calls, in earlier spans, mostly ended
   within 2 ms before the next step. If such a call outlasts its step or overlaps another on its connection, the remainder is **dropped**. The time of the call itself is never taken off.
-  Calls to one callee that each follow the last at once count as one, but only if that is the callee's habit. Otherwise the remainder is dropped too.
+  Calls to one callee that each follow the last at once count as one, but only if that is the callee's habit. Otherwise the remainder is dropped too, as it is if an earlier awaited call was still out.
 - On a connection with overlapping requests, an answer counts only if all requests that it could belong to had come before the call.
-- Where some calls can't be timed (a Unix socket, a server outside the catalog, a pool under flow records), whole latencies are a stream too.
+- Where some calls can't be timed (a Unix socket, a server outside the catalog), whole latencies are a stream too. They prove nothing through a pool that flow records don't show.
 
 A remainder's score `ψ` is the centred log likelihood ratio of "half are a hold longer" to "usual", under a law learned from earlier spans. It is spread over the slots that a call
 of the usual length would cover. `Y(t)` is the stream's sum for slot t.
@@ -78,6 +82,8 @@ Each effect is given as a share of what it would be if every remainder were a ho
 - both effects of A's own holds are 2 standard errors under m, by their own noise and by that of the pulses' sample, and
 - the effect of D's pulses is 2 standard errors over 1.5 m, plus 3% for contention, plus all the late scores of answers that another request overlapped by under two holds, as if all of those lay in D's trials.
 
+A time that is rarer than half the usual density counts as changed. A move can also take a request to where others usually are, so a route fails if own holds plainly change the ranks, by two thirds of the pulses' effect.
+
 These are normal approximations that are looked at often, so they protect only routes that are clearly on the wrong side. If the pulses clear even m = 4, the control isn't asked.
 
 An instance that holds under 0.1% of its own requests has no control. For its part of the stream, the margin has a bound from the spectrum of its arrivals instead: requests with no
@@ -86,7 +92,7 @@ spectral line are uniform in any tick's phase, before a move and after. Those in
 Assumed:
 
 - A's own holds move the same requests as D's do, or others like them. Changes of different requests don't cancel in both scores, as they do when they are spread evenly over a tick and D moves only some.
-- D's holds gain at most 1.5 times what one own hold does, late or early, even where several add up. An own hold that makes answers *far* later than a hold counts in full if such times are never seen otherwise, and else scores near 0.
+- D's holds gain at most 1.5 times what one own hold does, late or early, even where several add up.
 - Without a control: a tick is steady for 20 s, and lines of different phases don't cancel.
 
 ## 4. The doubts
@@ -95,20 +101,18 @@ A latency is the request's age at the call, plus the remainder, plus what was ta
 
 - **A later call that is held, or a call that is moved, makes it shorter.** Under a law with two peaks that can score as late. So each remainder also has a rank among the usual times, which can only fall as it gets shorter.
   A dropped remainder keeps a rank that is no higher than its own would have been. The ranks must rise by 2 standard errors, and by half of what the scores forecast.
-- **A request that is moved under an unmoved call makes it longer.** That call is then not the request's own. So it is independent of the request's noise, and the time from the arrival is about as sharp as the remainder.
-  Where that time is at least half as sharp, its ranks must rise in the same way. Elsewhere they only must not speak against it.
+- **A request that is moved under an unmoved call makes it longer.** That call is then not the request's own, so the request's age at the call is at least as sharp as the remainder. The ages must not look a hold younger, by a third of what that would forecast.
+- **The call itself must be longer,** unless it goes straight to D.
 
-Two more can hold an edge back, but only where the other streams are quiet enough to speak. So noise defeats them, and they promise nothing.
+Two more can hold an edge back, but only where the other streams are quiet enough to speak. So noise defeats them, and they promise nothing. To give them time, no route passes before 20 of its remainders have been late.
 
-- **The time enters elsewhere.** If D's pulses lengthen A's calls to a service from which no seen call leads to D, by 15% of what they seem to add to the answers, then the time is lost in a queue.
+- **The time enters elsewhere.** If D's pulses lengthen A's calls to a service that doesn't vouch for D, by 15% of what they seem to add to the answers, then the time is lost in a queue.
+  Calls to A itself, and to services that vouch for A, are excused, since without owners its neighbours' calls pass for its own.
 - **Latencies are left alone.** The stream's effect forecasts one in the scores of whole latencies. If none at all is likelier than that forecast, only the remainders moved.
-  Every request is in those, with or without a call. This is the only guard against a background call that is moved *into* a request, which adds a remainder.
+  Every request is in those, with or without a call. Under flow records this is the only guard against a background call that is moved *into* a request.
 
-Conceded: work in lockstep with A's request at a shared queue, if the queue's service also has a seen path to D (`logged-disk`, `one-thread`), or its calls' times are much noisier than the answers' (`own-lock`, on some seeds).
-A really is slower, by an arrival that didn't move. An edge from the queue's service to D, as a condition, would close the first case.
-
-Also conceded: several holds that add up to a missed tick, where jitter makes far-off times usual, so that one own hold scores near 0. `three-lookups` with `--cloud` was false in 6 of 6 runs.
-A control on the ranks should catch it, and is untried.
+Conceded: lockstep at a queue that no timed call shows, such as A's own worker, where the route has no measured first step. That is so under flow records, and through a Unix socket or a server outside the catalog.
+It takes a call to D that is held in the same slot as another request to A is moved. Every time that a pulse changes is then as in a true dependency.
 
 So the edge's exact meaning is: *small delays at D delay A's answers, and not by moving A's arrivals.*
 
