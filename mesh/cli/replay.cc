@@ -51,7 +51,7 @@ std::vector<Batch> Decode(const HostBatches& encoded) {
   size_t sealed = 0;
   bool recorded = false;
   for (const auto& [place, bytes] : encoded) {
-    const ripplemap::BatchHeader& header = batches.emplace_back(ripplemap::DecodeForAnalysis(bytes)).header;
+    const ripplemap::BatchHeader& header = batches.emplace_back(ripplemap::DecodeBatch(bytes)).header;
     if (header.seal && !header.seal->lossy()) sealed += header.index + 1;
     recorded |= header.source != ripplemap::Source::kInjector;
   }
@@ -65,14 +65,26 @@ void Replay(const ReplayOptions& options) {
   const Records records = ReadLogs(options.records);
   std::vector<ripplemap::HostAnalyzer> analyzers(catalog->host_count());
   ripplemap::Mapper mapper(catalog, {});
+  std::vector<ripplemap::pb::Briefing> briefings(analyzers.size());
   for (const auto& [span, hosts] : records) {
+    std::vector<ripplemap::HostSpan> complete;
+    ripplemap::ReplyTrialsByClient reply_trials;
     for (const auto& [name, encoded] : hosts) {
       const ripplemap::HostId host = catalog->FindHost(name);
       const std::vector<Batch> batches = Decode(encoded);
       if (host == ripplemap::kNoHost || batches.empty()) continue;
-      mapper.Absorb(analyzers[host].Analyze(*catalog, {}, ResolveHostSpan(*catalog, host, span, batches)));
+      complete.push_back(ResolveHostSpan(*catalog, host, span, batches));
+      for (const Batch& batch : batches)
+        ResolveReplies(*catalog, host, batch.header.sensor, batch.replies, reply_trials);
     }
-    for (const ripplemap::pb::TestRecord& test : mapper.Decide(ripplemap::SpanStart(span + 1)).tests) {
+    for (ripplemap::HostSpan& one : complete) {
+      const ripplemap::HostId host = one.host;
+      one.reply_trials = std::move(reply_trials[host]);
+      mapper.Absorb(analyzers[host].Analyze(*catalog, briefings[host], std::move(one)));
+    }
+    const ripplemap::RoundResult round = mapper.Decide(ripplemap::SpanStart(span + 1));
+    for (const ripplemap::pb::Briefing& briefing : round.briefings) briefings[briefing.host()] = briefing;
+    for (const ripplemap::pb::TestRecord& test : round.tests) {
       if (test.kind() != "depends") continue;
       fmt::print("{:5} s  {} depends {}: {}, gain {:.2f} ({:.2f} to {:.2f})\n",
                  ripplemap::SpanStart(span + 1 - records.begin()->first) / ripplemap::kSecond, test.from(),
@@ -86,7 +98,7 @@ void Replay(const ReplayOptions& options) {
 void AddReplayCommand(CLI::App& app) {
   auto options = std::make_shared<ReplayOptions>();
   CLI::App* command =
-      app.add_subcommand("replay", "Test the pulses in stored records again, with this build");
+      app.add_subcommand("replay", "Test `depends` on stored records again, with this build");
   command->add_option("map", options->map, "A map file of their cluster, for its catalog")->required();
   command->add_option("records", options->records, "A folder with the collectors' logs")
       ->required()
