@@ -17,7 +17,7 @@ That part of the trace reads only what came before the call, so it can't see the
 A reply is **prompt** for h if the tree leads from it to the answer, and
 
 - the next output follows within h less 1.06 ms, since a reply can wake a loop and hasten its timers by a millisecond;
-- all the gaps up to the answer add up to under h, whatever the later calls last;
+- each later gap, up to the answer, is under h, whatever the later calls last;
 - no later step has a **rival**: another input in the 2.9 ms before it that set nothing off;
 - holds on each later callee's own replies have mostly stopped the work. If they can't be made, no gap since the arrival may be over 4 ms.
 
@@ -26,18 +26,18 @@ A reply is **prompt** for h if the tree leads from it to the answer, and
 A sham scores low if its reply is prompt, and else high. A mark scores low if
 
 1. while it was held, any output of its request left, or any other call that the reply might have been given; or
-2. the reply, or a call that follows from it, ended in the 2.9 ms after the answer. If the reply isn't prompt, any later end counts, and so does a call that may have been given to another input.
+2. the reply, or a call that follows from it, ended in the 2.9 ms after the answer, or after another call that it usually sets off. If the reply isn't prompt, 25 ms count, and so does a call that may have been given to another input.
 
 The factor is the usual `exp(sZ)/(1−p+p·exp(s))`. Its mean is at most 1 if, trial by trial, **a low sham implies a low mark**. Null: the answer would leave at the same time.
 
 - *The next output doesn't wait for the reply.* It then comes within the hold, which is case 1.
-- *It does, but it is background work.* That chain had ended under h before the answer, and now ends h later, which is case 2.
+- *It does, but it is background work.* That chain had ended under h before the request's next step, and now ends h later, which is case 2.
 - *The background work gets ahead of the request in a queue.* That delays the answer, but not the start of the request's own call to the queue. If the trace leads through that call, it is case 1, and otherwise the sham isn't prompt.
 
-The size of a score depends on the call's kind: the crowd at its start, and whether a sibling was still out. A hold can change the second, so a low mark gets the lower of the two scores. A call that another to the same callee follows is not bet on.
+The size of a score depends on the call's kind: the crowd at its start, and whether a sibling was still out. A hold can change the second, so a low mark gets the lower of the two scores.
 
 This is not a theorem about the tracer, whose guesses after the reply do see the coin. Two things keep a small flaw from growing into an edge. No bet is made unless marks and shams should differ in 15% of the trials.
-And high marks must number at least two, and a third of those that the shams say are missing, so shams can't win alone.
+And the marks must agree: at least three are high, low ones are at most half as common as among shams, and four fifths of those that the shams' number forecasts were counted.
 
 ## Chains
 
@@ -45,6 +45,7 @@ B's detector sends each such trial, with the name of B's answer, to the host tha
 A sham is low if it was prompt at every step, and a mark if it was low at any. If some step doesn't wait, the first such step makes the mark low.
 
 A step below may have swallowed the hold, at a commit. Then a mark looks as if it had been waited for. So a relayed trial counts only where holds on that callee's own replies stop the work, or can't be made, and a sham with a rival at that step is high.
+Where requests overlap on a connection, a hold can make another's answer pass for this one. Such a mark is relayed as low, unless it is prompt.
 
 ## Assumed
 

@@ -97,8 +97,7 @@ void Replay(const ReplayOptions& options) {
 
 void AddReplayCommand(CLI::App& app) {
   auto options = std::make_shared<ReplayOptions>();
-  CLI::App* command =
-      app.add_subcommand("replay", "Test `depends` on stored records again, with this build");
+  CLI::App* command = app.add_subcommand("replay", "Test `depends` on stored records again, with this build");
   command->add_option("map", options->map, "A map file of their cluster, for its catalog")->required();
   command->add_option("records", options->records, "A folder with the collectors' logs")
       ->required()

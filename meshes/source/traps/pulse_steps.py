@@ -100,3 +100,14 @@ def moved_into_request(s: Scene) -> None:
     s.service("e", "1", work(2.79, 0.2))
     main = [work(0.28, 0.2), REPLY, work(1.65, 0.2), call("d", count=2)]
     s.service("a", "1", endpoints={"main": main, "long": [work(8.26, 0.2)]}, multiplex=True)
+
+
+def chain_before_call(s: Scene) -> None:
+    """The work after one reply makes two calls, which end just before the next request's own slow call."""
+    s.client(call("a", reuse=1), users=1)
+    s.client(call("a/read"), rate=40)
+    _leaf(s, "d", "1")
+    s.service("x", "2", endpoints={"main": [work(5, 0.005)], "read": [work(0.1)]}, instant=True)
+    _leaf(s, "db", "4", 150, 0.3)
+    main = [work(7.2, 0.005), call("db"), REPLY, work(0.5, 0.05), call("d"), call("x")]
+    s.service("a", "3", endpoints={"main": main, "read": [call("x/read")]}, instant=True)

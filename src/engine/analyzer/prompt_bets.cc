@@ -117,6 +117,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
         .caller = request.service,
         .callee = traced[i].service,
         .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
+        .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
         .sequel = sequels[i]};
     const Flip* flip = sources[i]->FlipOn(traced[i].exchange->reply);
     if (flip != nullptr) Begin(call, *flip, callee, results);
@@ -147,7 +148,7 @@ void PromptBets::Begin(const Call& call, const Flip& flip, Callee& callee, Resul
   const Coin& coin = flip.coin;
   callee.tried = true;
   if (coin.marked && coin.held_us + kHoldError >= coin.hold_us && !call.sequel.disturbed &&
-      (call.sequel.sets_off || GoesOn(call.sequel, coin)))
+      !call.sequel.repeated && (call.sequel.sets_off || GoesOn(call.sequel, coin)))
     callee.stopped =
         std::clamp(callee.stopped + (GoesOn(call.sequel, coin) ? -1 : 1), -kMostStopped, kMostStopped);
   std::optional<HeldAnswer> trial = Bet({.origin = call.callee,
@@ -170,7 +171,7 @@ void PromptBets::Begin(const Call& call, const Flip& flip, Callee& callee, Resul
     trial->calls *= float{kRelayedOdds} / static_cast<float>(coin.odds);
     trial->odds = kRelayedOdds;
   }
-  if (call.client != kNoHost) Append(*trial, results.answers_[{call.caller, call.client, span_}]);
+  PassOn(*trial, call, span_, results);
 }
 
 void PromptBets::Follow(const pb::Relay& relay, Results& results) {
@@ -188,8 +189,7 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     const Call& call = calls[0];
     held.calls *= callee.calls / std::max(callee.usable, 1.F);
     const std::optional<HeldAnswer> trial = Bet(held, call, kept->span, callee, results);
-    if (trial && call.client != kNoHost)
-      Append(*trial, results.answers_[{call.caller, call.client, kept->span}]);
+    if (trial) PassOn(*trial, call, kept->span, results);
   }
 }
 
@@ -222,13 +222,22 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
     const HeldAnswer other = Through(passed, link->second, link->second.kinds[kind ^ 1]);
     if (other.Score() < next.Score()) next = other;
   }
-  if (!next.HasMargin() || (sequel.repeated && !goes_on)) return std::nullopt;
+  if (!next.HasMargin()) return std::nullopt;
   const ClaimKey claim = ClaimOf(call.caller, ClaimKind::kDepends, trial.origin);
   Results::Bets& bets = results.bets_[{claim, call.callee}];
   bets.tally.Add(next.coin(), LevelOf(next.Score()));
   bets.calls += next.calls;
   bets.critical_share = link->second.CriticalShare();
   return next;
+}
+
+void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) {
+  if (call.client == kNoHost) return;
+  // The hold may have let another request in, whose answer is then taken for this one.
+  if (trial.marked != 0 && call.crowded_after > -static_cast<float>(trial.held_us) &&
+      call.sequel.hold_needed > static_cast<float>(trial.hold_us))
+    trial.prompt = 1;
+  Append(trial, results.answers_[{call.caller, call.client, span}]);
 }
 
 // Returns whether any of the link's calls can be bet on.
@@ -245,7 +254,6 @@ bool PromptBets::Learn(const Call& call, bool held, Callee& callee) {
     ++link.placed;
     link.critical += sequel.critical ? 1 : std::max(0.F, 1 - sequel.sibling_after / kUsualHoldUs);
   }
-  if (sequel.repeated) return any_usable;
   Kind& kind = link.kinds[KindOf(sequel, call.reply, 0)];
   callee.usable += is_usable(kind) ? 1 : 0;
   ++kind.calls;

@@ -92,6 +92,8 @@ class PromptBets {
     ServiceId caller = kNoService;
     ServiceId callee = kNoService;
     HostId client = kNoHost;  // if it has services
+    // From the reply to the last request that came on the answer's connection before that left.
+    float crowded_after = 0;
     Sequel sequel;
   };
   struct Kept {
@@ -104,6 +106,7 @@ class PromptBets {
   void Begin(const Call& call, const Flip& flip, Callee& callee, Results& results);
   std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, SpanId span, const Callee& callee,
                                 Results& results) const;
+  static void PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results);
   static bool Learn(const Call& call, bool held, Callee& callee);
   static void Fade(Callee& callee);
 

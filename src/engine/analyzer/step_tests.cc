@@ -18,10 +18,10 @@ constexpr double kLeastInformationToRelay = 0.1;
 // A settled link is still held, for the sake of the services above it. Those that are left to find are ever
 // quieter, and the retests need only a few marks a day.
 double MarksToRelay(double calls_per_s, Micros age) {
-  constexpr double kFirstShare = 1.0 / 128;
-  constexpr double kMostPerSecond = 0.5;
+  constexpr double kFirstShare = 1.0 / 64;
+  constexpr double kMostPerSecond = 1;
   constexpr double kLeastPace = 0.25;
-  constexpr double kTimeAtFullPace = 2 * kHour;
+  constexpr double kTimeAtFullPace = 30 * kMinute;
   const double pace = std::clamp(kTimeAtFullPace / static_cast<double>(std::abs(age) + 1), kLeastPace, 1.0);
   return pace * std::min<double>(kFirstShare * calls_per_s, kMostPerSecond);
 }

@@ -9,12 +9,15 @@ namespace ripplemap {
 namespace {
 
 constexpr double kLeastMargin = 0.15;
+constexpr double kMostMistakes = 0.4;  // of marks, for each prompt sham
 
 static_assert(sizeof(HeldAnswer) == 32, "it has no padding");
 
 }  // namespace
 
-bool HeldAnswer::HasMargin() const { return prompt_share - (1 - kept_share) >= kLeastMargin; }
+bool HeldAnswer::HasMargin() const {
+  return 1 - kept_share <= std::min(prompt_share - kLeastMargin, kMostMistakes * prompt_share);
+}
 
 double HeldAnswer::Score() const {
   if (!HasMargin()) return 0;

@@ -1,6 +1,7 @@
 #include "engine/pulse/steps.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "engine/stats/bets.h"
@@ -11,9 +12,11 @@ namespace {
 constexpr double kPromisingAt = 6;
 constexpr double kLostAt = -6;
 
-// Shams alone can win a bet, if a flaw lets the marks that would lose it go uncounted.
+// A flaw in the traces could win the bet slowly, by sparing a few of the marks that should lose, or by
+// leaving them uncounted.
 bool MarksAgree(const Tally& tally) {
-  constexpr double kFewestMarks = 2;
+  constexpr double kFewestMarks = 3;
+  constexpr double kShareCounted = 0.8;
   double won = 0;
   double lost = 0;
   double due = 0;  // marks that would have lost, by the count of the shams
@@ -22,7 +25,8 @@ bool MarksAgree(const Tally& tally) {
     if (entry.marked()) (entry.level() > 0 ? won : lost) += count;
     if (!entry.marked() && entry.level() < 0) due += count * entry.odds() / (1 - entry.odds());
   }
-  return won >= std::max(kFewestMarks, (due - lost) / 3);
+  return won >= std::max(kFewestMarks, kShareCounted * (due - lost) - std::sqrt(due)) &&
+         lost <= std::min(due / 2, won);
 }
 
 void AddPart(const char* name, const Tally& tally, double threshold, pb::TestRecord& record) {

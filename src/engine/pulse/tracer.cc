@@ -15,7 +15,11 @@ constexpr float kUsualGapInStepUs = 70;
 constexpr size_t kMostCandidates = 12;
 constexpr size_t kMostOpenToSearch = 8;
 constexpr float kChanceOfSecondUse = 0.02;
+constexpr float kFarLikelier = 20;
+// A message that needs no reply seems to get one with the next call on its connection.
+constexpr float kLongestOverrunUs = 25'000;
 constexpr float kLeastShareToCarry = 0.1;
+constexpr float kCostOfOverrun = 0.5;     // against that share
 constexpr size_t kMostCounted = 100'000;  // then the habits are halved
 // An input wakes an event loop, which then runs timers that it had rounded up to the next millisecond.
 constexpr float kHasteUs = 1064;
@@ -24,7 +28,10 @@ constexpr float kReachUs = int{kLongestHoldUs} + kTimingErrorUs;
 
 enum Role : uint8_t { kArrival, kCall, kEarlyReply, kLastReply, kAnswer };
 
-uint64_t KeyOf(ServiceId service, Role role, ServiceId next = kNoService) {
+constexpr int kLongestRow = 7;
+
+// `role` may also be a place in a row.
+uint64_t KeyOf(ServiceId service, uint64_t role, ServiceId next = kNoService) {
   return (uint64_t{service} << 3 | role) << 32 | next;
 }
 
@@ -73,6 +80,7 @@ class Tracer::Sweep {
     int thread = kNone;  // the first of its forebears
     int input = kNone;   // its event
     int latest = kNone;  // of a thread: the node of its last input so far
+    int in_row = 0;      // calls to the same callee that led up to it
     int pending = 0;     // calls that it set off, and that have no reply yet
     std::array<float, 2> last_replies = {-Exchange::kNever, -Exchange::kNever};  // to those
     bool loose = false;    // a long gap lies between its thread's start and it
@@ -80,7 +88,7 @@ class Tracer::Sweep {
     bool carries = false;  // it leads right up to the answer
     // Of the calls that follow from it:
     bool outlasts = false;
-    bool ends_just_after = false;
+    bool ends_just_after = false;  // the answer, or another call that it could have set off
   };
 
   static bool IsReply(const Event& event) { return event.role == kEarlyReply || event.role == kLastReply; }
@@ -96,7 +104,7 @@ class Tracer::Sweep {
     return (count(next) + 0.2F) / (count(kNoService) + 1);
   }
   uint64_t PairOf(int call) const {
-    return KeyOf(traced_[nodes_[call].parent].service, kCall, traced_[call].service);
+    return KeyOf(traced_[nodes_[call].parent].service, nodes_[call].in_row, traced_[call].service);
   }
   bool MayCarry(int call) const {
     const auto found = tracer_.carries_.find(PairOf(call));
@@ -144,7 +152,11 @@ class Tracer::Sweep {
     node.parent = IsInput(cause) ? cause.node : nodes_[cause.node].parent;
     node.thread = nodes_[cause.node].thread;
     node.loose |= nodes_[cause.node].loose;
-    if (node.parent != kNone) ++nodes_[node.parent].pending;
+    if (node.parent == kNone) return;
+    Node& parent = nodes_[node.parent];
+    ++parent.pending;
+    if (traced_[node.parent].service == ServiceOf(call))
+      node.in_row = std::min(parent.in_row + 1, kLongestRow);
     if (traced_[node.thread].inbound && traced_[node.thread].exchange->end > call.at)
       sequel.request = node.thread;
   }
@@ -193,18 +205,18 @@ class Tracer::Sweep {
   void FollowBack(int request, std::span<const float> dead_ends) {
     float next_at = traced_[request].exchange->end;
     ServiceId next_callee = kNoService;
-    float slack = 0;
+    float widest = 0;  // gap
     bool broken = false;
     Heed heed = Heed::kStopped;  // the least of the later calls'
     for (int call = nodes_[request].parent; call != request; call = nodes_[call].parent) {
       const float gap = next_at - InputAt(call);
-      slack += gap;
-      nodes_[call].carries = slack < kReachUs;
+      widest = std::max(widest, gap);
+      nodes_[call].carries = widest < kReachUs;
       Sequel& sequel = sequels_[call];
       sequel.critical = true;
       sequel.repeated = next_callee == traced_[call].service;
       sequel.unproved = heed > (nodes_[call].loose ? Heed::kStopped : Heed::kNeverHeld);
-      if (!broken) sequel.hold_needed = std::max(gap + kHasteUs, slack + kTimingErrorUs);
+      if (!broken) sequel.hold_needed = std::max(gap + kHasteUs, widest + kTimingErrorUs);
       // A commit releases many calls at once, and swallows any hold before it. So the next output may belong
       // to another input, which is then left without any.
       const auto rival = std::ranges::lower_bound(dead_ends, next_at - kReachUs);
@@ -218,24 +230,31 @@ class Tracer::Sweep {
 
   void LookBack(size_t place) {
     const Event& reply = events_[place];
-    const Node& node = nodes_[reply.node];
+    Node& node = nodes_[reply.node];
+    if (!traced_[node.thread].inbound) return;
     Sequel& sequel = sequels_[reply.node];
     sequel.sets_off = reply.used;
-    if (sequel.request == Sequel::kNoRequest) return;
     sequel.sibling_after = nodes_[node.parent].last_replies[reply.role == kLastReply ? 1 : 0] - reply.at;
     for (size_t i = place; i-- > 0 && reply.at - events_[i].at < int{kHoldLimitUs};) {
       const Event& event = events_[i];
       const bool own = nodes_[event.node].thread == node.thread;
-      if (IsInput(event) || !(own || place - i > kMostLookedBack || MayHaveSetOff(reply, event))) continue;
-      sequel.quiet_for = reply.at - event.at;
-      sequel.disturbed = !own;
-      return;
+      const bool gives_up = place - i > kMostLookedBack;
+      const bool fits = event.node != reply.node && MayHaveSetOff(reply, event);
+      if (IsInput(event) || !(own || fits || gives_up)) continue;
+      if (sequel.quiet_for == Exchange::kNever) {
+        sequel.quiet_for = reply.at - event.at;
+        sequel.disturbed = !own;
+      }
+      node.ends_just_after |=
+          fits && reply.at - event.at < kReachUs && (own || MayHaveSetOff(reply, event, kFarLikelier));
+      if (event.node == reply.node || gives_up) return;
     }
   }
 
-  bool MayHaveSetOff(const Event& reply, const Event& output) const {
+  bool MayHaveSetOff(const Event& reply, const Event& output, float times_likelier = 1) const {
     if (output.role != kCall) return false;
-    const float most = Density(std::max(0.F, output.at - reply.at + int{kShortestHoldUs}), kUsualGapUs);
+    const float most =
+        Density(std::max(0.F, output.at - reply.at + int{kShortestHoldUs}), kUsualGapUs) / times_likelier;
     return most >= output.weight && std::ranges::any_of(std::array{kEarlyReply, kLastReply}, [&](Role role) {
              return (role == reply.role || tracer_.follows_.contains(KeyOf(ServiceOf(reply), role))) &&
                     most * Chance(ServiceOf(reply), role, ServiceOf(output)) >= output.weight;
@@ -248,11 +267,13 @@ class Tracer::Sweep {
       Node& node = nodes_[call];
       if (events_[i].role != kCall || !traced_[node.thread].inbound) continue;
       const float overrun = InputAt(call) - traced_[node.thread].exchange->end;
-      node.outlasts |= overrun > 0 || (node.doubted && !events_[node.input].used);
+      node.outlasts |= (overrun > 0 && overrun < kLongestOverrunUs) || node.ends_just_after ||
+                       (node.doubted && !events_[node.input].used);
       node.ends_just_after |= overrun > 0 && overrun < kReachUs;
       // Work that leads right up to the answer may also begin other calls, which last as long as they like.
       Sequel& sequel = sequels_[call];
-      sequel.overtaken = sequel.hold_needed < kReachUs ? node.ends_just_after : node.outlasts;
+      sequel.overtaken =
+          overrun > 0 || (sequel.hold_needed < kReachUs ? node.ends_just_after : node.outlasts);
       if (!node.outlasts || !MayCarry(call)) continue;
       nodes_[node.parent].outlasts = true;
       nodes_[node.parent].ends_just_after |= node.ends_just_after;
@@ -269,6 +290,8 @@ class Tracer::Sweep {
       Count& count = tracer_.carries_[PairOf(event.node)];
       ++count.all;
       count.chosen += nodes_[event.node].carries ? 1 : 0;
+      count.chosen -=
+          InputAt(event.node) > traced_[nodes_[event.node].thread].exchange->end ? kCostOfOverrun : 0;
     }
   }
 

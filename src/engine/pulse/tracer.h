@@ -26,8 +26,8 @@ struct Sequel {
   static constexpr int kNoRequest = -1;
 
   int request = kNoRequest;  // for which the call was made, as a place among the traced
-  // The shortest hold that would outlast the next output, and take the later calls past the answer. There is
-  // none unless they lead right up to it.
+  // The shortest hold that would outlast the next output, and take each later reply past the output that
+  // follows it. There is none unless they lead right up to it.
   float hold_needed = Exchange::kNever;
   // The time back from the reply to the last output that it might have set off, had it come earlier.
   float quiet_for = Exchange::kNever;
