@@ -7,8 +7,8 @@ import random
 from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
 
 SERVICES = "abcde"
-# An endpoint calls only later ones. Each service has two, so services can form cycles.
-ENDPOINTS = [f"{service}/{endpoint}" for endpoint in "01" for service in SERVICES]
+# An endpoint calls only later ones.
+ENDPOINTS = [f"{service}/{endpoint}" for service in SERVICES for endpoint in "01"]
 
 
 class RandomScene:
@@ -34,7 +34,6 @@ class RandomScene:
         dice = self._dice
         tick_ms = dice.choice([None, None, None, 5, 20])
         fields: Json = {"multiplex": dice.random() < 0.2, "handshake_turns": dice.choice([0, 0, 0, 1])}
-        # A service that is called back would wait for its own worker for ever.
         if self._workers and name == SERVICES[-1]:
             fields["workers"] = 1
         endpoints = {key: self._endpoint(f"{name}/{key}", tick_ms, "workers" in fields) for key in "01"}
@@ -47,10 +46,10 @@ class RandomScene:
     def _work(self) -> Json:
         return work(round(self._dice.expovariate(1 / self._dice.choice([0.3, 1, 3])) + 0.02, 2), self._sigma)
 
-    def _calls(self, callees: list[str], may_wait: bool = True) -> Json:
+    def _calls(self, callees: list[str]) -> Json:
         dice = self._dice
         calls = [
-            to(callee, wait=may_wait and dice.random() > 0.35, count=dice.choice([1, 1, 1, 1, 2]))
+            to(callee, wait=dice.random() > 0.35, count=dice.choice([1, 1, 1, 1, 2]))
             for callee in dice.sample(callees, min(len(callees), dice.choice([1, 1, 1, 2])))
         ]
         return together(*(each | {"reuse": self._reuse} for each in calls))
@@ -59,11 +58,11 @@ class RandomScene:
         dice = self._dice
         callees = [later for later in ENDPOINTS[ENDPOINTS.index(name):] if later[0] != name[0]]
         steps = [batch(tick_ms) if tick_ms and not limited and dice.random() < 0.6 else self._work()]
-        for _ in range(dice.choice([0, 1, 1, 2] if name[-1] == "0" else [0, 0, 1]) if callees else 0):
+        for _ in range(dice.choice([1, 1, 2] if name[-1] == "0" else [0, 1]) if callees else 0):
             place = dice.choice([0, len(steps)])
-            steps[place:place] = [self._calls(callees, not limited), self._work()]
+            steps[place:place] = [self._calls(callees), self._work()]
         if callees and dice.random() < 0.15:
-            steps += [REPLY, self._work(), *(self._calls(callees, not limited) for _ in range(2))]
+            steps += [REPLY, self._work(), *(self._calls(callees) for _ in range(2))]
         return steps
 
 

@@ -11,6 +11,7 @@
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
 #include "engine/health/health_meter.h"
+#include "engine/recording/recording_planner.h"
 
 namespace ripplemap {
 namespace {
@@ -29,6 +30,7 @@ struct HostAnalyzer::State {
   Sightings sightings;
   PulseReporter pulses;
   StepTests steps;
+  RecordingPlanner recording;
   // Of the owners that a service has to itself, and of those that it is the first to share.
   struct Tests {
     explicit Tests(ServiceId service) : alone(service, false), shared(service, true) {}
@@ -68,7 +70,19 @@ struct HostAnalyzer::State {
     }
   }
 
-  void AddWishes(bool urgent, pb::HostReport& report) {
+  // Any of the host's services will do to carry it to a shard.
+  void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing,
+                        pb::Wishes& wishes) const {
+    std::string bytes = recording.Plan(briefing, wishes, pulses.timed()).SerializeAsString();
+    if (here.empty() || bytes.empty()) return;
+    pb::Wish& wish = *wishes.add_list();
+    wish.set_kind(pb::Wish::RECORDING);
+    wish.set_caller(here.front());
+    wish.set_service(here.front());
+    wish.set_recording(std::move(bytes));
+  }
+
+  void AddWishes(const Catalog& catalog, const pb::Briefing& briefing, bool urgent, pb::HostReport& report) {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
@@ -77,6 +91,7 @@ struct HostAnalyzer::State {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);
     }
+    WishForRecording(catalog.ServicesOn(report.host()), briefing, wishes);
     std::string bytes = wishes.SerializeAsString();
     if (bytes != sent_wishes || report.has_summary()) *report.mutable_wishes() = std::move(wishes);
     sent_wishes = std::move(bytes);
@@ -94,9 +109,11 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   report.set_host(span.host);
   report.set_span(span.span);
   if (span.owners.empty()) span.owners.emplace_back();
+  AgentsWork agents(span);
   state.tick.Add(span);
   const bool calls_itself = state.own_calls.Add(catalog, span);
-  if (auto period = state.health.Add(span)) *report.mutable_health() = *std::move(period);
+  if (auto period = state.health.Add(span, [&](const Channel& calls) { return agents.TimesOf(calls); }))
+    *report.mutable_health() = *std::move(period);
   state.traffic.Add(span);
   if (state.traffic.due()) {
     *report.mutable_summary() = state.traffic.Take();
@@ -111,10 +128,11 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_service(doubt.service);
     told.set_owner(doubt.owner);
   }
-  *report.mutable_pulses() = state.pulses.Report(catalog, span);
+  state.recording.Add(span);
+  *report.mutable_pulses() = state.pulses.Report(catalog, briefing, span, state.recording.busy(), agents);
   if (report.pulses().calls_size() > 0) *report.mutable_pulses()->mutable_vouched() = briefing.vouched();
   state.TestServices(catalog, briefing, span, report);
-  state.AddWishes(calls_itself, report);
+  state.AddWishes(catalog, briefing, calls_itself, report);
   return report;
 }
 

@@ -1,6 +1,7 @@
 #include "roles/detector/run.h"
 
 #include <malloc.h>
+#include <tbb/global_control.h>
 
 #include <deque>
 
@@ -13,6 +14,7 @@
 #include "roles/detector/rereader.h"
 #include "roles/detector/scanner.h"
 #include "roles/detector/site_watch.h"
+#include "roles/detector/sums_courier.h"
 
 namespace ripplemap {
 namespace {
@@ -20,6 +22,8 @@ namespace {
 constexpr const char* kLeaderPart = "leader";
 constexpr Micros kSyncPause = 250 * kMillisecond;
 constexpr Micros kScanPause = 100 * kMillisecond;
+// Sums are lost for some seconds whenever a shard moves.
+constexpr Micros kPatienceWithSums = kMinute;
 
 // Spans are found by the time of day, so a detector whose clock is far off would find none.
 class CorrectedClock final : public Clock {
@@ -100,6 +104,19 @@ class Detector {
     node_.metrics.SetProblem(kLeaderPart, problem);
   }
 
+  void SendSums() {
+    const std::string failure = courier_.Deliver(workload_.TakeSums());
+    const Micros now = clock_.Steady();
+    if (now - sums_lost_at_ > 3 * kSpanLength) {
+      sums_lost_since_ = now;
+      node_.metrics.SetOutsideProblem("sums", "");
+    }
+    if (failure.empty()) return;
+    sums_lost_at_ = now;
+    if (now - sums_lost_since_ > kPatienceWithSums)
+      node_.metrics.SetOutsideProblem("sums", "some tests of `depends` get no latencies: " + failure);
+  }
+
   const Node& node_;
   const NodePlace place_;
   CorrectedClock clock_;
@@ -109,6 +126,10 @@ class Detector {
   detector::Workload workload_{clock_, sites_.size()};
   detector::Scanner scanner_;
   bool has_leader_ = false;
+  detector::SumsCourier courier_{node_.config.controllers(), node_.credentials};
+  Micros sums_lost_at_ = 0;
+  Micros sums_lost_since_ = 0;
+  Repeater sums_thread_{kSyncPause, [this](const std::stop_token&) { SendSums(); }};
   Repeater sync_thread_;
   Repeater scan_thread_;
   std::deque<detector::Rereader> rereaders_;
@@ -119,6 +140,9 @@ class Detector {
 
 void RunDetector(const Node& node) {
   node.metrics.SetProblem(kLeaderPart, "not found yet");
+  // TBB starts another thread whenever the last pass's have yet to fall asleep, and each keeps memory for
+  // good.
+  const tbb::global_control pool(tbb::global_control::max_allowed_parallelism, detector::Pass::kThreads);
   const Detector detector(node);
   // Each thread's arena would otherwise keep the room of the largest span that it ever analysed.
   const Repeater trimmer(kMinute, [](const std::stop_token&) { malloc_trim(0); });
