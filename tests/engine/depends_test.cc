@@ -1,6 +1,9 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
+#include <gtest/gtest-spi.h>
+
+#include "mesh/truth/snapshot.h"
 #include "tests/engine/sharded_method.h"
 
 namespace ripplemesh {
@@ -120,6 +123,25 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
       EXPECT_LT(outcome.score.gains.median_width, 1.1);
     }
   }
+}
+
+TEST(Depends, BoundsACallThatIsNotWaitedFor) {
+  Mesh mesh = Snapshot(Load("tests/engine/fading.json"), kAfterAllChanges);
+  std::get<CallsStep>(mesh.services[0].endpoints[0].steps.back()).calls.at(0).from_s = 0;
+  const Outcome outcome = Pulse(mesh, 60 * kMinute);
+  ASSERT_EQ(outcome.map.gain_bounds_size(), 1);
+  EXPECT_EQ(outcome.map.gain_bounds(0).to(), "audit");
+  EXPECT_LE(outcome.map.gain_bounds(0).gain_high(), 0.2);
+}
+
+// The answer comes too long after the reply for the test of waits itself.
+TEST(Depends, RaisesAWaitWhereADirectCallIsTheOnlyWay) {
+  const Outcome outcome =
+      Pulse(OnlyScenes("meshes/pulse-traps-intervals.json", {"long-chain"}), 30 * kMinute);
+  const pb::Edge* call = Find(outcome, "long-chain-x calls long-chain-d");
+  ASSERT_TRUE(call != nullptr && call->has_waits());
+  EXPECT_EQ(outcome.tests.at(outcome.tests.at(call->waits().experiment()).rests_on().at(0)).kind(),
+            "depends");
 }
 
 TEST(Depends, GoesADayAfterItsCallsHaveEnded) {
