@@ -46,6 +46,8 @@ J1 is judged on the last map, and so doesn't show that two minutes suffice.
 The first trial of a lost site found this. `init --remove-site` leaves two controllers, so three shards become two. Each controller then failed to lead, with `no intact copy of map/… is left`, until a third was configured 37 s later.
 The likely cause, from reading the code, is that after a new split the publisher reads its draft back to compare the edges, and the draft names leases that are not stored yet. The check had changed the number of shards before, but never in a cluster with leases.
 
+It is fixed in 3946360c. Before that, `--only number_of_shards` (to one shard) left no leader for the whole minute allowed. With it (to seven), the cluster was well after 4.1 s. The lost site was not run again.
+
 The judge missed it, since it looked only before and after the runbook's steps. It showed as 38.7 s without a version in the table of recoveries. The judge now also looks between the steps.
 
 ## The run
