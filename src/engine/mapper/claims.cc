@@ -52,6 +52,13 @@ Claim& Claims::Confirm(ClaimKey key, const pb::TestRecord& record) {
   return claim;
 }
 
+Claim& Claims::Restate(ClaimKey key, const pb::TestRecord& record) {
+  Claim& claim = claims_.at(key);
+  claim.mutable_edge()->set_experiment(record.experiment());
+  Note(key, Change::kRoutine);
+  return claim;
+}
+
 void Claims::Remove(ClaimKey key, const pb::TestRecord& record) {
   pb::Removal& removal = *claims_.at(key).mutable_removal();
   removal.set_from(record.from());
