@@ -6,6 +6,7 @@
 #include "engine/analyzer/own_calls.h"
 #include "engine/analyzer/pulse_reporter.h"
 #include "engine/analyzer/sightings.h"
+#include "engine/analyzer/step_tests.h"
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
@@ -28,6 +29,7 @@ struct HostAnalyzer::State {
   HealthMeter health;
   Sightings sightings;
   PulseReporter pulses;
+  StepTests steps;
   RecordingPlanner recording;
   // Of the owners that a service has to itself, and of those that it is the first to share.
   struct Tests {
@@ -45,6 +47,7 @@ struct HostAnalyzer::State {
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
     const StreamMaker maker(span, tick.us());
+    steps.Analyze(catalog, briefing, span, maker, tick.us(), report);
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;
     for (const Channel& channel : span.channels) messages += MessagesIn(channel);
@@ -83,6 +86,7 @@ struct HostAnalyzer::State {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
+    steps.AddWishes(wishes);
     for (const auto& [service, tests] : services) {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);
@@ -126,6 +130,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   }
   state.recording.Add(span);
   *report.mutable_pulses() = state.pulses.Report(catalog, briefing, span, state.recording.busy(), agents);
+  if (report.pulses().calls_size() > 0) *report.mutable_pulses()->mutable_vouched() = briefing.vouched();
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(catalog, briefing, calls_itself, report);
   return report;
