@@ -98,6 +98,12 @@ TEST_F(PulsePacketTest, SparesExemptClientsAndItsOwn) {
   const std::string client = PackAddresses({Address::Parse(TestNetwork::kClientV4).value()});
   plan_.set_spared_clients(client);
   path_.Plan(plan_);
+  EXPECT_EQ(Fate(), "no trial, passed");
+  // Where slots are crowded they are trials even so.
+  std::vector<Frame> crowd;
+  for (int i = 0; i < 2 * kCrowdThatBearsALoss; ++i) crowd.push_back(NewRequest());
+  EnterSlot(path_, false);
+  for (const Frame& request : crowd) path_.Receive(request);
   EXPECT_EQ(Fate(), "trial, passed");
   plan_.clear_spared_clients();
   plan_.mutable_instances(0)->mutable_own_clients()->set_addresses(client);

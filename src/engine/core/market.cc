@@ -62,7 +62,10 @@ bool Yields(const Need& need, double nats_per_s) {
 // of its age, or in 10 s at first. One that can't finish gets none.
 Bid BidFor(const Demand& demand) {
   const double supply = kBudget * demand.per_s;
-  Bid bid{.demand = &demand, .marks_per_s = demand.relayed_per_s, .long_holds = demand.relayed_per_s > 0};
+  Bid bid{.demand = &demand,
+          .marks_per_s = demand.relayed_per_s,
+          .long_holds = demand.relayed_per_s > 0,
+          .yields = demand.relayed_per_s == 0};
   for (const Need& need : demand.needs) {
     const bool long_holds = (need.information == 0 || need.age > kPatienceForShortHolds) &&
                             need.long_information > kWorthLongHolds * need.information;

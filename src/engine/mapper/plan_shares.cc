@@ -13,10 +13,11 @@ namespace {
 // The odds are a part of the coin. So if a change reaches the instances in mid-span, that span has no trials.
 void FollowDemand(pb::InstancePlan& instance) {
   const pb::PulseDemand& demand = instance.demand();
-  if (demand.level() == pb::PulseDemand::NONE) instance.clear_pulses();
   for (pb::PulseOrder& order : *instance.mutable_pulses()) {
     if (demand.level() == pb::PulseDemand::URGENT) order.set_odds(order.urgent_odds());
     if (demand.most_odds() != 0) order.set_odds(std::min(order.odds(), demand.most_odds()));
+    // At rest it still logs its requests, and samples those by which an exporter's clock is set.
+    if (demand.level() == pb::PulseDemand::NONE) order.clear_odds();
     order.clear_urgent_odds();
   }
 }
@@ -107,8 +108,10 @@ void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
   const auto holds = [](const pb::TrialRule& one) { return uint64_t{one.share()} * one.odds(); };
   const uint32_t budget_ppm = std::max(other.budget_ppm(), rule.budget_ppm());
   const bool yields = (other.yields() || holds(other) == 0) && (rule.yields() || holds(rule) == 0);
+  const uint32_t longest_hold_us = std::max(other.longest_hold_us(), rule.longest_hold_us());
   if (holds(other) > holds(rule)) rule = other;
   rule.set_budget_ppm(budget_ppm);
+  rule.set_longest_hold_us(longest_hold_us);
   rule.set_yields(yields);
 }
 

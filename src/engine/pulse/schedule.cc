@@ -18,6 +18,7 @@ constexpr double kSpreadsOverbooked = 4;
 constexpr double kSpareBooking = 0.7;
 constexpr double kRoomForSingles = 1.1;
 constexpr double kMostBusyShare = 0.1;
+constexpr double kMarksRemembered = 20;
 constexpr double kFade = 0.6;  // each minute
 
 }  // namespace
@@ -30,9 +31,13 @@ void PulseSchedule::Add(const PulseTrials& trials) {
   spare_ = (kCrowdedBooking * Affordable(kSpareSharePercent) + Overbooking()) * kSpareBooking;
   urgent_ = kCrowdedBooking * Affordable(kUrgentSharePercent) + Overbooking();
   quiet_ = costs_.busy <= kMostBusyShare * costs_.instances;
-  for (double* sum : {&counted_spans_, &costs_.earned, &costs_.slots, &costs_.marks, &costs_.charged,
-                      &costs_.singles, &costs_.instances, &costs_.busy})
+  for (double* sum :
+       {&counted_spans_, &costs_.earned, &costs_.slots, &costs_.singles, &costs_.instances, &costs_.busy})
     *sum *= kFade;
+  // What a mark costs is remembered through a rest.
+  if (costs_.marks < kMarksRemembered) return;
+  costs_.marks *= kFade;
+  costs_.charged *= kFade;
 }
 
 double PulseSchedule::Affordable(uint32_t share_percent) const {
