@@ -34,8 +34,7 @@ PulseRule RuleOf(const pb::PulseOrder& order, const pb::InstancePlan& plan) {
   for (uint64_t& word : rule.secret) word = le64toh(word);
   rule.odds = order.odds();
   rule.rival_ppm = RivalPpm(plan, rule.budget_ppm);
-  rule.share_percent =
-      plan.demand().level() == pb::PulseDemand::SPARE ? kSpareSharePercent : kUrgentSharePercent;
+  rule.share_percent = kPulseSharePercent;
   rule.only_if_quiet = rule.odds > OddsForChance(kTrialChanceScale, instance_ppm);
   const uint64_t hash = SipHash(rule.secret[0], rule.secret[1], uint64_t{rule.service} << 32 | rule.odds);
   rule.coin_id = 1 + hash % (kMixedCoins - 1);

@@ -28,8 +28,7 @@ void PulseSchedule::Add(const PulseTrials& trials) {
   costs_ += trials.costs;
   ++counted_spans_;
   if (++spans_ % kSpansPerMinute != 0) return;
-  spare_ = (kCrowdedBooking * Affordable(kSpareSharePercent) + Overbooking()) * kSpareBooking;
-  urgent_ = kCrowdedBooking * Affordable(kUrgentSharePercent) + Overbooking();
+  chance_ = kCrowdedBooking * Affordable(kPulseSharePercent) + Overbooking();
   quiet_ = costs_.busy <= kMostBusyShare * costs_.instances;
   for (double* sum :
        {&counted_spans_, &costs_.earned, &costs_.slots, &costs_.singles, &costs_.instances, &costs_.busy})
@@ -63,7 +62,7 @@ PulseSchedule::Odds PulseSchedule::OddsWithin(uint32_t budget_ppm) const {
   const auto odds = [&](double chance) {
     return static_cast<uint32_t>(std::min(most, std::max(kLeastChance, chance) * int{kPulseOddsScale}));
   };
-  return {.spare = odds(spare_), .urgent = odds(urgent_)};
+  return {.spare = odds(kSpareBooking * chance_), .urgent = odds(chance_)};
 }
 
 }  // namespace ripplemap

@@ -4,10 +4,9 @@
 
 namespace ripplemap {
 
-// Of an instance's budget, pulses get this much even if the tests of calls want all.
+// Of an instance's budget, pulses get this much even if single trials want all.
 // journal/scheduling-pulses.md has the recall at other values.
-inline constexpr uint32_t kSpareSharePercent = 10;
-inline constexpr uint32_t kUrgentSharePercent = 25;
+inline constexpr uint32_t kPulseSharePercent = 25;
 
 // Works out the odds that one service's pulses can afford, from its own logs alone.
 //
@@ -33,8 +32,7 @@ class PulseSchedule {
   int spans_ = 0;
   double counted_spans_ = 0;  // these two fade
   PulseCosts costs_;
-  double spare_ = 0.01;  // chances
-  double urgent_ = 0.01;
+  double chance_ = 0.01;
   bool quiet_ = false;
 };
 

@@ -30,7 +30,7 @@ TEST(PulseSchedule, OnlyAQuietServiceGetsOddsAboveItsBudget) {
 TEST(PulseSchedule, TestsOfCallsLeavePulsesTheirShare) {
   PulseCosts costs = kCrowded;
   costs.singles = costs.earned;
-  EXPECT_NEAR(UrgentChance(costs, 4), UrgentChance(kCrowded, 4) * kUrgentSharePercent / 100, 0.0001);
+  EXPECT_NEAR(UrgentChance(costs, 4), UrgentChance(kCrowded, 4) * kPulseSharePercent / 100, 0.0001);
 }
 
 }  // namespace
