@@ -10,29 +10,38 @@
 
 #include "engine/stats/gain_terms.h"
 #include "engine/stats/recompute.h"
+#include "plumbing/tasks/in_parallel.h"
 #include "questions/source/tests_behind.h"
 
 namespace ripplemap {
 namespace {
 
 using Claim = pb::Verification::Claim;
+using ClaimsByTime = std::map<std::pair<int64_t, int32_t>, std::vector<Claim*>>;
 
 constexpr double kRelativeTolerance = 1e-6;
 constexpr size_t kTestsAtOnce = 1000;
+constexpr size_t kThreads = 4;
 
 bool IsSame(double a, double b) { return std::abs(a - b) <= kRelativeTolerance * std::max(1.0, std::abs(a)); }
 
 // `entry` is an edge or a removal, and `test` has the figures.
 template <typename Entry, typename Test>
-void AddClaim(const Entry& entry, const std::string& kind, const Test& test, const char* outcome,
-              const ClaimFilter& filter, pb::Verification& result) {
+void AddClaim(const Entry& entry, const std::string& kind, const Test& test, const ClaimFilter& filter,
+              pb::Verification& result, ClaimsByTime& by_time) {
   if (!filter.from.empty() && entry.from() != filter.from) return;
   if (!filter.to.empty() && entry.to() != filter.to) return;
   Claim& claim = *result.add_claims();
   claim.set_from(entry.from());
   claim.set_to(entry.to());
   claim.set_kind(kind);
-  claim.set_outcome(outcome);
+  if constexpr (std::is_same_v<Test, pb::Removal>) {
+    claim.set_outcome("removed");
+    by_time[{test.at().seconds(), test.at().nanos()}].push_back(&claim);
+  } else {
+    claim.set_outcome("confirmed");
+    by_time[{test.last_confirmed().seconds(), test.last_confirmed().nanos()}].push_back(&claim);
+  }
   claim.set_experiment(test.experiment());
   claim.set_statistic(test.statistic());
   claim.set_threshold(test.threshold());
@@ -118,18 +127,21 @@ pb::Verification Verify(Control& source, const pb::Map& map, const ClaimFilter& 
   pb::Verification result;
   result.set_version(map.version());
   std::map<std::string, const pb::Edge*> gains;
+  ClaimsByTime by_time;
   for (const pb::Edge& edge : map.edges()) {
     if (edge.kind() == "depends") gains[edge.experiment()] = &edge;
-    AddClaim(edge, edge.kind(), edge, "confirmed", filter, result);
-    if (edge.has_waits()) AddClaim(edge, "waits", edge.waits(), "confirmed", filter, result);
+    AddClaim(edge, edge.kind(), edge, filter, result, by_time);
+    if (edge.has_waits()) AddClaim(edge, "waits", edge.waits(), filter, result, by_time);
   }
   for (const pb::Removal& removal : map.removed())
-    AddClaim(removal, removal.kind(), removal, "removed", filter, result);
+    AddClaim(removal, removal.kind(), removal, filter, result, by_time);
+  // Tests are stored in packs, in the order of time. In any other order, each batch would open most packs.
   std::vector<Claim*> claims;
-  for (Claim& claim : *result.mutable_claims()) claims.push_back(&claim);
-  for (size_t first = 0; first < claims.size(); first += kTestsAtOnce) {
-    CheckSome(source, std::span(claims).subspan(first, std::min(kTestsAtOnce, claims.size() - first)), gains);
-  }
+  for (const auto& [time, some] : by_time) claims.insert(claims.end(), some.begin(), some.end());
+  InParallel((claims.size() + kTestsAtOnce - 1) / kTestsAtOnce, kThreads, [&](size_t batch) {
+    const auto rest = std::span(claims).subspan(batch * kTestsAtOnce);
+    CheckSome(source, rest.first(std::min(kTestsAtOnce, rest.size())), gains);
+  });
   result.set_failed(result.claims_size() - std::ranges::count(result.claims(), "", &Claim::failure));
   return result;
 }
