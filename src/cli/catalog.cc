@@ -43,13 +43,15 @@ std::string Size(const pb::Catalog& catalog) {
 }
 
 void Check(const Options& options) {
-  const Catalog catalog(LoadCatalogFile(options.file));
-  std::cout << Size(catalog.data()) << '\n';
+  const pb::Catalog catalog = LoadCatalogFile(options.file);
+  std::cout << Size(catalog) << '\n';
+  absl::flat_hash_set<std::string_view> busy;
+  for (const auto& service : catalog.services()) busy.insert(service.hosts().begin(), service.hosts().end());
   std::vector<std::string> idle;
   std::vector<std::string> siteless;
-  for (HostId host = 0; host < catalog.host_count(); ++host) {
-    if (catalog.ServicesOn(host).empty()) idle.push_back(catalog.host(host).name());
-    if (catalog.host(host).site().empty()) siteless.push_back(catalog.host(host).name());
+  for (const auto& host : catalog.hosts()) {
+    if (!busy.contains(host.name())) idle.push_back(host.name());
+    if (host.site().empty()) siteless.push_back(host.name());
   }
   // Merged cells are saved as empty ones, which leaves all but a service's first host without it.
   if (!idle.empty()) std::cerr << fmt::format("No service runs on {}.\n", report::Names(idle).text);

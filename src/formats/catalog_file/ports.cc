@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
@@ -104,8 +105,14 @@ bool IsOn(const Listener& listener, const pb::Catalog::Host& host, const Catalog
 }  // namespace
 
 std::vector<Listener> ParsePorts(std::string_view text) {
-  const std::vector<std::string> words = SplitPorts(std::string(text));
   std::vector<Listener> listeners;
+  // The patterns below would take an eighth of a large catalog's time.
+  if (uint32_t port = 0; absl::SimpleAtoi(std::string(text), &port) && port > 0 && port <= kMaxPort &&
+                         std::to_string(port) == text) {
+    listeners.emplace_back().set_port(port);
+    return listeners;
+  }
+  const std::vector<std::string> words = SplitPorts(std::string(text));
   bool shared = false;
   for (const std::string& word : words) {
     if (!shared && absl::EqualsIgnoreCase(word, "shared")) {

@@ -1,6 +1,8 @@
+#include <absl/container/flat_hash_set.h>
 #include <yaml-cpp/yaml.h>
 
-#include <set>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "formats/catalog_file/tree.h"
@@ -11,44 +13,172 @@
 namespace ripplemap::catalog_file {
 namespace {
 
-constexpr int kMaxDepth = 16;
+constexpr size_t kMaxDepth = 16;
 constexpr size_t kMaxValues = 4'000'000;
 
-class YamlConverter {
+// Makes a tree from a parser's events. In a mapping, keys and values come in turn.
+class TreeBuilder {
  public:
-  Tree Convert(const YAML::Node& node, int depth) {
-    if (depth > kMaxDepth) throw Error("line {}: nested over {} deep", node.Mark().line + 1, kMaxDepth);
-    if (++values_ > kMaxValues) throw Error("has over {} values once its aliases are expanded", kMaxValues);
-    if (node.IsScalar()) return node.Scalar();
-    if (node.IsMap()) return ConvertMap(node, depth);
-    if (!node.IsSequence()) return nullptr;
-    Tree list = Tree::array();
-    for (const YAML::Node& item : node) list.push_back(Convert(item, depth + 1));
-    return list;
+  bool wants_key() const { return open_.back().tree.is_object() && !open_.back().key; }
+  size_t depth() const { return open_.size() - 1; }
+  Tree& documents() { return open_.front().tree; }
+
+  void Open(Tree empty) {
+    if (depth() > kMaxDepth) throw Error("nested over {} deep", kMaxDepth);
+    open_.push_back({.tree = std::move(empty)});
+  }
+
+  Tree Close() {
+    Tree whole = std::move(open_.back().tree);
+    open_.pop_back();
+    return whole;
+  }
+
+  // Returns whether it is new in its mapping.
+  bool AddKey(const std::string& key) {
+    return open_.back().keys.insert(open_.back().key.emplace(key)).second;
+  }
+
+  void Add(Tree value) {
+    Level& level = open_.back();
+    if (!level.key) return level.tree.push_back(std::move(value));
+    // The mapping's own emplace would compare the key with every other.
+    level.tree.get_ref<Tree::object_t&>().emplace_back(*level.key, std::move(value));
+    level.key.reset();
   }
 
  private:
-  Tree ConvertMap(const YAML::Node& node, int depth) {
-    Tree map = Tree::object();
-    bool merges = false;
-    for (const auto& entry : node) {
-      const std::string& key = entry.first.Scalar();
-      merges |= key == "<<" && entry.first.Tag() != "!";  // in quotes it is only text
-      if (!map.emplace(key, Convert(entry.second, depth + 1)).second) {
-        throw Error("line {}: \"{}\" is given twice", entry.first.Mark().line + 1, key);
-      }
-    }
-    if (!merges) return map;
-    const Tree defaults = map["<<"].is_array() ? map["<<"] : Tree::array({map["<<"]});
-    map.erase("<<");
-    for (const Tree& source : defaults) {
-      if (!source.is_object()) throw Error("line {}: << needs a mapping", node.Mark().line + 1);
-      for (const auto& entry : source.items()) map.emplace(entry.key(), Tree(entry.value()));
-    }
-    return map;
+  struct Level {
+    Tree tree = Tree::array();
+    std::optional<std::string> key;
+    absl::flat_hash_set<std::string> keys;
+  };
+
+  std::vector<Level> open_{1};
+};
+
+class YamlEvents : public YamlReader {
+ public:
+  Tree& documents() { return builder_.documents(); }
+  int line() const { return mark_.line + 1; }
+
+ private:
+  struct Collection {
+    YAML::anchor_t anchor = YAML::NullAnchor;
+    std::optional<YAML::Mark> merge;
+  };
+
+  void OnText(const YAML::Mark& mark, const std::string& tag, YAML::anchor_t anchor,
+              const std::string& text) override {
+    mark_ = mark;
+    if (builder_.wants_key() && text == "<<" && tag != "!") open_.back().merge = mark;  // not in quotes
+    Add(text, anchor);
+  }
+  void OnNull(const YAML::Mark& /*mark*/, YAML::anchor_t anchor) override {
+    if (!open_.empty()) Add(nullptr, anchor);
+  }
+  void OnAlias(const YAML::Mark& mark, YAML::anchor_t anchor) override {
+    mark_ = mark;
+    const auto found = anchors_.find(anchor);
+    if (found == anchors_.end()) throw Error("nested over {} deep", kMaxDepth);  // it is within itself
+    Count(found->second, builder_.depth());
+    Add(found->second, YAML::NullAnchor);
+  }
+  void OnSequenceStart(const YAML::Mark& mark, const std::string& /*tag*/, YAML::anchor_t anchor,
+                       YAML::EmitterStyle::value /*style*/) override {
+    Open(mark, anchor, Tree::array());
+  }
+  void OnMapStart(const YAML::Mark& mark, const std::string& /*tag*/, YAML::anchor_t anchor,
+                  YAML::EmitterStyle::value /*style*/) override {
+    Open(mark, anchor, Tree::object());
+  }
+  void OnSequenceEnd() override { Close(); }
+  void OnMapEnd() override { Close(); }
+
+  void Open(const YAML::Mark& mark, YAML::anchor_t anchor, Tree empty) {
+    mark_ = mark;
+    builder_.Open(std::move(empty));
+    open_.push_back({anchor});
   }
 
+  void Close() {
+    const Collection closed = open_.back();
+    open_.pop_back();
+    Tree tree = builder_.Close();
+    if (closed.merge) {
+      mark_ = *closed.merge;
+      const Tree defaults = tree["<<"].is_array() ? tree["<<"] : Tree::array({tree["<<"]});
+      tree.erase("<<");
+      for (const Tree& source : defaults) {
+        if (!source.is_object()) throw Error("<< needs a mapping");
+        for (const auto& entry : source.items()) tree.emplace(entry.key(), Tree(entry.value()));
+      }
+    }
+    Add(std::move(tree), closed.anchor);
+  }
+
+  // Before a copy is made.
+  void Count(const Tree& tree, size_t depth) {
+    if (depth > kMaxDepth) throw Error("nested over {} deep", kMaxDepth);
+    if (++values_ > kMaxValues) throw Error("has over {} values once its aliases are expanded", kMaxValues);
+    if (!tree.is_structured()) return;
+    for (const Tree& item : tree) Count(item, depth + 1);
+  }
+
+  void Add(Tree value, YAML::anchor_t anchor) {
+    Count(nullptr, builder_.depth());
+    if (anchor != YAML::NullAnchor) {
+      Count(value, builder_.depth());
+      anchors_[anchor] = value;
+    }
+    if (!builder_.wants_key()) return builder_.Add(std::move(value));
+    const std::string key = value.is_string() ? value.get<std::string>() : "";
+    if (!builder_.AddKey(key)) throw Error("\"{}\" is given twice", key);
+  }
+
+  TreeBuilder builder_;
+  std::vector<Collection> open_;
+  std::map<YAML::anchor_t, Tree> anchors_;
+  YAML::Mark mark_;
   size_t values_ = 0;
+};
+
+// The library's own hook for checking a text scans a list again after each of its items.
+class JsonEvents : public Tree::json_sax_t {
+ public:
+  Tree& documents() { return builder_.documents(); }
+
+  bool null() override { return Add(nullptr); }
+  bool boolean(bool value) override { return Add(value); }
+  bool number_integer(number_integer_t value) override { return Add(value); }
+  bool number_unsigned(number_unsigned_t value) override { return Add(value); }
+  bool number_float(number_float_t value, const std::string& /*text*/) override { return Add(value); }
+  bool string(std::string& value) override { return Add(value); }
+  bool binary(binary_t& /*value*/) override { return false; }
+  bool start_object(size_t /*size*/) override { return Open(Tree::object()); }
+  bool start_array(size_t /*size*/) override { return Open(Tree::array()); }
+  bool end_object() override { return Add(builder_.Close()); }
+  bool end_array() override { return Add(builder_.Close()); }
+  bool key(std::string& key) override {
+    if (!builder_.AddKey(key)) throw Error("{} is given twice in one object", Tree(key).dump());
+    return true;
+  }
+  bool parse_error(size_t /*position*/, const std::string& /*token*/, const Tree::exception& error) override {
+    const std::string_view message = error.what();
+    throw Error("{}", message.substr(message.find("] ") + 2));
+  }
+
+ private:
+  bool Open(Tree empty) {
+    builder_.Open(std::move(empty));
+    return true;
+  }
+  bool Add(Tree value) {
+    builder_.Add(std::move(value));
+    return true;
+  }
+
+  TreeBuilder builder_;
 };
 
 // Only between double quotes does an escape stand for its letter.
@@ -77,35 +207,23 @@ void Emit(const Tree& tree, YAML::Emitter& out) {
 }  // namespace
 
 Tree ParseYaml(const std::string& text) {
+  YamlEvents events;
   try {
-    std::vector<YAML::Node> documents;
-    for (const YAML::Node& document : LoadYamlDocuments(text)) {
-      if (!document.IsNull()) documents.push_back(document);
-    }
-    if (documents.size() != 1) throw Error("has {} YAML documents; a catalog is one", documents.size());
-    return YamlConverter().Convert(documents[0], 0);
+    events.Read(text);
   } catch (const YAML::Exception& error) {
     throw Error("line {}, column {}: {}", error.mark.line + 1, error.mark.column + 1, error.msg);
+  } catch (const Error& error) {
+    throw Error("line {}: {}", events.line(), error.what());
   }
+  if (events.documents().size() != 1)
+    throw Error("has {} YAML documents; a catalog is one", events.documents().size());
+  return std::move(events.documents()[0]);
 }
 
 Tree ParseJson(const std::string& text) {
-  std::vector<std::set<std::string>> keys;
-  const auto check = [&keys](int depth, Tree::parse_event_t event, const Tree& value) {
-    if (depth > kMaxDepth) throw Error("nested over {} deep", kMaxDepth);
-    if (event == Tree::parse_event_t::object_start) keys.emplace_back();
-    if (event == Tree::parse_event_t::object_end) keys.pop_back();
-    if (event == Tree::parse_event_t::key && !keys.back().insert(value).second) {
-      throw Error("{} is given twice in one object", value.dump());
-    }
-    return true;
-  };
-  try {
-    return Tree::parse(text, check, /*allow_exceptions=*/true, /*ignore_comments=*/true);
-  } catch (const Tree::exception& error) {
-    const std::string_view message = error.what();
-    throw Error("{}", message.substr(message.find("] ") + 2));
-  }
+  JsonEvents events;
+  Tree::sax_parse(text, &events, Tree::input_format_t::json, /*strict=*/true, /*ignore_comments=*/true);
+  return std::move(events.documents()[0]);
 }
 
 std::string EmitYaml(const Tree& tree) {
