@@ -65,6 +65,8 @@ std::optional<Gain> GainMeter::Measure(double former, pb::TestRecord& record) co
   all += recent_;
   if (all.empty()) return std::nullopt;
   *record.mutable_gain() = all.Measure(ways_, usual_share_);
+  if (const Gain gain = GainOf(record.gain()); gain.high > 2 * gain.low && traced_gain_ <= gain.high)
+    record.mutable_gain()->set_estimate(std::max(gain.estimate, traced_gain_));
   if (record.gain().estimate() < former / 4 && former <= GainOf(record.gain()).high &&
       former <= HighEnd(all.ceiling().Terms(GainCeiling::Of::kSingleHolds, ways_)))
     record.mutable_gain()->set_estimate(former);
