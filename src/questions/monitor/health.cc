@@ -41,10 +41,10 @@ pb::HealthCounts NamedCounts(Control& control, const query::Graph& graph, const 
   pb::HealthCounts counts = control.GetHealth(request);
   auto& edges = *counts.mutable_edges();
   const auto unnamed =
-      std::ranges::remove_if(edges, [known = graph.catalog().service_count()](const auto& edge) {
+      std::remove_if(edges.begin(), edges.end(), [known = graph.catalog().service_count()](const auto& edge) {
         return edge.callee() >= known || (edge.caller() != kNoService && edge.caller() >= known);
       });
-  edges.erase(unnamed.begin(), unnamed.end());
+  edges.erase(unnamed, edges.end());
   return counts;
 }
 
