@@ -101,11 +101,12 @@ class Judge:
         for pair in (truth.PROVABLE - set(truth.edges(graph))) | (truth.CALLS - truth.listed(graph)):
             self.note(f"lost {pair}")
         errors = truth.rate_errors(graph)
-        for pair in (pair for pair, error in errors.items() if error > RATE_TOLERANCE):
-            self.counts["rates_off_the_nominal"] += 1
+        for pair, error in errors.items():
+            self.counts["rates_off_the_nominal"] += error > RATE_TOLERANCE
             # Once its API server is back, Kubernetes may take every node for dead, and stop the traffic.
+            levels = self.calls.unusual_levels(pair) + [truth.RATES[pair]] * self.calls.was_usual(pair)
             rate = truth.edges(graph)[pair]["calls_per_s"]
-            if all(abs(rate / level - 1) > RATE_TOLERANCE for level in self.calls.unusual_levels(pair)):
+            if all(abs(rate / level - 1) > RATE_TOLERANCE for level in levels):
                 self.note(f"a rate of {rate} for {pair}")
                 self.counts["wrong_rates"] += 1
         self.worst_rate = max([self.worst_rate, *errors.values()])

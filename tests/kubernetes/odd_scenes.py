@@ -44,9 +44,8 @@ class OddScenes(unittest.TestCase):
         trial.kubectl("apply", "-f", "-", text=estate.manifest())
         trial.kubectl("-n", estate.SPACE, "rollout", "status", "deployment", "--timeout=120s")
         trial.kubectl("-n", estate.SPACE, "label", "pod", "-l", "app=stray", "app=taken-out", "--overwrite")
-        settled = time.time() + 15  # a new exempt pod's calls can be held in its first seconds
         time.sleep(200)  # rates are due in two minutes, and only time can show that nothing is held
-        cls.map, cls.held = trial.map(), trial.marked_records(settled)
+        cls.map, cls.held = trial.map(), trial.marked_records(trial.installed_at)
 
     def calls(self, caller: str, callee: str) -> list[dict[str, Any]]:
         entries = self.map["unexplained"] + [edge for edge in self.map["edges"] if edge["kind"] == "calls"]
@@ -78,26 +77,21 @@ class OddScenes(unittest.TestCase):
                 100 * listed / self.trial.kubectl(*log).count("ok"), 1, delta=0.1, msg=caller
             )
 
-    @unittest.expectedFailure
     def test_fifty_requests_on_a_connection_count_as_one_connection(self) -> None:
         self.assertLess(self.calls("payer", "inlet")[0]["connections_per_s"], 2)
 
     def test_exempt_deployments_are_not_held(self) -> None:
         self.assertEqual(self.holds(dst=self.address("vault")) + self.holds(dst_port=9100), [])
 
-    @unittest.expectedFailure
     def test_an_exempt_replica_set_is_not_held(self) -> None:
         self.assertEqual(self.holds(dst=self.address("legacy")), [])
 
-    @unittest.expectedFailure
     def test_an_exempt_pod_on_its_nodes_network_has_no_call_held(self) -> None:
         self.assertEqual(self.holds(src=self.address("scraper"), dst=self.address("api")), [])
 
-    @unittest.expectedFailure
     def test_an_exempt_pod_has_no_call_held_at_a_node_port(self) -> None:
         self.assertEqual(self.holds(src="10.200.0.11", dst=self.address("inlet")), [])
 
-    @unittest.expectedFailure
     def test_an_undeclared_port_on_a_nodes_network_makes_no_false_suspects(self) -> None:
         entries = [one for one in self.map["unexplained"] if one.get("to") == named("hidden")]
         self.assertLessEqual({name for one in entries for name in one["candidates"]}, {named("seeker")})
@@ -107,23 +101,19 @@ class OddScenes(unittest.TestCase):
         self.assertTrue(policies.allow(pod(app="web", version="v1"), api, 8080))
         self.assertFalse(policies.allow(pod(app="web", version="v2", track="canary"), api, 8080))
 
-    @unittest.expectedFailure
     def test_a_policy_outlasts_a_rollout_beside_a_canary(self) -> None:
         self.assertTrue(self.policies("api").allow(pod(app="web", version="v2"), pod(app="api"), 8080))
 
-    @unittest.expectedFailure
     def test_a_policy_admits_a_pods_call_through_a_node_port(self) -> None:
         self.assertTrue(self.policies("portal").allow(NODE2, pod(app="portal"), 8080))
 
-    @unittest.expectedFailure
     def test_two_workloads_of_one_name_admit_no_stranger(self) -> None:
-        self.assertFalse(self.policies("config").allow(pod(app="new", version="v1"), pod(app="config"), 8080))
+        with self.assertRaisesRegex(ChildProcessError, "several workloads of one name"):
+            self.policies("config")
 
-    @unittest.expectedFailure
     def test_a_relabelled_pod_takes_no_label_from_its_workload(self) -> None:
         self.assertIn(named("stray"), self.trial.ripplemap("perimeter", "--label", "app=stray"))
 
-    @unittest.expectedFailure
     def test_the_dry_run_agrees_with_the_policy_on_a_relabelled_pod(self) -> None:
         command = f"ripplemap perimeter {named('logs')} --dry-run --last 1m --format=json || :"
         verdicts = json.loads(self.trial.as_operator("sh", "-c", command))["dry_run"]

@@ -45,3 +45,9 @@ class TrueCalls:
             if abs(level / truth.RATES[pair] - 1) > 0.15 and max(thirds) - min(thirds) < 0.2 * level:
                 levels.append(level)
         return levels
+
+    def was_usual(self, pair: truth.Pair) -> bool:
+        """Whether the calls came at about the estate's own rate for 10 s of the last two minutes."""
+        now = int(time.time()) - 2
+        busiest = max(self.per_second(pair, start, start + 10) for start in range(now - 120, now - 10))
+        return busiest > 0.85 * truth.RATES[pair]
