@@ -95,10 +95,39 @@ Pods now go by UID. For plain hosts, the agent read the first 512 bytes of a com
 The expected failure in `tests/stack/workloads_test.py` now passes, with 200 options and with one word of 35 KB too. Saved tenants whose script was unknown are forgotten once, in format 2.
 Two containers without names that both run `node server.js` still pass for one. Nothing that the kernel shows both tells them apart and survives an upgrade. [Later](namesakes.md) such a newcomer was put in doubt.
 
+## The time before a lease
+
+A lease comes some seconds after its instance's first packet, and 20 s after an adopted program's. Three bugs came from treating that time as if it had no instance.
+
+**Calls kept the program's name for a day.** A lease now has the name under which its records were listed, and rows get today's names when they are drawn, as callees always have.
+We first renamed the rows themselves, and dropped that before it ran: a program's row is in its host's shard and a service's calls are drawn by another, so a call made only at the start would have left the map.
+So the host's shard now sees each summary's calls, and drops the program's row once its service has made the same call. A service that only a port names, such as one of two `python3`, is just a suspect until then.
+
+**A new exempt pod's calls could be held.**
+
+| way | why not |
+| --- | --- |
+| List the addresses that may be held | Every pod's start or end would change every plan |
+| Spare a node's whole range while an exempt pod starts there | It is still a race, and not every node tells its range |
+| Mark an exempt pod's packets at its own node | It changes users' packets |
+| **A pod holds a client's requests only once it has known that address for 20 s** | Built, in `bpf/new_pods.h`. It needs no message, and 20 s is more than a source may lag before all holds stop |
+
+The cost is that a client which lives for under 20 s, or opens a new connection less often than every 30 s, has no request held. Its replies still can be, since those rules name known pods. We didn't measure that on a sparse estate.
+The outside check found that a node's own address was spared only on other nodes, and that an annotation on a bare ReplicaSet was never read. Both are mended.
+
+**A rule exempted a program only once it was adopted.** An exemption that names a host now spares that host at once. For the others, an agent reports its newcomers from their first span.
+No agent can know of a program before it runs, so a few seconds are left. An exemption that fits nothing is now a problem in `status`, which also covers rules that came through the API.
+
+## Jobs, and a source that lags
+
+Jobs with a new name for each run filled the catalog, and none lasted long enough to be proved. Reusing retired IDs would have given old rows and evidence to a stranger. The name now loses its run's number or hash, which mends both.
+
+We meant to have each host wait only for its own source, and didn't. Any host may call a pod, and a healthy watch is already 6 to 10 s behind by design: 3 to 6 s for its rounds, and 3 s for the kubelet.
+A host that didn't wait would have all such calls in doubt. Waiting only for that usual lag would gain 5 s, once for each outage.
+
 ## Still open
 
 - Each shard and each detector keeps all the leases, and a new catalog version indexes them again. At 110,000 instances, a controller's shards should share one copy, and a version that only adds names should keep the index.
-- Every workload has an ID for ever, so Jobs with a new name for each run fill the catalog.
-- A new exempt pod is spared only once its address is in the plans. Sparing every address of a pod range that no lease has would close that, but each rollout would then change all its callees' plans.
+- Every workload has an ID for ever, so namespaces that are made for each pull request fill the catalog.
 - The simulator hands the analyzers named records, so it tests neither reused addresses nor a source that is behind. Unit tests and the lab do.
 - The collectors place exported flows without the leases.

@@ -26,7 +26,20 @@ No network plugin that enforces policies was found in Debian or on conda-forge, 
 `PolicyWriter`'s own label lookups and its copy of them in `RequireWholePods` and `Selects`. `PodSelectors` now answers for watched and listed pods alike.
 The `pod` doubt stays, for clusters that aren't watched and for addresses that no lease names.
 
+## What an outside check found
+
+A model that wrote none of this code deployed an odd estate (`tests/kubernetes/odd_estate.py`), and found five wrong policies.
+
+| find | cause | now |
+| --- | --- | --- |
+| `web` was told from its canary by `version In v1`, which its next rollout ends | Any label that parted them would do | The canary's own selector comes first, as a `NotIn`. A label that can change gets a warning |
+| A Deployment and a CronJob of one name were selected by the version that they shared | One service has one selector | No policy is written until they share a name label. A selector for each object would be better, and was not built |
+| A pod's call through another node's NodePort was cut | Its server took the node for the client, and the mapper then took that for a probe | A node's address at a NodePort's pod is an outside client's, unless it may be that pod's own probe |
+| A port that only a Service declares, on a node's network, made a suspect of every workload | Such a pod's lease had only its declared ports | It has its workload's |
+| A relabelled pod stayed in its workload, so the dry run passed what the policy cut | A pod kept its first name | It becomes a service of its own once its controller lets it go |
+
+`kubectl apply --prune` missed a namespace that the file no longer named. Each policy now has a hash of the file's set of policies as a label, and one `kubectl delete -A` removes the others.
+
 ## Next
 
-- `kubectl apply --prune` misses a namespace that the file no longer names.
 - With `--egress`, a call that was recorded at a cluster IP with no pods behind it needs a reviewed line.

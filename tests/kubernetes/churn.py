@@ -106,7 +106,7 @@ class Judge:
             # Once its API server is back, Kubernetes may take every node for dead, and stop the traffic.
             levels = self.calls.unusual_levels(pair) + [truth.RATES[pair]] * self.calls.was_usual(pair)
             rate = truth.edges(graph)[pair]["calls_per_s"]
-            if all(abs(rate / level - 1) > RATE_TOLERANCE for level in levels):
+            if all(abs(rate - level) > RATE_TOLERANCE * level for level in levels):
                 self.note(f"a rate of {rate} for {pair}")
                 self.counts["wrong_rates"] += 1
         self.worst_rate = max([self.worst_rate, *errors.values()])
@@ -158,8 +158,18 @@ def upgrade_and_reinstall(trial: Trial, judge: Judge) -> None:
     trial.helm("uninstall", "ripplemap")
     for trace in trial.traces():
         judge.note(f"the uninstall left {trace}")
+    trial.install("servers.keepData=true")
+    read()
+
+    def records() -> set[str]:
+        return set(trial.ripplemap("flows", "query", "--partial", "--from", "10m").splitlines())
+
+    trial.wait_until_none("record is missing", time.time() + 60, lambda: not records())
+    kept = records()
+    trial.helm("uninstall", "ripplemap")
     trial.install()
     read()
+    trial.wait_until_none("record is lost", time.time() + 60, lambda: len(kept - records()))
 
 
 def main() -> int:

@@ -30,6 +30,7 @@ class KubernetesTest(unittest.TestCase):
                 for pod in trial.pods("-l", "app=orders")
                 if "deletionTimestamp" not in pod["metadata"]
             }
+            self.assertEqual(misjudged_pairs(trial), set())
             trial.wait_until_none(
                 "new pod is untested",
                 rolled_at + 120,
@@ -37,7 +38,6 @@ class KubernetesTest(unittest.TestCase):
             )
             self.assertEqual(truth.PROVABLE - truth.proved(trial.true_map()), set())
             self.assertEqual(exempt.among(trial.marked_records(trial.installed_at)), [])
-            self.assertEqual(misjudged_pairs(trial), set())
             self.assertEqual(misjudged_pairs(trial, "--egress"), set())
             apply(trial, "perimeter", "pay/ledger")
             self.assertEqual(len(trial.kubectl("get", "networkpolicies", "-A", "-o", "name").split()), 1)

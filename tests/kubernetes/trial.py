@@ -160,11 +160,14 @@ def new_trial(link: str = "vxlan", **settings: str) -> Iterator[Trial]:
         trial.environment.update(settings)
         image = Path(folder) / "image.tar"
         trial.run(HERE / "lab/install")
-        trial.run(ROOT / "scripts/image", image)
         try:
-            trial.run(HERE / "lab/up")
-            trial.run(HERE / "lab/load", image)
-            trial.run(HERE / "estate/deploy")
+            with ThreadPoolExecutor() as beside:
+                packing = beside.submit(trial.run, ROOT / "scripts/image", image)
+                trial.run(HERE / "lab/up")
+                deploying = beside.submit(trial.run, HERE / "estate/deploy")
+                packing.result()
+                trial.run(HERE / "lab/load", image)
+                deploying.result()
             outsider = [trial.folder / "app", f"-rate={truth.OUTSIDE_RATE}", "10.200.0.13:30080"]
             ending.enter_context(
                 subprocess.Popen(

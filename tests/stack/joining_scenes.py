@@ -169,7 +169,9 @@ def adoption() -> None:
     proved = {"orders ledger", "orders cache"}
     estate.wait_for("calls are proved once a rule allows holds", lambda: proved <= estate.pairs("edges"))
     assert estate.pairs("edges") <= proved | calls
-    assert not [call for call in estate.map()["unexplained"] if call.get("owner")], cluster.command("coverage")
+    assert not [call for call in estate.map()["unexplained"] if call.get("owner")], cluster.command(
+        "coverage"
+    )
     labels = {service["name"]: service.get("labels") for service in estate.map()["catalog"]["services"]}
     assert labels["ledger"] == {"team": "pay"}, labels
 

@@ -49,8 +49,11 @@ std::string FolderOf(const std::string& host) {
 pb::Perimeter Answer(const Perimeter& perimeter, const Question& question, size_t limit) {
   if (question.trial || !question.hosts.empty())
     throw Error("a trial and a host are only for the format nftables");
+  const auto is_workload = [&](const auto& member) {
+    return perimeter.clusters().OfService(member.first) != nullptr;
+  };
   pb::Perimeter answer =
-      perimeter.members().empty() && perimeter.has_left_out()
+      std::ranges::all_of(perimeter.members(), is_workload) && perimeter.has_left_out()
           ? NetworkPolicies(perimeter.graph(), question.request, question.pod_label).verdicts().Answer(limit)
           : AnswerByRules(perimeter, limit);
   WarnOfUnknownPods(perimeter, answer);

@@ -36,7 +36,7 @@ class TrueCalls:
         return sum(self.by_second[pair][second] for second in range(start, end)) / (end - start)
 
     def unusual_levels(self, pair: truth.Pair) -> list[float]:
-        """The rates, far from the estate's own, at which the calls were steady for 30 s of the last two minutes."""
+        """The rates, far from the estate's own, that were steady for 30 s of the last two minutes."""
         now = int(time.time()) - 2
         levels = []
         for end in range(now - 90, now):

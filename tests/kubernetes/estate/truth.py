@@ -63,4 +63,4 @@ def falsehoods(graph: Map) -> set[tuple[str, str, str]]:
 def rate_errors(graph: Map) -> dict[Pair, float]:
     """How far off each proved call's rate is, as a share. A rate that the map calls unknown is left out."""
     rates = {pair: edge.get("calls_per_s") for pair, edge in edges(graph).items() if pair in RATES}
-    return {pair: abs(rate / RATES[pair] - 1) for pair, rate in rates.items() if rate}
+    return {pair: abs(rate - RATES[pair]) / RATES[pair] for pair, rate in rates.items() if rate}
