@@ -116,9 +116,10 @@ TEST_F(EstateTest, ARelabelledPodLeavesItsWorkloadAndKeepsItsExemption) {
   Take();
   EXPECT_THAT(workloads_["shop/orders"].labels(), testing::Contains(Pair("app", "orders")));
   pod["metadata"].erase("ownerReferences");
+  pod["metadata"]["generateName"] = "orders-7d9f8-";
   Put("Pod", pod);
-  EXPECT_EQ(BudgetOf("shop/sick"), 0);
-  EXPECT_EQ(instances_["sick"].workload(), "shop/sick");
+  EXPECT_EQ(BudgetOf("shop/orders-released"), 0);
+  EXPECT_EQ(instances_["sick"].workload(), "shop/orders-released");
 }
 
 TEST_F(EstateTest, NamesPodsOfEveryMake) {

@@ -118,7 +118,13 @@ Maker MakerOf(const Json& object, std::string_view kind) {
     return maker;
   }
   const std::string prefix = Without(metadata["generateName"].Text(), "-");
-  return {std::string(kind), prefix.empty() ? metadata["name"].String() : prefix};
+  Maker itself = {std::string(kind), prefix.empty() ? metadata["name"].String() : prefix};
+  // A pod that its controller has let go would otherwise have that one's name.
+  for (const char* hash : {kRevisionHashes[0], kRevisionHashes[1], "controller-revision-hash"}) {
+    if (kind == "Pod" && metadata["labels"][hash].Exists())
+      return {itself.kind, Without(itself.name, "-" + metadata["labels"][hash].String()) + "-released"};
+  }
+  return itself;
 }
 
 std::string LastingName(const Maker& maker) {
