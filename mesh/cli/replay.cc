@@ -22,6 +22,7 @@ using ripplemap::SpanId;
 struct ReplayOptions {
   std::string map;
   std::string records;
+  bool agents_sums = false;
 };
 
 using HostBatches = std::map<std::pair<uint64_t, uint32_t>, std::string>;  // by boot and index
@@ -51,12 +52,20 @@ std::vector<Batch> Decode(const HostBatches& encoded) {
   size_t sealed = 0;
   bool recorded = false;
   for (const auto& [place, bytes] : encoded) {
-    const ripplemap::BatchHeader& header = batches.emplace_back(ripplemap::DecodeForAnalysis(bytes)).header;
+    const ripplemap::BatchHeader& header = batches.emplace_back(ripplemap::DecodeBatch(bytes)).header;
     if (header.seal && !header.seal->lossy()) sealed += header.index + 1;
     recorded |= header.source != ripplemap::Source::kInjector;
   }
   if (!recorded || sealed != batches.size()) batches.clear();
   return batches;
+}
+
+// Without the names that the agent used, the analyzer sums the messages itself.
+void DisownSums(ripplemap::HostSpan& span) {
+  ripplemap::pb::HostPulses pulses;
+  pulses.ParseFromString(span.pulses);
+  pulses.clear_recording();
+  span.pulses = pulses.SerializeAsString();
 }
 
 void Replay(const ReplayOptions& options) {
@@ -65,14 +74,27 @@ void Replay(const ReplayOptions& options) {
   const Records records = ReadLogs(options.records);
   std::vector<ripplemap::HostAnalyzer> analyzers(catalog->host_count());
   ripplemap::Mapper mapper(catalog, {});
+  std::vector<ripplemap::pb::Briefing> briefings(analyzers.size());
   for (const auto& [span, hosts] : records) {
+    std::vector<ripplemap::HostSpan> complete;
+    ripplemap::ReplyTrialsByClient reply_trials;
     for (const auto& [name, encoded] : hosts) {
       const ripplemap::HostId host = catalog->FindHost(name);
       const std::vector<Batch> batches = Decode(encoded);
       if (host == ripplemap::kNoHost || batches.empty()) continue;
-      mapper.Absorb(analyzers[host].Analyze(*catalog, {}, ResolveHostSpan(*catalog, host, span, batches)));
+      complete.push_back(ResolveHostSpan(*catalog, host, span, batches));
+      if (!options.agents_sums) DisownSums(complete.back());
+      for (const Batch& batch : batches)
+        ResolveReplies(*catalog, host, batch.header.sensor, batch.replies, reply_trials);
     }
-    for (const ripplemap::pb::TestRecord& test : mapper.Decide(ripplemap::SpanStart(span + 1)).tests) {
+    for (ripplemap::HostSpan& one : complete) {
+      const ripplemap::HostId host = one.host;
+      one.reply_trials = std::move(reply_trials[host]);
+      mapper.Absorb(analyzers[host].Analyze(*catalog, briefings[host], std::move(one)));
+    }
+    const ripplemap::RoundResult round = mapper.Decide(ripplemap::SpanStart(span + 1));
+    for (const ripplemap::pb::Briefing& briefing : round.briefings) briefings[briefing.host()] = briefing;
+    for (const ripplemap::pb::TestRecord& test : round.tests) {
       if (test.kind() != "depends") continue;
       fmt::print("{:5} s  {} depends {}: {}, gain {:.2f} ({:.2f} to {:.2f})\n",
                  ripplemap::SpanStart(span + 1 - records.begin()->first) / ripplemap::kSecond, test.from(),
@@ -85,12 +107,13 @@ void Replay(const ReplayOptions& options) {
 
 void AddReplayCommand(CLI::App& app) {
   auto options = std::make_shared<ReplayOptions>();
-  CLI::App* command =
-      app.add_subcommand("replay", "Test the pulses in stored records again, with this build");
+  CLI::App* command = app.add_subcommand("replay", "Test `depends` on stored records again, with this build");
   command->add_option("map", options->map, "A map file of their cluster, for its catalog")->required();
   command->add_option("records", options->records, "A folder with the collectors' logs")
       ->required()
       ->check(CLI::ExistingDirectory);
+  command->add_flag("--agents-sums", options->agents_sums,
+                    "Keep the sums that agents made, in place of summing the stored messages again");
   command->callback([options] { Replay(*options); });
 }
 

@@ -10,6 +10,7 @@
 #include "engine/mapper/timestamps.h"
 #include "engine/pulse/wire.h"
 #include "engine/span/believed_span.h"
+#include "engine/span/channel_key.h"
 #include "engine/stats/recompute.h"
 
 namespace ripplemap {
@@ -28,6 +29,8 @@ constexpr size_t kWorkOfService = 3000;
 constexpr size_t kMostFollowedInRound = 256;
 // Saved tests keep their candidates until every host has told its calls again.
 constexpr uint64_t kRoundsToTellCalls = 2 * kMinute / kSpanLength;
+// Sums that come apart are sent within this long after their reports.
+constexpr Micros kWaitForSums = 3 * kSecond;
 
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
@@ -35,7 +38,9 @@ Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took()
 }  // namespace
 
 Dependencies::Dependencies(const MapperOptions& options)
-    : shard_{.index = options.shard, .count = options.shards}, false_rate_(options.false_rate) {
+    : shard_{.index = options.shard, .count = options.shards},
+      false_rate_(options.false_rate),
+      sums_apart_(options.sums_apart) {
   if (options.pulse_secret) orders_.emplace(shard_, *options.pulse_secret);
 }
 
@@ -47,6 +52,26 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
   calls_.Add(report.host(), report.pulses(), now);
+}
+
+void Dependencies::Add(const pb::Evidence& evidence) {
+  Steps& steps = ServiceAt(FromOf(evidence.claim())).dependent.steps();
+  steps.Add({.origin = ToOf(evidence.claim()),
+             .via = ServiceOf(evidence.input()),
+             .on_tails = evidence.reading() != pb::DURING_HOLD,
+             .critical_share = evidence.calls_per_request(),
+             .calls = evidence.requests()},
+            evidence.tally());
+}
+
+void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
+  const auto service = services_.find(id);
+  if (service == services_.end() || !service->second.brief) return;
+  const Dependent::Brief& brief = *service->second.brief;
+  for (const ServiceId to : brief.settled) briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
+  for (const ServiceId to : brief.steps_wanted)
+    briefing.add_steps_wanted(ClaimOf(id, ClaimKind::kDepends, to));
+  for (const ServiceId to : brief.vouched) briefing.add_vouched(ClaimOf(id, ClaimKind::kDepends, to));
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -72,7 +97,8 @@ void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros
   claims_lack_tests_ = true;
 }
 
-void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records) {
+void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& calls,
+                          std::vector<pb::TestRecord>& records) {
   if (spans_.last_taken() > LastBelievedSpan(sources.now)) {
     // The clocks were set back. Spans may now come a second time, and no test may count one twice.
     spans_.RestartAfter(-1);
@@ -80,19 +106,34 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<
     claims_lack_tests_ = true;
   }
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
-  const auto trusts = [&](ServiceId id, SpanId span) {
-    return sources.identities.Trusts(id, SpanStart(span + 1)) && sources.catalog.WhyUnvouched(id).empty();
-  };
-  while (std::optional<PulseSpans::Joined> span = spans_.Take(sources.catalog, sources.now, trusts))
-    Bet(*std::move(span));
+  trials_ = spans_.Close(sources.catalog, sources.now);
+  BetOnSpans(sources.catalog, sources.identities, sources.now,
+             sums_apart_ ? kWaitForSums + 2 * kSpanLength : 0);
   FollowCalls();
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
     ReviewTests(sources, records);
     ReviewClaims(sources, records);
+    if (rounds_ >= kRoundsToTellCalls) RaiseWaits(sources, calls, records);
     calls_.ForgetOld(sources.now);
   }
   if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
+}
+
+void Dependencies::BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round) {
+  if (!claims_lack_tests_) BetOnSpans(catalog, identities, last_round, kWaitForSums);
+}
+
+void Dependencies::BetOnSpans(const Catalog& catalog, const Identities& identities, Micros now,
+                              Micros closed_for) {
+  const auto trusts = [&](ServiceId id, SpanId span) {
+    return identities.Trusts(id, SpanStart(span + 1)) && catalog.WhyUnvouched(id).empty();
+  };
+  const auto reads = [&](ServiceId id) {
+    return candidates_.contains(id) || (restored_ && rounds_ < 2 * kRoundsToTellCalls);
+  };
+  while (std::optional<PulseSpans::Joined> span = spans_.Take(catalog, now, {closed_for, trusts, reads}))
+    Bet(*std::move(span));
 }
 
 void Dependencies::Bet(PulseSpans::Joined span) {
@@ -121,6 +162,7 @@ void Dependencies::CountRetestTime(const PulseSpans::Joined& span) {
 void Dependencies::ReopenClaims(Micros now) {
   for (const auto& [key, claim] : claims_.all()) {
     if (claim.has_removal()) continue;
+    candidates_.insert(ToOf(key));
     const pb::Edge& edge = claim.edge();
     ServiceAt(FromOf(key))
         .dependent.Reopen(ToOf(key),
@@ -139,18 +181,26 @@ void Dependencies::FollowCalls() {
     auto& [id, service] = *next++;
     last_followed_ = id;
     if (service.loaded && rounds_ < kRoundsToTellCalls) continue;
-    if (std::exchange(service.calls_version, calls_.version()) != calls_.version())
-      service.dependent.SetCandidates(calls_.Reach(id));
+    if (std::exchange(service.calls_version, calls_.version()) == calls_.version()) continue;
+    const std::vector<Dependent::Candidate> reached = calls_.Reach(id);
+    for (const Dependent::Candidate& candidate : reached) candidates_.insert(candidate.service);
+    service.dependent.SetCandidates(reached);
   }
 }
 
 void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records) {
   for (auto& [id, service] : services_) {
-    Dependent::Findings findings = service.dependent.Review(
-        sources.now, {.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_,
-                                                 shard_.count),
-                      .to_remove = LowestThreshold(false_rate_),
-                      .retest_after = TimeToRetest(id)});
+    const Dependent::Rules rules{
+        .to_prove =
+            ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count),
+        .to_remove = LowestThreshold(false_rate_),
+        .retest_after = TimeToRetest(id),
+        .vouches = [&](ServiceId callee, ServiceId to) { return calls_.Vouches(callee, to); }};
+    Dependent::Findings findings = service.dependent.Review(sources.now, rules);
+    if (Dependent::Brief brief = service.dependent.Briefed(rules); brief != service.brief) {
+      service.brief = std::move(brief);
+      newly_briefed_.insert(id);
+    }
     opened_ += findings.opened;
     for (Dependent::Finding& finding : findings.list) Publish(id, std::move(finding), sources, records);
   }
@@ -170,7 +220,10 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   Conclude(record, key, finding.gain ? "confirmed" : "removed", sources.catalog, sources.now);
   if (!finding.gain) return claims_.Remove(key, record);
 
-  Claim& claim = claims_.Confirm(key, record);
+  const Claim* published = claims_.Published(key);
+  const bool same_proof =
+      published != nullptr && InstantOf(published->edge().last_confirmed()) == finding.proved;
+  Claim& claim = same_proof ? claims_.Restate(key, record) : claims_.Confirm(key, record);
   claim.set_proof_took(finding.proved - finding.opened);
   pb::Edge& edge = *claim.mutable_edge();
   edge.set_gain(finding.gain->estimate);
@@ -185,17 +238,50 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   *edge.mutable_last_confirmed() = StampOf(finding.proved);
 }
 
-// Returns for how long complete records have had no chain of calls behind the claim.
-Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
-  const Claim& claim = claims_.all().at(key);
+CallGraph::Chain Dependencies::ChainOf(ClaimKey key, CallGraph::Direct direct, Micros since,
+                                       const Sources& sources) const {
   const auto is_recorded = [&](ServiceId id) {
     const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
     return !hosts.empty() && sources.catalog.WhyUnvouched(id).empty() &&
            sources.identities.DoubtOf(id, sources.now) == nullptr &&
            std::ranges::all_of(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
   };
+  return calls_.ChainSince(FromOf(key), ToOf(key), direct, since, is_recorded);
+}
+
+// The test of the wait itself goes on, since only that tells the share of the requests that make the call.
+void Dependencies::RaiseWaits(const Sources& sources, Claims& calls, std::vector<pb::TestRecord>& records) {
+  for (const auto& [key, depends] : claims_.all()) {
+    const ClaimKey wait = WithKind(key, ClaimKind::kWaits);
+    const Claim* call = calls.Published(WithKind(key, ClaimKind::kCalls));
+    if (depends.has_removal() || depends.edge().stale() || call == nullptr || call->edge().stale()) continue;
+    const Micros proved = InstantOf(depends.edge().last_confirmed());
+    if (const auto old = calls.all().find(wait); old != calls.all().end()) {
+      const Claim& waits = old->second;
+      if (proved <= std::max({InstantOf(waits.edge().last_confirmed()), InstantOf(waits.removal().at()),
+                              waits.doubted_at()}) ||
+          calls.Settled(wait))
+        continue;
+    }
+    const pb::TestRecord* proof = ServiceAt(FromOf(key)).dependent.ProofOf(ToOf(key));
+    if (proof == nullptr || ChainOf(key, CallGraph::Direct::kIgnored, proved - depends.proof_took() - kHour,
+                                    sources) != CallGraph::Chain::kNone)
+      continue;
+    pb::TestRecord& record = records.emplace_back(*proof);
+    *record.mutable_opened() = StampOf(proved - depends.proof_took());
+    record.add_rests_on(depends.edge().experiment());
+    Conclude(record, wait, "confirmed", sources.catalog, sources.now);
+    Claim& claim = calls.Confirm(wait, record);
+    *claim.mutable_edge()->mutable_last_confirmed() = StampOf(proved);
+    claim.set_retest_due(true);
+  }
+}
+
+// Returns for how long complete records have had no chain of calls behind the claim.
+Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
+  const Claim& claim = claims_.all().at(key);
   const CallGraph::Chain chain =
-      calls_.ChainSince(FromOf(key), ToOf(key), claim.last_seen() - kLongestChain, is_recorded);
+      ChainOf(key, CallGraph::Direct::kCounts, claim.last_seen() - kLongestChain, sources);
   const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
   const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > kHour;
   claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
@@ -285,6 +371,7 @@ void Dependencies::Load(const pb::MapperState::Depends& state, uint32_t sharers)
     if (!shard_.Has(tests.service())) continue;
     Service& service = ServiceAt(tests.service());
     service.loaded = service.dependent.Load(tests.saved());
+    restored_ = true;
   }
   claims_lack_tests_ = true;
 }

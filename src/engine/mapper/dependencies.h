@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <map>
 #include <optional>
@@ -29,12 +31,22 @@ class Dependencies {
 
   // For each report that counts.
   void Add(const pb::HostReport& report, Micros now);
+  // For each piece of evidence on a `depends` that counts.
+  void Add(const pb::Evidence& evidence);
   void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
   // What has been learned of these services since then may have been of other workloads, until `until`.
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
-  // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
-  void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
+  // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders. It
+  // adds a wait to `calls` where a direct call is the only way to a dependency.
+  void Decide(const Sources& sources, Planner& planner, Claims& calls, std::vector<pb::TestRecord>& records);
+  // As in Mapper.
+  void BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round);
+  std::vector<std::string> TakeTrials() { return std::exchange(trials_, {}); }
 
+  // Adds what the analyzers of the service's hosts are to know.
+  void Brief(ServiceId id, pb::Briefing& briefing) const;
+  // The services for which that has changed since the last call.
+  absl::btree_set<ServiceId> TakeNewlyBriefed() { return std::exchange(newly_briefed_, {}); }
   void ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const;
 
   Claims& claims() { return claims_; }
@@ -56,9 +68,11 @@ class Dependencies {
     Dependent dependent;
     std::optional<uint64_t> calls_version;  // that its candidates are from
     bool loaded = false;
+    std::optional<Dependent::Brief> brief;
   };
 
   Service& ServiceAt(ServiceId id);
+  void BetOnSpans(const Catalog& catalog, const Identities& identities, Micros now, Micros closed_for);
   void Bet(PulseSpans::Joined span);
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
@@ -66,18 +80,26 @@ class Dependencies {
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
+  CallGraph::Chain ChainOf(ClaimKey key, CallGraph::Direct direct, Micros since,
+                           const Sources& sources) const;
+  void RaiseWaits(const Sources& sources, Claims& calls, std::vector<pb::TestRecord>& records);
   Micros FollowSilence(ClaimKey key, const Sources& sources);
   void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
 
   Shard shard_;
   double false_rate_;
   PulseSpans spans_{shard_};
+  bool sums_apart_;
+  std::vector<std::string> trials_;
+  absl::flat_hash_set<ServiceId> candidates_;  // of any of its services, ever
   CallGraph calls_;
   std::optional<PulseOrders> orders_;
   std::map<ServiceId, Service> services_;  // this shard's that have had sums or claims
   Claims claims_;
   uint64_t opened_ = 0;  // tests, ever
   absl::btree_set<ClaimKey> unsaved_;
+  absl::btree_set<ServiceId> newly_briefed_;
+  bool restored_ = false;  // some tests have candidates from before
   bool claims_lack_tests_ = false;
   ServiceId last_followed_ = kNoService;
   uint64_t rounds_ = 0;

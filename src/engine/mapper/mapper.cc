@@ -172,7 +172,12 @@ struct Mapper::State {
       if (!identities.Trusts(FromOf(evidence.claim()), at) || !identities.Trusts(ToOf(evidence.claim()), at))
         continue;
       if (inventory.HasOnlyDoubts(host, ToOf(evidence.claim()))) continue;
-      if (shard.Has(FromOf(evidence.claim()))) ledger.Add(evidence, host, at, claims);
+      if (!shard.Has(FromOf(evidence.claim()))) continue;
+      if (IsTested(KindOf(evidence.claim()))) {
+        ledger.Add(evidence, host, at, claims);
+      } else {
+        dependencies.Add(evidence);
+      }
     }
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
     briefer.Add(report);
@@ -299,6 +304,20 @@ std::vector<Absorption> Mapper::AbsorbAll(std::span<const pb::HostReport> report
   return outcomes;
 }
 
+void Mapper::AddSums(SpanId span, HostId host, ServiceId service, std::string sums) {
+  state_->dependencies.spans().AddSums(span, host, service, std::move(sums), state_->last_round.value_or(0));
+}
+
+void Mapper::AddTrials(const std::string& trials) {
+  state_->dependencies.spans().AddTrials(trials, state_->last_round.value_or(0));
+}
+
+void Mapper::BetBetweenRounds() {
+  State& state = *state_;
+  if (state.last_round)
+    state.dependencies.BetBetweenRounds(*state.catalog, state.identities, *state.last_round);
+}
+
 SpanId Mapper::LastAbsorbed(HostId host) const {
   return host < state_->inventory.host_count() ? state_->inventory.host(host).last_span : -1;
 }
@@ -316,12 +335,13 @@ RoundResult Mapper::Decide(Micros now) {
   state.ReviewIfDue(now, result.tests);
   state.dependencies.Decide(
       {.catalog = *state.catalog, .policy = state.policy, .identities = state.identities, .now = now},
-      state.planner, result.tests);
+      state.planner, state.claims, result.tests);
+  result.trials = state.dependencies.TakeTrials();
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
   result.rates_due =
       !state.moved.empty() && std::abs(now - state.rates_drawn) + kSpanLength / 2 >= VersionPace::kSoon;
-  result.briefings = state.briefer.TakeBriefings(*state.catalog, now, state.claims);
+  result.briefings = state.briefer.TakeBriefings(*state.catalog, now, state.claims, state.dependencies);
   return result;
 }
 

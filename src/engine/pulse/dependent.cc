@@ -67,6 +67,7 @@ bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
   untimed_calls_ |= sums.untimed_calls;
   untimed_pools_ |= sums.untimed_pools;
+  steps_.CountRequests(sums.requests);
   std::map<ServiceId, StreamView> views;
   for (const CallStream& stream : sums.streams)
     views.try_emplace(stream.callee, stream, streams_[stream.callee]);
@@ -82,7 +83,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
                         .views = views,
                         .is_route = is_route,
                         .ways = pair.ways,
-                        .untimed_calls = untimed};
+                        .untimed_calls = sums.untimed_pools || pair.ways.outside};
     if (pair.study) pair.study->meter.Add(span);
     pair.bound.Add(span);
     for (auto& [via, route] : pair.routes) {
@@ -91,16 +92,15 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
       if (route.tester) route.tester->Add(view->second, trials);
       if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
     }
-    if (!pair.study || pair.study->proof) continue;
+    if (!pair.study) continue;
     for (const auto& [callee, view] : views)
-      pair.study->doubts.Add(view.stream(), pair.routes.contains(callee), trials);
+      pair.study->doubts.Add(view.stream(), !pair.study->proof && pair.routes.contains(callee), trials);
   }
 }
 
-uint32_t Dependent::FollowLeads(Pair& pair, Micros now, size_t& room) {
+uint32_t Dependent::FollowLeads(Pair& pair, bool tested, Micros now, size_t& room) {
   if (pair.study && pair.study->proof) return 0;
   uint32_t opened = 0;
-  bool tested = false;
   for (auto& [via, route] : pair.routes) {
     if (route.tester) {
       const double statistic = route.tester->Statistic();
@@ -131,20 +131,18 @@ std::optional<Dependent::Finding> Dependent::FollowGain(Study& study, Micros now
   return finding && IsNews(*finding->gain, *study.published) ? finding : std::nullopt;
 }
 
-std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, const Rules& rules) {
+std::optional<Dependent::Finding> Dependent::Conclude(ServiceId service, Pair& pair, Micros now,
+                                                      const Rules& rules) const {
   Study& study = *pair.study;
+  if (const std::optional<double> share = steps_.CriticalShare(service)) study.meter.ExpectShare(*share);
+  if (const std::optional<double> gain = steps_.Gain(service)) study.meter.ExpectGain(*gain);
   if (study.proof) return FollowGain(study, now);
-  double highest = 0;
-  const RouteTester* passed = nullptr;
+  double highest = steps_.Statistic(service);
   for (const auto& [via, route] : pair.routes) {
-    if (!route.tester) continue;
-    const double statistic = route.tester->Statistic();
-    highest = std::max(highest, statistic);
-    if (statistic >= rules.to_prove && route.tester->RulesOutMovedArrivals(rules.to_prove) &&
-        !study.doubts.StandAgainst(via, *route.tester))
-      passed = route.tester.get();
+    if (route.tester) highest = std::max(highest, route.tester->Statistic());
   }
-  if (passed == nullptr) {
+  std::optional<pb::TestRecord> proof = Prove(service, pair, rules);
+  if (!proof) {
     Finding removal{.opened = study.retested};
     removal.record.set_threshold(rules.to_remove);
     const double bar = std::min(kLargestRemovedGain, kLargestRemovedShare * study.proved_gain);
@@ -152,10 +150,7 @@ std::optional<Dependent::Finding> Dependent::Conclude(Pair& pair, Micros now, co
                       study.meter.StoreGainBelow(bar, rules.to_remove, removal.record);
     return gone ? std::optional(std::move(removal)) : FollowGain(study, now);
   }
-  pb::TestRecord proof;
-  proof.set_threshold(rules.to_prove);
-  passed->StoreProof(rules.to_prove, proof);
-  std::optional<Finding> finding = Measure(study, proof);
+  std::optional<Finding> finding = Measure(study, *proof);
   if (!finding) return std::nullopt;
   study.proof = std::move(proof);
   study.old_proof.reset();
@@ -211,13 +206,16 @@ Dependent::Findings Dependent::Review(Micros now, const Rules& rules) {
     if (!pair.study) continue;
     if (pair.study->proof && now - pair.study->proved >= rules.retest_after) {
       pair.study->BeginRetest(now);
-    } else if (std::optional<Finding> finding = Conclude(pair, now, rules)) {
+      steps_.Restart(service);
+    } else if (std::optional<Finding> finding = Conclude(service, pair, now, rules)) {
       finding->dependency = service;
       finding->gain ? pair.study->Publish(*finding->gain) : Forget(service);
       findings.list.push_back(*std::move(finding));
     }
   }
-  for (auto& [service, pair] : pairs_) findings.opened += FollowLeads(pair, now, room);
+  findings.opened = steps_.Review(now, 2 * rules.retest_after);
+  for (auto& [service, pair] : pairs_)
+    findings.opened += FollowLeads(pair, steps_.Statistic(service) > 0, now, room);
   ReviewBounds(now, rules);
   return findings;
 }
@@ -253,7 +251,14 @@ std::vector<std::pair<ServiceId, double>> Dependent::Bounds() const {
   return bounds;
 }
 
+const pb::TestRecord* Dependent::ProofOf(ServiceId dependency) const {
+  const auto found = pairs_.find(dependency);
+  const Study* study = found != pairs_.end() ? found->second.study.get() : nullptr;
+  return study != nullptr && study->proof ? &*study->proof : nullptr;
+}
+
 void Dependent::Forget(ServiceId dependency) {
+  steps_.Restart(dependency);
   const auto found = pairs_.find(dependency);
   if (found == pairs_.end()) return;
   found->second.study.reset();

@@ -24,11 +24,13 @@ class GainMeter {
   void Add(const PairSpan& span);
   // The share of a direct call's delay that is likely to reach the answer. Only the estimate uses it.
   void ExpectShare(double share) { usual_share_ = share; }
+  // What traces suggest. They miss some chains, so the estimate is at least this, as far as the bounds allow.
+  void ExpectGain(double gain) { traced_gain_ = gain; }
   // Forgets all from before the last call of this.
   void BeginRetest();
 
-  // Ends the present stretch of time if that is due, and returns whether it was. If the gain has changed in
-  // it, the others are forgotten.
+  // Ends the present stretch of time if that is due. If the gain has changed in it, all is forgotten.
+  // Otherwise it returns true.
   bool Advance(Micros now);
 
   // Gives `record` its gain and its times. Empty until a span has had requests. Calls that can no longer
@@ -39,7 +41,8 @@ class GainMeter {
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
-    archive(earlier_, settled_, recent_, times_, ways_, usual_share_, steady_since_, recent_since_, mixed_);
+    archive(earlier_, settled_, recent_, times_, ways_, usual_share_, traced_gain_, steady_since_,
+            recent_since_);
   }
 
  private:
@@ -49,9 +52,9 @@ class GainMeter {
   std::map<ServiceId, SlotTimes> times_;  // by callee
   Ways ways_;
   double usual_share_ = 0.8;
+  double traced_gain_ = 0;
   Micros steady_since_ = 0;
   std::optional<Micros> recent_since_;
-  bool mixed_ = false;  // the gain changed within `settled_`
 };
 
 }  // namespace ripplemap

@@ -14,6 +14,7 @@
 #include "formats/records/lone_trials.h"
 #include "formats/records/path_names.h"
 #include "formats/records/refusals.h"
+#include "formats/records/route_keys.h"
 #include "formats/records/unix_calls.h"
 #include "plumbing/base/port.h"
 
@@ -116,21 +117,43 @@ class SpanBuilder {
         {names_.SocketOf(path, parties), names_.WithLeasesDoubt(doubt, path, parties), peer, requests});
   }
 
+  void AddRoute(KeyedRoute route, ServiceId service, uint32_t owner) {
+    route.service = service;
+    route.owner = owner;
+    KeyedRoute* last = result_.routes.empty() ? nullptr : &result_.routes.back();
+    if (last != nullptr && last->keys.narrow == route.keys.narrow && last->service == service &&
+        last->owner == owner) {
+      last->requests += route.requests;
+    } else {
+      result_.routes.push_back(route);
+    }
+  }
+
+  // A thinned record doesn't show when its requests ended, but only that there were more than one call makes.
+  static bool Lasts(const ChannelRecord& record) {
+    constexpr size_t kMostTurnsOfCall = 8;
+    return !record.udp && !record.requests.empty() &&
+           (record.requests.back().at - record.requests.front().at > kWholeSpan / 2 ||
+            (record.recorded_until < kWholeSpan &&
+             record.request_count > record.requests.size() + kMostTurnsOfCall));
+  }
+
   void AddChannels() {
     size_t count = 0;
     for (const Batch& batch : batches_) count += batch.channels.size();
     with_messages_.reserve(count);
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
+      const RouteMaker routes(batches_[batch].owners);
       for (const ChannelRecord& record : batches_[batch].channels) {
         const Path path = PathOf(record, record.udp, record.inbound);
         const bool silent = record.owner == 0 && record.request_count == 0;
         const uint32_t owner = silent ? OwnerOfSilent(path) : owners_.Find(batch, record.owner);
         with_messages_.try_emplace(path, false);
-        if (silent && !path.inbound && names_.IsProbe(path, names_.PartiesOf(path))) continue;
-        AddChannel(record, path, names_.PartiesOf(path), owner);
-        if (!record.udp && !record.requests.empty() &&
-            record.requests.back().at - record.requests.front().at > kWholeSpan / 2)
-          lasting_.emplace_back(&record, owner);
+        const Parties parties = names_.PartiesOf(path);
+        if (silent && !path.inbound && names_.IsProbe(path, parties)) continue;
+        AddChannel(record, path, parties, owner);
+        if (HasRoute(record)) AddRoute(routes.Make(record), parties.service, owner);
+        if (Lasts(record)) lasting_.emplace_back(&record, owner);
       }
     }
     for (const auto& entry : with_messages_) AddIfUnlisted(entry.first);
