@@ -14,8 +14,6 @@ constexpr double kCrowdedBooking = 0.85;
 constexpr double kMostOverbooking = 2;
 // A minute's marks vary by their square root, and the odds allow for this many times that.
 constexpr double kSpreadsOverbooked = 4;
-// This leaves the rest to slow tests of waits.
-constexpr double kSpareBooking = 0.7;
 constexpr double kRoomForSingles = 1.1;
 constexpr double kMostBusyShare = 0.1;
 constexpr double kMarksRemembered = 20;
@@ -28,7 +26,8 @@ void PulseSchedule::Add(const PulseTrials& trials) {
   costs_ += trials.costs;
   ++counted_spans_;
   if (++spans_ % kSpansPerMinute != 0) return;
-  chance_ = kCrowdedBooking * Affordable(kPulseSharePercent) + Overbooking();
+  chance_ = kCrowdedBooking * Affordable(kPulseSharePercent);
+  overbooking_ = Overbooking();
   quiet_ = costs_.busy <= kMostBusyShare * costs_.instances;
   for (double* sum :
        {&counted_spans_, &costs_.earned, &costs_.slots, &costs_.singles, &costs_.instances, &costs_.busy})
@@ -62,7 +61,7 @@ PulseSchedule::Odds PulseSchedule::OddsWithin(uint32_t budget_ppm) const {
   const auto odds = [&](double chance) {
     return static_cast<uint32_t>(std::min(most, std::max(kLeastChance, chance) * int{kPulseOddsScale}));
   };
-  return {.spare = odds(kSpareBooking * chance_), .urgent = odds(chance_)};
+  return {.spare = odds(chance_), .urgent = odds(chance_ + overbooking_)};
 }
 
 }  // namespace ripplemap

@@ -14,6 +14,7 @@ inline constexpr uint32_t kPulseSharePercent = 25;
 // So where instances share their slots, the odds are kept low enough that all can nearly always pay.
 // Elsewhere a refusal only makes one trial fewer, so the odds are higher, and no hold is lost as its minute
 // ends.
+// That is only for a verdict, since each slot that is left out lowers the bound on a gain.
 class PulseSchedule {
  public:
   // In 1/65536.
@@ -33,6 +34,7 @@ class PulseSchedule {
   double counted_spans_ = 0;  // these two fade
   PulseCosts costs_;
   double chance_ = 0.01;
+  double overbooking_ = 0;
   bool quiet_ = false;
 };
 
