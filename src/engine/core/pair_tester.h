@@ -41,6 +41,7 @@ class PairTester {
     Offset scored_until = kWholeSpan;
   };
 
+  double InputsPerUs() const { return inputs_ / (watched_us_ + 1); }
   void Fit(bool on_replies);
   double Score(const Stream& input, const Flip& flip, const Stream& output, pb::Reading reading) const;
 
@@ -48,6 +49,9 @@ class PairTester {
   std::unique_ptr<const LagLaw> law_;
   std::array<Bets, pb::Reading_ARRAYSIZE> bets_;
   CallingShare calling_share_;
+  double inputs_ = 0;
+  double watched_us_ = 0;
+  double outputs_per_us_at_fit_ = 0;
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
 };
