@@ -66,6 +66,7 @@ struct TrialRule {
   uint32_t budget_ppm;  // see RuleBudgetPpm
   uint32_t longest_hold_us;
   uint32_t quiet_odds;  // in place of `odds`, if higher, while the instance has under kQuietRequests
+  uint32_t yields;      // to pulses
 };
 
 // A rule's limit, from the two that a plan gives.
@@ -168,8 +169,10 @@ RIPPLE_INLINE uint32_t LongestHoldOn(const struct Injector* injector) {
 RIPPLE_INLINE uint32_t TakeLane(struct Injector* injector, uint32_t longest_us, uint32_t draw, uint64_t now) {
   const uint32_t last = LaneOfHold(longest_us);
   const uint32_t choices = Least(last + 1, kHoldChoices);
+  // Where all are short, the longest tells far more than the others, so it gets three draws in four.
+  const uint32_t first = longest_us <= kOverlappedHoldUs ? draw % 4 == 0 : draw % choices;
   for (uint32_t i = 0; i < kHoldChoices; ++i) {
-    const uint32_t index = (last - (draw % choices + i) % choices) % kHoldLengths;
+    const uint32_t index = (last - (first + i) % choices) % kHoldLengths;
     if (LaneReserve(&injector->lanes[index], HoldOfLane(index), now)) return HoldOfLane(index);
   }
   return 0;
@@ -185,6 +188,11 @@ RIPPLE_INLINE uint32_t OddsOf(const struct Moment* moment, const struct Account*
                unearned ? kTrialChanceScale / (uint32_t)kCreditPerHold : (uint32_t)kTrialMaxOdds);
 }
 
+// A rule for replies can take only its own client's part of the budget, which may be a rare call's only hope.
+RIPPLE_INLINE uint32_t LeftForPulses(const struct Moment* moment, const struct Account* account) {
+  return moment->rule.yields ? account->wanted : moment->kind == kTrialOnRequest ? account->reserved : 0;
+}
+
 // The coin is read only once nothing can stop a hold, so neither the trial nor its length depends on it. A
 // mark is charged, and takes a lane. `credit` is the client's. Accounts that share an injector may run at the
 // same time.
@@ -197,7 +205,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   const uint32_t longest_us = Least(moment->rule.longest_hold_us, LongestHoldOn(injector));
   if (now.steady >= injector->lease_until || longest_us < kShortestHoldUs) return TrialRefused(kTrialNoLease);
   struct Load needed = moment->cost;
-  if (now.steady < account->reserved_until) needed.requests += account->reserved;
+  if (now.steady < account->reserved_until) needed.requests += LeftForPulses(moment, account);
   if (now.steady < injector->not_before || !CreditCovers(*credit, moment->cost.requests) ||
       !AccountCovers(account, now, moment->rule.budget_ppm, needed)) {
     return TrialRefused(kTrialNoBudget);
@@ -212,7 +220,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
     return result;
   }
   AccountCharge(account, credit, moment->cost);
-  account->single_holds += moment->rule.budget_ppm >= kBudgetMaxPpm ? 2 : 1;
+  account->single_holds += !moment->rule.yields;
   LaneClaim(lane, now.steady);
   result.outcome = kTrialMarked;
   return result;

@@ -1,6 +1,9 @@
 #include "engine/core/pair_tester.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <optional>
 
 #include "engine/core/hold_window.h"
 #include "engine/core/times.h"
@@ -20,6 +23,21 @@ constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
 bool IsPrompt(pb::Reading reading) { return reading == pb::PROMPT || reading == pb::DURING_HOLD; }
 Offset CutOf(pb::Reading reading, Offset hold) { return IsPrompt(reading) ? hold : LagLaw::kUncut; }
 
+// Where more inputs than this come within a law's length, their mean rate says about all.
+constexpr size_t kFewNeighbours = 8;
+constexpr size_t kMostNeighbours = 4 * kFewNeighbours;
+using Neighbours = absl::InlinedVector<Offset, kMostNeighbours>;
+
+// How long before the flip the last inputs came. Their times are blurred, so it takes a margin to be sure
+// that they came first, and that the coin can't have moved them.
+Neighbours InputsBefore(const Stream& input, const Flip& flip, Offset longest) {
+  const Offset surely_before = flip.at - kMillisecond - input.lead;
+  const auto times = Between(input.inputs, surely_before - longest, surely_before);
+  Neighbours earlier;
+  for (const Offset at : times.last(std::min(times.size(), kMostNeighbours))) earlier.push_back(flip.at - at);
+  return earlier;
+}
+
 }  // namespace
 
 size_t LearningWork(size_t messages, size_t testers) {
@@ -34,14 +52,19 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
   if (reading == pb::DURING_HOLD) {
     if (!HoldWindow::Fits(hold)) return 0;
     const auto [first, end] = HoldWindow::Of(input, flip);
-    return HoldWindow(*law_).Score(output.CountWaiting(flip, first, end));
+    return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, first, end));
   }
   const Offset cut = CutOf(reading, hold);
   const Offset end = flip.at + std::min(law_->end(), cut) + hold;
   float score = 0;
+  const bool sparse = reading == pb::WHOLE && InputsPerUs() * law_->end() < kFewNeighbours;
+  std::optional<Neighbours> earlier;
   for (size_t i = CountBefore(output.outputs, flip.at + (reading == pb::PROMPT ? 0 : law_->first()));
        i < output.outputs.size() && output.outputs[i] < end; ++i) {
-    if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold, cut);
+    if (!output.MayWaitFor(flip, i)) continue;
+    if (sparse && !earlier) earlier = InputsBefore(input, flip, law_->end());
+    const Offset lag = output.outputs[i] - flip.at;
+    score += earlier ? law_->ScoreAmong(lag, hold, *earlier, InputsPerUs()) : law_->Score(lag, hold, cut);
   }
   return score;
 }
@@ -76,8 +99,12 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
 void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (++spans_ % kHalfLifeSpans == 0) {
     histogram_.Fade();
+    inputs_ /= 2;
+    watched_us_ /= 2;
     pairs_at_fit_ = 0;
   }
+  inputs_ += static_cast<double>(input.inputs.size());
+  watched_us_ += input.until;
   if (histogram_.pairs() > kManyPairs && spans_ % kSpansForEachLesson != 0) return;
   if (output == nullptr) return histogram_.Add(input.inputs, {}, input.until, work);
   histogram_.Add(input.inputs, output->outputs, std::min(input.until, output->until), work);
@@ -94,6 +121,7 @@ void PairTester::Fit(bool on_replies) {
   const std::optional<LagLaw> law = LagLaw::Fit(histogram_);
   law_ = law ? std::make_unique<const LagLaw>(*law) : nullptr;
   if (!law) return;
+  outputs_per_us_at_fit_ = histogram_.OutputsPerUs();
   for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::DURING_HOLD}) {
     Bets& bets = bets_[reading];
     const auto information = [&](Offset hold) {
@@ -109,8 +137,11 @@ void PairTester::Fit(bool on_replies) {
   }
 }
 
+// A law is fitted again only after more outputs, so that of a burst of calls at the start stays for good.
 double PairTester::Information(Offset hold, pb::Reading reading) const {
-  return bets_[reading].information[hold == kLongHold] * bets_[reading].strength;
+  if (law_ == nullptr) return 0;
+  const double still_made = std::min(histogram_.OutputsPerUs() / outputs_per_us_at_fit_, 1.0);
+  return still_made * bets_[reading].information[hold == kLongHold] * bets_[reading].strength;
 }
 
 }  // namespace ripplemap

@@ -10,6 +10,7 @@
 #include "engine/mapper/timestamps.h"
 #include "engine/pulse/wire.h"
 #include "engine/span/believed_span.h"
+#include "engine/span/channel_key.h"
 #include "engine/stats/recompute.h"
 
 namespace ripplemap {
@@ -51,6 +52,27 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
   calls_.Add(report.host(), report.pulses(), now);
+  demands_.Add(report.pulses());
+}
+
+void Dependencies::Add(const pb::Evidence& evidence) {
+  Steps& steps = ServiceAt(FromOf(evidence.claim())).dependent.steps();
+  steps.Add({.origin = ToOf(evidence.claim()),
+             .via = ServiceOf(evidence.input()),
+             .on_tails = evidence.reading() != pb::DURING_HOLD,
+             .critical_share = evidence.calls_per_request(),
+             .calls = evidence.requests()},
+            evidence.tally());
+}
+
+void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
+  const auto service = services_.find(id);
+  if (service == services_.end() || !service->second.brief) return;
+  const Dependent::Brief& brief = *service->second.brief;
+  for (const ServiceId to : brief.settled) briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
+  for (const ServiceId to : brief.steps_wanted)
+    briefing.add_steps_wanted(ClaimOf(id, ClaimKind::kDepends, to));
+  for (const ServiceId to : brief.vouched) briefing.add_vouched(ClaimOf(id, ClaimKind::kDepends, to));
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -96,7 +118,14 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& call
     if (rounds_ >= kRoundsToTellCalls) RaiseWaits(sources, calls, records);
     calls_.ForgetOld(sources.now);
   }
-  if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
+  Schedule(sources, planner);
+}
+
+void Dependencies::Schedule(const Sources& sources, Planner& planner) {
+  if (!orders_) return;
+  for (const auto& [id, service] : services_) demands_.Follow(id, service.dependent, sources.now);
+  demands_.Give(sources.catalog, sources.now, planner);
+  orders_->Give(sources.catalog, sources.policy, sources.now, planner);
 }
 
 void Dependencies::BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round) {
@@ -117,6 +146,7 @@ void Dependencies::BetOnSpans(const Catalog& catalog, const Identities& identiti
 
 void Dependencies::Bet(PulseSpans::Joined span) {
   if (orders_) orders_->Add(span.trials);
+  for (const auto& [id, sums] : span.sums) demands_.NoteTimed(id, SpanStart(span.span));
   CountRetestTime(span);
   const PulseBoard board(std::move(span.trials));
   std::vector<std::pair<Dependent*, const std::vector<std::string>*>> jobs;
@@ -169,11 +199,17 @@ void Dependencies::FollowCalls() {
 
 void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records) {
   for (auto& [id, service] : services_) {
-    Dependent::Findings findings = service.dependent.Review(
-        sources.now, {.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_,
-                                                 shard_.count),
-                      .to_remove = LowestThreshold(false_rate_),
-                      .retest_after = TimeToRetest(id)});
+    const Dependent::Rules rules{
+        .to_prove =
+            ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count),
+        .to_remove = LowestThreshold(false_rate_),
+        .retest_after = TimeToRetest(id),
+        .vouches = [&](ServiceId callee, ServiceId to) { return calls_.Vouches(callee, to); }};
+    Dependent::Findings findings = service.dependent.Review(sources.now, rules);
+    if (Dependent::Brief brief = service.dependent.Briefed(rules); brief != service.brief) {
+      service.brief = std::move(brief);
+      newly_briefed_.insert(id);
+    }
     opened_ += findings.opened;
     for (Dependent::Finding& finding : findings.list) Publish(id, std::move(finding), sources, records);
   }

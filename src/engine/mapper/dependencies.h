@@ -11,6 +11,7 @@
 #include "engine/mapper/claims.h"
 #include "engine/mapper/identities.h"
 #include "engine/mapper/mapper.h"
+#include "engine/mapper/pulse_demands.h"
 #include "engine/mapper/pulse_orders.h"
 #include "engine/mapper/pulse_spans.h"
 
@@ -31,6 +32,8 @@ class Dependencies {
 
   // For each report that counts.
   void Add(const pb::HostReport& report, Micros now);
+  // For each piece of evidence on a `depends` that counts.
+  void Add(const pb::Evidence& evidence);
   void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
   // What has been learned of these services since then may have been of other workloads, until `until`.
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
@@ -41,6 +44,10 @@ class Dependencies {
   void BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round);
   std::vector<std::string> TakeTrials() { return std::exchange(trials_, {}); }
 
+  // Adds what the analyzers of the service's hosts are to know.
+  void Brief(ServiceId id, pb::Briefing& briefing) const;
+  // The services for which that has changed since the last call.
+  absl::btree_set<ServiceId> TakeNewlyBriefed() { return std::exchange(newly_briefed_, {}); }
   void ListBounds(const Catalog& catalog, ServiceId from, pb::Map& map) const;
 
   Claims& claims() { return claims_; }
@@ -62,6 +69,7 @@ class Dependencies {
     Dependent dependent;
     std::optional<uint64_t> calls_version;  // that its candidates are from
     bool loaded = false;
+    std::optional<Dependent::Brief> brief;
   };
 
   Service& ServiceAt(ServiceId id);
@@ -70,6 +78,7 @@ class Dependencies {
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
   void FollowCalls();
+  void Schedule(const Sources& sources, Planner& planner);
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
@@ -87,10 +96,12 @@ class Dependencies {
   absl::flat_hash_set<ServiceId> candidates_;  // of any of its services, ever
   CallGraph calls_;
   std::optional<PulseOrders> orders_;
+  PulseDemands demands_;
   std::map<ServiceId, Service> services_;  // this shard's that have had sums or claims
   Claims claims_;
   uint64_t opened_ = 0;  // tests, ever
   absl::btree_set<ClaimKey> unsaved_;
+  absl::btree_set<ServiceId> newly_briefed_;
   bool restored_ = false;  // some tests have candidates from before
   bool claims_lack_tests_ = false;
   ServiceId last_followed_ = kNoService;

@@ -24,6 +24,8 @@ class GainMeter {
   void Add(const PairSpan& span);
   // The share of a direct call's delay that is likely to reach the answer. Only the estimate uses it.
   void ExpectShare(double share) { usual_share_ = share; }
+  // What traces suggest. They miss some chains, so the estimate is at least this, as far as the bounds allow.
+  void ExpectGain(double gain) { traced_gain_ = gain; }
   // Forgets all from before the last call of this.
   void BeginRetest();
 
@@ -39,7 +41,8 @@ class GainMeter {
   bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
-    archive(earlier_, settled_, recent_, times_, ways_, usual_share_, steady_since_, recent_since_);
+    archive(earlier_, settled_, recent_, times_, ways_, usual_share_, traced_gain_, steady_since_,
+            recent_since_);
   }
 
  private:
@@ -49,6 +52,7 @@ class GainMeter {
   std::map<ServiceId, SlotTimes> times_;  // by callee
   Ways ways_;
   double usual_share_ = 0.8;
+  double traced_gain_ = 0;
   Micros steady_since_ = 0;
   std::optional<Micros> recent_since_;
 };

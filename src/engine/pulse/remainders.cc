@@ -10,7 +10,6 @@
 namespace ripplemap {
 namespace {
 
-constexpr float kTogetherUs = 130;
 constexpr float kRightAfterUs = 400;
 constexpr float kLeastWeight = 0.1;    // of the likeliest request's
 constexpr size_t kMostWork = 200'000;  // calls times the requests that were open, in a span
@@ -38,6 +37,7 @@ class RemainderFinder::Sweep {
   Sweep(RemainderFinder& finder, std::span<const CallsTo> lists, std::vector<Remainder>& out) : out_(out) {
     for (const CallsTo& list : lists) {
       Habits& habits = finder.habits_[list.callee];
+      habits.awaited &= list.may_be_awaited;
       std::vector<float> ends;
       for (const Exchange& exchange : list.exchanges) ends.push_back(exchange.end);
       std::ranges::sort(ends);
@@ -86,6 +86,7 @@ class RemainderFinder::Sweep {
     uint16_t count = 0;    // of callees
     size_t first_out = 0;  // its remainders
     size_t end_out = 0;
+    bool beside_others = false;  // an earlier call that seems awaited was still under way
   };
   struct Uncounted {
     uint16_t repeated = 0;
@@ -100,7 +101,7 @@ class RemainderFinder::Sweep {
     constexpr size_t kMostTogether = 64;
     size_t size = 1;
     while (size < std::min(rest.size(), kMostTogether) && rest[0].owned && rest[size].owned &&
-           rest[size].start - rest[size - 1].start < kTogetherUs) {
+           rest[size].start - rest[size - 1].start < kCalledTogetherUs) {
       ++size;
     }
     return std::exchange(rest, rest.subspan(size)).first(size);
@@ -126,8 +127,12 @@ class RemainderFinder::Sweep {
     const Exchange* lone = open_.size() == 1 && calls[0].owned ? open_[0] : nullptr;
     if (lone != lone_) EndLoneRequest(std::ranges::count(open_, lone_) > 0);
     lone_ = lone;
+    Step step{.calls = calls, .first_out = out_.size(), .beside_others = awaited_until_ > calls[0].start};
+    for (const Call& call : calls) {
+      if (call.habits->awaited && call.end != Exchange::kNever)
+        awaited_until_ = std::max(awaited_until_, call.end);
+    }
     if (open_.empty()) return;
-    Step step{.calls = calls, .first_out = out_.size()};
     for (Call& call : calls) {
       if (call.follows) Join(call);
       if (call.continues) ++uncounted_[call.callee].continued;
@@ -169,6 +174,7 @@ class RemainderFinder::Sweep {
                       .start = call.start,
                       .time = request->end - call.start,
                       .call_time = std::min(call.end, request->end + kOverrunUs) - call.start,
+                      .reply = call.reply,
                       .weight = weight,
                       .kind = step.callees,
                       .together = step.count,
@@ -192,7 +198,10 @@ class RemainderFinder::Sweep {
         out_[i].family = later > 0 ? 1 : 0;
         // A hold can bring a reply just before another call by chance, whose time would then stay in.
         const auto is_chance = [](const Call& call) { return call.extended && !call.habits->comes_in_rows; };
-        const bool too_long = swapped || std::ranges::any_of(step.calls, is_chance);
+        // An earlier call may be the request's, and these a job's, which ends at the same commit however
+        // late.
+        const bool too_long =
+            swapped || (step.beside_others && later > 0) || std::ranges::any_of(step.calls, is_chance);
         out_[i].dropped = too_long || !regular;
         if (too_long) out_[i].time = 0;
       }
@@ -222,6 +231,7 @@ class RemainderFinder::Sweep {
   std::vector<Call> calls_;
   std::vector<const Exchange*> open_;
   std::map<ServiceId, Uncounted> uncounted_;
+  float awaited_until_ = 0;
   const Exchange* lone_ = nullptr;
   std::vector<Step> lone_steps_;
 };
