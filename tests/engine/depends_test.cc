@@ -1,8 +1,6 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "mesh/truth/snapshot.h"
 #include "tests/engine/sharded_method.h"
 
@@ -72,6 +70,15 @@ TEST(Depends, ProvesAChainWithItsGains) {
   EXPECT_EQ(gains.covered.value(), 1);
   EXPECT_LT(gains.median_error, 0.15);
   EXPECT_LT(gains.median_width, 1);
+}
+
+// Pulses would need hours to show through so slow a disk.
+TEST(Depends, FollowsHeldRepliesUpASlowChainAndAcrossShards) {
+  Mesh mesh = Load("tests/engine/chain.json");
+  mesh.services[3].endpoints[0].steps = {WorkStep{60, 0.8}};
+  mesh.clients[0].rate = 6;
+  EXPECT_EQ(Pulse(mesh, 15 * kMinute, {}, 3).score.gains.Recall(0).value(), 1);
+  EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.placebo = true}).Edges("depends"), IsEmpty());
 }
 
 TEST(Depends, NeedsOnlyFlowRecordsInMilliseconds) {

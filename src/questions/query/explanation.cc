@@ -18,7 +18,7 @@ std::string_view Finding(const std::string& kind) {
   if (kind == "waits")
     return "When replies from {1} were held, the answers of {0} came later, so a slow {1} slows them.";
   if (kind == "depends")
-    return "While a pulse held the requests to {1}, the answers of {0} came later, so a slow {1} slows them.";
+    return "When calls to {1} were held up, the answers of {0} came later, so a slow {1} slows them.";
   if (kind == "reaches")
     return "When requests to {0} were held, calls to {1} came later, so they lead there.";
   if (kind == "precedes")
