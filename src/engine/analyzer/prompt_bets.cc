@@ -22,6 +22,8 @@ constexpr uint16_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
 constexpr uint64_t kBlurUs = 512;
 // Shams are relayed only as far as it takes for these odds.
 constexpr uint16_t kRelayedOdds = kTrialChanceScale / 16;
+constexpr size_t kFewestPlaces = 6;
+constexpr float kSamePlaceUs = 600;
 constexpr SpanId kMostHops = 5;
 constexpr SpanId kTimeToBeTried = 5 * kMinute / kSpanLength;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
@@ -99,7 +101,12 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     }
     sources.resize(traced.size(), &timed);
   }
-  const std::vector<Sequel> sequels = tracer_.Trace(traced);
+  std::vector<Sequel> sequels = tracer_.Trace(traced);
+  if (std::ranges::count_if(channels, [](const TimedChannel& timed) { return timed.channel->inbound; }) > 1) {
+    // The other request may be another service's.
+    for (Sequel& sequel : sequels)
+      sequel.hold_needed = sequel.mistakable ? Exchange::kNever : sequel.hold_needed;
+  }
   std::vector<std::pair<Call, bool>> calls;  // with whether it was held
   for (size_t i = 0; i < traced.size(); ++i) {
     if (traced[i].inbound) continue;
@@ -174,6 +181,16 @@ void PromptBets::Begin(const Call& call, const Flip& flip, Callee& callee, Resul
   PassOn(*trial, call, span_, results);
 }
 
+bool PromptBets::Places::AreUsual(const Sequel& sequel) const {
+  const std::span known = std::span(anchors).first(std::min(count, anchors.size()));
+  return std::ranges::any_of(std::array{0, 1}, [&](int i) {
+    const auto is_near = [&](const auto& sham) {
+      return std::abs(sham[i] - sequel.anchors[i]) < kSamePlaceUs;
+    };
+    return 3 * std::ranges::count_if(known, is_near) >= std::ssize(known);
+  });
+}
+
 void PromptBets::Follow(const pb::Relay& relay, Results& results) {
   const auto found = callees_.find(relay.service());
   if (found == callees_.end()) return;
@@ -187,6 +204,15 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
         held.origin >= results.catalog_.service_count())
       continue;
     const Call& call = calls[0];
+    // A step below may have swallowed the hold, or made more of it. So a mark must not come where shams do.
+    Places& places = callee.places[held.origin];
+    const bool prompt = call.sequel.hold_needed <= static_cast<float>(held.hold_us);
+    const bool known = places.count >= kFewestPlaces;
+    if (held.marked == 0 && held.prompt != 0 && prompt)
+      places.anchors[places.count++ % places.anchors.size()] = call.sequel.anchors;
+    if (!known) continue;
+    if (held.marked != 0 && (places.AreUsual(call.sequel) || (call.sequel.passed && !prompt)))
+      held.prompt = 1;
     held.calls *= callee.calls / std::max(callee.usable, 1.F);
     const std::optional<HeldAnswer> trial = Bet(held, call, kept->span, callee, results);
     if (trial) PassOn(*trial, call, kept->span, results);
@@ -231,8 +257,11 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
   return next;
 }
 
-void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) {
+void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const {
   if (call.client == kNoHost) return;
+  // A mistake between two requests would give the trial to the wrong client.
+  if (call.sequel.contested && callees_.at(call.callee).links.at(call.caller).with_later > 0.5) return;
+  if (trial.marked == 0 && call.sequel.mistakable) trial.prompt = 0;
   // The hold may have let another request in, whose answer is then taken for this one.
   if (trial.marked != 0 && call.crowded_after > -static_cast<float>(trial.held_us) &&
       call.sequel.hold_needed > static_cast<float>(trial.hold_us))
@@ -260,8 +289,10 @@ bool PromptBets::Learn(const Call& call, bool held, Callee& callee) {
   kind.mistaken += sequel.overtaken || (sequel.disturbed && sequel.quiet_for < kUsualHoldUs) ? 1 : 0;
   for (uint32_t lane = 0; lane < kHoldLengths; ++lane)
     kind.prompt[lane] += sequel.hold_needed <= static_cast<float>(HoldOfLane(lane)) ? 1 : 0;
-  if (sequel.hold_needed <= kUsualHoldUs)
+  if (sequel.hold_needed <= kUsualHoldUs) {
     link.unproved = std::lerp(sequel.unproved ? 1.F : 0.F, link.unproved, kMemoryOfUnproved);
+    link.with_later = std::lerp(sequel.has_later ? 1.F : 0.F, link.with_later, kMemoryOfUnproved);
+  }
   return any_usable;
 }
 

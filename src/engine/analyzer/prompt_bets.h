@@ -63,16 +63,25 @@ class PromptBets {
   // One service's calls to a callee. The counts fade.
   struct Link {
     std::array<Kind, 6> kinds;
-    float placed = 0;    // calls that are critical, or beside a slower one
-    float critical = 0;  // the shares of a hold that those would pass on
-    float unproved = 0;  // a share of the latest prompt ones
+    float placed = 0;      // calls that are critical, or beside a slower one
+    float critical = 0;    // the shares of a hold that those would pass on
+    float unproved = 0;    // a share of the latest prompt ones
+    float with_later = 0;  // and those that later calls followed
     bool relayed = false;
     RippleBelief belief;
 
     float CriticalShare() const { return critical / std::max(placed, 1.F); }
   };
+  // Where the replies of the latest prompt shams from one origin came.
+  struct Places {
+    std::array<std::array<float, 2>, 16> anchors{};
+    size_t count = 0;
+
+    bool AreUsual(const Sequel& sequel) const;
+  };
   struct Callee {
-    std::map<ServiceId, Link> links;  // by caller
+    std::map<ServiceId, Places> places;  // by origin
+    std::map<ServiceId, Link> links;     // by caller
     SpanId first_seen = 0;
     SpanId last_seen = 0;
     std::optional<SpanId> last_relay;
@@ -106,7 +115,7 @@ class PromptBets {
   void Begin(const Call& call, const Flip& flip, Callee& callee, Results& results);
   std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, SpanId span, const Callee& callee,
                                 Results& results) const;
-  static void PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results);
+  void PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const;
   static bool Learn(const Call& call, bool held, Callee& callee);
   static void Fade(Callee& callee);
 

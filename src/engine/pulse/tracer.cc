@@ -10,11 +10,13 @@ namespace {
 
 constexpr int kNone = -1;
 constexpr float kLongestGapUs = 4000;  // from an event to the call that it sets off
+constexpr float kLongestStepUs = 400;  // from its first call to its last
 constexpr float kUsualGapUs = 250;
 constexpr float kUsualGapInStepUs = 70;
 constexpr size_t kMostCandidates = 12;
 constexpr size_t kMostOpenToSearch = 8;
 constexpr float kChanceOfSecondUse = 0.02;
+constexpr float kUnusualCause = 0.05;
 constexpr float kFarLikelier = 20;
 // A message that needs no reply seems to get one with the next call on its connection.
 constexpr float kLongestOverrunUs = 25'000;
@@ -83,6 +85,7 @@ class Tracer::Sweep {
     int in_row = 0;      // calls to the same callee that led up to it
     int pending = 0;     // calls that it set off, and that have no reply yet
     std::array<float, 2> last_replies = {-Exchange::kNever, -Exchange::kNever};  // to those
+    float last_call_at = 0;                                                      // of a thread
     bool loose = false;    // a long gap lies between its thread's start and it
     bool doubted = false;  // it could have set off a call that was given to another
     bool carries = false;  // it leads right up to the answer
@@ -131,6 +134,12 @@ class Tracer::Sweep {
       if (--parent.pending > 0) event.role = kEarlyReply;
       parent.last_replies = {event.at, parent.last_replies[0]};
     }
+    if (const int latest = nodes_[node.thread].latest; IsReply(event) && latest != kNone) {
+      const float start = traced_[event.node].exchange->start;
+      sequels_[event.node].anchors = {event.at - start, event.at - InputAt(latest)};
+      sequels_[event.node].passed =
+          std::max(nodes_[node.thread].last_call_at, last_stray_at_) > start + kLongestStepUs;
+    }
     node.input = static_cast<int>(place);
     nodes_[node.thread].latest = event.node;
   }
@@ -141,6 +150,9 @@ class Tracer::Sweep {
     Sequel& sequel = sequels_[call.node];
     sequel.crowd = static_cast<uint8_t>(std::min<size_t>(open_.size(), UINT8_MAX));
     ChooseCause(place);
+    if (call.cause == kNone ||
+        Chance(ServiceOf(events_[call.cause]), events_[call.cause].role, ServiceOf(call)) < kUnusualCause)
+      last_stray_at_ = call.at;
     if (call.cause == kNone) {
       call.cause = OnlyIdleInput();
       node.loose = true;
@@ -152,6 +164,13 @@ class Tracer::Sweep {
     node.parent = IsInput(cause) ? cause.node : nodes_[cause.node].parent;
     node.thread = nodes_[cause.node].thread;
     node.loose |= nodes_[cause.node].loose;
+    nodes_[node.thread].last_call_at = call.at;
+    const auto may_call = [&](int request) {
+      const Event& input = events_[nodes_[nodes_[request].latest].input];
+      return request != node.thread && (!input.used || call.at - input.at < kLongestGapUs);
+    };
+    sequel.contested = sequels_[cause.node].contested || open_.size() > kMostOpenToSearch ||
+                       std::ranges::any_of(open_, may_call);
     if (node.parent == kNone) return;
     Node& parent = nodes_[node.parent];
     ++parent.pending;
@@ -202,11 +221,25 @@ class Tracer::Sweep {
     return dead_ends;
   }
 
+  // Whether another thread got a reply at nearly the same time.
+  bool ComesWithOthers(int reply) const {
+    const int thread = nodes_[events_[reply].node].thread;
+    for (const int step : {-1, 1}) {
+      for (int i = reply + step;
+           i >= 0 && i < std::ssize(events_) && std::abs(events_[i].at - events_[reply].at) < kHasteUs;
+           i += step) {
+        if (IsReply(events_[i]) && nodes_[events_[i].node].thread != thread) return true;
+      }
+    }
+    return false;
+  }
+
   void FollowBack(int request, std::span<const float> dead_ends) {
     float next_at = traced_[request].exchange->end;
     ServiceId next_callee = kNoService;
     float widest = 0;  // gap
     bool broken = false;
+    bool coincides = false;
     Heed heed = Heed::kStopped;  // the least of the later calls'
     for (int call = nodes_[request].parent; call != request; call = nodes_[call].parent) {
       const float gap = next_at - InputAt(call);
@@ -214,6 +247,9 @@ class Tracer::Sweep {
       nodes_[call].carries = widest < kReachUs;
       Sequel& sequel = sequels_[call];
       sequel.critical = true;
+      sequel.has_later = next_callee != kNoService;
+      sequel.mistakable = sequel.has_later && (sequel.contested || (sequel.crowd > 1 && coincides));
+      coincides |= ComesWithOthers(nodes_[call].input);
       sequel.repeated = next_callee == traced_[call].service;
       sequel.unproved = heed > (nodes_[call].loose ? Heed::kStopped : Heed::kNeverHeld);
       if (!broken) sequel.hold_needed = std::max(gap + kHasteUs, widest + kTimingErrorUs);
@@ -302,6 +338,7 @@ class Tracer::Sweep {
   std::vector<Node> nodes_;
   std::vector<Sequel> sequels_;
   std::vector<Event> events_;  // by time
+  float last_stray_at_ = 0;    // a call that nothing explains well
   std::vector<int> open_;      // requests
 };
 
