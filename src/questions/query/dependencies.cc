@@ -89,6 +89,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
     if (std::cmp_equal(answer.dependencies_size(), limit)) continue;
     pb::BlastRadius::Hit& hit = *answer.add_dependencies();
     spread.Describe(id, hit);
+    amounts[id].calls_per_s = hit.path_size() == 2 ? hit.calls_per_s() : 0;  // the others are not its own
     amounts[id].Describe(answer.requests_per_s(), hit);
   }
 
