@@ -114,19 +114,20 @@ So the edge's exact meaning is: *small delays at D delay A's answers, and not by
 
 ## The gain
 
-Each marked slot adds its remainders' excess over their usual length, less p times that of every trial. That is a martingale around the true added time, and an empirical Bernstein bound makes it a confidence sequence.
-It is kept for every stream that may lead to D, and for whole latencies, and the tighter bound on each side is published. The error of 5% is split among them.
-The lower bound reads slot t, and the upper one slots t−1 to t+1, so clock error only widens the interval.
+[The manual](../docs/internals/gains.md) lists the bounds, and [bounding-the-gain.md](bounding-the-gain.md) has the measurements. Without queues, a latency is made of sums and maxima of times. So no hold shortens it, a hold adds at most its own length,
+and the effects on steps that follow each other add. Nothing more is taken for granted about how holds combine at A.
 
-- The requests that A waits for may be held more often than D's others. So the lower bound takes them all to have been held in every marked slot, and the upper one is raised by the share that went unpaid. Each has 10% of slack.
-- A direct call can't pass on more than its hold, so the count of calls bounds its part from above. Its own lengthening shows how much of it was held, which bounds it from below without D's logs.
-- Several remainders of one request can show the same hold, so one stream never proves a gain above 1.
-- The bounds rest on different guesses of what was held. Where they nearly meet or cross, the interval is widened to 10% around the estimate.
+- **Below.** Holding all requests adds at least as much to a step as any one slot's holds do, and so at least any average over slots. A remainder's shares in its slots are such an average.
+  The marked slots' excess, less the shams' at their odds, is a martingale around it. Unheld and untimed requests add 0, and clipping and clock error only lower it.
+- **Above.** An answer is delayed by at most the sum of its calls' delays. A direct call's is at most a hold, so those are counted. Another callee's calls count in full in each slot that they touch and in one on each side,
+  so the sum has all that the mark added, whatever the clocks. It is divided by the held share of the worst last hop.
 
-Not covered: holds in different slots that don't add up, as in parallel branches; instances of D that never take part; requests that can't be timed and are unlike the others; the slowest 3% of remainders, which are clipped;
-repeated calls on one connection further down, of which only the first is held.
+Not exact: the held share is an estimate with no bound of its own. The confidence sequences are Fan's, with the range of the holds' effect, and with squares that are raised to what the shams forecast.
+That is no theorem for unbounded noise, and is tested with outliers of 20 times the range. The counts have a normal margin.
 
 ## Removal
 
-A retest removes an edge when no route's statistic is above 0, and the upper bound from whole latencies excludes the old `gain_low` at the lowest threshold. The upper bound is the weak side, so 70% of A's requests must have been timed
-and 70% of D's held in marked slots. Under flow records, A must also have had no connection that stayed open. A clock that is off by more than a slot would still remove a true edge, so the cluster checks its clocks before it counts a span.
+A retest removes an edge when no route's statistic is above 0, and the upper bound for single holds, at the lowest threshold, is under 0.1 and under a quarter of the old gain. The bound makes up for what wasn't held, so it needs no rule about that.
+A clock that is off by more than a slot would still remove a true edge, so the cluster checks its clocks before it counts a span.
+
+An edge also goes when a day of complete records has no chain of calls behind it. That needs no coin, just as for `calls`.

@@ -12,7 +12,7 @@ namespace {
 
 // A stretch lasts for a share of the time for which the gain has been steady.
 constexpr int kStretchesInAge = 6;
-constexpr Micros kShortestStretch = kMinute;
+constexpr Micros kShortestStretch = 30 * kSecond;
 constexpr Micros kLongestStretch = kHour;
 
 bool Refutes(const Gain& lately, const Gain& before) {
@@ -49,17 +49,14 @@ bool GainMeter::Advance(Micros now) {
   GainSums before = earlier_;
   before += settled_;
   const auto read = [&](const GainSums& sums) { return GainOf(sums.Measure(ways_, usual_share_)); };
-  const bool changed =
-      !before.empty() && (recent_.CallsDiffer(before) || Refutes(read(recent_), read(before)));
-  // The stretch in which the change fell is replaced by the next.
-  const bool restarts = std::exchange(mixed_, changed && !mixed_) || changed;
-  if (restarts) {
-    earlier_ = settled_ = {};
-    steady_since_ = *recent_since_;
-  }
+  const bool changed = !before.empty() && (recent_.ceiling().CallsDiffer(before.ceiling()) ||
+                                           Refutes(read(recent_), read(before)));
   settled_ += std::exchange(recent_, {});
   recent_since_ = now;
-  return true;
+  if (!changed) return true;
+  earlier_ = settled_ = {};
+  steady_since_ = now;
+  return false;
 }
 
 std::optional<Gain> GainMeter::Measure(double former, pb::TestRecord& record) const {
