@@ -47,6 +47,7 @@ With exact shares the rule would be a theorem. Each false row came from a wrong 
 - A wait's measured share was 0.96 where the caller made 0.27 calls for each request.
 - Some rows passed by less than the rates' two digits. A fixed margin would refuse the commonest true case, a sole caller, so the margin is on the odds.
 - Calls for each request overstate the share when a request calls two or three times. A third of the requests calling three times looks just like all of them calling once, and only a low gain tells them apart.
+- An independent tester (a model) wrote a scene in which every request of B calls D, but only 27% wait. A wait's share counts the requests that call, and we had let it override the gain. The gain now caps it too. Until the pair has a `depends` edge, nothing in the map can show this case.
 - Rounding 0.93 up to 1 seemed harmless, and cost nothing on the three maps. The property test, whose rates differ by up to 128 times, then had 15 false rows in about 220: a tiny caller used the one tiny endpoint.
 
 ## What it costs
@@ -70,3 +71,13 @@ On a simulated map of 4,000 services (`generate --services 4000 --hosts 1500 --r
 
 On the real stack every host had a few entries with no owner and no rate, probably from connections that were made while its agent started. They made suspects of every service on the host for a day.
 Such an entry now makes none if one of its candidates is a known caller of that server. It stays among the gaps.
+
+## A newcomer's try
+
+A model that had only the README answered five questions of five on the demo's map, with about 17 commands. These things slowed it, and each was changed:
+
+- "And 2 more" hid services that were down, even with `--all`. That now prints every list, and the first lines hold up to ten names.
+- Entry points that were themselves down were missing from the line about entry points. They have a line of their own.
+- A possible row's "~30 ms" read as a prediction. It is now "0 to ~30 ms", and estimates have two digits.
+- A team with only possible rows seemed unaffected, since its first rate was 0.
+- `why` said that no wait was shown, and then that holding replies had moved the answers. It now says that a wait has a stricter test, and explains its columns.

@@ -1,14 +1,12 @@
 // The commands blast-radius, dependencies and outside.
-#include "questions/query/blast_radius.h"
-
 #include "cli/list_options.h"
-#include "questions/query/dependencies.h"
 
 namespace ripplemap {
 
 void AddBlastRadiusCommand(CLI::App& app) {
   struct Options : ListOptions {
-    query::BlastQuestion question;
+    std::vector<std::string> names;
+    std::string by;
     std::optional<std::string> slow;
     bool host = false;
     bool site = false;
@@ -18,25 +16,23 @@ void AddBlastRadiusCommand(CLI::App& app) {
       app.add_subcommand("blast-radius", "Show who is hit, and how badly, if something fails or slows");
   command
       ->add_option(
-          "name", options->question.names,
+          "name", options->names,
           "Services, hosts, sites, labels (KEY=VALUE) or outside servers, each looked up in that order")
       ->required();
   CLI::Option* host = command->add_flag("--host", options->host, "The names are of hosts");
   command->add_flag("--site", options->site, "The names are of sites")->excludes(host);
   command->add_option("--slow", options->slow, "They don't fail, but answer later by this time, such as 50ms")
       ->type_name("TIME");
-  command->add_option("--by", options->question.by, "Add the services up by this label, such as team")
+  command->add_option("--by", options->by, "Add the services up by this label, such as team")
       ->type_name("KEY");
   options->AddOptions(*command);
   command->callback([options] {
-    query::BlastQuestion& question = options->question;
-    if (options->host) question.type = query::NameType::kHost;
-    if (options->site) question.type = query::NameType::kSite;
-    if (options->slow) question.slow_ms = query::ParseDelayMs(*options->slow);
-    question.limit = options->limit();
-    const pb::BlastRadius answer =
-        query::FindBlastRadius(options->LoadGraph(), question, ReverseDns(options->reverse_dns));
-    if (question.by.empty()) return options->Show(answer);
+    api::Query query = {LimitOf(options->limit()), {"by", options->by}};
+    for (const std::string& name : options->names) query.emplace("name", name);
+    if (options->host || options->site) query.emplace("scope", options->host ? "host" : "site");
+    if (options->slow) query.emplace("slow", *options->slow);
+    const auto answer = options->Ask<pb::BlastRadius>("blast-radius", query);
+    if (options->by.empty()) return options->Show(answer);
     options->Show(answer, report::DescribeGroups(answer));
   });
 }
@@ -51,12 +47,8 @@ void AddDependenciesCommand(CLI::App& app) {
   command->add_option("service", options->service, "The service")->required();
   options->AddOptions(*command);
   command->callback([options] {
-    const std::unique_ptr<Control> control = options->source.Open();
-    const query::Graph graph = options->LoadGraph(*control);
-    pb::Dependencies answer =
-        query::FindDependencies(graph, options->service, options->limit(), ReverseDns(options->reverse_dns));
-    if (options->version == kNewestVersion) query::AddTimes(graph, *control, options->limit(), answer);
-    options->Show(answer);
+    options->Show(options->Ask<pb::Dependencies>("dependencies",
+                                                 {{"name", options->service}, LimitOf(options->limit())}));
   });
 }
 
@@ -66,8 +58,7 @@ void AddOutsideCommand(CLI::App& app) {
       app.add_subcommand("outside", "Show the servers outside the catalog, and who calls them");
   options->AddOptions(*command);
   command->callback([options] {
-    const pb::OutsideServers answer =
-        query::ListOutsideServers(options->LoadGraph(), ReverseDns(options->reverse_dns), options->limit());
+    const auto answer = options->Ask<pb::OutsideServers>("outside", {LimitOf(options->limit())});
     options->Show(answer, report::Describe(answer));
   });
 }

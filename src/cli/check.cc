@@ -15,18 +15,23 @@ struct Options : QuestionOptions {
   size_t limit = 20;
 };
 
-void RunCheck(const Options& options) {
-  const pb::Catalog file = options.rules.empty() ? pb::Catalog() : LoadCatalogFile(options.rules);
+pb::RuleCheck CheckFile(const Options& options) {
+  const pb::Catalog file = LoadCatalogFile(options.rules);
   const std::unique_ptr<Control> control = options.source.Open();
   const query::Graph graph(KeepUntilExit(control->GetMap(options.version)));
-  const monitor::NeverRules& rules = (options.rules.empty() ? graph.map().catalog() : file).never();
-  if (rules.empty())
-    throw Error("{} has no rules under `never`", options.rules.empty() ? "the map's catalog" : options.rules);
   const auto earlier = [&](const std::string& moment) {
     return std::make_shared<const query::Graph>(
         control->GetMap(query::PublishedVersionAt(*control, moment, SystemClock().Now())));
   };
-  const pb::RuleCheck check = monitor::CheckRules(graph, rules, earlier, options.limit);
+  return monitor::CheckRules(graph, file.never(), earlier, options.limit);
+}
+
+void RunCheck(const Options& options) {
+  const pb::RuleCheck check = options.rules.empty()
+                                  ? options.Ask<pb::RuleCheck>("check", {LimitOf(options.limit)})
+                                  : CheckFile(options);
+  if (check.rules().empty())
+    throw Error("{} has no rules under `never`", options.rules.empty() ? "the map's catalog" : options.rules);
   options.Print(check, monitor::Describe(check));
   const auto any = [&](const char* verdict) {
     return std::ranges::count(check.rules(), verdict, &pb::RuleCheck::Rule::verdict) > 0;

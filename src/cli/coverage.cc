@@ -1,5 +1,5 @@
-#include "questions/query/coverage.h"
 #include "cli/question.h"
+#include "questions/query/unknowns.h"
 
 namespace ripplemap {
 
@@ -12,7 +12,7 @@ void AddCoverageCommand(CLI::App& app) {
   question->AddOptions(*command);
   command->callback([question] {
     const size_t limit = question->format == "table" ? kRowsForPeople : query::kNoLimit;
-    question->Print(query::FindCoverage(question->LoadGraph(), limit));
+    question->Print(question->Ask<pb::Coverage>("coverage", {LimitOf(limit)}));
   });
 }
 

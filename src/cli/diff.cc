@@ -17,17 +17,38 @@ struct Options : QuestionOptions {
   std::string change;
 };
 
+bool IsFile(const std::string& side) {
+  uint32_t version = 0;
+  return !absl::SimpleAtoi(side, &version) &&
+         (std::filesystem::exists(side) || side.ends_with(".json") || side.find('/') != std::string::npos);
+}
+
+// Returns false if the later side is the empty map. It names that side's version, since the newest would have
+// the rates of now.
+bool AskCluster(Options options) {
+  const std::unique_ptr<Control> control = options.source.Open();
+  if (!options.after.empty()) {
+    options.version = query::VersionAt(*control, options.after, SystemClock().Now());
+  } else if (options.version == kNewestVersion) {
+    const pb::VersionList newest = control->ListVersions(kNewestVersion, 1);
+    if (newest.versions_size() > 0) options.version = newest.versions(0).version();
+  }
+  if (options.version == kNewestVersion) return false;
+  options.Print(options.Ask<pb::Diff>(
+      "diff", {{"since", options.before}, {"change", options.change}, LimitOf(query::kNoLimit)}));
+  return true;
+}
+
 void RunDiff(const Options& options) {
+  if (options.source.maps.empty() && !IsFile(options.before) && !IsFile(options.after) && AskCluster(options))
+    return;
   std::unique_ptr<Control> control;
   const auto load = [&](const std::string& side) -> std::shared_ptr<const pb::Map> {
-    uint32_t version = 0;
-    if (!absl::SimpleAtoi(side, &version) &&
-        (std::filesystem::exists(side) || side.ends_with(".json") || side.find('/') != std::string::npos))
-      return KeepUntilExit(std::make_shared<pb::Map>(ReadMapFile(side)));
+    if (IsFile(side)) return KeepUntilExit(std::make_shared<pb::Map>(ReadMapFile(side)));
     if (side == "0") return std::make_shared<pb::Map>();
     if (!control) control = options.source.Open();
     if (side.empty()) return control->GetMap(options.version);
-    version = query::VersionAt(*control, side, SystemClock().Now());
+    const uint32_t version = query::VersionAt(*control, side, SystemClock().Now());
     return version == 0 ? std::make_shared<pb::Map>() : control->GetMap(version);
   };
   const query::Graph before(load(options.before));

@@ -17,9 +17,8 @@ void AddHealthCommand(CLI::App& app) {
   AddClusterOption(*command, options->source.config);
   options->AddFormats(*command);
   command->callback([options] {
-    const std::unique_ptr<Control> control = options->source.Open();
-    const query::Graph graph(KeepUntilExit(control->GetMap(kNewestVersion)));
-    const pb::Health health = monitor::FindHealth(*control, graph, options->service, options->limit);
+    const auto health =
+        options->Ask<pb::Health>("health", {{"service", options->service}, LimitOf(options->limit)});
     options->Print(health, monitor::Describe(health));
   });
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "cli/question.h"
-#include "questions/dns/reverse_dns.h"
 #include "questions/query/unknowns.h"
 #include "questions/report/impact.h"
 
@@ -33,6 +32,9 @@ struct ListOptions : QuestionOptions {
 
   void Show(const auto& answer, report::Report report) const {
     if (brief()) report.unknowns = report::Briefly(answer.unknowns());
+    if constexpr (requires { report::AddWholeLists(answer, report); }) {
+      if (all && format == "table") report::AddWholeLists(answer, report);
+    }
     Print(answer, report);
   }
   void Show(const auto& answer) const {
@@ -41,7 +43,6 @@ struct ListOptions : QuestionOptions {
 
   bool all = false;
   uint32_t rows = 0;
-  std::string reverse_dns;
 };
 
 }  // namespace ripplemap

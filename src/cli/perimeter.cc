@@ -8,7 +8,6 @@
 #include "plumbing/base/file.h"
 #include "plumbing/base/printable.h"
 #include "questions/perimeter/question.h"
-#include "questions/perimeter/suggest.h"
 #include "questions/traffic/lease_history.h"
 
 namespace ripplemap {
@@ -99,13 +98,14 @@ void RunPerimeter(const Options& options) {
   if (dry_run && rules) throw Error("a dry run prints a table, JSON or CSV, not rules");
   if (!options.out.empty() && options.format != "nftables" && options.format != "table")
     throw Error("--out writes only nftables rules");
-  const query::Graph graph = LoadGraph(options);
   perimeter::Question question = options.question;
   question.against = Joined(options.against);
   question.noted = Joined(options.noted);
   if (question.request.empty() && !rules && !dry_run && !question.against && !question.noted) {
-    return options.Print(perimeter::SuggestPerimeters(graph, kSuggestions));
+    return options.Print(
+        options.Ask<pb::PerimeterSuggestions>("suggested-perimeters", {LimitOf(kSuggestions)}));
   }
+  const query::Graph graph = LoadGraph(options);
   question.request.services = ServicesIn(graph, question.request.services);
   if (!options.allow.empty()) question.request.reviewed = LinesOf(options.allow);
   if (rules) return PrintRules(options, graph, question);

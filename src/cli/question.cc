@@ -6,10 +6,12 @@
 #include "cli/check_sites.h"
 #include "cli/cluster_option.h"
 #include "formats/catalog_file/catalog_file.h"
+#include "formats/mapfile/json_reader.h"
 #include "formats/mapfile/map_json.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/printable.h"
 #include "plumbing/config/config.h"
+#include "questions/api/questions.h"
 #include "questions/client/control_client.h"
 #include "questions/query/saved_maps.h"
 #include "questions/traffic/sources.h"
@@ -99,6 +101,17 @@ void QuestionOptions::AddOptions(CLI::App& command, const std::vector<std::strin
 void QuestionOptions::AddFormats(CLI::App& command, const std::vector<std::string>& formats) {
   format = formats.front();
   command.add_option("--format", format)->check(CLI::IsMember(formats))->capture_default_str();
+}
+
+void QuestionOptions::Ask(const std::string& name, api::Query query,
+                          google::protobuf::Message& answer) const {
+  if (version != kNewestVersion) query.emplace("version", std::to_string(version));
+  if (source.maps.empty() && reverse_dns.empty()) {
+    ReadJsonObject(ConnectToCluster(source.config)->Ask(name, query), {&answer});
+    return;
+  }
+  const std::unique_ptr<Control> control = source.Open();
+  ReadJsonObject(api::Questions(*control, source.maps.empty(), reverse_dns).Ask(name, query).body, {&answer});
 }
 
 void QuestionOptions::Print(const google::protobuf::Message& answer, const report::Report& report) const {

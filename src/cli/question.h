@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "questions/api/route.h"
 #include "questions/query/graph.h"
 #include "questions/report/answers.h"
 #include "questions/source/control.h"
@@ -37,14 +38,28 @@ struct TrafficSource {
   uint32_t last_s = 300;
 };
 
+inline api::Query::value_type LimitOf(size_t rows) {
+  return {"limit", std::to_string(std::min<size_t>(rows, UINT32_MAX))};
+}
+
 struct QuestionOptions {
   // `formats` are the choices of --format; the first is the default.
   void AddFormats(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
   // Adds the source's options and --at too.
   void AddOptions(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
-  query::Graph LoadGraph() const { return LoadGraph(*source.Open()); }
-  query::Graph LoadGraph(Control& control) const {
-    return query::Graph(version == kNewestVersion ? control.GetCurrentMap() : control.GetMap(version));
+  query::Graph LoadGraph() const {
+    return query::Graph(version == kNewestVersion ? source.Open()->GetCurrentMap()
+                                                  : source.Open()->GetMap(version));
+  }
+
+  // Asks one of the API's questions. A controller answers it, since it has the map indexed, unless the map is
+  // saved or names are to be looked up from here.
+  void Ask(const std::string& name, api::Query query, google::protobuf::Message& answer) const;
+  template <typename Answer>
+  Answer Ask(const std::string& name, api::Query query) const {
+    Answer answer;
+    Ask(name, std::move(query), answer);
+    return answer;
   }
 
   template <typename Answer>
@@ -57,6 +72,7 @@ struct QuestionOptions {
   MapSource source;
   uint32_t version = kNewestVersion;
   std::string format;
+  std::string reverse_dns;
 };
 
 }  // namespace ripplemap

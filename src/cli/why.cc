@@ -1,5 +1,3 @@
-#include "questions/query/why.h"
-
 #include "cli/question.h"
 
 namespace ripplemap {
@@ -16,10 +14,7 @@ void AddWhyCommand(CLI::App& app) {
   command->add_option("to", options->to, "The callee")->required();
   options->AddOptions(*command);
   command->callback([options] {
-    const std::unique_ptr<Control> control = options->source.Open();
-    const query::Graph graph(control->GetMap(options->version));
-    options->Print(query::ExplainPair(graph, options->from, options->to,
-                                      control->GetHistory(options->from, options->to)));
+    options->Print(options->Ask<pb::Why>("why", {{"from", options->from}, {"to", options->to}}));
   });
 }
 

@@ -72,10 +72,20 @@ std::shared_ptr<const query::Graph> GraphCache::FindCurrent() {
   const std::scoped_lock lock(current_mutex_);
   if (!current_ || current_->map().version() != list.versions(0).version() ||
       current_rates_id_ != list.rates_id()) {
-    current_ = std::make_shared<const query::Graph>(control_.GetCurrentMap());
+    current_ = Index(control_.GetCurrentMap());
     current_rates_id_ = list.rates_id();
   }
   return current_;
+}
+
+std::shared_ptr<const query::Graph> GraphCache::Index(std::shared_ptr<const pb::Map> map) {
+  std::unique_lock lock(last_mutex_);
+  const std::shared_ptr<const query::Graph> earlier = last_.lock();
+  lock.unlock();
+  auto graph = std::make_shared<const query::Graph>(std::move(map), earlier.get());
+  lock.lock();
+  last_ = graph;
+  return graph;
 }
 
 size_t GraphCache::CountEvictedInUse() {
@@ -98,7 +108,7 @@ std::shared_ptr<const query::Graph> GraphCache::Find(uint32_t version) {
       evicted;  // freeing a map is slow, so it waits until the lock is gone
   const std::scoped_lock lock(mutex_);
   if (auto graph = Use(map->version())) return graph;
-  graphs_.push_front(std::make_shared<const query::Graph>(std::move(map)));
+  graphs_.push_front(Index(std::move(map)));
   while (graphs_.size() > kept) evicted.splice(evicted.end(), graphs_, std::prev(graphs_.end()));
   evicted_.remove_if([](const auto& graph) { return graph.expired(); });
   evicted_.insert(evicted_.end(), evicted.begin(), evicted.end());

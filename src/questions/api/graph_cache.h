@@ -36,6 +36,7 @@ class GraphCache {
   // Returns null if it isn't kept. Needs the mutex.
   std::shared_ptr<const query::Graph> Use(uint32_t version);
 
+  std::shared_ptr<const query::Graph> Index(std::shared_ptr<const pb::Map> map);
   size_t CountEvictedInUse();
 
   Control& control_;
@@ -47,7 +48,9 @@ class GraphCache {
   std::mutex current_mutex_;  // held while it loads, so that all readers share one load
   std::shared_ptr<const query::Graph> current_;
   std::string current_rates_id_;
-  std::atomic<Micros> index_until_ = 0;  // by the steady clock
+  std::mutex last_mutex_;
+  std::weak_ptr<const query::Graph> last_;  // to be indexed
+  std::atomic<Micros> index_until_ = 0;     // by the steady clock
   Repeater indexer_;
 };
 

@@ -14,6 +14,7 @@
 
 namespace ripplemap::api {
 
+inline constexpr char kPathPrefix[] = "/api/v1/";
 inline constexpr char kJson[] = "application/json";
 
 enum class Access { kReader, kOperator };
@@ -65,6 +66,7 @@ struct Reply {
   std::string body;
   std::string type = kJson;
   int status = 200;
+  uint32_t version = 0;  // of the map that it is about, if any
 };
 
 // A route that changes something is a POST, and needs the operator's token.

@@ -121,7 +121,8 @@ uint32_t NewestIn(const pb::VersionList& list) {
 
 void RequireNoOlder(uint32_t newest, const Arguments& in) {
   if (newest >= in.Number("min_version", 0)) return;
-  throw Unavailable("this server's newest version is {}, older than one that you have seen", newest);
+  throw Unavailable("this server's newest version is {}, older than one that you have seen, {}", newest,
+                    in.Number("min_version", 0));
 }
 
 // For an answer that shows only that the server has got as far as version `shown`.
@@ -325,7 +326,7 @@ class RouteTable {
   // Adds a route whose answer is the message that `get` returns.
   template <typename Get>
   void Read(const std::string& name, std::string summary, std::vector<Parameter> parameters, Get get) {
-    routes_.push_back({"/api/v1/" + name, std::move(summary), std::move(parameters),
+    routes_.push_back({kPathPrefix + name, std::move(summary), std::move(parameters),
                        std::invoke_result_t<Get, const Arguments&>::descriptor(),
                        [get](const Arguments& in) { return Json(get(in)); }});
   }
@@ -343,13 +344,15 @@ class RouteTable {
         const auto graph = current ? graphs->GetCurrent() : graphs->Get(wanted);
         if (wanted == kNewestVersion) RequireNoOlder(graph->map().version(), in);
         RequireCaughtUp(control, graph->map().version(), in);
-        return reply(in, *graph);
+        Reply answered = reply(in, *graph);
+        answered.version = graph->map().version();
+        return answered;
       } catch (const NotFound&) {  // which a server that is behind can't tell
         RequireCaughtUp(control, 0, in);
         throw;
       }
     };
-    routes_.push_back({"/api/v1/" + name, std::move(summary), std::move(parameters), answer, handle});
+    routes_.push_back({kPathPrefix + name, std::move(summary), std::move(parameters), answer, handle});
   }
 
   Control& control_;

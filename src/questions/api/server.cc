@@ -12,7 +12,6 @@
 #include "plumbing/http/http_server.h"
 #include "plumbing/tasks/repeater.h"
 #include "questions/api/route.h"
-#include "questions/dns/reverse_dns.h"
 #include "questions/query/names.h"
 #include "questions/web/page.h"
 
@@ -84,10 +83,10 @@ std::map<std::string, Reply> PublicFiles(const std::vector<Route>& routes) {
 
 class Server::Impl {
  public:
-  Impl(Control& control, ServerOptions options)
+  Impl(Control& control, const Questions& questions, ServerOptions options)
       : control_(control),
         options_(Checked(std::move(options))),
-        routes_(MakeRoutes(control, options_.live, ReverseDns(options_.reverse_dns))),
+        routes_(questions.routes()),
         files_(PublicFiles(routes_)),
         http_(
             {.listen = options_.listen,
@@ -186,8 +185,10 @@ class Server::Impl {
   std::optional<Repeater> watcher_;
 };
 
-Server::Server(Control& control, ServerOptions options)
-    : impl_(std::make_unique<Impl>(control, std::move(options))) {}
+Server::Server(Control& control, const ServerOptions& options)
+    : Server(control, Questions(control, options.live, options.reverse_dns), options) {}
+Server::Server(Control& control, const Questions& questions, ServerOptions options)
+    : impl_(std::make_unique<Impl>(control, questions, std::move(options))) {}
 Server::~Server() = default;
 const std::string& Server::url() const { return impl_->url(); }
 

@@ -6,7 +6,7 @@
 
 #include "plumbing/base/endpoint.h"
 #include "plumbing/pki/identity.h"
-#include "questions/source/control.h"
+#include "questions/api/questions.h"
 
 namespace ripplemap::api {
 
@@ -26,7 +26,9 @@ struct ServerOptions {
 class Server {
  public:
   // `control` must outlive it. Throws Error if it can't listen, or if the options would expose the map.
-  Server(Control& control, ServerOptions options);
+  Server(Control& control, const ServerOptions& options);
+  // The same with the routes of `questions`, which then decides what is live and whether names are looked up.
+  Server(Control& control, const Questions& questions, ServerOptions options);
   ~Server();
 
   // Such as "https://10.0.0.1:7443".

@@ -1,1 +1,1 @@
-ripple_library(control_client DEPS config control node rpc absl::random_random TEST_DEPS pki)
+ripple_library(control_client DEPS config control node questions_proto rpc absl::random_random TEST_DEPS pki)

@@ -11,6 +11,7 @@
 #include "plumbing/config/config.h"
 #include "plumbing/node/check_ins.h"
 #include "proto/controller.grpc.pb.h"
+#include "proto/questions.grpc.pb.h"
 #include "questions/client/failover.h"
 #include "questions/client/highest_version.h"
 #include "questions/client/map_files.h"
@@ -39,7 +40,7 @@ void AppendTests(const pb::Packed& packed, std::vector<pb::TestRecord>& tests) {
 // this much later than it is.
 Micros AboutNow() { return SystemClock().Steady() + kCommandSpread; }
 
-class ControlClient final : public Control {
+class ControlClient final : public ClusterClient {
  public:
   ControlClient(const pb::Config& config, const Credentials& credentials, const ClientOptions& options)
       : failover_(config.controllers(), credentials, options.patience),
@@ -47,6 +48,25 @@ class ControlClient final : public Control {
 
   std::shared_ptr<const pb::Map> GetMap(uint32_t version) override { return FetchMap(version, false); }
   std::shared_ptr<const pb::Map> GetCurrentMap() override { return FetchMap(kNewestVersion, true); }
+
+  std::string Ask(const std::string& name,
+                  const std::multimap<std::string, std::string>& arguments) override {
+    pb::Question question;
+    question.set_name(name);
+    const auto add = [&](const std::string& key, const std::string& value) {
+      pb::Question::Argument& argument = *question.add_arguments();
+      argument.set_name(key);
+      argument.set_value(value);
+    };
+    for (const auto& [key, value] : arguments) add(key, value);
+    if (!arguments.contains("version")) add("min_version", std::to_string(highest_.Get()));
+    pb::Answer answer;
+    failover_.Call([&](const auto& channel, auto* context) {
+      return pb::Questions::Stub(channel).Ask(context, question, &answer);
+    });
+    highest_.Raise(answer.version());
+    return Unpack(answer.body());
+  }
 
   pb::VersionList ListVersions(uint32_t before, uint32_t limit) override {
     pb::VersionsRequest request;
@@ -226,8 +246,8 @@ std::filesystem::path HighestVersionFile(const pb::Config& config, const Credent
 
 }  // namespace
 
-std::unique_ptr<Control> ConnectToControllers(const pb::Config& config, const Credentials& credentials,
-                                              const ClientOptions& options) {
+std::unique_ptr<ClusterClient> ConnectToControllers(const pb::Config& config, const Credentials& credentials,
+                                                    const ClientOptions& options) {
   return std::make_unique<ControlClient>(config, credentials, options);
 }
 
@@ -235,7 +255,7 @@ uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credent
   return HighestVersion(HighestVersionFile(config, credentials)).Get();
 }
 
-std::unique_ptr<Control> ConnectToCluster(const std::string& config_file) {
+std::unique_ptr<ClusterClient> ConnectToCluster(const std::string& config_file) {
   const pb::Config config = LoadClientConfig(config_file);
   RenewInPlace(config);
   const Credentials credentials = LoadCredentials(config.tls());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -18,14 +19,21 @@ struct ClientOptions {
   std::filesystem::path highest_version_file;
 };
 
+class ClusterClient : public Control {
+ public:
+  // Has a controller answer one of the API's questions about a version, and returns the body.
+  virtual std::string Ask(const std::string& name,
+                          const std::multimap<std::string, std::string>& arguments) = 0;
+};
+
 // A client of the config's controllers, which moves on from any that fails or offers a version older than
 // one it has seen. It connects on first use.
-std::unique_ptr<Control> ConnectToControllers(const pb::Config& config, const Credentials& credentials,
-                                              const ClientOptions& options = {});
+std::unique_ptr<ClusterClient> ConnectToControllers(const pb::Config& config, const Credentials& credentials,
+                                                    const ClientOptions& options = {});
 
 // The same for a command, from its --config option (see LoadClientConfig). It waits out a short outage, and
 // keeps the highest version under $XDG_STATE_HOME/ripplemap.
-std::unique_ptr<Control> ConnectToCluster(const std::string& config_file);
+std::unique_ptr<ClusterClient> ConnectToCluster(const std::string& config_file);
 
 // By this user's commands, or 0.
 uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credentials);

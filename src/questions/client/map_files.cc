@@ -1,11 +1,6 @@
 #include "questions/client/map_files.h"
 
-#include <google/protobuf/arena.h>
-
-#include "questions/source/current_rates.h"
-#include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
-#include "questions/source/tidy_entries.h"
 
 namespace ripplemap {
 
@@ -22,16 +17,11 @@ std::shared_ptr<const pb::Map> MapFiles::Take(pb::MapReply reply) {
   auto held = std::exchange(files_, {});
   for (auto& [id, content] : *reply.mutable_files())
     held[id] = std::make_shared<const std::string>(std::move(content));
-  const auto read = [&](const std::string& id) {
+  for (const std::string& id : FilesOf(reply.stored())) {
     if (!held.contains(id)) throw Error("a controller left {} out of a map", id);
-    return *(files_[id] = held[id]);
-  };
-  const auto arena = std::make_shared<google::protobuf::Arena>();
-  auto* map = google::protobuf::Arena::CreateMessage<pb::Map>(arena.get());
-  AssembleMap(reply.stored(), read, *map);
-  TidyEntries(*map);
-  ApplyRates(reply.stored(), read, *map);
-  return {arena, map};
+    files_[id] = held[id];
+  }
+  return assembler_->Assemble(reply.stored(), [this](const std::string& id) { return *files_.at(id); });
 }
 
 }  // namespace ripplemap

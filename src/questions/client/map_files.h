@@ -6,6 +6,7 @@
 
 #include "proto/controller.pb.h"
 #include "proto/map.pb.h"
+#include "questions/source/map_assembler.h"
 
 namespace ripplemap {
 
@@ -19,6 +20,7 @@ class MapFiles {
 
  private:
   std::map<std::string, std::shared_ptr<const std::string>> files_;
+  std::shared_ptr<MapAssembler> assembler_ = std::make_shared<MapAssembler>();
 };
 
 }  // namespace ripplemap

@@ -140,6 +140,7 @@ class Writer {
 
   void AddFailed(ServiceId id) {
     answer_.set_failed_count(answer_.failed_count() + 1);
+    answer_.set_failed_entry_point_count(answer_.failed_entry_point_count() + graph_.IsEntryPoint(id));
     if (HasRoom(answer_.failed())) {
       pb::BlastRadius::Failed& failed = *answer_.add_failed();
       failed.set_service(graph_.name(id));

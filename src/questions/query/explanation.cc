@@ -75,7 +75,10 @@ std::string ExplainTest(const pb::TestRecord& test) {
   return fmt::format(
       "Messages were chosen at random and held for a few milliseconds. {}{} Chance alone gives evidence this "
       "strong in at most 1 of 10^{:.0f} tests.",
-      fmt::format(fmt::runtime(Finding(test.kind())), test.from(), test.to()), Inputs(test),
+      fmt::format(fmt::runtime(Finding(test.kind())), test.from(), test.to()),
+      Inputs(test) + (test.kind() == "calls"
+                          ? " That proves the call, while a wait has a stricter test of its own."
+                          : ""),
       std::floor(test.statistic() / std::numbers::ln10));
 }
 

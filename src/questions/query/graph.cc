@@ -1,18 +1,24 @@
 #include "questions/query/graph.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
+#include <atomic>
 #include <iterator>
 
 #include "engine/catalog/transport.h"
 #include "questions/query/names.h"
 #include "questions/query/observed_catalog.h"
 #include "questions/query/step_rates.h"
+#include "questions/source/in_pieces.h"
 #include "questions/source/map_summary.h"
 
 namespace ripplemap::query {
 namespace {
 
 constexpr size_t kAbsent = SIZE_MAX;
+constexpr size_t kEntriesAtOnce = 8192;
+constexpr size_t kServicesAtOnce = 1024;
 constexpr double kEntryShare = 0.1;
 // A service's own rate and its callers' are measured at different times.
 constexpr double kRatesMayDiffer = 1.5;
@@ -52,21 +58,41 @@ ServiceId ServiceCalled(const Catalog& catalog, const Channel& channel) {
   return socket ? catalog.FindServer(channel.host, *socket).service : kNoService;
 }
 
+bool HasCatalogOf(const Graph* graph, const pb::Map& map) {
+  return graph != nullptr && &graph->map().catalog() == &map.catalog() &&
+         std::ranges::equal(graph->map().unlisted_listeners(), map.unlisted_listeners(),
+                            google::protobuf::util::MessageDifferencer::Equals);
+}
+
+// The place of each rate if the highest come first, and equal ones keep their order. Published rates have two
+// digits, so few differ, and counting beats sorting.
+std::vector<uint32_t> PlacesByRate(std::span<const double> rates) {
+  absl::flat_hash_map<double, uint32_t> next;
+  for (const double rate : rates) ++next[rate];
+  std::vector<double> distinct;
+  for (const auto& [rate, count] : next) distinct.push_back(rate);
+  std::ranges::sort(distinct, std::greater<>());
+  uint32_t taken = 0;
+  for (const double rate : distinct) taken += std::exchange(next[rate], taken);
+  std::vector<uint32_t> places(rates.size());
+  std::ranges::transform(rates, places.begin(), [&](double rate) { return next[rate]++; });
+  return places;
+}
+
 }  // namespace
 
-Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog_(ObservedCatalog(*map_)) {
+Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
+    : map_(std::move(map)),
+      catalog_(HasCatalogOf(earlier, *map_) ? earlier->catalog_ : Catalog(ObservedCatalog(*map_))) {
+  nodes_.reserve(catalog_.service_count());
+  by_name_.reserve(catalog_.service_count());
   for (const pb::Catalog::Service& service : map_->catalog().services()) {
     if (!service.retired()) by_name_.emplace(service.name(), nodes_.size());
     if (service.retired() && catalog_.FindService(service.name()) == kNoService)
       retired_.insert(service.name());
     nodes_.push_back({&service});
   }
-  for (const pb::Edge& edge : map_->edges()) {
-    const ServiceId from = Intern(edge.from());
-    const ServiceId to = Intern(edge.to());
-    nodes_[from].outgoing.push_back({to, KindOf(edge), &edge});
-    nodes_[to].incoming.push_back({from, KindOf(edge), &edge});
-  }
+  IndexEdges();
   const auto intern_ends = [this](const auto& pairs) {
     for (const auto& pair : pairs) {
       Intern(pair.from());
@@ -93,47 +119,85 @@ Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog
   }
   IndexCeilings();
   IndexSteps();
-  absl::flat_hash_set<std::string_view> keys;
-  for (const Node& node : nodes_) {
-    for (const auto& [key, value] : node.entry->labels()) keys.insert(key);
+  SortNames(HasCatalogOf(earlier, *map_) ? earlier : nullptr);
+}
+
+void Graph::SortNames(const Graph* earlier) {
+  const auto name_of = [this](ServiceId id) -> const std::string& { return name(id); };
+  const size_t known = earlier == nullptr ? 0 : catalog_.service_count();
+  if (earlier != nullptr) {
+    label_keys_ = earlier->label_keys_;
+    std::ranges::copy_if(earlier->services_, std::back_inserter(services_),
+                         [&](ServiceId id) { return id < known; });
   }
-  label_keys_ = {keys.begin(), keys.end()};
+  const size_t sorted = services_.size();
+  absl::flat_hash_set<std::string_view> keys;
+  for (const auto& [name, id] : by_name_) {
+    if (id < known) continue;
+    services_.push_back(id);
+    for (const auto& [key, value] : entry(id).labels()) keys.insert(key);
+  }
+  std::ranges::sort(services_.begin() + sorted, services_.end(), {}, name_of);
+  std::ranges::inplace_merge(services_, services_.begin() + sorted, {}, name_of);
+  for (const std::string_view key : keys) label_keys_.emplace_back(key);
   std::ranges::sort(label_keys_);
-  for (const auto& [name, id] : by_name_) services_.push_back(id);
-  std::ranges::sort(services_, {}, [this](ServiceId id) -> const std::string& { return name(id); });
+}
+
+void Graph::IndexEdges() {
+  std::vector<std::pair<ServiceId, Arc>> arcs(map_->edges_size());
+  ForEachInPieces(arcs.size(), kEntriesAtOnce, [&](size_t i) {
+    const pb::Edge& edge = map_->edges(static_cast<int>(i));
+    arcs[i] = {Find(edge.from()), {Find(edge.to()), KindOf(edge), &edge}};
+  });
+  for (auto& [from, arc] : arcs) {
+    if (from == kNoService) from = Intern(arc.edge->from());
+    if (arc.other == kNoService) arc.other = Intern(arc.edge->to());
+    nodes_[from].outgoing.push_back(arc);
+    nodes_[arc.other].incoming.push_back({from, arc.kind, arc.edge});
+  }
+}
+
+void Graph::NameChannel(Channel& channel) const {
+  const pb::Unexplained& traffic = *channel.traffic;
+  channel.host = catalog_.FindHost(traffic.host());
+  channel.to = traffic.to().empty() ? ServiceCalled(catalog_, channel) : Find(traffic.to());
+  channel.from = Find(traffic.from());
+  channel.clients.clear();
+  if (channel.from != kNoService) return channel.clients.push_back(channel.from);
+  for (const std::string& name : traffic.candidates()) {
+    if (const ServiceId id = Find(name); id != kNoService) channel.clients.push_back(id);
+  }
+  const bool program = !traffic.owner().empty() && traffic.candidates().empty();
+  if (channel.clients.empty() && channel.host != kNoHost && !program)
+    std::ranges::copy(catalog_.ServicesOn(channel.host), std::back_inserter(channel.clients));
 }
 
 void Graph::IndexUnexplained() {
-  std::vector<Channel> channels;
-  std::vector<std::pair<double, size_t>> ranked;
-  for (const pb::Unexplained& traffic : map_->unexplained()) {
-    ranked.emplace_back(-RateOf(traffic), channels.size());
-    channels.push_back({.traffic = &traffic,
-                        .host = catalog_.FindHost(traffic.host()),
-                        .to = Intern(traffic.to()),
-                        .from = Intern(traffic.from()),
-                        .doubt = DoubtOf(traffic),
-                        .calls_per_s = RateOf(traffic)});
+  const auto& entries = map_->unexplained();
+  std::vector<double> rates(entries.size());
+  ForEachInPieces(rates.size(), kEntriesAtOnce,
+                  [&](size_t i) { rates[i] = RateOf(entries[static_cast<int>(i)]); });
+  const std::vector<uint32_t> places = PlacesByRate(rates);
+  unexplained_.resize(places.size());
+  std::atomic<bool> has_strangers = false;
+  const auto index = [&](size_t i) {
+    const pb::Unexplained& traffic = entries[static_cast<int>(i)];
+    Channel& channel =
+        unexplained_[places[i]] = {.traffic = &traffic, .doubt = DoubtOf(traffic), .calls_per_s = rates[i]};
+    NameChannel(channel);
+    if ((channel.to == kNoService && !traffic.to().empty()) ||
+        (channel.from == kNoService && !traffic.from().empty()))
+      has_strangers = true;
+  };
+  ForEachInPieces(places.size(), kEntriesAtOnce, index);
+  if (has_strangers) {
+    for (const Channel& channel : unexplained_) {
+      if (channel.to == kNoService) Intern(channel.traffic->to());
+      if (channel.from == kNoService) Intern(channel.traffic->from());
+    }
+    ForEachInPieces(places.size(), kEntriesAtOnce, index);
   }
-  for (Channel& channel : channels) {
-    if (channel.to == kNoService) channel.to = ServiceCalled(catalog_, channel);
-    if (channel.from != kNoService) {
-      channel.clients = {channel.from};
-      continue;
-    }
-    channel.clients.reserve(channel.traffic->candidates_size());
-    for (const std::string& name : channel.traffic->candidates()) {
-      if (const ServiceId id = Find(name); id != kNoService) channel.clients.push_back(id);
-    }
-    const bool program = !channel.traffic->owner().empty() && channel.traffic->candidates().empty();
-    if (channel.clients.empty() && channel.host != kNoHost && !program) {
-      std::ranges::copy(catalog_.ServicesOn(channel.host), std::back_inserter(channel.clients));
-    }
-  }
-  std::ranges::sort(ranked);
-  unexplained_.reserve(channels.size());
-  for (const auto& [rank, position] : ranked) {
-    const Channel& channel = unexplained_.emplace_back(std::move(channels[position]));
+  for (const Channel& channel : unexplained_) {
     if (channel.to != kNoService) nodes_[channel.to].unexplained.push_back(&channel);
   }
 }
@@ -172,21 +236,30 @@ void Graph::IndexCeilings() {
   }
 }
 
-void Graph::IndexSteps() {
-  std::vector<size_t> places(nodes_.size(), kAbsent);
-  for (ServiceId to = 0; to < nodes_.size(); ++to) {
-    Node& node = nodes_[to];
-    AddCalls(to, places);
-    node.caller_count = node.steps_into.size();
-    AddLeaps(node, places);
-    AddRates(node);
-    for (const Ceiling& ceiling : node.ceilings_into) {
-      if (places[ceiling.other] == kAbsent) continue;
-      Call& step = node.steps_into[places[ceiling.other]];
-      step.no_delay = !step.waits() && RulesOutWait(ceiling.bound, step.rates.most);
-    }
-    for (const Call& step : node.steps_into) places[step.other] = kAbsent;
+void Graph::AddSteps(ServiceId to, std::vector<size_t>& places) {
+  Node& node = nodes_[to];
+  AddCalls(to, places);
+  node.caller_count = node.steps_into.size();
+  AddLeaps(node, places);
+  AddRates(node);
+  for (const Ceiling& ceiling : node.ceilings_into) {
+    if (places[ceiling.other] == kAbsent) continue;
+    Call& step = node.steps_into[places[ceiling.other]];
+    step.no_delay = !step.waits() && RulesOutWait(ceiling.bound, step.rates.most);
   }
+  for (const Call& step : node.steps_into) places[step.other] = kAbsent;
+}
+
+void Graph::IndexSteps() {
+  InPieces(nodes_.size(), kServicesAtOnce, [this](size_t begin, size_t end) {
+    std::vector<size_t> places(nodes_.size(), kAbsent);
+    for (ServiceId to = begin; to < end; ++to) AddSteps(to, places);
+  });
+  std::vector<uint32_t> counts(nodes_.size());
+  for (const Node& node : nodes_) {
+    for (const Call& step : node.steps_into) ++counts[step.other];
+  }
+  for (ServiceId id = 0; id < nodes_.size(); ++id) nodes_[id].steps_from.reserve(counts[id]);
   for (const bool leaps : {false, true}) {
     for (ServiceId to = 0; to < nodes_.size(); ++to) {
       for (const Call& step : leaps ? StepsInto(to).subspan(nodes_[to].caller_count) : Callers(to)) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <mutex>
@@ -69,7 +70,7 @@ struct Channel {
   pb::Doubt doubt = pb::CONFIRMED;
   // The services that may have opened it: `from`, or else its candidates, or else all on its host. A named
   // program that is no service has none.
-  std::vector<ServiceId> clients;
+  absl::InlinedVector<ServiceId, 4> clients;
   bool to_possible_listener = false;  // its server is among the map's `possible_listeners`
   double calls_per_s = 0;
   // These two are set if it goes to an address that is no service's.
@@ -87,7 +88,8 @@ using ServiceSet = std::vector<bool>;
 // Services have their catalog IDs. Those that only the map's lists name come after them, with no hosts.
 class Graph {
  public:
-  explicit Graph(std::shared_ptr<const pb::Map> map);
+  // It is quicker if `earlier` has the very same catalog.
+  explicit Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier = nullptr);
 
   const pb::Map& map() const { return *map_; }
   // With the listeners that only traffic has shown.
@@ -158,11 +160,15 @@ class Graph {
   };
 
   ServiceId Intern(const std::string& name);
+  void IndexEdges();
+  void NameChannel(Channel& channel) const;
   void IndexUnexplained();
   void IndexUnlisted();
   void IndexCeilings();
   void IndexSteps();
+  void SortNames(const Graph* earlier);
   // `places` has each caller's position among the node's steps.
+  void AddSteps(ServiceId to, std::vector<size_t>& places);
   void AddCalls(ServiceId to, std::vector<size_t>& places);
   void AddLeaps(Node& node, std::vector<size_t>& places);
   void AddRates(Node& node);

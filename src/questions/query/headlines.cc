@@ -12,8 +12,8 @@ namespace {
 
 using Hit = pb::BlastRadius::Hit;
 
-constexpr size_t kNamesShown = 5;
-constexpr size_t kLongestList = 70;  // in letters
+constexpr size_t kNamesShown = 10;
+constexpr size_t kLongestList = 80;  // in letters
 
 std::string Percent(double share, bool estimated = false) {
   if (share < 0.001) return "under 0.1%";
@@ -59,7 +59,9 @@ std::string Question(const pb::BlastRadius& answer) {
 std::string DescribeEntryPoint(const Hit& hit) {
   std::string amount;
   if (hit.has_estimated_share()) amount = Percent(hit.estimated_share(), !hit.has_share()) + ", ";
-  if (hit.has_slower_ms()) amount = fmt::format("~{} ms slower, ", Rounded(hit.slower_ms()));
+  if (hit.has_slower_ms()) amount = fmt::format("~{} ms slower, ", Rough(hit.slower_ms()));
+  if (!amount.empty() && !amount.starts_with("under") && hit.basis() == "possible")
+    amount = "up to " + amount;
   return fmt::format("{} ({}{})", hit.service(), amount, hit.basis());
 }
 
@@ -81,16 +83,26 @@ void AddLosses(pb::BlastRadius& answer) {
   const auto describe = [](bool wholly) {
     return [wholly](const pb::BlastRadius::Failed& failed) -> std::string {
       if ((failed.share() == 1) != wholly) return "";
-      if (wholly) return failed.service() + (failed.entry_point() ? " (entry point)" : "");
-      return fmt::format("{} ({}{})", failed.service(), Percent(failed.share()),
-                         failed.entry_point() ? ", entry point" : "");
+      return wholly ? failed.service() : fmt::format("{} ({})", failed.service(), Percent(failed.share()));
     };
   };
   const uint32_t partly = answer.failed_count() - answer.down_count();
-  AddLine(answer.has_slow_ms() ? "Wholly slow" : "Wholly down", answer.down_count(),
+  AddLine(answer.has_slow_ms() ? "Slowed" : "Wholly down", answer.down_count(),
           List(answer.failed(), answer.down_count(), describe(true)), answer);
-  AddLine(answer.has_slow_ms() ? "Some instances slow" : "Some instances lost", partly,
+  AddLine(answer.has_slow_ms() ? "Some instances slowed" : "Some instances lost", partly,
           List(answer.failed(), partly, describe(false)), answer);
+}
+
+void AddEntryPoints(pb::BlastRadius& answer) {
+  const auto describe = [](const pb::BlastRadius::Failed& failed) -> std::string {
+    if (!failed.entry_point()) return "";
+    return failed.share() == 1 ? failed.service() : failed.service() + " (in part)";
+  };
+  AddLine(answer.has_slow_ms() ? "Entry points slowed" : "Entry points down",
+          answer.failed_entry_point_count(),
+          List(answer.failed(), answer.failed_entry_point_count(), describe), answer);
+  AddLine("Entry points hit", answer.entry_point_count(),
+          List(answer.entry_points(), answer.entry_point_count(), DescribeEntryPoint), answer);
 }
 
 std::string DescribeOther(const pb::BlastRadius::OtherClient& other) {
@@ -101,6 +113,11 @@ std::string DescribeOther(const pb::BlastRadius::OtherClient& other) {
 
 std::string Rounded(double value) {
   return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
+}
+
+std::string Rough(double value) {
+  if (value < 0.01) return value == 0 ? "0" : "<0.01";
+  return value < 10 ? fmt::format("{:.2g}", value) : fmt::format("{:.0f}", value);
 }
 
 std::string FirstOf(std::span<const std::string> names, size_t total, size_t shown) {
@@ -115,8 +132,7 @@ void AddHeadlines(pb::BlastRadius& answer) {
   AddLosses(answer);
   const uint32_t hit = answer.measured_count() + answer.inferred_count() + answer.possible_count();
   AddLine("Services hit", hit, Counts(answer), answer);
-  AddLine("Entry points hit", answer.entry_point_count(),
-          List(answer.entry_points(), answer.entry_point_count(), DescribeEntryPoint), answer);
+  AddEntryPoints(answer);
   AddLine("By " + answer.by(), answer.group_count(),
           List(answer.groups(), answer.group_count(), std::bind_front(DescribeGroup, answer.has_slow_ms())),
           answer);
@@ -134,7 +150,7 @@ void AddHeadlines(pb::Dependencies& answer) {
   AddLine("Services", sure + answer.possible_count(), Counts(answer), answer);
   const auto describe = [](const Hit& hit) -> std::string {
     if (hit.basis() == "possible") return "";
-    return fmt::format("{} (gain ~{})", hit.service(), Rounded(hit.estimated_gain()));
+    return fmt::format("{} (gain ~{})", hit.service(), Rough(hit.estimated_gain()));
   };
   AddLine("It waits most often for", sure, List(answer.dependencies(), sure, describe), answer);
   const auto describe_time = [](const pb::Dependencies::Time& time) {

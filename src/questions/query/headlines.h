@@ -18,6 +18,8 @@ void AddHeadlines(pb::Dependencies& answer);
 
 // To three digits, or to a whole number.
 std::string Rounded(double value);
+// For an estimate, which deserves two digits at most.
+std::string Rough(double value);
 // "a, b and 7 more". `names` may be only the first of `total`.
 std::string FirstOf(std::span<const std::string> names, size_t total, size_t shown);
 

@@ -44,6 +44,17 @@ TEST(Spread, ACallerThatMayUseAnotherEndpointIsOnlyPossible) {
   EXPECT_THAT(ExplainPair(TwoCallers(1), "busy", "db", {}).verdict(), HasSubstr("A wait is inferred"));
 }
 
+TEST(Spread, ALowGainShowsThatMostRequestsCallWithoutWaiting) {
+  pb::Map map = TwoCallers(1).map();
+  pb::Edge& depends = AddEdge(map, "api", "db", "depends");
+  depends.set_gain(0.27);
+  depends.set_gain_low(0.18);
+  depends.set_gain_high(0.38);
+  EXPECT_EQ(BasisOf(GraphOf(map), "quiet", "db"), "possible");
+  const pb::BlastRadius::Hit db = FindDependencies(GraphOf(map), "api").dependencies(0);
+  EXPECT_FALSE(db.has_share());
+}
+
 TEST(Spread, ABoundRulesOutOnlyThePathsThroughIt) {
   pb::Map map;
   pb::Edge& call = AddEdge(map, "orders", "statsd");

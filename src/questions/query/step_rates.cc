@@ -27,11 +27,12 @@ double CallsPerRequest(const Call& step, double requests_per_s) {
   return requests_per_s > 0 ? step.calls_per_s / requests_per_s : 0;
 }
 
+// Even a measured share is of the requests that call. Only a gain can show that some of those don't wait.
 double SurelyWaiting(const Call& step, double calls, double measured) {
-  if (measured > 0) return calls > 0 ? std::min(measured, calls) : measured;
   const pb::Edge* depends = step.depends;
+  double share = calls > 0 ? std::min(measured, calls) : measured;
   if (calls == 0 && depends != nullptr) calls = IsSharp(*depends) ? depends->gain() : depends->gain_low();
-  const double share = calls >= kAboutOne ? calls : calls / kRepeats;
+  if (measured == 0) share = calls >= kAboutOne ? calls : calls / kRepeats;
   if (depends == nullptr) return share;
   if (depends->gain() < std::max(kLowGain, kLowGainOfACall * calls)) return std::min(share, depends->gain());
   return depends->has_gain_high() ? std::min(share, depends->gain_high()) : share;
@@ -55,6 +56,10 @@ StepRates RatesOfStep(const Call& step, double requests_per_s, double callees_pe
   rates.gain = gain;
   rates.least = measured;
   rates.most = measured > 0 ? measured : std::min(calls > 0 ? calls : gain, 1.0);
+  if (step.depends != nullptr && step.depends->has_gain_high() && step.depends->gain_high() < rates.most) {
+    rates.least = 0;
+    rates.most = step.depends->gain();
+  }
   rates.of_caller = Discounted(SurelyWaiting(step, calls, measured));
   rates.of_callee = callees_per_s > 0 ? Discounted(calls_per_s / callees_per_s) : 1;
   return rates;

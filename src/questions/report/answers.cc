@@ -137,6 +137,9 @@ std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
     return fmt::format("{} -> {} is seen, but not proved ({})", query::CallerOf(e), query::ServerOf(e),
                        e.transport());
   });
+  if (std::max({unknowns.untested_count(), unknowns.unresolved_count(), unknowns.unexplained_count()}) >
+      kExamplesShown)
+    lines.emplace_back("Those are the first few. `ripplemap coverage` lists every gap.");
   return lines;
 }
 
@@ -164,6 +167,12 @@ Report Describe(const pb::Why& answer) {
                             part.threshold() > 0 ? Number(part.threshold()) : Cell(""), part.name()});
     }
   }
+  edges.notes = {
+      "STATISTIC is the strength of the evidence, which had to pass THRESHOLD. A `reaches` edge follows from "
+      "each call.",
+      "Only a `depends` edge has a measured gain. A blast radius estimates the others from the calls for "
+      "each request."};
+  parts.notes = {"A part without a THRESHOLD is combined with the others."};
   report.tables = {std::move(edges), std::move(history), std::move(parts)};
   return report;
 }

@@ -14,6 +14,7 @@ namespace {
 
 using Hit = pb::BlastRadius::Hit;
 using Hits = google::protobuf::RepeatedPtrField<Hit>;
+using query::Rough;
 using query::Rounded;
 
 constexpr size_t kNamesInACell = 3;
@@ -58,12 +59,6 @@ Table WholeTable(std::string title, const Hits& hits) {
   return table;
 }
 
-// Estimates deserve two digits at most.
-std::string Rough(double value) {
-  if (value < 0.01) return value == 0 ? "0" : "<0.01";
-  return value < 10 ? fmt::format("{:.2g}", value) : fmt::format("{:.0f}", value);
-}
-
 std::string Estimate(double value) { return value < 0.01 ? "<0.01" : "~" + Rough(value); }
 
 std::string BasisText(const Hit& hit) {
@@ -87,6 +82,11 @@ std::string ShareText(const Hit& hit) {
   return (hit.has_share() ? Rough(hit.share() * 100) : Estimate(hit.estimated_share() * 100)) + "%";
 }
 
+std::string SlowdownText(const Hit& hit) {
+  if (!hit.has_slower_ms()) return "";
+  return fmt::format("{}{} ms", hit.basis() == "possible" ? "0 to " : "", Estimate(hit.slower_ms()));
+}
+
 void NoteCut(size_t total, Table& table) {
   if (total > table.rows.size())
     table.notes.push_back(fmt::format("... and {} more. --all lists them.", total - table.rows.size()));
@@ -99,7 +99,7 @@ Table ShortTable(std::string title, std::string subject, const Hits& hits, size_
     std::vector<Cell> row = {hit.service(), BasisText(hit),
                              hit.has_estimated_per_s() ? Rough(std::max(hit.estimated_per_s(), DBL_MIN)) : "",
                              ShareText(hit), GainText(hit)};
-    if (slow) row.emplace_back(hit.has_slower_ms() ? Estimate(hit.slower_ms()) + " ms" : "");
+    if (slow) row.emplace_back(SlowdownText(hit));
     row.push_back(Path(hit));
     table.rows.push_back(std::move(row));
   }
@@ -115,9 +115,9 @@ void AddLegend(const auto& answer, Table& table) {
   explain(answer.measured_count() + answer.inferred_count() > 0,
           "measured: an experiment showed the wait. inferred: each step of the path was measured, but not "
           "the whole.");
-  explain(
-      answer.possible_count() > answer.no_delay_count(),
-      "possible: calls lead there, and no test has settled it. The brackets have the path's weakest step.");
+  explain(answer.possible_count() > answer.no_delay_count(),
+          "possible: calls lead there, and no test has settled it. Its figures hold only if every call is "
+          "waited for.");
   explain(answer.no_delay_count() > 0,
           "no delay passed: small delays had no effect. A wait behind a slower parallel call, or a queue, "
           "can still hurt.");
@@ -173,6 +173,8 @@ Report DescribeGroups(const pb::BlastRadius& answer) {
                           Number(group.possible_count()), Number(group.possible_per_s())});
   }
   NoteCut(answer.group_count(), table);
+  table.notes.emplace_back(
+      "REQUESTS_PER_S are hit at the down, measured and inferred services. POSSIBLE_PER_S may be hit too.");
   return report;
 }
 
@@ -212,6 +214,22 @@ Report Describe(const pb::OutsideServers& answer) {
                        query::Count(answer.group_count(), "group"))},
           {std::move(table)},
           Lines(answer.unknowns())};
+}
+
+void AddWholeLists(const pb::BlastRadius& answer, Report& report) {
+  Table failed = {answer.has_slow_ms() ? "Slowed" : "Instances lost",
+                  {"service", "instances", "entry_point"}};
+  for (const auto& entry : answer.failed())
+    failed.rows.push_back({entry.service(), Percent(entry.share()), Flag(entry.entry_point())});
+  Table others = {"Other clients", {"client", "program", "to", "requests_per_s"}};
+  for (const auto& other : answer.other_clients())
+    others.rows.push_back({other.client(), other.owner(), other.to(), Positive(other.requests_per_s())});
+  Table suspects = {"Suspects", {"service"}};
+  for (const std::string& name : answer.suspects()) suspects.rows.push_back({name});
+  report.tables.insert(
+      report.tables.end(),
+      {failed, ShortTable("Entry points hit", "service", answer.entry_points(), 0, answer.has_slow_ms()),
+       others, suspects});
 }
 
 std::vector<std::string> Briefly(const pb::Unknowns& unknowns) {

@@ -2,10 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
-#include <google/protobuf/arena.h>
 
 #include "engine/catalog/transport.h"
-#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
@@ -59,22 +57,13 @@ pb::Map RatesOf(const pb::Map& section) {
   return rates;
 }
 
-void ApplyRates(const pb::StoredMap& stored, const FileReader& read, pb::Map& map) {
-  if (stored.rates().empty()) return;
-  google::protobuf::Arena arena;
-  pb::Map& rates = *google::protobuf::Arena::CreateMessage<pb::Map>(&arena);
-  for (const std::string& id : stored.rates()) {
-    const pb::MapLayer layer = UnpackLayer(read(id));
-    for (const pb::MapLayer::Section& section : layer.sections()) {
-      if (!rates.MergeFromString(section.map())) throw Error("the stored rates are malformed");
-    }
-  }
-  for (auto& [service, rate] : *map.mutable_requests_per_s()) {
+void ApplyRates(const pb::Map& rates, pb::Map& section) {
+  for (auto& [service, rate] : *section.mutable_requests_per_s()) {
     if (const auto found = rates.requests_per_s().find(service); found != rates.requests_per_s().end())
       rate = found->second;
   }
-  ApplyToEdges(rates, map);
-  ApplyToSeenCalls(rates, map);
+  ApplyToEdges(rates, section);
+  ApplyToSeenCalls(rates, section);
 }
 
 }  // namespace ripplemap

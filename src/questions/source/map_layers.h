@@ -1,4 +1,4 @@
-// Putting a version together from its stored files, in a controller or in a client.
+// The files in which a version is stored.
 #pragma once
 
 #include <functional>
@@ -19,8 +19,5 @@ using FileReader = std::function<std::string(const std::string& id)>;
 pb::MapLayer UnpackLayer(std::string_view packed);
 
 std::vector<std::string> FilesOf(const pb::StoredMap& stored);
-
-// Fills an empty `map` from a version that is stored in parts. Throws Error if a file is damaged.
-void AssembleMap(const pb::StoredMap& stored, const FileReader& read, pb::Map& map);
 
 }  // namespace ripplemap

@@ -78,13 +78,16 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   return summary;
 }
 
+// A section has the rate of its own service, and of no other.
+size_t CountUnmerged(const pb::Map& section) {
+  return std::ranges::count_if(section.unexplained(), [&](const pb::Unexplained& entry) {
+    return IsOutsideClient(entry) && !section.requests_per_s().contains(entry.to());
+  });
+}
+
 pb::ClusterStatus::MapSummary SummarizeSection(const pb::Map& section) {
   pb::ClusterStatus::MapSummary summary = SummarizeMap(section);
-  // A section has the rate of its own service, and of no other.
-  for (const pb::Unexplained& entry : section.unexplained()) {
-    if (IsOutsideClient(entry) && !section.requests_per_s().contains(entry.to()))
-      summary.set_unmerged(summary.unmerged() + 1);
-  }
+  if (const size_t unmerged = CountUnmerged(section)) summary.set_unmerged(unmerged);
   return summary;
 }
 

@@ -18,7 +18,7 @@ void TidyEntries(pb::Map& map) {
   int kept = 0;
   for (int i = 0; i < entries.size(); ++i) {
     pb::Unexplained& entry = entries[i];
-    entry.set_doubt(DoubtOf(entry));
+    if (entry.doubt() != DoubtOf(entry)) entry.set_doubt(DoubtOf(entry));
     int place = kept;
     if (IsOutsideClient(entry)) {
       place =

@@ -12,9 +12,10 @@ const MEANINGS: Record<Standing, string> = {
 };
 
 /** The busiest first. */
-export function allCalls(proved: Edge[], seen: SeenCall[]): Call[] {
+export function allCalls(proved: Edge[], seen: SeenCall[], depends: Edge[]): Call[] {
+  const waits = (call: Edge) => call.waits ?? depends.some(({ from, to }) => from === call.from && to === call.to);
   const calls: Call[] = [
-    ...proved.map((edge): Call => ({ ...edge, standing: edge.waits ? "waits" : "calls" })),
+    ...proved.map((edge): Call => ({ ...edge, standing: waits(edge) ? "waits" : "calls" })),
     ...seen.map((call): Call => ({ ...call, standing: "seen" })),
   ];
   return calls.sort((a, b) => b.calls_per_s - a.calls_per_s);

@@ -44,6 +44,7 @@ export interface Answers {
     service: { name: string; hosts: string[]; labels: Record<string, string> };
     requests_per_s: number; callers: Edge[]; callees: Edge[]; order: Edge[];
     caller_count: number; callee_count: number; order_count: number; ports: number[];
+    dependents: Edge[]; dependencies: Edge[];
     seen_callers: SeenCall[]; seen_callees: SeenCall[]; seen_caller_count: number; seen_callee_count: number;
   };
   "blast-radius": Answer & Counts & {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "questions/source/current_rates.h"
+#include "questions/source/map_layers.h"
 #include "roles/controller/archive/blob.h"
 
 namespace ripplemap::controller {

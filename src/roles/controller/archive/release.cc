@@ -8,7 +8,7 @@
 
 #include "plumbing/base/file.h"
 #include "plumbing/tasks/in_parallel.h"
-#include "questions/source/current_rates.h"
+#include "questions/source/map_assembler.h"
 #include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
 #include "questions/source/tidy_entries.h"
@@ -107,17 +107,17 @@ std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard
   return all;
 }
 
+std::shared_ptr<const pb::Map> ReadMap(Archive& archive, const pb::StoredMap& stored,
+                                       MapAssembler& assembler) {
+  if (stored.parts().empty()) return std::make_shared<const pb::Map>(ReadMap(archive, stored));
+  return assembler.Assemble(
+      stored, [&](const std::string& id) { return std::move(*archive.Read(id).mutable_data()); });
+}
+
 pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored) {
-  pb::Map map;
-  if (!stored.parts().empty()) {
-    const auto read = [&](const std::string& id) { return archive.Read(id).data(); };
-    AssembleMap(stored, read, map);
-    TidyEntries(map);
-    ApplyRates(stored, read, map);
-    return map;
-  }
+  if (MapAssembler assembler; !stored.parts().empty()) return *ReadMap(archive, stored, assembler);
   const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());
-  map = DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
+  pb::Map map = DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
   TidyEntries(map);
   if (stored.version() > 0) {
     map.set_version(stored.version());

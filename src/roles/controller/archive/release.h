@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "proto/map.pb.h"
+#include "questions/source/map_assembler.h"
 #include "roles/controller/archive/archive.h"
 
 namespace ripplemap::controller {
@@ -35,6 +36,8 @@ void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs
 // The mapper's state, and then each of its changes.
 std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard);
 pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored);
+std::shared_ptr<const pb::Map> ReadMap(Archive& archive, const pb::StoredMap& stored,
+                                       MapAssembler& assembler);
 // An empty map if the head has no version yet.
 pb::Map ReadNewestMap(Archive& archive, const pb::Head& head);
 // What AddState() was given.

@@ -18,7 +18,7 @@ constexpr size_t kCachedVersions = 4;
 
 std::shared_ptr<const pb::Map> ServedMap::ParsedLocked() {
   std::shared_ptr<const pb::Map> map = parsed_.lock();
-  if (!map) parsed_ = map = std::make_shared<const pb::Map>(ReadMap(archive_, stored_));
+  if (!map) parsed_ = map = ReadMap(archive_, stored_, assembler_);
   return map;
 }
 
@@ -61,7 +61,7 @@ std::shared_ptr<ServedMap> MapCache::Get(const pb::StoredMap& stored) {
   if (found != newest_first_.end()) {
     newest_first_.splice(newest_first_.begin(), newest_first_, found);
   } else {
-    newest_first_.push_front(std::make_shared<ServedMap>(archive_, stored));
+    newest_first_.push_front(std::make_shared<ServedMap>(archive_, assembler_, stored));
     if (newest_first_.size() > kCachedVersions) newest_first_.pop_back();
   }
   return newest_first_.front();

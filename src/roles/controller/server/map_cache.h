@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "questions/source/map_assembler.h"
 #include "roles/controller/archive/archive.h"
 
 namespace ripplemap::controller {
@@ -17,7 +18,8 @@ namespace ripplemap::controller {
 // larger, so it lasts only while a caller holds it. Thread-safe.
 class ServedMap {
  public:
-  ServedMap(Archive& archive, pb::StoredMap stored) : archive_(archive), stored_(std::move(stored)) {}
+  ServedMap(Archive& archive, MapAssembler& assembler, pb::StoredMap stored)
+      : archive_(archive), assembler_(assembler), stored_(std::move(stored)) {}
 
   const pb::StoredMap& stored() const { return stored_; }
   // These throw as Archive::Read does.
@@ -30,6 +32,7 @@ class ServedMap {
   std::shared_ptr<const pb::Map> ParsedLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Archive& archive_;
+  MapAssembler& assembler_;
   const pb::StoredMap stored_;
   absl::Mutex mutex_;
   std::weak_ptr<const pb::Map> parsed_ ABSL_GUARDED_BY(mutex_);
@@ -48,6 +51,7 @@ class MapCache {
 
  private:
   Archive& archive_;
+  MapAssembler assembler_;
   std::mutex mutex_;
   std::list<std::shared_ptr<ServedMap>> newest_first_;
 };

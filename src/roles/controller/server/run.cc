@@ -15,6 +15,7 @@
 #include "roles/controller/archive/watched_disk.h"
 #include "roles/controller/members/source.h"
 #include "roles/controller/server/membership.h"
+#include "roles/controller/server/question_service.h"
 #include "roles/controller/server/services.h"
 #include "roles/controller/server/watched_clusters.h"
 
@@ -45,18 +46,17 @@ Credentials PageCredentials(const Node& node) {
   return node.keyring.Follow(node.config.controller().page_tls());
 }
 
-std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
+std::unique_ptr<api::Server> ServeHttp(Control& control, const api::Questions& questions, const Node& node) {
   const pb::ControllerConfig& config = node.config.controller();
   if (config.http_listen().empty()) return nullptr;
   const std::optional<Endpoint> listen = Endpoint::Parse(config.http_listen());
   if (!listen) throw Error("controller.http_listen: \"{}\" is not ADDRESS:PORT", config.http_listen());
   const auto token = [](const std::string& file) { return file.empty() ? "" : ReadFile(file); };
-  return std::make_unique<api::Server>(control,
+  return std::make_unique<api::Server>(control, questions,
                                        api::ServerOptions{.listen = InBothFamilies(*listen),
                                                           .tls = PageCredentials(node),
                                                           .reader_token = token(config.reader_token()),
-                                                          .operator_token = token(config.operator_token()),
-                                                          .reverse_dns = config.reverse_dns()});
+                                                          .operator_token = token(config.operator_token())});
 }
 
 void Run(const Node& node) {
@@ -106,9 +106,12 @@ void Run(const Node& node) {
                          .sites = sites,
                          .review = std::bind_front(ReviewKubernetesToken, std::cref(config))});
   std::vector<grpc::Service*> served = services.All();
+  const api::Questions questions(controller, /*live=*/true, config.controller().reverse_dns());
+  QuestionService question_service(questions);
+  served.push_back(&question_service);
   served.push_back(membership.service());
   const RpcServer server(config.listen(), node.credentials, served);
-  const auto http = ServeHttp(controller, node);
+  const auto http = ServeHttp(controller, questions, node);
   // Each thread's arena would otherwise keep the room of the largest map that was ever parsed in it.
   const Repeater trimmer(kTrimPause, [](const std::stop_token&) { malloc_trim(0); });
   node.Started();

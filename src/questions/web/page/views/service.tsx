@@ -42,7 +42,8 @@ export const serviceView: Viewer = async (params) => {
   const name = params.get("name") ?? "";
   const answer = await get("service", { name, limit: MOST_ROWS });
   const { version } = answer;
-  const [callers, callees] = [allCalls(answer.callers, answer.seen_callers), allCalls(answer.callees, answer.seen_callees)];
+  const callers = allCalls(answer.callers, answer.seen_callers, answer.dependents);
+  const callees = allCalls(answer.callees, answer.seen_callees, answer.dependencies);
   const [caller_count, callee_count] = [answer.caller_count + answer.seen_caller_count, answer.callee_count + answer.seen_callee_count];
   const [blast, dependencies, health] = await Promise.all([
     get("blast-radius", { name, scope: "service", version, limit: MOST_ROWS }),
