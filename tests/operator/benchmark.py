@@ -21,6 +21,7 @@ from page import Page, serve
 from programs import RIPPLEMAP
 
 COMMAND_RUNS = 3
+NEW_VERSIONS = 5
 QUERY_RUNS = 20
 VIEW_RUNS = 5
 AFTER_PAINT = "requestAnimationFrame(() => setTimeout(() => arguments[0](performance.now())))"
@@ -42,6 +43,8 @@ def time_commands(source: str, versions: list[str], fill: Fill) -> None:
         "status",
         "blast-radius {service}",
         "blast-radius {service} --format=json",
+        "blast-radius {popular}",
+        "dependencies {service}",
         "why {service} {popular}",
         "coverage",
         "perimeter",
@@ -50,6 +53,21 @@ def time_commands(source: str, versions: list[str], fill: Fill) -> None:
     ]:
         report(f"ripplemap {command}", COMMAND_RUNS, lambda: run(*fill(command).split(), source))
     report("ripplemap diff", COMMAND_RUNS, lambda: run("diff", *versions))
+
+
+def time_new_versions(source: str, fill: Fill) -> None:
+    def run(command: str) -> Any:
+        return json.loads(subprocess.check_output([RIPPLEMAP, *command.split(), source, "--format=json"]))
+
+    def ask_until_new() -> float:
+        """Asks without a pause, and gives the time of the first answer that is about a new version."""
+        first = run("outside")["version"]
+        while True:
+            start = time.perf_counter()
+            if run(fill("blast-radius {service} --limit=10"))["version"] > first:
+                return (time.perf_counter() - start) * 1000
+
+    report("the first command on a new version", NEW_VERSIONS, ask_until_new)
 
 
 def time_queries(connection: http.client.HTTPConnection, token: str, newest: int, fill: Fill) -> None:
@@ -70,6 +88,8 @@ def time_queries(connection: http.client.HTTPConnection, token: str, newest: int
         "blast-radius?name={service}",
         "blast-radius?name={service}&limit=100000",
         "blast-radius?name={site}",
+        "dependencies?name={service}",
+        "outside",
         "why?from={service}&to={popular}",
         f"diff?since={newest - 1}",
         "coverage",
@@ -146,6 +166,7 @@ def time_cluster(options: argparse.Namespace) -> None:
     newest = content["version"]
     print(f"version {newest}: {len(content['edges'])} edges, {len(content['unexplained'])} unexplained")
     fill = filler(content, random.Random(options.seed))
+    time_new_versions(source, fill)
     time_commands(source, [str(newest - 1), str(newest), source], fill)
     trust = ssl.create_default_context(cafile=client / "authority.pem")
     token = (client / "reader.token").read_text().strip()

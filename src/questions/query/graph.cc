@@ -182,8 +182,10 @@ void Graph::IndexUnexplained() {
   std::atomic<bool> has_strangers = false;
   const auto index = [&](size_t i) {
     const pb::Unexplained& traffic = entries[static_cast<int>(i)];
-    Channel& channel =
-        unexplained_[places[i]] = {.traffic = &traffic, .doubt = DoubtOf(traffic), .calls_per_s = rates[i]};
+    Channel& channel = unexplained_[places[i]];
+    channel.traffic = &traffic;
+    channel.doubt = DoubtOf(traffic);
+    channel.calls_per_s = rates[i];
     NameChannel(channel);
     if ((channel.to == kNoService && !traffic.to().empty()) ||
         (channel.from == kNoService && !traffic.from().empty()))

@@ -32,18 +32,43 @@ Pair PairOf(const Graph& graph, const Channel& channel) {
   return pair;
 }
 
-absl::flat_hash_set<Pair> ProvedPairs(const Graph& graph) {
-  absl::flat_hash_set<Pair> pairs;
-  for (const pb::Edge& edge : graph.map().edges()) {
-    if (edge.kind() == "calls") pairs.emplace(edge.from(), "", "", edge.to(), "", 0);
-  }
-  return pairs;
+bool IsProved(const Graph& graph, ServiceId from, ServiceId to) {
+  return from != kNoService && std::ranges::any_of(graph.Callees(from), [to](const Call& call) {
+           return call.other == to && call.edge != nullptr;
+         });
 }
 
-std::vector<SeenCall> Gather(const Graph& graph, const absl::flat_hash_set<Pair>& left_out) {
+// All entries of a pair have the same. It reads nothing but the index.
+uint64_t EndsOf(const Channel& channel) {
+  return uint64_t{channel.from != kNoService ? channel.from : channel.host} << 32 | channel.to;
+}
+
+using Filter = std::function<bool(const Channel&)>;
+
+// A cluster's versions share their catalog and their unchanged entries. A pair can then be new only if one of
+// its entries is.
+Filter MayBeNew(const Graph& graph, const Graph& other) {
+  if (&graph.catalog().listed() != &other.catalog().listed()) return [](const Channel&) { return true; };
+  absl::flat_hash_set<const pb::Unexplained*> shared;
+  shared.reserve(other.unexplained().size());
+  for (const Channel& channel : other.unexplained()) shared.insert(channel.traffic);
+  absl::flat_hash_set<uint64_t> ends;
+  for (const Channel& channel : graph.unexplained()) {
+    if (!shared.contains(channel.traffic)) ends.insert(EndsOf(channel));
+  }
+  // Only the catalog's services have the same IDs in both.
+  return [ends = std::move(ends), listed = graph.catalog().service_count()](const Channel& channel) {
+    const auto is_unlisted = [&](ServiceId id) { return id != kNoService && id >= listed; };
+    return is_unlisted(channel.from) || is_unlisted(channel.to) || ends.contains(EndsOf(channel));
+  };
+}
+
+std::vector<SeenCall> Gather(const Graph& graph, const Filter& wanted,
+                             const absl::flat_hash_set<Pair>& left_out) {
   std::vector<SeenCall> calls;
   absl::flat_hash_map<Pair, size_t> places;
   for (const Channel& channel : graph.unexplained()) {
+    if (!wanted(channel) || IsProved(graph, channel.from, channel.to)) continue;
     const Pair pair = PairOf(graph, channel);
     if (left_out.contains(pair)) continue;
     const auto [place, added] = places.try_emplace(pair, calls.size());
@@ -67,13 +92,22 @@ std::string SeenCall::Server(const Graph& graph) const {
   return channel->to != kNoService ? graph.name(channel->to) : ServerOf(*channel->traffic);
 }
 
-std::vector<SeenCall> SeenCallsOf(const Graph& graph) { return Gather(graph, ProvedPairs(graph)); }
+std::vector<SeenCall> SeenCallsOf(const Graph& graph) {
+  return Gather(graph, [](const Channel&) { return true; }, {});
+}
 
 std::vector<SeenCall> SeenCallsOnlyIn(const Graph& graph, const Graph& other) {
-  absl::flat_hash_set<Pair> known = ProvedPairs(graph);
-  known.merge(ProvedPairs(other));
-  for (const Channel& channel : other.unexplained()) known.insert(PairOf(other, channel));
-  return Gather(graph, known);
+  const Filter may_be_new = MayBeNew(graph, other);
+  absl::flat_hash_set<Pair> known;
+  for (const Channel& channel : other.unexplained()) {
+    if (may_be_new(channel)) known.insert(PairOf(other, channel));
+  }
+  std::vector<SeenCall> calls = Gather(graph, may_be_new, known);
+  const auto there = [&](ServiceId id) { return id == kNoService ? id : other.Find(graph.name(id)); };
+  std::erase_if(calls, [&](const SeenCall& call) {
+    return IsProved(other, there(call.channel->from), there(call.channel->to));
+  });
+  return calls;
 }
 
 }  // namespace ripplemap::query
