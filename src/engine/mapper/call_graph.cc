@@ -12,6 +12,7 @@ namespace {
 
 // A host's new analyzer knows only of the calls that it has seen itself, so the rare ones are kept here.
 constexpr Micros kLongestUntold = 6 * kHour;
+constexpr Micros kLongestUnvouched = 2 * kMinute;
 constexpr float kFade = 0.95;  // each minute
 constexpr uint64_t kFadesForVersion = 4;
 constexpr Micros kLifeOfUncounted = kHour;
@@ -57,6 +58,7 @@ std::map<ServiceId, float> CallGraph::FavoursOfHoldable(HostId host, const pb::H
 }
 
 void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
+  for (const ClaimKey claim : pulses.vouched()) vouched_[claim] = now;
   favours_.Add(pulses);
   std::map<ServiceId, float> favours = FavoursOfHoldable(host, pulses);
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
@@ -100,6 +102,7 @@ void CallGraph::ForgetOld(Micros now) {
   forget(called_by_others_);
   fade(into_);
   favours_.PassMinute();
+  absl::erase_if(vouched_, [&](const auto& told) { return std::abs(now - told.second) > kLongestUnvouched; });
 }
 
 bool CallGraph::Link::IsUncounted(Micros now) const {

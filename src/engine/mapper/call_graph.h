@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -7,6 +8,7 @@
 
 #include "engine/mapper/client_favours.h"
 #include "engine/pulse/dependent.h"
+#include "engine/span/claim_key.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
@@ -24,6 +26,10 @@ class CallGraph {
   uint64_t version() const { return version_; }
   // One that calls nothing can wait for nothing.
   bool MayCall(ServiceId service) const { return service < callees_.size() && !callees_[service].empty(); }
+  // Whether `callee` has an edge to `service` on which its callers may build.
+  bool Vouches(ServiceId callee, ServiceId service) const {
+    return vouched_.contains(ClaimOf(callee, ClaimKind::kDepends, service));
+  }
   // The nearest first. A server outside the catalog, such as a balancer, may pass a call on to any service
   // that has a client which is no service.
   std::vector<Dependent::Candidate> Reach(ServiceId from) const;
@@ -62,6 +68,7 @@ class CallGraph {
   Callees called_by_others_;
   std::map<ServiceId, Counts> into_;  // by callee
   ClientFavours favours_;
+  absl::flat_hash_map<ClaimKey, Micros> vouched_;
   uint64_t version_ = 0;
   uint64_t fades_ = 0;
   Micros faded_ = 0;
