@@ -1,6 +1,7 @@
 """Runs commands against the cluster that `ripplemap up` starts."""
 
 import contextlib
+import json
 import os
 import shutil
 import subprocess
@@ -62,6 +63,11 @@ class UpTest(unittest.TestCase):
         with self.up("--catalog", "catalog.csv") as lines:
             self.await_line(lines, "The cluster is up")
             self.run_command("flows", "query")
+            (self.folder / "saved.json").write_text(self.run_command("map"))
+            for question in ("blast-radius west", "why front back", "outside", "perimeter", "diff 0"):
+                there = self.run_command(*question.split(), "--map=saved.json")
+                version = json.loads((self.folder / "saved.json").read_text())["version"]
+                self.assertEqual(self.run_command(*question.split(), f"--at={version}"), there)
             config = self.cluster / "clients/operator/config.yaml"
             config.write_text(config.read_text().replace("site: west", "site: east"))
             for command in ("flows query", "catalog discover", "perimeter back --dry-run"):
