@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "engine/analyzer/call_samples.h"
+
 namespace ripplemap {
 namespace {
 
@@ -34,6 +36,7 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const pb::Briefing&
     return agents.HasSummed(service) || (agents.CanSum() && busy.contains(service));
   });
   if (pulses.has_clock_ahead_us()) SumLatencies(span, left, pulses);
+  AddCallSamples(pulses);
   return pulses;
 }
 

@@ -52,6 +52,7 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
 void Dependencies::Add(const pb::HostReport& report, Micros now) {
   spans_.Add(report, now);
   calls_.Add(report.host(), report.pulses(), now);
+  demands_.Add(report.pulses());
 }
 
 void Dependencies::Add(const pb::Evidence& evidence) {
@@ -117,7 +118,14 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& call
     if (rounds_ >= kRoundsToTellCalls) RaiseWaits(sources, calls, records);
     calls_.ForgetOld(sources.now);
   }
-  if (orders_) orders_->Give(sources.catalog, sources.policy, sources.now, planner);
+  Schedule(sources, planner);
+}
+
+void Dependencies::Schedule(const Sources& sources, Planner& planner) {
+  if (!orders_) return;
+  for (const auto& [id, service] : services_) demands_.Follow(id, service.dependent, sources.now);
+  demands_.Give(sources.catalog, sources.now, planner);
+  orders_->Give(sources.catalog, sources.policy, sources.now, planner);
 }
 
 void Dependencies::BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round) {
@@ -138,6 +146,7 @@ void Dependencies::BetOnSpans(const Catalog& catalog, const Identities& identiti
 
 void Dependencies::Bet(PulseSpans::Joined span) {
   if (orders_) orders_->Add(span.trials);
+  for (const auto& [id, sums] : span.sums) demands_.NoteTimed(id, SpanStart(span.span));
   CountRetestTime(span);
   const PulseBoard board(std::move(span.trials));
   std::vector<std::pair<Dependent*, const std::vector<std::string>*>> jobs;
