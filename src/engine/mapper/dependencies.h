@@ -11,6 +11,7 @@
 #include "engine/mapper/claims.h"
 #include "engine/mapper/identities.h"
 #include "engine/mapper/mapper.h"
+#include "engine/mapper/pulse_demands.h"
 #include "engine/mapper/pulse_orders.h"
 #include "engine/mapper/pulse_spans.h"
 
@@ -77,6 +78,7 @@ class Dependencies {
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
   void FollowCalls();
+  void Schedule(const Sources& sources, Planner& planner);
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
@@ -94,6 +96,7 @@ class Dependencies {
   absl::flat_hash_set<ServiceId> candidates_;  // of any of its services, ever
   CallGraph calls_;
   std::optional<PulseOrders> orders_;
+  PulseDemands demands_;
   std::map<ServiceId, Service> services_;  // this shard's that have had sums or claims
   Claims claims_;
   uint64_t opened_ = 0;  // tests, ever
