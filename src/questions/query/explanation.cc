@@ -18,7 +18,7 @@ std::string_view Finding(const std::string& kind) {
   if (kind == "waits")
     return "When replies from {1} were held, the answers of {0} came later, so a slow {1} slows them.";
   if (kind == "depends")
-    return "While a pulse held the requests to {1}, the answers of {0} came later, so a slow {1} slows them.";
+    return "When calls to {1} were held up, the answers of {0} came later, so a slow {1} slows them.";
   if (kind == "reaches")
     return "When requests to {0} were held, calls to {1} came later, so they lead there.";
   if (kind == "precedes")
@@ -75,7 +75,10 @@ std::string ExplainTest(const pb::TestRecord& test) {
   return fmt::format(
       "Messages were chosen at random and held for a few milliseconds. {}{} Chance alone gives evidence this "
       "strong in at most 1 of 10^{:.0f} tests.",
-      fmt::format(fmt::runtime(Finding(test.kind())), test.from(), test.to()), Inputs(test),
+      fmt::format(fmt::runtime(Finding(test.kind())), test.from(), test.to()),
+      Inputs(test) + (test.kind() == "calls"
+                          ? " That proves the call, while a wait has a stricter test of its own."
+                          : ""),
       std::floor(test.statistic() / std::numbers::ln10));
 }
 
