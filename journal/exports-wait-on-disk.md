@@ -85,3 +85,19 @@ Its default, a socket for each sender, needs no sorting but does nothing for one
 | A router for 20 s, with the collector stopped three times for 0.7 s | 9.0% lost, and no span complete | None lost, and all complete |
 | 1,500 exporters for 60 s, both runs at once on four cores | None lost, in 33.4 CPU seconds | None lost, in 35.2 |
 | 1,500 exporters for 300 s, beside both runs of the first row | Not run | None lost. 0.07% of the spans were incomplete, and we didn't find out why |
+
+## Two directions as one
+
+Two changes were made together, and not timed apart. A connection's two records, if they are neighbours, whole and brief, are placed as one, which halves what is placed, logged, read back and sorted. And a template with only the usual IPv4 fields gets a copy of the decoder without the other fields' branches.
+The benchmark sends every pair as neighbours, so an exporter that doesn't will gain less.
+
+`bench exports --seed 1`, 1,500 exporters, single runs on three cores that the sender and compilers shared. All records were stored, and all spans complete.
+
+| code | records a second | spans | million for each CPU second | nfcapd | peak MiB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 3.7 million | 6 | 2.16 | 2.72 | 501 |
+| After | 3.7 million | 6 | 2.61 | 2.72 | 282 |
+| After | 5.1 million | 2 | 1.90 | 2.48 | 251 |
+
+So we are near nfcapd, and far from twice it. The last two rows differ by 59 million records and 15.4 CPU seconds. That suggests 260 ns a record, and about 14 CPU seconds that three collectors spend in the two minutes whatever the load.
+Twice nfcapd would be about 185 ns with that idling included. In the last row's profile no function had over 7%: placing had 6.3%, decoding 5.6% and zeroing pages 4.3%. Steps 1, 3, 4 and 5 above remain.
