@@ -5,25 +5,37 @@ import json
 import math
 import re
 from bisect import bisect_left
+from statistics import NormalDist
 
 import numpy as np
 
 from history import Json, breach, events, figures
 from joining import NEWCOMERS
 
+HELD_REPLIES = "answers that are due don't leave while a reply is held"
+
+
+def squares_around(sums: Json, ratio: float) -> float:
+    return sums["effect_squares"] - 2 * ratio * sums["products"] + ratio**2 * sums["exposure_squares"]
+
 
 def standard_errors(sums: Json, margin: float, bet: str) -> float:
     """By how much the effect exceeds `margin` times the exposure. A run is too short for a bet on less."""
-    squares = sums["effect_squares"] - 2 * margin * sums["products"] + margin**2 * sums["exposure_squares"]
+    squares = squares_around(sums, margin)
     return (sums["effect"] - margin * sums["exposure"]) / math.sqrt(squares) if bet == "EXCEEDS" else math.nan
+
+
+def cells_of(part: Json) -> list[tuple[int, int, int, int]]:
+    """The odds, level, coin and number of each kind of trial."""
+    return [
+        (c >> 8, ((c & 255) >> 1) - 20, c & 1, int(n))
+        for c, n in zip(*(part.get("tally", {}).get(f, []) for f in ("cells", "counts")))
+    ]
 
 
 def statistic(part: Json) -> float:
     """The formulas of docs/method.md and proto/evidence.proto."""
-    cells = [
-        (c >> 8, ((c & 255) >> 1) - 20, c & 1, int(n))
-        for c, n in zip(*(part.get("tally", {}).get(f, []) for f in ("cells", "counts")))
-    ]
+    cells = cells_of(part)
     bet, margin = part.get("bet", "RIPPLE"), part.get("margin", 0)
     if bet in ("EXCEEDS", "BELOW"):
         return standard_errors(collections.defaultdict(float, part["effect"]), margin, bet)
@@ -67,6 +79,37 @@ def combined(test: Json) -> float:
         )
 
     return sum(map(mean, inputs.values())) if inputs else statistic(test["parts"][0])
+
+
+def marks_agree(part: Json) -> bool:
+    """At least three marks are high, and the low ones are at most half of what the shams forecast."""
+    cells = cells_of(part)
+    high = sum(n for _, level, marked, n in cells if marked and level > 0)
+    low = sum(n for _, level, marked, n in cells if marked and level < 0)
+    forecast = sum(n * odds / (65536 - odds) for odds, level, marked, n in cells if not marked and level < 0)
+    return high >= 3 and low <= forecast / 2
+
+
+def gain_is_borne_out(edge: Json, gain: Json) -> bool:
+    """An interval that may be read at any time can't be narrower than a normal one that is read once."""
+
+    def worth(term: Json, side: int) -> float:
+        if "effect" not in term:
+            return term["factor"]
+        sums = collections.defaultdict(float, term["effect"])
+        ratio = sums["effect"] / sums["exposure"]
+        spread = math.sqrt(max(squares_around(sums, ratio), 0)) / sums["exposure"]
+        return term["factor"] * max(0, ratio - side * NormalDist().inv_cdf(term["error"]) * spread)
+
+    lows, highs = gain["low_terms"], gain["high_terms"]
+    published = [edge.get(field) for field in ("gain_low", "gain", "gain_high")]
+    return (
+        published == [gain.get(field) for field in ("low", "estimate", "high")]
+        and ("gain_high" in edge) == bool(highs) != bool(edge.get("why_no_gain_high"))
+        and all(sum(term["error"] for term in terms) <= 1 / 40 + 1e-9 for terms in (lows, highs))
+        and gain["low"] <= min(gain["estimate"], sum(worth(term, -1) for term in lows)) + 1e-6
+        and gain.get("high", math.inf) >= max(gain["estimate"], sum(worth(term, 1) for term in highs)) - 1e-6
+    )
 
 
 def truths(mesh: Json) -> dict[str, set[tuple[str, str]]]:
@@ -171,11 +214,14 @@ def judge_maps(mesh: Json) -> None:
                 and key(test) in (key(claim), key(claim)[:2] + ("calls",))
                 and math.isclose(combined(test), claim["statistic"], rel_tol=1e-6)
                 and claim["statistic"] >= claim["threshold"] >= 11.5
+                and all(marks_agree(part) for part in test["parts"] if part["name"] == HELD_REPLIES)
+                and ("gain" not in claim or gain_is_borne_out(claim, test["gain"]))
                 and all(
                     e in tests and combined(tests[e]) >= tests[e]["threshold"] - 1e-6
                     for e in test.get("rests_on", [])
                 )
             )
+            figures["by_held_replies"] += bool(sound) and test["parts"][0]["name"] == HELD_REPLIES
             if not sound:
                 breach(
                     "B6 E1 E2 E4 evidence", r["t"], f'{key(claim)} is not borne out by {claim["experiment"]}'
@@ -192,10 +238,15 @@ def report_gains(mesh: Json) -> None:
     for e in (events["last"][0]["map"] or {}).get("edges", []):
         if e["kind"] != "depends" or re.search("sink|gone|renamed", e["from"] + e["to"]):  # those change
             continue
-        gain, low, high, truth = e["gain"], e["gain_low"], e["gain_high"], calls(e["from"], e["to"])
+        gain, low, high = e["gain"], e["gain_low"], e.get("gain_high", math.inf)
+        truth = calls(e["from"], e["to"])
         figures["gains"] += 1
         figures["gains_outside_their_interval"] += not low <= truth <= high
         print(f'{e["from"]} on {e["to"]}: a gain of {gain:.2f} ({low:.2f} to {high:.2f}), truly {truth}')
+    for bound in (events["last"][0]["map"] or {}).get("gain_bounds", []):
+        if not re.search("sink|gone|renamed", bound["from"] + bound["to"]):
+            figures["bounds"] += 1
+            figures["bounds_below_the_truth"] += bound["gain_high"] < calls(bound["from"], bound["to"])
 
 
 def judge_seen_calls(
