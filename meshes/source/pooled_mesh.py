@@ -22,9 +22,11 @@ MOST_CALLS_PER_S = 300
 
 
 class Generator:
-    def __init__(self, seed: int, neighbour_pooling: float) -> None:
+    def __init__(self, seed: int, neighbour_pooling: float, client_rate: float, workers: int | None) -> None:
         self.dice = dice = random.Random(seed)
         self.neighbour_pooling = neighbour_pooling
+        self.client_rate = client_rate
+        self.workers = workers
         self.pooling = dice.choice([0.1, 0.3, 0.85, 0.85])
         self.wholly_pooled = dice.choice([0.3, 0.6, 1])
         self.pools_by_pair = dice.random() < 0.5
@@ -49,14 +51,19 @@ class Generator:
             "handshake_turns": self.dice.choice([0, 0, 0, 0, 1, 2]),
             "process": "shared" if self.dice.random() < 0.15 else f"s{service}",
             "endpoints": {f"e{i}": [] for i in range(self.dice.randint(1, 4))},
-            **({"workers": self.dice.choice([32, 64])} if self.dice.random() < 0.2 else {}),
+            **self.limit(),
         }
+
+    def limit(self) -> Json:
+        drawn = self.dice.choice([32, 64]) if self.dice.random() < 0.2 else 0
+        workers = drawn if self.workers is None else self.workers
+        return {"workers": workers} if workers else {}
 
     def work(self, usual_ms: float) -> Json:
         return work(round(usual_ms * self.dice.lognormvariate(0, 0.7), 3), self.dice.choice([0.1, 0.3, 0.6]))
 
     def add_client(self, target: str) -> None:
-        rate = round(self.dice.lognormvariate(math.log(15), 1), 2)
+        rate = round(self.dice.lognormvariate(math.log(self.client_rate), 1), 2)
         self.rates[target] += rate
         self.clients.append(
             {
@@ -132,8 +139,10 @@ def main() -> None:
     parser.add_argument(
         "--neighbour-pooling", type=float, default=0.6, help="share of calls to a neighbour that are pooled"
     )
+    parser.add_argument("--client-rate", type=float, default=15, help="the median client's requests a second")
+    parser.add_argument("--workers", type=int, help="of every instance, or 0 for no limit")
     args = parser.parse_args()
-    print(json.dumps(Generator(args.seed, args.neighbour_pooling).mesh()))
+    print(json.dumps(Generator(args.seed, args.neighbour_pooling, args.client_rate, args.workers).mesh()))
 
 
 if __name__ == "__main__":

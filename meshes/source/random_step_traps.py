@@ -9,6 +9,7 @@ from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
 SERVICES = "abcde"
 # An endpoint calls only later ones.
 ENDPOINTS = [f"{service}/{endpoint}" for service in SERVICES for endpoint in "01"]
+PACES: list[Json] = [{"users": 1}, {"arrivals": "periodic", "rate": 5}, {"rate": 4}, {"rate": 4}]
 
 
 class RandomScene:
@@ -24,7 +25,7 @@ class RandomScene:
         for service in SERVICES:
             self._service(service, dice.choice("1234"))
         for target in ["a/0", *dice.sample(ENDPOINTS[:7], 2)]:
-            pace = dice.choice([{"users": 1}, {"arrivals": "periodic", "rate": 5}, {"rate": 4}, {"rate": 4}])
+            pace = dice.choice(PACES)
             steps = [self._calls([target]) for _ in range(dice.choice([1, 1, 2]))]
             if dice.random() < 0.3:
                 steps.insert(0, self._calls(ENDPOINTS))

@@ -60,7 +60,8 @@ def shared_commit(s: Scene) -> None:
     s.client(call("a"), rate=15)
     s.service("x", "1", batch(40), instant=True)
     s.service("d", "2", call("x"), instant=True)
-    s.service("a", "3", together(to("d", wait=False, count=2), to("x", count=2)), work(0.8, 0.05), instant=True)
+    both = together(to("d", wait=False, count=2), to("x", count=2))
+    s.service("a", "3", both, work(0.8, 0.05), instant=True)
 
 
 def job_at_commit(s: Scene) -> None:

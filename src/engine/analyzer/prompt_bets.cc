@@ -15,6 +15,7 @@ constexpr float kMostShare = 0.98;
 constexpr float kMostUnproved = 0.3;
 constexpr float kMemoryOfUnproved = 0.6;  // for each call
 constexpr float kMostCounted = 2000;      // calls, before a callee's counts are halved
+constexpr float kMostTraced = 8000;       // requests and calls in a span
 constexpr int kMostStopped = 3;
 constexpr double kChanceOfWait = 0.9;
 constexpr uint16_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
@@ -91,6 +92,11 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
   float until = kWholeSpan;
   for (const TimedChannel& timed : channels)
     until = std::min(until, static_cast<float>(timed.channel->recorded_until));
+  float per_us = 0;
+  for (const TimedChannel& timed : channels)
+    per_us +=
+        static_cast<float>(timed.exchanges.size()) / static_cast<float>(timed.channel->recorded_until + 1);
+  if (until * per_us > kMostTraced) until = kMostTraced / per_us;
   std::vector<Traced> traced;
   std::vector<const TimedChannel*> sources;
   for (const TimedChannel& timed : channels) {
@@ -117,7 +123,8 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     if (request.service == traced[i].service || request.exchange->end + int{kHoldLimitUs} > until) continue;
     const Channel& served = *sources[sequels[i].request]->channel;
     const Message& answer = served.replies[request.exchange->reply];
-    const HostId client = served.peers[answer.peer].host;
+    // Datagrams' names are often alike, so another of the client's programs could take the trial for its own.
+    const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
     const Call call{
         .reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
         .answer = answer.name,

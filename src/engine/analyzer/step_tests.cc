@@ -43,6 +43,10 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
   for (const auto& [services, channels] : by_process) {
     if (!processes_.contains(services)) processes_[services].first_seen = span_;
   }
+  std::map<std::string_view, const pb::Relay*> relays;  // one that comes twice counts once
+  for (const pb::Relay& relay : briefing.relays()) {
+    if (DueSpan(relay) == span_ && !relay.answers().empty()) relays[relay.answers()] = &relay;
+  }
   PromptBets::Results results(catalog);
   for (auto& [services, process] : processes_) {
     const std::vector<const Channel*>& channels = by_process[services];
@@ -70,9 +74,7 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
     }
     for (const auto& [caller, callees] : wanted)
       process.tails[caller].Analyze(caller, callees, timed, !services.empty(), process.prompt, report);
-    for (const pb::Relay& relay : briefing.relays()) {
-      if (DueSpan(relay) == span_ && !relay.answers().empty()) process.prompt.Follow(relay, results);
-    }
+    for (const auto& [bytes, relay] : relays) process.prompt.Follow(*relay, results);
   }
   std::move(results).Report(report);
   std::erase_if(processes_, [](const auto& entry) { return entry.second.history.entries().empty(); });
