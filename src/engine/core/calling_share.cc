@@ -19,14 +19,18 @@ void CallingShare::Learn(const Stream& calls, const Stream& answers, size_t most
   const double request_share = 1 - extra_turns / std::max(exchanges, 1.0);
 
   Offset next_asked = Asked::kNever;  // the earliest request that is answered later
-  for (size_t i = answers.outputs.size(); i-- > 0;) {
+  most = std::min(most, answers.outputs.size());
+  for (const Asked& later : std::span(answers.asked).subspan(most))
+    next_asked = std::min(next_asked, later.first);
+  for (size_t i = most; i-- > 0;) {
     const Offset asked = answers.asked[i].first;
     const Offset answered = answers.outputs[i];
     const Offset others = std::exchange(next_asked, std::min(next_asked, asked));
-    if (i >= most || asked < 0 || asked > answered || answered >= calls.until) continue;
+    if (asked < 0 || asked > answered || answered >= calls.until) continue;
     const bool alone =
         others >= answered && asked == answers.asked[i].last && (i == 0 || answers.outputs[i - 1] <= asked);
-    const bool with_call = !Between(calls.outputs, asked, answered).empty();
+    const size_t call = CountBefore(calls.outputs, asked);
+    const bool with_call = call < calls.outputs.size() && calls.outputs[call] < answered;
     Counts& counts =
         by_length_[BinOf(std::min(answered - asked, BinStart(kLagBins) - 1)) / kBinsForEachLength];
     counts.all += 1;

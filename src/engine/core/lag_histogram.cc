@@ -1,10 +1,63 @@
 #include "engine/core/lag_histogram.h"
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 #include "engine/core/times.h"
 
 namespace ripplemap {
+namespace {
+
+constexpr size_t kLanes = 4;
+
+// Most runs of lags are short, and a loop for each would mostly pay for its end. So it copies whole blocks
+// into one list, and counts that.
+class LagCounter {
+ public:
+  LagCounter(std::array<uint32_t, kLagBins>& counts, uint32_t& ahead, bool forwards)
+      : counts_(counts), ahead_(ahead), sign_(forwards ? 0 : -1) {}
+
+  // From `at` to the first `count` of the `times`.
+  void Add(Offset at, std::span<const Offset> times, size_t count) {
+    for (size_t done = 0; done < count; done += kBlock) {
+      if (size_ + kBlock > lags_.size()) Flush();
+      std::array<Offset, kBlock> block{};
+      if (done + kBlock <= times.size()) {
+        std::memcpy(block.data(), &times[done], sizeof block);
+      } else {
+        std::ranges::copy(times.subspan(done), block.begin());
+      }
+      for (Offset& time : block) time -= at;
+      std::memcpy(&lags_[size_], block.data(), sizeof block);
+      size_ += std::min(kBlock, count - done);
+    }
+  }
+
+  void Flush() {
+    const size_t size = std::exchange(size_, 0);
+    const Offset sign = sign_;
+    for (size_t first = 0; first < size; first += kBlock) {
+      for (Offset& lag : std::span(lags_).subspan(first).first<kBlock>()) {
+        const Offset signed_lag = (lag ^ sign) - sign;
+        const Offset negative = signed_lag >> 31;
+        lag = BinOf(signed_lag & ~negative) | negative;
+      }
+    }
+    for (const Offset bin : std::span(lags_).first(size)) ++*(bin < 0 ? &ahead_ : &counts_[bin]);
+  }
+
+ private:
+  static constexpr size_t kBlock = 16;
+
+  std::array<uint32_t, kLagBins>& counts_;
+  uint32_t& ahead_;
+  Offset sign_;  // all ones if the lags run backwards
+  std::array<Offset, 16 * kBlock> lags_{};
+  size_t size_ = 0;
+};
+
+}  // namespace
 
 void LagHistogram::Add(std::span<const Offset> inputs, std::span<const Offset> outputs, Offset until,
                        size_t work) {
@@ -32,17 +85,24 @@ void LagHistogram::AddRange(std::span<const Offset> inputs, std::span<const Offs
       static_cast<double>(few.size()) * (kStepsToSearch + many_per_us * (longest - shortest));
   const size_t stride = 1 + static_cast<size_t>(steps) / work;
 
+  const Offset from = forwards ? shortest : 1 - longest;
+  const Offset to = forwards ? longest : 1 - shortest;
+  LagCounter counter(counts_, ahead_, forwards);
   double samples = 0;
-  for (size_t i = std::min(stride, few.size()) / 2; i < few.size(); i += stride, ++samples) {
-    const Offset at = few[i];
-    const auto near = forwards ? Between(many, at + shortest, at + longest)
-                               : Between(many, at - longest + 1, at - shortest + 1);
-    for (const Offset other : near) {
-      const Offset lag = forwards ? other - at : at - other;
-      ++(lag < 0 ? ahead_ : counts_[BinOf(lag)]);
+  for (size_t i = std::min(stride, few.size()) / 2; i < few.size();) {
+    std::array<Offset, 2 * kLanes> bounds;
+    for (size_t lane = 0; lane < kLanes; ++lane) {
+      const Offset at = few[std::min(i + lane * stride, few.size() - 1)];
+      bounds[2 * lane] = at + from;
+      bounds[2 * lane + 1] = at + to;
     }
-    pairs_ += near.size();
+    CountBeforeEach(many, bounds);
+    for (size_t lane = 0; lane < kLanes && i < few.size(); ++lane, i += stride, ++samples) {
+      counter.Add(few[i], many.subspan(bounds[2 * lane]), bounds[2 * lane + 1] - bounds[2 * lane]);
+      pairs_ += bounds[2 * lane + 1] - bounds[2 * lane];
+    }
   }
+  counter.Flush();
   range.chance_per_us += samples * many_per_us;
   range.inputs += samples * static_cast<double>(inputs.size()) /
                   static_cast<double>(forwards ? inputs.size() : outputs.size());

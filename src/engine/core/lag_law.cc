@@ -141,7 +141,10 @@ double LagLaw::OutputsBefore(Offset lag) const { return outputs_before_[BinOf(st
 // Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that
 // is the expected score, and for a perfect one it is about what the odds let a mark win.
 double LagLaw::Information(Offset hold, Offset cut) const {
-  const auto root = [&](Offset lag) { return std::exp(Before(cut, lag) / 2); };
+  const auto root = [&](Offset lag) {
+    const float ratio = Before(cut, lag);
+    return ratio == 0 ? 1 : std::exp(ratio / 2);
+  };
   double sum = 0;
   for (int bin = 0; BinStart(bin) < std::min(end_, cut); ++bin) {
     const Offset lag = BinMiddle(bin);

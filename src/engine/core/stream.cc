@@ -34,12 +34,14 @@ Offset Anchor(const Stream& stream, Offset at, uint32_t name) {
 // One thread sends the calls of a burst at most about this far apart.
 constexpr Offset kBurstGap = 100;
 
-bool InBurst(Offset at, std::span<const Offset> calls) {
-  const size_t before = CountBefore(calls, at);
-  return before > 0 && at - calls[before - 1] < kBurstGap;
+bool EndsJustBefore(Offset at, std::span<const Offset> calls) {
+  return !calls.empty() && at - calls.back() < kBurstGap;
 }
 
-// Quick for times that are nearly in order.
+bool InBurst(Offset at, std::span<const Offset> calls) {
+  return EndsJustBefore(at, calls.first(CountBefore(calls, at)));
+}
+
 void SortByInsertion(std::vector<Offset>& times) {
   for (size_t i = 1; i < times.size(); ++i) {
     for (size_t k = i; k > 0 && times[k] < times[k - 1]; --k) std::swap(times[k], times[k - 1]);
@@ -113,8 +115,8 @@ std::vector<Offset> CallTimes(std::span<const Channel* const> channels) {
     if (channel->inbound) continue;
     if (times.size() + channel->requests.size() > kMostCalls) return {};
     for (const Message& call : channel->requests) times.push_back(call.at);
+    std::ranges::inplace_merge(times, times.end() - std::ssize(channel->requests));
   }
-  std::ranges::sort(times);
   return times;
 }
 
@@ -152,9 +154,19 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
 
   constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());
-  std::ranges::transform(coming, stream.inputs.begin(), [&](const Message& in) {
-    return InBurst(in.at, calls) ? kLeftOut : Anchor(stream, in.at, in.name);
-  });
+  constexpr size_t kLanes = 8;
+  for (size_t first = 0; first < coming.size(); first += kLanes) {
+    const std::span<const Message> some =
+        std::span(coming).subspan(first, std::min(kLanes, coming.size() - first));
+    std::array<Offset, kLanes> before{};
+    std::ranges::transform(some, before.begin(), &Message::at);
+    CountBeforeEach(calls, before);
+    for (size_t i = 0; i < some.size(); ++i) {
+      stream.inputs[first + i] = EndsJustBefore(some[i].at, calls.first(before[i]))
+                                     ? kLeftOut
+                                     : Anchor(stream, some[i].at, some[i].name);
+    }
+  }
   for (const Trial& trial : channel.trials) {
     if (InBurst(trial.at, calls)) continue;
     const uint32_t message = PlaceOf(trial, coming);

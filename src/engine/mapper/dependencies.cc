@@ -145,7 +145,12 @@ void Dependencies::Bet(PulseSpans::Joined span) {
   SplitWork(jobs.size(), jobs.size() * kWorkOfService, [&](size_t i) {
     SlotSums sums;
     for (const std::string& packed : *jobs[i].second) {
-      if (const std::optional<SlotSums> instance = UnpackSums(packed)) sums += *instance;
+      std::optional<SlotSums> instance = UnpackSums(packed);
+      if (instance && &packed == &jobs[i].second->front()) {
+        sums = *std::move(instance);
+      } else if (instance) {
+        sums += *instance;
+      }
     }
     jobs[i].first->Add(sums, board);
   });

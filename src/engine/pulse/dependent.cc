@@ -55,7 +55,8 @@ void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
       if (pair.study || pair.routes.contains(via)) pair.routes[via] = std::move(route);
     }
   }
-  pairs_ = std::move(pairs);
+  pairs_ = Pairs(boost::container::ordered_unique_range, std::move_iterator(pairs.begin()),
+                 std::move_iterator(pairs.end()));
 }
 
 bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
@@ -90,7 +91,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
       const auto view = views.find(via);
       if (view == views.end()) continue;
       if (route.tester) route.tester->Add(view->second, trials);
-      if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
+      if (via != kNoService || untimed) route.lead.Add(view->second, trials);
     }
     if (!pair.study) continue;
     for (const auto& [callee, view] : views)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -111,7 +113,9 @@ class Dependent {
   struct Pair {
     // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be
     // timed.
-    std::map<ServiceId, Route> routes;
+    boost::container::flat_map<ServiceId, Route, std::less<>,
+                               boost::container::small_vector<std::pair<ServiceId, Route>, 2>>
+        routes;
     bool through_outsider = false;
     Ways ways;
     std::unique_ptr<Study> study;
@@ -119,6 +123,8 @@ class Dependent {
 
     void serialize(auto& archive) { archive(routes, through_outsider, ways, study, bound); }
   };
+  // Each span and each review go through all of them, so they lie side by side.
+  using Pairs = boost::container::flat_map<ServiceId, Pair>;
 
   bool NeedsWholeLatencies(const Pair& pair) const;
   std::optional<pb::TestRecord> Prove(ServiceId service, const Pair& pair, const Rules& rules) const;
@@ -131,7 +137,7 @@ class Dependent {
 
   ServiceId id_;
   std::map<ServiceId, StreamPast> streams_;  // by callee
-  std::map<ServiceId, Pair> pairs_;          // by dependency
+  Pairs pairs_;                              // by dependency
   Steps steps_;
   bool untimed_calls_ = false;
   bool untimed_pools_ = false;

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <vector>
 
-#include "engine/pulse/slots.h"
+#include "engine/pulse/stream_view.h"
 
 namespace ripplemap {
 
@@ -31,12 +31,17 @@ struct Lead {
   float marks = 0;
 
   void Add(const CallStream& stream, float SlotSum::*value, const PulseTrials& trials);
+  // The same for SlotSum::score, in a few steps however busy the stream is.
+  void Add(const StreamView& view, const PulseTrials& trials);
   // Halves the weight of all that was added.
   void Fade() { *this = {score / 2, variance / 4, marked_weight / 2, marks / 2}; }
   // In standard errors.
   float strength() const { return score / std::sqrt(variance + 1e-6F); }
 
   void serialize(auto& archive) { archive(score, variance, marked_weight, marks); }
+
+ private:
+  void AddTried(double values, double squares, const PulseTrials& trials);
 };
 
 }  // namespace ripplemap

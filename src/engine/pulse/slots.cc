@@ -13,6 +13,10 @@ constexpr uint16_t kLastTrialSlot = kSlotsPerSpan - 2;
 // Both lists are sorted by `key`. Items with the same key become one, by `add`.
 template <typename Item>
 void Merge(std::vector<Item>& into, const std::vector<Item>& others, auto key, auto add) {
+  if (std::ranges::equal(into, others, {}, key, key)) {
+    for (size_t i = 0; i < into.size(); ++i) add(into[i], others[i]);
+    return;
+  }
   std::vector<Item> merged;
   merged.reserve(into.size() + others.size());
   auto own = into.begin();

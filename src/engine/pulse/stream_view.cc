@@ -20,7 +20,12 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
     : stream_(stream),
       past_(past),
       fullest_(1 + 2 * past.totals.weight / std::max(past.spans, 1.F) / int{kSlotsPerSpan}) {
-  for (const auto& [slot, sum] : stream.slots) slots_[slot] = sum;
+  for (const auto& [slot, sum] : stream.slots) {
+    slots_[slot] = sum;
+    busy_[slot] = true;
+    scores_ += sum.score;
+    squared_scores_ += double{sum.score} * sum.score;
+  }
   const StreamTotals lately = Added(past.totals, stream.totals);
   const float for_untimed = stream.totals.timed_turns > 0 ? lately.turns / lately.timed_turns : 1;
   around_by_holds_ = kHoldsOfCall * for_untimed * most_by_holds();

@@ -28,6 +28,10 @@ class StreamView {
   const StreamTotals& totals() const { return stream_.totals; }
   const StreamPast& past() const { return past_; }
   const SlotSum& operator[](size_t slot) const { return slots_[slot]; }
+  // The slots that have any sums, and their scores added up.
+  const std::bitset<kSlotsPerSpan>& busy() const { return busy_; }
+  double scores() const { return scores_; }
+  double squared_scores() const { return squared_scores_; }
   // The recent level of SlotSum::late, from slots that no pulse in this one can have reached.
   float UsualLate(size_t slot) const { return usual_late_[slot]; }
 
@@ -46,6 +50,9 @@ class StreamView {
   StreamPast past_;
   float fullest_;
   std::array<SlotSum, kSlotsPerSpan> slots_{};
+  std::bitset<kSlotsPerSpan> busy_;
+  double scores_ = 0;
+  double squared_scores_ = 0;
   BySlot usual_late_{};
   BySlot around_{};
   float around_by_holds_ = 0;

@@ -34,18 +34,17 @@ bool ReadNumbers(const google::protobuf::RepeatedField<float>& numbers, const au
   return AreFinite(numbers);
 }
 
+using SlotBytes = std::array<char, sizeof(SlotSet)>;
+static_assert(std::endian::native == std::endian::little);
+
 std::string BytesOf(const SlotSet& slots) {
-  std::string bytes((slots.size() + 7) / 8, 0);
-  for (size_t slot = 0; slot < slots.size(); ++slot)
-    bytes[slot / 8] = static_cast<char>(bytes[slot / 8] | (slots[slot] ? 1 << slot % 8 : 0));
-  return bytes;
+  return {std::bit_cast<SlotBytes>(slots).data(), (slots.size() + 7) / 8};
 }
 
 SlotSet SlotsOf(std::string_view bytes) {
-  SlotSet slots;
-  for (size_t slot = 0; slot < std::min(slots.size(), 8 * bytes.size()); ++slot)
-    slots[slot] = (bytes[slot / 8] >> slot % 8 & 1) != 0;
-  return slots;
+  SlotBytes padded{};
+  bytes.copy(padded.data(), padded.size());
+  return std::bit_cast<SlotSet>(padded) & SlotSet().set();
 }
 
 bool Parse(std::string_view bytes, uint32_t method, auto& packed) {
@@ -91,12 +90,11 @@ std::optional<CallStream> Unpack(const pb::PackedSums::Stream& packed) {
   };
   for (size_t slot = 0; slot < busy.size(); ++slot) {
     if (!busy[slot]) continue;
-    const uint32_t mask = next();
     Floats floats{};
-    for (size_t i = 0; i < floats.size(); ++i) {
-      if ((mask >> i & 1) != 0) floats[i] = std::bit_cast<float>(next() << 16);
-    }
-    if (!AreFinite(floats)) return std::nullopt;
+    bool finite = true;
+    for (uint32_t mask = next() & ((1U << floats.size()) - 1); mask != 0; mask &= mask - 1)
+      finite &= std::isfinite(floats[std::countr_zero(mask)] = std::bit_cast<float>(next() << 16));
+    if (!finite) return std::nullopt;
     stream.slots.emplace_back(slot, std::bit_cast<SlotSum>(floats));
   }
   if (read != bytes.size()) return std::nullopt;
