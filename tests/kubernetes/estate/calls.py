@@ -36,7 +36,7 @@ class TrueCalls:
         return sum(self.by_second[pair][second] for second in range(start, end)) / (end - start)
 
     def unusual_levels(self, pair: truth.Pair) -> list[float]:
-        """The rates, far from the estate's own, at which the calls were steady for 30 s of the last two minutes."""
+        """The rates, far from the estate's own, that were steady for 30 s of the last two minutes."""
         now = int(time.time()) - 2
         levels = []
         for end in range(now - 90, now):
@@ -45,3 +45,9 @@ class TrueCalls:
             if abs(level / truth.RATES[pair] - 1) > 0.15 and max(thirds) - min(thirds) < 0.2 * level:
                 levels.append(level)
         return levels
+
+    def was_usual(self, pair: truth.Pair) -> bool:
+        """Whether the calls came at about the estate's own rate for 10 s of the last two minutes."""
+        now = int(time.time()) - 2
+        busiest = max(self.per_second(pair, start, start + 10) for start in range(now - 120, now - 10))
+        return busiest > 0.85 * truth.RATES[pair]
