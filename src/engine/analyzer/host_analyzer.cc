@@ -129,7 +129,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_owner(doubt.owner);
   }
   state.recording.Add(span);
-  *report.mutable_pulses() = state.pulses.Report(catalog, briefing, span, state.recording.busy(), agents);
+  *report.mutable_pulses() = state.pulses.Report(catalog, span, state.recording.busy(), agents);
   if (report.pulses().calls_size() > 0) *report.mutable_pulses()->mutable_vouched() = briefing.vouched();
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(catalog, briefing, calls_itself, report);

@@ -13,9 +13,8 @@ constexpr SpanId kLifeOfFirstSlot = kMinute / kSpanLength;
 
 }  // namespace
 
-pb::HostPulses PulseReporter::Report(const Catalog& catalog, const pb::Briefing& briefing,
-                                     const HostSpan& span, const std::set<ServiceId>& busy,
-                                     AgentsWork& agents) {
+pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& span,
+                                     const std::set<ServiceId>& busy, AgentsWork& agents) {
   pb::HostPulses pulses = agents.TakePulses();
   calls_.Add(catalog, span, pulses);
 
@@ -27,8 +26,7 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const pb::Briefing&
   instances.erase(std::remove_if(instances.begin(), instances.end(), is_void), instances.end());
   timed_.clear();
   for (const ServiceId service : catalog.ServicesOn(span.host)) {
-    if (calls_.MayCall(service) && std::ranges::count(briefing.resting(), service) == 0)
-      timed_.insert(service);
+    if (calls_.MayCall(service)) timed_.insert(service);
   }
   std::set<ServiceId> left = timed_;
   // An agent that can sum will soon be asked to, and would learn its laws anew.

@@ -16,8 +16,8 @@ namespace ripplemap {
 class PulseReporter {
  public:
   // `span` must be complete, and later than the last. The `busy` services are left to an agent that can sum.
-  pb::HostPulses Report(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
-                        const std::set<ServiceId>& busy, AgentsWork& agents);
+  pb::HostPulses Report(const Catalog& catalog, const HostSpan& span, const std::set<ServiceId>& busy,
+                        AgentsWork& agents);
   // The services that want sums, as of that span.
   const std::set<ServiceId>& timed() const { return timed_; }
 

@@ -31,6 +31,10 @@ constexpr size_t kMostFollowedInRound = 256;
 constexpr uint64_t kRoundsToTellCalls = 2 * kMinute / kSpanLength;
 // Sums that come apart are sent within this long after their reports.
 constexpr Micros kWaitForSums = 3 * kSecond;
+// A span that no lull has had time for by then shows that the controllers lack CPU. Its bets would hold up
+// every proof and plan for longer and longer, so only one such span in a few counts.
+constexpr Micros kOverdue = kWaitForSums + kSpanLength;
+constexpr SpanId kOverdueSpansForEachBet = 4;
 
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
@@ -108,8 +112,7 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& call
   }
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
   trials_ = spans_.Close(sources.catalog, sources.now);
-  BetOnSpans(sources.catalog, sources.identities, sources.now,
-             sums_apart_ ? kWaitForSums + 2 * kSpanLength : 0);
+  BetOnSpans(sources.catalog, sources.identities, sources.now, sums_apart_ ? kOverdue : 0);
   FollowCalls();
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
@@ -137,11 +140,19 @@ void Dependencies::BetOnSpans(const Catalog& catalog, const Identities& identiti
   const auto trusts = [&](ServiceId id, SpanId span) {
     return identities.Trusts(id, SpanStart(span + 1)) && catalog.WhyUnvouched(id).empty();
   };
-  const auto reads = [&](ServiceId id) {
-    return candidates_.contains(id) || (restored_ && rounds_ < 2 * kRoundsToTellCalls);
+  const auto is_shed = [&] {
+    return closed_for == kOverdue && spans_.last_taken() % kOverdueSpansForEachBet != 0;
   };
-  while (std::optional<PulseSpans::Joined> span = spans_.Take(catalog, now, {closed_for, trusts, reads}))
-    Bet(*std::move(span));
+  const auto reads = [&](ServiceId id) {
+    return !is_shed() && (candidates_.contains(id) || (restored_ && rounds_ < 2 * kRoundsToTellCalls));
+  };
+  while (std::optional<PulseSpans::Joined> span = spans_.Take(catalog, now, {closed_for, trusts, reads})) {
+    if (is_shed()) {
+      shed_spans_ += span->sums.empty() ? 0 : 1;
+    } else {
+      Bet(*std::move(span));
+    }
+  }
 }
 
 void Dependencies::Bet(PulseSpans::Joined span) {

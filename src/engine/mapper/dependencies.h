@@ -42,6 +42,7 @@ class Dependencies {
   void Decide(const Sources& sources, Planner& planner, Claims& calls, std::vector<pb::TestRecord>& records);
   // As in Mapper.
   void BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round);
+  uint32_t TakeShedSpans() { return std::exchange(shed_spans_, 0); }
   std::vector<std::string> TakeTrials() { return std::exchange(trials_, {}); }
 
   // Adds what the analyzers of the service's hosts are to know.
@@ -92,6 +93,7 @@ class Dependencies {
   double false_rate_;
   PulseSpans spans_{shard_};
   bool sums_apart_;
+  uint32_t shed_spans_ = 0;
   std::vector<std::string> trials_;
   absl::flat_hash_set<ServiceId> candidates_;  // of any of its services, ever
   CallGraph calls_;

@@ -336,6 +336,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.dependencies.Decide(
       {.catalog = *state.catalog, .policy = state.policy, .identities = state.identities, .now = now},
       state.planner, state.claims, result.tests);
+  result.shed_spans = state.dependencies.TakeShedSpans();
   result.trials = state.dependencies.TakeTrials();
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);

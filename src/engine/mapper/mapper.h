@@ -46,6 +46,7 @@ struct RoundResult {
   std::vector<pb::HostPlan> plans;  // Round() makes these of the shares
   std::vector<pb::Briefing> briefings;
   std::vector<std::string> trials;  // for every other shard's AddTrials()
+  uint32_t shed_spans = 0;          // whose pulses went untested, for lack of time between rounds
 };
 
 // What became of one report.

@@ -214,7 +214,8 @@ std::optional<PulseSpans::Joined> PulseSpans::Take(const Catalog& catalog, Micro
   const Micros closed_for = std::abs(now - open_.begin()->second.closed_at.value_or(0));
   const uint32_t told =
       std::ranges::count_if(last_told_, [&](const auto& last) { return last.second >= span; });
-  if (closed_for < (told + 1 == shard_.count ? wants.closed_for : kLongestWaitForTrials)) return std::nullopt;
+  if (closed_for < wants.closed_for + (told + 1 == shard_.count ? 0 : kLongestWaitForTrials))
+    return std::nullopt;
   Open open = std::move(open_.extract(span).mapped());
   bytes_ -= open.bytes;
   last_taken_ = span;

@@ -61,19 +61,7 @@ std::string Dependent::Save() const {
   cereal::BinaryOutputArchive archive(bytes);
   archive(kLayout, streams_, steps_, untimed_calls_, untimed_pools_, faded_);
   const auto has_lead = [](const auto& route) { return route.second.lead.strength() >= kFaintestSaved; };
-  // Most tests were opened by a fluke, and each takes kilobytes. One that is lost is opened anew if it was
-  // none.
-  const auto is_fluke = [](const Pair& pair) {
-    if (!pair.study || pair.study->published || pair.study->proof || pair.bound.high()) return false;
-    bool tested = false;
-    for (const auto& [via, route] : pair.routes) {
-      if (route.tester && route.tester->Statistic() > 0) return false;
-      tested |= route.tester != nullptr;
-    }
-    return tested;
-  };
   for (const auto& [service, pair] : pairs_) {
-    if (is_fluke(pair)) continue;
     if (pair.study || pair.bound.high() || std::ranges::any_of(pair.routes, has_lead)) archive(service, pair);
   }
   archive(kNoService);

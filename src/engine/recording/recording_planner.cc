@@ -19,6 +19,16 @@ constexpr SpanId kSpansBetweenSweeps = kMinute / kSpanLength;
 constexpr size_t kMostGroups = 4096;
 constexpr size_t kMostServers = 2048;
 
+// A settled link's replies are still held for the sake of the services above it, and a sample is enough for
+// that.
+bool IsOnlyRelayed(const pb::Wish& wish, const pb::Briefing& briefing) {
+  const auto is_settled = [&](ClaimKind kind) {
+    const ClaimKey claim = ClaimOf(wish.caller(), kind, wish.service());
+    return IsSettled(briefing, claim) && std::ranges::count(briefing.steps_wanted(), claim) == 0;
+  };
+  return is_settled(ClaimKind::kCalls) && is_settled(ClaimKind::kWaits) && is_settled(ClaimKind::kDepends);
+}
+
 }  // namespace
 
 void RecordingPlanner::Note(const KeyedRoute& route, const HostSpan& span) {
@@ -85,9 +95,11 @@ void RecordingPlanner::Add(const HostSpan& span) {
 // Its lists are in order, so that the same traffic gives the same bytes, and no new plan.
 class RecordingPlanner::Draft {
  public:
-  Draft(const RecordingPlanner& planner, const pb::Wishes& wishes) : planner_(planner) {
+  Draft(const RecordingPlanner& planner, const pb::Briefing& briefing, const pb::Wishes& wishes)
+      : planner_(planner) {
     for (const pb::Wish& wish : wishes.list()) {
-      if (wish.kind() == pb::Wish::ON_REPLIES) marked_[wish.caller()].insert(wish.service());
+      if (wish.kind() == pb::Wish::ON_REPLIES && !IsOnlyRelayed(wish, briefing))
+        marked_[wish.caller()].insert(wish.service());
     }
   }
 
@@ -164,7 +176,7 @@ class RecordingPlanner::Draft {
 
 pb::Recording RecordingPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
                                      const std::set<ServiceId>& timed) const {
-  Draft draft(*this, wishes);
+  Draft draft(*this, briefing, wishes);
   for (const auto& [key, group] : groups_) draft.Add(group);
   pb::Recording recording = draft.Finish(briefing);
   for (const ServiceId service : busy_) {

@@ -134,6 +134,8 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
 void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   const Micros start = SystemClock().Steady();
   RoundResult result = mapper_->Decide(now);
+  metrics_.Counter("shed_pulse_spans_total", "Spans whose pulses a shard had no time to test")
+      .Increment(result.shed_spans);
   for (std::string& trials : result.trials) reply.add_trials(std::move(trials));
   health_->Advance(now);
   version_due_ |= result.version_due;
