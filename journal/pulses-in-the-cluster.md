@@ -6,6 +6,8 @@ Every figure is one run, on four cores of a machine whose load average was betwe
 
 ## Who sums the latencies
 
+[Later](sums-at-the-source.md) agents came to sum their busy services, and sums left the leader.
+
 The plan was for agents to sum, so that no timing of a message need be shipped. **That was not built, and detectors sum.** While it was being designed, the statistics changed from whole latencies to one stream for each callee.
 That needs each outgoing call's callee, which takes the catalog, and an agent has none. The ways out were a table of callees' sockets in each plan, which changes with every lease, or streams by address, which multiply with a callee's instances.
 Detectors already have resolved channels, for agents and exporters alike, so there is one code path, and the simulator uses it too.
