@@ -17,6 +17,7 @@ constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 
 constexpr size_t kMostSampled = 256;
 constexpr Offset kRightAfterUs = 250;
+constexpr double kRarestChance = 1e-3;  // that a sample has such a row of unrelated calls
 constexpr double kUsualChance = 0.015;
 constexpr double kBudgetShare = double{kBudgetMaxPpm} / int{kBudgetPpmScale};
 constexpr double kLongestRequestUs = kMillisecond * int{kDefaultLongestRequestMs};
@@ -24,22 +25,34 @@ constexpr double kRestUs = kLongestRequestUs * int{kRestInRequests};
 
 }  // namespace
 
-float HoldableShare(const Channel& channel) {
+HoldableShares HoldableSharesOf(const Channel& channel) {
   struct OnConnection {
     Offset last = -kWholeSpan;
     int place_in_row = 0;
-    double slots = 0;  // in which a mark could hold one of its requests
+    double held_in_row = 0;
+    bool row_opens = false;  // it began with the first request that is known of its connection
+    double slots = 0;        // in which a mark could hold one of its requests
     Offset counted_at = -kWholeSpan;
     double counted = 0;  // by the budget
   };
   const auto sample = std::span(channel.requests).first(std::min(channel.requests.size(), kMostSampled));
-  if (sample.empty()) return 0;
+  if (sample.empty()) return {};
   absl::flat_hash_map<uint32_t, OnConnection*> by_name;
   std::vector<OnConnection> connections;
   connections.reserve(sample.size());
   const auto name_of = [](const Message& message) {
     return uint32_t{message.peer} << 16 | message.connection;
   };
+  double turns = 1e-9;
+  double requests = 1e-9;
+  for (const Channel::Peer& peer : channel.peers) {
+    turns += peer.requests;
+    requests += peer.requests - peer.extra_turns;
+  }
+  const double sampled_us = sample.size() < kMostSampled ? channel.recorded_until : sample.back().at;
+  const double follows_by_chance =
+      static_cast<double>(sample.size()) * kRightAfterUs / std::max(sampled_us, kSlotUs);
+  double worst_row = 1;
   auto reply = channel.replies.begin();
   Offset replied = -kWholeSpan;
   OnConnection answered;
@@ -56,25 +69,27 @@ float HoldableShare(const Channel& channel) {
     const double stays = std::max(kSlotUs - connection->place_in_row * kPulseHoldUs,
                                   static_cast<double>(request.at - answered.last));
     const double gap = request.at - std::exchange(connection->last, request.at);
-    connection->slots += std::min({gap, stays, kSlotUs}) / kSlotUs;
+    const double chance = std::min({gap, stays, kSlotUs}) / kSlotUs;
+    const int place = connection->place_in_row;
+    connection->row_opens = place > 0 ? answered.row_opens : connection->slots == 0;
+    connection->held_in_row = chance + (place > 0 ? answered.held_in_row : 0);
+    connection->slots += chance;
+    const bool may_be_handshake = connection->row_opens && turns > requests;
+    if (place > 0 && !may_be_handshake &&
+        static_cast<double>(sample.size()) * std::pow(follows_by_chance, place) < kRarestChance)
+      worst_row = std::min(worst_row, connection->held_in_row / (place + 1));
     if (request.at - connection->counted_at <= kLongestRequestUs) continue;
     connection->counted_at = request.at;
     ++connection->counted;
   }
-  const double sampled_us = sample.size() < kMostSampled ? channel.recorded_until : sample.back().at;
   double held = 0;
   for (const OnConnection& connection : connections) {
     const double other_holds = kUsualChance * std::max(connection.slots - 1, 0.0);
     const double rested = connection.slots / (1 + other_holds * kRestUs / std::max(sampled_us, kSlotUs));
     held += std::min(rested, connection.counted * kBudgetShare / kUsualChance);
   }
-  double turns = 1e-9;
-  double requests = 1e-9;
-  for (const Channel::Peer& peer : channel.peers) {
-    turns += peer.requests;
-    requests += peer.requests - peer.extra_turns;
-  }
-  return static_cast<float>(std::min(held / static_cast<double>(sample.size()) * turns / requests, 1.0));
+  return {static_cast<float>(std::min(held / static_cast<double>(sample.size()) * turns / requests, 1.0)),
+          static_cast<float>(worst_row)};
 }
 
 void CallTeller::Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses) {
@@ -119,7 +134,7 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
     }
     Link& link = note(callers_of(channel), channel.service);
     link.called = span.span;
-    if (link.holdable_share == 0) link.holdable_share = HoldableShare(channel);
+    if (link.holdable.of_all == 0) link.holdable = HoldableSharesOf(channel);
     for (const Channel::Peer& peer : channel.peers)
       link.count += static_cast<float>(peer.requests - peer.extra_turns);
   }
@@ -160,7 +175,8 @@ void CallTeller::Tell(SpanId span, pb::HostPulses& pulses) {
       calls.add_callees(callee);
       calls.add_quiet_spans(static_cast<uint32_t>(std::min(span - link.called, 2 * kLifeOfCall)));
       calls.add_counts(link.uncounted ? -1 : link.count);
-      calls.add_holdable(link.holdable_share);
+      calls.add_holdable(link.holdable.of_all);
+      calls.add_holdable(link.holdable.of_worst_row);
       link = {.seen = link.seen, .called = link.called};
     }
   }

@@ -8,8 +8,12 @@
 
 namespace ripplemap {
 
-// About the share of an outbound channel's requests that would be held if their slots were marked.
-float HoldableShare(const Channel& channel);
+// About the shares of an outbound channel's requests that would be held if their slots were marked.
+struct HoldableShares {
+  float of_all = 0;
+  float of_worst_row = 1;  // in which each follows the last reply at once
+};
+HoldableShares HoldableSharesOf(const Channel& channel);
 
 // Tells the mapper who on one host may call whom, and how.
 class CallTeller {
@@ -25,7 +29,7 @@ class CallTeller {
     SpanId called = 0;
     // These are since it was last told.
     float count = 0;
-    float holdable_share = 0;
+    HoldableShares holdable;
     bool uncounted = false;
   };
 

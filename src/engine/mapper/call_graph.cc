@@ -16,12 +16,16 @@ constexpr Micros kLongestUnvouched = 2 * kMinute;
 constexpr float kFade = 0.95;  // each minute
 constexpr uint64_t kFadesForVersion = 4;
 constexpr Micros kLifeOfUncounted = kHour;
+constexpr float kFadeOfRow = 0.99;
 constexpr float kFastFade = 0.6;
 constexpr float kFaintestShare = 0.001;  // of a service's own calls, for others to be followed
 
+float HoldableShare(const pb::HostPulses::Calls& calls, int i) { return calls.holdable(2 * i); }
+float ShareOfWorstRow(const pb::HostPulses::Calls& calls, int i) { return calls.holdable(2 * i + 1); }
+
 bool IsCounted(const pb::HostPulses::Calls& calls, int i) {
-  return i < std::min(calls.counts_size(), calls.holdable_size()) && calls.counts(i) >= 0 &&
-         std::isfinite(calls.counts(i) * calls.holdable(i));
+  return i < std::min(calls.counts_size(), calls.holdable_size() / 2) && calls.counts(i) >= 0 &&
+         std::isfinite(calls.counts(i) * HoldableShare(calls, i));
 }
 
 }  // namespace
@@ -43,9 +47,10 @@ std::map<ServiceId, float> CallGraph::FavoursOfHoldable(HostId host, const pb::H
   std::map<ServiceId, Counts> from_host;
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
     for (int i = 0; i < calls.callees_size(); ++i) {
-      if (!IsCounted(calls, i) || calls.holdable(i) <= 0) continue;
+      if (!IsCounted(calls, i) || HoldableShare(calls, i) <= 0) continue;
       for (Counts* counts : {&from_host[calls.callees(i)], &into_[calls.callees(i)]})
-        *counts = Added(*counts, {.calls = 1, .holdable = calls.holdable(i), .lately = 1}, calls.counts(i));
+        *counts =
+            Added(*counts, {.calls = 1, .holdable = HoldableShare(calls, i), .lately = 1}, calls.counts(i));
     }
   }
   std::map<ServiceId, float> favours;
@@ -71,7 +76,9 @@ void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
         link.made = std::max(link.made,
                              now - (i < calls.quiet_spans_size() ? calls.quiet_spans(i) * kSpanLength : 0));
         if (IsCounted(calls, i)) {
-          const Counts each = {1, calls.holdable(i), calls.holdable(i) * favours[calls.callees(i)], 1};
+          const Counts each = {1, HoldableShare(calls, i),
+                               HoldableShare(calls, i) * favours[calls.callees(i)], 1};
+          link.worst_row = std::min(link.worst_row, ShareOfWorstRow(calls, i));
           static_cast<Counts&>(link) = Added<float, Counts>(link, each, calls.counts(i));
         } else {
           link.uncounted = now;
@@ -95,6 +102,7 @@ void CallGraph::ForgetOld(Micros now) {
   };
   const auto forget = [&](Callees& callees) {
     fade(callees);
+    for (auto& [callee, link] : callees) link.worst_row = std::min(link.worst_row / kFadeOfRow, 1.F);
     version_ += std::erase_if(
         callees, [&](const auto& call) { return std::abs(now - call.second.told) > kLongestUntold; });
   };
@@ -120,8 +128,10 @@ struct CallGraph::LastHops : Counts {
     lately += link.lately;
     uncounted |= link.IsUncounted(now);
     if (link.calls < 1) return;
-    worst = {std::min(worst.share, link.holdable / link.calls),
-             std::min(worst.favour, link.favoured / link.calls)};
+    const float share = link.holdable / link.calls;
+    const float in_rows = link.worst_row < share ? link.worst_row / share : 1;
+    worst = {std::min(worst.share, in_rows * share),
+             std::min(worst.favour, in_rows * link.favoured / link.calls)};
   }
 };
 

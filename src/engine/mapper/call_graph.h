@@ -50,6 +50,7 @@ class CallGraph {
     float lately = 0;    // the calls, fading fast
   };
   struct Link : Counts {
+    float worst_row = 1;  // its holdable share
     Micros told = 0;
     Micros made = 0;
     Micros uncounted = 0;  // when it last had calls that no record shows

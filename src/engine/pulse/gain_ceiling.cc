@@ -6,10 +6,12 @@
 namespace ripplemap {
 namespace {
 
-// The times that can't be read are taken to be like the others, if those are at least this share.
-constexpr double kNearlyAll = 0.7;
+// A time of seconds is often in no sum, and the few that are so long may have all of the gain.
+constexpr double kMostOverdue = 0.001;
+constexpr double kFewestSeen = 0.7;    // of A's requests
 constexpr double kSignOfEffect = 2.5;  // standard errors
 constexpr double kSpreadsOfCount = 3.5;
+constexpr double kDriftOfMix = 1.02;  // the kinds of requests come in waves that outlast a span
 
 // The standard error of some calls for each request. Few requests may all have happened to make the same
 // number.
@@ -17,10 +19,10 @@ double SpreadOf(const EffectSums& calls) {
   return std::sqrt(calls.Variance() + kGainSlack * calls.ratio() / calls.exposure()) + 1 / calls.exposure();
 }
 
-void AddAround(const StreamView::BySlot& around, float highest, const PulseTrials& at_d, CoinSums& sums) {
+void AddAround(const StreamView::BySlot& around, const PulseTrials& at_d, CoinSums& sums) {
   const double chance = at_d.chance();
   for (const PulseTrials::Slot& trial : at_d.slots) {
-    const float ms = std::min(around[trial.slot], highest);
+    const float ms = around[trial.slot];
     if (trial.marked) {
       sums.AddMark(ms, 1);
     } else if (ms != 0) {
@@ -77,16 +79,15 @@ void GainCeiling::Add(const PairSpan& span) {
                 .least_turnout = at_d.least_turnout * at_d.requests,
                 .trials = static_cast<double>(at_d.slots.size())};
   StreamView::BySlot through{};
-  float highest = 0;
   float by_holds = 0;
   for (const auto& [callee, view] : span.views) {
     const StreamTotals& totals = view.totals();
     if (callee == kNoService) {
       counts.seen = totals.turns - totals.extra_turns;
       counts.whole_timed = totals.timed_turns;
-      counts.whole_unanswered = totals.unanswered_turns;
+      counts.whole_overdue = totals.overdue_turns;
       whole_.Limit(view.around_by_holds(), 1);
-      AddAround(view.around(), view.highest_around(), at_d, whole_);
+      AddAround(view.around(), at_d, whole_);
       continue;
     }
     if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
@@ -98,13 +99,12 @@ void GainCeiling::Add(const PairSpan& span) {
     }
     counts.through += totals.turns;
     counts.through_timed += totals.timed_turns;
-    counts.through_unanswered += totals.unanswered_turns;
+    counts.through_overdue += totals.overdue_turns;
     std::ranges::transform(through, view.around(), through.begin(), std::plus());
-    highest = std::hypot(highest, view.highest_around());
     by_holds = std::hypot(by_holds, view.around_by_holds());
   }
   through_.Limit(by_holds, 1);
-  AddAround(through, highest, at_d, through_);
+  AddAround(through, at_d, through_);
   counts_ = Added<double>(counts_, counts, at_d.chance());
   direct_calls_.Add(counts.direct, counts.seen);
   through_calls_.Add(counts.through, counts.seen);
@@ -154,23 +154,6 @@ GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
                               counts_.absent / counts_.seen / (1 - kGainSlack))});
 }
 
-GainTerms GainCeiling::DirectTerms(Of what, double error) const {
-  // The count varies by chance, and a few calls fall into spans in which no request begins.
-  const double calls = direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_);
-  GainTerms counted = ListOf({Count("direct calls", calls)});
-  // Only the first call of a row has a remainder, and a slower call beside them may hide one hold but not
-  // two.
-  const bool adds_up = direct_.repeated + direct_.continued <= kGainSlack / 2 * direct_.weight &&
-                       direct_.unshared >= (1 - kGainSlack) * direct_.weight;
-  if ((what == Of::kAllHolds && !adds_up) || passed().exposure() <= 0 ||
-      direct_.weight <= kNearlyAll * direct_.timed_turns)
-    return counted;
-  const double factor = calls * direct_.weight / direct_.sure / (1 - kGainSlack);
-  return Lower(
-      counted,
-      ListOf({TermOf("the share of a direct call's delay that is passed on", factor, passed(), error)}));
-}
-
 GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
   GainTerms counted;
   if (!ways.nests) {
@@ -178,8 +161,7 @@ GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
         std::max(counts_.from_last_hops, ways.share * counts_.at_d) / counts_.seen / (1 - kGainSlack);
     counted = ListOf({Count("calls from the services that it reaches", calls)});
   }
-  if (counts_.through_timed <= kNearlyAll * (counts_.through_timed + counts_.through_unanswered))
-    return counted;
+  if (counts_.through_overdue >= kMostOverdue * counts_.through_timed) return counted;
   return Lower(counted,
                MakeUpForUnheld(TermOf("time added to other calls", Scale(), through(), error), ways.through));
 }
@@ -189,21 +171,23 @@ GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
   GainTerms terms;
   if (!HasUntimedCalls()) {
     if (counts_.through > 0) terms = ThroughTerms(ways, error);
-    if (counts_.through == 0 || !terms.empty()) terms.MergeFrom(DirectTerms(what, error));
+    if (counts_.through == 0 || !terms.empty())
+      terms.Add(Count("direct calls",
+                      kDriftOfMix * direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_)));
   } else if (!ways.nests) {
     terms = ListOf({Count("all requests to the dependency", counts_.at_d / counts_.seen / (1 - kGainSlack))});
   }
   if ((what == Of::kAllHolds && !HasUntimedCalls()) || counts_.uncounted > 0 ||
-      counts_.whole_timed * counts_.seen <=
-          kNearlyAll * (counts_.whole_timed + counts_.whole_unanswered) * counts_.requests)
+      counts_.whole_overdue >= kMostOverdue * counts_.whole_timed ||
+      counts_.seen < kFewestSeen * counts_.requests)
     return terms;
   return Lower(terms, MakeUpForUnheld(TermOf("time added to answers", Scale(), whole(), error), ways.any));
 }
 
 bool GainCeiling::ShowsNoEffect(double bound) const {
   const double calls =
-      (counts_.untimed > 0 ? std::min(counts_.seen, counts_.at_d)
-                           : counts_.direct + std::min(counts_.through, counts_.from_last_hops)) /
+      (HasUntimedCalls() ? std::min(counts_.seen, counts_.at_d)
+                         : counts_.direct + std::min(counts_.through, counts_.from_last_hops)) /
       counts_.seen;
   return bound < calls / 2 && !HintsAtEffect();
 }

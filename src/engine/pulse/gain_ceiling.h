@@ -23,7 +23,7 @@ struct PairSpan {
   bool untimed_calls;  // that may lead to D
 };
 
-// The slowest few times are cut short, and holds differ a little in length.
+// Times that cross the end of a span are lost, and holds differ a little in length.
 inline constexpr double kGainSlack = 0.1;
 
 GainTerm TermOf(const char* name, double factor, const EffectSums& sums, double error);
@@ -38,8 +38,8 @@ class GainCeiling {
   void Add(const PairSpan& span);
   GainCeiling& operator+=(const GainCeiling& other);
 
-  // The terms of the lowest bound, each with this error. They are chosen from three sums.
-  static constexpr double kError = kErrorOfEachEnd / 3;
+  // The terms of the lowest bound, each with this error. They are chosen from two sums.
+  static constexpr double kError = kErrorOfEachEnd / 2;
   GainTerms Terms(Of what, const Ways& ways, double error = kError) const;
   // Whether a bound this low shows that most of the calls that could pass a hold on don't.
   bool ShowsNoEffect(double bound) const;
@@ -57,9 +57,9 @@ class GainCeiling {
     double direct = 0;     // its calls to D
     double through = 0;    // and to callees that may lead there
     double through_timed = 0;
-    double through_unanswered = 0;
+    double through_overdue = 0;
     double whole_timed = 0;
-    double whole_unanswered = 0;
+    double whole_overdue = 0;
     double at_d = 0;  // requests
     double from_last_hops = 0;
     double absent = 0;   // as in PulseTrials
@@ -90,7 +90,6 @@ class GainCeiling {
  private:
   double Paid() const;
   GainTerms MakeUpForUnheld(GainTerm added, Holdable worst) const;
-  GainTerms DirectTerms(Of what, double error) const;
   GainTerms ThroughTerms(const Ways& ways, double error) const;
 
   Counts counts_;

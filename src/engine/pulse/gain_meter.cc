@@ -49,8 +49,10 @@ bool GainMeter::Advance(Micros now) {
   GainSums before = earlier_;
   before += settled_;
   const auto read = [&](const GainSums& sums) { return GainOf(sums.Measure(ways_, usual_share_)); };
-  const bool changed = !before.empty() && (recent_.ceiling().CallsDiffer(before.ceiling()) ||
-                                           Refutes(read(recent_), read(before)));
+  const bool changed =
+      !before.empty() &&
+      (recent_.ceiling().CallsDiffer(before.ceiling()) || Refutes(read(recent_), read(before)) ||
+       HighEnd(recent_.ceiling().Terms(GainCeiling::Of::kSingleHolds, ways_)) < read(before).low);
   settled_ += std::exchange(recent_, {});
   recent_since_ = now;
   if (!changed) return true;

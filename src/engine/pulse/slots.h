@@ -104,11 +104,12 @@ struct StreamTotals {
   // Calls that came right after a reply from the same callee, and have no remainder of their own.
   float repeated = 0;   // on another connection
   float continued = 0;  // on the same one, as after a handshake
-  // All of the span's calls, as in Channel::Peer, and those of them that are in `begun` or had no reply.
+  // All of the span's calls, as in Channel::Peer, and those of them that are in `begun` or long went without
+  // a reply.
   float turns = 0;
   float extra_turns = 0;
   float timed_turns = 0;
-  float unanswered_turns = 0;
+  float overdue_turns = 0;
 
   StreamTotals& operator+=(const StreamTotals& other);
 };

@@ -9,10 +9,8 @@ namespace {
 
 constexpr float kLateMemory = 0.8;  // for each slot
 constexpr float kFade = 0.998;      // for each span
-constexpr float kWidestSpreads = 4;
 constexpr float kLongestHoldMs = 3;
 constexpr float kHoldsOfCall = 2;
-constexpr float kLongestRow = 3;  // times that many
 
 }  // namespace
 
@@ -24,8 +22,6 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
   const StreamTotals lately = Added(past.totals, stream.totals);
   const float for_untimed = stream.totals.timed_turns > 0 ? lately.turns / lately.timed_turns : 1;
   around_by_holds_ = kHoldsOfCall * for_untimed * most_by_holds();
-  highest_around_ =
-      kLongestRow * around_by_holds_ + kWidestSpreads * std::sqrt(past.around_squares / (past.arounds + 1));
   auto floats = std::bit_cast<FloatsOf<StreamPast>>(past);
   for (float& value : floats) value *= kFade;
   past = std::bit_cast<StreamPast>(floats);
@@ -34,10 +30,8 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
   for (size_t slot = 2; slot + 1 < slots_.size(); ++slot) {
     past.usual_late += (1 - kLateMemory) * (slots_[slot - 2].late + 1e-9F - past.usual_late);
     usual_late_[slot] = past.usual_late;
-    const float around = around_[slot] = for_untimed * (slots_[slot - 1].carried + slots_[slot - 1].begun +
-                                                        slots_[slot].begun + slots_[slot + 1].begun);
-    past.arounds += around != 0 ? 1 : 0;
-    past.around_squares += std::min(around * around, highest_around_ * highest_around_);
+    around_[slot] = for_untimed * (slots_[slot - 1].carried + slots_[slot - 1].begun + slots_[slot].begun +
+                                   slots_[slot + 1].begun);
   }
 }
 

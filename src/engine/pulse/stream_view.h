@@ -11,9 +11,6 @@ struct StreamPast {
   StreamTotals totals;
   float spans = 0;
   float usual_late = 0;
-  // These are of StreamView::around().
-  float arounds = 0;  // that weren't 0
-  float around_squares = 0;
 };
 
 // One span of a stream, as all tests of it read it.
@@ -38,8 +35,7 @@ class StreamView {
   // The excess of all calls that were under way in each slot or beside it, made up for the untimed ones. So
   // it has all that a mark there added, though clocks differ.
   const BySlot& around() const { return around_; }
-  float highest_around() const { return highest_around_; }    // a limit that earlier spans suggest
-  float around_by_holds() const { return around_by_holds_; }  // the part of it that holds can add
+  float around_by_holds() const { return around_by_holds_; }  // about the most that holds add to it
 
  private:
   const CallStream& stream_;
@@ -49,7 +45,6 @@ class StreamView {
   BySlot usual_late_{};
   BySlot around_{};
   float around_by_holds_ = 0;
-  float highest_around_ = 0;
 };
 
 }  // namespace ripplemap

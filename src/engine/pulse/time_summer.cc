@@ -1,18 +1,14 @@
 #include "engine/pulse/time_summer.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace ripplemap {
 namespace {
 
 constexpr float kFade = 0.99;  // for each span
 constexpr float kFewest = 3;
-constexpr float kSlowest = 0.03;  // the share that may be cut short
-
-// Two to an octave, of the time plus this.
-constexpr float kKneeMs = 0.25;
-size_t BinOf(float ms) { return (std::bit_cast<int>(1 + ms / kKneeMs) - std::bit_cast<int>(1.F)) >> 22; }
+constexpr float kLongestOverMean = 4;
+constexpr float kOverdueUs = 500'000;
 
 }  // namespace
 
@@ -28,38 +24,31 @@ void TimeSummer::Add(const Channel& channel, std::span<const Exchange> exchanges
   };
   for (const Exchange& exchange : exchanges) {
     if (exchange.end == Exchange::kNever) {
-      ++totals.unanswered_turns;
+      totals.overdue_turns +=
+          exchange.start + kOverdueUs < static_cast<float>(channel.recorded_until) ? 1 : 0;
       continue;
     }
     const float ms = std::max(exchange.end - exchange.start, 0.F) / kMillisecond;
-    Bin& bin = bins_[std::min(BinOf(ms), bins_.size() - 1)];
-    ++bin.count;
-    bin.ms += ms;
-    if (longest_ms_ == 0) continue;
+    ++count_;
+    sum_ms_ += ms;
+    if (!mean_ms_) continue;
     ++totals.timed_turns;
-    const float excess = std::min(ms, longest_ms_) - mean_ms_;
+    const float excess = ms - *mean_ms_;
     // However overlapping requests are paired with their replies, the sum of their times is the same. But
     // this reply may be that of an earlier one, and so have met an earlier hold.
-    const float earliest = std::max(exchange.busy_since, exchange.end - longest_ms_ * kMillisecond);
-    const int first = slot_of(std::min(exchange.start, earliest));
+    const float longest_us = kLongestOverMean * *mean_ms_ * kMillisecond + static_cast<float>(kSlotUs);
+    const int first =
+        slot_of(std::min(exchange.start, std::max(exchange.busy_since, exchange.end - longest_us)));
     slots[first].begun += excess;
     for (int slot = slot_of(exchange.end); slot > first; --slot) slots[slot].carried += excess;
   }
 }
 
 void TimeSummer::EndSpan() {
-  float count = 0;
-  for (const Bin& bin : bins_) count += bin.count;
-  if (count < kFewest) return;
-  auto slow = bins_.rbegin();
-  for (float slower = slow->count; slower <= kSlowest * count; slower += slow->count) ++slow;
-  // One slot's holds add at most its own length, and a hold.
-  longest_ms_ = slow->ms / slow->count + static_cast<float>((kSlotUs + kPulseHoldUs) / kMillisecond);
-  mean_ms_ = 0;
-  for (Bin& bin : bins_) {
-    mean_ms_ += std::min(bin.ms, bin.count * longest_ms_) / count;
-    bin = {kFade * bin.count, kFade * bin.ms};
-  }
+  if (count_ < kFewest) return;
+  mean_ms_ = sum_ms_ / count_;
+  count_ *= kFade;
+  sum_ms_ *= kFade;
 }
 
 }  // namespace ripplemap

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <optional>
 #include <span>
 
 #include "engine/pulse/exchanges.h"
@@ -17,14 +17,9 @@ class TimeSummer {
   void EndSpan();
 
  private:
-  struct Bin {
-    float count = 0;
-    float ms = 0;
-  };
-
-  std::array<Bin, 32> bins_{};  // they fade
-  float mean_ms_ = 0;
-  float longest_ms_ = 0;  // to which slower ones are cut; 0 until it has seen enough
+  float count_ = 0;  // these two fade
+  float sum_ms_ = 0;
+  std::optional<float> mean_ms_;  // as it was before the span
 };
 
 }  // namespace ripplemap
