@@ -22,6 +22,9 @@ constexpr double kMostInformation = 3;
 // Long holds are for tests that take longer than this, and gain that much from them.
 constexpr Micros kPatienceForShortHolds = 2 * kMinute;
 constexpr double kWorthLongHolds = 1.5;
+// Other tests come before pulses if they need no longer than they have waited, within these limits.
+constexpr Micros kQuickTest = 3 * kMinute;
+constexpr Micros kSlowTest = kHour;
 // Values are compared in steps of this factor.
 constexpr double kValueStep = 4;
 
@@ -35,6 +38,7 @@ struct Priority {
 Priority PriorityOf(ClaimKind kind, Micros age = 0) {
   const bool young = age < kYouth;
   if (kind == ClaimKind::kCalls) return {.weight = young ? 64.0 : 1.0, .days = 4, .most_marks = 1e7};
+  if (kind == ClaimKind::kDepends) return {.weight = 1.0 / 16, .days = 1, .most_marks = 5000};
   return {.weight = young ? 0 : 1.0 / 16, .days = 1, .most_marks = 5000};
 }
 
@@ -43,13 +47,25 @@ struct Bid {
   double value = 0;  // of one mark
   double marks_per_s = 0;
   bool long_holds = false;
+  bool yields = true;
 };
+
+// The budget goes first to what is nearest a verdict. Most pairs that pulses can prove are proved early, so a
+// call that needs hours lets them go first, at the price of a fiftieth of its day.
+bool Yields(const Need& need, double nats_per_s) {
+  const auto time_needed = static_cast<Micros>(kNatsForProof / nats_per_s * kSecond);
+  if (KindOf(need.claim) == ClaimKind::kCalls) return need.age < kYouth && time_needed > kSlowTest;
+  return time_needed > std::clamp(need.age, kQuickTest, kSlowTest);
+}
 
 // What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth
 // of its age, or in 10 s at first. One that can't finish gets none.
 Bid BidFor(const Demand& demand) {
   const double supply = kBudget * demand.per_s;
-  Bid bid{.demand = &demand, .marks_per_s = demand.relayed_per_s, .long_holds = demand.relayed_per_s > 0};
+  Bid bid{.demand = &demand,
+          .marks_per_s = demand.relayed_per_s,
+          .long_holds = demand.relayed_per_s > 0,
+          .yields = demand.relayed_per_s == 0};
   for (const Need& need : demand.needs) {
     const bool long_holds = (need.information == 0 || need.age > kPatienceForShortHolds) &&
                             need.long_information > kWorthLongHolds * need.information;
@@ -64,6 +80,7 @@ Bid BidFor(const Demand& demand) {
     bid.marks_per_s = std::max(
         bid.marks_per_s, need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply));
     bid.long_holds |= long_holds;
+    bid.yields &= Yields(need, information * supply);
   }
   return bid;
 }
@@ -108,6 +125,7 @@ void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, pb::Wis
   rule.set_share(static_cast<uint32_t>(std::ceil(held / odds * kChances)));
   rule.set_longest_hold_us(bid.long_holds ? kLongHold : kUsualHold);
   rule.set_budget_ppm(LimitPpm(bid.value, demand.per_s));
+  rule.set_yields(bid.yields);
 }
 
 }  // namespace
