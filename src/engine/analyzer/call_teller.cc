@@ -144,7 +144,7 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
     const bool open = other.kind == OtherTraffic::Kind::kOpen;
     const bool has_channels = !other.inbound && other.service != kNoService;
     if (other.doubt == Doubt::kNoMessage) continue;
-    if (open && has_channels && span.sensor != Sensor::kConnections) continue;
+    if (open && span.sensor != Sensor::kConnections) continue;
     link.called = span.span;
     if (open ? span.sensor == Sensor::kConnections : has_channels && other.kind != OtherTraffic::Kind::kProbe)
       link.uncounted = true;

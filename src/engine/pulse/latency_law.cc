@@ -173,6 +173,7 @@ void LatencyLaw::Learn(const Remainder& remainder) {
   calls_ms_ += remainder.weight * std::min(remainder.call_time / kMillisecond, longest_ms_);
   calls_[BinOf(remainder.call_time / kMillisecond)] += remainder.weight;
   ages_[BinOf(remainder.age() / kMillisecond)] += remainder.weight;
+  taken_off_ms_ += remainder.weight * remainder.taken_off() / kMillisecond;
   counted_ += remainder.weight;
 }
 
@@ -222,6 +223,7 @@ void LatencyLaw::Refit(double fewest) {
   longest_ms_ = EdgeOf(bin + 1) + kShifts.back().holds * kHoldMs;
   mean_ms_ = MeanOver(all, [&](int each) { return std::min(MiddleOf(each), longest_ms_); });
   call_ms_ = static_cast<float>(calls_ms_ / counted_);
+  usually_taken_off_ms_ = static_cast<float>(taken_off_ms_ / counted_);
   ranks_ = Ranks(all);
   call_later_ = Centred(LogRatio(calls_, std::max(reach_, 1), true), calls_);
   rank_shift_ = MeanAfterHold(ranks_, all);
@@ -230,7 +232,7 @@ void LatencyLaw::Refit(double fewest) {
   younger_ = Centred(LogRatio(ages_, std::max(reach_, 1), false), ages_);
   younger_shift_ = MeanOver(ages_, [&](int each) { return back_by_a_hold(younger_, each); });
 
-  for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2) {
+  for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2, taken_off_ms_ /= 2) {
     for (Curve* counts : {&halves_.front(), &halves_.back(), &calls_, &ages_})
       std::ranges::transform(*counts, counts->begin(), [](float n) { return n / 2; });
   }
@@ -244,6 +246,8 @@ LatencyLaw::Reading LatencyLaw::Read(const Remainder& remainder) const {
           .late = std::max(score, 0.F),
           .excess = std::min(ms, longest_ms_) - mean_ms_,
           .slower = std::min(remainder.call_time / kMillisecond, longest_ms_) - call_ms_,
+          .later = std::min(remainder.taken_off() / kMillisecond - usually_taken_off_ms_,
+                            usually_taken_off_ms_ + kShifts.back().holds * kHoldMs),
           .rank = ValueAt(ranks_, ms),
           .call_score = ValueAt(call_later_, remainder.call_time / kMillisecond),
           .younger = ValueAt(younger_, remainder.age() / kMillisecond)};

@@ -19,6 +19,7 @@ class LatencyLaw {
     float late = 0;    // the same, where that is positive
     float excess = 0;  // milliseconds over the mean. The slowest few are cut short
     float slower = 0;  // the same for the call
+    float later = 0;   // and for what was taken off
     float rank = 0;    // as in SlotSum
     float call_score = 0;
     float younger = 0;
@@ -59,12 +60,14 @@ class LatencyLaw {
   uint64_t learned_ = 0;
   double counted_ = 0;  // less what has faded
   double calls_ms_ = 0;
+  double taken_off_ms_ = 0;
   double fitted_ = 0;
   int reach_ = 0;  // of the smoothing, in bins
   float full_shift_ = 0;
   float range_ = 0;
   float mean_ms_ = 0;
   float call_ms_ = 0;
+  float usually_taken_off_ms_ = 0;
   float rank_shift_ = 0;
   float call_shift_ = 0;
   float younger_shift_ = 0;

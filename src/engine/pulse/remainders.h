@@ -31,6 +31,7 @@ struct Remainder {
   // A hold may have upset what is taken off. Then `time` is only a lower bound, and only its rank counts.
   bool dropped = false;
 
+  float taken_off() const { return request->end - start - time; }
   float age() const { return start - request->start; }
 };
 

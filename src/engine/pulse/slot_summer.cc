@@ -63,7 +63,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
                     .score = part * reading.score,
                     .late = part * reading.late,
                     .excess = part * reading.excess,
-                    .slower = whole ? 0 : part * reading.slower};
+                    .slower = whole ? 0 : part * reading.slower,
+                    .later = part * reading.later};
     if (remainder.request->moved) {
       slots[slot] += {.moved_shift = part * law.full_shift(),
                       .moved_late = part * reading.score,

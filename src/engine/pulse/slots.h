@@ -75,6 +75,7 @@ struct SlotSum {
   float late = 0;    // the scores of those that look late, which are never negative
   float excess = 0;  // milliseconds over the usual remainder
   float slower = 0;  // and over the usual time of the call itself
+  float later = 0;   // and of the later calls that were taken off
   // Milliseconds over the usual time of all calls, each in full, whether or not they have remainders.
   float begun = 0;    // those that began in the slot
   float carried = 0;  // and those that were under way when it began

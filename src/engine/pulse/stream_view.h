@@ -30,7 +30,8 @@ class StreamView {
 
   // In estimates of the gain, a slot counts for no more than this weight, so that a rush can't widen them.
   float Damping(size_t slot) const { return fullest_ / std::max(fullest_, slots_[slot].weight); }
-  float Narrow(size_t slot) const { return Damping(slot) * slots_[slot].excess; }
+  // It has the later calls, since one that waits for a tick can swallow a hold.
+  float Narrow(size_t slot) const { return Damping(slot) * (slots_[slot].excess + slots_[slot].later); }
   float most_by_holds() const;  // that one for each remainder adds to it
   // The excess of all calls that were under way in each slot or beside it, made up for the untimed ones. So
   // it has all that a mark there added, though clocks differ.
