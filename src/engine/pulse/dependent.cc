@@ -28,7 +28,8 @@ bool IsNarrow(const Gain& gain) { return gain.high - gain.low < gain.estimate / 
 bool IsNews(const Gain& gain, const Gain& published) {
   const double width = published.high - published.low;
   const auto [less, more] = std::minmax(gain.estimate, published.estimate);
-  return gain.high - gain.low < kNarrower * width - kSlightGain || gain.estimate < published.low ||
+  return gain.high - gain.low < kNarrower * width - kSlightGain ||
+         gain.low > published.low + kGainSlack * more || gain.estimate < published.low ||
          gain.estimate > published.high || kNarrower * gain.high > published.high ||
          less < kNarrower * more - kSlightGain;
 }
