@@ -54,5 +54,26 @@ TEST_F(LeasedPlans, AnExemptPodIsSparedEverywhereAndItsNeighboursAreNot) {
               testing::ElementsAre(Address::Parse("10.0.0.1"), Address::Parse("10.244.1.9")));
 }
 
+TEST(TwoClusters, AnExemptPodsAddressIsNotSparedWhereAnotherPodHasIt) {
+  pb::Catalog data = PodCatalog();
+  data.MergeFrom(FromText<pb::Catalog>(R"(
+    hosts { name: "west/n1" addresses: "10.0.0.9" source: "w" }
+    services { name: "west/dns" source: "w" leased: true }
+    leases {
+      hosts { name: "west/n1" source: "w" }
+      workloads { name: "west/dns" source: "w" kubernetes {} budget_ppm: 0 }
+      instances { id: "d" pod_uid: "d" source: "w" workload: "west/dns" host: "west/n1" addresses: "10.244.1.5" }
+    })"));
+  const Catalog catalog(data);
+  for (const auto& [host, spared] : {std::pair("n2", 0), {"west/n1", 1}, {"plain", 1}}) {
+    pb::HostPlan plan;
+    plan.set_host(catalog.FindHost(host));
+    PlanLimits(catalog, {}, {}).Apply(plan);
+    EXPECT_EQ(std::ranges::count(UnpackAddresses(plan.spared_clients()), Address::Parse("10.244.1.5")),
+              spared)
+        << host;
+  }
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/catalog/budgets.h"
+#include "engine/catalog/lease_index.h"
 #include "engine/catalog/pods.h"
 #include "plumbing/base/packed_addresses.h"
 #include "roles/controller/registry/settings.h"
@@ -30,6 +31,23 @@ std::vector<Address> AddressesOfExemptPods(const Catalog& catalog, const pb::Pol
     }
   }
   return addresses;
+}
+
+// Clusters may use the same addresses for their pods. By source, those of them that are no exempt pod's
+// there.
+std::map<std::string, std::set<Address>> AddressesOfOthers(const std::vector<Address>& spared,
+                                                           const Catalog& catalog, const pb::Policy& policy) {
+  std::map<std::string, std::set<Address>> others;
+  for (const Address& address : spared) {
+    const auto* leases = catalog.leases() ? catalog.leases()->by_address.Find(address) : nullptr;
+    if (leases == nullptr) continue;
+    for (const auto& lease : *leases) {
+      if (catalog.FindLessee(address, lease->host) == lease->service && RunsInPods(catalog, lease->service) &&
+          !IsExempt(policy, catalog, lease->service))
+        others[lease->data.source()].insert(address);
+    }
+  }
+  return others;
 }
 
 }  // namespace
@@ -84,12 +102,18 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   std::ranges::sort(addresses);
   addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   spared_addresses_ = PackAddresses(addresses);
+  for (const auto& [source, others] : AddressesOfOthers(addresses, catalog, policy)) {
+    std::vector<Address> rest;
+    std::ranges::set_difference(addresses, others, std::back_inserter(rest));
+    spared_in_cluster_[source] = PackAddresses(rest);
+  }
   if (addresses.size() > kMostSparedAddresses) spared_addresses_.reset();
 }
 
 bool PlanLimits::CutLike(const PlanLimits& other) const {
   return budget_ppm_ == other.budget_ppm_ && spared_ == other.spared_ &&
-         spared_addresses_ == other.spared_addresses_ && found_addresses_ == other.found_addresses_;
+         spared_addresses_ == other.spared_addresses_ && spared_in_cluster_ == other.spared_in_cluster_ &&
+         found_addresses_ == other.found_addresses_;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
@@ -112,7 +136,9 @@ void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
     }
     return;
   }
-  plan.set_spared_clients(*spared_addresses_);
+  const pb::SourceHost* node = catalog_->NodeOf(plan.host());
+  const auto own = node == nullptr ? spared_in_cluster_.end() : spared_in_cluster_.find(node->source());
+  plan.set_spared_clients(own == spared_in_cluster_.end() ? *spared_addresses_ : own->second);
   plan.set_found_clients(found_addresses_);
   // A host has more addresses for calls within itself.
   if (spared_.contains(plan.host()))

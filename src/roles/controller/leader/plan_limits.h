@@ -41,7 +41,9 @@ class PlanLimits {
   std::vector<bool> paused_;                          // by host
   std::set<HostId> spared_;                           // where an exempt service runs
   std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
-  std::string found_addresses_;                       // those of them that the catalog lacks
+  // The same for the nodes of a cluster in which some of them are other pods', by its source.
+  std::map<std::string, std::string, std::less<>> spared_in_cluster_;
+  std::string found_addresses_;  // those of them that the catalog lacks
 };
 
 // Where an exempt service runs, other than in pods. Every node has exempt pods, so those are spared by
