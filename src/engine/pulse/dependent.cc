@@ -28,7 +28,8 @@ bool IsNarrow(const Gain& gain) { return gain.high - gain.low < gain.estimate / 
 bool IsNews(const Gain& gain, const Gain& published) {
   const double width = published.high - published.low;
   const auto [less, more] = std::minmax(gain.estimate, published.estimate);
-  return gain.high - gain.low < kNarrower * width - kSlightGain || gain.estimate < published.low ||
+  return gain.high - gain.low < kNarrower * width - kSlightGain ||
+         gain.low > published.low + kGainSlack * more || gain.estimate < published.low ||
          gain.estimate > published.high || kNarrower * gain.high > published.high ||
          less < kNarrower * more - kSlightGain;
 }
@@ -55,7 +56,8 @@ void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
       if (pair.study || pair.routes.contains(via)) pair.routes[via] = std::move(route);
     }
   }
-  pairs_ = std::move(pairs);
+  pairs_ = Pairs(boost::container::ordered_unique_range, std::move_iterator(pairs.begin()),
+                 std::move_iterator(pairs.end()));
 }
 
 bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
@@ -90,7 +92,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
       const auto view = views.find(via);
       if (view == views.end()) continue;
       if (route.tester) route.tester->Add(view->second, trials);
-      if (via != kNoService || untimed) route.lead.Add(view->second.stream(), &SlotSum::score, trials);
+      if (via != kNoService || untimed) route.lead.Add(view->second, trials);
     }
     if (!pair.study) continue;
     for (const auto& [callee, view] : views)
