@@ -15,6 +15,7 @@ constexpr float kMostShare = 0.98;
 constexpr float kMostUnproved = 0.3;
 constexpr float kMemoryOfUnproved = 0.6;  // for each call
 constexpr float kMostCounted = 2000;      // calls, before a callee's counts are halved
+constexpr float kMostTraced = 8000;       // requests and calls in a span
 constexpr int kMostStopped = 3;
 constexpr double kChanceOfWait = 0.9;
 constexpr uint16_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
@@ -22,6 +23,8 @@ constexpr uint16_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
 constexpr uint64_t kBlurUs = 512;
 // Shams are relayed only as far as it takes for these odds.
 constexpr uint16_t kRelayedOdds = kTrialChanceScale / 16;
+constexpr size_t kFewestPlaces = 6;
+constexpr float kSamePlaceUs = 600;
 constexpr SpanId kMostHops = 5;
 constexpr SpanId kTimeToBeTried = 5 * kMinute / kSpanLength;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
@@ -89,6 +92,11 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
   float until = kWholeSpan;
   for (const TimedChannel& timed : channels)
     until = std::min(until, static_cast<float>(timed.channel->recorded_until));
+  float per_us = 0;
+  for (const TimedChannel& timed : channels)
+    per_us +=
+        static_cast<float>(timed.exchanges.size()) / static_cast<float>(timed.channel->recorded_until + 1);
+  if (until * per_us > kMostTraced) until = kMostTraced / per_us;
   std::vector<Traced> traced;
   std::vector<const TimedChannel*> sources;
   for (const TimedChannel& timed : channels) {
@@ -99,7 +107,12 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     }
     sources.resize(traced.size(), &timed);
   }
-  const std::vector<Sequel> sequels = tracer_.Trace(traced);
+  std::vector<Sequel> sequels = tracer_.Trace(traced);
+  if (std::ranges::count_if(channels, [](const TimedChannel& timed) { return timed.channel->inbound; }) > 1) {
+    // The other request may be another service's.
+    for (Sequel& sequel : sequels)
+      sequel.hold_needed = sequel.mistakable ? Exchange::kNever : sequel.hold_needed;
+  }
   std::vector<std::pair<Call, bool>> calls;  // with whether it was held
   for (size_t i = 0; i < traced.size(); ++i) {
     if (traced[i].inbound) continue;
@@ -110,7 +123,8 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     if (request.service == traced[i].service || request.exchange->end + int{kHoldLimitUs} > until) continue;
     const Channel& served = *sources[sequels[i].request]->channel;
     const Message& answer = served.replies[request.exchange->reply];
-    const HostId client = served.peers[answer.peer].host;
+    // Datagrams' names are often alike, so another of the client's programs could take the trial for its own.
+    const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
     const Call call{
         .reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
         .answer = answer.name,
@@ -174,6 +188,16 @@ void PromptBets::Begin(const Call& call, const Flip& flip, Callee& callee, Resul
   PassOn(*trial, call, span_, results);
 }
 
+bool PromptBets::Places::AreUsual(const Sequel& sequel) const {
+  const std::span known = std::span(anchors).first(std::min(count, anchors.size()));
+  return std::ranges::any_of(std::array{0, 1}, [&](int i) {
+    const auto is_near = [&](const auto& sham) {
+      return std::abs(sham[i] - sequel.anchors[i]) < kSamePlaceUs;
+    };
+    return 3 * std::ranges::count_if(known, is_near) >= std::ssize(known);
+  });
+}
+
 void PromptBets::Follow(const pb::Relay& relay, Results& results) {
   const auto found = callees_.find(relay.service());
   if (found == callees_.end()) return;
@@ -187,6 +211,15 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
         held.origin >= results.catalog_.service_count())
       continue;
     const Call& call = calls[0];
+    // A step below may have swallowed the hold, or made more of it. So a mark must not come where shams do.
+    Places& places = callee.places[held.origin];
+    const bool prompt = call.sequel.hold_needed <= static_cast<float>(held.hold_us);
+    const bool known = places.count >= kFewestPlaces;
+    if (held.marked == 0 && held.prompt != 0 && prompt)
+      places.anchors[places.count++ % places.anchors.size()] = call.sequel.anchors;
+    if (!known) continue;
+    if (held.marked != 0 && (places.AreUsual(call.sequel) || (call.sequel.passed && !prompt)))
+      held.prompt = 1;
     held.calls *= callee.calls / std::max(callee.usable, 1.F);
     const std::optional<HeldAnswer> trial = Bet(held, call, kept->span, callee, results);
     if (trial) PassOn(*trial, call, kept->span, results);
@@ -231,8 +264,11 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
   return next;
 }
 
-void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) {
+void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const {
   if (call.client == kNoHost) return;
+  // A mistake between two requests would give the trial to the wrong client.
+  if (call.sequel.contested && callees_.at(call.callee).links.at(call.caller).with_later > 0.5) return;
+  if (trial.marked == 0 && call.sequel.mistakable) trial.prompt = 0;
   // The hold may have let another request in, whose answer is then taken for this one.
   if (trial.marked != 0 && call.crowded_after > -static_cast<float>(trial.held_us) &&
       call.sequel.hold_needed > static_cast<float>(trial.hold_us))
@@ -260,8 +296,10 @@ bool PromptBets::Learn(const Call& call, bool held, Callee& callee) {
   kind.mistaken += sequel.overtaken || (sequel.disturbed && sequel.quiet_for < kUsualHoldUs) ? 1 : 0;
   for (uint32_t lane = 0; lane < kHoldLengths; ++lane)
     kind.prompt[lane] += sequel.hold_needed <= static_cast<float>(HoldOfLane(lane)) ? 1 : 0;
-  if (sequel.hold_needed <= kUsualHoldUs)
+  if (sequel.hold_needed <= kUsualHoldUs) {
     link.unproved = std::lerp(sequel.unproved ? 1.F : 0.F, link.unproved, kMemoryOfUnproved);
+    link.with_later = std::lerp(sequel.has_later ? 1.F : 0.F, link.with_later, kMemoryOfUnproved);
+  }
   return any_usable;
 }
 
