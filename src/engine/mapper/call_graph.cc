@@ -139,7 +139,9 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
   absl::flat_hash_map<ServiceId, LastHops> into;
   // A probe or an idle connection of unknown owner is told as a call of every service on its host.
   LastHops own;
-  for (const auto& [callee, link] : CalleesOf(from)) own.Add(link, faded_);
+  for (const auto& [callee, link] : CalleesOf(from)) {
+    if (callee != kNoService) own.Add(link, faded_);
+  }
   const auto is_used = [&](ServiceId callee, const Link& link) {
     return link.calls > kFaintestShare * own.calls || link.IsUncounted(faded_) ||
            (callee == kNoService && faded_ - link.made < kLifeOfUncounted);
@@ -182,7 +184,7 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
                       .through = through.worst,
                       .any = any.worst,
                       .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
-                      .outside = calls_outside && from_outside != called_by_others_.end(),
+                      .untimed = own.uncounted || (calls_outside && from_outside != called_by_others_.end()),
                       .reenters = reentered.contains(to),
                       .nests = nests,
                       .uncounted = any.uncounted};

@@ -84,8 +84,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
                         .logged_at_a = board.TrialsOf(id_).requests,
                         .views = views,
                         .is_route = is_route,
-                        .ways = pair.ways,
-                        .untimed_calls = sums.untimed_pools || pair.ways.outside};
+                        .ways = pair.ways};
     if (pair.study) pair.study->meter.Add(span);
     pair.bound.Add(span);
     for (auto& [via, route] : pair.routes) {

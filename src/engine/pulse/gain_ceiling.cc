@@ -71,7 +71,7 @@ void GainCeiling::Add(const PairSpan& span) {
   Counts counts{.requests = std::max(span.logged_at_a, span.at_a.requests),
                 .timed = span.at_a.timed,
                 .uncounted = span.at_a.uncounted_requests ? 1.0 : 0.0,
-                .untimed = span.untimed_calls ? span.at_a.requests : 0,
+                .untimed = span.ways.untimed ? span.at_a.requests : 0,
                 .at_d = at_d.requests,
                 .from_last_hops = span.ways.share * at_d.requests,
                 .absent = at_d.absent,
@@ -154,6 +154,14 @@ GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
                               counts_.absent / counts_.seen / (1 - kGainSlack))});
 }
 
+GainTerm GainCeiling::DirectTerm(double error) const {
+  const double calls = kDriftOfMix * direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_);
+  // A hold costs more than its length if it makes the request miss a tick that it was in step with.
+  if (counts_.through > 0 || passed().exposure() <= 0 || passed().Exceeds(1 + kGainSlack) < kSpreadsOfCount)
+    return Count("direct calls", calls);
+  return TermOf("what a direct call's delay grows to", calls, passed(), error);
+}
+
 GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
   GainTerms counted;
   if (!ways.nests) {
@@ -171,9 +179,7 @@ GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
   GainTerms terms;
   if (!HasUntimedCalls()) {
     if (counts_.through > 0) terms = ThroughTerms(ways, error);
-    if (counts_.through == 0 || !terms.empty())
-      terms.Add(Count("direct calls",
-                      kDriftOfMix * direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_)));
+    if (counts_.through == 0 || !terms.empty()) terms.Add(DirectTerm(error));
   } else if (!ways.nests) {
     terms = ListOf({Count("all requests to the dependency", counts_.at_d / counts_.seen / (1 - kGainSlack))});
   }

@@ -20,7 +20,6 @@ struct PairSpan {
   const std::map<ServiceId, StreamView>& views;
   absl::FunctionRef<bool(ServiceId)> is_route;
   const Ways& ways;
-  bool untimed_calls;  // that may lead to D
 };
 
 // Times that cross the end of a span are lost, and holds differ a little in length.
@@ -90,6 +89,7 @@ class GainCeiling {
  private:
   double Paid() const;
   GainTerms MakeUpForUnheld(GainTerm added, Holdable worst) const;
+  GainTerm DirectTerm(double error) const;
   GainTerms ThroughTerms(const Ways& ways, double error) const;
 
   Counts counts_;

@@ -94,22 +94,15 @@ GainTerms GainSums::LowTermsOf(const Part& part, double error) const {
   return LowEnd(passed) > LowEnd(added) ? passed : added;
 }
 
-// The holds of steps that follow each other add up. A step that calls several callees is in all of their
-// streams.
+// One hold can show in several streams, so they don't add.
 GainTerms GainSums::LowTerms() const {
   if (ceiling_.counts().uncounted > 0) return {};
-  GainTerms sum;
   GainTerms best;
   for (const auto& [callee, part] : parts_) {
     const GainTerms one = LowTermsOf(part, kErrorOfEachEnd / static_cast<double>(parts_.size() + 1));
-    const double low = LowEnd(one);
-    if (low > LowEnd(best)) best = one;
-    if (callee == kNoService || low == 0) continue;
-    const StreamTotals& totals = part.totals;
-    (*sum.Add() = one[0])
-        .set_factor(one[0].factor() * totals.unshared / totals.weight * totals.sure / totals.weight);
+    if (LowEnd(one) > LowEnd(best)) best = one;
   }
-  return LowEnd(sum) > LowEnd(best) ? sum : best;
+  return best;
 }
 
 GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, double usual_share) const {
@@ -138,7 +131,7 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
 }
 
 double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
-  Estimate streams{.variance = ceiling_.HasUntimedCalls() ? kInfinity : 0};
+  Estimate streams{.variance = ceiling_.HasUntimedCalls() ? 1.0 : 0.0};
   double largest = 0;
   for (const auto& [callee, part] : parts_) {
     if (callee == kNoService) continue;

@@ -19,13 +19,13 @@ struct Ways {
   Holdable through;        // of the last hops
   Holdable any;            // of those and A
   bool unlisted = true;    // a way may begin with a callee for which the pair has no route
-  bool outside = false;    // or with a server outside the catalog
+  bool untimed = false;    // or with a call that can't be timed
   bool reenters = false;   // a call to D may lead to another
   bool nests = false;      // and one to A, so that two of its requests wait for one call
   bool uncounted = false;  // some calls to D are in no record, and are never held
 
   void serialize(auto& archive) {
-    archive(share, usual_favour, through, any, unlisted, outside, reenters, nests, uncounted);
+    archive(share, usual_favour, through, any, unlisted, untimed, reenters, nests, uncounted);
   }
 };
 
