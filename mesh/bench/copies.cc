@@ -39,6 +39,12 @@ class Renumbering {
       relay.set_service(Moved(relay.service(), false));
     }
     if (report.has_pulses()) Apply(*report.mutable_pulses());
+    if (report.has_health()) {
+      for (pb::EdgeCounts& edge : *report.mutable_health()->mutable_edges()) {
+        edge.set_caller(Moved(edge.caller(), true));
+        edge.set_callee(Moved(edge.callee(), false));
+      }
+    }
     if (report.has_wishes()) {
       for (pb::Wish& wish : *report.mutable_wishes()->mutable_list()) Apply(wish, host);
     }
@@ -62,10 +68,12 @@ class Renumbering {
     return KeyOf(Moved(ServiceOf(key), IsInbound(key)), IsInbound(key));
   }
 
+  ClaimKey MovedClaim(ClaimKey claim) const {
+    return ClaimOf(Moved(FromOf(claim), true), KindOf(claim), Moved(ToOf(claim), false));
+  }
+
   void Apply(pb::Evidence& evidence) const {
-    const ClaimKey claim = evidence.claim();
-    const ServiceId from = Moved(FromOf(claim), true);
-    evidence.set_claim(ClaimOf(from, KindOf(claim), Moved(ToOf(claim), false)));
+    evidence.set_claim(MovedClaim(evidence.claim()));
     evidence.set_input(MovedKey(evidence.input()));
     evidence.set_output(MovedKey(evidence.output()));
   }
@@ -83,6 +91,11 @@ class Renumbering {
       for (ServiceId& caller : *calls.mutable_callers()) caller = Moved(caller, true);
       for (ServiceId& callee : *calls.mutable_callees()) callee = Moved(callee, false);
     }
+    for (pb::HostPulses::Clients& clients : *pulses.mutable_clients()) {
+      for (HostId& host : *clients.mutable_hosts()) host = HostIn(CopyCalling(clients.service()), host);
+      clients.set_service(Moved(clients.service(), true));
+    }
+    for (ClaimKey& claim : *pulses.mutable_vouched()) claim = MovedClaim(claim);
     for (pb::HostPulses::Instance& instance : *pulses.mutable_instances()) {
       instance.set_service(Moved(instance.service(), true));
       std::optional<SlotSums> sums = UnpackSums(instance.sums());

@@ -140,7 +140,10 @@ class RoundsRun {
     tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
       for (const std::string_view report : Split(reports)) {
         pb::HostReport copied = copies_.ReportIn(copy, ParseMessage<pb::HostReport>(report));
-        for (pb::Relay& relay : *copied.mutable_relays()) relay.set_span(span);
+        for (pb::Relay& relay : *copied.mutable_relays()) {
+          if (!relay.answers().empty()) relay.set_answered_in(relay.answered_in() + span - relay.span());
+          relay.set_span(span);
+        }
         copied.set_span(span);
         pb::HostReport& apart = sums.at(copied.host());
         apart.set_host(copied.host());
