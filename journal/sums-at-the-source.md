@@ -45,6 +45,7 @@ I expected resting channels to remove most messages within minutes. On 100 servi
 
 Two things in the rule were not in the first plan. A rare call's test reads only spans that have such a call, and the agent sees that at the seal, so a nightly job doesn't keep its service's channels open all day.
 And a sample that is cut at a time can end before its slower replies, which would have made an edge look quick. So the agent now times those calls for health too. The sample was 32 requests at first, and became 300 when relayed trials needed that many.
+Links whose replies are held only for the services above them rested too, for a while. One run of 15 minutes on 100 services then had 2 indirect pairs, where a build from just before had 6. That may be chance, but no byte is worth it: a service now rests only if it has no reply held at all.
 
 What could reach the aim, none of it built:
 

@@ -19,16 +19,6 @@ constexpr SpanId kSpansBetweenSweeps = kMinute / kSpanLength;
 constexpr size_t kMostGroups = 4096;
 constexpr size_t kMostServers = 2048;
 
-// A settled link's replies are still held for the sake of the services above it, and a sample is enough for
-// that.
-bool IsOnlyRelayed(const pb::Wish& wish, const pb::Briefing& briefing) {
-  const auto is_settled = [&](ClaimKind kind) {
-    const ClaimKey claim = ClaimOf(wish.caller(), kind, wish.service());
-    return IsSettled(briefing, claim) && std::ranges::count(briefing.steps_wanted(), claim) == 0;
-  };
-  return is_settled(ClaimKind::kCalls) && is_settled(ClaimKind::kWaits) && is_settled(ClaimKind::kDepends);
-}
-
 }  // namespace
 
 void RecordingPlanner::Note(const KeyedRoute& route, const HostSpan& span) {
@@ -95,11 +85,9 @@ void RecordingPlanner::Add(const HostSpan& span) {
 // Its lists are in order, so that the same traffic gives the same bytes, and no new plan.
 class RecordingPlanner::Draft {
  public:
-  Draft(const RecordingPlanner& planner, const pb::Briefing& briefing, const pb::Wishes& wishes)
-      : planner_(planner) {
+  Draft(const RecordingPlanner& planner, const pb::Wishes& wishes) : planner_(planner) {
     for (const pb::Wish& wish : wishes.list()) {
-      if (wish.kind() == pb::Wish::ON_REPLIES && !IsOnlyRelayed(wish, briefing))
-        marked_[wish.caller()].insert(wish.service());
+      if (wish.kind() == pb::Wish::ON_REPLIES) marked_.insert(wish.caller());
     }
   }
 
@@ -115,10 +103,11 @@ class RecordingPlanner::Draft {
       if (!route.inbound || route.keys.owner != 0) rests_[reader].first.insert(route.keys.owner);
     }
     // Only a listed reply shows that a datagram arrived.
-    if (route.udp || std::ranges::any_of(readers, [&](ServiceId reader) { return IsMarked(group, reader); }))
-      return;
+    if (route.udp) return;
     const bool is_outside = route.service == kNoService && group.servers.empty();
     if (!is_outside) {
+      // A held reply is followed through all of its caller's channels, though its call be settled.
+      if (std::ranges::any_of(readers, [&](ServiceId reader) { return marked_.contains(reader); })) return;
       for (const ServiceId reader : readers) rests_[reader].second.insert(route.keys.wide);
     } else if (group.busy_until >= planner_.now_) {
       rests_[kNoService].second.insert(route.keys.wide);
@@ -158,25 +147,15 @@ class RecordingPlanner::Draft {
     return readers;
   }
 
-  // A test that has replies held reads those calls and the service's answers, though the call be settled.
-  bool IsMarked(const Group& group, ServiceId reader) const {
-    const auto found = marked_.find(reader);
-    if (found == marked_.end()) return false;
-    const std::set<ServiceId>& callees = found->second;
-    return group.route.inbound || callees.contains(group.route.service) ||
-           std::ranges::any_of(group.servers,
-                               [&](const auto& one) { return callees.contains(one.second.service); });
-  }
-
   const RecordingPlanner& planner_;
-  std::map<ServiceId, std::set<ServiceId>> marked_;
+  std::set<ServiceId> marked_;
   std::map<std::tuple<bool, ServiceId, std::vector<ServiceId>>, std::set<uint32_t>> channels_;
   std::map<ServiceId, std::pair<std::set<uint32_t>, std::set<uint32_t>>> rests_;  // owners and keys
 };
 
 pb::Recording RecordingPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes,
                                      const std::set<ServiceId>& timed) const {
-  Draft draft(*this, briefing, wishes);
+  Draft draft(*this, wishes);
   for (const auto& [key, group] : groups_) draft.Add(group);
   pb::Recording recording = draft.Finish(briefing);
   for (const ServiceId service : busy_) {

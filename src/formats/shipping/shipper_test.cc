@@ -37,6 +37,7 @@ Catalog CatalogWhere(ServiceId two_hosts) {
   return Catalog(data);
 }
 
+// No answer waits for a call, so no test wants replies held.
 ChannelRecord Exchanges(bool inbound, int other_host, int count) {
   ChannelRecord record{.client = At(inbound ? other_host : 0),
                        .server = At(inbound ? 0 : other_host),
@@ -47,7 +48,7 @@ ChannelRecord Exchanges(bool inbound, int other_host, int count) {
   for (int i = 0; i < count; ++i) {
     const auto at = static_cast<Offset>(i * (kWholeSpan / count) + Scatter(i) % 100);
     record.requests.push_back({.at = at + (inbound ? 0 : 20), .name = static_cast<uint32_t>(i)});
-    record.replies.push_back({.at = at + (inbound ? 70 : 50) + i % 7, .name = static_cast<uint32_t>(i)});
+    record.replies.push_back({.at = at + (inbound ? 70 : 250) + i % 7, .name = static_cast<uint32_t>(i)});
   }
   return record;
 }
