@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <cmath>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -98,7 +99,8 @@ void Replay(const ReplayOptions& options) {
       if (test.kind() != "depends") continue;
       fmt::print("{:5} s  {} depends {}: {}, gain {:.2f} ({:.2f} to {:.2f})\n",
                  ripplemap::SpanStart(span + 1 - records.begin()->first) / ripplemap::kSecond, test.from(),
-                 test.to(), test.outcome(), test.gain().estimate(), test.gain().low(), test.gain().high());
+                 test.to(), test.outcome(), test.gain().estimate(), test.gain().low(),
+                 test.gain().has_high() ? test.gain().high() : INFINITY);
     }
   }
 }

@@ -177,7 +177,9 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
     if (const auto direct = CalleesOf(from).find(to); direct != CalleesOf(from).end())
       any.Add(direct->second, faded_);
     const Counts all = into_.contains(to) ? into_.at(to) : Counts();
-    const bool counted = !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
+    // A process's first calls may be told before it is known as a service's.
+    const bool counted =
+        fades_ > kFadesForVersion && !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
     const float most = through.lately + 2 * std::sqrt(through.lately) + std::min(through.calls, 1.F);
     candidate.ways = {.share = counted ? std::min(most / all.lately, 1.F) : 1,
                       .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,

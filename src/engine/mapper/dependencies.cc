@@ -113,7 +113,7 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& call
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
   trials_ = spans_.Close(sources.catalog, sources.now);
   BetOnSpans(sources.catalog, sources.identities, sources.now, sums_apart_ ? kOverdue : 0);
-  FollowCalls();
+  FollowCalls(sources);
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
     ReviewTests(sources, records);
@@ -198,8 +198,22 @@ void Dependencies::ReopenClaims(Micros now) {
   }
 }
 
+std::vector<Dependent::Candidate> Dependencies::CandidatesOf(ServiceId id, const Sources& sources) const {
+  constexpr size_t kMostSampled = 16;
+  std::vector<Dependent::Candidate> candidates = calls_.Reach(id);
+  for (Dependent::Candidate& candidate : candidates) {
+    const std::span<const HostId> all = sources.catalog.HostsOf(candidate.service);
+    const std::span<const HostId> hosts = all.first(std::min(all.size(), kMostSampled));
+    const auto recorded =
+        std::ranges::count_if(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
+    if (recorded > 0)
+      candidate.ways.recorded = static_cast<float>(recorded) / static_cast<float>(hosts.size());
+  }
+  return candidates;
+}
+
 // In a large estate some call is new in nearly every round, so the services take turns.
-void Dependencies::FollowCalls() {
+void Dependencies::FollowCalls(const Sources& sources) {
   auto next = services_.upper_bound(last_followed_);
   for (size_t turns = std::min(services_.size(), kMostFollowedInRound); turns > 0; --turns) {
     if (next == services_.end()) next = services_.begin();
@@ -207,7 +221,7 @@ void Dependencies::FollowCalls() {
     last_followed_ = id;
     if (service.loaded && rounds_ < kRoundsToTellCalls) continue;
     if (std::exchange(service.calls_version, calls_.version()) == calls_.version()) continue;
-    const std::vector<Dependent::Candidate> reached = calls_.Reach(id);
+    const std::vector<Dependent::Candidate> reached = CandidatesOf(id, sources);
     for (const Dependent::Candidate& candidate : reached) candidates_.insert(candidate.service);
     service.dependent.SetCandidates(reached);
   }

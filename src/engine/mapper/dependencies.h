@@ -78,7 +78,8 @@ class Dependencies {
   void Bet(PulseSpans::Joined span);
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
-  void FollowCalls();
+  std::vector<Dependent::Candidate> CandidatesOf(ServiceId id, const Sources& sources) const;
+  void FollowCalls(const Sources& sources);
   void Schedule(const Sources& sources, Planner& planner);
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,

@@ -68,12 +68,13 @@ GainTerm TermOf(const char* name, double factor, const EffectSums& sums, double 
 
 void GainCeiling::Add(const PairSpan& span) {
   const PulseTrials& at_d = span.at_d;
+  const double requests_at_d = at_d.requests / span.ways.recorded;
   Counts counts{.requests = std::max(span.logged_at_a, span.at_a.requests),
                 .timed = span.at_a.timed,
                 .uncounted = span.at_a.uncounted_requests ? 1.0 : 0.0,
                 .untimed = span.ways.untimed ? span.at_a.requests : 0,
-                .at_d = at_d.requests,
-                .from_last_hops = span.ways.share * at_d.requests,
+                .at_d = requests_at_d,
+                .from_last_hops = span.ways.share * requests_at_d,
                 .absent = at_d.absent,
                 .turnout = at_d.turnout * at_d.requests,
                 .least_turnout = at_d.least_turnout * at_d.requests,

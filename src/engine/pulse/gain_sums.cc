@@ -10,7 +10,8 @@ namespace {
 constexpr double kErrorOfScore = 0.3;
 // A call to another service that is too noisy to tell is taken to pass on about this share of a hold.
 constexpr double kUsualShareThrough = 0.2;
-constexpr double kSpreadOfShare = 0.5;
+constexpr double kSpreadThrough = 0.5;
+constexpr double kSpreadOfDirect = 0.15;         // around the share that traces suggest
 constexpr double kLeastHeldShare = 0.05;         // that an estimate makes up for
 constexpr double kLargestVarianceOfShare = 0.1;  // beyond it, a ratio of two noisy sums says nothing
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
@@ -118,15 +119,17 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
   const double scale = part.in_trials / requests / held * totals.weight / totals.focused;
   Estimate estimate =
       Estimate::Of(part.added.Sums(), scale, 0).With(Estimate::Of(part.scored.Sums(), scale, kErrorOfScore));
-  const double prior_variance = std::pow(
-      kSpreadOfShare * std::max(calls, part.direct ? 0 : estimate.value - 2 * std::sqrt(estimate.variance)),
-      2);
-  estimate = estimate.With({(part.direct ? usual_share : kUsualShareThrough) * calls, prior_variance});
+  if (!part.direct) {
+    const double spread = kSpreadThrough * std::max(calls, estimate.value - 2 * std::sqrt(estimate.variance));
+    estimate = estimate.With({kUsualShareThrough * calls, spread * spread});
+  }
   estimate.variance += std::pow((kGainSlack + (1 - held) / 2 + (1 - sure)) * estimate.value, 2);
   if (part.direct && ceiling_.passed().Variance() < kLargestVarianceOfShare)
     estimate =
         estimate.With(Estimate::Of(ceiling_.passed(), calls, 1 - sure + kErrorOfScore * (1 - 1 / turns)));
-  if (part.direct) estimate.value = std::min(estimate.value, calls);
+  if (!part.direct) return estimate;
+  estimate = estimate.With({usual_share * calls, std::pow(kSpreadOfDirect * calls, 2)});
+  estimate.value = std::min(estimate.value, calls);
   return estimate;
 }
 
@@ -136,7 +139,7 @@ double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
   for (const auto& [callee, part] : parts_) {
     if (callee == kNoService) continue;
     const Estimate one = EstimateOf(part, ways, usual_share);
-    streams.value += part.totals.unshared / part.totals.weight * one.value;
+    streams.value += (part.direct ? 1 : part.totals.unshared / part.totals.weight) * one.value;
     streams.variance += one.variance;
     largest = std::max(largest, one.value);
   }

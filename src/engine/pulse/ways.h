@@ -14,7 +14,9 @@ struct Holdable {
 // What seen calls say of the ways from A to D. A last hop is a caller of D that A reaches. The defaults say
 // that nothing is known.
 struct Ways {
-  float share = 1;         // of D's requests, those that come from last hops
+  float share = 1;  // of D's requests, those that come from last hops
+  float recorded =
+      1;  // the share of D's hosts that are. The others are taken to be as busy, and to hold nothing
   float usual_favour = 1;  // as in Holdable, of all last hops together
   Holdable through;        // of the last hops
   Holdable any;            // of those and A
@@ -25,7 +27,7 @@ struct Ways {
   bool uncounted = false;  // some calls to D are in no record, and are never held
 
   void serialize(auto& archive) {
-    archive(share, usual_favour, through, any, unlisted, untimed, reenters, nests, uncounted);
+    archive(share, recorded, usual_favour, through, any, unlisted, untimed, reenters, nests, uncounted);
   }
 };
 
