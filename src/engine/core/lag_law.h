@@ -20,7 +20,7 @@ class LagLaw {
 
   // The log of that ratio. It is 0 before first() and from end() on.
   float LogRatio(Offset lag) const {
-    if (lag < first_ || lag >= end_) return 0;
+    if (lag < std::max(first_, 0) || lag >= end_) return 0;
     const float position = BinPosition(lag) + 0.5F;
     const int bin = static_cast<int>(position);
     return log_ratios_[bin] +
