@@ -141,6 +141,16 @@ TEST(Depends, BoundsACallThatIsNotWaitedFor) {
   EXPECT_LE(outcome.map.gain_bounds(0).gain_high(), 0.2);
 }
 
+TEST(Depends, BoundsNoPairWhoseSlowRequestsWait) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"slow-fifth"});
+  EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
+}
+
+TEST(Depends, StaysWhileOnlySlowRequestsWait) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"only-reports-wait"});
+  EXPECT_THAT(Pulse(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
+}
+
 // The answer comes too long after the reply for the test of waits itself.
 TEST(Depends, RaisesAWaitWhereADirectCallIsTheOnlyWay) {
   const Outcome outcome =

@@ -84,6 +84,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
              .call_shift = weight * law.call_shift(),
              .younger_shift = weight * law.younger_shift(),
              .sure = weight * weight,
+             .in_time = remainder.call_time <= remainder.request->end - remainder.start ? weight : 0,
              .unshared = weight / static_cast<float>(remainder.together),
              .repeated = static_cast<float>(remainder.repeated),
              .continued = static_cast<float>(remainder.continued)};

@@ -106,6 +106,7 @@ struct StreamTotals {
   // For the gain. Each of these is at most `weight`, and less where the remainders...
   float sure = 0;      // may belong to other requests,
   float focused = 0;   // are spread over slots,
+  float in_time = 0;   // end before their calls,
   float unshared = 0;  // or count in other streams too.
   // Calls that came right after a reply from the same callee, and have no remainder of their own.
   float repeated = 0;   // on another connection
