@@ -135,19 +135,24 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
 }
 
 double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
-  Estimate streams{.variance = ceiling_.HasUntimedCalls() ? 1.0 : 0.0};
-  double largest = 0;
+  Estimate streams{.variance = 0};
+  Estimate largest{.variance = 0};
+  bool from_flows = false;
   for (const auto& [callee, part] : parts_) {
     if (callee == kNoService) continue;
     const Estimate one = EstimateOf(part, ways, usual_share);
     streams.value += (part.direct ? 1 : part.totals.unshared / part.totals.weight) * one.value;
     streams.variance += one.variance;
-    largest = std::max(largest, one.value);
+    if (one.value > largest.value) largest = one;
+    from_flows |= part.totals.from_flows > part.totals.weight / 2;
   }
-  streams.value = std::max(streams.value, largest);
+  // Flow records don't tell which calls were made together, so one hold shows in many streams.
+  if (from_flows) streams = largest;
+  streams.value = std::max(streams.value, largest.value);
+  if (ceiling_.HasUntimedCalls()) streams.variance += kSpreadThrough * kSpreadThrough;
   const double held = std::clamp(ceiling_.HeldShare() * ways.usual_favour, kLeastHeldShare, 1.0);
   const Estimate whole = Estimate::Of(ceiling_.whole(), ceiling_.Scale() / held, kGainSlack + (1 - held) / 2);
-  return std::max(whole.With(streams).value, ceiling_.HasUntimedCalls() ? streams.value : 0);
+  return std::max(whole.With(streams).value, 0.0);
 }
 
 pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) const {
