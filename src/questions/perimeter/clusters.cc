@@ -42,6 +42,18 @@ bool Clusters::RunsInPods(ServiceId id) const {
   return OfService(id) != nullptr && !catalog_.WorkloadOf(id)->kubernetes().host_network();
 }
 
+Pods Clusters::PodsOf(ServiceId id) const {
+  const pb::Workload::Kubernetes& workload = catalog_.WorkloadOf(id)->kubernetes();
+  Pods pods = {{workload.selector().begin(), workload.selector().end()},
+               {{kNamespaceNameLabel, workload.namespace_name()}}};
+  pods.labels.insert(workload.pod_labels().begin(), workload.pod_labels().end());
+  return pods;
+}
+
+bool Clusters::IsDns(ServiceId id, uint32_t port) const {
+  return port == kDnsPort && RunsInPods(id) && kClusterDns.Match(PodsOf(id));
+}
+
 AddressSet Clusters::OwnAddressesOf(HostId id) const {
   AddressSet addresses = AddressSetOf(catalog_.OwnAddresses(id));
   if (const pb::SourceHost* node = catalog_.NodeOf(id)) AddAll(node->gateways(), addresses);

@@ -6,8 +6,12 @@
 
 #include "engine/catalog/catalog.h"
 #include "questions/perimeter/address_set.h"
+#include "questions/perimeter/pods.h"
 
 namespace ripplemap::perimeter {
+
+inline constexpr uint16_t kDnsPort = 53;
+inline const Pods kClusterDns = {{{"k8s-app", "kube-dns"}}, {{kNamespaceNameLabel, "kube-system"}}};
 
 // A pod may move to any node and get any pod's address, so rules name these sets only as wholes.
 struct Cluster {
@@ -29,6 +33,10 @@ class Clusters {
   const Cluster* OfHost(HostId id) const;
   // Whether it is a cluster's workload, and not on its nodes' network.
   bool RunsInPods(ServiceId id) const;
+  // With every label that they all have, if it does.
+  Pods PodsOf(ServiceId id) const;
+  // Whether it is the cluster's DNS, which policies let every pod reach.
+  bool IsDns(ServiceId id, uint32_t port) const;
   // With its gateways, and without its pods'.
   AddressSet OwnAddressesOf(HostId id) const;
   // Whether some cluster gives these addresses to pods.

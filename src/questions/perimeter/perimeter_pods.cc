@@ -54,6 +54,7 @@ void Perimeter::WarnOfCallingPods() {
 bool Perimeter::IsPodUnknown(const query::Channel& channel, const Passage& passage) const {
   // Every node lets its own programs reach its pods, so no policy needs to name them.
   if (!request_.pods || passage.from != kNoService || IsKubelet(channel.traffic->owner())) return false;
+  if (clusters_.IsDns(passage.to, channel.traffic->port())) return false;
   if (passage.host == kNoHost) return clusters_.IsPods(*passage.addresses);
   // On a watched node, a pod's programs have the name of its workload.
   if (clusters_.OfHost(passage.host) != nullptr && channel.IsFromNoService() &&

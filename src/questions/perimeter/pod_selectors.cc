@@ -36,11 +36,7 @@ PodSelectors::PodSelectors(const Perimeter& perimeter, std::string pod_label)
     if (clusters_.OfService(id) == nullptr) {
       AddListed(id);
     } else if (clusters_.OfService(id) == cluster_) {
-      const pb::Workload::Kubernetes& workload = graph_.catalog().WorkloadOf(id)->kubernetes();
-      Pods& pods = pods_[id];
-      pods.labels.insert(workload.selector().begin(), workload.selector().end());
-      pods.labels.insert(workload.pod_labels().begin(), workload.pod_labels().end());
-      pods.namespace_labels = {{kNamespaceNameLabel, workload.namespace_name()}};
+      pods_[id] = clusters_.PodsOf(id);
     }
   }
   for (const auto& [id, pods] : pods_) {

@@ -17,8 +17,6 @@ using Listener = pb::Catalog::Listener;
 // `kubectl apply` copies an object into an annotation, and the API server takes 256 KiB of those.
 constexpr size_t kLongestRules = 200000;
 constexpr size_t kMostPeers = 1000;  // in one rule
-constexpr uint16_t kDnsPort = 53;
-const Pods kClusterDns = {{{"k8s-app", "kube-dns"}}, {{kNamespaceNameLabel, "kube-system"}}};
 
 // Values are quoted, or a pod labelled "no" or "1.0" would not be matched.
 void Emit(const Json& value, YAML::Emitter& out) {

@@ -213,6 +213,13 @@ TEST_F(WatchedPodsTest, DnsWorksThoughNoLookupWasRecorded) {
   EXPECT_THAT(Rules(), Not(HasSubstr("ipBlock")));
 }
 
+TEST_F(WatchedPodsTest, ALookupByAnUnknownPodKeepsNoPolicyFromBeingWritten) {
+  Deploy("kube-system/coredns", {{"k8s-app", "kube-dns"}}, "10.244.2.2");
+  Merge(R"(unexplained { host: "node1" to: "kube-system/coredns" port: 53 transport: "udp" })");
+  question_.request = {.services = {"shop/web"}, .egress = true};
+  EXPECT_THAT(Rules(), Not(HasSubstr("POD UNKNOWN")));
+}
+
 TEST_F(WatchedPodsTest, EachFormatGuardsWhatItCan) {
   EXPECT_THAT([&] { Rules("nftables"); }, ThrowsMessage<Error>(HasSubstr("use the format kubernetes")));
   question_.request.services = {"db"};
