@@ -89,7 +89,7 @@ void AddLinks(const Graph& graph, const std::vector<uint32_t>& position, pb::Ove
       Counts& counts = counted[{position[id], position[call.other]}];
       ++counts.all;
       counts.proved += call.edge != nullptr;
-      counts.waits += call.waits();
+      counts.waits += call.measured();
     }
   }
   std::vector<std::pair<Ends, Counts>> links(counted.begin(), counted.end());

@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "engine/catalog/transport.h"
+#include "questions/query/implied_waits.h"
 #include "questions/query/names.h"
 #include "questions/query/observed_catalog.h"
 #include "questions/query/step_rates.h"
@@ -119,6 +120,7 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   }
   IndexCeilings();
   IndexSteps();
+  MarkImpliedWaits();
   SortNames(HasCatalogOf(earlier, *map_) ? earlier : nullptr);
 }
 
@@ -270,6 +272,18 @@ void Graph::IndexSteps() {
         caller.callee_count += !leaps;
       }
     }
+  }
+}
+
+void Graph::MarkImpliedWaits() {
+  absl::flat_hash_map<ServiceId, absl::flat_hash_set<ServiceId>> callers;
+  for (const auto& [from, to] : FindImpliedWaits(*this)) {
+    Call& call = *std::ranges::find(nodes_[from].steps_from, to, &Call::other);
+    call.implied = !call.no_delay;
+    if (call.implied) callers[to].insert(from);
+  }
+  for (const auto& [to, waiting] : callers) {
+    for (Call& call : nodes_[to].steps_into) call.implied = waiting.contains(call.other);
   }
 }
 

@@ -49,10 +49,12 @@ struct Call {
   const pb::Edge* depends = nullptr;
   bool leap = false;      // no call is known to join the two, but a `depends` or `reaches` edge does
   bool no_delay = false;  // a test has ruled out that the caller waits
+  bool implied = false;   // a longer `depends` edge can only have come through it
   bool stale = false;
   StepRates rates;
 
-  bool waits() const { return standing == Standing::kWaits || depends != nullptr; }
+  bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
+  bool waits() const { return measured() || implied; }
 };
 
 // One end's view of a bound on a pair's gain.
@@ -166,6 +168,7 @@ class Graph {
   void IndexUnlisted();
   void IndexCeilings();
   void IndexSteps();
+  void MarkImpliedWaits();
   void SortNames(const Graph* earlier);
   // `places` has each caller's position among the node's steps.
   void AddSteps(ServiceId to, std::vector<size_t>& places);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 #include "questions/query/unknowns.h"
 
@@ -25,7 +26,7 @@ std::string List(const auto& entries, size_t total, const auto& describe) {
   size_t length = 0;
   for (const auto& entry : entries) {
     std::string name = describe(entry);
-    length += name.size();
+    length += name.empty() ? 0 : name.size() + std::strlen(", ");
     if (names.size() == kNamesShown || (length > kLongestList && !names.empty())) break;
     if (!name.empty()) names.push_back(std::move(name));
   }
@@ -138,7 +139,7 @@ void AddHeadlines(pb::BlastRadius& answer) {
           answer);
   AddLine("Other clients", answer.other_client_count(),
           List(answer.other_clients(), answer.other_client_count(), DescribeOther), answer);
-  AddLine("Suspects, through traffic whose caller is in doubt", answer.suspect_count(),
+  AddLine("Suspects, of calls in doubt", answer.suspect_count(),
           List(answer.suspects(), answer.suspect_count(), std::identity()), answer);
   if (hit + answer.suspect_count() + answer.other_client_count() == 0)
     answer.add_summary("The map has no record of a call to it.");

@@ -55,7 +55,8 @@ std::span<const Call> Spread::StepsBack(ServiceId id) const {
 
 void Spread::NoteDirect(ServiceId origin) {
   const auto rank = [](const Call& step) {
-    return std::tuple(StandingOfStep(step), step.stale, step.depends == nullptr, -step.rates.gain);
+    return std::tuple(!step.measured(), StandingOfStep(step), step.stale, step.depends == nullptr,
+                      -step.rates.gain);
   };
   for (const Call& step : StepsOn(origin)) {
     Tie& tie = ties_[step.other];
@@ -80,7 +81,7 @@ void Spread::Extend(ServiceId from, const Route& so_far) {
                    .sure = 0,
                    .gain = so_far.gain * step.rates.most,
                    .step = &step};
-    const bool measured = tie.direct != nullptr && tie.direct->waits();
+    const bool measured = tie.direct != nullptr && tie.direct->measured();
     route.no_delay = so_far.no_delay || step.no_delay || (!measured && RulesOutWait(tie.bound, route.gain));
     if (route.standing == Standing::kWaits) {
       const double near = towards_callers() ? step.rates.of_callee : step.rates.of_caller;
@@ -100,7 +101,7 @@ void Spread::Offer(ServiceId id, const Route& route) {
 
 Basis Spread::BasisOf(ServiceId id) const {
   const Tie& tie = ties_[id];
-  if (tie.direct != nullptr && tie.direct->waits()) return Basis::kMeasured;
+  if (tie.direct != nullptr && tie.direct->measured()) return Basis::kMeasured;
   if (tie.route.no_delay) return Basis::kNoDelay;
   return tie.route.sure > 0 ? Basis::kInferred : Basis::kPossible;
 }

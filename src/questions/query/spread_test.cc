@@ -55,6 +55,28 @@ TEST(Spread, ALowGainShowsThatMostRequestsCallWithoutWaiting) {
   EXPECT_FALSE(db.has_share());
 }
 
+TEST(Spread, ALongerEdgeImpliesTheWaitsOnItsOnlyPath) {
+  pb::Map map;
+  AddEdge(map, "web", "search");
+  AddEdge(map, "search", "index");
+  AddEdge(map, "web", "index", "depends");
+  EXPECT_EQ(BasisOf(GraphOf(map), "search", "index"), "inferred");
+  EXPECT_EQ(BasisOf(GraphOf(map), "web", "search"), "inferred");
+
+  pb::Unexplained& other_way = AddSeen(map, "", "index");
+  other_way.set_requests_per_s(1);
+  EXPECT_EQ(BasisOf(GraphOf(map), "search", "index"), "inferred");
+  AddSeen(map, "web", "").set_requests_per_s(1);
+  EXPECT_EQ(BasisOf(GraphOf(map), "search", "index"), "possible");
+  other_way.set_from("admin");
+  EXPECT_EQ(BasisOf(GraphOf(map), "search", "index"), "inferred");
+  AddEdge(map, "search", "admin");
+  EXPECT_EQ(BasisOf(GraphOf(map), "search", "index"), "possible");
+  EXPECT_EQ(BasisOf(GraphOf(map), "web", "search"), "inferred");
+  AddEdge(map, "web", "admin");
+  EXPECT_EQ(BasisOf(GraphOf(map), "web", "search"), "possible");
+}
+
 TEST(Spread, ABoundRulesOutOnlyThePathsThroughIt) {
   pb::Map map;
   pb::Edge& call = AddEdge(map, "orders", "statsd");

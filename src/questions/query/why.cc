@@ -117,7 +117,7 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
   const Spread spread(graph, {.shares = shares});
   if (!spread.Reached(from)) return "";
   if (spread.BasisOf(from) == Basis::kInferred)
-    return " A wait is inferred: each step is measured, and the rates show that some requests take them all.";
+    return " A wait is inferred from other measured waits and the rates of the calls, which is no claim.";
   if (spread.BasisOf(from) != Basis::kNoDelay) return "";
   return " No delay passed in the tests, but a wait behind a slower parallel call, or a queue, can still "
          "hurt.";

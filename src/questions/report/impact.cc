@@ -113,8 +113,8 @@ void AddLegend(const auto& answer, Table& table) {
   };
   table.notes.emplace_back();
   explain(answer.measured_count() + answer.inferred_count() > 0,
-          "measured: an experiment showed the wait. inferred: each step of the path was measured, but not "
-          "the whole.");
+          "measured: an experiment showed the wait. inferred: it follows from other measured waits, which is "
+          "no claim.");
   explain(answer.possible_count() > answer.no_delay_count(),
           "possible: calls lead there, and no test has settled it. Its figures hold only if every call is "
           "waited for.");
