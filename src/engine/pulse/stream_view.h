@@ -11,9 +11,6 @@ struct StreamPast {
   StreamTotals totals;
   float spans = 0;
   float usual_late = 0;
-  // These are of StreamView::around().
-  float arounds = 0;  // that weren't 0
-  float around_squares = 0;
 };
 
 // One span of a stream, as all tests of it read it.
@@ -28,28 +25,34 @@ class StreamView {
   const StreamTotals& totals() const { return stream_.totals; }
   const StreamPast& past() const { return past_; }
   const SlotSum& operator[](size_t slot) const { return slots_[slot]; }
+  // The slots that have any sums, and their scores added up.
+  const std::bitset<kSlotsPerSpan>& busy() const { return busy_; }
+  double scores() const { return scores_; }
+  double squared_scores() const { return squared_scores_; }
   // The recent level of SlotSum::late, from slots that no pulse in this one can have reached.
   float UsualLate(size_t slot) const { return usual_late_[slot]; }
 
   // In estimates of the gain, a slot counts for no more than this weight, so that a rush can't widen them.
   float Damping(size_t slot) const { return fullest_ / std::max(fullest_, slots_[slot].weight); }
-  float Narrow(size_t slot) const { return Damping(slot) * slots_[slot].excess; }
+  // It has the later calls, since one that waits for a tick can swallow a hold.
+  float Narrow(size_t slot) const { return Damping(slot) * (slots_[slot].excess + slots_[slot].later); }
   float most_by_holds() const;  // that one for each remainder adds to it
   // The excess of all calls that were under way in each slot or beside it, made up for the untimed ones. So
   // it has all that a mark there added, though clocks differ.
   const BySlot& around() const { return around_; }
-  float highest_around() const { return highest_around_; }    // a limit that earlier spans suggest
-  float around_by_holds() const { return around_by_holds_; }  // the part of it that holds can add
+  float around_by_holds() const { return around_by_holds_; }  // about the most that holds add to it
 
  private:
   const CallStream& stream_;
   StreamPast past_;
   float fullest_;
   std::array<SlotSum, kSlotsPerSpan> slots_{};
+  std::bitset<kSlotsPerSpan> busy_;
+  double scores_ = 0;
+  double squared_scores_ = 0;
   BySlot usual_late_{};
   BySlot around_{};
   float around_by_holds_ = 0;
-  float highest_around_ = 0;
 };
 
 }  // namespace ripplemap
