@@ -66,4 +66,16 @@ the API already answers from an indexed map, in 5 to 990 ms at that size.
 ## On a running cluster
 
 Saved maps hid one cost. While a map is young a new version comes every few seconds, and a question about the newest waits until it is indexed. At 40,000 services (125,000 edges and 436,000 unexplained entries),
-the API's medians were 27 to 360 ms, but the worst of 20 was 3 to 12 s for most questions. Answering from the last indexed version would hide that, but a client that has seen a newer one elsewhere would go back. Indexing only the changed sections was not tried.
+the API's medians were 27 to 360 ms, but the worst of 20 was 3 to 12 s for most questions. Answering from the last indexed version would hide that, but a client that has seen a newer one elsewhere would go back.
+
+## Commands ask a controller, and versions share their sections
+
+At 40,000 services a command took 3.4 to 6.7 s, nearly all of it to fetch, parse and index a map that the controller had indexed already. And the controller did all of that again for each version, though few sections change.
+
+- **Commands use the API's routes,** over gRPC. A saved map goes through the same routes in the command's own process, so the commands lost their own copies of each question. `export`, a chosen perimeter and a file of rules still fetch the map.
+- **A version borrows its messages.** Each section is parsed once into its own arena, keyed by the hashes of its bytes and of its current rates, and a version's lists only point at those. The caches hold weak pointers, so an idle controller keeps nothing more than before.
+  This replaced three passes over the whole map, which parsed it, tidied it and applied the rates.
+- **The index** reuses the last version's catalog and order of names, looks names up on several cores, and ranks entries by counting, since rates have two digits. It is still built whole.
+- **A diff** of two such versions names only the pairs that have an entry which the other lacks. A property test compares it with the diff of their copies.
+
+Answering from the last indexed version, if that is no older than the client's `min_version`, would be within the API's contract. It was passed over because its gain comes from falling behind.
