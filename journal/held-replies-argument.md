@@ -46,13 +46,14 @@ A sham is low if it was prompt at every step, and a mark if it was low at any. I
 
 A step below may have swallowed the hold at a commit, or made a whole tick of it. So a relayed reply's due time is checked, and not assumed:
 
-- Whatever doesn't wait for the reply keeps its distance from the call's start, or from the request's last other input. So if shams are prompt without a wait, they come at a sharp distance from one of those, and so does a swallowed mark.
-  A mark is low if a third of the last 16 prompt shams from its origin came within 0.6 ms of its own distance from either.
+- Whatever doesn't wait for the reply keeps its distance from the call's start, or from one of the request's last three other inputs since then. So if shams are prompt without a wait, they come at a sharp distance from one of those, and so does a swallowed mark.
+  A mark is low if a third of the last 16 prompt shams from its origin came within 0.6 ms of its own distance from one of them.
 - A mark that isn't prompt is low if, while its call was out, the request made another call, or a call left that nothing explains.
 - The trial counts only where holds on that callee's own replies stop the work, or can't be made. A sham with a rival at that step is high.
 
 A trace that mistakes one request for another gives the trial to the wrong client. Without later calls the mark shows that, but a later commit hides it. So a sham with later calls is high if another request could have made the call,
 or if another was open and some later reply came within a millisecond of another thread's. The same holds for the first step where services share a process.
+The commit may also lie below the mistake. So a trial that has passed later calls at any step is dropped wherever another request could have made its call, or overlapped it on its connection.
 Where requests overlap on a connection, a hold can make another's answer pass for this one. Such a mark is relayed as low, unless it is prompt.
 
 ## Assumed

@@ -108,7 +108,9 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     sources.resize(traced.size(), &timed);
   }
   std::vector<Sequel> sequels = tracer_.Trace(traced);
-  if (std::ranges::count_if(channels, [](const TimedChannel& timed) { return timed.channel->inbound; }) > 1) {
+  shared_ =
+      std::ranges::count_if(channels, [](const TimedChannel& timed) { return timed.channel->inbound; }) > 1;
+  if (shared_) {
     // The other request may be another service's.
     for (Sequel& sequel : sequels)
       sequel.hold_needed = sequel.mistakable ? Exchange::kNever : sequel.hold_needed;
@@ -190,12 +192,15 @@ void PromptBets::Begin(const Call& call, const Flip& flip, Callee& callee, Resul
 
 bool PromptBets::Places::AreUsual(const Sequel& sequel) const {
   const std::span known = std::span(anchors).first(std::min(count, anchors.size()));
-  return std::ranges::any_of(std::array{0, 1}, [&](int i) {
-    const auto is_near = [&](const auto& sham) {
-      return std::abs(sham[i] - sequel.anchors[i]) < kSamePlaceUs;
-    };
-    return 3 * std::ranges::count_if(known, is_near) >= std::ssize(known);
-  });
+  const auto is_same = [](float one, float other) {
+    return one > 0 && other > 0 && std::abs(one - other) < kSamePlaceUs;
+  };
+  const auto is_near = [&](const Sequel::Anchors& sham) {
+    const std::span others = std::span(sham).subspan(1);
+    return is_same(sham[0], sequel.anchors[0]) ||
+           std::ranges::find_first_of(others, std::span(sequel.anchors).subspan(1), is_same) != others.end();
+  };
+  return 3 * std::ranges::count_if(known, is_near) >= std::ssize(known);
 }
 
 void PromptBets::Follow(const pb::Relay& relay, Results& results) {
@@ -211,6 +216,7 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
         held.origin >= results.catalog_.service_count())
       continue;
     const Call& call = calls[0];
+    if (shared_ && call.sequel.contested && held.swallowable()) continue;
     // A step below may have swallowed the hold, or made more of it. So a mark must not come where shams do.
     Places& places = callee.places[held.origin];
     const bool prompt = call.sequel.hold_needed <= static_cast<float>(held.hold_us);
@@ -232,7 +238,8 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
                                           const Callee& callee, Results& results) const {
   const auto link = callee.links.find(call.caller);
   // No service may bet on one coin twice.
-  const uint32_t own_bit = 1U << Scatter(static_cast<uint64_t>(span) << 32 | call.caller) % 32;
+  const uint32_t own_bit =
+      1U << Scatter(static_cast<uint64_t>(span) << 32 | call.caller) % HeldAnswer::kSwallowableBit;
   if (link == callee.links.end() || link->second.unproved > kMostUnproved || (trial.passed & own_bit) != 0 ||
       trial.origin == call.caller)
     return std::nullopt;
@@ -266,8 +273,10 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
 
 void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const {
   if (call.client == kNoHost) return;
+  const bool usually_later = callees_.at(call.callee).links.at(call.caller).with_later > 0.5;
   // A mistake between two requests would give the trial to the wrong client.
-  if (call.sequel.contested && callees_.at(call.callee).links.at(call.caller).with_later > 0.5) return;
+  if (call.sequel.contested && (usually_later || trial.swallowable())) return;
+  if (usually_later || call.sequel.has_later) trial.passed |= 1U << HeldAnswer::kSwallowableBit;
   if (trial.marked == 0 && call.sequel.mistakable) trial.prompt = 0;
   // The hold may have let another request in, whose answer is then taken for this one.
   if (trial.marked != 0 && call.crowded_after > -static_cast<float>(trial.held_us) &&

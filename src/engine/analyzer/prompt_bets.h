@@ -74,7 +74,7 @@ class PromptBets {
   };
   // Where the replies of the latest prompt shams from one origin came.
   struct Places {
-    std::array<std::array<float, 2>, 16> anchors{};
+    std::array<Sequel::Anchors, 16> anchors{};
     size_t count = 0;
 
     bool AreUsual(const Sequel& sequel) const;
@@ -121,6 +121,7 @@ class PromptBets {
 
   Tracer tracer_;
   SpanId span_ = 0;
+  bool shared_ = false;  // by several services
   std::map<ServiceId, Callee> callees_;
   std::deque<Kept> kept_;
 };

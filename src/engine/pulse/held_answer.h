@@ -11,6 +11,9 @@ namespace ripplemap {
 
 // A trial on a reply from `origin`, on its way up through the answers that may have waited for it.
 struct HeldAnswer {
+  // This bit of `passed` says that later calls followed at some step, and may have swallowed the hold.
+  static constexpr uint32_t kSwallowableBit = 31;
+
   uint32_t name = 0;  // of the last such answer
   ServiceId origin = kNoService;
   uint32_t passed = 0;     // a bit for each service on the way, by a hash
@@ -24,6 +27,7 @@ struct HeldAnswer {
   // Of a sham: every answer followed within the hold's length. Of a mark: some answer may not have waited.
   uint8_t prompt = 0;
 
+  bool swallowable() const { return passed >> kSwallowableBit != 0; }
   Coin coin() const { return {.odds = odds, .hold_us = hold_us, .marked = marked != 0, .held_us = held_us}; }
   // Whether marks and shams differ so much that no small flaw in a trace can win the bet.
   bool HasMargin() const;

@@ -78,12 +78,13 @@ class Tracer::Sweep {
     float weight = 0;   // of that guess
   };
   struct Node {
-    int parent = kNone;  // whose input set off the call, or the request's answer
-    int thread = kNone;  // the first of its forebears
-    int input = kNone;   // its event
-    int latest = kNone;  // of a thread: the node of its last input so far
-    int in_row = 0;      // calls to the same callee that led up to it
-    int pending = 0;     // calls that it set off, and that have no reply yet
+    int parent = kNone;   // whose input set off the call, or the request's answer
+    int thread = kNone;   // the first of its forebears
+    int input = kNone;    // its event
+    int latest = kNone;   // of a thread: the node of its last input so far
+    int earlier = kNone;  // that of its thread's input before its own
+    int in_row = 0;       // calls to the same callee that led up to it
+    int pending = 0;      // calls that it set off, and that have no reply yet
     std::array<float, 2> last_replies = {-Exchange::kNever, -Exchange::kNever};  // to those
     float last_call_at = 0;                                                      // of a thread
     bool loose = false;    // a long gap lies between its thread's start and it
@@ -136,7 +137,11 @@ class Tracer::Sweep {
     }
     if (const int latest = nodes_[node.thread].latest; IsReply(event) && latest != kNone) {
       const float start = traced_[event.node].exchange->start;
-      sequels_[event.node].anchors = {event.at - start, event.at - InputAt(latest)};
+      node.earlier = latest;
+      Sequel::Anchors& anchors = sequels_[event.node].anchors = {event.at - start};
+      for (int other = latest, i = 1; other != kNone && InputAt(other) > start && i < std::ssize(anchors);
+           other = nodes_[other].earlier)
+        anchors[i++] = event.at - InputAt(other);
       sequels_[event.node].passed =
           std::max(nodes_[node.thread].last_call_at, last_stray_at_) > start + kLongestStepUs;
     }
@@ -169,8 +174,9 @@ class Tracer::Sweep {
       const Event& input = events_[nodes_[nodes_[request].latest].input];
       return request != node.thread && (!input.used || call.at - input.at < kLongestGapUs);
     };
-    sequel.contested = sequels_[cause.node].contested || open_.size() > kMostOpenToSearch ||
-                       std::ranges::any_of(open_, may_call);
+    sequel.contested = sequels_[cause.node].contested ||
+                       (open_.size() > 1 && traced_[call.node].exchange->overlaps) ||
+                       open_.size() > kMostOpenToSearch || std::ranges::any_of(open_, may_call);
     if (node.parent == kNone) return;
     Node& parent = nodes_[node.parent];
     ++parent.pending;

@@ -33,9 +33,10 @@ struct Sequel {
   // The time back from the reply to the last output that it might have set off, had it come earlier.
   float quiet_for = Exchange::kNever;
   float sibling_after = -Exchange::kNever;  // to the last reply of the other calls that began with it
-  // The times back from the reply to the call's start, and to its request's last other input. Whatever
-  // doesn't wait for the reply keeps its distance from one of those.
-  std::array<float, 2> anchors{};
+  // The times back from the reply to the call's start, and to its request's last other inputs since then, or
+  // 0. Whatever doesn't wait for the reply keeps its distance from one of those.
+  using Anchors = std::array<float, 4>;
+  Anchors anchors{};
   uint8_t crowd = 0;        // requests that were open when it began
   bool disturbed = false;   // that last output was of other work
   bool sets_off = false;    // some output
