@@ -55,7 +55,7 @@ class Cluster:
         )
         self.cpus = cpus = sorted(os.sched_getaffinity(0))
         self.traffic_cpus = cpus[: 3 if len(cpus) > 4 else 1]
-        os.sched_setaffinity(0, cpus[len(self.traffic_cpus) :])
+        os.sched_setaffinity(0, cpus[len(self.traffic_cpus):])
         self.uptimes, self.procs, self.traffic, self.bodies, self.tests, self.versions = (
             {},
             {},
@@ -263,7 +263,7 @@ class Cluster:
         """Signals each node's processes. Only a kill also goes to its `unshare`."""
         self.log("signal", number=number, nodes=names)
         for pid in [
-            p for n in names for p in family(self.procs[n].pid)[not self.is_agent(n) and number != 9 :]
+            p for n in names for p in family(self.procs[n].pid)[not self.is_agent(n) and number != 9:]
         ]:
             try:
                 os.kill(pid, number)

@@ -29,7 +29,7 @@ def report_recovery(holds: Holds) -> None:
     ]
 
     def gap(times: Any, f: Json) -> float:
-        near = times[max(0, bisect_left(times, f["began"]) - 1) : bisect_left(times, f["t"] + 2) + 1]
+        near = times[max(0, bisect_left(times, f["began"]) - 1):bisect_left(times, f["t"] + 2) + 1]
         return max((b - a for a, b in zip(near, near[1:])), default=math.inf)
 
     acks = [[a["t"] for a in events["ack"] if a["site"] == s] for s in {a["site"] for a in events["ack"]}]
