@@ -87,7 +87,7 @@ class RecordingPlanner::Draft {
  public:
   Draft(const RecordingPlanner& planner, const pb::Wishes& wishes) : planner_(planner) {
     for (const pb::Wish& wish : wishes.list()) {
-      if (wish.kind() == pb::Wish::ON_REPLIES) marked_[wish.caller()].insert(wish.service());
+      if (wish.kind() == pb::Wish::ON_REPLIES) marked_.insert(wish.caller());
     }
   }
 
@@ -103,10 +103,11 @@ class RecordingPlanner::Draft {
       if (!route.inbound || route.keys.owner != 0) rests_[reader].first.insert(route.keys.owner);
     }
     // Only a listed reply shows that a datagram arrived.
-    if (route.udp || std::ranges::any_of(readers, [&](ServiceId reader) { return IsMarked(group, reader); }))
-      return;
+    if (route.udp) return;
     const bool is_outside = route.service == kNoService && group.servers.empty();
     if (!is_outside) {
+      // A held reply is followed through all of its caller's channels, though its call be settled.
+      if (std::ranges::any_of(readers, [&](ServiceId reader) { return marked_.contains(reader); })) return;
       for (const ServiceId reader : readers) rests_[reader].second.insert(route.keys.wide);
     } else if (group.busy_until >= planner_.now_) {
       rests_[kNoService].second.insert(route.keys.wide);
@@ -146,18 +147,8 @@ class RecordingPlanner::Draft {
     return readers;
   }
 
-  // A test that has replies held reads those calls and the service's answers, though the call be settled.
-  bool IsMarked(const Group& group, ServiceId reader) const {
-    const auto found = marked_.find(reader);
-    if (found == marked_.end()) return false;
-    const std::set<ServiceId>& callees = found->second;
-    return group.route.inbound || callees.contains(group.route.service) ||
-           std::ranges::any_of(group.servers,
-                               [&](const auto& one) { return callees.contains(one.second.service); });
-  }
-
   const RecordingPlanner& planner_;
-  std::map<ServiceId, std::set<ServiceId>> marked_;
+  std::set<ServiceId> marked_;
   std::map<std::tuple<bool, ServiceId, std::vector<ServiceId>>, std::set<uint32_t>> channels_;
   std::map<ServiceId, std::pair<std::set<uint32_t>, std::set<uint32_t>>> rests_;  // owners and keys
 };
