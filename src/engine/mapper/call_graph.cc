@@ -139,7 +139,9 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
   absl::flat_hash_map<ServiceId, LastHops> into;
   // A probe or an idle connection of unknown owner is told as a call of every service on its host.
   LastHops own;
-  for (const auto& [callee, link] : CalleesOf(from)) own.Add(link, faded_);
+  for (const auto& [callee, link] : CalleesOf(from)) {
+    if (callee != kNoService) own.Add(link, faded_);
+  }
   const auto is_used = [&](ServiceId callee, const Link& link) {
     return link.calls > kFaintestShare * own.calls || link.IsUncounted(faded_) ||
            (callee == kNoService && faded_ - link.made < kLifeOfUncounted);
@@ -175,14 +177,16 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
     if (const auto direct = CalleesOf(from).find(to); direct != CalleesOf(from).end())
       any.Add(direct->second, faded_);
     const Counts all = into_.contains(to) ? into_.at(to) : Counts();
-    const bool counted = !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
+    // A process's first calls may be told before it is known as a service's.
+    const bool counted =
+        fades_ > kFadesForVersion && !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
     const float most = through.lately + 2 * std::sqrt(through.lately) + std::min(through.calls, 1.F);
     candidate.ways = {.share = counted ? std::min(most / all.lately, 1.F) : 1,
                       .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
                       .through = through.worst,
                       .any = any.worst,
                       .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
-                      .outside = calls_outside && from_outside != called_by_others_.end(),
+                      .untimed = own.uncounted || (calls_outside && from_outside != called_by_others_.end()),
                       .reenters = reentered.contains(to),
                       .nests = nests,
                       .uncounted = any.uncounted};

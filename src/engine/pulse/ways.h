@@ -14,18 +14,20 @@ struct Holdable {
 // What seen calls say of the ways from A to D. A last hop is a caller of D that A reaches. The defaults say
 // that nothing is known.
 struct Ways {
-  float share = 1;         // of D's requests, those that come from last hops
+  float share = 1;  // of D's requests, those that come from last hops
+  float recorded =
+      1;  // the share of D's hosts that are. The others are taken to be as busy, and to hold nothing
   float usual_favour = 1;  // as in Holdable, of all last hops together
   Holdable through;        // of the last hops
   Holdable any;            // of those and A
   bool unlisted = true;    // a way may begin with a callee for which the pair has no route
-  bool outside = false;    // or with a server outside the catalog
+  bool untimed = false;    // or with a call that can't be timed
   bool reenters = false;   // a call to D may lead to another
   bool nests = false;      // and one to A, so that two of its requests wait for one call
   bool uncounted = false;  // some calls to D are in no record, and are never held
 
   void serialize(auto& archive) {
-    archive(share, usual_favour, through, any, unlisted, outside, reenters, nests, uncounted);
+    archive(share, recorded, usual_favour, through, any, unlisted, untimed, reenters, nests, uncounted);
   }
 };
 
