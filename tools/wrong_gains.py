@@ -20,7 +20,7 @@ def main() -> None:
     parser.add_argument("--program", type=existing_file, default=str(BUILT_PROGRAM), help="ripplemesh")
     args = parser.parse_args()
     details = subprocess.check_output([args.program, "score", args.mesh, args.map, "--details"], text=True)
-    truths = {(dependent, dependency): float(gain) for dependent, dependency, gain in GAIN_LINE.findall(details)}
+    truths = {(caller, callee): float(gain) for caller, callee, gain in GAIN_LINE.findall(details)}
     saved = json.loads(args.map.read_text())
     intervals = [edge for edge in saved["edges"] if edge["kind"] == "depends"]
     for name, claims in (("interval", intervals), ("bound", saved["gain_bounds"])):

@@ -7,6 +7,7 @@ import random
 from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
 
 FRONTS = "aw"
+SIGNALS: list[Json] = [{}, {"signal": "rush"}]
 
 
 class RandomScene:
@@ -27,7 +28,8 @@ class RandomScene:
             scene.service("x", "2", work(1.5, self._sigma), workers=1)
         middle = {"a": self._endpoint(["e"]), "w": self._endpoint(["d", "d", "e"])}
         scene.service("b", dice.choice(["3", "3", "36"]), endpoints=middle, **self._transport())
-        process = dice.choice([{}, {}, {"process": "app"}])
+        layouts: list[Json] = [{}, {}, {"process": "app"}]
+        process = dice.choice(layouts)
         for front in FRONTS:
             steps = self._endpoint([f"b/{front}"]) if dice.random() < 0.4 else [self._call(f"b/{front}")]
             scene.service(front, dice.choice("45"), *steps, **process)
@@ -41,7 +43,7 @@ class RandomScene:
                 self._scene.client(page, work(20, 0.02), users=1)
             else:
                 rate = dice.choice([5, 15, 50])
-                self._scene.client(page, rate=rate, **dice.choice([{}, {"signal": "rush"}]))
+                self._scene.client(page, rate=rate, **dice.choice(SIGNALS))
 
     def _transport(self) -> Json:
         return {"multiplex": self._dice.random() < 0.15, "handshake_turns": self._dice.choice([0, 0, 0, 2])}
@@ -59,7 +61,7 @@ class RandomScene:
             steps += [self._call(callee, dice.random() < 0.8, dice.choice([1, 1, 1, 3])), self._work()]
         steps += [self._call("x"), self._work()]
         if dice.random() < 0.3:
-            steps += [*dice.choice([[], [REPLY]]), self._call("e")]
+            steps += [REPLY] * dice.choice([0, 1]) + [self._call("e")]
         return steps
 
 
@@ -67,7 +69,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scenes", type=int, default=15)
-    parser.add_argument("--no-loops", action="store_true", help="for gains, whose truth assumes random phases")
+    parser.add_argument("--no-loops", action="store_true", help="the true gains assume random phases")
     args = parser.parse_args()
     mesh = Mesh(f"random-tiers-{args.seed}")
     dice = random.Random(args.seed)

@@ -97,7 +97,7 @@ def audit_behind_write(s: Scene) -> None:
 
 
 def audit_misses_tick(s: Scene) -> None:
-    """A hold makes the audit miss b's tick, so its reply comes long after the call that it seems to set off."""
+    """A hold makes the audit miss b's tick, so its reply comes long after the next call."""
     s.client(call("a"), rate=8)
     s.client(call("a/read"), rate=30)
     s.service("d", "1")
