@@ -93,7 +93,7 @@ On nine quiet cores the real stack had all 41 calls at 120 s and 15 waits at 360
 
 ### Three floors that were lowered
 
-The new count proves slightly fewer `waits`, and three floors in `tests/engine/engine_test.cc` were lowered to what it finds. These tests are weaker than they were.
+The new count proves slightly fewer `waits`, and three floors in `tests/engine/engine_test.cc` were lowered to what it finds. These tests were then weaker. Two floors have since been [put back](unproved-calls.md#the-two-floors).
 
 | test | floor | why |
 | --- | --- | --- |

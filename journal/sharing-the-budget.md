@@ -1,5 +1,7 @@
 # Sharing the budget between calls and pulses
 
+[Scheduling pulses](scheduling-pulses.md) has since replaced the rules for odds and room below.
+
 ## Problem
 
 Pulses cost `calls` 1.3 points at an hour, on top of 0.4 for the new count, where one point is allowed in all. Yet pulses held only 0.3 to 0.5% of requests. Each side starved the other, in a different place:
