@@ -43,7 +43,8 @@ TEST_P(Deceptive, GivesNoFalseClaim) {
 INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
                                          "traps-hidden-ticks", "traps-queues", "traps-remainders",
-                                         "traps-commits", "traps-mends", "traps-lockstep", "traps-steps"));
+                                         "traps-commits", "traps-mends", "traps-lockstep", "traps-steps",
+                                         "traps-traces", "traps-gateways", "traps-waits"));
 
 class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 
