@@ -49,7 +49,7 @@ Giving up whole latencies through pools, alone, took 400 services' flow records 
 
 ## False edges on the way
 
-Each of these was published by some version. The first six are my own scenes or older ones, and the last three are a reviewing model's.
+Each of these was published by some version. The first five are my own scenes or older ones, and the others are a reviewing model's.
 
 | scene | wrong assumption | mend |
 | --- | --- | --- |
@@ -61,6 +61,8 @@ Each of these was published by some version. The first six are my own scenes or 
 | `page-writes`, `loop-writes` | Taking one request for another is harmless within a service. It isn't for its clients | A mistakable trace is not relayed |
 | `audit-beside-write` and two like it | A relayed reply was due one hold before it came | A mark must not come where shams do |
 | `audit-misses-tick` | A hold can't grow on its way | A mark that isn't prompt is low if any step left during its call |
+| `gateway-users` | A swap and the commit that hides it are at the same step. It took one to three hours to show | A trial remembers that later calls followed it below |
+| `audit-and-event` | The last other input is the one that the answer follows | Three are compared |
 
 **My wrong guesses.** I took the test for exact three times, and each time the flaw was a choice that saw the coin. A bet that is valid trial by trial is won in the end by any leak, however small, so the margin on the marks matters more than the argument.
 I also expected the control on ranks to settle `three-lookups`. What stopped it first was that its callee had no edge of its own. With one (`vouched-lookups`), the rule on rare times and the one on ranks are both in force, and neither was tried alone.
@@ -68,11 +70,28 @@ I also expected the control on ranks to settle `three-lookups`. What stopped it 
 The hope was for fewer guards, and that failed. Pulses kept all of theirs, since flow records have nothing else, and the tracer brought its own. What changed is that 94% of the edges no longer rest on the guards against moved arrivals.
 The code was mended against these scenes, and each new batch found something, so expect more.
 
+## Where it stands
+
+[The manual](../docs/internals/held-replies.md#what-it-finds) has the figures on fresh seeds, which are of eeaea817 unless it says otherwise. The others are of a9682a11.
+
+| aim | measured | met |
+| --- | --- | --- |
+| 60 / 45 in an hour | 60.1 / 42.8. It was 61.3 / 43.9 before the last two mends, and M had 50.6 / 41.1 before any | The first half, on one seed |
+| Indirect pairs, 35 / 20 | 40.7 / 23.5, and 27.7 / 22.0 on M | On that seed |
+| 85 / 70 in a day, and 65 / 45 of indirect pairs | 67 / 62 and 65 / 49, on 60 services. Pulses alone had 55 / 45 and 39 / 27 there | No. No day of 400 services was run |
+| Flow records, 45 / 30 in an hour | 13 / 9, in 1,563 CPU seconds against 593 with owners | No. No day was run |
+| None false in 30,000, without and with worker limits | 0 of 31,718 and 0 of 31,158, of which blocked workers explain 2. Seeds 1000 to 1049, with 43% of the claims, ran on a9682a11 | On easy meshes and short runs |
+| Twice the baseline's true pairs | 721 against 151 with none false, or 550 beside 344 false ones. Windows of 5 and 20 ms were tried | Yes, at the promised false rate |
+| 60% on real servers in 20 minutes | 48 of 91, with 19 of 52 indirect pairs and none false, before the last two mends. It was 33 of 92 | No |
+
+On the random scenes, where closed loops and timers keep everything in step, only 14 to 53% of the strong pairs were proved in 15 minutes with owners, and under 18% from flow records.
+Slot lengths were not compared again, since pulses now prove so few of the edges. What tracing costs a detector was not measured by itself.
+
 ## Next
 
 1. Flow records are far from their aim, and cost the mapper most. If a server's agent told when each held reply was due, the client could check the connection's end against it.
 2. Learn the chance of a prompt sham for each origin from the relayed shams. It is now a product of each step's mean, which falls under the margin on long chains.
-3. Keep what holds have shown of a callee for each place in a request. One callee that is both waited for and not blocked about 20 of M's strong pairs.
+3. Keep what holds have shown of a callee for each place in a request. About 20 of the strong pairs that M missed pass one busy step whose callee seemed to be ignored.
 4. Stop the marks for relays when no shard has a pair left to decide. They only fall to one call in 256.
 5. Take the last of several replies for a call's end. gRPC's first is a control frame.
 
