@@ -182,6 +182,7 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
         fades_ > kFadesForVersion && !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
     const float most = through.lately + 2 * std::sqrt(through.lately) + std::min(through.calls, 1.F);
     candidate.ways = {.share = counted ? std::min(most / all.lately, 1.F) : 1,
+                      .for_each_call = std::min(through.calls, all.calls) / std::max(own.calls, 1.F),
                       .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
                       .through = through.worst,
                       .any = any.worst,

@@ -81,6 +81,7 @@ void GainCeiling::Add(const PairSpan& span) {
                 .trials = static_cast<double>(at_d.slots.size())};
   StreamView::BySlot through{};
   float by_holds = 0;
+  double all_calls = 0;
   for (const auto& [callee, view] : span.views) {
     const StreamTotals& totals = view.totals();
     if (callee == kNoService) {
@@ -91,6 +92,7 @@ void GainCeiling::Add(const PairSpan& span) {
       AddAround(view.around(), at_d, whole_);
       continue;
     }
+    all_calls += totals.turns - totals.extra_turns;
     if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
     if (callee == span.dependency) {
       counts.direct = totals.turns - totals.extra_turns;
@@ -104,6 +106,7 @@ void GainCeiling::Add(const PairSpan& span) {
     std::ranges::transform(through, view.around(), through.begin(), std::plus());
     by_holds = std::hypot(by_holds, view.around_by_holds());
   }
+  counts.from_last_hops = std::max(counts.from_last_hops, span.ways.for_each_call * all_calls);
   through_.Limit(by_holds, 1);
   AddAround(through, at_d, through_);
   counts_ = Added<double>(counts_, counts, at_d.chance());

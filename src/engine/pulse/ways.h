@@ -17,6 +17,8 @@ struct Ways {
   float share = 1;  // of D's requests, those that come from last hops
   float recorded =
       1;  // the share of D's hosts that are. The others are taken to be as busy, and to hold nothing
+  float for_each_call =
+      0;  // the last hops' calls, over A's own. D's logs leave out those from its own process
   float usual_favour = 1;  // as in Holdable, of all last hops together
   Holdable through;        // of the last hops
   Holdable any;            // of those and A
@@ -27,7 +29,8 @@ struct Ways {
   bool uncounted = false;  // some calls to D are in no record, and are never held
 
   void serialize(auto& archive) {
-    archive(share, recorded, usual_favour, through, any, unlisted, untimed, reenters, nests, uncounted);
+    archive(share, recorded, for_each_call, usual_favour, through, any, unlisted, untimed, reenters, nests,
+            uncounted);
   }
 };
 
