@@ -64,20 +64,21 @@ class Sampler {
   // A request meets an instance's ticks at a random phase, so a hold passes the first wait in full, on
   // average. After that it is in step with them, and a later wait can swallow a hold.
   void AwaitTick(uint32_t service, uint32_t host, double period_ms, Timed& all) {
-    const auto [first, added] = ticks_.try_emplace({service, host, period_ms});
+    const auto [entry, added] = ticks_.try_emplace({service, host, period_ms});
+    Timed& first = entry->second;
     if (added) {
       all.ms += period_ms * Uniform();
-      first->second = all.SinceArrival();
+      first = all.SinceArrival();
       return;
     }
     const Timed now = all.SinceArrival();
     const auto wait_if = [&](double later_ms) {
-      const double ticks = (now.ms + later_ms - first->second.ms) / period_ms;
+      const double ticks = (now.ms + later_ms - first.ms) / period_ms;
       return period_ms * (std::floor(ticks) + 1 - ticks);
     };
     all.ms += wait_if(0);
     for (const auto& [held, extra] : now.extra_ms)
-      all.extra_ms[held] += wait_if(extra - first->second.extra_ms[held]) - wait_if(0);
+      all.extra_ms[held] += wait_if(extra - first.extra_ms[held]) - wait_if(0);
   }
 
   void AddSlowest(const std::vector<Call>& calls, uint32_t host, Timed& all) {
