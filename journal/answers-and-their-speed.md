@@ -79,3 +79,23 @@ At 40,000 services a command took 3.4 to 6.7 s, nearly all of it to fetch, parse
 - **A diff** of two such versions names only the pairs that have an entry which the other lacks. A property test compares it with the diff of their copies.
 
 Answering from the last indexed version, if that is no older than the client's `min_version`, would be within the API's contract. It was passed over because its gain comes from falling behind.
+
+The command from before the change (7345ba0a) and the new one took turns on one cluster of 40,000 services, all on two cores. The cluster was still catching up in the first round. Times are in ms: the range of three old runs, and the median and worst of 21 new ones.
+
+| command | old, first round | new | old, second round | new |
+| --- | --- | --- | --- | --- |
+| `blast-radius` of a service | 2,691 to 2,994 | 207, 2,542 | 1,771 to 2,600 | 104, 211 |
+| of a site | 2,947 to 3,943 | 513, 2,028 | 2,108 to 2,551 | 279, 318 |
+| `dependencies` | 1,637 to 2,046 | 85, 577 | 1,835 to 3,044 | 94, 277 |
+| `why` | 2,001 to 3,149 | 98, 317 | 1,853 to 2,277 | 96, 274 |
+| `coverage` | 2,275 to 2,702 | 185, 425 | 2,189 to 2,398 | 168, 1,011 |
+| suggested perimeters | 1,800 to 3,185 | 191, 633 | 1,997 to 2,708 | 214, 804 |
+| `health` | 1,497 to 2,070 | 78, 93 | 1,813 to 2,818 | 105, 545 |
+| `diff` | 3,000 to 4,486 | 1,898, 2,944 | 4,760 to 6,432 | 2,540, 4,122 |
+| the first on a new version, five times | | 616, 876 | | 784, 1,451 |
+
+The very first question took 10.6 s. So the aim of 0.3 s for 99% is missed. The old controller's time for a new version was not measured on these cores, nor were the last three changes measured apart, nor the memory and CPU that commands now cost a controller.
+`diff` probably gains little because newer versions kept pushing its two out of the cache. On a saved map of that size, `check` of two rules took 1.4 s and `diff` 1.2 s.
+
+What is left, in order: keep each section's part of the index with the section, so that a version's index is only merged; keep more versions, now that they share their messages; send a chosen perimeter's options to the controller too;
+and stop rebuilding the catalog for each change of leases, which makes every version of a Kubernetes cluster take the slow way.

@@ -69,6 +69,8 @@ The cells are the suffering pairs covered, of 92, in two runs of the real stack 
 
 One step, `balancer -> orders`, was worth 16 pairs. It lay before a fork, and a cron job called the edge's far end. The last two rules were chosen with that run in view.
 
+A later run, which no rule had seen and whose pulses were better spent, covered 61 of its 91 suffering pairs after 10 minutes and 73 after 20. All 49 measured and 24 inferred rows suffered. No run lasted an hour, and none of their maps gave a row with no delay passed.
+
 ## No delay passed
 
 A fixed limit on the gain would call every rare call harmless, since a call in 1% of requests has a gain of 0.01 even if it is waited for. So a bound counts only if it is under half of what the calls would give.
