@@ -84,7 +84,7 @@ The code was mended against these scenes, and each new batch found something, so
 | Twice the baseline's true pairs | 721 against 151 with none false, or 550 beside 344 false ones. Windows of 5 and 20 ms were tried | Yes, at the promised false rate |
 | 60% on real servers in 20 minutes | 48 of 91, with 19 of 52 indirect pairs and none false, before the last two mends. It was 33 of 92 | No |
 
-On the random scenes, where closed loops and timers keep everything in step, only 14 to 53% of the strong pairs were proved in 15 minutes with owners, and under 18% from flow records.
+On the random scenes, where closed loops and timers keep everything in step, the first version proved only 14 to 53% of the strong pairs in 15 minutes with owners. From flow records the last one proved under 18%.
 Slot lengths were not compared again, since pulses now prove so few of the edges. What tracing costs a detector was not measured by itself.
 
 ## Next

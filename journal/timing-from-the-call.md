@@ -78,7 +78,7 @@ The code was mended against these scenes, and each fresh batch of random scenes 
 
 ## Where it stands
 
-[The manual](../docs/internals/pulses.md#what-it-finds) has the figures on fresh seeds.
+The manual at 8213c7ff (`docs/internals/pulses.md`) has the figures on fresh seeds.
 Its first two rows are of 96d31dd5. The others, and these, are from before the last two mends in the table above:
 
 | run | recall | edges, false | note |
