@@ -10,7 +10,8 @@ namespace {
 constexpr double kErrorOfScore = 0.3;
 // A call to another service that is too noisy to tell is taken to pass on about this share of a hold.
 constexpr double kUsualShareThrough = 0.2;
-constexpr double kSpreadOfShare = 0.5;
+constexpr double kSpreadThrough = 0.5;
+constexpr double kSpreadOfDirect = 0.15;         // around the share that traces suggest
 constexpr double kLeastHeldShare = 0.05;         // that an estimate makes up for
 constexpr double kLargestVarianceOfShare = 0.1;  // beyond it, a ratio of two noisy sums says nothing
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
@@ -88,28 +89,22 @@ GainTerms GainSums::LowTermsOf(const Part& part, double error) const {
   added.Add(TermOf("time added after some calls", scale * part.in_trials, part.added.Sums(), error));
   if (!part.direct || ceiling_.passed().exposure() <= 0) return added;
   GainTerms passed;
-  passed.Add(TermOf("the share of a direct call's delay that is passed on", scale * part.weight,
-                    ceiling_.passed(), error));
+  passed.Add(TermOf("the share of a direct call's delay that is passed on",
+                    scale * part.weight * part.totals.in_time / part.totals.weight, ceiling_.passed(),
+                    error));
   passed[0].set_factor(passed[0].factor() / std::max(ceiling_.passed().Low(error), 1.0));
   return LowEnd(passed) > LowEnd(added) ? passed : added;
 }
 
-// The holds of steps that follow each other add up. A step that calls several callees is in all of their
-// streams.
+// One hold can show in several streams, so they don't add.
 GainTerms GainSums::LowTerms() const {
   if (ceiling_.counts().uncounted > 0) return {};
-  GainTerms sum;
   GainTerms best;
   for (const auto& [callee, part] : parts_) {
     const GainTerms one = LowTermsOf(part, kErrorOfEachEnd / static_cast<double>(parts_.size() + 1));
-    const double low = LowEnd(one);
-    if (low > LowEnd(best)) best = one;
-    if (callee == kNoService || low == 0) continue;
-    const StreamTotals& totals = part.totals;
-    (*sum.Add() = one[0])
-        .set_factor(one[0].factor() * totals.unshared / totals.weight * totals.sure / totals.weight);
+    if (LowEnd(one) > LowEnd(best)) best = one;
   }
-  return LowEnd(sum) > LowEnd(best) ? sum : best;
+  return best;
 }
 
 GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, double usual_share) const {
@@ -125,32 +120,39 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
   const double scale = part.in_trials / requests / held * totals.weight / totals.focused;
   Estimate estimate =
       Estimate::Of(part.added.Sums(), scale, 0).With(Estimate::Of(part.scored.Sums(), scale, kErrorOfScore));
-  const double prior_variance = std::pow(
-      kSpreadOfShare * std::max(calls, part.direct ? 0 : estimate.value - 2 * std::sqrt(estimate.variance)),
-      2);
-  estimate = estimate.With({(part.direct ? usual_share : kUsualShareThrough) * calls, prior_variance});
+  if (!part.direct) {
+    const double spread = kSpreadThrough * std::max(calls, estimate.value - 2 * std::sqrt(estimate.variance));
+    estimate = estimate.With({kUsualShareThrough * calls, spread * spread});
+  }
   estimate.variance += std::pow((kGainSlack + (1 - held) / 2 + (1 - sure)) * estimate.value, 2);
   if (part.direct && ceiling_.passed().Variance() < kLargestVarianceOfShare)
     estimate =
         estimate.With(Estimate::Of(ceiling_.passed(), calls, 1 - sure + kErrorOfScore * (1 - 1 / turns)));
-  if (part.direct) estimate.value = std::min(estimate.value, calls);
+  if (!part.direct) return estimate;
+  estimate = estimate.With({usual_share * calls, std::pow(kSpreadOfDirect * calls, 2)});
+  estimate.value = std::min(estimate.value, calls);
   return estimate;
 }
 
 double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
-  Estimate streams{.variance = ceiling_.HasUntimedCalls() ? kInfinity : 0};
-  double largest = 0;
+  Estimate streams{.variance = 0};
+  Estimate largest{.variance = 0};
+  bool from_flows = false;
   for (const auto& [callee, part] : parts_) {
     if (callee == kNoService) continue;
     const Estimate one = EstimateOf(part, ways, usual_share);
-    streams.value += part.totals.unshared / part.totals.weight * one.value;
+    streams.value += (part.direct ? 1 : part.totals.unshared / part.totals.weight) * one.value;
     streams.variance += one.variance;
-    largest = std::max(largest, one.value);
+    if (one.value > largest.value) largest = one;
+    from_flows |= part.totals.from_flows > part.totals.weight / 2;
   }
-  streams.value = std::max(streams.value, largest);
+  // Flow records don't tell which calls were made together, so one hold shows in many streams.
+  if (from_flows) streams = largest;
+  streams.value = std::max(streams.value, largest.value);
+  if (ceiling_.HasUntimedCalls()) streams.variance += kSpreadThrough * kSpreadThrough;
   const double held = std::clamp(ceiling_.HeldShare() * ways.usual_favour, kLeastHeldShare, 1.0);
   const Estimate whole = Estimate::Of(ceiling_.whole(), ceiling_.Scale() / held, kGainSlack + (1 - held) / 2);
-  return std::max(whole.With(streams).value, ceiling_.HasUntimedCalls() ? streams.value : 0);
+  return std::max(whole.With(streams).value, 0.0);
 }
 
 pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) const {

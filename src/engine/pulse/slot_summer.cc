@@ -63,7 +63,8 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
                     .score = part * reading.score,
                     .late = part * reading.late,
                     .excess = part * reading.excess,
-                    .slower = whole ? 0 : part * reading.slower};
+                    .slower = whole ? 0 : part * reading.slower,
+                    .later = part * reading.later};
     if (remainder.request->moved) {
       slots[slot] += {.moved_shift = part * law.full_shift(),
                       .moved_late = part * reading.score,
@@ -83,6 +84,7 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
              .call_shift = weight * law.call_shift(),
              .younger_shift = weight * law.younger_shift(),
              .sure = weight * weight,
+             .in_time = remainder.call_time <= remainder.request->end - remainder.start ? weight : 0,
              .unshared = weight / static_cast<float>(remainder.together),
              .repeated = static_cast<float>(remainder.repeated),
              .continued = static_cast<float>(remainder.continued)};

@@ -75,6 +75,7 @@ struct SlotSum {
   float late = 0;    // the scores of those that look late, which are never negative
   float excess = 0;  // milliseconds over the usual remainder
   float slower = 0;  // and over the usual time of the call itself
+  float later = 0;   // and of the later calls that were taken off
   // Milliseconds over the usual time of all calls, each in full, whether or not they have remainders.
   float begun = 0;    // those that began in the slot
   float carried = 0;  // and those that were under way when it began
@@ -105,15 +106,17 @@ struct StreamTotals {
   // For the gain. Each of these is at most `weight`, and less where the remainders...
   float sure = 0;      // may belong to other requests,
   float focused = 0;   // are spread over slots,
+  float in_time = 0;   // end before their calls,
   float unshared = 0;  // or count in other streams too.
   // Calls that came right after a reply from the same callee, and have no remainder of their own.
   float repeated = 0;   // on another connection
   float continued = 0;  // on the same one, as after a handshake
-  // All of the span's calls, as in Channel::Peer, and those of them that are in `begun` or had no reply.
+  // All of the span's calls, as in Channel::Peer, and those of them that are in `begun` or long went without
+  // a reply.
   float turns = 0;
   float extra_turns = 0;
   float timed_turns = 0;
-  float unanswered_turns = 0;
+  float overdue_turns = 0;
 
   StreamTotals& operator+=(const StreamTotals& other);
 };
