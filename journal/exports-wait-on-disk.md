@@ -101,3 +101,7 @@ The benchmark sends every pair as neighbours, so an exporter that doesn't will g
 
 So we are near nfcapd, and far from twice it. The last two rows differ by 59 million records and 15.4 CPU seconds. That suggests 260 ns a record, and about 14 CPU seconds that three collectors spend in the two minutes whatever the load.
 Twice nfcapd would be about 185 ns with that idling included. In the last row's profile no function had over 7%: placing had 6.3%, decoding 5.6% and zeroing pages 4.3%. Steps 1, 3, 4 and 5 above remain.
+
+A run of five minutes at a million records a second **failed**: 85% were stored, 43 million were counted as dropped, and the collector reached 3.3 GiB. We had started 24 other collectors and two system tests on its three cores, with the machine's load near 200. It was not repeated on quiet cores, so that target is unproved for this code.
+
+The plan, by expected gain: cut the [idle cost](idle-collectors.md), and stop visiting every open piece ten times a second. Then place by route, reuse the log's files, and encode flows without the five columns of 64-bit values that each batch now builds.
