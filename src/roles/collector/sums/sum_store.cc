@@ -292,16 +292,17 @@ void SumStore::Maintain(const std::stop_token& stop) {
   std::set<std::string> unwritten;  // the stems of blocks that are better off with an outdated file than none
   std::string failure;
   for (SegmentId length = 1; length <= SumBlock::kLongest; length *= SumBlock::kParts) {
-    const std::vector<SumBlock> blocks = BlocksOf(length, logs, {0, kMaxSpan});
-    for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
-      const std::string& name = *last_wanted_.insert(block->FileName(logs)).first;
+    std::vector<SumBlock> blocks = BlocksOf(length, logs, {0, kMaxSpan});
+    std::reverse(blocks.begin(), blocks.end());
+    for (const SumBlock& block : blocks) {
+      const std::string& name = *last_wanted_.insert(block.FileName(logs)).first;
       if (files.contains(name)) continue;
-      unwritten.insert(block->Stem());
+      unwritten.insert(block.Stem());
       if (!unchanged.contains(name) || stop.stop_requested() || !store_.refusal().empty()) continue;
       const Micros began = SystemClock().Steady();
       try {
-        Write(*block, logs);
-        unwritten.erase(block->Stem());
+        Write(block, logs);
+        unwritten.erase(block.Stem());
       } catch (const Error& error) {
         failure = error.what();
       }
