@@ -107,10 +107,10 @@ class Sampler {
     Timed chain{.before = &before};
     for (uint32_t repeat = 0; repeat < call.count; ++repeat, ++calls_) {
       const uint32_t server = servers[random_() % servers.size()];
+      chain.extra_ms[call.service] += kHoldMs;
       const Timed one = Request(call.service, callee.endpoints[call.endpoint], server, &chain);
       const uint32_t trips = Uniform() < call.reuse ? 1 : 2 + callee.handshake_turns;
       chain.ms += one.ms + trips * RoundTripMs(mesh_, host, server);
-      chain.extra_ms[call.service] += kHoldMs;
       for (const auto& [held, extra] : one.extra_ms) chain.extra_ms[held] += extra;
     }
     return chain;

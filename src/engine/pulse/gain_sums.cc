@@ -88,10 +88,11 @@ GainTerms GainSums::LowTermsOf(const Part& part, double error) const {
   GainTerms added;
   added.Add(TermOf("time added after some calls", scale * part.in_trials, part.added.Sums(), error));
   if (!part.direct || ceiling_.passed().exposure() <= 0) return added;
+  const double for_each_awaited =
+      (1 - kGainSlack) / counts.requests * part.totals.in_time / part.totals.weight;
   GainTerms passed;
   passed.Add(TermOf("the share of a direct call's delay that is passed on",
-                    scale * part.weight * part.totals.in_time / part.totals.weight, ceiling_.passed(),
-                    error));
+                    std::min(scale, for_each_awaited) * part.weight, ceiling_.passed(), error));
   passed[0].set_factor(passed[0].factor() / std::max(ceiling_.passed().Low(error), 1.0));
   return LowEnd(passed) > LowEnd(added) ? passed : added;
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <utility>
 
 #include "engine/span/scatter.h"
 
@@ -31,6 +32,7 @@ float ShareIn(int slot, double start, double end) {
 // A stream while it is being summed.
 struct OpenStream {
   StreamTotals totals;
+  const Exchange* last_request = nullptr;
   float range = 0;  // of the scores, over all remainders
   std::array<SlotSum, kSlotsPerSpan> slots{};
 
@@ -77,17 +79,19 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
   const auto slot_of = [&](float time) { return (time - static_cast<float>(first_slot_at)) / kSlotUs; };
   const float whole_share =
       ShareIn(first, slot_of(remainder.request->start), slot_of(remainder.request->end + 1));
-  totals += {.weight = weight,
-             .full_shift = weight * law.full_shift(),
-             .whole_shift = weight * whole_rise * whole_share,
-             .rank_shift = weight * law.rank_shift(),
-             .call_shift = weight * law.call_shift(),
-             .younger_shift = weight * law.younger_shift(),
-             .sure = weight * weight,
-             .in_time = remainder.call_time <= remainder.request->end - remainder.start ? weight : 0,
-             .unshared = weight / static_cast<float>(remainder.together),
-             .repeated = static_cast<float>(remainder.repeated),
-             .continued = static_cast<float>(remainder.continued)};
+  const bool repeats = std::exchange(last_request, remainder.request) == remainder.request;
+  totals +=
+      {.weight = weight,
+       .full_shift = weight * law.full_shift(),
+       .whole_shift = weight * whole_rise * whole_share,
+       .rank_shift = weight * law.rank_shift(),
+       .call_shift = weight * law.call_shift(),
+       .younger_shift = weight * law.younger_shift(),
+       .sure = weight * weight,
+       .in_time = !repeats && remainder.call_time <= remainder.request->end - remainder.start ? weight : 0,
+       .unshared = weight / static_cast<float>(remainder.together),
+       .repeated = static_cast<float>(remainder.repeated),
+       .continued = static_cast<float>(remainder.continued)};
   range += weight * law.range();
 }
 
