@@ -26,7 +26,7 @@ The last row has three times as many edges on M, and I did not part its causes. 
 ## What was wrong besides the bounds
 
 - **The truth.** It drew each wait for a tick afresh, so `two-commits` had a gain of 1.3. The second commit swallows the first hold, and the gain is 0.3. The sampler now keeps the phase within a request.
-  It still ignores arrivals that are in step with a tick, and queues. Most misses on M are by 1 to 3%, where the count of one hour is set against a sampled long-run mean.
+  My first version added a hold only after the callee's own tick, and so gave 1.54 where the product rightly measured 1. It still ignores arrivals that are in step with a tick, and queues. Most misses on M are by 1 to 3%, where the count of one hour is set against a sampled long-run mean.
 - **The simulator** never flagged a handshake's turns, as agents do. It does now. Its records still spread pooled calls over more connections than its injector does.
 - **The stand-in processes** sent handshake turns of a request's own length, which agents rightly take for requests. That was `tls`. With differing lengths, 19 of 19 intervals held on real processes, with a median error of 6%. Before, 19 of 21 did.
 - **A job's `reaches` edge** was removed between its runs, since a service without hosts reached nothing. The new test of rare jobs found it.
@@ -42,6 +42,7 @@ The last row has three times as many edges on M, and I did not part its causes. 
 | The share that a direct call passes on bounds it from above | The held calls may be those that nobody waits for | Deleted (last in c12f1718). It bounds only from below |
 | A remainder's rise is the answer's | A later call that was taken off can swallow it | Later calls stay in |
 | Streams add | One hold shows in several, without owners or in a shared process | The lower end is one stream's. So is the estimate from flow records, whose error fell from 127 to 29% |
+| Each call with a remainder passes on the same share | A background call in step with an awaited one gave a lower end of 0.80 for 0.67 | A request counts once, and a call that outlasts its answer doesn't |
 | D's logs have all of its requests | They leave out calls from its own process: 0.42 for a gain of 1, on a fresh seed | The callers' counts are used too |
 
 ## Ideas that were not built
@@ -52,7 +53,7 @@ The last row has three times as many edges on M, and I did not part its causes. 
 
 ## Where it stands
 
-The manual has the figures on fresh seeds. The error and the cover meet their aims with owners. **The width misses its aim of 1 by far.** On the fresh mesh of 400 services, pairs with only a direct call have a median width of 1.07.
+The manual has the figures on fresh seeds. Its first two rows are from before the mends in the last two rows above. The error and the cover meet their aims with owners. **The width misses its aim of 1 by far.** On the fresh mesh of 400 services, pairs with only a direct call have a median width of 1.07.
 Those with any other way have 16 to 18: that way's calls spread over tens of milliseconds, and its last hop is far busier than A. Of all edges there, 95% have a lower end of 0.
 On real servers 46 of 48 intervals held. Both misses are two queries on one new connection, which the agent counts as one request.
 
