@@ -34,6 +34,35 @@ Run 6 then gave 30 for 42 on a single host: a new call had cut a summary short, 
 Run 6's other wrong rates all came within five minutes of a stop of the API server. Once that was back, calls to one service really fell from 40 a second to 1 for a while, by the agents' records.
 The script compares with nominal rates, so it can't judge those minutes. The next step is for the estate to log its own counts, and to run the whole 30 minutes on quiet cores.
 
+That window is gone now. [Request rates](request-rates.md#one-mechanism-which-looks-for-changes-in-the-sum) has what replaced it.
+
+## The whole half hour
+
+These were on four cores too, at a load average of 50 to 310.
+
+| Run | Program | Listed | Proved | Churn | Rates: known, over 10% off, unknown |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 8213c7ff | 79 s | 212 s | 13 minutes, 10 events | 760, 171, 32 |
+| 12 | e8d43465 | 69 s | 120 s | 31 minutes, 24 events | 1,249, 0, 943 |
+| 13 | 5dc21b2d | 86 s | 307 s | 31 minutes, 22 events | 1,097, 0, 823 |
+| 14, 15 | later | 69, 105 s | 3 of 8 in 300 s, and 7 of 8 when it was stopped at about 225 s | none | |
+
+No run had a false or lost edge, or a hold on the exempt workload. The price of no wrong rate is that 43% of the readings were unknown, with a stop of the API server every six minutes.
+Most of those would have been right. A rate need be distrusted only if one of its ends had a pod start or end during the doubt, but the leases don't yet say when that began.
+
+Run 12's script exited with 1. Ten readings gave 44 for 40, and the quotient came to 0.10000000000000009. The pods' logs had about 42 for that stretch, which followed a stall. I mended the arithmetic, and run 13's worst was 7.5%.
+Run 13 missed the five minutes. Two other labs were on its cores for its first two minutes, so I carried on with its churn by hand. Runs 14 and 15 were beside it, on saturated cores, and 14 beside two simulations too.
+The slowest call in run 13 was the worker's to `search`, which has half the budget. A request comes before its reply, so the test of `search`'s own call took nearly every hold until it was done.
+
+I tried to repeat the simulation at 4,000 services beside these runs, and stopped it after a simulated minute or two. Its figures are still those of a8d0669b.
+
+## A second cluster
+
+`two_clusters.py` had not existed, and it found two bugs.
+
+- With IP addresses in `servers.addresses`, every server tried to listen on its balancer's address, and crashed.
+- All calls were then listed, and 13 of the 16 busy ones proved. The other three came from two pods whose addresses belonged to exempt pods in the other cluster. A node's plan now leaves out such an address. That has a unit test, but the script has not run since, so it has never reached its last check.
+
 ## Connections that nobody owned
 
 The kernel names an owner when it first sends. So a pod's connection that was older than the agent, and only closed, stayed on the map for a day with no owner. That put 12 suspects in a blast radius, and no default policy was written.
