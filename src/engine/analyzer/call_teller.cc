@@ -102,9 +102,10 @@ void CallTeller::CountHeld(const Channel& inbound) {
   std::vector<Client> by_peer(inbound.peers.size());
   for (const Message& request : inbound.requests) ++by_peer[request.peer].requests;
   for (const Trial& hold : inbound.pulsed) {
-    const auto at_once = std::ranges::equal_range(inbound.requests, hold.at, {}, &Message::at);
-    const auto request = std::ranges::find(at_once, hold.name, &Message::name);
-    if (request != at_once.end()) ++by_peer[request->peer].held;
+    const auto end = std::ranges::upper_bound(inbound.requests, hold.at, {}, &Message::at);
+    const auto first = std::ranges::lower_bound(inbound.requests.begin(), end, hold.at, {}, &Message::at);
+    const auto request = std::ranges::find(first, end, hold.name, &Message::name);
+    if (request != end) ++by_peer[request->peer].held;
   }
   for (size_t peer = 0; peer < by_peer.size(); ++peer) {
     Client& client = clients_[inbound.service][inbound.peers[peer].host];

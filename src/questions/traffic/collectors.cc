@@ -10,10 +10,8 @@
 namespace ripplemap::traffic {
 namespace {
 
-using enum HostSum::Fact;
-
 void AddEnds(const HostSum::Key& key, uint32_t facts, Host& host) {
-  const bool would_show = (facts & kWouldShow) != 0;
+  const bool would_show = (facts & HostSum::kWouldShow) != 0;
   if (key.direction != Direction::kOutbound) {
     End& end = host.ends[key.server];
     end.peers[key.client] |= would_show;
@@ -22,12 +20,13 @@ void AddEnds(const HostSum::Key& key, uint32_t facts, Host& host) {
   if (key.direction == Direction::kInbound) return;
   End& end = host.ends[key.client];
   end.peers[key.server] |= would_show;
-  end.used_by_host |= (facts & kByHost) != 0;
-  end.used_by_container |= (facts & kByContainer) != 0;
+  end.used_by_host |= (facts & HostSum::kByHost) != 0;
+  end.used_by_container |= (facts & HostSum::kByContainer) != 0;
 }
 
 bool TookPart(const HostSum::Row& row) {
-  return (row.facts & kCall) != 0 && (row.connections > 0 || (row.facts & (kOpen | kMessages)) != 0);
+  return (row.facts & HostSum::kCall) != 0 &&
+         (row.connections > 0 || (row.facts & (HostSum::kOpen | HostSum::kMessages)) != 0);
 }
 
 void AddToHost(const HostSum& sum, Host& host) {
@@ -44,9 +43,9 @@ void AddToHost(const HostSum& sum, Host& host) {
     host.proxied[inner].insert(published.begin(), published.end());
   for (const auto& [key, row] : sum.rows) {
     const Destination to = {key.server, key.port, key.udp};
-    if ((row.facts & kCall) != 0) AddEnds(key, row.facts, host);
-    if ((row.facts & kOwnAddress) != 0) host.own.insert(key.server);
-    if ((row.facts & kDelivered) != 0) host.delivered.insert(to);
+    if ((row.facts & HostSum::kCall) != 0) AddEnds(key, row.facts, host);
+    if ((row.facts & HostSum::kOwnAddress) != 0) host.own.insert(key.server);
+    if ((row.facts & HostSum::kDelivered) != 0) host.delivered.insert(to);
     if (TookPart(row) && key.direction != Direction::kOutbound) host.served.insert(to);
   }
 }
@@ -66,9 +65,9 @@ void AddChannels(const std::string& host, Source source, const HostSum::Key& key
   };
   const auto raise = [](uint64_t& count, uint64_t least) { count = std::max(count, least); };
   if (row.connections > 0) count_of(false) += row.connections;
-  if ((row.facts & kOpen) != 0) raise(count_of(!key.udp), row.most_open);
+  if ((row.facts & HostSum::kOpen) != 0) raise(count_of(!key.udp), row.most_open);
   // Messages tell of a connection that is too old for the period and too young for the census.
-  if ((row.facts & kMessages) != 0 && row.connections == 0 && row.most_open == 0)
+  if ((row.facts & HostSum::kMessages) != 0 && row.connections == 0 && row.most_open == 0)
     raise(count_of(!key.udp && !has_connections), has_connections ? 0 : 1);
   const Address& own = outbound ? key.client : key.server;
   if (TookPart(row) && !own.IsLoopback())
