@@ -217,8 +217,8 @@ def collector_cannot_dial_peers(lab: Lab) -> None:
 
 @fault
 def leader_machine_killed_mid_publish_old_disk(lab: Lab) -> None:
-    snapshot(lab, *machine(lab.leader))
     old = lab.leader
+    snapshot(lab, *machine(old))
     sleep(4)
     mid_publish(lab)
     lab.kill(*machine(old))

@@ -15,13 +15,9 @@ from joining import NEWCOMERS
 HELD_REPLIES = "answers that are due don't leave while a reply is held"
 
 
-def squares_around(sums: Json, ratio: float) -> float:
-    return sums["effect_squares"] - 2 * ratio * sums["products"] + ratio**2 * sums["exposure_squares"]
-
-
 def standard_errors(sums: Json, margin: float, bet: str) -> float:
     """By how much the effect exceeds `margin` times the exposure. A run is too short for a bet on less."""
-    squares = squares_around(sums, margin)
+    squares = sums["effect_squares"] - 2 * margin * sums["products"] + margin**2 * sums["exposure_squares"]
     return (sums["effect"] - margin * sums["exposure"]) / math.sqrt(squares) if bet == "EXCEEDS" else math.nan
 
 
@@ -97,9 +93,13 @@ def gain_is_borne_out(edge: Json, gain: Json) -> bool:
         if "effect" not in term:
             return term["factor"]
         sums = collections.defaultdict(float, term["effect"])
-        ratio = sums["effect"] / sums["exposure"]
-        spread = math.sqrt(max(squares_around(sums, ratio), 0)) / sums["exposure"]
-        return term["factor"] * max(0, ratio - side * NormalDist().inv_cdf(term["error"]) * spread)
+        limit = -NormalDist().inv_cdf(term["error"])
+        kept, refuted = max(0, sums["effect"] / sums["exposure"]), 0 if side < 0 else 1e6
+        for _ in range(50):
+            ratio = (kept + refuted) / 2
+            is_refuted = -side * standard_errors(sums, ratio, "EXCEEDS") > limit
+            kept, refuted = (kept, ratio) if is_refuted else (ratio, refuted)
+        return term["factor"] * kept
 
     lows, highs = gain["low_terms"], gain["high_terms"]
     published = [edge.get(field) for field in ("gain_low", "gain", "gain_high")]
