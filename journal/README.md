@@ -9,18 +9,27 @@ The files beside this one each record a design decision, with the options that l
 - [An address is no identity](an-address-is-no-identity.md)
 - [Direction and delivery: ask the kernel, or say that it is in doubt](ask-or-doubt.md)
 - [Two things that only the operator knows](asking-the-operator.md)
+- [Bounding the gain](bounding-the-gain.md)
 - [Calls that come back](calls-that-come-back.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
+- [Edges' health, and rules of what should never happen](health-and-rules.md)
+- [Why a `depends` edge from held replies can be believed](held-replies-argument.md)
+- [Proving `depends` by held replies](held-replies.md)
 - [A chart that needs no volumes, and loses and leaves nothing](helm-chart.md)
 - [Identity apart from place](identity-apart-from-place.md)
+- [What idle collectors cost](idle-collectors.md)
+- [A chain of waits is inferred only if the rates leave no way round it](inferred-chains.md)
+- [Reading the interfaces off the agent's main loop](interfaces-off-the-main-loop.md)
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
 - [What the lab showed, and rates while pods move](kubernetes-trials.md)
 - [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
+- [A command line that two services have names neither](namesakes.md)
 - [A budget with one assumption](one-assumption.md)
 - [One keeper of the control state](one-keeper.md)
 - [One table of seen calls](one-table-of-seen-calls.md)
 - [Only the kernel names a caller](only-the-kernel-names-a-caller.md)
+- [The outside check of pods, exports and joining](outside-check-of-pods-exports-and-joining.md)
 - [The outside check of pulses and leases](outside-check-of-pulses-and-leases.md)
 - [The outside check of the redesigns](outside-check-of-the-redesigns.md)
 - [Policies by label](policies-by-label.md)
@@ -31,9 +40,15 @@ The files beside this one each record a design decision, with the options that l
 - [Checks that are quick enough to run](quick-checks.md)
 - [Reviewing the pulses](reviewing-the-pulses.md)
 - [Rules for each host, a trial in the kernel, and doubts that the operator decides](rules-for-each-host.md)
+- [Scheduling pulses](scheduling-pulses.md)
 - [A second review of the pulses](second-review-of-the-pulses.md)
 - [Sharing the budget between calls and pulses](sharing-the-budget.md)
+- [Summing latencies at the source, and shipping what tests read](sums-at-the-source.md)
+- [Collectors sum their own records](sums-on-the-collectors.md)
+- [A third review of `depends`](third-review-of-depends.md)
 - [Timing answers from the call](timing-from-the-call.md)
+- [The calls that a day doesn't prove](unproved-calls.md)
+- [`verify` and `catalog check` at 40,000 services](verify-and-catalogs-at-size.md)
 - [Counting the mapper's work at two sizes](work-at-two-sizes.md)
 
 ## Open
@@ -46,13 +61,7 @@ The files beside this one each record a design decision, with the options that l
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [Other sites went on holding replies for a site that had lost its collectors](bugs/replies-held-for-a-site-without-collectors.md)
-- [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
-- [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
-- [Retries fed an overload](bugs/retries-feed-overload.md)
-- [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
-- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
-- [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 
 ## Closed as a stated limit
@@ -67,6 +76,7 @@ The files beside this one each record a design decision, with the options that l
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
+- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
 ## Fixed
@@ -250,10 +260,12 @@ The files beside this one each record a design decision, with the options that l
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
 - [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
+- [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
 - [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
 - [A restore that renamed a service ended its exemption](bugs/restore-renames-past-exemption.md)
@@ -266,10 +278,12 @@ The files beside this one each record a design decision, with the options that l
 - [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
+- [Retries fed an overload](bugs/retries-feed-overload.md)
 - [A local port that was used again passed for an open connection](bugs/reused-local-port-passes-for-a-pool.md)
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
 - [The rules cut the replies to a service's own UDP subscription](bugs/rules-cut-udp-subscription.md)
+- [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
 - [The runbook waited for a full collector that could not get healthy](bugs/runbook-waits-for-a-full-collector.md)
 - [Adding controllers to a cluster of one, in `init`'s order, never ended](bugs/second-controller-never-healthy.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
@@ -292,6 +306,7 @@ The files beside this one each record a design decision, with the options that l
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
 - [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
+- [Controllers that were all short of CPU passed the lead round](bugs/starved-controllers-pass-the-lead.md)
 - [A restart just after a change of the catalog lost the clients of a moved port](bugs/state-named-with-a-newer-catalog.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
@@ -308,6 +323,7 @@ The files beside this one each record a design decision, with the options that l
 - [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
 - [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
 - [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
+- [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
 - [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
 - [`up` asked for a restore only as it stopped the cluster](bugs/up-stops-what-restore-needs.md)
