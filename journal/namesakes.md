@@ -20,3 +20,6 @@ A process that has both services' sockets is never doubted for this, since an ow
 An upgrade looks the same in every record, and may change the image, the folder and the arguments too. So that stays an assumption.
 
 **Tests.** `Namesakes.*` and `Plans.TellBothHostsWhenTwoServicesHaveOneCommandLine`. `tests/stack/workloads_test.py` has two real processes with one script. Its other pairs all ran `shop.py`, which would now make them namesakes, so each got a script of its own.
+
+**A mistake.** The first version asked, for each of a process's ports and each other socket, whether the process had that one too. With 45 listed ports in one process, that took most of an agent's main loop, and the outside check found an agent that went a minute without a plan.
+It is now asked once for each process, and a judgement of such a process takes 14 µs. The outside check was not run again.

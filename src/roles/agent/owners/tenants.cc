@@ -162,21 +162,17 @@ void Tenants::ReportCommands(pb::AgentHealth& health) const {
   }
 }
 
-Tenants::Namesake Tenants::NamesakeOf(const Candidate& candidate, const Socket& socket,
+Tenants::Namesake Tenants::NamesakeOf(const Applicant& candidate, const Socket& socket,
                                       const Workload& tenant) const {
   const auto goes_by_command = [](const Workload& one) {
     return !one.program.empty() && one.launch.started_ns != 0;
   };
   if (!goes_by_command(tenant)) return Namesake::kNone;
   const Launch& launch = candidate.workload.launch;
-  for (const auto& [service, other] : sockets_) {
-    // One that has both services' sockets is an owner that they share, and proves no call of either.
-    if (service == socket.service ||
-        std::ranges::any_of(candidate.owner.listeners, [&listed = other.listed](const auto& own) {
-          return Covers(own, listed) || Covers(listed, own);
-        }))
-      continue;
-    for (const Workload& rival : other.tenants) {
+  if (launch.started_ns == tenant.launch.started_ns) return Namesake::kNone;
+  for (const Socket* other : candidate.others) {
+    if (other->service == socket.service) continue;
+    for (const Workload& rival : other->tenants) {
       if (goes_by_command(rival) && rival.MayBe(tenant) && !launch.SidesWith(tenant.launch, rival.launch))
         return Namesake::kHere;
     }
@@ -185,7 +181,7 @@ Tenants::Namesake Tenants::NamesakeOf(const Candidate& candidate, const Socket& 
                                                                       : Namesake::kNone;
 }
 
-Tenants::Standing Tenants::Recognise(const Candidate& candidate, const Socket& socket) const {
+Tenants::Standing Tenants::Recognise(const Applicant& candidate, const Socket& socket) const {
   const Standing welcome = {socket.service, socket.listed};
   Namesake namesake = Namesake::kNone;
   for (auto [own, end] = sockets_.equal_range(socket.service); own != end; ++own) {
@@ -237,7 +233,7 @@ void Tenants::Remember(const Workload& workload, Socket& socket) {
   unsaved_ = true;
 }
 
-Tenants::Standing Tenants::Admit(const Candidate& candidate, bool exact, Socket& socket, Micros now) {
+Tenants::Standing Tenants::Admit(const Applicant& candidate, bool exact, Socket& socket, Micros now) {
   if (now > socket.namesake_until) unsaved_ |= std::exchange(socket.namesake_until, 0) != 0;
   const bool handed_over = !IsAmong(candidate.workload, socket.tenants) && now < socket.leaving_until &&
                            !socket.tenants.empty() && IsAmong(socket.tenants.back(), socket.leaving);
@@ -257,6 +253,13 @@ Tenants::Standing Tenants::Admit(const Candidate& candidate, bool exact, Socket&
 std::vector<Tenants::Standing> Tenants::Judge(const Candidate& candidate, Micros now) {
   std::vector<Standing> standings;
   if (IsPortProxy(candidate.owner)) return standings;
+  Applicant applicant{candidate};
+  for (const auto& [service, socket] : sockets_) {
+    const auto is_it = [&listed = socket.listed](const ListenerRecord& own) {
+      return own.port == listed.port && (Covers(own, listed) || Covers(listed, own));
+    };
+    if (std::ranges::none_of(candidate.owner.listeners, is_it)) applicant.others.push_back(&socket);
+  }
   for (const ListenerRecord& listener : candidate.owner.listeners) {
     const auto on_port = by_port_.find(listener.port);
     if (on_port == by_port_.end()) continue;
@@ -269,7 +272,7 @@ std::vector<Tenants::Standing> Tenants::Judge(const Candidate& candidate, Micros
       // Any client's UDP socket may have a TCP service's number, and one on every address gets only what no
       // other has asked for.
       if (listed.udp && (HasTcpTenant(socket->service) || (socket->exact && !exact))) continue;
-      standings.push_back(Admit(candidate, exact, *socket, now));
+      standings.push_back(Admit(applicant, exact, *socket, now));
     }
   }
   return standings;

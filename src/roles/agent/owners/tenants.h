@@ -64,15 +64,21 @@ class Tenants {
     Micros leaving_until = 0;
   };
 
+  struct Applicant : Candidate {
+    // The sockets that it doesn't have. With two services' it is an owner that they share, and proves no
+    // call.
+    std::vector<const Socket*> others;
+  };
+
   void Load();
   void Index();
   // For a candidate whose name fits that tenant of the socket.
-  Namesake NamesakeOf(const Candidate& candidate, const Socket& socket, const Workload& tenant) const;
+  Namesake NamesakeOf(const Applicant& candidate, const Socket& socket, const Workload& tenant) const;
   // Of the socket's service, by any of its sockets.
-  Standing Recognise(const Candidate& candidate, const Socket& socket) const;
+  Standing Recognise(const Applicant& candidate, const Socket& socket) const;
   bool HasTcpTenant(ServiceId service) const;
   void Remember(const Workload& workload, Socket& socket);
-  Standing Admit(const Candidate& candidate, bool exact, Socket& socket, Micros now);
+  Standing Admit(const Applicant& candidate, bool exact, Socket& socket, Micros now);
 
   std::filesystem::path file_;
   std::multimap<ServiceId, Socket> sockets_;
