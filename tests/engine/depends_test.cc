@@ -43,7 +43,8 @@ TEST_P(Deceptive, GivesNoFalseClaim) {
 INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
                                          "traps-hidden-ticks", "traps-queues", "traps-remainders",
-                                         "traps-commits", "traps-mends", "traps-lockstep", "traps-steps"));
+                                         "traps-commits", "traps-mends", "traps-lockstep", "traps-steps",
+                                         "traps-traces", "traps-gateways", "traps-waits"));
 
 class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 
@@ -139,6 +140,16 @@ TEST(Depends, BoundsACallThatIsNotWaitedFor) {
   ASSERT_EQ(outcome.map.gain_bounds_size(), 1);
   EXPECT_EQ(outcome.map.gain_bounds(0).to(), "audit");
   EXPECT_LE(outcome.map.gain_bounds(0).gain_high(), 0.2);
+}
+
+TEST(Depends, BoundsNoPairWhoseSlowRequestsWait) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"slow-fifth"});
+  EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
+}
+
+TEST(Depends, StaysWhileOnlySlowRequestsWait) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"only-reports-wait"});
+  EXPECT_THAT(Pulse(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
 }
 
 // The answer comes too long after the reply for the test of waits itself.

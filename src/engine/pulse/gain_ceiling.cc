@@ -68,18 +68,20 @@ GainTerm TermOf(const char* name, double factor, const EffectSums& sums, double 
 
 void GainCeiling::Add(const PairSpan& span) {
   const PulseTrials& at_d = span.at_d;
+  const double requests_at_d = at_d.requests / span.ways.recorded;
   Counts counts{.requests = std::max(span.logged_at_a, span.at_a.requests),
                 .timed = span.at_a.timed,
                 .uncounted = span.at_a.uncounted_requests ? 1.0 : 0.0,
-                .untimed = span.untimed_calls ? span.at_a.requests : 0,
-                .at_d = at_d.requests,
-                .from_last_hops = span.ways.share * at_d.requests,
+                .untimed = span.ways.untimed ? span.at_a.requests : 0,
+                .at_d = requests_at_d,
+                .from_last_hops = span.ways.share * requests_at_d,
                 .absent = at_d.absent,
                 .turnout = at_d.turnout * at_d.requests,
                 .least_turnout = at_d.least_turnout * at_d.requests,
                 .trials = static_cast<double>(at_d.slots.size())};
   StreamView::BySlot through{};
   float by_holds = 0;
+  double all_calls = 0;
   for (const auto& [callee, view] : span.views) {
     const StreamTotals& totals = view.totals();
     if (callee == kNoService) {
@@ -90,6 +92,7 @@ void GainCeiling::Add(const PairSpan& span) {
       AddAround(view.around(), at_d, whole_);
       continue;
     }
+    all_calls += totals.turns - totals.extra_turns;
     if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
     if (callee == span.dependency) {
       counts.direct = totals.turns - totals.extra_turns;
@@ -103,6 +106,7 @@ void GainCeiling::Add(const PairSpan& span) {
     std::ranges::transform(through, view.around(), through.begin(), std::plus());
     by_holds = std::hypot(by_holds, view.around_by_holds());
   }
+  counts.from_last_hops = std::max(counts.from_last_hops, span.ways.for_each_call * all_calls);
   through_.Limit(by_holds, 1);
   AddAround(through, at_d, through_);
   counts_ = Added<double>(counts_, counts, at_d.chance());
@@ -154,6 +158,14 @@ GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
                               counts_.absent / counts_.seen / (1 - kGainSlack))});
 }
 
+GainTerm GainCeiling::DirectTerm(double error) const {
+  const double calls = kDriftOfMix * direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_);
+  // A hold costs more than its length if it makes the request miss a tick that it was in step with.
+  if (counts_.through > 0 || passed().exposure() <= 0 || passed().Exceeds(1 + kGainSlack) < kSpreadsOfCount)
+    return Count("direct calls", calls);
+  return TermOf("what a direct call's delay grows to", calls, passed(), error);
+}
+
 GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
   GainTerms counted;
   if (!ways.nests) {
@@ -171,9 +183,7 @@ GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
   GainTerms terms;
   if (!HasUntimedCalls()) {
     if (counts_.through > 0) terms = ThroughTerms(ways, error);
-    if (counts_.through == 0 || !terms.empty())
-      terms.Add(Count("direct calls",
-                      kDriftOfMix * direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_)));
+    if (counts_.through == 0 || !terms.empty()) terms.Add(DirectTerm(error));
   } else if (!ways.nests) {
     terms = ListOf({Count("all requests to the dependency", counts_.at_d / counts_.seen / (1 - kGainSlack))});
   }
