@@ -94,7 +94,7 @@ nlohmann::ordered_json BenchQuestions(const Traffic::Options& options) {
     arguments.insert(arguments.end(), {"--config", ClientConfigFile(folder, "operator")});
     const double cpu_before = testbed.UsageByRole().at("collector").cpu_seconds;
     const Micros began = SystemClock().Steady();
-    const std::optional<int> status = Process({.arguments = arguments, .log = folder / name}).Wait(kHour);
+    const int status = Process({.arguments = arguments, .log = folder / name}).Wait(kHour).value_or(-1);
     if (status != 0 && status != 3) throw Error("{} failed: {}", name, ReadFile(folder / name));
     result[name + "_s"] = static_cast<double>(SystemClock().Steady() - began) / kSecond;
     result[name + "_collectors_cpu_s"] = testbed.UsageByRole().at("collector").cpu_seconds - cpu_before;

@@ -104,7 +104,8 @@ PulseSpans::Open* PulseSpans::Reserve(SpanId span, size_t bytes, Micros now) {
 
 void PulseSpans::AddSums(SpanId span, HostId host, ServiceId service, std::string sums, Micros now) {
   if (!shard_.Has(service)) return;
-  if (Open* open = Reserve(span, sums.size(), now)) open->sums.insert({{service, host}, std::move(sums)});
+  if (Open* open = Reserve(span, sums.size(), now))
+    open->sums.emplace(std::pair(service, host), std::move(sums));
 }
 
 void PulseSpans::AddTrials(const std::string& bytes, Micros now) {
