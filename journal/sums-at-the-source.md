@@ -27,7 +27,7 @@ My first rule for calls that had no name yet was to set `untimed_pools` in the s
 | 5,000 and 10,000 | not proved | proved, and the intervals held it |
 | 20,000 and 40,000 | not proved | not proved |
 
-So the limit moved fivefold and didn't go. The likely cause is the bound on the work of sharing each call among the open requests, which ends a span's sums early. That was not tested.
+So the limit moved, and didn't go. With the later statistics and schedule of 9e606ac3, 5,000 was proved and 10,000 was not. The likely cause is the bound on the work of sharing each call among the open requests, which ends a span's sums early. That was not tested.
 On `generate --services 100 --hosts 38 --rate 100000 --seed 31`, 20 minutes gave 298 calls, 66 waits and 49 `depends` before, and 297, 67 and 51 after, with none false.
 
 ## What is shipped
@@ -41,7 +41,7 @@ The aim was 4 TB a day at Kestrel's size. **It was missed by far, and the bytes 
 | Trials on replies | 6 |
 | Sums and logs | 18; 26 once the statistics had four more numbers in each slot |
 
-I expected resting channels to remove most messages within minutes. On 100 services, a span still had 9.2 to 10.6 MB through the first four simulated minutes. Tests of `waits` keep asking for marks on most busy channels, and slow tests of calls ask for whole records. A whole day was not measured.
+I expected resting channels to remove most messages within minutes. On 100 services, a span still had 9.2 to 10.6 MB through the first four simulated minutes. Tests of `waits` keep asking for marks on most busy channels, and slow tests of calls ask for whole records. At bc30d6a6 it had 10 to 13 MB all through a simulated hour, so resting saves next to nothing there. A whole day was not measured.
 
 Two things in the rule were not in the first plan. A rare call's test reads only spans that have such a call, and the agent sees that at the seal, so a nightly job doesn't keep its service's channels open all day.
 And a sample that is cut at a time can end before its slower replies, which would have made an edge look quick. So the agent now times those calls for health too. The sample was 32 requests at first, and became 300 when relayed trials needed that many.
@@ -78,3 +78,22 @@ I had expected the last to give 2.5 times. The profiles are flat now: no functio
 By arithmetic, a quarter of Kestrel ships 11 million messages a span, and 4.8 cores leave the detectors about 250 ns for each. They take 550. Nearer that, tuning won't do, and fewer messages or fewer pairs of channels must be read.
 
 Calls are proved more slowly in the first minute than in 0.3.1, but not by these changes. After 45 simulated seconds of 300 services, 0.3.1 had 547. The code before this work had 490 without pulses and 415 with them, and after it 471 and 414.
+
+## At full size
+
+`bench pipeline --seed 21 --cores 12 --seconds 45 --beforehand` ran alternately for the two commits on a 32-core machine that ran nothing else. The runs are in order. The machine's host was short of CPU in 0.3.1's third and the new code's second.
+
+| | aim | 0.3.1, without pulses | bc30d6a6, with pulses |
+| --- | --- | --- | --- |
+| Cores | 4.8 | 9.4, 8.6, 9.7 | 9.3, 8.9, 8.0 |
+| Of which detectors | | 5.5, 5.5, 6.2 | 5.9, 5.7, 5.4 |
+| Slowest 1% of acknowledgements, ms | 50 | 3,601, 1,650, 2,341 | 1,213, 1,389, 107 |
+| Detectors' worst lag, s | 8 | 22, 36, 24 | 10, 16, 22 |
+| TB a day | 4 | about 12, from its manual | 15.2 |
+| Due calls proved at the end | no fewer | 54, 54, 51% | 49, 39, 50% |
+
+**Every aim was missed,** and the difference in cores is within the noise. The most that can be said is that `depends` and health now fit in what calls alone took. All records were read back, and no claim was false.
+The acknowledgements probably wait behind the detectors, which fill all twelve cores for half of each span. Lowering the detectors' priority was not tried.
+
+`bench rounds --copies 10` had every proof readable within about 6 s on 2.1 cores without pulses. With them it took 16.1 s on four cores, and 10.7 s on eight, of which it used 6.1. Reports were up to 15 s late on four cores.
+The saved state reached 1.9 GiB, and a checkpoint of that is the likely cause of the rounds of 12.7 s. Saving only the tests that changed, or each shard at its own time, is the next thing to try.

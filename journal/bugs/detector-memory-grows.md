@@ -32,8 +32,17 @@ A longer run on that mesh, with a steady 67 threads in each, had 11.6 MiB at min
 - A real detector's traced heap grew by 122 KiB from minute 6 to 21. That was mostly the tests of pairs of channels that first met then, and gRPC's read buffers.
 - Three more, on two cores, had 8.2, 9.7 and 8.4 resident MiB at minute 3, and 8.4, 9.9 and 8.8 at minute 20.
 
-**Still open.** We then starved those cores. Two of the three went from 58 threads to 72 and 73, and to 15.7 and 12.1 MiB by minute 38, of which 8.8 and 6.7 were in use. The third had 61 threads and 10.3 MiB.
+**Threads.** We then starved those cores. Two of the three went from 58 threads to 72 and 73, and to 15.7 and 12.1 MiB by minute 38, of which 8.8 and 6.7 were in use. The third had 61 threads and 10.3 MiB.
 So resident memory follows the threads, which the pool limits and doesn't end, and the free room in malloc's arenas. Neither should grow for ever, but no real run has been long enough to show that, and no quick test can.
+
+**Still open.** A detector's pool is now limited to its 16 threads. Four real detectors then ran for 51 minutes on that mesh, on cores that builds and benchmarks kept full. Their threads stayed at 59 to 63. These are their resident MiB:
+
+| minute | 6 | 16 | 26 | 36 | 46 | 51 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the two larger | 13.3, 13.5 | 13.8, 14.2 | 14.4, 14.5 | 14.8, 14.9 | 14.8, 15.2 | 15.0, 15.2 |
+| the two smaller | 9.3, 9.4 | 9.5, 9.7 | 9.4, 9.7 | 9.5, 9.8 | 9.6, 10.0 | 9.6, 9.8 |
+
+So a lack of CPU no longer adds 7 MiB, and the rise slows from 3 MiB an hour to about 1. The run was too short to show that it ends.
 
 **Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`. `Detecting.ItsHeapHardlyGrowsInHalfADay` guards the role's own lists, and fails if read spans are never forgotten.
 
