@@ -11,6 +11,7 @@ The files beside this one each record a design decision, with the options that l
 - [Two things that only the operator knows](asking-the-operator.md)
 - [Bounding the gain](bounding-the-gain.md)
 - [Calls that come back](calls-that-come-back.md)
+- [Checks of the merged code, after held replies](checks-after-held-replies.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
 - [Edges' health, and rules of what should never happen](health-and-rules.md)
