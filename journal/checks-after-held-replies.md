@@ -11,3 +11,11 @@ Several measurements had been made on overloaded cores, or before the last mends
 | `tests/kubernetes/two_clusters.py` | Every call was listed and all 16 busy ones were proved, after 53 s. A run just before it reached its last step, but we didn't keep its exit code |
 
 In that last run, `status` said that proved calls carry 98.3% of the traffic, and `coverage` said 80% of the same version. We guess that one uses the version's rates and the other the current ones, and did not trace it.
+
+## The outside check
+
+It ran again with the seed of the run that had stalled an agent, and that stall did not recur. **It failed on one new breach.** A collector lost 36 exported records that it had been sent, and did not count them.
+The last came 8 s before `bytes_damaged_on_a_collector_and_a_controller` killed that collector and overwrote bytes in its files. They were then still waiting out a delay of 10 s, with one copy.
+So the log of waiting records was probably hit, though we didn't look at the file. The collector warned of its damaged segments and templates, and we saw no such warning for this log.
+
+The judge excuses a wiped disk but not a damaged one, and we left it so. The mend belongs in the product: its reader should tell damage from a torn end, go on past it, and count what it skips. [The promises](../docs/promises.md#the-outside-check) have the run's other figures.
