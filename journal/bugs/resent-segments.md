@@ -62,3 +62,6 @@ A wire with no thread needs an IP tunnel, which our kernel lacks, or a BPF progr
 - Before Linux 6.6 the agent must add a clsact qdisc to each interface, and the kernel drops what is leaving meanwhile. We wrote a test with a packet waiting in the interface's queue, but our kernel kept the packet, and we had no older one.
 - If another tool replaces a lane's queue in the instant between the agent's two steps of building it, the agent exits with that error, before it has touched any traffic.
 - One segment in 1,197 holds was once reordered. None was in 15 runs with real protocols, with 694 holds, nor in the audits above.
+
+**It can fail CI.** `PulsesKeepEveryPromiseThroughKillsFreezesAndRestarts` failed once on dff81b35, with three resends within 16 µs of each other, of 51,681 requests. None had been held, and a CPU had stalled for under 2 ms of their 5 ms waits.
+It had passed half an hour earlier, on e40c65b6. We did not trace what kept the clients waiting, and the test is unchanged.
