@@ -6,6 +6,7 @@
 #include <set>
 
 #include "formats/netflow/decode/handshake.h"
+#include "formats/netflow/ingest/checked_file.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/port.h"
 
@@ -535,7 +536,7 @@ void Assembler::SaveMemories() {
   }
   for (const auto& [path, content] : files) {
     try {
-      WriteFileDurably(path, content);
+      WriteFileDurably(path, WithChecksum(content));
     } catch (const Error& error) {
       LogWarning("can't save an exporter's templates", {{"cause", error.what()}});
     }

@@ -29,6 +29,7 @@ constexpr std::array<std::pair<const Family*, const char*>, kDropCauses> kCauses
     {&kRecords, "no catalog"},
     {&kRecords, "disk full"},
     {&kRecords, "damaged log"},
+    {&kRecords, "crash"},
     {&kRecords, "no second copy"},
     {&kMessages, "loss"},
     {&kMessages, "socket full"},

@@ -21,6 +21,7 @@ enum class Drop : uint8_t {
   kNoCatalog,
   kDiskFull,
   kDamagedLog,
+  kCrash,
   kNoSecondCopy,
   // Messages, whose records can't be counted.
   kLostMessage,

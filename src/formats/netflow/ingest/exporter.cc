@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "formats/netflow/ingest/checked_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 
@@ -38,7 +39,7 @@ bool ClockDiffers(Micros export_time, Micros now) {
 // Losing the templates only costs time, since the exporter sends them again.
 pb::ExporterMemory Recall(const std::filesystem::path& file) {
   pb::ExporterMemory memory;
-  if (exists(file) && !memory.ParseFromString(ReadFile(file))) {
+  if (exists(file) && !ParseChecked(ReadFile(file), memory)) {
     LogWarning("ignoring damaged templates", {{"file", file.native()}});
     memory.Clear();
   }

@@ -28,7 +28,10 @@ void Sealer::Add(Order order) {
 void Sealer::Recover() {
   std::map<uint64_t, uint64_t> boots;
   std::multimap<PieceId, WaitingLog::Leftover> leftovers;
-  for (WaitingLog::Leftover& leftover : log_.Recover()) {
+  WaitingLog::Recovered recovered = log_.Recover();
+  drops_.Add(Drop::kDamagedLog, recovered.damaged);
+  drops_.Add(Drop::kCrash, recovered.torn);
+  for (WaitingLog::Leftover& leftover : recovered.leftovers) {
     const auto [boot, added] = boots.try_emplace(leftover.id.boot);
     if (added) boot->second = RandomBoot();
     leftover.id.boot = boot->second;
@@ -59,20 +62,21 @@ std::optional<Sealer::Order> Sealer::Next() {
 void Sealer::Seal(const Order& order, const PieceWriter::Sink& sink) {
   piece_.Clear();
   const auto carried = carries_.find(order.id);
-  if (carried != carries_.end()) piece_.Inherit(carried->second);
+  if (carried != carries_.end()) piece_.Inherit(carried->second.carry);
+  bool incomplete = order.incomplete || (carried != carries_.end() && carried->second.damaged);
   const uint64_t lost = log_.Read(order.chain, [&](const News& news) { piece_.Add(news); });
   if (order.next && piece_.has_refused())
-    log_.Read(*order.next, [&](const News& news) { piece_.Foresee(news); });
+    incomplete |= log_.Read(*order.next, [&](const News& news) { piece_.Foresee(news); }) > 0;
   if (!order.preview) drops_.Add(Drop::kDamagedLog, lost);
   if (carried != carries_.end()) carries_.erase(carried);
   carries_.erase(carries_.begin(), carries_.lower_bound({order.id.span - kSpansCarried}));
 
   PieceWriter writer(order.id, Source::kExporter, sink);
-  Carry carry = piece_.Seal(
-      order.id.span,
-      {.untimed = order.untimed, .incomplete = order.incomplete || lost > 0, .preview = order.preview},
-      sorter_, writer);
-  if (order.next) carries_[{order.id.span + 1, order.id.host, order.id.boot}] = std::move(carry);
+  Carry carry =
+      piece_.Seal(order.id.span,
+                  {.untimed = order.untimed, .incomplete = incomplete || lost > 0, .preview = order.preview},
+                  sorter_, writer);
+  if (order.next) carries_[{order.id.span + 1, order.id.host, order.id.boot}] = {std::move(carry), lost > 0};
 }
 
 bool Sealer::SealSome(const PieceWriter::Sink& sink) {

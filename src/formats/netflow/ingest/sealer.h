@@ -46,6 +46,11 @@ class Sealer {
   size_t unstored() const { return unstored_; }
 
  private:
+  struct Carried {
+    Carry carry;
+    bool damaged = false;  // the span before lost records, which might have added to it
+  };
+
   void Recover();
   std::optional<Order> Next();
   void Seal(const Order& order, const PieceWriter::Sink& sink);
@@ -60,7 +65,7 @@ class Sealer {
   // The sealing thread's.
   bool recovered_ = false;
   std::vector<Chain> sealed_;
-  std::map<PieceId, Carry> carries_;  // by the piece that is to get each
+  std::map<PieceId, Carried> carries_;  // by the piece that is to get each
   OpenPiece piece_;
   StartSorter sorter_;
 };

@@ -75,19 +75,15 @@ Chain Extended(const Chain& before, uint64_t position, uint64_t bytes, uint64_t 
           .records = before.records + records};
 }
 
-// Notes each piece's last intact entry, by Chain::first. After damage it looks for the next entry.
-void Scan(std::string_view content, uint64_t start, std::map<uint64_t, WaitingLog::Leftover>& pieces) {
-  for (size_t offset = 0; offset < content.size();) {
-    const std::optional<Entry> entry = Parse(content.substr(offset), start + offset);
-    offset += entry ? entry->frame.bytes() : 1;
-    if (!entry) continue;
-    const Frame& frame = entry->frame;
-    const Chain chain = Extended(frame.before, frame.position, frame.bytes(), entry->news.records());
-    pieces[chain.first] = {
-        {frame.span, std::string(entry->host), frame.boot}, chain, (frame.flags & kUntimed) != 0};
-    if ((frame.flags & kStored) != 0) pieces.erase(chain.first);
+void WriteAt(const Descriptor& file, std::string_view bytes, uint64_t offset, const fs::path& name) {
+  for (size_t done = 0; done < bytes.size();) {
+    done +=
+        CheckSystem(pwrite(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done)),
+                    name.native());
   }
 }
+
+uint64_t MostRecordsIn(uint64_t bytes) { return (bytes + sizeof(PackedStart) - 1) / sizeof(PackedStart); }
 
 void CheckRoom(const fs::path& folder) {
   std::error_code error;
@@ -99,11 +95,77 @@ void CheckRoom(const fs::path& folder) {
 
 }  // namespace
 
+// Finds the intact entries of earlier runs, and works out what is missing between and after them.
+class WaitingLog::Scan {
+ public:
+  struct Piece {
+    Leftover leftover;
+    int64_t first_record = 0;
+  };
+
+  explicit Scan(const std::optional<WaitingTally>& tally)
+      : tally_(tally.value_or(WaitingTally())), has_tally_(tally) {}
+
+  // Takes the files in order. After damage it looks for the next entry.
+  void AddFile(std::string_view content, uint64_t start) {
+    for (size_t offset = 0; offset < content.size();) {
+      const std::optional<Entry> entry = Parse(content.substr(offset), start + offset);
+      offset += entry ? entry->frame.bytes() : 1;
+      if (entry) Add(*entry);
+    }
+  }
+
+  // `bytes` run from the first file's start to the last one's end.
+  Recovered Losses(uint64_t bytes) const {
+    if (!has_tally_) return {.damaged = MostRecordsIn(Lack(bytes, intact_bytes_))};
+    const uint64_t lost = Lack(tally_.records, found_.records);
+    const uint64_t torn = std::min(lost, Lack(tally_.unsynced_records, found_.unsynced_records));
+    return {.damaged = lost - torn, .torn = torn};
+  }
+
+  std::map<uint64_t, Piece> pieces;  // those not stored, by Chain::first
+  std::map<uint64_t, Chain> bridges;
+  int64_t records = 0;
+
+ private:
+  static uint64_t Lack(uint64_t due, uint64_t found) { return due - std::min(due, found); }
+
+  void Add(const Entry& entry) {
+    const Frame& frame = entry.frame;
+    const Chain chain = Extended(frame.before, frame.position, frame.bytes(), entry.news.records());
+    Leftover& piece = pieces.try_emplace(chain.first, Piece{.first_record = records}).first->second.leftover;
+    if (piece.chain.bytes != frame.before.bytes) {
+      if (!piece.chain.empty()) bridges[frame.before.last] = piece.chain;
+      if (chain.first >= tally_.first) Explain(frame.before.last, frame.before.records - piece.chain.records);
+    }
+    Explain(frame.position, entry.news.records());
+    intact_bytes_ += frame.bytes();
+    piece = {{frame.span, std::string(entry.host), frame.boot}, chain, (frame.flags & kUntimed) != 0};
+    if ((frame.flags & kStored) != 0) pieces.erase(chain.first);
+  }
+
+  // These records are intact, or their chain tells of them.
+  void Explain(uint64_t position, uint64_t count) {
+    records += static_cast<int64_t>(count);
+    if (position >= tally_.end) return;
+    if (position >= tally_.first) found_.records += count;
+    if (position >= tally_.synced) found_.unsynced_records += count;
+  }
+
+  const WaitingTally tally_;
+  const bool has_tally_;
+  WaitingTally found_;
+  uint64_t intact_bytes_ = 0;
+};
+
 WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics)
     : folder_(parent / "waiting"),
+      tally_path_(parent / "waiting.tally"),
+      earlier_tally_(WaitingTally::Load(tally_path_)),
       metrics_(metrics),
       waiting_bytes_(metrics.Gauge("export_waiting_bytes", "The size of the log of unsealed exports.")) {
   CreateFolderDurably(folder_);
+  if (earlier_tally_) end_ = written_ = earlier_tally_->end;
   std::error_code error;
   const std::vector<fs::directory_entry> listed = ListFolder(folder_, error);
   for (const fs::directory_entry& file : listed) {
@@ -115,10 +177,11 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics)
   }
   // New entries could overwrite a file that was not listed.
   if (error) throw Error("{}: {}", folder_.native(), error.message());
+  written_mark_ = synced_mark_ = {.position = written_};
   for (const fs::directory_entry& file : listed) {
     if (file.path().extension() == kFirstWaitingFormat) Migrate(file.path());
   }
-  earlier_end_ = written_;
+  earlier_end_ = written_mark_;
 }
 
 fs::path WaitingLog::PathOf(uint64_t position) const {
@@ -129,7 +192,7 @@ fs::path WaitingLog::PathOf(uint64_t position) const {
 void WaitingLog::Migrate(const fs::path& file) {
   if (end_ != written_) return;
   try {
-    ReadFirstWaitingFormat(file, [&](const PieceId& id, const News& news, bool untimed) {
+    unmigrated_bytes_ += ReadFirstWaitingFormat(file, [&](const PieceId& id, const News& news, bool untimed) {
       const absl::MutexLock lock(&mutex_);
       AppendEntry(id, news, untimed ? kUntimed : 0, {});
     });
@@ -150,13 +213,14 @@ uint64_t WaitingLog::AppendEntry(const PieceId& id, const News& news, uint32_t f
   frame.checksum = ChecksumOf(std::string_view(appended_).substr(offset));
   std::memcpy(&appended_[offset], &frame.checksum, sizeof frame.checksum);
   end_ += frame.bytes();
+  next_record_ += static_cast<int64_t>(news.records());
   return frame.bytes();
 }
 
 void WaitingLog::Append(const PieceId& id, const News& news, bool untimed, Chain& chain) {
   const absl::MutexLock lock(&mutex_);
   const uint64_t position = end_;
-  if (chain.empty()) unstored_.insert(position);
+  if (chain.empty()) unstored_[position] = next_record_;
   chain = Extended(chain, position, AppendEntry(id, news, untimed ? kUntimed : 0, chain), news.records());
 }
 
@@ -174,17 +238,44 @@ bool WaitingLog::Attempt(const std::string& part, const std::function<void()>& s
 bool WaitingLog::Write() {
   return Attempt("writing exports", [this] {
     const absl::MutexLock writing(&writing_);
-    WriteTaken();  // what an earlier call left
+    if (!taken_.empty()) WriteTaken();  // what an earlier call left
     {
       const absl::MutexLock lock(&mutex_);
       std::swap(taken_, appended_);
+      taken_end_record_ = next_record_;
       waiting_bytes_.Set(files_.empty() ? 0 : static_cast<double>(written_ - *files_.begin()));
     }
     WriteTaken();
   });
 }
 
+// It is written before the entries that it tells of, and in place, so that a full disk does not stop it.
+void WaitingLog::WriteTally() {
+  WaitingTally tally;
+  {
+    const absl::MutexLock lock(&mutex_);
+    Mark first = {end_, next_record_};
+    if (!unstored_.empty()) first = {unstored_.begin()->first, unstored_.begin()->second};
+    if (!recovered_ && earlier_tally_)
+      first = {earlier_tally_->first, -static_cast<int64_t>(earlier_tally_->records)};
+    tally = {.first = first.position,
+             .synced = synced_mark_.position,
+             .end = end_,
+             .records = static_cast<uint64_t>(next_record_ - first.record),
+             .unsynced_records = static_cast<uint64_t>(next_record_ - synced_mark_.record)};
+  }
+  if (tally == tally_) return;
+  if (!tally_file_)
+    tally_file_ = std::make_shared<const Descriptor>(OpenFile(tally_path_, O_WRONLY | O_CREAT, kSecretFile));
+  WriteAt(*tally_file_, tally.Encode(), 0, tally_path_);
+  if (tally_ == WaitingTally()) SyncFolder(tally_path_.parent_path());
+  tally_ = tally;
+  const absl::MutexLock lock(&mutex_);
+  unsynced_.insert(tally_file_);
+}
+
 void WaitingLog::WriteTaken() {
+  WriteTally();
   if (taken_.empty()) return;
   CheckRoom(folder_);
   if (!newest_ || written_ - newest_start_ >= kFileBytes) {
@@ -194,15 +285,12 @@ void WaitingLog::WriteTaken() {
     files_.insert(newest_start_);
     has_new_name_ = true;
   }
-  for (size_t done = 0; done < taken_.size();) {
-    const auto offset = static_cast<off_t>(written_ - newest_start_ + done);
-    done +=
-        CheckSystem(pwrite(newest_->get(), &taken_[done], taken_.size() - done, offset), folder_.native());
-  }
+  WriteAt(*newest_, taken_, written_ - newest_start_, folder_);
   written_ += taken_.size();
   taken_.clear();
   const absl::MutexLock lock(&mutex_);
   unsynced_.insert(newest_);
+  written_mark_ = {written_, taken_end_record_};
 }
 
 // What a failed sync has lost is found by its checksum when it is read.
@@ -210,8 +298,10 @@ bool WaitingLog::Sync() {
   const absl::MutexLock syncing(&syncing_);
   std::set<File> files;
   bool names = false;
+  Mark mark;
   {
     const absl::MutexLock lock(&mutex_);
+    mark = written_mark_;
     files = std::exchange(unsynced_, {});
     names = std::exchange(has_new_name_, false);
   }
@@ -219,35 +309,40 @@ bool WaitingLog::Sync() {
     for (const File& file : files) CheckSystem(fdatasync(file->get()), folder_.native());
     if (names) SyncFolder(folder_);
   });
-  if (synced) return true;
   const absl::MutexLock lock(&mutex_);
+  if (synced) {
+    synced_mark_ = mark;
+    return true;
+  }
   unsynced_.merge(files);
   has_new_name_ |= names;
   return false;
 }
 
-std::vector<WaitingLog::Leftover> WaitingLog::Recover() {
+WaitingLog::Recovered WaitingLog::Recover() {
   std::vector<uint64_t> starts;
   {
     const absl::MutexLock lock(&mutex_);
-    starts.assign(files_.begin(), files_.lower_bound(earlier_end_));
+    starts.assign(files_.begin(), files_.lower_bound(earlier_end_.position));
   }
-  std::map<uint64_t, Leftover> pieces;
+  Scan scan(earlier_tally_);
   for (const uint64_t start : starts) {
     try {
-      Scan(ReadFile(PathOf(start), std::numeric_limits<size_t>::max() / 2), start, pieces);
+      scan.AddFile(ReadFile(PathOf(start), std::numeric_limits<size_t>::max() / 2), start);
     } catch (const Error& error) {
       LogWarning("exported flows from before the restart are lost", {{"cause", error.what()}});
     }
   }
-  std::vector<Leftover> leftovers;
+  Recovered recovered = scan.Losses(starts.empty() ? 0 : earlier_end_.position - starts.front());
+  recovered.damaged += MostRecordsIn(unmigrated_bytes_);
+  bridges_ = std::move(scan.bridges);
   const absl::MutexLock lock(&mutex_);
-  for (auto& [first, piece] : pieces) {
-    unstored_.insert(first);
-    leftovers.push_back(std::move(piece));
+  for (auto& [first, piece] : scan.pieces) {
+    unstored_[first] = piece.first_record - scan.records + earlier_end_.record;
+    recovered.leftovers.push_back(std::move(piece.leftover));
   }
   recovered_ = true;
-  return leftovers;
+  return recovered;
 }
 
 bool WaitingLog::ReadAt(uint64_t position, std::span<char> bytes) {
@@ -272,23 +367,29 @@ bool WaitingLog::ReadAt(uint64_t position, std::span<char> bytes) {
 uint64_t WaitingLog::Read(const Chain& chain, const std::function<void(const News&)>& visit) {
   read_.resize(std::max<size_t>(read_.size(), chain.bytes));
   std::vector<News> entries;
+  uint64_t lost = chain.records;
   Chain rest = chain;
   while (!rest.empty()) {
     const std::span bytes(&read_[rest.bytes - rest.last_bytes], rest.last_bytes);
     const std::optional<Entry> entry =
         ReadAt(rest.last, bytes) ? Parse({bytes.data(), bytes.size()}, rest.last) : std::nullopt;
-    if (!entry) break;
-    entries.push_back(entry->news);
-    rest = entry->frame.before;
+    if (entry) {
+      entries.push_back(entry->news);
+      lost -= entry->news.records();
+      rest = entry->frame.before;
+    } else {
+      const auto bridge = bridges_.find(rest.last);
+      rest = bridge == bridges_.end() ? Chain() : bridge->second;
+    }
   }
   std::for_each(entries.rbegin(), entries.rend(), visit);
-  return rest.records;
+  return lost;
 }
 
 bool WaitingLog::HasUnneededFile() {
   const absl::MutexLock lock(&mutex_);
   if (!recovered_ || files_.empty()) return false;
-  return unstored_.empty() || (files_.size() > 1 && *std::next(files_.begin()) <= *unstored_.begin());
+  return unstored_.empty() || (files_.size() > 1 && *std::next(files_.begin()) <= unstored_.begin()->first);
 }
 
 // Files go oldest first, so the entry that says that a piece is stored outlasts the piece's own.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 #include <absl/synchronization/mutex.h>
 
 #include <atomic>
@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "formats/netflow/ingest/news.h"
+#include "formats/netflow/ingest/waiting_tally.h"
 #include "plumbing/base/descriptor.h"
 #include "plumbing/base/file.h"
 #include "plumbing/metrics/metrics.h"
@@ -48,6 +49,14 @@ class WaitingLog {
     bool untimed = false;
   };
 
+  struct Recovered {
+    std::vector<Leftover> leftovers;
+    // Lost records that Read won't report, since no intact entry of their piece follows them. Where the
+    // damage hides whether a record was stored already, it counts.
+    uint64_t damaged = 0;
+    uint64_t torn = 0;  // they were not synced yet, so a crash explains it
+  };
+
   // Takes over the files of the first format. Throws Error if it can't make or list its folder in `parent`.
   WaitingLog(const std::filesystem::path& parent, Metrics& metrics);
 
@@ -62,9 +71,9 @@ class WaitingLog {
   bool IsWritten(const Chain& chain) const { return chain.last + chain.last_bytes <= written_; }
 
   // Reads all the files of earlier runs. Call it once. Until then nothing is deleted.
-  std::vector<Leftover> Recover();
-  // Visits the entries of a written chain in order. Returns how many records were out of reach, since they
-  // are in a damaged entry or before one. Throws Error if a file is there but can't be opened.
+  Recovered Recover();
+  // Visits the entries of a written chain in order. Returns how many records damage has put out of reach.
+  // Throws Error if a file is there but can't be opened.
   uint64_t Read(const Chain& chain, const std::function<void(const News&)>& visit);
   // Notes that the pieces are stored, and deletes the files that no other piece needs.
   void Release(std::span<const Chain> chains);
@@ -72,16 +81,25 @@ class WaitingLog {
  private:
   using File = std::shared_ptr<const Descriptor>;
 
+  struct Mark {
+    uint64_t position = 0;
+    int64_t record = 0;
+  };
+  class Scan;
+
   std::filesystem::path PathOf(uint64_t position) const;
   void Migrate(const std::filesystem::path& file);
   uint64_t AppendEntry(const PieceId& id, const News& news, uint32_t flags, const Chain& before)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void WriteTally() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writing_);
   void WriteTaken() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writing_);
   bool ReadAt(uint64_t position, std::span<char> bytes);
   bool HasUnneededFile();
   bool Attempt(const std::string& part, const std::function<void()>& step);
 
   const std::filesystem::path folder_;
+  const std::filesystem::path tally_path_;
+  const std::optional<WaitingTally> earlier_tally_;
   Metrics& metrics_;
   prometheus::Gauge& waiting_bytes_;
   std::atomic<uint64_t> end_ = 0;  // positions count the bytes of all files, deleted ones too
@@ -90,19 +108,28 @@ class WaitingLog {
   absl::Mutex syncing_ ABSL_ACQUIRED_BEFORE(mutex_);
   absl::Mutex writing_ ABSL_ACQUIRED_BEFORE(mutex_);
   std::string taken_ ABSL_GUARDED_BY(writing_);  // the bytes from `written_` on
+  int64_t taken_end_record_ ABSL_GUARDED_BY(writing_) = 0;
   File newest_ ABSL_GUARDED_BY(writing_);
   uint64_t newest_start_ ABSL_GUARDED_BY(writing_) = 0;
+  File tally_file_ ABSL_GUARDED_BY(writing_);
+  WaitingTally tally_ ABSL_GUARDED_BY(writing_);
 
   absl::Mutex mutex_;
-  std::string appended_ ABSL_GUARDED_BY(mutex_);                // the bytes after `taken_`
-  std::set<uint64_t> files_ ABSL_GUARDED_BY(mutex_);            // by their first position
-  absl::btree_set<uint64_t> unstored_ ABSL_GUARDED_BY(mutex_);  // pieces, by Chain::first
+  std::string appended_ ABSL_GUARDED_BY(mutex_);      // the bytes after `taken_`
+  std::set<uint64_t> files_ ABSL_GUARDED_BY(mutex_);  // by their first position
+  // Records are numbered in the log's order. This run's first is 0, so those of earlier runs are negative.
+  int64_t next_record_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::btree_map<uint64_t, int64_t> unstored_ ABSL_GUARDED_BY(mutex_);  // first records, by Chain::first
+  Mark written_mark_ ABSL_GUARDED_BY(mutex_);
+  Mark synced_mark_ ABSL_GUARDED_BY(mutex_);
+  bool recovered_ ABSL_GUARDED_BY(mutex_) = false;
   std::set<File> unsynced_ ABSL_GUARDED_BY(mutex_);
   bool has_new_name_ ABSL_GUARDED_BY(mutex_) = false;
 
   // The reading thread's.
-  uint64_t earlier_end_ = 0;
-  bool recovered_ = false;
+  Mark earlier_end_;
+  uint64_t unmigrated_bytes_ = 0;
+  std::map<uint64_t, Chain> bridges_;  // from a damaged entry to the intact part of its chain before it
   std::map<uint64_t, Descriptor> readers_;
   std::string read_;
 };

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "plumbing/base/test_readdir.h"
 
 namespace ripplemap::netflow {
@@ -30,7 +32,10 @@ class Log : public testing::Test {
   std::vector<std::string> Restart() {
     log_.emplace(folder_.path(), metrics_);
     std::vector<std::string> found;
-    for (const WaitingLog::Leftover& leftover : log_->Recover())
+    const WaitingLog::Recovered recovered = log_->Recover();
+    lost_ += recovered.damaged;
+    torn_ += recovered.torn;
+    for (const WaitingLog::Leftover& leftover : recovered.leftovers)
       found.push_back(leftover.id.host + Read(chains_[leftover.id.host] = leftover.chain));
     return found;
   }
@@ -42,6 +47,7 @@ class Log : public testing::Test {
   std::optional<WaitingLog> log_{std::in_place, folder_.path(), metrics_};
   std::map<std::string, Chain> chains_;
   uint64_t lost_ = 0;
+  uint64_t torn_ = 0;
 };
 
 TEST_F(Log, APieceThatWasStoredDoesNotComeBack) {
@@ -91,7 +97,7 @@ TEST_F(Log, ACutAtAnyByteKeepsTheEntriesBeforeIt) {
   EXPECT_THAT(Restart(), ElementsAre("a1", "b3"));
 }
 
-TEST_F(Log, DamageAtAnyByteCostsOnlyOnePiecesEarlierRecordsAndTheyAreCounted) {
+TEST_F(Log, DamageAtAnyByteCostsOnlyItsEntryWhichIsCounted) {
   Append("a", '1');
   Append("b", '2');
   Append("a", '3');
@@ -104,10 +110,100 @@ TEST_F(Log, DamageAtAnyByteCostsOnlyOnePiecesEarlierRecordsAndTheyAreCounted) {
     std::string content = intact;
     content[at] ^= 1;
     WriteFile(file, content);
-    ASSERT_THAT(Restart(), ElementsAre("a4", "b25")) << at;
-    ASSERT_EQ(std::exchange(lost_, 0), 2);
+    ASSERT_THAT(Restart(), ElementsAre("a14", "b25")) << at;
+    ASSERT_EQ(std::exchange(lost_, 0), 1);
   }
 }
+
+TEST_F(Log, ALostEndIsDamageIfItWasSyncedAndTornIfNot) {
+  Restart();
+  Append("a", '1');
+  const uint64_t kept = chains_["a"].bytes;
+  Append("a", '2', 20);
+  log_->Sync();
+  Append("b", '3', 300);
+  resize_file(*Files().begin(), kept);
+  EXPECT_THAT(Restart(), ElementsAre("a1"));
+  log_->Write();
+  Restart();  // and does not count them again
+  EXPECT_EQ(lost_, 20);
+  EXPECT_EQ(torn_, 300);
+}
+
+TEST_F(Log, WithoutATallyDamagedBytesCountAsTheMostThatTheyCouldHold) {
+  Append("a", '1', 100);
+  resize_file(*Files().begin(), chains_["a"].bytes - 1);
+  fs::remove(folder_.path() / "waiting.tally");
+  EXPECT_THAT(Restart(), IsEmpty());
+  EXPECT_EQ(lost_, 105);
+}
+
+class HarmedLog : public Log, public testing::WithParamInterface<int> {
+ protected:
+  size_t Below(size_t end) { return random_() % end; }
+
+  void Overwrite(const fs::path& file, size_t bytes) {
+    std::string content = ReadFile(file);
+    for (size_t at = Below(content.size()); at < content.size() && bytes-- > 0; ++at)
+      content[at] = static_cast<char>(random_());
+    WriteFile(file, content);
+  }
+
+  // Each restart begins a file.
+  void Fill(bool stores) {
+    Restart();
+    for (int step = 0; step < 60; ++step) {
+      const std::string host(1, static_cast<char>('a' + Below(6)));
+      if (Below(15) == 0) Restart();
+      Append(host, 'x', 1 + Below(9));
+      if (!stores || Below(8) > 0) continue;
+      stored_ += chains_[host].records;
+      log_->Release({{chains_.extract(host).mapped()}});
+      log_->Write();
+    }
+  }
+
+  void Harm() {
+    for (const fs::path& file : Files()) {
+      for (size_t times = Below(3); times > 0; --times) Overwrite(file, 1 + Below(400));
+      if (Below(4) == 0) resize_file(file, Below(file_size(file)));
+      if (Below(6) == 0) fs::remove(file);
+    }
+    Overwrite(folder_.path() / "waiting.tally", 1 + Below(4000));
+  }
+
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+  uint64_t stored_ = 0;
+};
+
+TEST_P(HarmedLog, EveryWaitingRecordIsKeptOrCounted) {
+  for (int round = 0; round < 50; ++round) {
+    Fill(/*stores=*/round % 2 == 1);
+    ASSERT_EQ(lost_ + torn_, 0) << round;
+    std::map<uint64_t, uint64_t> missing;
+    for (const auto& [host, chain] : std::exchange(chains_, {})) missing[chain.first] = chain.records;
+    Harm();
+
+    log_.emplace(folder_.path(), metrics_);
+    const WaitingLog::Recovered recovered = log_->Recover();
+    uint64_t counted = recovered.damaged + recovered.torn;
+    std::vector<Chain> chains;
+    for (const WaitingLog::Leftover& leftover : recovered.leftovers) {
+      counted += log_->Read(chains.emplace_back(leftover.chain), [&](const News& news) {
+        EXPECT_EQ(news.starts.find_first_not_of('x'), std::string::npos);
+        if (missing.contains(leftover.chain.first)) missing[leftover.chain.first] -= news.records();
+      });
+    }
+    uint64_t lost = 0;
+    for (const auto& [first, records] : missing) lost += records;
+    ASSERT_GE(counted, lost) << round;
+    ASSERT_LE(counted, lost + std::exchange(stored_, 0)) << round;
+    log_->Release(chains);
+    log_->Write();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HarmedLog, testing::Range(0, 4));
 
 TEST_F(Log, WhatCannotBeWrittenWaitsForTheNextTry) {
   fs::remove(folder_.path() / "waiting");

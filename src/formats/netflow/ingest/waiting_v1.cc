@@ -48,7 +48,8 @@ void Join(const pb::WaitingRecords& entry, Joined& piece) {
   piece.untimed = entry.untimed();
 }
 
-std::map<std::string, Joined> JoinByHost(std::string_view content) {
+// Leaves in `content` what it could not read.
+std::map<std::string, Joined> JoinByHost(std::string_view& content) {
   std::map<std::string, Joined> pieces;
   for (Frame frame; content.size() >= sizeof frame; content.remove_prefix(frame.bytes)) {
     std::memcpy(&frame, content.data(), sizeof frame);
@@ -65,17 +66,20 @@ std::map<std::string, Joined> JoinByHost(std::string_view content) {
 
 }  // namespace
 
-void ReadFirstWaitingFormat(const std::filesystem::path& file,
-                            const std::function<void(const PieceId&, const News&, bool untimed)>& visit) {
+size_t ReadFirstWaitingFormat(const std::filesystem::path& file,
+                              const std::function<void(const PieceId&, const News&, bool untimed)>& visit) {
   const std::pair<std::string, std::string> name = absl::StrSplit(file.stem().string(), '-');
   SpanId span = 0;
   uint64_t run = 0;
   if (!absl::SimpleAtoi(name.first, &span) || !absl::SimpleHexAtoi(name.second, &run))
     throw Error("{}: expected the name SPAN-RUN", file.native());
-  for (const auto& [host, piece] : JoinByHost(ReadFile(file, std::numeric_limits<size_t>::max() / 2))) {
+  const std::string content = ReadFile(file, std::numeric_limits<size_t>::max() / 2);
+  std::string_view rest = content;
+  for (const auto& [host, piece] : JoinByHost(rest)) {
     visit({span, host, run},
           {piece.starts, piece.v6_pairs, ArrayBytes(piece.active), ArrayBytes(piece.refused)}, piece.untimed);
   }
+  return rest.size();
 }
 
 }  // namespace ripplemap::netflow

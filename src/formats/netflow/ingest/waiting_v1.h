@@ -10,8 +10,9 @@ namespace ripplemap::netflow {
 
 inline constexpr const char* kFirstWaitingFormat = ".v1";
 
-// Visits each host's records in the file, up to its first damaged entry. Throws Error if it can't be read.
-void ReadFirstWaitingFormat(const std::filesystem::path& file,
-                            const std::function<void(const PieceId&, const News&, bool untimed)>& visit);
+// Visits each host's records in the file, up to its first damaged entry. Returns how many bytes that leaves
+// unread. Throws Error if the file can't be read.
+size_t ReadFirstWaitingFormat(const std::filesystem::path& file,
+                              const std::function<void(const PieceId&, const News&, bool untimed)>& visit);
 
 }  // namespace ripplemap::netflow

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "formats/netflow/ingest/checked_file.h"
 #include "formats/netflow/ingest/ingest.h"
 #include "formats/records/codec.h"
 #include "plumbing/base/endpoint.h"
@@ -30,7 +31,8 @@ std::set<uint16_t> OwnPorts(const pb::Config& config) {
 std::shared_ptr<const Catalog> SavedCatalog(const std::filesystem::path& file) {
   try {
     pb::Catalog catalog;
-    if (catalog.ParseFromString(ReadFile(file))) return std::make_shared<const Catalog>(std::move(catalog));
+    if (netflow::ParseChecked(ReadFile(file), catalog) && catalog.ByteSizeLong() > 0)
+      return std::make_shared<const Catalog>(std::move(catalog));
   } catch (const Error& error) {
     LogDebug("no catalog was saved", {{"cause", error.what()}});
   }
@@ -65,7 +67,7 @@ void FollowCatalog(const Node& node, const std::filesystem::path& file, netflow:
       ingest.ConfirmCatalog(changed ? known : nullptr, asked_at);
       node.metrics.SetProblem("exports", "");
       saved = saved && !changed;
-      if (!saved) WriteFileDurably(file, known->data().SerializeAsString());
+      if (!saved) WriteFileDurably(file, netflow::WithChecksum(known->data().SerializeAsString()));
       saved = true;
     } catch (const Error& error) {
       LogDebug("can't read or save the catalog", {{"cause", error.what()}});
