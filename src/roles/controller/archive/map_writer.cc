@@ -1,9 +1,13 @@
 #include "roles/controller/archive/map_writer.h"
 
+#include <xxhash.h>
+
 #include <utility>
 
+#include "questions/source/current_rates.h"
 #include "questions/source/map_layers.h"
 #include "questions/source/map_summary.h"
+#include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/release.h"
 
@@ -31,6 +35,7 @@ void MapWriter::Set(uint64_t key, const pb::Map& section) {
   changes_.set_added(changes_.added() + changes.added());
   changes_.set_removed(changes_.removed() + changes.removed());
   kept.layer = layers_.size();
+  kept.rates_hash = 0;
   kept.stored.set_key(key);
   kept.stored.set_map(std::move(bytes));
   *kept.stored.mutable_summary() = SummarizeSection(section);
@@ -73,9 +78,20 @@ pb::StoredMap::Part MapWriter::part() const {
   return part;
 }
 
-pb::ClusterStatus::MapSummary MapWriter::Summary() const {
+const pb::ClusterStatus::MapSummary& MapWriter::SummaryOf(Section& section, std::string_view rates) {
+  if (rates.empty()) return section.stored.summary();
+  const uint64_t hash = XXH3_64bits(rates.data(), rates.size());
+  if (std::exchange(section.rates_hash, hash) != hash) {
+    if (!before_.ParseFromString(section.stored.map())) throw Error("a stored map is malformed");
+    ApplyRates(ParseMessage<pb::Map>(rates), before_);
+    section.with_rates = SummarizeSection(before_);
+  }
+  return section.with_rates;
+}
+
+pb::ClusterStatus::MapSummary MapWriter::Summary(const RateWriter& rates) {
   pb::ClusterStatus::MapSummary summary;
-  for (const auto& [key, section] : sections_) AddSummary(section.stored.summary(), summary);
+  for (auto& [key, section] : sections_) AddSummary(SummaryOf(section, rates.Of(key)), summary);
   return summary;
 }
 

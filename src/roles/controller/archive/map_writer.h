@@ -7,6 +7,7 @@
 
 #include "proto/map.pb.h"
 #include "roles/controller/archive/archive.h"
+#include "roles/controller/archive/rate_writer.h"
 
 namespace ripplemap::controller {
 
@@ -28,12 +29,15 @@ class MapWriter {
 
   // As of the last Commit.
   pb::StoredMap::Part part() const;
-  pb::ClusterStatus::MapSummary Summary() const;
+  // With the rates that have moved since, as questions see it.
+  pb::ClusterStatus::MapSummary Summary(const RateWriter& rates = {});
 
  private:
   struct Section {
     pb::MapLayer::Section stored;
     size_t layer = 0;
+    uint64_t rates_hash = 0;  // of the rates that `with_rates` was made with
+    pb::ClusterStatus::MapSummary with_rates;
   };
   struct Layer {
     std::string blob;
@@ -41,6 +45,7 @@ class MapWriter {
   };
 
   size_t LowestToMerge() const;
+  const pb::ClusterStatus::MapSummary& SummaryOf(Section& section, std::string_view rates);
 
   absl::btree_map<uint64_t, Section> sections_;
   std::vector<Layer> layers_;

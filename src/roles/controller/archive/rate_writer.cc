@@ -19,6 +19,11 @@ void RateWriter::Set(uint64_t key, const pb::Map& section) {
   changed_ |= std::exchange(sections_[key], rates) != rates;
 }
 
+std::string_view RateWriter::Of(uint64_t key) const {
+  const auto found = sections_.find(key);
+  return found == sections_.end() ? std::string_view() : found->second;
+}
+
 std::string RateWriter::Commit(std::vector<pb::Blob>& blobs) {
   if (!std::exchange(changed_, false)) return blob_;
   pb::MapLayer layer;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "proto/map.pb.h"
@@ -20,6 +21,8 @@ class RateWriter {
   void Set(uint64_t key, const pb::Map& section);
   // For a section that a version has drawn again.
   void Erase(uint64_t key) { changed_ |= sections_.erase(key) > 0; }
+  // A section's moved rates, as a serialized pb::Map, or "" if it has none.
+  std::string_view Of(uint64_t key) const;
   // Appends a blob if the rates have changed. Returns the one that has them, or "" if there are none.
   std::string Commit(std::vector<pb::Blob>& blobs);
 

@@ -26,6 +26,16 @@ void Stamp(Micros now, pb::Head& head) {
   *head.mutable_written() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(now);
 }
 
+// Rates move between versions, and the proved share of the traffic with them.
+void FollowRates(pb::Head& head) {
+  pb::ClusterStatus::MapSummary now;
+  for (const pb::SavedShard& shard : head.shards()) AddSummary(shard.summary(), now);
+  pb::ClusterStatus::MapSummary& summary = *head.mutable_summary();
+  summary.set_requests_per_s(now.requests_per_s());
+  summary.clear_proved_share();
+  if (now.has_proved_share()) summary.set_proved_share(now.proved_share());
+}
+
 }  // namespace
 
 // It plans first, so that a takeover which can't succeed ends nobody's term.
@@ -171,6 +181,7 @@ void Publisher::Publish(Edition edition) {
   saved.mutable_unread_pasts()->Assign(edition.unread_pasts.begin(), edition.unread_pasts.end());
   edition.sweeps.Store(saved);
   draft.head.set_saved_spans(draft.blobs.emplace_back(MakeBlob(kStateBlob, saved.SerializeAsString())).id());
+  FollowRates(draft.head);
   if (edition.changes) {
     AssembleMap(draft);
     draft.head.mutable_map()->mutable_leases()->Assign(edition.leases.begin(), edition.leases.end());

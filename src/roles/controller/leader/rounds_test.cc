@@ -296,6 +296,7 @@ TEST_F(Sharding, ARateThatMovesIsStoredBesideTheVersionInAFileThatGoes) {
       report(per_s);
     const pb::StoredMap current = WithCurrentRates(head());
     ASSERT_EQ(rates(current), wanted);
+    EXPECT_EQ(head().summary().requests_per_s(), 2.0 * per_s) << "`status` must use the rates of `coverage`";
     beside += rates(head().map()) != wanted;
     for (const std::string& id : current.rates()) {
       EXPECT_TRUE(id.starts_with("state/"));

@@ -7,6 +7,7 @@
 #include "questions/source/map_layers.h"
 #include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
+#include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/archive/release.h"
 
 namespace ripplemap::controller {
@@ -68,7 +69,7 @@ std::shared_ptr<ServedMap> MapCache::Get(const pb::StoredMap& stored) {
 }
 
 pb::ClusterStatus::MapSummary MapCache::Summary(const pb::Head& head) {
-  return head.summary().has_unmerged() ? Get(head.map())->Summary() : head.summary();
+  return head.summary().has_unmerged() ? Get(WithCurrentRates(head))->Summary() : head.summary();
 }
 
 }  // namespace ripplemap::controller

@@ -170,11 +170,11 @@ pb::ShardRelease Shard::Save(bool checkpoint) {
     });
     *release.mutable_changes() = writer_.Commit(blobs);
     *saved_.mutable_map() = writer_.part();
-    *saved_.mutable_summary() = writer_.Summary();
   }
   if (std::exchange(rates_due_, false) || checkpoint)
     mapper_->DrawRates([this](SectionKey key, const pb::Map& section) { rates_.Set(key, section); });
   saved_.set_rates(rates_.Commit(blobs));
+  *saved_.mutable_summary() = writer_.Summary(rates_);
   *release.mutable_packs() = AddTests(std::exchange(tests_, {}), blobs);
   SaveEvidence(checkpoint, blobs);
   if (checkpoint && ++checkpoints_ % kCheckpointsPerHealth == 0)
