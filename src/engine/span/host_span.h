@@ -23,6 +23,7 @@ struct ReplyTrial {
   HostId server = kNoHost;
   Coin coin;
   uint32_t name = 0;  // of the reply: its Message::name at the client
+  Offset after = 0;   // with Sensor::kConnections: from its connection's start until it was ready to leave
 };
 
 // Traffic that carries no watermark, summed by peer and server port.

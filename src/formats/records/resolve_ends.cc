@@ -1,4 +1,5 @@
 // The parts of resolve.h that go by the catalog alone.
+#include <algorithm>
 #include <tuple>
 
 #include "formats/records/resolve.h"
@@ -36,7 +37,8 @@ void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
       list.push_back({.service = service,
                       .server = server,
                       .coin = reply.coin,
-                      .name = sensor == Sensor::kConnections ? ConnectionName(server, port) : reply.name});
+                      .name = sensor == Sensor::kConnections ? ConnectionName(server, port) : reply.name,
+                      .after = static_cast<Offset>(std::min<uint32_t>(reply.reply_after_us, kMinute))});
     }
   }
 }
