@@ -1,5 +1,3 @@
-#include <absl/time/time.h>
-
 #include <CLI/App.hpp>
 #include <cstdio>
 #include <memory>
@@ -12,6 +10,7 @@
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/error.h"
+#include "plumbing/base/moment.h"
 #include "plumbing/config/config.h"
 #include "questions/client/control_client.h"
 #include "questions/traffic/catalog_history.h"
@@ -33,15 +32,8 @@ struct QueryOptions {
 };
 
 Micros ParseInstant(const std::string& option, const std::string& text, Micros now) {
-  absl::Duration ago;
-  absl::Time time;
-  if (absl::ParseDuration(text, &ago)) {
-    time = absl::FromUnixMicros(now) - ago;
-  } else if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
-    throw Error("{}: {:?} is neither a time such as 2027-01-05T12:00:00Z nor an age such as 90s", option,
-                text);
-  }
-  return absl::ToUnixMicros(time);
+  if (const std::optional<Micros> time = Moment::ParseTime(text, now)) return *time;
+  throw Error("{}: {:?} is neither a time such as 2027-01-05T12:00:00Z nor an age such as 90s", option, text);
 }
 
 std::optional<traffic::CatalogHistory> CatalogsFor(const QueryOptions& options, Micros from) {

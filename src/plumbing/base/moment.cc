@@ -28,22 +28,27 @@ std::optional<Micros> ParseAge(std::string text) {
 }  // namespace
 
 Moment Moment::Parse(const std::string& text, Micros now) {
+  if (uint32_t version = 0; absl::SimpleAtoi(text, &version)) return {.version = version};
+  if (const std::optional<Micros> time = ParseTime(text, now)) return {.time = time};
+  throw Error("{:?} is neither a version's number, nor a time such as 24h, yesterday or 2027-01-08T14:30",
+              text);
+}
+
+std::optional<Micros> Moment::ParseTime(const std::string& text, Micros now) {
   const std::string word = absl::AsciiStrToLower(absl::StripAsciiWhitespace(text));
-  if (uint32_t version = 0; absl::SimpleAtoi(word, &version)) return {.version = version};
-  if (word == "now") return {.time = now};
-  if (word == "today") return {.time = now - now % kDay};
-  if (word == "yesterday") return {.time = now - kDay};
-  if (const auto age = ParseAge(word)) return {.time = now - *age};
+  if (word == "now") return now;
+  if (word == "today") return now - now % kDay;
+  if (word == "yesterday") return now - kDay;
+  if (const auto age = ParseAge(word)) return now - *age;
   for (const char* format : {"%E4Y-%m-%d", "%E4Y-%m-%d %H:%M", "%E4Y-%m-%d %H:%M:%E*S", "%E4Y-%m-%d%ET%H:%M",
                              "%E4Y-%m-%d%ET%H:%M:%E*S"}) {
     for (const char* zone : {"", " %Ez", " utc"}) {
       absl::Time time;
       if (absl::ParseTime(std::string(format) + zone, word, &time, nullptr) && absl::ascii_isdigit(word[0]))
-        return {.time = absl::ToUnixMicros(time)};
+        return absl::ToUnixMicros(time);
     }
   }
-  throw Error("{:?} is neither a version's number, nor a time such as 24h, yesterday or 2027-01-08T14:30",
-              text);
+  return std::nullopt;
 }
 
 }  // namespace ripplemap

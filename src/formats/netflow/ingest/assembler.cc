@@ -14,9 +14,6 @@ namespace ripplemap::netflow {
 namespace {
 
 constexpr uint8_t kClosingFlags = TH_FIN | TH_RST;
-constexpr SpanId kMaxOpenSpans = 2 * (Exporter::kLongestDelay + Exporter::kLongestSilence) / kSpanLength;
-// How long after its end a span waits for word that the catalog has not changed.
-constexpr Micros kCatalogPatience = 6 * Assembler::kCatalogPeriod;
 constexpr const char* kTooMany = "too many connections";
 constexpr const char* kDiskFull = "disk full";
 constexpr size_t kMaxUnplacedFlows = 1 << 20;
@@ -70,7 +67,7 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
                                          "Flow records of which nothing shows which end is the client.")),
       drops_(outputs.drops),
       log_(outputs.log),
-      sealer_(outputs.sealer) {
+      spans_(exporters_, log_, outputs.sealer) {
   if (config.exporters().empty()) throw Error("exporters: at least one is needed");
   std::set<Address> seen;
   std::vector<std::string> undeclared;
@@ -99,18 +96,9 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   Placement placement(std::move(catalog), config_);
   if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), placement.catalog())) Close(now);
-  const size_t known_hosts = hosts_.size();
-  while (hosts_.size() < placement.catalog().host_count()) hosts_.push_back({.first_open = SpanOf(now) + 1});
-  for (HostId id = 0; id < known_hosts; ++id) {
-    if (placement.AgreesOn(id, eras_.back().placement)) continue;
-    for (SpanId span = std::max(SpanOf(confirmed_at_), hosts_[id].first_open); span <= SpanOf(now); ++span) {
-      if (WaitingPiece* piece = PieceOf(id, span)) piece->MarkIncomplete();
-    }
-    for (const size_t exporter : placement.WatchersOf(id))
-      exporters_[exporter].CountDoubt(Exporter::kNewCatalog, now);
-  }
   eras_.push_back({now, std::move(placement)});
-  while (eras_.size() > 1 && SpanOf(now - eras_[1].since) > kMaxOpenSpans) eras_.erase(eras_.begin());
+  spans_.Follow(eras_.back().placement, now);
+  while (eras_.size() > 1 && SpanOf(now - eras_[1].since) > kMaxOpenSpans) eras_.pop_front();
   const std::vector<std::string>& unknown = eras_.back().placement.unknown_hosts();
   metrics_.SetProblem("exporters", unknown.empty()
                                        ? ""
@@ -123,17 +111,12 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
 
 void Assembler::Close(Micros now) {
   AddWaiting(now, /*all=*/true);
-  LogNews();
-  SealLate();
-  for (HostId id = 0; id < hosts_.size(); ++id) SealWaiting(id);
-  hosts_.clear();
+  spans_.LogNews();
+  spans_.SealAll();
   eras_.clear();
   for (const auto& [exporter, flow] : std::exchange(unplaced_, {})) Count(exporter, Drop::kNoCatalog);
   log_.Write();
   Maintain(now);
-  // A host's span may be sealed a second time, which must be another piece.
-  boot_ = RandomBoot();
-  preview_boot_ = RandomBoot();
 }
 
 [[gnu::flatten]] void Assembler::Receive(size_t exporter, Session session, std::string_view message,
@@ -162,21 +145,12 @@ void Assembler::Close(Micros now) {
   }
 }
 
-// Null if the span is sealed, or is far ahead since the clock has just jumped.
-WaitingPiece* Assembler::PieceOf(HostId id, SpanId span) {
-  Host& host = hosts_[id];
-  const SpanId position = span - host.first_open;
-  if (position < 0 || position >= kMaxOpenSpans) return nullptr;
-  if (position >= std::ssize(host.open)) host.open.resize(position + 1);
-  return &host.open[position];
-}
-
 // Calls `change` with the piece of each watched end. Returns false if one's span is already sealed.
 template <typename Change>
 bool Assembler::ChangePieces(const Placed& placed, SpanId span, Change change) {
   bool in_time = true;
   placed.ForEachHost([&](HostId host, Direction direction, bool sure) {
-    WaitingPiece* piece = PieceOf(host, span);
+    WaitingPiece* piece = spans_.PieceOf(host, span);
     in_time &= piece != nullptr;
     if (piece == nullptr) return;
     change(*piece, direction);
@@ -190,15 +164,15 @@ bool Assembler::ChangePieces(const Placed& placed, SpanId span, Change change) {
 bool Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start) {
   bool kept = true;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
-    const SpanId first_open = hosts_[id].first_open;
-    if (PieceOf(id, SpanOf(from)) != nullptr) return;
+    const SpanId first_open = spans_.FirstOpen(id);
+    if (spans_.PieceOf(id, SpanOf(from)) != nullptr) return;
     if (half.end < SpanStart(first_open) - kDay) {
       kept = false;
       return;
     }
     const bool recent = SpanOf(from) >= first_open - kMaxOpenSpans;
     const SpanId span = recent ? SpanOf(from) : std::min(SpanOf(half.end), first_open - 1);
-    WaitingPiece& piece = late_[{id, span}];
+    WaitingPiece& piece = spans_.LatePiece(id, span);
     if (is_start && sure && span == SpanOf(half.start)) {
       piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half));
     } else {
@@ -206,16 +180,6 @@ bool Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bo
     }
   });
   return kept;
-}
-
-// Call LogNews first, as for the other seals.
-void Assembler::SealLate() {
-  for (const auto& [key, piece] : late_) {
-    const auto [id, span] = key;
-    sealer_.Add({.id = {span, NameOf(id), late_boot_}, .chain = piece.chain(), .incomplete = true});
-  }
-  late_.clear();
-  late_boot_ = RandomBoot();
 }
 
 // Returns false if it came too late.
@@ -384,11 +348,11 @@ bool Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros n
   if (Refused(flow) || flow.unclear) {
     if (half.udp || !half.of_client) return drop(Drop::kNoConnection);
     placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
-      WaitingPiece* piece = PieceOf(id, first);
+      WaitingPiece* piece = spans_.PieceOf(id, first);
       if (piece != nullptr && !sure) piece->MarkUntimed();
-      if (piece == nullptr && (!sure || first < hosts_[id].first_open - kMaxOpenSpans))
+      if (piece == nullptr && (!sure || first < spans_.FirstOpen(id) - kMaxOpenSpans))
         return Count(exporter, Drop::kNoConnection);
-      (piece != nullptr ? *piece : late_[{id, first}])
+      (piece != nullptr ? *piece : spans_.LatePiece(id, first))
           .AddRefused(placed.ends, direction, half.start, flow.unclear);
     });
     return false;
@@ -412,93 +376,12 @@ bool Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros n
   return false;
 }
 
-bool Assembler::TimesEveryStart(HostId id, SpanId span) const {
-  const Placement& placement = eras_.back().placement;
-  const auto is_coarse = [&](size_t exporter) { return exporters_[exporter].HasCoarseClock(span); };
-  return placement.SeesEveryDoor(id) && std::ranges::none_of(placement.WatchersOf(id), is_coarse);
-}
-
-void Assembler::SealFirstSpan(HostId id, bool whole) {
-  Host& host = hosts_[id];
-  host.open.resize(std::max<size_t>(host.open.size(), 2));
-  const WaitingPiece& piece = host.open.front();
-  sealer_.Add({.id = {host.first_open, NameOf(id), boot_},
-               .chain = piece.chain(),
-               .next = host.open[1].chain(),
-               .untimed = piece.untimed(),
-               .incomplete = !whole || piece.incomplete()});
-  host.open.erase(host.open.begin());
-  ++host.first_open;
-}
-
-// Stores the host's waiting records, in incomplete spans.
-void Assembler::SealWaiting(HostId id) {
-  const auto has_records = [](const WaitingPiece& piece) { return !piece.chain().empty(); };
-  while (std::ranges::any_of(hosts_[id].open, has_records)) SealFirstSpan(id, false);
-}
-
-void Assembler::SealDueSpans(HostId id, Micros now) {
-  const Placement& placement = eras_.back().placement;
-  Host& host = hosts_[id];
-  if (placement.WatchersOf(id).empty() || SpanOf(now) - host.first_open > kMaxOpenSpans) {
-    // It has lost its exporters, or the clock has jumped.
-    SealWaiting(id);
-    host = {.first_open = SpanOf(now) + 1};
-    return;
-  }
-  while (true) {
-    bool whole = true;
-    for (const size_t exporter : placement.WatchersOf(id)) {
-      const Progress progress = exporters_[exporter].ProgressOf(host.first_open, now);
-      if (progress == Progress::kWaiting) return;
-      whole &= progress == Progress::kWhole;
-    }
-    if (const Micros end = SpanStart(host.first_open + 1); whole && confirmed_at_ < end) {
-      if (now < end + kCatalogPatience) return;
-      whole = false;
-      for (const size_t exporter : placement.WatchersOf(id))
-        exporters_[exporter].CountDoubt("catalog out of reach", now);
-    }
-    SealFirstSpan(id, whole);
-  }
-}
-
-// A silent exporter may yet prove a span complete, so the seal waits for minutes. Queries should not, and get
-// a copy of the records in a piece of its own. Detectors pass over no span for a piece that has no seal.
-void Assembler::PreviewOverdueSpans(HostId id, Micros now) {
-  const std::vector<size_t>& watchers = eras_.back().placement.WatchersOf(id);
-  Host& host = hosts_[id];
-  SpanId& span = host.first_unshown;
-  const auto is_silent = [&](size_t exporter) { return exporters_[exporter].IsSilentAbout(span, now); };
-  const auto is_due = [&](size_t exporter) {
-    return now >= SpanStart(span + 1) + exporters_[exporter].delay();
-  };
-  for (span = std::max(span, host.first_open);
-       std::ranges::all_of(watchers, is_due) && std::ranges::any_of(watchers, is_silent); ++span) {
-    const size_t place = span - host.first_open;
-    if (place >= host.open.size() || host.open[place].chain().empty()) continue;
-    sealer_.Add({.id = {span, NameOf(id), preview_boot_},
-                 .chain = host.open[place].chain(),
-                 .next = place + 1 < host.open.size() ? host.open[place + 1].chain() : Chain(),
-                 .untimed = host.open[place].untimed(),
-                 .incomplete = true,
-                 .preview = true});
-  }
-}
-
 void Assembler::Advance(Micros now) {
   const bool maintains = std::abs(now - maintained_at_) >= kSecond;
   if (maintains) Maintain(now);
-  LogNews();
+  spans_.LogNews();
   log_.Write();
-  if (!maintains) return;
-  for (HostId id = 0; id < hosts_.size(); ++id) {
-    SealDueSpans(id, now);
-    PreviewOverdueSpans(id, now);
-  }
-  if (std::abs(now - late_sealed_at_) < kSpanLength) return;
-  late_sealed_at_ = now;
-  SealLate();
+  if (maintains) spans_.SealDue(now);
 }
 
 std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
@@ -514,18 +397,6 @@ std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
       names.push_back(placement.catalog().host(id).name());
   }
   return names;
-}
-
-void Assembler::LogNews() {
-  for (HostId id = 0; id < hosts_.size(); ++id) {
-    SpanId span = hosts_[id].first_open;
-    const std::string& name = NameOf(id);
-    for (WaitingPiece& piece : hosts_[id].open) {
-      piece.Log(log_, span, name, boot_, !TimesEveryStart(id, span));
-      ++span;
-    }
-  }
-  for (auto& [key, piece] : late_) piece.Log(log_, key.second, NameOf(key.first), late_boot_, false);
 }
 
 void Assembler::SaveMemories() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-#include <absl/container/btree_map.h>
 #include <absl/synchronization/mutex.h>
 
 #include <deque>
@@ -12,20 +11,19 @@
 #include <vector>
 
 #include "formats/netflow/ingest/exporter.h"
+#include "formats/netflow/ingest/open_spans.h"
 #include "formats/netflow/ingest/orienter.h"
 #include "formats/netflow/ingest/parts.h"
 #include "formats/netflow/ingest/placement.h"
 #include "formats/netflow/ingest/resets.h"
-#include "formats/netflow/ingest/sealer.h"
-#include "formats/netflow/ingest/waiting_piece.h"
 
 namespace ripplemap::netflow {
 
-// Files exporters' records in the log, by watched host and span, and orders each span's seal when it is due.
-// A piece is complete only if all of its host's exporters prove it. Not thread safe, but for SaveMemories.
+// Works out which connection each exported record tells of, and files it under its watched hosts and spans.
+// Not thread safe, but for SaveMemories.
 class Assembler {
  public:
-  static constexpr Micros kCatalogPeriod = 5 * kSecond;
+  static constexpr Micros kCatalogPeriod = OpenSpans::kCatalogPeriod;
 
   // They must outlive it.
   struct Outputs {
@@ -46,7 +44,7 @@ class Assembler {
   void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
   // The catalog was still the newest at `time`. Call every kCatalogPeriod: only a span that ended before such
   // a time can be complete.
-  void ConfirmCatalog(Micros time) { confirmed_at_ = time; }
+  void ConfirmCatalog(Micros time) { spans_.ConfirmCatalog(time); }
 
   // `exporter` is its position in the config.
   void Receive(size_t exporter, Session session, std::string_view message, Micros now);
@@ -68,11 +66,6 @@ class Assembler {
   std::vector<std::string> ExportedHosts(Micros now) const;
 
  private:
-  struct Host {
-    SpanId first_open = 0;
-    SpanId first_unshown = 0;        // earlier spans have had their preview
-    std::vector<WaitingPiece> open;  // from `first_open` on
-  };
   struct Way {
     bool from_client = true;
     bool or_back = false;
@@ -97,40 +90,24 @@ class Assembler {
   bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start);
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);
-  WaitingPiece* PieceOf(HostId id, SpanId span);
-  bool TimesEveryStart(HostId id, SpanId span) const;
-  const std::string& NameOf(HostId id) const { return eras_.back().placement.catalog().host(id).name(); }
-  void SealLate();
-  void SealWaiting(HostId id);
-  void SealFirstSpan(HostId id, bool whole);
-  void SealDueSpans(HostId id, Micros now);
-  void PreviewOverdueSpans(HostId id, Micros now);
   void AddWaiting(Micros now, bool all);
-  void LogNews();
   void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
   void Maintain(Micros now);
 
   const pb::FlowExports config_;
   const std::set<uint16_t> own_ports_;
-  uint64_t boot_ = RandomBoot();
-  uint64_t preview_boot_ = RandomBoot();
-  uint64_t late_boot_ = RandomBoot();
   Metrics& metrics_;
   prometheus::Counter& unoriented_total_;
   Drops& drops_;
   WaitingLog& log_;
-  Sealer& sealer_;
   std::deque<Exporter> exporters_;
   std::vector<Flow> flows_;                        // of the message at hand
   std::vector<std::pair<size_t, Flow>> unplaced_;  // with their exporters, until there is a catalog
-  std::vector<Era> eras_;
+  std::deque<Era> eras_;
   Orienter orienter_;
-  std::vector<Host> hosts_;
+  OpenSpans spans_;
   Parts parts_;
   Resets resets_;
-  absl::btree_map<std::pair<HostId, SpanId>, WaitingPiece> late_;  // what came after its span's seal
-  Micros late_sealed_at_ = 0;
-  Micros confirmed_at_ = 0;
   Micros maintained_at_ = 0;
   SpanId pruned_at_ = 0;
   absl::Mutex mutex_;

@@ -32,14 +32,15 @@ Forwarder::Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, 
   }
 }
 
-void Forwarder::Copy(Batches batches, Done done, const std::string& spared) {
+void Forwarder::Copy(Batches batches, Done done, const std::string& spared, std::function<bool()> is_last) {
   if (batches->empty() && SystemClock().Steady() - confirmed_at_ < kConfirmationLife) return done("");
   std::vector<size_t> order =
       RankCollectors(links_, batches->empty() ? "" : batches->front().summary.header.piece.host);
   std::erase_if(order, [this](size_t peer) { return !view_.Apart(peer); });
   if (order.empty()) return done(kNoSecondCopy);
   std::stable_partition(order.begin(), order.end(), [&](size_t peer) { return peers_[peer].name != spared; });
-  Route(std::make_shared<Job>(Job{std::move(batches), std::move(done), std::move(order), spared}));
+  Route(std::make_shared<Job>(
+      Job{std::move(batches), std::move(done), std::move(order), spared, std::move(is_last)}));
 }
 
 std::vector<size_t>::iterator Forwarder::FirstPromising(Job& job) const {
@@ -97,6 +98,7 @@ void Forwarder::Tick() {
 void Forwarder::Hedge(const Peer& peer, Lane& lane) {
   const auto hedge = [&](const std::shared_ptr<Job>& job) {
     if (peer.silent) job->spared.clear();
+    if (!peer.silent && !job->is_last()) return;
     if (job->done && job->attempts == 1 && FirstPromising(*job) != job->untried.end()) Route(job);
   };
   std::erase_if(lane.waiting, [](const auto& job) { return !job->done; });

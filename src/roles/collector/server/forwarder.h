@@ -24,8 +24,11 @@ class Forwarder {
 
   // `batches` are of one host. `done` gets an error once every peer has failed to store them. With no
   // batches, it succeeds only if a peer has just shown that it can store. The peer named `spared` may be
-  // storing them already, so it gets them only if no other will.
-  void Copy(Batches batches, Done done, const std::string& spared = "");
+  // storing them already, so it gets them only if no other will. Until `is_last` says that nothing else keeps
+  // the write waiting, a third copy would gain nothing, and only a silent peer gets one.
+  void Copy(
+      Batches batches, Done done, const std::string& spared = "",
+      std::function<bool()> is_last = [] { return true; });
   void Tick();
   void Stop();
 
@@ -35,6 +38,7 @@ class Forwarder {
     Done done;                    // null once called
     std::vector<size_t> untried;  // peers, best first
     std::string spared;
+    std::function<bool()> is_last;
     int attempts = 0;          // queued or in flight
     bool awaits_disk = false;  // a peer has answered its heartbeat, but had not just synced
   };

@@ -77,7 +77,7 @@ void Ingest::Write(const Batches& batches, Done done, const std::string& spared)
   committer_.Submit(batches, [this, on_copy](const std::string& error) {
     loop_.Post([on_copy, error] { on_copy(error); });
   });
-  forwarder_.Copy(batches, on_copy, spared);
+  forwarder_.Copy(batches, on_copy, spared, [write] { return write->copies_left == 1; });
 }
 
 }  // namespace ripplemap

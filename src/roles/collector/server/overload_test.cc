@@ -193,8 +193,14 @@ TEST_F(UnansweredListing, FailsTheQueryTheSecondTimeAndNamesTheCause) {
   EXPECT_EQ(lister_.calls, 2);
 }
 
+// Returns once all that the collector took before is stored.
+void Drain(Collector& collector, const PieceId& unused) {
+  std::promise<void> drained;
+  collector.Append(EncodeBatch({.header = {unused}}), [&](const std::string&) { drained.set_value(); });
+  drained.get_future().wait();
+}
+
 TEST_F(Overload, ACollectorThatIsSlowToStoreABatchIsNotSentItAgain) {
-  Collector& slow = site_.collector(Choice(0));
   ASSERT_TRUE(AllCaughtUp());
   // It tries again if the agent was with another collector, as on a slow machine.
   SpanId span = span_;
@@ -206,10 +212,30 @@ TEST_F(Overload, ACollectorThatIsSlowToStoreABatchIsNotSentItAgain) {
     site_.disk(Choice(0)).StallSyncs(false);
     return agent_.heard().failures.find("stopped answering") != std::string::npos;
   }));
-  std::promise<void> drained;
-  slow.Append(EncodeBatch({.header = {{span, "h1", 1}}}), [&](const std::string&) { drained.set_value(); });
-  drained.get_future().wait();
-  EXPECT_EQ(slow.State().duplicate_batches(), 0);
+  for (size_t i = 0; i < site_.size(); ++i) Drain(site_.collector(i), {span, "h1", i});
+  EXPECT_EQ(site_.collector(Choice(0)).State().duplicate_batches(), 0);
+  // The agent can't know that the collector that it turns to has the second copy.
+  EXPECT_LE(site_.collector(Choice(1)).State().duplicate_batches() +
+                site_.collector(Choice(2)).State().duplicate_batches(),
+            span - span_);
+}
+
+TEST_F(Overload, WhereEveryCollectorIsSlowOnlyABatchsTwoCopiesAreSent) {
+  ASSERT_TRUE(AllCaughtUp());
+  const auto acknowledged = [&] { return agent_.uplink().unacknowledged_bytes() == 0; };
+  agent_.uplink().Send(EncodeBatch({.header = {{span_, "h0", 1}}}));
+  ASSERT_TRUE(Eventually(acknowledged));
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(true);
+  agent_.uplink().Send(
+      EncodeBatch({.header = {{span_, "h0", 1}, 1}, .flows = {{.start = SpanStart(span_)}}}));
+  SleepFor(1500 * kMillisecond);  // several times the patience of agents and of collectors
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(false);
+  ASSERT_TRUE(Eventually(acknowledged));
+  for (size_t i = 0; i < site_.size(); ++i) Drain(site_.collector(i), {span_, "h1", i});
+  uint64_t copies = 0;
+  for (size_t i = 0; i < site_.size(); ++i)
+    copies += site_.collector(i).State().stored_records() + site_.collector(i).State().duplicate_batches();
+  EXPECT_EQ(copies, 2);
 }
 
 }  // namespace
