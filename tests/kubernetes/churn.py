@@ -155,21 +155,23 @@ def upgrade_and_reinstall(trial: Trial, judge: Judge) -> None:
 
     trial.helm("upgrade", "ripplemap", CHART, "--reuse-values", "--set", "agents.config.spool_mib=32")
     read()
+
+    def records(age: str) -> set[str]:
+        return set(trial.ripplemap("flows", "query", "--all", "--partial", "--from", age).splitlines())
+
+    # The second uninstall has no room for its packs, so it must leave the data where it is.
+    for values, stays in ((["servers.packMiB=1"], False), (["servers.deleteData=true"], True)):
+        trial.wait_until_none("record is missing", time.time() + 60, lambda: not records("5m"))
+        kept = records("5m")
+        trial.helm("uninstall", "ripplemap")
+        if bool(traces := trial.traces()) != stays:
+            judge.note(f"an uninstall left {traces}")
+        trial.install(*values)
+        read()
+        trial.wait_until_none("record is lost", time.time() + 60, lambda: len(kept - records("10m")))
     trial.helm("uninstall", "ripplemap")
     for trace in trial.traces():
-        judge.note(f"the uninstall left {trace}")
-    trial.install("servers.keepData=true")
-    read()
-
-    def records() -> set[str]:
-        return set(trial.ripplemap("flows", "query", "--partial", "--from", "10m").splitlines())
-
-    trial.wait_until_none("record is missing", time.time() + 60, lambda: not records())
-    kept = records()
-    trial.helm("uninstall", "ripplemap")
-    trial.install()
-    read()
-    trial.wait_until_none("record is lost", time.time() + 60, lambda: len(kept - records()))
+        judge.note(f"the last uninstall left {trace}")
 
 
 def main() -> int:

@@ -21,7 +21,9 @@ servers:
   storageClass: ""
   storageSize: 100Gi
   nodeFolder: /var/lib/ripplemap-servers
-  keepData: false  # an uninstall leaves that folder, with the last day's records, for the next install
+  # An uninstall moves those folders into Secrets if they fit in this much, and else leaves them on the nodes.
+  packMiB: 256
+  deleteData: false  # an uninstall deletes them instead
   # For agents outside this cluster: the Services' type, and the name or address that leads to each.
   serviceType: ClusterIP
   addresses: []

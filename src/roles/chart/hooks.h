@@ -5,21 +5,25 @@
 
 namespace ripplemap::chart {
 
-// Before an install or an upgrade: places the servers, unless `volumes` has no folder, and makes their keys.
-void Prepare(Release& release, pb::Cluster cluster, const LocalVolumes& volumes);
+// What the hooks run on the nodes.
+struct Manifests {
+  std::string mover;    // a pod on the node @NODE@ that runs the hook @HOOK@ on the folder of server @NUMBER@
+  std::string sweeper;  // a DaemonSet that removes what agents have left
+  std::string data_sweeper;  // the same, and the servers' folders too
+};
 
-// After an install: carries on from the backup that an uninstall left, if any. Agents wait for that, since
-// the backup has the budgets and the pause.
-void Restore(Release& release);
+// What an uninstall does with the servers' folders.
+enum class Parting { kKeep, kPack, kDelete };
+
+// Before an install or an upgrade: places the servers, unless `volumes` has no folder, gives them what an
+// uninstall has packed, and makes their keys.
+void Prepare(Release& release, pb::Cluster cluster, const LocalVolumes& volumes, const Manifests& manifests);
 
 // After an upgrade: restarts the servers, each once all the others are healthy.
 void Roll(Release& release);
 
-// Before an uninstall: stores a backup. If it can't, it only says so, and the data will stay on the nodes.
-void Save(Release& release);
-
-// After an uninstall: waits for the pods to end, and runs the DaemonSet `sweeper` until it has cleaned each
-// node. If a backup is stored it runs `data_sweeper` instead, and deletes the volumes.
-void Clear(Release& release, const std::string& sweeper, const std::string& data_sweeper);
+// After an uninstall: waits for the pods to end, and cleans each node. If any server's folder is to be packed
+// and can't be, it says why, and keeps them all.
+void Clear(Release& release, Parting parting, const Manifests& manifests);
 
 }  // namespace ripplemap::chart

@@ -5,11 +5,12 @@
 #include "clients/kubernetes/testing/mock_api.h"
 #include "clients/kubernetes/testing/samples.h"
 #include "plumbing/base/testing.h"
-#include "roles/chart/stored_backup.h"
+#include "roles/chart/packs.h"
 
 namespace ripplemap::chart {
 namespace {
 using kubernetes::Object;
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr const char* kFirstVolume = "/api/v1/persistentvolumes/ripplemap-server-1";
@@ -38,6 +39,8 @@ class HooksTest : public testing::Test {
   void Serve(const httplib::Request& request, httplib::Response& response) {
     const std::scoped_lock lock(mutex_);
     if (request.method == "PATCH") objects_[request.path] = Object::parse(request.body);
+    if (request.method == "PATCH" && objects_[request.path].contains("ran"))
+      ran_.push_back(objects_[request.path]["ran"]);
     if (request.has_param("limit")) {
       std::vector<Object> items;
       for (const auto& [path, object] : objects_) {
@@ -46,16 +49,31 @@ class HooksTest : public testing::Test {
       response.body = kubernetes::ListOf(items);
     } else if (objects_.contains(request.path)) {
       response.body = objects_[request.path].dump();
-      if (request.method == "DELETE") objects_["/deleted"] = objects_.extract(request.path).mapped();
+      if (request.method == "DELETE") objects_.erase(request.path);
     } else {
       kubernetes::Refuse(response, 404, "not found");
     }
   }
 
-  void Install() { Prepare(release_, cluster_, {.folder = "/data"}); }
+  // Each has ended as soon as it is made.
+  static Manifests Ending(const std::string& phase) {
+    return {R"({"metadata": {"name": "ripplemap-mover-@NUMBER@"}, "ran": "@HOOK@ @NUMBER@ @NODE@",
+                "status": {"phase": ")" +
+                phase + "\"}}",
+            R"({"ran": "sweep", "status": {"observedGeneration": 1}})",
+            R"({"ran": "sweep data", "status": {"observedGeneration": 1}})"};
+  }
+  void Install(const std::string& phase = "Succeeded") {
+    Prepare(release_, cluster_, {.folder = "/data"}, Ending(phase));
+  }
+  std::vector<std::string> TakeRuns() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(ran_, {});
+  }
 
   std::mutex mutex_;
   std::map<std::string, Object> objects_;  // by path
+  std::vector<std::string> ran_;
   kubernetes::MockApi server_{std::bind_front(&HooksTest::Serve, this)};
   Release release_{server_.access(), "ripplemap"};
   pb::Cluster cluster_;
@@ -99,38 +117,52 @@ TEST_F(HooksTest, AServerWhoseNodeIsGoneGetsAnother) {
 TEST_F(HooksTest, AReleaseDoesNotTakeAnothersVolumes) {
   Install();
   Release other(server_.access(), "other");
-  EXPECT_THAT([&] { Prepare(other, cluster_, {.folder = "/data"}); },
+  EXPECT_THAT([&] { Prepare(other, cluster_, {.folder = "/data"}, {}); },
               FailsWith("in the namespace ripplemap"));
 }
 
-TEST_F(HooksTest, ABackupComesBackWholeAndAgentsWaitForIt) {
-  Install();
+TEST_F(HooksTest, AFolderComesBackWholeOrIsLeftAlone) {
   std::string content(2 * kMebibyte, 0);
   std::ranges::generate(content, std::minstd_rand(1));
-  const TemporaryFolder saved;
-  WriteFile(saved.path() / "file", content);
-  StoreBackup(release_, saved.path());
-  Install();
-  EXPECT_TRUE(release_.ReadSecret("ripplemap-trust").empty());
+  const TemporaryFolder before;
+  std::filesystem::create_directory(before.path() / "collector");
+  WriteFile(before.path() / "collector/log", content);
+  EXPECT_THAT([&] { Pack(release_, 2, before.path(), kMebibyte); }, FailsWith("it has 2 MiB"));
+  Pack(release_, 2, before.path(), content.size());
 
-  const TemporaryFolder fetched;
-  FetchBackup(release_, fetched.path());
-  EXPECT_TRUE(ReadFile(fetched.path() / "file") == content);
-  release_.Delete(release_.Path("secrets", "ripplemap-backup-2"));
-  EXPECT_THAT([&] { Restore(release_); }, FailsWith("ripplemap-backup-2 is missing"));
-  EXPECT_TRUE(HasStoredBackup(release_));
+  const TemporaryFolder after;
+  WriteFile(after.path() / "stale", "");
+  Unpack(release_, 2, after.path());
+  EXPECT_FALSE(std::filesystem::exists(after.path() / "stale"));
+  for (const char* piece : {"ripplemap-pack-2-3", "ripplemap-pack-2-1"}) {
+    release_.Delete(release_.Path("secrets", piece));
+    EXPECT_THAT([&] { Unpack(release_, 2, after.path()); }, FailsWith(piece));
+  }
+  EXPECT_TRUE(ReadFile(after.path() / "collector/log") == content);
 }
 
-TEST_F(HooksTest, DataIsSweptOnlyOnceABackupIsStored) {
+TEST_F(HooksTest, DataIsSweptOnlyOnceAllOfItIsPacked) {
   Install();
-  const std::string plain = R"({"kind": "plain", "status": {"observedGeneration": 1}})";
-  const std::string with_data = R"({"status": {"observedGeneration": 1}})";
-  Clear(release_, plain, with_data);
-  EXPECT_EQ(release_.Get("/deleted").value()["kind"].Text(), "plain");
+  Clear(release_, Parting::kKeep, Ending("Succeeded"));
+  EXPECT_THAT(TakeRuns(), ElementsAre("sweep"));
+  Clear(release_, Parting::kPack, Ending("Failed"));
+  EXPECT_EQ(TakeRuns().back(), "sweep");
   EXPECT_TRUE(release_.Get(kFirstVolume));
-  StoreBackup(release_, TemporaryFolder().path());
-  Clear(release_, plain, with_data);
+  Clear(release_, Parting::kPack, Ending("Succeeded"));
+  EXPECT_THAT(TakeRuns(), ElementsAre("pack 1 node1", "pack 2 node2", "pack 3 node3", "sweep data"));
   EXPECT_FALSE(release_.Get(kFirstVolume));
+}
+
+TEST_F(HooksTest, PacksStayUntilAnInstallHasUnpackedThemAll) {
+  CommitPacks(release_, 4);
+  EXPECT_THAT([&] { Install(); }, FailsWith("servers.count=4"));
+  CommitPacks(release_, 3);
+  EXPECT_THAT([&] { Install("Failed"); }, FailsWith("can't unpack server"));
+  TakeRuns();
+  Clear(release_, Parting::kPack, Ending("Succeeded"));
+  Install();
+  EXPECT_THAT(TakeRuns(), ElementsAre("sweep data", "unpack 1 node1", "unpack 2 node2", "unpack 3 node3"));
+  EXPECT_EQ(CountPacks(release_), 0U);
 }
 
 }  // namespace

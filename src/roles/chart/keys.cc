@@ -35,13 +35,8 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
     for (const fs::path& file : fs::directory_iterator(folder)) files[file.filename()] = ReadFile(file);
     release.WriteSecret(SecretOf(folder), files);
   }
-}
-
-void AdmitAgents(Release& release) {
   release.WriteSecret(kTrustSecret,
                       {{kAuthorityFile, release.ReadSecret(SecretOf("reader"))[kAuthorityFile]}});
 }
-
-void BarAgents(Release& release) { release.Delete(release.Path("secrets", kTrustSecret)); }
 
 }  // namespace ripplemap::chart

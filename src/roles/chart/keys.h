@@ -10,8 +10,4 @@ namespace ripplemap::chart {
 // Writes the Secrets, or brings them up to date. Keys are kept, and configs follow `cluster`.
 void StoreFolders(Release& release, const pb::Cluster& cluster);
 
-// Agents can't start without the Secret that has the authority's certificate. These write and delete it.
-void AdmitAgents(Release& release);
-void BarAgents(Release& release);
-
 }  // namespace ripplemap::chart

@@ -64,6 +64,15 @@ void DeleteVolume(Release& release, size_t index) {
     throw Error("the volume {} is still in use", ServerName(index));
 }
 
+std::optional<std::string> NodeOfVolume(Release& release, size_t index) {
+  const std::optional<Json> volume = release.Get(VolumePath(index));
+  if (!volume) return std::nullopt;
+  if (const std::string_view owner = (*volume)["spec"]["claimRef"]["namespace"].Text();
+      owner != release.name_space())
+    throw Error("the volume {} belongs to a release in the namespace {}", ServerName(index), owner);
+  return (*volume)["metadata"]["annotations"][kNodeAnnotation].String();
+}
+
 }  // namespace
 
 void ProvideVolumes(Release& release, const LocalVolumes& volumes, pb::Cluster& cluster) {
@@ -71,12 +80,7 @@ void ProvideVolumes(Release& release, const LocalVolumes& volumes, pb::Cluster& 
   std::vector<std::string> before;
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     if (!servers.emplace(node.address(), before.size()).second) continue;
-    const std::optional<Json> volume = release.Get(VolumePath(before.size()));
-    if (volume && (*volume)["spec"]["claimRef"]["namespace"].Text() != release.name_space()) {
-      throw Error("the volume {} belongs to a release in the namespace {}", ServerName(before.size()),
-                  (*volume)["spec"]["claimRef"]["namespace"].Text());
-    }
-    before.push_back(volume ? (*volume)["metadata"]["annotations"][kNodeAnnotation].String() : "");
+    before.push_back(NodeOfVolume(release, before.size()).value_or(""));
   }
   const std::vector<Seat> seats =
       PlaceServers(ListCandidates(release, volumes.node_selector), before,
@@ -90,10 +94,14 @@ void ProvideVolumes(Release& release, const LocalVolumes& volumes, pb::Cluster& 
     node.set_machine(seats[servers[node.address()]].machine);
 }
 
+std::vector<std::string> NodesOfServers(Release& release) {
+  std::vector<std::string> nodes;
+  while (const std::optional<std::string> node = NodeOfVolume(release, nodes.size())) nodes.push_back(*node);
+  return nodes;
+}
+
 void DeleteVolumes(Release& release) {
-  size_t count = 0;
-  while (release.Get(VolumePath(count))) ++count;
-  while (count > 0) DeleteVolume(release, --count);
+  for (size_t count = NodesOfServers(release).size(); count > 0;) DeleteVolume(release, --count);
 }
 
 }  // namespace ripplemap::chart

@@ -16,6 +16,9 @@ struct LocalVolumes {
 // machine. The nodes at the Nth address are the pod ripplemap-server-N.
 void ProvideVolumes(Release& release, const LocalVolumes& volumes, pb::Cluster& cluster);
 
+// The node of each of the release's volumes, in the servers' order.
+std::vector<std::string> NodesOfServers(Release& release);
+
 // Deletes the volumes and their claims, but not the folders.
 void DeleteVolumes(Release& release);
 

@@ -33,6 +33,16 @@ securityContext:
   readOnlyRootFilesystem: true
 {{- end }}
 
+{{/* Gives the volume `data` to the pod's user. fsGroup doesn't apply to a node's folder. */}}
+{{- define "ripplemap.ownData" -}}
+initContainers:
+  - name: own-data
+    {{- include "ripplemap.image" . | nindent 4 }}
+    {{- include "ripplemap.confined" (list "CHOWN" "FOWNER") | nindent 4 }}
+    command: [sh, -ec, "chown 65534:65534 /data; chmod 700 /data"]
+    volumeMounts: [{name: data, mountPath: /data}]
+{{- end }}
+
 {{/* Takes the root and a server's number, and gives its roles. */}}
 {{- define "ripplemap.roles" -}}
 {{ if le (last .) (int (first .).Values.servers.controllers) }}controller {{ end }}collector detector{{ if le (last .) 3 }} etcd{{ end }}

@@ -2,10 +2,7 @@
 {{- $hooks := dict "clear" "post-delete" }}
 {{- $local := not (or .Values.join.controllers .Values.servers.storageClass) }}
 {{- if not .Values.join.controllers }}
-{{- $hooks = merge $hooks (dict "prepare" "pre-install,pre-upgrade,pre-rollback" "roll" "post-upgrade,post-rollback" "restore" "post-install") }}
-{{- end }}
-{{- if and $local (not .Values.servers.keepData) }}
-{{- $hooks = set $hooks "save" "pre-delete" }}
+{{- $hooks = merge $hooks (dict "prepare" "pre-install,pre-upgrade,pre-rollback" "roll" "post-upgrade,post-rollback") }}
 {{- end }}
 {{- $policy := dict "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
 {{- $annotations := merge (dict "helm.sh/hook" (values $hooks | sortAlpha | join ",") "helm.sh/hook-weight" "-1") $policy | toJson }}
@@ -22,7 +19,8 @@ kind: Role
 metadata: {name: ripplemap-hooks, namespace: {{ quote .Release.Namespace }}, annotations: {{ $annotations }}}
 rules:
   - {apiGroups: [""], resources: [secrets], verbs: [get, create, patch, delete]}
-  - {apiGroups: [""], resources: [pods, persistentvolumeclaims], verbs: [list, delete]}
+  - {apiGroups: [""], resources: [pods], verbs: [get, list, create, patch, delete]}
+  - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [delete]}
   - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-sweeper], verbs: [get, create, patch, delete]}
 {{- if $local }}
 ---
@@ -53,12 +51,13 @@ metadata: {name: ripplemap-hooks, namespace: {{ quote .Release.Namespace }}, ann
 data:
   cluster.yaml: |
     {{- include "ripplemap.cluster" . | nindent 4 }}
+  mover.yaml: |
+    {{- include "ripplemap.mover" . | nindent 4 }}
   sweeper.yaml: |
     {{- include "ripplemap.sweeper" (list . false) | nindent 4 }}
   data-sweeper.yaml: |
     {{- include "ripplemap.sweeper" (list . true) | nindent 4 }}
 {{- range $hook, $events := $hooks }}
-{{- $operates := has $hook (list "restore" "roll" "save") }}
 ---
 apiVersion: batch/v1
 kind: Job
@@ -88,6 +87,8 @@ spec:
             - --files=/etc/chart
             {{- if $local }}
             - --node-folder={{ $.Values.servers.nodeFolder }}
+            - --pack-bytes={{ include "ripplemap.packBytes" $ }}
+            - --delete-data={{ $.Values.servers.deleteData }}
             {{- end }}
             {{- if $selector }}
             - --node-selector={{ join "," $selector }}
@@ -96,15 +97,7 @@ spec:
           volumeMounts:
             - {name: files, mountPath: /etc/chart}
             - {name: tmp, mountPath: /tmp}
-            {{- if $operates }}
-            - {name: operator, mountPath: /etc/ripplemap/client}
-            {{- end }}
       volumes:
         - {name: files, configMap: {name: ripplemap-hooks}}
-        {{- if $operates }}
-        - {name: tmp, emptyDir: {}}
-        - {name: operator, secret: {secretName: ripplemap-operator, optional: true}}
-        {{- else }}
         - {name: tmp, emptyDir: {medium: Memory}}  # keys pass through it
-        {{- end }}
 {{- end }}

@@ -71,12 +71,7 @@ spec:
             - weight: 100
               podAffinityTerm: {topologyKey: topology.kubernetes.io/zone, labelSelector: {matchLabels: { {{ $all }} }}}
       {{- end }}
-      initContainers:
-        - name: own-data  # fsGroup doesn't apply to a node's folder
-          {{- include "ripplemap.image" $ | nindent 10 }}
-          {{- include "ripplemap.confined" (list "CHOWN" "FOWNER") | nindent 10 }}
-          command: [sh, -ec, "chown 65534:65534 /data; chmod 700 /data"]
-          volumeMounts: [{name: data, mountPath: /data}]
+      {{- include "ripplemap.ownData" $ | nindent 6 }}
       containers:
         {{- range $roles }}
         - name: {{ . }}
