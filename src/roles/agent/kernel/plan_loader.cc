@@ -187,6 +187,9 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     programs.instances().Set(id, instance);
   }
   programs.spared_clients().Replace(spared);
+  Table<WireAddress, bool> pod_networks;
+  for (const Address& network : UnpackAddresses(plan.pod_networks())) pod_networks[ToWire(network)] = true;
+  BpfMap<WireAddress, bool>(programs.object(), "pod_networks").Replace(pod_networks);
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);
   programs.RefreshRules();

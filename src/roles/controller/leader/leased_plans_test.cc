@@ -52,6 +52,16 @@ TEST_F(LeasedPlans, AnExemptPodIsSparedEverywhereAndItsNeighboursAreNot) {
   EXPECT_EQ(plan.instances(1).budget_ppm(), 0U);
   EXPECT_THAT(UnpackAddresses(plan.spared_clients()),
               testing::ElementsAre(Address::Parse("10.0.0.1"), Address::Parse("10.244.1.9")));
+  EXPECT_THAT(UnpackAddresses(ParseMessage<pb::HostPlan>(renewal.changed().at("plain")).pod_networks()),
+              testing::ElementsAre(Address::Parse("10.244.0.0")));
+}
+
+TEST_F(LeasedPlans, EveryHostIsToldOfAnExemptPodBeforeItHasAnAddress) {
+  const pb::PlanRenewal renewal =
+      After(R"(workloads { name: "orders" source: "k" kubernetes {} budget_ppm: 0 }
+      instances { id: "o2" pod_uid: "o2" source: "k" workload: "orders" host: "n1" })");
+  EXPECT_THAT(UnpackAddresses(ParseMessage<pb::HostPlan>(renewal.changed().at("n2")).spared_clients()),
+              testing::Contains(Address()));
 }
 
 TEST(TwoClusters, AnExemptPodsAddressIsNotSparedWhereAnotherPodHasIt) {

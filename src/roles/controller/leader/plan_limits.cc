@@ -20,7 +20,8 @@ bool IsExempt(const pb::Policy& policy, const Catalog& catalog, ServiceId id) {
   return ripplemap::BudgetOf(policy, catalog, id) == 0 && !IsOnlyWatched(policy, catalog, id);
 }
 
-// With their nodes' own, since a call that leaves the cluster is usually masqueraded.
+// With their nodes' own, since a call that leaves the cluster is usually masqueraded. The empty address
+// stands for that of a pod which is starting.
 std::vector<Address> AddressesOfExemptPods(const Catalog& catalog, const pb::Policy& policy) {
   std::vector<Address> addresses;
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
@@ -29,8 +30,29 @@ std::vector<Address> AddressesOfExemptPods(const Catalog& catalog, const pb::Pol
       std::ranges::copy(catalog.CallerAddresses(id, host, kNoHost), std::back_inserter(addresses));
       std::ranges::copy(catalog.listed().ClientAddresses(host, kNoHost), std::back_inserter(addresses));
     }
+    const auto starts = [](const auto& lease) { return lease->term.open() && lease->addresses.empty(); };
+    if (!catalog.WorkloadOf(id)->kubernetes().host_network() &&
+        std::ranges::any_of(catalog.InstancesOf(id), starts))
+      addresses.emplace_back();
   }
   return addresses;
+}
+
+// As in HostPlan. A node's pods lie close together, so one stands for them all.
+std::vector<Address> PodNetworks(const Catalog& catalog) {
+  std::set<Address> networks;
+  for (HostId id = 0; catalog.leases() && id < catalog.host_count(); ++id) {
+    const InstanceLeases leases = catalog.InstancesOn(id);
+    const auto pod = std::ranges::find_if(leases, [](const auto& lease) {
+      return !lease->addresses.empty() && !lease->data.pod_uid().empty();
+    });
+    if (pod == leases.end()) continue;
+    for (Address address : (*pod)->addresses) {
+      std::fill(address.bytes.begin() + (address.IsV4() ? 14 : 6), address.bytes.end(), 0);
+      networks.insert(address);
+    }
+  }
+  return {networks.begin(), networks.end()};
 }
 
 // Clusters may use the same addresses for their pods. By source, those of them that are no exempt pod's
@@ -82,7 +104,8 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
                        const std::map<std::string, std::vector<Address>>& reported)
     : catalog_(&catalog),
       allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()),
-      spared_(ExemptHosts(catalog, policy)) {
+      spared_(ExemptHosts(catalog, policy)),
+      pod_networks_(PackAddresses(PodNetworks(catalog))) {
   for (const pb::Catalog::Host& host : catalog.data().hosts())
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
@@ -113,7 +136,7 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
 bool PlanLimits::CutLike(const PlanLimits& other) const {
   return budget_ppm_ == other.budget_ppm_ && spared_ == other.spared_ &&
          spared_addresses_ == other.spared_addresses_ && spared_in_cluster_ == other.spared_in_cluster_ &&
-         found_addresses_ == other.found_addresses_;
+         found_addresses_ == other.found_addresses_ && pod_networks_ == other.pod_networks_;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
@@ -140,6 +163,7 @@ void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
   const auto own = node == nullptr ? spared_in_cluster_.end() : spared_in_cluster_.find(node->source());
   plan.set_spared_clients(own == spared_in_cluster_.end() ? *spared_addresses_ : own->second);
   plan.set_found_clients(found_addresses_);
+  plan.set_pod_networks(pod_networks_);
   // A host has more addresses for calls within itself.
   if (spared_.contains(plan.host()))
     *plan.mutable_spared_clients() += PackAddresses(catalog_->ClientAddresses(plan.host(), plan.host()));

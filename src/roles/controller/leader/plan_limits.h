@@ -44,6 +44,7 @@ class PlanLimits {
   // The same for the nodes of a cluster in which some of them are other pods', by its source.
   std::map<std::string, std::string, std::less<>> spared_in_cluster_;
   std::string found_addresses_;  // those of them that the catalog lacks
+  std::string pod_networks_;
 };
 
 // Where an exempt service runs, other than in pods. Every node has exempt pods, so those are spared by

@@ -79,16 +79,16 @@ __noinline uint32_t FindAccount(const struct Visit* visit, struct Flow* flow) {
   return MayBeOwnCall(visit, flow, instance, its_terms) ? 0 : instance;
 }
 
-enum { kKnownClient, kNewPod, kOwnNode };
+enum { kKnownClient, kPod, kOwnNode };
 
 // Every node has exempt pods on its network, and puts its address on the calls that come in at a NodePort.
-__noinline int JudgeClientOfPod(const struct Visit* visit, struct Flow* flow) {
+__noinline int JudgeClient(const struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return kKnownClient;
   const struct Terms* its_terms = bpf_map_lookup_elem(&terms, COPY(flow->instance));
-  if (!its_terms || !its_terms->is_pod) return kKnownClient;
-  const struct WireAddress client = ClientAddress(visit);
-  if (bpf_map_lookup_elem(&local_addresses, &client)) return kOwnNode;
-  return IsFromNewPod(visit, flow) ? kNewPod : kKnownClient;
+  if (!its_terms) return kKnownClient;
+  if (its_terms->is_pod && bpf_map_lookup_elem(&local_addresses, COPY(ClientAddress(visit)))) return kOwnNode;
+  if (its_terms->is_pod && AreOfOneNetwork(ClientAddress(visit), ServerSocket(visit).address)) return kPod;
+  return IsInPodNetwork(ClientAddress(visit)) ? kPod : kKnownClient;
 }
 
 // So that most packets look up nothing but their flow.
@@ -103,12 +103,13 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->reply_share = 0;
   flow->spared = instance == 0 || IsSpared(visit, flow);
   flow->greeting = 0;
+  if (flow->spared && instance != 0) NoteExemptCaller(visit, flow);
   if (flow->spared) return 0;
-  const int client = JudgeClientOfPod(visit, flow);
-  flow->spared = client != kKnownClient;
-  if (!flow->spared) flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
-  // A rule for replies names only pods that the source has told of.
-  if (client != kOwnNode) flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
+  const int client = JudgeClient(visit, flow);
+  flow->spared = client == kOwnNode || (client == kPod && IsFromNewPod(visit, flow));
+  if (flow->spared) return 0;
+  flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
+  flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
   return 0;
 }
 

@@ -11,7 +11,8 @@
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
 RIPPLE_INLINE void FollowPlan(struct Visit* visit, struct Flow* flow) {
-  if (flow->rules_version != control.rules_version || (flow->greeting && flow->greeting != GreetingOf(visit)))
+  const bool greets = flow->greeting && visit->from_client && flow->greeting != GreetingOf(visit);
+  if (flow->rules_version != control.rules_version || (greets && IsFromNewPod(visit, flow) != flow->spared))
     CacheRules(visit, flow);
 }
 

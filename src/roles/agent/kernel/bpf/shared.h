@@ -14,6 +14,7 @@ enum {
   kMaxListeners = 16384,
   kMaxRules = 65536,
   kMaxSparedClients = 16384,
+  kMaxPodNetworks = 16384,
   kMaxOwnClients = 65536,
   kMaxCredits = 16384,
   kMaxLocalAddresses = 65536,
@@ -182,7 +183,7 @@ struct CreditKey {
 
 struct Balance {
   int32_t credit;
-  uint32_t debt;  // see DebtRepay()
+  uint32_t debt;  // for pulses, which may run ahead of what it has earned
 };
 
 struct RuleKey {
@@ -260,6 +261,7 @@ struct Flow {
   uint8_t opening : 1;            // its first request is the latest to have counted
   uint8_t was_held : 1;           // its latest request may have been, so its reply must not be
   uint8_t had_full_datagram : 1;  // in reply to its latest request
+  uint8_t from_old_pod : 1;       // see new_pods.h
   uint8_t asked_bytes;            // of its latest request, up to 255
   uint8_t phase;
   uint8_t fins;           // a bit for each end that has sent one
