@@ -119,6 +119,12 @@ TEST_F(Adopting, AHostIsSparedBeforeItsExemptProgramIsAdopted) {
   EXPECT_THAT(On(0), ElementsAre("db", "web"));
 }
 
+TEST_F(Adopting, AnExemptionSparesEachHostThatFitsItsPatternAtOnce) {
+  Apply(R"(adopt { host: "b*" unit: "vault" holds: EXEMPT })");
+  EXPECT_FALSE(catalog().NodeOf(0)->spared());
+  EXPECT_TRUE(catalog().NodeOf(1)->spared());
+}
+
 TEST_F(Adopting, AnOperatorsBudgetFollowsAServiceThroughRenamesAndFailovers) {
   Apply(R"(adopt { unit: "db" name: "ledger" })");
   (*policy_.mutable_budget_ppm())["ledger"] = 100;

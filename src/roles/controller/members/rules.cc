@@ -73,7 +73,11 @@ bool Names(const pb::Catalog::Program& listed, const pb::Sighted& program) {
 }
 
 AdoptionRules::AdoptionRules(const pb::Catalog& catalog) : catalog_(catalog) {
-  for (int i = 0; i < catalog.adopt_size(); ++i) by_key_[KeyOf(catalog.adopt(i))].push_back(i);
+  for (int i = 0; i < catalog.adopt_size(); ++i) {
+    const Rule& rule = catalog.adopt(i);
+    by_key_[KeyOf(rule)].push_back(i);
+    if (rule.host().find('*') != std::string::npos) by_key_[HostKey("*")].push_back(i);
+  }
 }
 
 std::set<int, std::greater<>> AdoptionRules::Fitting(const std::string& host,
@@ -108,13 +112,15 @@ std::vector<Rule> AdoptionRules::IdleExemptions(const pb::Leases& leases) const 
 }
 
 bool AdoptionRules::ExemptsOn(const std::string& host) const {
-  const auto own = by_key_.find(HostKey(host));
   const auto exempts = [&](int position) {
     return catalog_.adopt(position).holds() == Rule::EXEMPT &&
            FitsHost(catalog_.adopt(position).host(), host);
   };
-  return (own != by_key_.end() && std::ranges::any_of(own->second, exempts)) ||
-         !ExemptionsOf(host, {}).empty();
+  for (const std::string& key : {HostKey(host), HostKey("*")}) {
+    const auto found = by_key_.find(key);
+    if (found != by_key_.end() && std::ranges::any_of(found->second, exempts)) return true;
+  }
+  return !ExemptionsOf(host, {}).empty();
 }
 
 std::vector<int> AdoptionRules::ExemptionsOf(const std::string& host, const pb::Sighted& program) const {
