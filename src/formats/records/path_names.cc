@@ -65,6 +65,12 @@ bool PathNames::MayStayOnBridge(const Path& path, const Parties& parties) const 
          (catalog_.IsContainers(path.client) || catalog_.FindHost(path.client) == kNoHost);
 }
 
+// Collectors place exports without the leases. They would leave out a call to such an instance, whose own
+// calls could then pass for its caller's.
+bool PathNames::HostHasLessees() const {
+  return IsNode(catalog_, host_) || !catalog_.InstancesOn(host_).empty();
+}
+
 bool PathNames::IsProbe(const Path& path, const Parties& parties) const {
   return parties.client == parties.server && IsProbed(catalog_, parties.service, path.server_port) &&
          !IsPodAddress(catalog_, path.client, host_);

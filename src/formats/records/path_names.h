@@ -27,6 +27,7 @@ class PathNames {
   // Whether it goes from a node itself to a probed port of one of its pods.
   bool IsProbe(const Path& path, const Parties& parties) const;
   bool MayStayOnBridge(const Path& path, const Parties& parties) const;
+  bool HostHasLessees() const;
 
  private:
   bool MayBeHere(const Address& address, HostId listed_on) const;

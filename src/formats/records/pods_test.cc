@@ -11,7 +11,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-enum : HostId { kN1, kN2 };
+enum : HostId { kN1, kN2, kPlain };
 enum : ServiceId { kWeb, kOrders, kBilling, kJob };
 
 const Address kReused = Address::Parse("10.244.2.5").value();
@@ -63,6 +63,30 @@ TEST(Pods, AConnectionThatHasSentNothingIsNamedByItsAddress) {
   EXPECT_THAT(callers("10.244.1.5", 0), ElementsAre(ElementsAre(kWeb)));
   EXPECT_THAT(callers("10.244.1.5", 1), ElementsAre(IsEmpty()));
   EXPECT_THAT(callers("10.244.1.1", 0), IsEmpty()) << "the end of a probe";
+}
+
+HostSpan Exported(HostId host, int second, const char* client) {
+  const Batch batch{.header = {.source = Source::kExporter},
+                    .flows = {{{Address::Parse(client).value(), kReused, 40000, 8080},
+                               second * kSecond,
+                               10,
+                               Direction::kOutbound}}};
+  const Catalog catalog = Catalog(PodCatalog()).During(second * kSecond, second * kSecond + kSpanLength);
+  return ResolveHostSpan(catalog, host, SpanOf(second * kSecond), {&batch, 1});
+}
+
+TEST(Pods, AnExportedCallToOneIsNamedByTheLeaseOfItsTime) {
+  EXPECT_EQ(Exported(kPlain, 500, "10.0.0.3").channels.at(0).service, kOrders);
+  EXPECT_EQ(Exported(kPlain, 1500, "10.0.0.3").channels.at(0).service, kBilling);
+  const HostSpan handover = Exported(kPlain, 1000, "10.0.0.3");
+  EXPECT_TRUE(handover.channels.empty() && handover.other.empty());
+}
+
+TEST(Pods, ANodesExportsAreListedWithNoCallerAndProveNothing) {
+  const HostSpan span = Exported(kN1, 500, "10.0.0.1");
+  EXPECT_THAT(span.channels, IsEmpty());
+  EXPECT_EQ(span.other.at(0).service, kOrders);
+  EXPECT_EQ(span.other.at(0).owner, kUnknownOwner);
 }
 
 TEST(Pods, AnAddressThatChangesHandsIsNoOutsiderOnANodeWithNoRange) {

@@ -263,6 +263,10 @@ class SpanBuilder {
       AddOther(OtherTraffic::Kind::kProbe, path, parties, kUnknownOwner, Doubt::kName).count += flows.size();
       return;
     }
+    if (header.source == Source::kExporter && names_.HostHasLessees()) {
+      AddOther(OtherTraffic::Kind::kOpen, path, parties, kUnknownOwner).count += flows.size();
+      return;
+    }
     ChannelRecord& record =
         made_.emplace_back(ChannelRecord{.request_count = static_cast<uint32_t>(flows.size())});
     record.requests.reserve(flows.size());
