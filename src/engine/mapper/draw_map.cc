@@ -125,7 +125,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
 // 0 if it is unknown.
 double RequestsPerSecond(const MapSources& sources, ServiceId service) {
   RateSum sum;
-  sum.DistrustUntil(DoubtedUntil(sources.catalog, service));
+  DistrustUnnamed(sources.catalog, service, sum);
   for (const HostId id : HostsLately(sources.catalog, service)) {
     const HostTraffic& host = sources.inventory.host(id);
     const SpanId until = host.CountedUntil(sources.now);
@@ -170,7 +170,7 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
 // Calls are counted where their owner is the caller alone. Many that may be another's leave the rate unknown.
 void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb::Edge& edge) {
   RateSum calls;
-  for (const ServiceId id : {FromOf(key), ToOf(key)}) calls.DistrustUntil(DoubtedUntil(sources.catalog, id));
+  for (const ServiceId id : {FromOf(key), ToOf(key)}) DistrustUnnamed(sources.catalog, id, calls);
   for (const HostId id : HostsLately(sources.catalog, FromOf(key))) {
     const HostTraffic& host = sources.inventory.host(id);
     const SpanId until = host.CountedUntil(sources.now);

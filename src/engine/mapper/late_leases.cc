@@ -12,11 +12,20 @@ constexpr Micros kLongestUnnamed = 2 * kMinute;
 
 }  // namespace
 
-Micros DoubtedUntil(const Catalog& catalog, ServiceId service) {
+void DistrustUnnamed(const Catalog& catalog, ServiceId service, RateSum& sum) {
   const pb::Workload* workload = catalog.WorkloadOf(service);
-  if (workload == nullptr) return 0;
-  if (!catalog.WhyUnvouched(service).empty()) return LeaseTerm::kOpen;
-  return catalog.leases()->sources.at(workload->source()).doubted_until_us();
+  if (workload == nullptr) return;
+  if (!catalog.WhyUnvouched(service).empty()) return sum.DistrustUntil(LeaseTerm::kOpen);
+  const pb::SourceState& source = catalog.leases()->sources.at(workload->source());
+  const auto had_no_name = [&](const auto& lease) {
+    return lease->term.start > source.doubted_from_us() - kLongestUnnamed &&
+           lease->term.start < source.doubted_until_us();
+  };
+  if (source.doubted_until_us() - source.doubted_from_us() > kLongestUnnamed ||
+      std::ranges::any_of(catalog.InstancesOf(service), had_no_name)) {
+    sum.DistrustUntil(source.doubted_until_us());
+  }
+  sum.DistrustChangesUntil(source.doubted_until_us());  // an instance may have come and gone unseen
 }
 
 bool AnyDoubtedAfter(const Catalog& catalog, Micros time) {

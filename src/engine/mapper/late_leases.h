@@ -4,12 +4,12 @@
 #include <vector>
 
 #include "engine/mapper/flow_key.h"
+#include "engine/mapper/rate.h"
 
 namespace ripplemap {
 
-// Up to when the service's calls may have been counted as another's. 0 if never, and far ahead if they still
-// are.
-Micros DoubtedUntil(const Catalog& catalog, ServiceId service);
+// Has the sum leave out the times in which the service's calls may have been counted as another's.
+void DistrustUnnamed(const Catalog& catalog, ServiceId service, RateSum& sum);
 bool AnyDoubtedAfter(const Catalog& catalog, Micros time);
 
 // The leased services that the program of one of a host's rows has since become.

@@ -214,26 +214,53 @@ TEST_F(Adopted, AnotherProgramOfThatNameStaysListed) {
               testing::UnorderedElementsAre("front [front]", "web []"));
 }
 
-TEST_F(Moving, CountsFromWhileItsSourceWasAwayGiveNoRate) {
-  Prove();
-  double rate = map_.edges(0).calls_per_s();
-  const auto rate_after = [&](Micros time, uint32_t calls) {
+class Outage : public Moving {
+ protected:
+  Outage() {
+    Prove();
+    EXPECT_EQ(RateAfter(5 * kMinute, 600), 10);
+    Tell("", "connection refused");
+  }
+  double RateAfter(Micros time, uint32_t calls) {
     flows_[kApp] = {CallsBy({kFront}, kStore, calls)};
     Pass(time);
-    rate = map_.edges(0).calls_per_s();
+    double rate = map_.edges(0).calls_per_s();
     mapper_->DrawRates([&](SectionKey, pb::Map& section) {
       if (!section.edges().empty()) rate = section.edges(0).calls_per_s();
     });
     return rate;
-  };
-  EXPECT_EQ(rate_after(5 * kMinute, 600), 10);
-  Tell("", "connection refused");
-  EXPECT_EQ(rate_after(5 * kMinute, 300), 0) << "a new pod, which has no name, makes the others";
-  book_.Apply(FromText<pb::Leases>(
-      fmt::format(R"(sources {{ name: "k" doubted_until_us: {} }})", SpanStart(span_ + 13))));
-  mapper_->SetCatalog(book_.catalog());
-  EXPECT_EQ(rate_after(kMinute, 300), 0);
-  EXPECT_EQ(rate_after(kMinute, 600), 10);
+  }
+  // It is told a minute early, so that no count is from after it.
+  void End(Micros length, const std::string& news = "") {
+    const Micros end = SpanStart(span_ + 13);
+    book_.Apply(FromText<pb::Leases>(fmt::format(
+        R"(sources {{ name: "k" doubted_from_us: {} doubted_until_us: {} }} {})", end - length, end, news)));
+    mapper_->SetCatalog(book_.catalog());
+  }
+};
+
+TEST_F(Outage, CountsFromALongOneGiveNoRate) {
+  EXPECT_EQ(RateAfter(5 * kMinute, 300), 0) << "a new pod, which has no name, makes the others";
+  End(6 * kMinute);
+  EXPECT_EQ(RateAfter(kMinute, 300), 0);
+  EXPECT_EQ(RateAfter(kMinute, 600), 10);
+}
+
+TEST_F(Outage, ARateThatWasSteadyThroughAShortOneIsKnownAtOnce) {
+  End(kMinute);
+  EXPECT_EQ(RateAfter(kMinute, 600), 10);
+}
+
+TEST_F(Outage, ARateThatFellInItIsNot) {
+  End(kMinute);
+  EXPECT_EQ(RateAfter(kMinute, 300), 0);
+}
+
+TEST_F(Outage, NorIsThatOfAServiceWithANewPod) {
+  End(kMinute,
+      fmt::format(R"(instances {{ id: "new" source: "k" workload: "front" host: "app" start_us: {} }})",
+                  SpanStart(span_)));
+  EXPECT_EQ(RateAfter(kMinute, 600), 0);
 }
 
 }  // namespace

@@ -11,13 +11,15 @@ constexpr float kLeap = 1.5F;      // as a factor
 constexpr float kCallsMissed = 7;  // by chance once in a thousand times
 constexpr float kMemorySeconds = 720;
 constexpr float kMemoryCount = 100;     // rare calls are remembered for longer
-constexpr float kScatterSeconds = 135;  // for which that is remembered
+constexpr float kScatterSeconds = 120;  // for which that is remembered
 constexpr double kMostUnsure = 0.05;
 
 constexpr SpanId kMostSpans = kHour / kSpanLength;
 constexpr float kSpanSeconds = kBeatSeconds / kSpansOfBeat;
 // A stored average whose stage is below this may mix two rates.
 constexpr uint32_t kMeasuredStage = 2;
+
+SpanId BeatAfter(Micros time) { return time > 0 ? SpanOf(time) / kSpansOfBeat + 1 : 0; }
 
 }  // namespace
 
@@ -145,10 +147,20 @@ void RateSum::Add(const Rate& rate, SpanId counted_until) {
 }
 
 void RateSum::DistrustUntil(Micros time) {
-  if (time > 0) first_trusted_beat_ = std::max(first_trusted_beat_, SpanOf(time) / kSpansOfBeat + 1);
+  first_trusted_beat_ = std::max(first_trusted_beat_, BeatAfter(time));
+}
+
+void RateSum::DistrustChangesUntil(Micros time) {
+  first_beat_of_change_ = std::max(first_beat_of_change_, BeatAfter(time));
 }
 
 double RateSum::per_s() const {
+  SteadyAverage sum = From(first_trusted_beat_);
+  if (sum.changed && first_beat_of_change_ > first_trusted_beat_) sum = From(first_beat_of_change_);
+  return sum.sure && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
+}
+
+SteadyAverage RateSum::From(SpanId first_beat) const {
   std::array<float, Rate::kBeats> beats{};
   int shared = Rate::kBeats;
   int known = 0;
@@ -176,12 +188,18 @@ double RateSum::per_s() const {
     if (older.count > 0) older_variance += older.per_s() / older.seconds;
   }
   // Rows' older averages are over different times, so their sum is worth what its variance says.
-  const SpanId trusted = std::max<SpanId>(counted_until_ / kSpansOfBeat - first_trusted_beat_, 0);
+  const SpanId trusted = std::max<SpanId>(counted_until_ / kSpansOfBeat - first_beat, 0);
   const float older_s = has_older && trusted >= shared ? older_per_s / older_variance : 0;
-  const SteadyAverage sum =
-      SinceLastChange(std::span(beats).first(std::min<SpanId>({shared, known, trusted})),
-                      {older_per_s * older_s, older_s}, total > 0 ? variance / total : 1);
-  return sum.sure && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
+  const auto counts = std::span(beats).first(std::min<SpanId>({shared, known, trusted}));
+  const auto without = [&](size_t newest) {
+    return SinceLastChange(counts.subspan(newest), {older_per_s * older_s, older_s},
+                           total > 0 ? variance / total : 1);
+  };
+  const SteadyAverage sum = without(0);
+  if (!sum.changed || sum.seconds > 0) return sum;
+  // One odd beat may be a hiccup, so the rate before it stands until the next.
+  const SteadyAverage before = without(1);
+  return {before, /*changed=*/true, before.sure && !before.changed};
 }
 
 }  // namespace ripplemap

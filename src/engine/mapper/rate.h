@@ -88,13 +88,18 @@ class RateSum {
   void AddPossible(const Rate& rate) { unsure_per_s_ += rate.per_s(); }
   // Leaves out the counts up to then, of which some may have gone to other rows.
   void DistrustUntil(Micros time);
+  // The same, but only if the counts have a change.
+  void DistrustChangesUntil(Micros time);
   // 0 if it is unknown: too little was counted since its last change, or too much is not measured as of now.
   double per_s() const;
 
  private:
+  SteadyAverage From(SpanId first_beat) const;
+
   absl::InlinedVector<std::pair<const Rate*, SpanId>, 4> rows_;
   SpanId counted_until_ = std::numeric_limits<SpanId>::max();  // on every host
   SpanId first_trusted_beat_ = 0;
+  SpanId first_beat_of_change_ = 0;
   double unsure_per_s_ = 0;
 };
 

@@ -98,7 +98,7 @@ Shares Watch(Published rate, double truth) {
   return shares;
 }
 
-TEST(Rate, OfATimerIsRightOrUnknownTwoSummariesAfterAnyChangeAndKnownAfterThree) {
+TEST(Rate, OfATimerIsKnownAndRightTwoSummariesAfterAnyChange) {
   std::mt19937 random(1);
   std::uniform_real_distribution<double> uniform;
   for (int trial = 0; trial < 5000; ++trial) {
@@ -112,9 +112,7 @@ TEST(Rate, OfATimerIsRightOrUnknownTwoSummariesAfterAnyChangeAndKnownAfterThree)
     Published rate([&](HostId, int span) { return span < trial % 3 ? -1 : calls(span + 1) - calls(span); });
     for (rate.RunTo(static_cast<int>(change) + 2 * kSpansOfSummary); rate.span < 40 * kSpansOfSummary;
          rate.Step()) {
-      ASSERT_FALSE(rate.IsWrong(after))
-          << rate.per_s << " from " << before << " to " << after << " after " << rate.span - change;
-      ASSERT_TRUE(rate.per_s > 0 || rate.span < change + 3 * kSpansOfSummary) << before << " to " << after;
+      EXPECT_NEAR(rate.per_s, after, 0.1 * after) << "from " << before << " after " << rate.span - change;
     }
   }
 }
@@ -187,6 +185,22 @@ TEST(Rate, IsNotLowAfterAnOutage) {
       ASSERT_TRUE(rate.per_s > 0 || rate.span < end + 3 * kSpansOfMinute)
           << trial << " at " << rate.span - end;
     }
+  }
+}
+
+TEST(Rate, AHiccupInAShortSummaryIsNotTheRate) {
+  for (SpanId phase = 0; phase < kSpansOfBeat; ++phase) {
+    Rate rate;
+    SpanId until = kStart + phase;
+    for (const auto& [spans, count] : {std::pair(9, 1800), {9, 1800}, {9, 1800}, {1, 100}}) {
+      pb::HostSummary summary;
+      summary.set_spans(spans);
+      until += spans;
+      rate.Add(CountedBeats(summary, until - spans, until), count, {});
+    }
+    RateSum sum;
+    sum.Add(rate, until);
+    EXPECT_NEAR(sum.per_s(), 40, 1) << phase;
   }
 }
 

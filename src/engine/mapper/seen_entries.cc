@@ -116,7 +116,7 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   const Seen& seen = parts.front().seen;
   const FlowKey& key = seen.key;
   RateSum rate;
-  for (const ServiceId id : {key.caller(), key.service}) rate.DistrustUntil(DoubtedUntil(catalog, id));
+  for (const ServiceId id : {key.caller(), key.service}) DistrustUnnamed(catalog, id, rate);
   uint32_t open_connections = 0;
   for (const Part& part : parts) {
     if (part.seen.doubt != seen.doubt) break;

@@ -24,6 +24,9 @@ Average Sum(std::span<const float> beats, Average older = {}) {
 
 // Uneven parts can have an even sum, as when a connection goes from one replica to another.
 float ScatterToAllow(std::span<const float> beats, float usual) {
+  // Only a timer makes two such large counts agree, however often its pace has changed before.
+  if (beats.size() > 1 && beats[0] >= kAmpleCount && std::abs(beats[0] - beats[1]) <= 1)
+    usual = std::min(usual, 1.0F);
   if (usual <= 1) return std::min(kScatterSlack * usual, 1.0F);
   const float own = ScatterOf(beats).value_or(usual);
   if (std::min(own, usual) <= kScatterSlack) return 1;
@@ -83,6 +86,10 @@ SteadyAverage SinceLastChange(std::span<const float> beats, Average older, float
     changed = true;
     beats = beats.first(after);
     older = {};
+  }
+  if (mixed && beats.size() > 1) {
+    const float others = Sum(beats.first(beats.size() - 1)).per_s() * kBeatSeconds;
+    mixed = std::abs(beats.back() - others) > std::max(1.0F, kLeastChange / 2 * others);
   }
   const Average recent = Sum(beats.first(beats.size() - mixed));
   // What is older serves only to make up an ample count, since it may hide a small change.

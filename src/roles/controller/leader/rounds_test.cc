@@ -291,8 +291,7 @@ TEST_F(Sharding, ARateThatMovesIsStoredBesideTheVersionInAFileThatGoes) {
   int beside = 0;
   for (const uint32_t per_s : {1000, 1200, 1000, 1200}) {
     const std::pair<double, double> wanted(per_s, per_s);
-    for (int i = 0; i < 2 * kMinute / kSpanLength && (i < 3 || rates(WithCurrentRates(head())) != wanted);
-         ++i)
+    for (int i = 0; i < kMinute / kSpanLength && (i < 3 || rates(WithCurrentRates(head())) != wanted); ++i)
       report(per_s);
     const pb::StoredMap current = WithCurrentRates(head());
     ASSERT_EQ(rates(current), wanted);

@@ -13,6 +13,9 @@ namespace {
 constexpr Micros kForgettingPeriod = 5 * kMinute;
 constexpr Micros kRetiringPeriod = kMinute;
 
+// Closer ones count as one, since a rate may rest on counts from both.
+constexpr Micros kDoubtsApart = 3 * kMinute;
+
 }  // namespace
 
 LeaseDesk::LeaseDesk(LeaseBook inherited, std::function<Micros()> time_of_day)
@@ -76,7 +79,10 @@ void LeaseDesk::Judge(Source& source, Micros now) {
   if (!listed) next_adoption_ = 0;
   pb::SourceState& state = source.state;
   if (listed && source.claimed_until > 0) state.set_vouched_until_us(source.claimed_until);
-  if (state.vouched_until_us() >= now - kPatience) {
+  const bool vouches = state.vouched_until_us() >= now - kPatience;
+  if (!vouches && state.doubt().empty() && state.doubted_until_us() < now - kDoubtsApart)
+    state.set_doubted_from_us(state.vouched_until_us());
+  if (vouches) {
     if (!state.doubt().empty()) state.set_doubted_until_us(now);
     state.clear_doubt();
   } else if (!source.problem.empty()) {
