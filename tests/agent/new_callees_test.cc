@@ -1,5 +1,6 @@
 // A service that begins to call itself through HAProxy, before any plan knows of it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/sockets.h"
@@ -76,6 +77,35 @@ TEST_P(NewCalleesTest, NotEvenTheFirstCallThatComesBackEarnsOrIsATrial) {
     if (event.odds != 0) tried.insert(FromWire(event.tuple.client).ToString());
   }
   EXPECT_THAT(tried, testing::ElementsAre(TestNetwork::kClientV6));
+}
+
+// The balancer listens on IPv6 and calls back over IPv4, so nothing ties the second arrival to the call.
+TEST(KnownIssue, AnOwnCallThatComesBackFromAnotherAddressIsHeldAgain) {
+  const TestNetwork network;
+  Descriptor service;
+  Descriptor balancer;
+  VisitNode(kServer, [&] { service = Listen(Rig::kPort); });
+  VisitNode(kClient, [&] { balancer = Listen(kProxyPort); });
+  BareDatapath path;
+  path.Plan(32768, 0);
+  const auto call = [](const char* node, const char* address, uint16_t port, const Descriptor& listener) {
+    Descriptor client;
+    VisitNode(node, [&] { client = Connect(address, port); });
+    Descriptor server(CheckSystem(accept(listener.get(), nullptr, nullptr), "accept"));
+    Pass(client, server);
+    return std::pair(std::move(client), std::move(server));
+  };
+  uint64_t most_holds = 0;
+  for (int i = 0; i < 200 && most_holds < 2; ++i) {
+    path.Earn(1000);
+    const uint64_t before = path.instance().holds;
+    const auto request = call(kClient, TestNetwork::kServerV4, Rig::kPort, service);
+    const auto own_call = call(kServer, TestNetwork::kClientV6, kProxyPort, balancer);
+    const auto back = call(kClient, TestNetwork::kServerV4, Rig::kPort, service);
+    for (const auto* ends : {&back, &own_call, &request}) Pass(ends->second, ends->first);
+    most_holds = std::max(most_holds, path.instance().holds - before);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_holds, 1U), "");
 }
 
 }  // namespace
