@@ -54,10 +54,31 @@ class RulesCase(unittest.TestCase):
         found: Json = json.loads(self.ask(*arguments, "--format=json"))
         return found
 
+    def hosts_clash(self, perimeter: list[str]) -> bool:
+        """Whether docs/perimeters.md says that they can't share a file. No other refusal is accepted."""
+        services = json.loads((self.folder / "map.json").read_text())["catalog"]["services"]
+        hosts = {host for service in services if service["name"] in perimeter for host in service["hosts"]}
+        needs = set()
+        owners: dict[tuple[int, str], set[str]] = {}
+        for host in hosts:
+            here = [service for service in services if host in service["hosts"]]
+            boxes = set()
+            for name, listener in ((s["name"], one) for s in here for one in s.get("listeners", [])):
+                if listener.get("address") == BOX and name in perimeter:
+                    boxes.add(name)
+                for protocol in ("TCP", "UDP"):
+                    if "address" not in listener and listener.get("protocol", "BOTH") in (protocol, "BOTH"):
+                        owners.setdefault((listener["port"], protocol), set()).add(name)
+            sealed = "--egress" in perimeter and all(service["name"] in perimeter for service in here)
+            needs.add((sealed, frozenset(boxes)))
+        return len(needs) > 1 or any(len(names) > 1 and names & set(perimeter) for names in owners.values())
+
     def apply(self, perimeter: list[str]) -> None:
         command = [RIPPLEMAP, "perimeter", *perimeter, "--format=nftables", f"--map={self.folder}/map.json"]
         self.sharers = ()
-        if self.one_file and b"can't share" not in subprocess.run(command, capture_output=True).stderr:
+        if self.one_file and self.hosts_clash(perimeter):
+            self.assertIn(b"can't share", subprocess.run(command, capture_output=True).stderr)
+        elif self.one_file:
             self.sharers = self.answer(*(word for word in perimeter if word != "--trial"))["hosts"]
         for host in HOSTS:
             chosen = [] if host in self.sharers else [f"--host={host}"]
