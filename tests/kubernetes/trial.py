@@ -131,9 +131,16 @@ class Trial:
         self.wait_until_none(
             "call is unlisted", start + 120, lambda: truth.CALLS - truth.listed(self.true_map())
         )
-        self.wait_until_none(
-            "call is unproved", start + 300, lambda: truth.PROVABLE - truth.proved(self.true_map())
-        )
+        proved: set[truth.Pair] = set()
+
+        def unproved() -> set[truth.Pair]:
+            now = truth.proved(self.true_map())
+            if now - proved:
+                print(f"Proved by {time.time() - start:.0f} s:", *sorted(now - proved), flush=True)
+            proved.update(now)
+            return truth.PROVABLE - now
+
+        self.wait_until_none("call is unproved", start + 300, unproved)
 
     def show_state(self) -> None:
         logs = (

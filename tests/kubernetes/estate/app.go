@@ -24,7 +24,7 @@ func callAll(servers []string) {
 			log.Fatal(err)
 		}
 		// Connections are kept, but not for ever, so that new replicas get their share.
-		request.Close = rand.Intn(200) == 0
+		request.Close = rand.Intn(20) == 0
 		reply, err := client.Do(request)
 		if err != nil {
 			log.Print(err)
