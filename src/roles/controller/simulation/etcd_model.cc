@@ -26,12 +26,18 @@ bool EtcdModel::Sits(size_t member, const Cluster& cluster) const {
          seat->second == members_[member].seat;
 }
 
+bool EtcdModel::Works(size_t member, const Cluster& cluster) const {
+  constexpr Micros kStall = 8 * kSecond;
+  const Micros now = world_.clock.Steady();
+  return Sits(member, cluster) && now >= members_[member].ready_at && (start_time_ == 0 || now % kMinute >= kStall);
+}
+
 std::optional<size_t> EtcdModel::LeaderOf(const Cluster& cluster) const {
   for (size_t leader = 0; leader < members_.size(); ++leader) {
     const auto votes = [&](const auto& seat) {
-      return Sits(seat.first, cluster) && world_.Reaches(leader, seat.first);
+      return Works(seat.first, cluster) && world_.Reaches(leader, seat.first);
     };
-    if (Sits(leader, cluster) && std::ranges::count_if(cluster.seats, votes) * 2 > std::ssize(cluster.seats))
+    if (Works(leader, cluster) && std::ranges::count_if(cluster.seats, votes) * 2 > std::ssize(cluster.seats))
       return leader;
   }
   return std::nullopt;
@@ -40,7 +46,7 @@ std::optional<size_t> EtcdModel::LeaderOf(const Cluster& cluster) const {
 bool EtcdModel::Serves(size_t member) const {
   const Cluster* cluster = members_[member].cluster.get();
   const std::optional<size_t> leader =
-      cluster != nullptr && Sits(member, *cluster) ? LeaderOf(*cluster) : std::nullopt;
+      cluster != nullptr && Works(member, *cluster) ? LeaderOf(*cluster) : std::nullopt;
   return leader && world_.Reaches(member, *leader);
 }
 
@@ -65,6 +71,8 @@ void EtcdModel::Step(size_t member) {
     sightings[std::to_string(other)] = unheard ? Sighting() : Sight(member, other);
   }
   const Helm::Order order = own.helm->Decide(sightings, world_.clock.Steady());
+  if (order.kind != Helm::Order::kCarryOn && start_time_ > 0)
+    own.ready_at = world_.clock.Steady() + start_time_ - static_cast<Micros>(world_.Pick(start_time_ / 4));
   if (order.kind == Helm::Order::kFound) {
     const std::pair name(own.helm->generation().number(), own.helm->generation().founder());
     if (world_.bug == Bug::kEtcdIsFoundedOnlyOnce && !generations_.empty() && !generations_.contains(name))

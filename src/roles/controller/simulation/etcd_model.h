@@ -21,6 +21,8 @@ class EtcdModel {
   void Stop(size_t member);
   void KillEtcd(size_t member) { members_[member].cluster.reset(); }
   void Step(size_t member);
+  // From now on each etcd takes about that long to start, and stalls for some seconds of each minute.
+  void Starve(Micros start_time) { start_time_ = start_time; }
 
   struct Access {
     size_t member = 0;
@@ -46,15 +48,18 @@ class EtcdModel {
     uint64_t run = 0;
     std::shared_ptr<Cluster> cluster;  // null while its etcd doesn't run
     uint64_t seat = 0;
+    Micros ready_at = 0;
   };
 
   bool Sits(size_t member, const Cluster& cluster) const;
+  bool Works(size_t member, const Cluster& cluster) const;
   std::optional<size_t> LeaderOf(const Cluster& cluster) const;
   bool Serves(size_t member) const;
   Sighting Sight(size_t from, size_t member) const;
 
   World& world_;
   std::vector<Member> members_;
+  Micros start_time_ = 0;
   std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<Cluster>> generations_;
   std::map<size_t, std::shared_ptr<FakeEtcd>> ghosts_;
 };

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Micros kTick = 250 * kMillisecond;
 constexpr Micros kFaultsFor = 30 * kSecond;
-constexpr Micros kRecoveryWithin = kMinute;
+constexpr int kStartsToRecover = 10;
 
 using Files = std::map<std::string, std::string>;
 
@@ -33,10 +33,12 @@ class Schedule {
     };
   }
 
-  Outcome Play() {
+  Outcome Play(Micros etcd_start) {
     if (!Recovers()) world_.Fail("it did not start");
     for (const MemoryDisk& disk : cluster_.disks) old_disks_.push_back(disk.files());
     world_.rough = true;
+    cluster_.etcd.Starve(etcd_start);
+    recovery_within_ += kStartsToRecover * etcd_start;
     for (calm_at_ = world_.clock.Steady() + kFaultsFor; world_.clock.Steady() < calm_at_; Tick()) {
       if (world_.OneIn(fault_odds_)) Fault();
       if (world_.OneIn(2)) Use();
@@ -222,7 +224,7 @@ class Schedule {
   bool Recovers() {
     const uint32_t before = promises_.highest_version();
     bool confirmed = false;
-    const Micros deadline = world_.clock.Steady() + (rolled_back_ ? 10 * kSecond : kRecoveryWithin);
+    const Micros deadline = world_.clock.Steady() + (rolled_back_ ? 10 * kSecond : recovery_within_);
     for (; world_.clock.Steady() < deadline; Tick()) {
       Read();
       if (confirmed && promises_.highest_version() > before + 2 && cluster_.etcd.IsWhole()) break;
@@ -245,6 +247,7 @@ class Schedule {
   std::vector<Files> old_disks_;
   std::optional<size_t> damaged_;
   Micros calm_at_ = 0;
+  Micros recovery_within_ = kMinute;
   int disk_losses_ = 0;
   int exemptions_ = 0;
   bool rolled_back_ = false;
@@ -252,6 +255,6 @@ class Schedule {
 
 }  // namespace
 
-Outcome RunSchedule(uint64_t seed, Bug bug) { return Schedule(seed, bug).Play(); }
+Outcome RunSchedule(uint64_t seed, Bug bug, Micros etcd_start) { return Schedule(seed, bug).Play(etcd_start); }
 
 }  // namespace ripplemap::controller::simulation

@@ -21,6 +21,9 @@ struct Outcome {
 // Machines crash, links are cut, calls are lost or late, etcd's members die, and a controller may find a
 // second etcd. One controller at a time gets an old or an empty disk. Or all get old ones: the cluster may
 // then refuse to serve, but no version may go back.
-Outcome RunSchedule(uint64_t seed, Bug bug = Bug::kNone);
+//
+// With `etcd_start`, etcd is starved of CPU from the first fault on, and for good. It then takes that long to
+// start, and the cluster has ten times as long more to recover.
+Outcome RunSchedule(uint64_t seed, Bug bug = Bug::kNone, Micros etcd_start = 0);
 
 }  // namespace ripplemap::controller::simulation

@@ -23,6 +23,14 @@ TEST(Schedules, KeepEveryPromiseOnNewSeeds) {
   EXPECT_GT(sum.faults, 10 * kSeeds);
 }
 
+TEST(Schedules, RecoverThoughEtcdIsStarvedOfCpuOnNewSeeds) {
+  static uint64_t next_seed = 0;
+  for (const Micros start : {3 * kSecond, 12 * kSecond, 35 * kSecond, 2 * kMinute}) {
+    for (const uint64_t end = next_seed + 5; next_seed < end; ++next_seed)
+      EXPECT_EQ(RunSchedule(next_seed, Bug::kNone, start).failure, "") << "seed " << next_seed;
+  }
+}
+
 TEST(Schedules, FollowFromTheirSeed) {
   for (uint64_t seed = 0; seed < 8; ++seed) EXPECT_TRUE(RunSchedule(seed) == RunSchedule(seed)) << seed;
 }

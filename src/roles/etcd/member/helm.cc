@@ -14,6 +14,7 @@ constexpr Micros kJoinPause = kSecond;
 constexpr Micros kLongestJoinPause = 8 * kSecond;
 constexpr Micros kLongestCatchUp = kDay;
 constexpr Micros kSettled = 10 * kMinute;
+constexpr int kServiceForPatience = 10;  // seconds of service that take one off the patience
 // Two round trips of this length take a good part of the controllers' lease.
 constexpr Micros kSlowRoundTrip = 150 * kMillisecond;
 constexpr Micros kLongestSlowness = 2 * kSecond;
@@ -46,14 +47,10 @@ bool Most(const Sightings& sightings, const Test& test) {
 
 bool Answers(const Sighting& sighting) { return sighting.state.has_value(); }
 
-// A member whose supervisor is silent may still have its etcd.
-bool MayYetElect(const Sightings& sightings) {
-  const pb::Generation& newest = Newest(sightings);
-  return Most(sightings, [&](const Sighting& sighting) {
-    if (!sighting.state) return true;
-    return IsLater(newest, GenerationOf(sighting)) ? Invites(newest, sighting.state->run())
-                                                   : sighting.state->running();
-  });
+bool TakesPart(const Sighting& sighting, const pb::Generation& newest) {
+  if (!sighting.state) return false;
+  return IsLater(newest, GenerationOf(sighting)) ? Invites(newest, sighting.state->run())
+                                                 : sighting.state->running();
 }
 
 }  // namespace
@@ -88,7 +85,9 @@ Helm::Order Helm::Decide(const Sightings& sightings, Micros now) {
 }
 
 Helm::Order Helm::WhileServing(const Sightings& sightings, Micros step) {
-  lagged_for_ = without_quorum_for_ = 0;
+  EndOutage();
+  lagged_for_ = 0;
+  patience_ = std::max(kElection, patience_ - step / kServiceForPatience);
   joins_in_vain_ = foundings_in_vain_ = 0;
   served_for_ += step;
   if (served_for_ > kSettled) foundings_to_catch_up_ = 0;
@@ -112,7 +111,7 @@ Helm::Order Helm::WhileServing(const Sightings& sightings, Micros step) {
 // etcd sends a lagging member the same entries again and again, and so can fill a narrow link for good. An
 // empty log mends that, but not a cut from the leader.
 Helm::Order Helm::BesideQuorum(const Sightings& sightings, const std::string& serving, Micros step) {
-  without_quorum_for_ = 0;
+  EndOutage();
   const pb::Generation& theirs = GenerationOf(sightings.at(serving));
   if (!sightings.at(self_).state.value().running()) return Join(serving, theirs);
   if (IsLater(generation_, theirs)) {
@@ -122,18 +121,31 @@ Helm::Order Helm::BesideQuorum(const Sightings& sightings, const std::string& se
   const auto leads = [](const auto& member) { return member.second.state && member.second.state->leads(); };
   if (!Most(sightings, Answers) || std::ranges::none_of(sightings, leads)) return {};
   lagged_for_ += step;
-  if (lagged_for_ < Doubled(kCatchUp, 2 * foundings_to_catch_up_, kLongestCatchUp)) return {};
+  if (lagged_for_ < std::max(patience_, Doubled(kCatchUp, 2 * foundings_to_catch_up_, kLongestCatchUp))) return {};
   ++foundings_to_catch_up_;
   return Found(sightings);
 }
 
 Helm::Order Helm::WithoutQuorum(const Sightings& sightings, Micros step) {
-  without_quorum_for_ = Most(sightings, Answers) ? without_quorum_for_ + step : 0;
-  const auto earlier = std::count_if(sightings.begin(), sightings.find(self_),
-                                     [](const auto& member) { return Answers(member.second); });
-  const Micros wait =
-      Doubled(MayYetElect(sightings) ? kElection : kRollCall, foundings_in_vain_, kLongestWait);
-  return without_quorum_for_ > wait + earlier * kTurn ? Found(sightings) : Order();
+  const pb::Generation& newest = Newest(sightings);
+  const bool enough_run = Most(sightings, [&](const Sighting& seen) { return TakesPart(seen, newest); });
+  // A member whose supervisor is silent may still have its etcd.
+  const bool enough_may_run =
+      Most(sightings, [&](const Sighting& seen) { return !Answers(seen) || TakesPart(seen, newest); });
+  const bool can_found = Most(sightings, Answers);
+  without_quorum_for_ = can_found ? without_quorum_for_ + step : 0;
+  too_few_for_ = can_found && !enough_run ? too_few_for_ + step : 0;
+  const Micros turn = kTurn * std::count_if(sightings.begin(), sightings.find(self_),
+                                            [](const auto& member) { return Answers(member.second); });
+  const Micros roll_call = Doubled(enough_may_run ? kElection : kRollCall, foundings_in_vain_, kLongestWait);
+  return without_quorum_for_ > patience_ + turn || too_few_for_ > roll_call + turn ? Found(sightings) : Order();
+}
+
+// Nothing tells a slow etcd from a stuck one, and a founding undoes all that a slow one has done. So the
+// patience has no limit, and a moment of service doesn't restore it.
+void Helm::EndOutage() {
+  patience_ = std::max(patience_, 2 * without_quorum_for_);
+  without_quorum_for_ = too_few_for_ = 0;
 }
 
 // Every member gets a seat, so that a quorum of etcd is a majority of the supervisors.
@@ -151,7 +163,8 @@ Helm::Order Helm::Found(const Sightings& sightings) {
 Helm::Order Helm::TakeSeat(pb::Generation generation) {
   foundings_in_vain_ += highest_.number() > 0 ? 1 : 0;
   highest_ = generation_ = std::move(generation);
-  served_for_ = lagged_for_ = without_quorum_for_ = 0;
+  EndOutage();
+  served_for_ = lagged_for_ = 0;
   until_next_join_ = kJoinPause;
   return {Order::kFound};
 }
@@ -161,7 +174,8 @@ Helm::Order Helm::Join(const std::string& member, const pb::Generation& generati
   until_next_join_ = Doubled(kJoinPause, joins_in_vain_++, kLongestJoinPause);
   generation_ = generation;
   if (IsLater(generation, highest_)) highest_ = generation;
-  served_for_ = lagged_for_ = without_quorum_for_ = 0;
+  EndOutage();
+  served_for_ = lagged_for_ = 0;
   return {Order::kJoin, member};
 }
 

@@ -26,8 +26,7 @@ using Sightings = std::map<std::string, Sighting>;  // by name, for all members
 // Not thread-safe.
 class Helm {
  public:
-  // How long an etcd that has enough members may take to elect a leader. It doubles with each founding in
-  // vain.
+  // How long an etcd that has enough members may take to elect a leader, unless it has lately needed longer.
   static constexpr Micros kElection = 5 * kSecond;
   // How long a member may lag before it has etcd founded anew, with an empty log. It grows fourfold each
   // time.
@@ -58,6 +57,7 @@ class Helm {
   Order WhileServing(const Sightings& sightings, Micros step);
   Order BesideQuorum(const Sightings& sightings, const std::string& serving, Micros step);
   Order WithoutQuorum(const Sightings& sightings, Micros step);
+  void EndOutage();
   Order Found(const Sightings& sightings);
   Order TakeSeat(pb::Generation generation);
   Order Join(const std::string& member, const pb::Generation& generation);
@@ -72,7 +72,9 @@ class Helm {
   Micros served_for_ = 0;
   Micros lagged_for_ = 0;
   Micros without_quorum_for_ = 0;
+  Micros too_few_for_ = 0;  // members are known to run
   Micros slow_for_ = 0;
+  Micros patience_ = kElection;
   Micros until_next_join_ = 0;
   int joins_in_vain_ = 0;
   int foundings_in_vain_ = 0;

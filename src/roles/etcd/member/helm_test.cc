@@ -58,6 +58,22 @@ TEST_F(Steering, GivesAnElectionItsTimeAndThenFoundsAnewWithSeatsForAll) {
   EXPECT_EQ(helm_.generation().invited_size(), 2);
 }
 
+TEST_F(Steering, EachFoundingInVainGetsTwiceTheTimeUntilEtcdHasServedForLong) {
+  const auto found_anew = [&] {
+    LoseQuorum();
+    EXPECT_EQ(Next().kind, Order::kFound);
+    for (const char* name : {"a", "c"}) *state(name).mutable_generation() = helm_.generation();
+    for (auto& [name, sighting] : sightings_) sighting.serves = true;
+    return took_;
+  };
+  for (Micros last = 0; last < kMinute; last = took_) {
+    ASSERT_GT(found_anew(), 2 * last);
+    helm_.Decide(sightings_, now_ += kStep);
+  }
+  for (int i = 0; i < 4; ++i) ASSERT_EQ(Next().kind, Order::kCarryOn);
+  EXPECT_EQ(found_anew(), Helm::kElection + kSecond);  // after a's turn
+}
+
 TEST_F(Steering, AMinorityFoundsNothing) {
   LoseQuorum();
   sightings_["a"] = sightings_["c"] = {};
