@@ -14,9 +14,11 @@ uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
   uint32_t found = 0;
   uint32_t none_up_to = 0;  // of the numbers above `found`
   uint32_t too_new = kNewestVersion;
+  uint32_t expired_before = 0;
   do {
     const uint32_t before = too_new == kNewestVersion ? too_new : none_up_to + (too_new - none_up_to) / 2 + 1;
     const pb::VersionList list = control.ListVersions(before, 1);
+    expired_before = list.expired_before();
     const pb::VersionSummary summary = list.versions().empty() ? pb::VersionSummary() : list.versions(0);
     if (summary.version() != 0 && !summary.has_published())
       throw Error("version {} doesn't say when it was published, so give a version's number",
@@ -28,6 +30,8 @@ uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
       none_up_to = before - 1;
     }
   } while (too_new != kNewestVersion && none_up_to + 1 < too_new);
+  if (found < expired_before)
+    throw NotFound("the version of {:?} has expired; the oldest that is kept is {}", text, expired_before);
   return found;
 }
 

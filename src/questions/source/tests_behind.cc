@@ -15,16 +15,19 @@ std::map<std::string, pb::TestRecord> FetchTests(Control& control, std::vector<s
   return tests;
 }
 
-std::vector<pb::TestRecord> TestsBehind(const pb::Map& map, Control& control) {
+std::vector<std::string> ExperimentsOf(const pb::Map& map) {
   std::vector<std::string> experiments;
   for (const pb::Edge& edge : map.edges()) {
     experiments.push_back(edge.experiment());
     if (edge.has_waits()) experiments.push_back(edge.waits().experiment());
   }
   for (const pb::Removal& removal : map.removed()) experiments.push_back(removal.experiment());
+  return experiments;
+}
+
+std::vector<pb::TestRecord> TestsBehind(const pb::Map& map, Control& control) {
   std::vector<pb::TestRecord> tests;
-  for (auto& [experiment, test] : FetchTests(control, std::move(experiments)))
-    tests.push_back(std::move(test));
+  for (auto& [experiment, test] : FetchTests(control, ExperimentsOf(map))) tests.push_back(std::move(test));
   return tests;
 }
 

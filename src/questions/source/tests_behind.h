@@ -11,7 +11,10 @@ namespace ripplemap {
 // The stored tests of `experiments`, and all that those rest on, by experiment.
 std::map<std::string, pb::TestRecord> FetchTests(Control& control, std::vector<std::string> experiments);
 
-// The same for the experiments that the map's edges and removals name.
+// Those that the map's edges and removals name.
+std::vector<std::string> ExperimentsOf(const pb::Map& map);
+
+// FetchTests() for those.
 std::vector<pb::TestRecord> TestsBehind(const pb::Map& map, Control& control);
 
 }  // namespace ripplemap

@@ -1,5 +1,5 @@
 find_package(OpenSSL REQUIRED)
 ripple_library(controller_archive
-  DEPS archive_proto collector_client control metrics rpc tasks absl::btree absl::flat_hash_map
-  absl::synchronization OpenSSL::Crypto
+  DEPS archive_proto archive_index_proto collector_client control metrics rpc tasks absl::btree absl::flat_hash_map
+  absl::synchronization OpenSSL::Crypto PkgConfig::xxhash
   TEST_DEPS control_client controller_testing)

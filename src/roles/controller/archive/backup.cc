@@ -1,5 +1,7 @@
 #include "roles/controller/archive/backup.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -7,7 +9,7 @@
 
 #include "plumbing/tasks/in_parallel.h"
 #include "roles/controller/archive/blob.h"
-#include "roles/controller/archive/history.h"
+#include "roles/controller/archive/chain.h"
 #include "roles/controller/archive/release.h"
 
 namespace ripplemap::controller {
@@ -24,9 +26,14 @@ std::vector<std::string> BlobsOfNewestMap(const pb::Head& head) {
 }
 
 std::vector<std::string> ChainOf(const pb::Head& head, Archive& archive) {
-  std::vector<std::string> ids = History(archive).Blobs(head);
-  std::erase_if(ids, [&](const std::string& id) { return IsGivenUp(head, id); });
-  return ids;
+  absl::btree_set<std::string> ids;
+  WalkChain(archive, head, head.release(), "", [&](const std::string& id, const pb::Release& release) {
+    ids.insert(id);
+    for (std::string& blob : BlobsOf(release)) {
+      if (!IsGivenUp(head, blob)) ids.insert(std::move(blob));
+    }
+  });
+  return {ids.begin(), ids.end()};
 }
 
 void GiveUp(const std::string& id, pb::Head& head) {
@@ -94,7 +101,7 @@ void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backu
 void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
   std::string id = head.release();
   try {
-    while (!id.empty() && !IsGivenUp(head, id)) id = ReadRelease(archive, id).previous();
+    while (!id.empty() && !IsGivenUp(head, id)) id = Before(ReadRelease(archive, id), head);
   } catch (const BlobLost&) {
     GiveUp(id, head);
   }

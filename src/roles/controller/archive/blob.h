@@ -11,7 +11,7 @@ namespace ripplemap::controller {
 inline constexpr std::string_view kCatalogBlob = "catalog";
 inline constexpr std::string_view kMapBlob = "map";
 inline constexpr std::string_view kReleaseBlob = "release";
-inline constexpr std::string_view kStateBlob = "state";  // the only kind that is ever deleted
+inline constexpr std::string_view kStateBlob = "state";
 inline constexpr std::string_view kTestsBlob = "tests";
 
 // Packs `plain`, against `base` if given. Throws Error if a controller could not fetch or unpack it.

@@ -2,13 +2,22 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <string>
 
 #include "roles/controller/archive/archive.h"
 
 namespace ripplemap::controller {
 
-// A head's releases, back to the first or to one that is lost. Not thread-safe.
+// The release before that one in the chain of `head`. At its horizon, that is the remnant.
+const std::string& Before(const pb::Release& release, const pb::Head& head);
+
+// Visits the releases of `head` from `from` back. It stops before `until`, or before one that is given up,
+// and returns that one, or "" at the end of the chain. Throws as Archive::Read does.
+std::string WalkChain(Archive& archive, const pb::Head& head, std::string from, const std::string& until,
+                      const std::function<void(const std::string&, const pb::Release&)>& visit);
+
+// A head's releases, back to its horizon or to one that is lost. Not thread-safe.
 class Chain {
  public:
   // `archive` must outlive it.

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
-#include <map>
+#include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -12,14 +10,26 @@
 #include <vector>
 
 #include "roles/controller/archive/archive.h"
+#include "roles/controller/archive/volume.h"
 
 namespace ripplemap::controller {
 
-// An index of the chain of releases. Each method first catches up with `head`, which must have been in
-// force, and throws Unavailable if it can't: it never answers from part of the chain. Thread-safe.
+// An index of the chain of releases. Only its newest volume is in memory, and a restart reads only that one's
+// releases again. Each method first catches up with `head`, which must have been in force, and throws
+// Unavailable if it can't: it never answers from part of the chain. Thread-safe.
 class History {
  public:
-  explicit History(Archive& archive) : archive_(archive) {}
+  static constexpr size_t kReleasesPerVolume = 2048;
+
+  // Where the chain's blobs stand. Within one edition, they keep their places.
+  struct Extent {
+    uint64_t edition = 0;
+    size_t blobs = 0;
+    size_t checked = 0;  // the first ones, as far as NoteChecked() is remembered
+  };
+
+  // Without a disk, all stays in memory. Both must outlive it.
+  explicit History(Archive& archive, Disk* disk = nullptr, size_t releases_per_volume = kReleasesPerVolume);
 
   std::optional<pb::StoredMap> FindVersion(const pb::Head& head, uint32_t version);
   // These three are as in Control.
@@ -28,43 +38,43 @@ class History {
   std::vector<pb::TestRecord> GetHistory(const pb::Head& head, const std::string& from,
                                          const std::string& to);
 
-  // All the chain's blobs, oldest first, less the first `skip`, and at most `limit`.
+  // All the chain's blobs, oldest first, less the first `skip`, and at most `limit`. A few come twice.
   std::vector<std::string> Blobs(const pb::Head& head, size_t skip = 0, size_t limit = SIZE_MAX);
+  Extent Measure(const pb::Head& head);
+  // Remembers, through restarts, that the replica has the checked blobs of that extent, and may lack the
+  // others.
+  void NoteChecked(const pb::Head& head, const Extent& extent);
 
  private:
-  struct Version {
-    pb::VersionSummary summary;
-    uint32_t release = 0;  // in Index::blobs
-  };
-  // Where a test is stored.
-  struct Place {
-    uint32_t blob = 0;  // in Index::blobs
-    uint32_t position = 0;
-    friend auto operator<=>(const Place&, const Place&) = default;
-  };
-  // Tests are kept for ever, so each has only a hash here, and must be checked once it is read.
-  using TestIndex = absl::btree_set<std::pair<size_t, Place>>;
-  struct Index {
-    std::string newest_release;
-    std::string cut_at;  // the given-up release that ends the chain, if one does
-    std::vector<std::string> blobs;
-    absl::flat_hash_map<std::string, uint32_t> positions;  // in `blobs`
-    std::map<uint32_t, Version, std::greater<>> versions;
-    TestIndex by_experiment;
-    TestIndex by_pair;
-
-    void Add(const std::string& id, const pb::Release& release);
-  };
   using Lock = std::unique_lock<std::timed_mutex>;
+  using Version = pb::IndexedVersions::Version;
 
   [[nodiscard]] Lock CatchUp(const pb::Head& head);
-  static void Find(const TestIndex& index, size_t hash, std::vector<Place>& places);
-  // Releases the lock before it reads.
-  std::vector<pb::TestRecord> ReadTests(std::vector<Place> places, Lock lock);
+  void Extend(const pb::Head& head);
+  void Trim(const pb::Head& head);
+  void CloseVolume();
+  void SaveContents();
+  void Forget();
+  // For all reads of volumes, under the lock.
+  template <typename Read>
+  auto FromDisk(const Read& read);
+  // Newest first.
+  std::vector<Version> VersionsUpTo(uint32_t last, size_t limit);
+  // Gives `take` the packs that have one of `keys`, volume by volume, newest first. It may shorten
+  // `keys`.
+  void SearchTests(const pb::Head& head, const std::vector<uint64_t>& keys,
+                   const std::function<void(const std::vector<std::string>& packs)>& take);
 
   Archive& archive_;
+  Disk* const disk_;
+  const size_t releases_per_volume_;
   std::timed_mutex mutex_;
-  Index index_;
+  uint64_t edition_ = 0;
+  pb::IndexContents contents_;
+  OpenVolume open_;
+  size_t failed_closings_ = 0;
+  std::deque<std::string> last_releases_;  // since a caller's head may be a little behind another's
+  std::pair<std::string, pb::IndexedBlobs> blobs_read_;  // of the volume whose blobs were wanted last
 };
 
 }  // namespace ripplemap::controller

@@ -2,15 +2,26 @@
 
 #include "plumbing/base/testing.h"
 #include "questions/source/packing.h"
+#include "questions/source/tests_behind.h"
 #include "roles/controller/archive/backup.h"
 #include "roles/controller/archive/blob.h"
+#include "roles/controller/archive/expiry.h"
 #include "roles/controller/archive/keeper.h"
 #include "roles/controller/archive/map_writer.h"
+#include "roles/controller/archive/reaper.h"
 #include "roles/controller/archive/release.h"
 #include "roles/controller/testing/fakes.h"
 
 namespace ripplemap::controller {
 namespace {
+
+constexpr size_t kPerVolume = 4;
+
+std::vector<std::string> Experiments(const std::vector<pb::TestRecord>& tests) {
+  std::vector<std::string> experiments(tests.size());
+  std::ranges::transform(tests, experiments.begin(), &pb::TestRecord::experiment);
+  return experiments;
+}
 
 // A chain of releases, written to every machine that is up.
 class Chain : public testing::Test {
@@ -62,7 +73,8 @@ class Chain : public testing::Test {
 
   FakeMachines machines_;
   Archive archive_{machines_.members, &machines_[0]};
-  History history_{archive_};
+  MemoryDisk index_;
+  History history_{archive_, &index_, kPerVolume};
   MapWriter writer_;
   pb::Head head_;
 };
@@ -258,6 +270,161 @@ TEST_F(Chain, ACatalogStaysWhileTheSettingsListItAsAnEarlierOne) {
   clock.Advance(kDay);
   keeper.Step(head_, settings);
   EXPECT_THAT(machines_[0].disk.List(kCatalogBlob), testing::Contains(earlier.id()));
+}
+
+TEST_F(Chain, ARestartReadsOnlyTheOpenVolumeAndStillFindsEverything) {
+  ReleaseVersions(41);
+  Release(std::nullopt, {TestOf("e-again", "2")});
+  history_.Measure(head_);
+  History restarted(archive_, &index_, kPerVolume);
+  machines_[0].fetches = 0;
+  EXPECT_EQ(restarted.ListVersions(head_, kNewestVersion, 100).versions_size(), 41);
+  EXPECT_LE(machines_[0].fetches, 2 * kPerVolume);
+  EXPECT_EQ(restarted.ListVersions(head_, 9, 3).versions(2).version(), 6);
+  EXPECT_THAT(
+      Experiments(restarted.GetTests(head_, std::vector<std::string>{"e-0", "e-none", "e-17", "e-40"})),
+      testing::UnorderedElementsAre("e-0", "e-17", "e-40"));
+  EXPECT_THAT(Experiments(restarted.GetHistory(head_, "a", "2")), testing::ElementsAre("e-2", "e-again"));
+}
+
+TEST_F(Chain, ADamagedIndexGivesNoAnswerAndIsMadeAgain) {
+  ReleaseVersions(10);
+  history_.Measure(head_);
+  index_.DamageAll();
+  EXPECT_THROW(history_.GetHistory(head_, "a", "2"), Unavailable);
+  EXPECT_EQ(history_.GetHistory(head_, "a", "2").size(), 1);
+  index_.DamageAll();
+  index_.full = true;
+  EXPECT_EQ(History(archive_, &index_, kPerVolume).GetHistory(head_, "a", "2").size(), 1);
+}
+
+TEST_F(Chain, ARestartedReplicaIsHealthyBeforeItHasReadItsPastAgain) {
+  machines_[1].down = true;  // so that the writes wait for machine 0
+  ReleaseVersions(41);
+  const ManualClock clock;
+  Keeper(*machines_[0].replica(), archive_, history_, clock).Step(head_, {});
+  History restarted(archive_, &index_, kPerVolume);
+  machines_[0].disk.Write(restarted.Blobs(head_).at(1), "damaged");
+  Keeper keeper(*machines_[0].replica(), archive_, restarted, clock);
+  const Keeper::Progress first = keeper.Step(head_, {});
+  EXPECT_EQ(first.problem, "");
+  EXPECT_GT(first.unchecked, 100);
+  EXPECT_EQ(keeper.Step(head_, {}).fetched, 1);
+  ExpectWhole(0);
+}
+
+// Each day of running has a version, and a retest of the edge to "daily".
+class Retention : public Chain {
+ protected:
+  static constexpr int kDays = 10;
+
+  Retention() {
+    machines_[1].down = true;  // so that the writes wait for machine 0
+    pb::TestRecord proof = TestOf("e-once", "once");
+    proof.add_rests_on("e-ground");
+    Release(std::nullopt,
+            {TestOf("e-ground", "once"), TestOf("e-superseded", "once"), TestOf("e-undrawn", "x")});
+    Release(std::nullopt, {proof, TestOf("e-newer", "once")});
+  }
+
+  void Run(int days) {
+    for (; days > 0; --days) {
+      head_.set_ran_us(head_.ran_us() + kDay);
+      const std::string retest = fmt::format("e-{}", head_.version() + 1);
+      pb::Map map = MapOfCalls({"daily", "once"});
+      map.mutable_edges(0)->set_experiment(retest);
+      map.mutable_edges(1)->set_experiment("e-once");
+      Release(std::nullopt, {TestOf(retest, "daily")});
+      Release(map);
+    }
+    history_.Measure(head_);
+  }
+
+  void Expire() { *head_.mutable_horizon() = PlanHorizon(archive_, head_, kDays * kDay); }
+
+  void Reap() {
+    reaper_.Step(head_);
+    clock_.Advance(Reaper::kGrace);
+    reaper_.Step(head_);
+  }
+
+  size_t CountFiles() {
+    Disk& disk = machines_[0].disk;
+    return disk.List(kReleaseBlob).size() + disk.List(kMapBlob).size() + disk.List(kTestsBlob).size();
+  }
+
+  void ExpectAllThatIsKept(Archive& archive, History& history) {
+    const pb::VersionList list = history.ListVersions(head_, kNewestVersion, 100);
+    EXPECT_EQ(list.versions_size(), kDays + 1);
+    EXPECT_EQ(list.expired_before(), head_.version() - kDays);
+    for (const pb::VersionSummary& summary : list.versions()) {
+      const pb::Map map =
+          ReadMap(archive, history.FindVersion(head_, summary.version()).value_or(pb::StoredMap()));
+      EXPECT_EQ(history.GetTests(head_, ExperimentsOf(map)).size(), 2) << summary.version();
+    }
+    EXPECT_THAT(Experiments(history.GetHistory(head_, "a", "once")),
+                testing::ElementsAre("e-ground", "e-once", "e-newer"));
+    EXPECT_EQ(history.GetHistory(head_, "a", "x").size(), 1);
+    EXPECT_EQ(history.GetHistory(head_, "a", "daily").size(), kDays + 1);
+  }
+
+  ManualClock clock_;
+  Reaper reaper_{*machines_[0].replica(), history_, clock_};
+};
+
+TEST_F(Retention, TheArchiveLevelsOffAndEveryKeptEdgeKeepsItsProof) {
+  std::vector<size_t> files;
+  for (int review = 0; review < 6; ++review) {
+    Run(review == 0 ? 15 : 7);
+    Expire();
+    Reap();
+    files.push_back(CountFiles());
+    ExpectWhole(0);
+    ExpectAllThatIsKept(archive_, history_);
+    History restarted(archive_, &index_, kPerVolume);
+    ExpectAllThatIsKept(archive_, restarted);
+  }
+  EXPECT_LE(files.back(), files.front() + 2);
+}
+
+TEST_F(Retention, NothingExpiresBeforeItsTimeOrWithoutItsTests) {
+  Run(kDays + 1);
+  Expire();
+  EXPECT_EQ(head_.horizon().version(), 0);
+  Run(1);
+  Lose(history_.Blobs(head_).front());
+  EXPECT_THROW(Expire(), Unavailable);
+}
+
+TEST_F(Retention, AnExpiredBlobThatIsStoredAgainStays) {
+  Run(15);
+  const pb::Blob blob = archive_.Read(history_.Blobs(head_).front());
+  Expire();
+  reaper_.Step(head_);
+  archive_.Write({blob});
+  EXPECT_EQ(reaper_.Step(head_), 0);
+  clock_.Advance(Reaper::kGrace);
+  EXPECT_GT(reaper_.Step(head_), 0);
+  EXPECT_TRUE(machines_[0].disk.Has(blob.id()));
+}
+
+TEST_F(Retention, BackupsFromBeforeAndAfterAnExpiryRestoreWhole) {
+  Run(15);
+  MemoryDisk before;
+  MemoryDisk after;
+  WriteBackup(head_, machines_.members, before);
+  Expire();
+  Reap();
+  WriteBackup(head_, {machines_.members[0]}, after);
+  for (size_t i = 0; i < 3; ++i) machines_[i].Wipe();
+  head_ = UploadBackup(after, machines_.members);
+  EXPECT_THAT(head_.given_up(), testing::IsEmpty());
+  EXPECT_EQ(Repair(2).problem, "");
+  ExpectAllThatIsKept(archive_, history_);
+  head_ = UploadBackup(before, machines_.members);
+  Run(1);
+  Reap();
+  EXPECT_EQ(history_.ListVersions(head_, kNewestVersion, 100).versions_size(), 16);
 }
 
 TEST_F(Chain, ABackupCopiesOnlyWhatIsNewAndRefillsEmptyDisks) {

@@ -12,17 +12,17 @@ namespace {
 constexpr Micros kFullCheckPeriod = 6 * kHour;
 constexpr Micros kStepLength = kSecond;
 constexpr size_t kGlancesPerStep = 256;
+constexpr size_t kQueuedAtOnce = 4096;
 constexpr Micros kStateGrace = kMinute;
 constexpr Micros kCatalogGrace = kHour;  // each map has a copy of its own
 
 }  // namespace
 
 Keeper::Progress Keeper::Step(const pb::Head& head, const pb::StoredSettings& settings) {
-  if (std::exchange(lineage_, head.lineage()) != head.lineage() || FindsVanishedFile(head)) {
-    BeginFullCheck(/*in_doubt=*/true);
-  } else if (clock_.Steady() >= next_full_check_) {
-    BeginFullCheck(in_doubt_);
-  }
+  const bool doubted = std::exchange(lineage_, head.lineage()).value_or(head.lineage()) != head.lineage() ||
+                       FindsVanishedFile(head);
+  if (doubted) Doubt();
+  if (doubted || clock_.Steady() >= next_full_check_) BeginFullCheck();
   Progress progress;
   // First, because it makes room on a full disk. The replica's own newest state stays.
   std::vector<std::string> in_use = WorkingBlobsOf(head);
@@ -34,12 +34,24 @@ Keeper::Progress Keeper::Step(const pb::Head& head, const pb::StoredSettings& se
   KeepWorkingBlobs(in_use, progress);
   KeepSettings(settings);
   replica_.NoteInForce(head);
-  for (std::string& id : history_.Blobs(head, listed_)) {
-    if (!IsGivenUp(head, id)) unchecked_.push_front(std::move(id));
-    ++listed_;
+  const History::Extent extent = history_.Measure(head);
+  if (extent.edition != extent_.edition || extent_.blobs == 0) {
+    extent_ = extent;
+    unqueued_ = extent.blobs;
+    glanced_ = 0;
+    unchecked_.clear();
   }
-  CheckChain(progress);
+  Queue(head, extent_.blobs, extent.blobs);
+  extent_.blobs = extent.blobs;
+  CheckChain(head, progress);
+  history_.NoteChecked(head, extent_);
   return progress;
+}
+
+void Keeper::Queue(const pb::Head& head, size_t first, size_t end) {
+  for (std::string& id : history_.Blobs(head, first, end - first)) {
+    if (!IsGivenUp(head, id)) unchecked_.push_front(std::move(id));
+  }
 }
 
 // Before the head, with which an empty replica counts again.
@@ -53,10 +65,15 @@ void Keeper::KeepSettings(const pb::StoredSettings& settings) {
   }
 }
 
-void Keeper::BeginFullCheck(bool in_doubt) {
+void Keeper::Doubt() {
+  in_doubt_ = true;
+  extent_.checked = 0;
+}
+
+void Keeper::BeginFullCheck() {
   next_full_check_ = clock_.Steady() + kFullCheckPeriod;
-  in_doubt_ = in_doubt;
-  listed_ = glanced_ = 0;
+  unqueued_ = extent_.blobs;
+  glanced_ = 0;
   working_.clear();
   unchecked_.clear();
 }
@@ -64,9 +81,9 @@ void Keeper::BeginFullCheck(bool in_doubt) {
 bool Keeper::FindsVanishedFile(const pb::Head& head) {
   if (in_doubt_) return false;
   std::vector<std::string> ids =
-      history_.Blobs(head, glanced_, std::min(kGlancesPerStep, listed_ - glanced_));
+      history_.Blobs(head, glanced_, std::min(kGlancesPerStep, extent_.blobs - glanced_));
   glanced_ += ids.size();
-  if (glanced_ == listed_) glanced_ = 0;
+  if (glanced_ == extent_.blobs) glanced_ = 0;
   ids.insert(ids.end(), working_.begin(), working_.end());
   return !std::ranges::all_of(ids,
                               [&](const std::string& id) { return replica_.Has(id) || IsGivenUp(head, id); });
@@ -79,9 +96,18 @@ void Keeper::KeepWorkingBlobs(const std::vector<std::string>& ids, Progress& pro
   working_ = {ids.begin(), ids.end()};
 }
 
-void Keeper::CheckChain(Progress& progress) {
+void Keeper::CheckChain(const pb::Head& head, Progress& progress) {
   const Micros deadline = clock_.Steady() + kStepLength;
-  while (unchecked_.size() > progress.missing && clock_.Steady() < deadline) {
+  const auto left = [&] { return unqueued_ + unchecked_.size() - progress.missing; };
+  while (left() > 0 && clock_.Steady() < deadline) {
+    if (unchecked_.size() == progress.missing) {
+      if (unqueued_ <= extent_.checked && in_doubt_ && progress.missing == 0) break;
+      const size_t floor = unqueued_ > extent_.checked ? extent_.checked : 0;
+      const size_t first = unqueued_ - std::min(unqueued_ - floor, kQueuedAtOnce);
+      Queue(head, first, unqueued_);
+      unqueued_ = first;
+      continue;
+    }
     try {
       if (progress.missing == 0 && !replica_.Has(unchecked_.front())) {
         const auto count = std::min<std::ptrdiff_t>(kBlobsPerFetch, std::ssize(unchecked_));
@@ -95,8 +121,10 @@ void Keeper::CheckChain(Progress& progress) {
     }
     unchecked_.pop_front();
   }
-  progress.unchecked = unchecked_.size() - progress.missing;
-  in_doubt_ = !unchecked_.empty() && (in_doubt_ || progress.fetched + progress.missing > 0);
+  progress.unchecked = left();
+  if (progress.unchecked + progress.missing == 0) extent_.checked = extent_.blobs;
+  if (!in_doubt_ && left() + progress.missing > 0 && progress.fetched + progress.missing > 0) Doubt();
+  if (unchecked_.empty() && unqueued_ <= extent_.checked) in_doubt_ = false;
   if (in_doubt_ && progress.problem.empty())
     progress.problem = fmt::format("catching up, with {} files to check", progress.unchecked);
 }

@@ -12,7 +12,8 @@ namespace ripplemap::controller {
 
 // Keeps the local replica whole. It fetches what the replica missed while it was away, and reads every blob
 // at the start and every few hours, replacing the damaged ones. In between it looks for files that have
-// vanished. It deletes states and catalogs that nothing uses any more. Not thread-safe.
+// vanished. It deletes states and catalogs that nothing uses any more. After a restart it is healthy once it
+// has read the blobs that no earlier run has checked. Not thread-safe.
 class Keeper {
  public:
   struct Progress {
@@ -32,20 +33,23 @@ class Keeper {
 
  private:
   void KeepSettings(const pb::StoredSettings& settings);
-  void BeginFullCheck(bool in_doubt);
+  void Doubt();
+  void BeginFullCheck();
   bool FindsVanishedFile(const pb::Head& head);
   void KeepWorkingBlobs(const std::vector<std::string>& ids, Progress& progress);
-  void CheckChain(Progress& progress);
+  void CheckChain(const pb::Head& head, Progress& progress);
+  void Queue(const pb::Head& head, size_t first, size_t end);
 
   LocalReplica& replica_;
   Archive& archive_;
   History& history_;
   const Clock& clock_;
   Micros next_full_check_ = 0;
-  uint64_t lineage_ = 0;
-  bool in_doubt_ = true;  // the unchecked blobs may not all be here
-  size_t listed_ = 0;     // how many of the chain's blobs have been put in unchecked_
-  size_t glanced_ = 0;    // how many of those have been looked for again in this round
+  std::optional<uint64_t> lineage_;
+  bool in_doubt_ = true;    // the unchecked blobs may not all be here
+  History::Extent extent_;  // of the blobs that it knows of. Its checked ones count as here until one is not
+  size_t unqueued_ = 0;     // how many of the oldest are yet to be put in unchecked_
+  size_t glanced_ = 0;      // how many have been looked for again in this round
   std::set<std::string> working_;
   std::deque<std::string> unchecked_;
 };

@@ -75,6 +75,7 @@ void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs
   pb::Head& head = draft.head;
   pb::Release release;
   release.set_previous(head.release());
+  release.set_ran_us(head.ran_us());
   *release.mutable_packs() = std::move(packs);
   if (changes) {
     head.set_version(head.version() + 1);
@@ -133,6 +134,20 @@ pb::Map ReadNewestMap(Archive& archive, const pb::Head& head) {
 
 pb::Release ReadRelease(Archive& archive, const std::string& id) {
   return UnpackMessage<pb::Release>(archive.Read(id).data());
+}
+
+std::vector<pb::TestRecord> ReadTests(Archive& archive, std::span<const std::string> packs,
+                                      const std::function<bool(const pb::TestRecord&)>& passes) {
+  std::vector<std::vector<pb::TestRecord>> by_pack(packs.size());
+  InParallel(packs.size(), kPackingThreads, [&](size_t i) {
+    auto pack = UnpackMessage<pb::TestPack>(archive.Read(packs[i]).data());
+    for (pb::TestRecord& test : *pack.mutable_tests()) {
+      if (passes(test)) by_pack[i].push_back(std::move(test));
+    }
+  });
+  std::vector<pb::TestRecord> tests;
+  for (std::vector<pb::TestRecord>& some : by_pack) std::ranges::move(some, std::back_inserter(tests));
+  return tests;
 }
 
 pb::Catalog ReadCatalog(Archive& archive, const std::string& id) {

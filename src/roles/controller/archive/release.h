@@ -43,6 +43,9 @@ pb::Map ReadNewestMap(Archive& archive, const pb::Head& head);
 // What AddState() was given.
 std::string ReadPieces(Archive& archive, const google::protobuf::RepeatedPtrField<std::string>& ids);
 pb::Release ReadRelease(Archive& archive, const std::string& id);
+// Those of the packs' tests that pass, in order. `passes` is called from several threads.
+std::vector<pb::TestRecord> ReadTests(Archive& archive, std::span<const std::string> packs,
+                                      const std::function<bool(const pb::TestRecord&)>& passes);
 pb::Catalog ReadCatalog(Archive& archive, const std::string& id);
 
 // The blobs that a release leads to, apart from releases. Earlier ones may lead to some of them too.

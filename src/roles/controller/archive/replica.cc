@@ -227,6 +227,18 @@ void LocalReplica::Update(const std::function<bool(pb::ReplicaRecord&)>& change)
   std::erase_if(unsaved_, [&](const pb::PauseFlag& pause) { return Lists(heard, pause); });
 }
 
+void LocalReplica::NoteUnused(const std::string& id) {
+  const std::scoped_lock lock(unused_mutex_);
+  if (IsBlobId(id)) unused_since_[id] = clock_.Steady();
+}
+
+bool LocalReplica::EndUnused(const std::string& id, bool still_unused) {
+  const std::scoped_lock lock(unused_mutex_);
+  if (unused_since_.erase(id) == 0 || !still_unused) return false;
+  disk_.Remove(id);
+  return true;
+}
+
 void LocalReplica::DropUnused(std::string_view kind, const std::vector<std::string>& in_use, Micros now,
                               Micros grace) {
   const std::vector<std::string> stored = disk_.List(kind);

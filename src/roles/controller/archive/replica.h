@@ -15,7 +15,7 @@
 
 namespace ripplemap::controller {
 
-inline constexpr uint32_t kHeadFormat = 4;
+inline constexpr uint32_t kHeadFormat = 5;
 inline constexpr const char* kRecordFile = "head";
 inline constexpr int kBlobsPerFetch = 64;
 
@@ -69,6 +69,12 @@ class LocalReplica final : public ReplicaLink {
   // unused `grace` or longer before `now`. The grace covers those whose head or settings are still on their
   // way.
   void DropUnused(std::string_view kind, const std::vector<std::string>& in_use, Micros now, Micros grace);
+  // The same in two steps, for any blob. The second deletes it if it is `still_unused` and has not been
+  // stored again in between, and returns whether it did.
+  void NoteUnused(const std::string& id);
+  bool EndUnused(const std::string& id, bool still_unused);
+
+  Disk& disk() { return disk_; }
 
  private:
   void Hear(const pb::Motion& motion);

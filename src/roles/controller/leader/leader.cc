@@ -93,6 +93,7 @@ void Leader::Work() {
                                 .metrics = parts_.metrics,
                                 .links = parts_.links,
                                 .shards = parts_.shards,
+                                .history_days = parts_.history_days,
                                 .on_new_plans = [this] { PushPlansNow(); },
                                 .wake = [this] { WakeWorker(); },
                                 .gather_clocks = [this](ClockVote& clocks) { GatherClocks(clocks); },

@@ -30,6 +30,7 @@ struct LeaderParts {
   NodePlace place;
   std::vector<LeaseSource> sources;
   AmendCatalog amend_catalog;  // needed only with sources
+  uint32_t history_days = 0;   // 0 to leave it
 };
 
 // One term as leader, from the takeover on, on threads of its own. Thread-safe.

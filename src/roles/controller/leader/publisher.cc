@@ -170,6 +170,10 @@ void Publisher::AssembleMap(Draft& draft) {
 void Publisher::Publish(Edition edition) {
   Draft draft{.head = head_.value};
   Stamp(edition.time, draft.head);
+  const Micros now = clock_.Steady();
+  draft.head.set_ran_us(head().ran_us() + now - std::exchange(counted_until_, now));
+  if (edition.history_days > 0) draft.head.set_history_days(edition.history_days);
+  if (edition.horizon) *draft.head.mutable_horizon() = *std::move(edition.horizon);
   *draft.head.mutable_settings() = std::move(edition.settings);
   draft.head.clear_state();
   draft.head.clear_state_catalog();

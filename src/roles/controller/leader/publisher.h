@@ -27,6 +27,8 @@ struct Edition {
   std::vector<pb::FoundAddresses> exempt_addresses;
   std::vector<std::string> leases;    // as in pb::StoredMap
   std::vector<pb::Blob> lease_blobs;  // those of them that are yet to be stored
+  uint32_t history_days = 0;          // 0 to leave it
+  std::optional<pb::Horizon> horizon;
 };
 
 // One leader's writes to the archive and to the head. Not thread-safe. After any exception it must not be
@@ -73,6 +75,7 @@ class Publisher {
   Claim claim_;
   Hooks hooks_;
   Micros last_renewed_at_ = 0;
+  Micros counted_until_ = clock_.Steady();  // in the running time
   Registered<pb::Head> head_;
 };
 

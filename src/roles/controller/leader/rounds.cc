@@ -62,6 +62,7 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   publisher_.TakeOver(found, parts_.known);
   const pb::Head& head = publisher_.head();
   next_.settings = head.settings();
+  next_.history_days = parts_.history_days;
   const pb::SavedSpans saved = publisher_.ReadSavedSpans();
   next_.saved_spans = {saved.spans().begin(), saved.spans().end()};
   next_.unread_pasts = {saved.unread_pasts().begin(), saved.unread_pasts().end()};
@@ -312,6 +313,7 @@ void Rounds::Publish() {
   next_.exempt_addresses = parts_.board.AddressesToKeep(*catalog_, next_.settings.settings().policy());
   if (has_map) next_.leases = lease_layers_.Store(*leases_, next_.lease_blobs);
   publisher_.Publish(next_);
+  next_.horizon = expiry_.Step(publisher_.head());
   next_.lease_blobs.clear();
   next_.packs.Clear();
   next_.changes.reset();

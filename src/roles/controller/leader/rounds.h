@@ -11,6 +11,7 @@
 
 #include "plumbing/base/file.h"
 #include "plumbing/metrics/metrics.h"
+#include "roles/controller/archive/expiry.h"
 #include "roles/controller/leader/dispatcher.h"
 #include "roles/controller/leader/plan_board.h"
 #include "roles/controller/leader/plan_merger.h"
@@ -33,7 +34,8 @@ class Rounds {
     const Clock& clock;
     Metrics& metrics;
     const ShardLinks& links;
-    uint32_t shards = 0;  // 0 for the default
+    uint32_t shards = 0;        // 0 for the default
+    uint32_t history_days = 0;  // 0 to leave it
     std::function<void()> on_new_plans;
     std::function<void()> wake;  // asks for a Step soon, from any thread
     // Enters the leader's place and the collectors' clocks. It may wait until they have first been asked.
@@ -91,6 +93,7 @@ class Rounds {
 
   Parts parts_;
   Publisher publisher_;
+  Expiry expiry_{parts_.archive};
   Edition next_;  // what the next head will have
   std::optional<Micros> unpublished_since_;
   std::optional<Micros> oldest_save_;  // when the oldest one that is not in force was asked for

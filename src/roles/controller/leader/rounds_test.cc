@@ -240,6 +240,27 @@ TEST_F(Sharding, ARestoredMapIsMarkedUntilEveryHostsPastIsReadAgainAndSaved) {
   EXPECT_TRUE(ComesTo([&] { return !head().map().has_unread_since(); }));
 }
 
+TEST_F(Sharding, VersionsExpireByTheRunningTimeAndTheirEdgesKeepTheirProofs) {
+  ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
+  Report(all_);
+  ASSERT_TRUE(ComesToCalls(kHosts));
+  rounds_.reset();
+  pb::Head aged = head();
+  EXPECT_GT(aged.ran_us(), 0);
+  EXPECT_FALSE(aged.has_horizon());
+  aged.set_term(aged.term() + 1);
+  aged.set_ran_us(aged.ran_us() + kDefaultHistoryDays * kDay);
+  ASSERT_TRUE(registry_.Install(registry_.Read(), Registered<pb::Head>::Of(aged)));
+  Elect(3);
+  ASSERT_TRUE(ComesTo([&] { return head().has_horizon(); }));
+  History history(archive_);
+  EXPECT_FALSE(history.FindVersion(head(), aged.version() - 1));
+  EXPECT_TRUE(history.FindVersion(head(), aged.version()));
+  const pb::Map map = ReadNewestMap(archive_, head());
+  for (const pb::Edge& edge : map.edges())
+    EXPECT_EQ(history.GetTests(head(), {&edge.experiment(), 1}).size(), 1);
+}
+
 TEST_F(Sharding, NoCheckpointBeginsWhileAnotherShardIsStillAtItsRound) {
   ASSERT_TRUE(ComesTo([&] { return link(0).checkpoints > 0 && ShardsKeepUp(); }));
   link(1).holds_rounds = true;

@@ -59,7 +59,7 @@ Controller::Controller(Parts parts)
                      return elector_.witnesses().Announce(stored, patience);
                    },
                .agreed_time = [this] { return elector_.witnesses().clocks().Now(); }}),
-      history_(archive_),
+      history_(archive_, &parts_.replica.disk()),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
       shards_(std::make_shared<LocalShards>(archive_, parts_.leader.clock, parts_.leader.metrics,
@@ -130,6 +130,9 @@ std::shared_ptr<ServedMap> Controller::FindMap(uint32_t version) {
   if (!head.has_map()) throw NotFound("no version has been published yet");
   if (version == kNewestVersion || version == head.version()) return maps_.Get(head.map());
   const std::optional<pb::StoredMap> stored = history_.FindVersion(head, version);
+  if (!stored && version < head.horizon().version())
+    throw NotFound("version {} has expired; the oldest that is kept is {}", version,
+                   head.horizon().version());
   if (!stored) throw NotFound("there is no version {}; the newest is {}", version, head.version());
   return maps_.Get(*stored);
 }
@@ -295,6 +298,14 @@ pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
 
 pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {
   return Spread(controller::StartAfresh(request, parts_.leader.found(), PartsForRestore()));
+}
+
+void Controller::DeleteExpired() try {
+  if (parts_.replica.Describe().newest().horizon().expired().empty()) return;
+  if (const size_t files = reaper_.Step(ConfirmedHead()))
+    LogInfo("deleted expired files", {{"files", files}});
+} catch (const std::exception& error) {
+  LogDebug("expired files stay for now", {{"cause", error.what()}});
 }
 
 void Controller::KeepReplica() {

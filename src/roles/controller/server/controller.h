@@ -10,6 +10,7 @@
 #include "proto/leader.grpc.pb.h"
 #include "questions/source/control.h"
 #include "roles/controller/archive/keeper.h"
+#include "roles/controller/archive/reaper.h"
 #include "roles/controller/leader/elector.h"
 #include "roles/controller/server/map_cache.h"
 #include "roles/controller/server/restore.h"
@@ -86,6 +87,7 @@ class Controller final : public Control {
   void DescribeControllers(std::span<const std::optional<pb::ReplicaRecord>> records,
                            pb::ClusterStatus& status);
   void KeepReplica();
+  void DeleteExpired();
 
   const Parts parts_;
   Registry& registry_;
@@ -94,9 +96,11 @@ class Controller final : public Control {
   History history_;
   MapCache maps_;
   Keeper keeper_;
+  Reaper reaper_{parts_.replica, history_, parts_.leader.clock};
   const std::shared_ptr<LocalShards> shards_;
   Elector elector_;
   Repeater keeper_thread_;
+  Repeater reaper_thread_{kMinute, [this](const std::stop_token&) { DeleteExpired(); }};
   Repeater teller_{kDay, [this](const std::stop_token&) { editor_.TellCollectors(); }};
 };
 

@@ -93,6 +93,10 @@ bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Arch
   const pb::Head& own = remains.head;
   if (!remains.has_map) return false;
   const bool backup_is_later = backup.lineage() == own.lineage() && IsOlder(own, backup);
+  const auto has_outlived = [](const pb::Head& later, const pb::Head& earlier) {
+    return later.lineage() == earlier.lineage() && earlier.version() < later.horizon().version();
+  };
+  if (has_outlived(own, backup) || has_outlived(backup, own)) return !backup_is_later;
   if (!backup_is_later && chains.own.Follow(own).Reaches(backup.release())) return true;
   const std::string findings = DescribeFindings(ReadNewestMap(archive, own));
   if (!findings.empty() && !request.replace() && !chains.backup.Follow(backup).Reaches(own.release()))

@@ -61,6 +61,9 @@ std::unique_ptr<api::Server> ServeHttp(Control& control, const api::Questions& q
 
 void Run(const Node& node) {
   const pb::Config& config = node.config;
+  constexpr uint32_t kMostHistoryDays = 36500;
+  if (config.controller().history_days() > kMostHistoryDays)
+    throw Error("controller.history_days: at most {}", kMostHistoryDays);
   if (config.controller().shards() > kMostShards) throw Error("controller.shards: at most {}", kMostShards);
   node.metrics.SetProblem(kArchivePart, "starting");
   FolderDisk folder(std::filesystem::path(config.data_dir()) / "archive");
@@ -83,7 +86,8 @@ void Run(const Node& node) {
                                      .metrics = node.metrics,
                                      .found = [&] { return Found(config.controller()); },
                                      .shards = config.controller().shards(),
-                                     .place = OwnPlace(config.controllers(), config.name())},
+                                     .place = OwnPlace(config.controllers(), config.name()),
+                                     .history_days = config.controller().history_days()},
                           .own_traffic = OwnTraffic(config)};
   for (const pb::Peer& detector : config.detectors()) parts.leader.detectors.push_back(detector.name());
   for (const pb::Peer& peer : config.controllers()) {
