@@ -173,8 +173,8 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
 }
 
 // No controller is healthy without etcd's quorum, which may need the members' new configs, nor without
-// another controller to store its second copy.
-enum class Turn { kEtcd, kArrivingController, kLast };
+// another controller to store its second copy. A collector's peers wait for it likewise.
+enum class Turn { kArrivingEtcd, kEtcd, kArriving, kLast };
 
 // The nodes to restart before the others, by their config files.
 std::map<fs::path, Turn> EarlyTurns(const pb::Cluster& cluster, const fs::path& folder,
@@ -182,9 +182,12 @@ std::map<fs::path, Turn> EarlyTurns(const pb::Cluster& cluster, const fs::path& 
   std::map<fs::path, Turn> turns;
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     const fs::path file = NodeConfigFile(folder, node.name());
-    if (node.role() == "etcd") turns[file] = Turn::kEtcd;
-    if (node.role() == "controller" && (!fs::exists(file) || inheritance.moved_from.contains(node.name())))
-      turns[file] = Turn::kArrivingController;
+    const bool arriving = !fs::exists(file) || inheritance.moved_from.contains(node.name());
+    if (node.role() == "etcd") {
+      turns[file] = arriving ? Turn::kArrivingEtcd : Turn::kEtcd;
+    } else if (arriving) {
+      turns[file] = Turn::kArriving;
+    }
   }
   return turns;
 }

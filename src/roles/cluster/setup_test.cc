@@ -290,6 +290,16 @@ TEST_F(ClusterFolder, ListsANewControllerBeforeTheOneThatNeedsItForASecondCopy) 
   EXPECT_EQ(Write().front(), folder_.path() / "nodes/controller-2");
 }
 
+TEST_F(ClusterFolder, ListsAMovedCollectorBeforeThePeersThatWaitForIt) {
+  Add("collector", "west", "10.0.1.8");
+  CompleteCluster(cluster_, catalog_);
+  Write();
+  pb::Cluster::Node& last = *cluster_.mutable_nodes()->rbegin();
+  last.set_address("10.0.1.9");
+  EXPECT_EQ(WriteCluster(cluster_, catalog_, folder_.path(), {last.name()}).front(),
+            folder_.path() / "nodes" / last.name());
+}
+
 TEST_F(ClusterFolder, RefusesTwoCopiesOnOneMachineExceptInATrial) {
   Add("controller", "west", "10.0.0.1");
   EXPECT_THAT([&] { Write(); }, FailsWith("the machine 10.0.0.1 has two controller nodes"));
