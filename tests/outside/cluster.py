@@ -44,8 +44,8 @@ def family(pid: int) -> list[int]:
 
 class Cluster:
     def __init__(self, binary: str, collectors: list[str], round_trip: float, old: bool) -> None:
-        """An `old` release has no joined hosts and no exporters, since it can't join or count drops."""
-        self.joined, exporters = ((), []) if old else (JOINED, plan_exporters(SITES))
+        """An `old` release has no joined hosts, since it lets nobody join."""
+        self.joined, exporters = () if old else JOINED, plan_exporters(SITES)
         self.machines, self.gone, self.closed_sites = 0, set(), set()
         self.round_trip, self.command_line = round_trip, binary
         self.binary, self.history, self.lock = (

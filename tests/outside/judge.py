@@ -116,7 +116,9 @@ def main() -> int:
         "depends",
         "reads",
         "confirmed_changes",
-        *["exports_stored", "export_drops_due_to_be_counted", "adopted_services"] * (not events["upgraded"]),
+        "exports_stored",
+        "export_drops_due_to_be_counted",
+        *["adopted_services"] * (not events["upgraded"]),
     ):
         if not figures[name]:
             breach("the run looked at something", 0, f"no {name}")

@@ -5,11 +5,12 @@ import math
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from exporters import DELAY, IN_MESSAGE, number_of
-from history import breach, events, figures
+from history import Json, breach, events, figures
 
 UNSYNCED = 0.25  # seconds: the manual's tenth, and the collector's wait for a crowded CPU
 WAITING = DELAY + 15  # seconds until a healthy site has stored a record on two machines
 COUNTED_WITHIN = 2  # seconds
+ON_DISK = 'cause="damaged log"', 'cause="crash"'  # losses that only a later process can find
 
 
 def allowed_losses(name: str) -> list[tuple[float, float, str]]:
@@ -30,6 +31,40 @@ def allowed_losses(name: str) -> list[tuple[float, float, str]]:
     return periods
 
 
+def spend(counts: dict[str, float], due: float, *labels: str) -> float:
+    """Takes up to `due` from the counts with any of these labels, and returns what is still due."""
+    for key in counts:
+        if any(label in key for label in labels):
+            taken = min(due, counts[key])
+            counts[key], due = counts[key] - taken, due - taken
+    return due
+
+
+def judge_counts(
+    owed: dict[tuple[str, str, int], list[tuple[bool, float]]], counts: dict[tuple[str, int], Json]
+) -> None:
+    """Each count stands for one lost record, so none is used twice."""
+    addresses = {e["host"]: e["address"] for e in events["exporter"]}
+    for (host, name, process), records in owed.items():
+        delivered, last = sum(was for was, _ in records), max((t for _, t in records), default=0)
+        own = counts.get((name, process), {}).get("counts", {})
+        due = spend(own, len(records), f'"{addresses[host]}"', 'exporter=""')
+        on_disk = min(due, delivered)
+        due -= on_disk
+        for (node, later), e in counts.items():
+            if node == name and later != process and e["began"] > last:
+                on_disk = spend(e["counts"], on_disk, *ON_DISK)
+                break  # the first that lived until it was asked
+        figures["export_drops_due_to_be_counted"] += len(records)
+        if due + on_disk:
+            breach(
+                "X1 an exported record is kept or counted",
+                last,
+                f"{name} did not count {due + on_disk:.0f} of {len(records)} from {host}; "
+                f"{delivered} were sent to it",
+            )
+
+
 def judge_exports() -> None:
     stored = collections.Counter(
         number_of(text)
@@ -37,9 +72,9 @@ def judge_exports() -> None:
         for text in open(path)
         if '"connection","host":"exporter-' in text
     )
-    addresses = {e["host"]: e["address"] for e in events["exporter"]}
     periods = {name: allowed_losses(name) for e in events["exporter"] for name in e["collectors"]}
     counts = {(e["node"], e["process"]): e for e in events["drops"]}  # the last of each process
+    upgraded = max((e["t"] for e in events["upgraded"]), default=0)  # the older release counted no drops
     heard, owed = set(), collections.defaultdict(list)
     for e in events["export"]:
         found = [stored.pop((e["host"], e["first"] + i), 0) for i in range(IN_MESSAGE)]
@@ -57,26 +92,14 @@ def judge_exports() -> None:
                 fates.add("while_down")
             elif withheld:
                 fates.add("on_the_way")
-                if stream in heard and e["t"] + COUNTED_WITHIN < counts.get(stream[1:], {}).get("began", 0):
+                asked = counts.get(stream[1:], {}).get("began", 0)
+                if stream in heard and upgraded < e["t"] < asked - COUNTED_WITHIN:
                     owed[stream] += [(False, e["t"])] * IN_MESSAGE
             else:
                 heard.add(stream)
                 fates.add(excuse or "otherwise")
                 owed[stream] += [(True, e["t"])] * (0 if excuse else missing)
         figures[f"exports_lost_{min(fates)}"] += missing
-    for (host, name, process), records in owed.items():
-        counted = sum(
-            count
-            for labels, count in counts.get((name, process), {}).get("counts", {}).items()
-            if f'"{addresses[host]}"' in labels or 'exporter="1' not in labels
-        )
-        figures["export_drops_due_to_be_counted"] += len(records)
-        if len(records) > counted:
-            delivered = sum(was for was, _ in records)
-            breach(
-                "X1 an exported record is kept or counted",
-                max(records)[1],
-                f"{name} counted {counted:.0f} of {len(records)} from {host}; {delivered} were sent to it",
-            )
+    judge_counts(owed, counts)
     for record in stored:
         breach("X2 an exported record is shown once", 0, f"{record} was never sent")

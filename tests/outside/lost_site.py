@@ -4,8 +4,8 @@ import time
 from signal import SIGTERM
 
 from cluster import sh
-from faults import quiet, wipe
 from lab import Lab
+from steps import quiet, wipe
 
 SITE = "north"
 SPARE = "10.1.0.2"  # a machine in the east, for a new controller and etcd member

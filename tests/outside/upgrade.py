@@ -1,12 +1,13 @@
 """Upgrades a running cluster by the changelog's steps, and later restores the older release's backup."""
 import json
+import random
 import time
-from signal import SIGTERM
+from signal import SIGKILL, SIGTERM
 
 from cluster import SITES
-from faults import stands, wipe
 from history import Json
 from lab import Lab
+from steps import damage, stands, wipe
 
 
 def same(lab: Lab, what: str, before: object, after: object) -> None:
@@ -20,8 +21,10 @@ def settings(lab: Lab) -> Json:
 
 
 def records(lab: Lab, last_span: int) -> list[Json]:
+    """Exported records may still be waiting, and are judged by their numbers."""
     answers = [lab.cli("flows", "query", "--all", "--from", "2h", view=site) for site in SITES]
-    return [r for a in answers for r in map(json.loads, a.stdout.splitlines()) if r["span"] <= last_span]
+    found = (r for a in answers for r in map(json.loads, a.stdout.splitlines()))
+    return [r for r in found if r["span"] <= last_span and not r["host"].startswith("exporter-")]
 
 
 def filled(fields: Json) -> Json:
@@ -43,8 +46,15 @@ def same_versions(lab: Lab, when: str, versions: dict[int, Json]) -> None:
             same(lab, f"{field} of version {version} after the {when}", before[field], after)
 
 
-def restart(lab: Lab, *names: str) -> None:
-    lab.kill(*names, how=SIGTERM)
+def restart(lab: Lab, *names: str, crash: bool, damaged: str | None = None) -> None:
+    """With `crash`, the older release is killed, and so is the newer one while it converts its files."""
+    lab.kill(*names, how=SIGKILL if crash else SIGTERM)
+    if damaged in names:
+        damage(lab, damaged)
+    for _ in range(3 * crash):
+        lab.start(*names)
+        time.sleep(random.uniform(0.05, 0.6))
+        lab.kill(*names)
     lab.start(*names)
     deadline = time.time() + 15
     while any(map(lab.sick, names)) and time.time() < deadline:
@@ -60,12 +70,13 @@ def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
     old_settings, old_records = settings(lab), records(lab, last_span)
     lab.insist("backup", "older-backup")
     lab.binary = binary
-    for name in lab.role("etcd") + lab.role("collector"):
-        restart(lab, name)
-    restart(lab, *lab.role("controller"), *lab.role("detector"))
-    for host in lab.hosts:
+    collector, controller = (random.choice(lab.role(role)) for role in ("collector", "controller"))
+    for i, name in enumerate(lab.role("etcd") + lab.role("collector")):
+        restart(lab, name, crash=i % 2 == 1, damaged=collector)
+    restart(lab, *lab.role("controller"), *lab.role("detector"), crash=True, damaged=controller)
+    for i, host in enumerate(lab.hosts):
         began = time.time()
-        restart(lab, host)
+        restart(lab, host, crash=i % 2 == 1)
         lab.log("quiet", hosts=[host], began=began, grace=0, port=None)
     lab.command_line = binary
     if problems := lab.settle()[1]:
