@@ -147,6 +147,12 @@ TEST(Depends, BoundsNoPairWhoseSlowRequestsWait) {
   EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
 }
 
+// The commit swallows every hold, though each request waits for the store.
+TEST(Depends, BoundsNoPairOfLoopsInStepWithACommit) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-traces.json", {"loop-writes"});
+  EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
+}
+
 TEST(Depends, StaysWhileOnlySlowRequestsWait) {
   const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"only-reports-wait"});
   EXPECT_THAT(Pulse(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));

@@ -15,6 +15,11 @@ constexpr int kReadingsInAge = 6;
 
 }  // namespace
 
+std::optional<double> GainBound::high() const {
+  if (!high_ || !(most_waits_ <= kSteps.back())) return std::nullopt;
+  return std::max(*high_, *std::ranges::lower_bound(kSteps, most_waits_));
+}
+
 bool GainBound::is_settled() const { return !turn_ && high_ && *high_ <= kSettledAt; }
 
 void GainBound::Begin(Micros now) {
@@ -32,6 +37,7 @@ void GainBound::Review(const Ways& ways, Micros now) {
   const auto* step = std::ranges::lower_bound(kSteps, high);
   if (step != kSteps.end() && ceiling.ShowsNoEffect(high)) {
     high_ = *step;
+    most_waits_ = ceiling.ShowsNoEffect(ceiling.MostWaits()) ? ceiling.MostWaits() : INFINITY;
     found_ = now;
   } else if (ceiling.HintsAtEffect()) {
     high_.reset();

@@ -11,8 +11,9 @@ namespace ripplemap {
 // and only the result is saved.
 class GainBound {
  public:
-  // Rounded up to a step. Empty unless it is small, and the pair has shown no effect.
-  std::optional<double> high() const { return high_; }
+  // Rounded up to a step. Empty unless it is small, the pair has shown no effect, and the answers leave too
+  // early to have waited.
+  std::optional<double> high() const;
   bool is_measured() const { return turn_ != nullptr; }
   // Whether it needs no pulses until its next turn.
   bool is_settled() const;
@@ -26,7 +27,7 @@ class GainBound {
   // Takes up what has been measured, and ends the turn if it can't tell more.
   void Review(const Ways& ways, Micros now);
 
-  void serialize(auto& archive) { archive(high_, began_, found_); }
+  void serialize(auto& archive) { archive(high_, most_waits_, began_, found_); }
 
  private:
   struct Turn {
@@ -34,7 +35,8 @@ class GainBound {
     Micros read = 0;
   };
 
-  std::optional<double> high_;
+  std::optional<double> high_;  // for short holds
+  double most_waits_ = 0;
   Micros began_ = 0;
   Micros found_ = 0;
   std::unique_ptr<Turn> turn_;

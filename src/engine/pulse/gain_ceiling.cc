@@ -94,13 +94,16 @@ void GainCeiling::Add(const PairSpan& span) {
     }
     all_calls += totals.turns - totals.extra_turns;
     if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
+    const double awaitable = std::max(totals.turns - totals.unawaited_turns, 0.F);
     if (callee == span.dependency) {
+      counts.direct_awaitable = awaitable;
       counts.direct = totals.turns - totals.extra_turns;
       direct_ += totals;
       AddPassed(view, at_d, passed_);
       if (!span.ways.reenters) continue;
     }
     counts.through += totals.turns;
+    counts.through_awaitable += awaitable;
     counts.through_timed += totals.timed_turns;
     counts.through_overdue += totals.overdue_turns;
     std::ranges::transform(through, view.around(), through.begin(), std::plus());
@@ -200,6 +203,15 @@ bool GainCeiling::ShowsNoEffect(double bound) const {
                          : counts_.direct + std::min(counts_.through, counts_.from_last_hops)) /
       counts_.seen;
   return bound < calls / 2 && !HintsAtEffect();
+}
+
+double GainCeiling::MostWaits() const {
+  // A request that is in no record, or that began in an earlier span, may have waited for any call.
+  if (HasUntimedCalls() || counts_.uncounted > 0 ||
+      counts_.whole_overdue >= kMostOverdue * counts_.whole_timed)
+    return INFINITY;
+  const double for_each_through = std::max(counts_.from_last_hops / std::max(counts_.through, 1e-9), 1.0);
+  return (counts_.direct_awaitable + counts_.through_awaitable * for_each_through) / counts_.seen;
 }
 
 bool GainCeiling::CallsDiffer(const GainCeiling& other) const {

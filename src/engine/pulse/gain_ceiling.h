@@ -42,19 +42,24 @@ class GainCeiling {
   GainTerms Terms(Of what, const Ways& ways, double error = kError) const;
   // Whether a bound this low shows that most of the calls that could pass a hold on don't.
   bool ShowsNoEffect(double bound) const;
+  // The most waits for D that the order of A's messages allows, for each request. A commit, a timer or a
+  // slower call can swallow every hold, so no bound on time excludes these.
+  double MostWaits() const;
   bool HintsAtEffect() const;
   // Whether A's requests clearly make more or fewer calls that may lead to D than in the other.
   bool CallsDiffer(const GainCeiling& other) const;
 
   // Each span counts by its chance of a mark.
   struct Counts {
-    double requests = 0;   // all of A's
-    double seen = 0;       // those that its records show
-    double timed = 0;      // and that have remainders
-    double uncounted = 0;  // spans in which it may have had any number more
-    double untimed = 0;    // requests of spans in which calls that may lead to D went untimed
-    double direct = 0;     // its calls to D
-    double through = 0;    // and to callees that may lead there
+    double requests = 0;          // all of A's
+    double seen = 0;              // those that its records show
+    double timed = 0;             // and that have remainders
+    double uncounted = 0;         // spans in which it may have had any number more
+    double untimed = 0;           // requests of spans in which calls that may lead to D went untimed
+    double direct = 0;            // its calls to D
+    double through = 0;           // and to callees that may lead there
+    double direct_awaitable = 0;  // those that a request may have waited for
+    double through_awaitable = 0;
     double through_timed = 0;
     double through_overdue = 0;
     double whole_timed = 0;

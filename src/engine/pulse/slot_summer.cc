@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "engine/pulse/unawaited.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
@@ -163,7 +164,13 @@ SlotSums SlotSummer::Sum(const Served& served) {
     times_[callee].Add(of, exchanges, served.first_slot_at, streams[callee].slots, streams[callee].totals);
   };
   add_times(kNoService, channel, requests);
-  for (size_t i = 0; i < calls.size(); ++i) add_times(calls[i].callee, *served.calls[i], calls[i].exchanges);
+  for (size_t i = 0; i < calls.size(); ++i) {
+    StreamTotals& totals = streams[calls[i].callee].totals;
+    const float turns_before = totals.turns;
+    add_times(calls[i].callee, *served.calls[i], calls[i].exchanges);
+    totals.unawaited_turns +=
+        (totals.turns - turns_before) * UnawaitedShare(requests, calls[i].exchanges, until, tick_);
+  }
   std::vector<float> rises(requests.size());  // of each one's score, if it took a hold longer
   // The whole latencies come first.
   for (size_t i = remainders.size(); i-- > 0;) {

@@ -117,6 +117,7 @@ struct StreamTotals {
   float extra_turns = 0;
   float timed_turns = 0;
   float overdue_turns = 0;
+  float unawaited_turns = 0;  // as in unawaited.h
 
   StreamTotals& operator+=(const StreamTotals& other);
 };

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <span>
+
+#include "engine/pulse/exchanges.h"
+
+namespace ripplemap {
+
+// The share of the calls that no request can have waited for, since all that were open when the call began
+// were answered before its reply came. Both lists are by rising start, and complete up to `until`. `tick` is
+// that of their clock.
+float UnawaitedShare(std::span<const Exchange> requests, std::span<const Exchange> calls, float until,
+                     Offset tick);
+
+}  // namespace ripplemap
