@@ -32,7 +32,10 @@ class CheckTest(CommandCase):
         self.pairs(rule, "--strict", exit_code=2)
 
     def test_a_dependency_counts_through_a_chain(self) -> None:
-        found = self.pairs({"from": "team=front", "depends_on": "auth"}, exit_code=2)
+        measured = json.loads(SHOP_FILE.read_text()) | {"version": 8}
+        measured["edges"].append({"from": "orders", "to": "auth", "kind": "depends", "gain": 2})
+        newer = f"--map={self.save('measured.json', measured)}"
+        found = self.pairs({"from": "team=front", "depends_on": "auth"}, newer, exit_code=2)
         self.assertEqual(found, {"web > auth: inferred", "admin > auth: possible"})
 
     def test_only_callers_that_are_new_since_a_time_count(self) -> None:

@@ -48,11 +48,13 @@ DEPENDS = {"from": "orders", "to": "auth", "kind": "depends", "experiment": "e-d
 SLOT_TIMES = {"excess_ms": [-2, 0, 2, 4], "marked": [0, 1, 3, 9], "unmarked": [200, 900, 150, 20]}
 
 
-def shop_versions() -> list[dict[str, Any]]:
+def shop_versions(gains: dict[tuple[str, str], float]) -> list[dict[str, Any]]:
     text = (ROOT / "src/questions/query/testdata/shop.json").read_text()
     newer = json.loads(text.replace('"admin"', json.dumps(MARKUP)))
     newer["unexplained"].append({"client_address": "203.0.113.5", "to": "web", "doubt": "HANDSHAKE"})
     newer["edges"].append({**DEPENDS, "gain": 2, "gain_low": 1.5})
+    for (caller, callee), gain in gains.items():
+        newer["edges"].append({"from": caller, "to": callee, "kind": "depends", "gain": gain})
     newer["catalog"]["never"] = [{"name": "apart", "from": ["web"], "depends": True, "to": ["ledger"]}]
     removed = {"from": "web", "to": "auth", "kind": "calls"}
     older = {**newer, "version": 6, "edges": [*newer["edges"][1:], removed]}
@@ -61,13 +63,14 @@ def shop_versions() -> list[dict[str, Any]]:
     return [older, {**newer, "tests": [STORED_TEST, pulses]}]
 
 
-class SavedMapTest(unittest.TestCase):
+class SavedMapCase(unittest.TestCase):
+    gains: dict[tuple[str, str], float] = {}
     page: Page
     token: str
 
     @classmethod
     def setUpClass(cls) -> None:
-        url, cls.token = cls.enterClassContext(serve_maps(shop_versions()))
+        url, cls.token = cls.enterClassContext(serve_maps(shop_versions(cls.gains)))
         cls.page = cls.enterClassContext(Page(url))
 
     def setUp(self) -> None:
@@ -77,6 +80,44 @@ class SavedMapTest(unittest.TestCase):
         log = self.page.driver.get_log("browser")
         self.assertEqual([entry for entry in log if "/api/v1/" not in entry["message"]], [])
 
+
+class ChainsTest(SavedMapCase):
+    gains = {("web", "orders"): 0.5, ("orders", "ledger"): 0.4}
+
+    def test_a_blast_radius_tells_what_is_measured_what_waits_and_what_is_down(self) -> None:
+        self.page.open("/service?name=ledger")
+        rows = [row.text for row in self.page.find_all("tbody tr") if "→" in row.text and "%" in row.text]
+        self.assertRegex(rows[0], r"(?s)orders.*measured\s+20/s\s+40%")
+        self.assertRegex(rows[1], r"(?s)web.*inferred\s+20/s\s+20%")
+        self.assertRegex(self.page.text(), r"possible\s*stale\s+unknown\s+unknown")
+        self.assertRegex(self.page.text(), r"(?s)doesn't know of the blast radius.*who has a fallback")
+        self.page.open("/blast-radius?name=west")
+        self.assertIn("2 services wholly down, and 1 with some instances lost", self.page.text())
+
+    def test_the_pictures_show_the_gain_by_weight_both_ways(self) -> None:
+        def widths(label: str, basis: str) -> list[float]:
+            lines = self.page.find_all(f'svg[aria-label="{label}"] a.{basis} path:not(.target)')
+            return [float(line.value_of_css_property("stroke-width").removesuffix("px")) for line in lines]
+
+        self.page.open("/service?name=ledger")
+        self.assertGreater(widths("Blast radius", "measured")[0], widths("Blast radius", "inferred")[0])
+        self.page.open("/service?name=web")
+        auth, ledger = widths("Dependencies", "inferred")
+        self.assertGreater(auth, ledger)
+
+    def test_several_names_can_be_slowed_at_once(self) -> None:
+        self.page.open("/blast-radius")
+        self.page.find("textarea").send_keys("auth\nledger")
+        self.page.find("input[name=slow]").send_keys("50 ms", Keys.ENTER)
+        self.page.wait_for("Entry points hit: web (~60 ms slower, inferred).")
+        self.assertIn("extrapolation", self.page.text())
+
+    def test_a_broken_rule_names_its_pair(self) -> None:
+        self.page.open("/health")
+        self.assertRegex(self.page.text(), r"(?s)broken\s+apart.*web\s+ledger\s+inferred")
+
+
+class SavedMapTest(SavedMapCase):
     def test_search_leads_to_a_service_and_an_edge_to_its_evidence(self) -> None:
         self.page.find(".search input").send_keys("ordres", Keys.ENTER)
         self.page.wait_for("Callees (2)")
@@ -212,34 +253,6 @@ class SavedMapTest(unittest.TestCase):
             self.page.find(".figures")
             self.assertEqual([figure.text.split()[0] for figure in self.page.find_all("dd")][:3], listed)
 
-    def test_a_blast_radius_tells_what_is_measured_what_waits_and_what_is_down(self) -> None:
-        self.page.open("/service?name=ledger")
-        rows = [row.text for row in self.page.find_all("tbody tr") if "→" in row.text and "%" in row.text]
-        self.assertRegex(rows[0], r"(?s)orders.*measured\s+20/s\s+40%")
-        self.assertRegex(rows[1], r"(?s)web.*inferred\s+20/s\s+20%")
-        self.assertRegex(self.page.text(), r"possible\s*stale\s+unknown\s+unknown")
-        self.assertRegex(self.page.text(), r"(?s)doesn't know of the blast radius.*who has a fallback")
-        self.page.open("/blast-radius?name=west")
-        self.assertIn("2 services wholly down, and 1 with some instances lost", self.page.text())
-
-    def test_the_pictures_show_the_gain_by_weight_both_ways(self) -> None:
-        def widths(label: str, basis: str) -> list[float]:
-            lines = self.page.find_all(f'svg[aria-label="{label}"] a.{basis} path:not(.target)')
-            return [float(line.value_of_css_property("stroke-width").removesuffix("px")) for line in lines]
-
-        self.page.open("/service?name=ledger")
-        self.assertGreater(widths("Blast radius", "measured")[0], widths("Blast radius", "inferred")[0])
-        self.page.open("/service?name=web")
-        auth, ledger = widths("Dependencies", "inferred")
-        self.assertGreater(auth, ledger)
-
-    def test_several_names_can_be_slowed_at_once(self) -> None:
-        self.page.open("/blast-radius")
-        self.page.find("textarea").send_keys("auth\nledger")
-        self.page.find("input[name=slow]").send_keys("50 ms", Keys.ENTER)
-        self.page.wait_for("Entry points hit: web (~60 ms slower, inferred).")
-        self.assertIn("extrapolation", self.page.text())
-
     def test_an_address_finds_its_host_which_names_its_site(self) -> None:
         self.page.find(".search input").send_keys("10.0.1.1", Keys.ENTER)
         self.page.wait_for("If host db1 in site west fails")
@@ -250,10 +263,6 @@ class SavedMapTest(unittest.TestCase):
         shapes = {self.page.find(f"path.{series}").get_attribute("d") for series in ("marked", "unmarked")}
         self.assertEqual(len(shapes), 2)
         self.assertRegex("".join(shapes), r"^[-\d.,LM]+$")
-
-    def test_a_broken_rule_names_its_pair(self) -> None:
-        self.page.open("/health")
-        self.assertRegex(self.page.text(), r"(?s)broken\s+apart.*web\s+ledger\s+inferred")
 
     def test_a_misspelt_link_offers_the_right_one(self) -> None:
         self.page.open("/service?name=legder")

@@ -22,10 +22,10 @@ std::vector<std::string> Summary(const pb::BlastRadius& answer) {
 }
 
 TEST(BlastRadius, TellsWhoWaitsFromWhoOnlyCalls) {
-  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "ledger");
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(WithGains(ShopMap())), "ledger");
   EXPECT_THAT(Summary(answer), ElementsAre("waits 0.40 orders>ledger", "waits 0.20 web>orders>ledger",
                                            "calls 0.00 admin>orders>ledger"));
-  EXPECT_EQ(answer.affected(0).experiment(), "e-9");
+  EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "ledger").affected(0).experiment(), "e-9");
   EXPECT_EQ(answer.affected(1).basis(), "inferred");
   EXPECT_EQ(answer.affected(1).requests_per_s(), 20);
   EXPECT_TRUE(answer.affected(2).stale());
@@ -59,7 +59,7 @@ TEST(BlastRadius, AShareCountsEveryPath) {
   AddWait(map, "back", "ring", 1);
   AddWait(map, "sure", "db", 7);
   AddWait(map, "sure", "orders", 1);
-  EXPECT_THAT(Summary(FindBlastRadius(GraphOf(map), "db")),
+  EXPECT_THAT(Summary(FindBlastRadius(GraphOf(WithGains(map)), "db")),
               testing::UnorderedElementsAre("waits 1.00 orders>db", "waits 1.00 web>db", "waits 0.67 ring>db",
                                             "waits 0.67 back>ring>db", "waits 1.00 sure>db"));
 }
@@ -252,7 +252,7 @@ TEST(BlastRadius, TakesSeveralNamesOfAnySortAtOnce) {
 }
 
 TEST(BlastRadius, ItsFirstLinesNameTheEntryPointsAndTeams) {
-  EXPECT_THAT(FindBlastRadius(GraphOf(ShopMap()), "ledger").summary(),
+  EXPECT_THAT(FindBlastRadius(GraphOf(WithGains(ShopMap())), "ledger").summary(),
               testing::IsSupersetOf({"Services hit: 1 measured, 1 inferred, 1 possible.",
                                      "Entry points hit: web (20%, inferred).",
                                      "By team: pay (1 down, 1 hit), front (1 hit)."}));
@@ -278,7 +278,7 @@ TEST(BlastRadius, ASlowdownGrowsWithTheCallsThatAreWaitedFor) {
   AddWait(map, "web", "orders", 0.5);
   AddEdge(map, "web", "db").set_calls_per_request(10);
   const pb::BlastRadius answer =
-      FindBlastRadius(GraphOf(map), {.names = {"db"}, .slow_ms = ParseDelayMs("0.05s")});
+      FindBlastRadius(GraphOf(WithGains(map)), {.names = {"db"}, .slow_ms = ParseDelayMs("0.05s")});
   EXPECT_EQ(answer.affected(0).slower_ms(), 150);
   EXPECT_EQ(answer.affected(1).slower_ms(), 75);
   for (const char* text : {"50", "-1ms", "0", "inf", "soon"}) EXPECT_THROW(ParseDelayMs(text), Error) << text;

@@ -8,7 +8,7 @@ namespace ripplemap::query {
 namespace {
 
 TEST(Dependencies, AreRankedByTheWaitsOfOneRequest) {
-  EXPECT_THAT(FindDependencies(GraphOf(ShopMap()), "web").summary(),
+  EXPECT_THAT(FindDependencies(GraphOf(WithGains(ShopMap())), "web").summary(),
               testing::IsSupersetOf(
                   {"Services: 1 measured, 2 inferred.",
                    "It waits most often for: auth (gain ~1), orders (gain ~0.5), ledger (gain ~0.2)."}));

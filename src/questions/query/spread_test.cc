@@ -28,13 +28,15 @@ std::string BasisOf(const Graph& graph, const std::string& from, const std::stri
 }
 
 // `api` has two callers, and the given share of its requests wait for `db`.
-Graph TwoCallers(double share) {
+pb::Map TwoCallersWithoutGains(double share) {
   pb::Map map;
   AddWait(map, "api", "db", share);
   AddWait(map, "busy", "api", 1).set_calls_per_s(90);
   AddWait(map, "quiet", "api", 1).set_calls_per_s(10);
-  return GraphOf(map);
+  return map;
 }
+
+Graph TwoCallers(double share) { return GraphOf(WithGains(TwoCallersWithoutGains(share))); }
 
 TEST(Spread, ACallerThatMayUseAnotherEndpointIsOnlyPossible) {
   EXPECT_EQ(BasisOf(TwoCallers(0.5), "busy", "db"), "inferred");
@@ -44,8 +46,19 @@ TEST(Spread, ACallerThatMayUseAnotherEndpointIsOnlyPossible) {
   EXPECT_THAT(ExplainPair(TwoCallers(1), "busy", "db", {}).verdict(), HasSubstr("A wait is inferred"));
 }
 
+TEST(Spread, NoChainIsInferredThroughAStepWithoutAGain) {
+  pb::Map map = TwoCallersWithoutGains(1);
+  EXPECT_EQ(BasisOf(GraphOf(map), "api", "db"), "measured");
+  EXPECT_EQ(BasisOf(GraphOf(map), "quiet", "db"), "possible");
+  pb::Edge& depends = AddEdge(map, "api", "db", "depends");
+  depends.set_gain(0.6);  // and `busy` may wait only for the other requests
+  EXPECT_EQ(BasisOf(GraphOf(map), "busy", "db"), "possible");
+  depends.set_gain(1);
+  EXPECT_EQ(BasisOf(GraphOf(map), "quiet", "db"), "inferred");
+}
+
 TEST(Spread, ALowGainShowsThatMostRequestsCallWithoutWaiting) {
-  pb::Map map = TwoCallers(1).map();
+  pb::Map map = TwoCallersWithoutGains(1);
   pb::Edge& depends = AddEdge(map, "api", "db", "depends");
   depends.set_gain(0.27);
   depends.set_gain_low(0.18);
@@ -138,7 +151,7 @@ TEST(Spread, WhatIsInferredIsTrueOfTheHiddenEndpoints) {
   int wrong = 0;
   for (int round = 0; round < 100; ++round) {
     HiddenEndpoints mesh(random);
-    const Graph graph = GraphOf(mesh.map);
+    const Graph graph = GraphOf(WithGains(mesh.map));
     for (const ServiceId a : graph.services()) {
       for (const ServiceId b : graph.services()) {
         if (BasisOf(graph, graph.name(a), graph.name(b)) != "inferred") continue;

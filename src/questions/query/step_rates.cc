@@ -27,15 +27,20 @@ double CallsPerRequest(const Call& step, double requests_per_s) {
   return requests_per_s > 0 ? step.calls_per_s / requests_per_s : 0;
 }
 
-// Even a measured share is of the requests that call. Only a gain can show that some of those don't wait.
-double SurelyWaiting(const Call& step, double calls, double measured) {
-  const pb::Edge* depends = step.depends;
+// Even a measured share is of the requests that call. Only a gain can show how many of those wait.
+double SurelyWaiting(const pb::Edge* depends, double calls, double measured) {
+  if (depends == nullptr) return 0;
   double share = calls > 0 ? std::min(measured, calls) : measured;
-  if (calls == 0 && depends != nullptr) calls = IsSharp(*depends) ? depends->gain() : depends->gain_low();
+  if (calls == 0) calls = IsSharp(*depends) ? depends->gain() : depends->gain_low();
   if (measured == 0) share = calls >= kAboutOne ? calls : calls / kRepeats;
-  if (depends == nullptr) return share;
   if (depends->gain() < std::max(kLowGain, kLowGainOfACall * calls)) return std::min(share, depends->gain());
   return depends->has_gain_high() ? std::min(share, depends->gain_high()) : share;
+}
+
+// The share of the step's calls that are surely waited for.
+double SurelyAwaited(const pb::Edge* depends, double calls) {
+  if (depends == nullptr) return 0;
+  return depends->gain() < kLowGainOfACall * calls ? depends->gain() / calls : 1;
 }
 
 }  // namespace
@@ -60,8 +65,9 @@ StepRates RatesOfStep(const Call& step, double requests_per_s, double callees_pe
     rates.least = 0;
     rates.most = step.depends->gain();
   }
-  rates.of_caller = Discounted(SurelyWaiting(step, calls, measured));
-  rates.of_callee = callees_per_s > 0 ? Discounted(calls_per_s / callees_per_s) : 1;
+  rates.of_caller = Discounted(SurelyWaiting(step.depends, calls, measured));
+  rates.of_callee =
+      Discounted(SurelyAwaited(step.depends, calls) * (callees_per_s > 0 ? calls_per_s / callees_per_s : 1));
   return rates;
 }
 

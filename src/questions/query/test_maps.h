@@ -31,6 +31,16 @@ inline pb::Edge& AddWait(pb::Map& map, const std::string& from, const std::strin
   return edge;
 }
 
+// Gives each wait the gain that it has if all of its calls are waited for.
+inline pb::Map WithGains(const pb::Map& map) {
+  pb::Map measured = map;
+  for (const pb::Edge& call : map.edges()) {
+    if (call.has_waits())
+      AddEdge(measured, call.from(), call.to(), "depends").set_gain(call.calls_per_request());
+  }
+  return measured;
+}
+
 inline pb::Unexplained& AddSeen(pb::Map& map, const std::string& from, const std::string& to) {
   pb::Unexplained& traffic = *map.add_unexplained();
   traffic.set_from(from);
