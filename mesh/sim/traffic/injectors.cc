@@ -30,7 +30,8 @@ TrialRule ToRule(const pb::TrialRule& rule, const pb::InstancePlan& plan) {
                            .odds = rule.odds(),
                            .budget_ppm = rule.budget_ppm(),
                            .longest_hold_us = rule.longest_hold_us(),
-                           .yields = rule.yields() ? 1U : 0U},
+                           .yields = rule.yields() ? 1U : 0U,
+                           .until_us = rule.until_us()},
                           plan.budget_ppm());
 }
 

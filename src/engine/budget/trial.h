@@ -16,6 +16,7 @@
 enum {
   kTrialChanceScale = 65536,
   kTrialMaxOdds = kTrialChanceScale / 2,
+  kTrialSpanUs = 5000000,
 
   // A hold is one of these lengths. Each trial draws from the longest few that are allowed.
   kShortestHoldUs = 1000,
@@ -67,6 +68,7 @@ struct TrialRule {
   uint32_t longest_hold_us;
   uint32_t quiet_odds;  // in place of `odds`, if higher, while the instance has under kQuietRequests
   uint32_t yields;      // to pulses
+  uint32_t until_us;    // from the start of each span; 0 for all of it
 };
 
 // A rule's limit, from the two that a plan gives.
@@ -199,7 +201,8 @@ RIPPLE_INLINE uint32_t LeftForPulses(const struct Moment* moment, const struct A
 RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Account* account, int32_t* credit,
                                           struct BudgetTime now, const struct Moment* moment) {
   const uint32_t odds = OddsOf(moment, account, *credit);
-  if (odds == 0 || moment->random % kTrialChanceScale >= moment->rule.share) {
+  if (odds == 0 || moment->random % kTrialChanceScale >= moment->rule.share ||
+      (moment->rule.until_us != 0 && now.wall % kTrialSpanUs >= moment->rule.until_us)) {
     return TrialRefused(kTrialNotChosen);
   }
   const uint32_t longest_us = Least(moment->rule.longest_hold_us, LongestHoldOn(injector));

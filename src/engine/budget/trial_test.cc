@@ -50,6 +50,14 @@ class TrialTest : public testing::Test {
                  .cost = {.requests = 1}};
 };
 
+TEST_F(TrialTest, ARuleMayEndEarlyInEachSpan) {
+  moment_.rule.until_us = 1000000;
+  EXPECT_EQ(Run(kNow + 999999, kSham).outcome, kTrialSham);
+  EXPECT_EQ(Run(kNow + 1000000).outcome, kTrialNotChosen);
+  EXPECT_EQ(Run(kNow + kTrialSpanUs - 1).outcome, kTrialNotChosen);
+  EXPECT_EQ(Run(kNow + kTrialSpanUs).outcome, kTrialMarked);
+}
+
 TEST_F(TrialTest, ShareAndOddsAreExact) {
   EXPECT_EQ(Run(kNow, Bits(1000, 0)).outcome, kTrialNotChosen);
   EXPECT_EQ(Run(kNow, Bits(999, 2000)).outcome, kTrialSham);

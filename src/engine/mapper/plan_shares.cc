@@ -109,7 +109,11 @@ void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
   const uint32_t budget_ppm = std::max(other.budget_ppm(), rule.budget_ppm());
   const bool yields = (other.yields() || holds(other) == 0) && (rule.yields() || holds(rule) == 0);
   const uint32_t longest_hold_us = std::max(other.longest_hold_us(), rule.longest_hold_us());
+  const auto is_endless = [&](const pb::TrialRule& one) { return one.until_us() == 0 && holds(one) > 0; };
+  const uint32_t until_us =
+      is_endless(other) || is_endless(rule) ? 0 : std::max(other.until_us(), rule.until_us());
   if (holds(other) > holds(rule)) rule = other;
+  rule.set_until_us(until_us);
   rule.set_budget_ppm(budget_ppm);
   rule.set_longest_hold_us(longest_hold_us);
   rule.set_yields(yields);

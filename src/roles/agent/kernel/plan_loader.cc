@@ -38,7 +38,8 @@ void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, Tria
                                                 .odds = rule.odds(),
                                                 .budget_ppm = rule.budget_ppm(),
                                                 .longest_hold_us = rule.longest_hold_us(),
-                                                .yields = rule.yields() ? 1U : 0U},
+                                                .yields = rule.yields() ? 1U : 0U,
+                                                .until_us = rule.until_us()},
                                                instance.budget_ppm());
     if (limited.share != 0) rules[{.client = client, .instance = id, .kind = kind}] = limited;
   };
