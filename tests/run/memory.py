@@ -78,7 +78,7 @@ def show(out: pathlib.Path) -> None:
         last = [point for point in points if point[0] > end * 2 / 3]
         slope = statistics.linear_regression([at for at, _ in last], [mib for _, mib in last]).slope
         means = "".join(f"{statistics.fmean(stretch or [0]):8.1f}" for stretch in stretches)
-        print(f"{role:11}{means}{slope:+13.1f}")
+        print(f"{role:11}{means}{60 * slope:+13.1f}")
 
 
 def main() -> int:
