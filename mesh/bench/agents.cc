@@ -59,17 +59,19 @@ double Agents::Tally::Milliseconds(double quantile) const {
          kMillisecond;
 }
 
-Agents::Agents(const Testbed& testbed, const Catalog& catalog, const std::string& prefix)
-    : boot_(absl::Uniform<uint64_t>(absl::BitGen())), agents_(catalog.host_count()), loops_(kLoops) {
+Agents::Agents(const Testbed& testbed, const Catalog& catalog, const std::string& prefix, HostId first,
+               HostId end)
+    : boot_(absl::Uniform<uint64_t>(absl::BitGen())), agents_(end - first), loops_(kLoops) {
   ReserveFiles(agents_.size());
   pb::Config config = testbed.client_config();
   config.mutable_agent();
   for (HostId host = 0; host < agents_.size(); ++host) {
-    const std::string& name = agents_[host].name = prefix + catalog.host(host).name();
+    const std::string& name = agents_[host].name = prefix + catalog.host(first + host).name();
+    agents_[host].site = testbed.SiteOf(first + host);
     auto sites = DialCollectors(config, testbed.Issue({Role::kAgent, name}));
     uplinks_.push_back(
-        std::make_unique<Uplink>(loops_[host % kLoops], name, sites.at(testbed.SiteOf(host)), Listen(host)));
-    agents_[host].health = HealthOf(catalog, host, boot_);
+        std::make_unique<Uplink>(loops_[host % kLoops], name, sites.at(site(host)), Listen(host)));
+    agents_[host].health = HealthOf(catalog, first + host, boot_);
     if (host >= kConnectingAtOnce) WaitForConnections(host - kConnectingAtOnce);
   }
   WaitForConnections(agents_.size());
@@ -113,7 +115,7 @@ void Agents::OnAcknowledged(Agent& agent, uint64_t batches) {
   for (; agent.acknowledged < batches; ++agent.acknowledged, agent.in_flight.pop_front()) {
     const InFlight& batch = agent.in_flight.front();
     tally_.records += batch.records;
-    tally_.latencies.push_back(now - batch.since);
+    if (agent.timed) tally_.latencies.push_back(now - batch.since);
     load_in_flight_ -= batch.records + 1;
   }
   changed_.notify_one();
@@ -164,6 +166,11 @@ Agents::Tally Agents::TakeTally() {
   lock.unlock();
   std::ranges::sort(tally.latencies);
   return tally;
+}
+
+void Agents::StopTiming(const std::string& site) {
+  const std::scoped_lock lock(mutex_);
+  for (Agent& agent : agents_) agent.timed &= agent.site != site;
 }
 
 std::vector<pb::HostPlan> Agents::TakeNewPlans() {

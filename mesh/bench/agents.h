@@ -39,7 +39,11 @@ class Agents {
   };
 
   // `prefix` goes before each host's name. Returns when all are connected.
-  Agents(const Testbed& testbed, const ripplemap::Catalog& catalog, const std::string& prefix);
+  Agents(const Testbed& testbed, const ripplemap::Catalog& catalog, const std::string& prefix)
+      : Agents(testbed, catalog, prefix, 0, catalog.host_count()) {}
+  // Only for the hosts from `first` to before `end`. Feeds, and the methods below, number those from 0.
+  Agents(const Testbed& testbed, const ripplemap::Catalog& catalog, const std::string& prefix,
+         ripplemap::HostId first, ripplemap::HostId end);
 
   // Sends the feed as that span, which begins at the steady time `start` and is stretched to `length`.
   void SendPaced(const SpanFeed& feed, ripplemap::SpanId span, ripplemap::Micros start,
@@ -50,10 +54,13 @@ class Agents {
   void Drain() { WaitForRoom(0); }
 
   Tally TakeTally();
+  // From now on, tallies leave out the latencies of that site's agents.
+  void StopTiming(const std::string& site);
   std::vector<ripplemap::pb::HostPlan> TakeNewPlans();
 
   uint64_t boot() const { return boot_; }
   const std::string& name(ripplemap::HostId host) const { return agents_[host].name; }
+  const std::string& site(ripplemap::HostId host) const { return agents_[host].site; }
   const std::vector<SentSpan>& sent() const { return sent_; }
 
  private:
@@ -63,10 +70,12 @@ class Agents {
   };
   struct Agent {
     std::string name;
+    std::string site;
     ripplemap::pb::AgentHealth health;
     std::deque<InFlight> in_flight;
     uint64_t acknowledged = 0;
     bool connected = false;
+    bool timed = true;
   };
 
   ripplemap::Uplink::Listener Listen(ripplemap::HostId host);

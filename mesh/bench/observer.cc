@@ -33,7 +33,7 @@ bool HasTwoCopies(const Listing& listing) {
 
 }  // namespace
 
-Observer::Observer(const Testbed& testbed) : testbed_(testbed) {
+Observer::Observer(const Testbed& testbed) {
   const pb::Config& config = testbed.client_config();
   for (const auto& [site, links] : DialCollectors(config, testbed.Issue({Role::kOperator, "bench"}))) {
     sites_.try_emplace(site, links);
@@ -55,10 +55,10 @@ Observer::Totals Observer::Measure() {
   return totals;
 }
 
-Listing Observer::ListOnceCopied(SiteClient& site, SpanId span) {
+Listing Observer::ListOnceCopied(SiteClient& site, SpanId span, const std::vector<std::string>& hosts) {
   const Micros deadline = SystemClock().Steady() + kRestorePatience;
   while (true) {
-    Listing listing = site.List(span, span + 1);
+    Listing listing = site.List(span, span + 1, hosts);
     if (listing.unreachable.size() < 2 && HasTwoCopies(listing)) return listing;
     if (SystemClock().Steady() > deadline) throw Error("span {} still has batches with one copy", span);
     SleepFor(kSecond);
@@ -67,10 +67,13 @@ Listing Observer::ListOnceCopied(SiteClient& site, SpanId span) {
 
 uint64_t Observer::VerifySpan(const Agents& agents, const SentSpan& sent) {
   std::map<std::string, Listing> listings;
-  for (auto& [name, site] : sites_) listings[name] = ListOnceCopied(site, sent.span);
+  std::map<std::string, std::vector<std::string>> hosts;
+  for (HostId host = 0; host < sent.digests.size(); ++host)
+    hosts[agents.site(host)].push_back(agents.name(host));
+  for (const auto& [site, names] : hosts) listings[site] = ListOnceCopied(sites_.at(site), sent.span, names);
   std::atomic<uint64_t> records = 0;
   InParallel(sent.digests.size(), kThreads, [&](HostId host) {
-    const std::string& site = testbed_.SiteOf(host);
+    const std::string& site = agents.site(host);
     const PieceCopies* piece = FindPiece(listings.at(site), {sent.span, agents.name(host), agents.boot()});
     if (piece == nullptr || !piece->complete()) {
       throw Error("span {} of {} was acknowledged but is incomplete", sent.span, agents.name(host));

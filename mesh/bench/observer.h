@@ -20,7 +20,6 @@ class Observer {
     uint64_t stored_records = 0;  // every copy
   };
 
-  // `testbed` must outlive the observer.
   explicit Observer(const Testbed& testbed);
 
   Totals Measure();
@@ -31,10 +30,10 @@ class Observer {
   uint64_t Verify(const Agents& agents);
 
  private:
-  ripplemap::Listing ListOnceCopied(ripplemap::SiteClient& site, ripplemap::SpanId span);
+  ripplemap::Listing ListOnceCopied(ripplemap::SiteClient& site, ripplemap::SpanId span,
+                                    const std::vector<std::string>& hosts);
   uint64_t VerifySpan(const Agents& agents, const SentSpan& sent);
 
-  const Testbed& testbed_;
   std::map<std::string, ripplemap::SiteClient> sites_;
   std::map<std::string, ripplemap::pb::CollectorState> last_states_;
 };

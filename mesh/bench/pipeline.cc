@@ -12,6 +12,7 @@
 #include "formats/records/seal_time.h"
 #include "mesh/bench/agents.h"
 #include "mesh/bench/cluster_watch.h"
+#include "mesh/bench/live_feed.h"
 #include "mesh/bench/observer.h"
 #include "mesh/score/score.h"
 #include "mesh/sim/method/engine_method.h"
@@ -163,7 +164,6 @@ class PipelineRun {
  private:
   SpanId Spans() const { return SpanOf(options_.seconds * kSecond); }
 
-  // Encodes one span while it simulates the next.
   SpanFeed Simulate() {
     if (options_.beforehand) {
       if (prepared_.empty()) return {};
@@ -171,14 +171,7 @@ class PipelineRun {
       prepared_.pop_front();
       return feed;
     }
-    if (!simulated_) simulated_.emplace(traffic_.NextSpan());
-    std::future<SpanFeed> feed =
-        std::async(std::launch::async, [this, span = *std::move(simulated_)]() mutable {
-          return EncodeFeed(traffic_.RecordsOf(std::move(span)));
-        });
-    for (const pb::HostPlan& plan : agents_.TakeNewPlans()) traffic_.Apply(plan);
-    simulated_.emplace(traffic_.NextSpan());
-    return feed.get();
+    return live_.Next();
   }
 
   // The simulation runs two spans ahead of the sending.
@@ -199,7 +192,7 @@ class PipelineRun {
         look = std::async(std::launch::async, [this, i] { Look(i); });
       }
       const Micros due = start + SpanStart(i);
-      late_ = std::max(late_, SystemClock().Steady() - due - kSealGrace - kSealSpread);
+      late_ = std::max(late_, Overdue(due));
       agents_.SendPaced(feed, first + i, due + late_, kSpanLength);
       trials_ += feed.trials;
       bytes_ += last_bytes_ = feed.bytes;
@@ -228,11 +221,11 @@ class PipelineRun {
   const Cores cores_;
   Traffic traffic_;
   std::deque<SpanFeed> prepared_;
-  std::optional<sim::SealedSpan> simulated_;
   Testbed testbed_;
   Observer observer_;
   std::unique_ptr<Control> control_;
   Agents agents_;
+  LiveFeed live_{traffic_, agents_};
   std::optional<ClusterWatch> watch_;
   pb::ClusterStatus status_;
   double worst_lag_s_ = 0;

@@ -73,6 +73,17 @@ Testbed::Usage UsageWithChildren(pid_t process) {
 
 }  // namespace
 
+void WriteClusterForSimulatedAgents(const pb::Cluster& layout, const pb::Catalog& catalog,
+                                    const std::filesystem::path& folder) {
+  WriteCluster(layout, OneHostEachSite(catalog), folder);
+  const std::string text = FormatCatalog(catalog, CatalogFormat::kJson);
+  const pb::Cluster cluster = LoadCluster(ClusterFile(folder));
+  for (const pb::Cluster::Node& node : cluster.nodes()) {
+    if (node.role() == "controller")
+      WriteFile(LoadConfig(NodeConfigFile(folder, node.name())).controller().catalog(), text);
+  }
+}
+
 Testbed::Usage UsageOf(pid_t process) {
   const std::string status = ReadFile(fmt::format("/proc/{}/status", process));
   const size_t peak = status.find("VmHWM:");
@@ -103,17 +114,12 @@ void Testbed::Start(const Options& options, const Catalog& catalog) {
     if (std::ssize(sites) < options.sites) sites.insert(host.site());
     if (!sites.contains(host.site())) host.set_site(*sites.rbegin());
   }
-  const pb::Catalog few = OneHostEachSite(data);
   for (const pb::Catalog::Host& host : data.hosts()) site_of_.push_back(host.site());
-  WriteCluster(Layout(few, options), few, folder_);
+  WriteClusterForSimulatedAgents(Layout(OneHostEachSite(data), options), data, folder_);
   const pb::Cluster cluster = LoadCluster(ClusterFile(folder_));
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     if (!options.roles.contains(node.role())) continue;
-    const std::filesystem::path file = NodeConfigFile(folder_, node.name());
-    if (node.role() == "controller") {
-      WriteFile(LoadConfig(file).controller().catalog(), FormatCatalog(data, CatalogFormat::kJson));
-    }
-    nodes_.Start(file);
+    nodes_.Start(NodeConfigFile(folder_, node.name()));
     started_.push_back(node);
   }
   nodes_.WaitUntilHealthy(kMinute);

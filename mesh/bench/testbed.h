@@ -85,6 +85,11 @@ class Testbed {
   std::vector<std::string> site_of_;
 };
 
+// As WriteCluster(), but with a folder for only one agent in each site.
+void WriteClusterForSimulatedAgents(const ripplemap::pb::Cluster& layout,
+                                    const ripplemap::pb::Catalog& catalog,
+                                    const std::filesystem::path& folder);
+
 // A process's CPU time and its highest resident size. Throws Error if it is gone.
 Testbed::Usage UsageOf(pid_t process);
 

@@ -8,6 +8,7 @@
 #include "mesh/bench/unresolve.h"
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/sim/traffic/partition.h"
+#include "mesh/sim/traffic/portion.h"
 #include "questions/source/control.h"
 
 namespace ripplemesh::bench {
@@ -72,6 +73,14 @@ Traffic::Traffic(const Options& options)
                        .regions = sim::ChooseRegions(mesh_, SimulatorThreads())}),
       shippers_(options.pulses ? catalog_.host_count() : 0) {}
 
+Traffic::Traffic(Mesh mesh, const sim::Portion& portion, double connections_per_request, uint64_t seed)
+    : mesh_(std::move(mesh)),
+      catalog_(MeshCatalog(mesh_)),
+      portion_(&portion),
+      network_(mesh_, {.seed = seed, .pulses = true, .portion = &portion}),
+      connections_per_request_(connections_per_request),
+      shippers_(catalog_.host_count()) {}
+
 void Traffic::Apply(pb::HostPlan plan) {
   if (channel_limit_) plan.set_channel_limit(*channel_limit_);
   if (!shippers_.empty()) {
@@ -122,6 +131,10 @@ std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed) {
   const Unresolver unresolver(catalog_, connections_per_request_.value_or(0));
   std::vector<Unresolver::Records> records(catalog_.host_count());
   sealed.ForEachHost([&](const HostSpan& span) {
+    if (portion_ != nullptr && !portion_->Has(span.host)) {
+      records[span.host] = unresolver.TrialsOnRepliesTo(span);
+      return;
+    }
     records[span.host] = unresolver.Unresolve(span);
     if (!shippers_.empty()) Ship(span.host, records[span.host].own);
   });
@@ -131,6 +144,10 @@ std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed) {
   for (Unresolver::Records& host : records) hosts.push_back(std::move(host.own));
   for (const Unresolver::Records& client : records) {
     for (const auto& [server, trial] : client.reply_trials) hosts[server].replies.push_back(trial);
+  }
+  if (portion_ != nullptr) {
+    hosts.resize(portion_->end_host);
+    hosts.erase(hosts.begin(), hosts.begin() + portion_->first_host);
   }
   return hosts;
 }

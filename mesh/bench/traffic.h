@@ -32,6 +32,9 @@ class Traffic {
   };
 
   explicit Traffic(const Options& options);
+  // Only the records of the portion's hosts, with pulses, simulated on one thread. The portion must outlive
+  // it.
+  Traffic(Mesh mesh, const sim::Portion& portion, double connections_per_request, uint64_t seed);
 
   const Mesh& mesh() const { return mesh_; }
   const ripplemap::Catalog& catalog() const { return catalog_; }
@@ -53,6 +56,7 @@ class Traffic {
   std::optional<uint32_t> channel_limit_;
   Mesh mesh_;
   ripplemap::Catalog catalog_;
+  const sim::Portion* portion_ = nullptr;
   sim::Network network_;
   std::optional<double> connections_per_request_;
   std::vector<ripplemap::Shipper> shippers_;  // by host, if there are pulses

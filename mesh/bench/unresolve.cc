@@ -219,6 +219,19 @@ void Unresolver::AddChannel(const HostSpan& span, const Channel& channel, Record
   if (!only_connections) std::ranges::move(parts, std::back_inserter(records.own.channels));
 }
 
+Unresolver::Records Unresolver::TrialsOnRepliesTo(const HostSpan& span) const {
+  Records records;
+  for (const ReplyTrial& trial : span.reply_trials) {
+    ReplyRecord record = {.ends = Ends(span.host, trial.server, trial.service),
+                          .start = SpanStart(span.span) + trial.name % kSpanLength,
+                          .coin = trial.coin,
+                          .name = trial.name};
+    record.ends.client_port = kFirstClientPort;
+    records.reply_trials.emplace_back(trial.server, record);
+  }
+  return records;
+}
+
 Unresolver::Records Unresolver::Unresolve(const HostSpan& span) const {
   Records records = {
       .own = {.header = {.piece = {span.span, catalog_.host(span.host).name()}, .sensor = span.sensor},

@@ -26,6 +26,8 @@ class Unresolver {
   Unresolver(const ripplemap::Catalog& catalog, double connections_per_request);
 
   Records Unresolve(const ripplemap::HostSpan& span) const;
+  // For a host that is only a stand-in. It has no records of its own.
+  Records TrialsOnRepliesTo(const ripplemap::HostSpan& span) const;
 
  private:
   ripplemap::Endpoints Ends(ripplemap::HostId client, ripplemap::HostId server,

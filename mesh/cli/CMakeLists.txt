@@ -5,6 +5,7 @@ ripple_program(ripplemesh DEPS
   mapfile
   mesh_baselines
   mesh_bench
+  mesh_estate
   mesh_failover
   mesh_generate
   mesh_machines

@@ -10,6 +10,7 @@
 #include "mesh/bench/pipeline.h"
 #include "mesh/bench/questions.h"
 #include "mesh/bench/rounds.h"
+#include "mesh/cli/estate.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/failover/failover.h"
 #include "mesh/generate/generate.h"
@@ -167,6 +168,7 @@ void AddBenchCommand(CLI::App& app) {
   AddExports(*command);
   AddQuestions(*command);
   AddFailover(*command);
+  AddEstateBenchmark(*command);
 }
 
 }  // namespace ripplemesh

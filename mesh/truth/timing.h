@@ -25,6 +25,10 @@ class Timing {
 
   // How long a request to an endpoint holds a worker of an instance in `site`, on average.
   double MeanBusyMs(uint32_t endpoint, uint32_t site) const { return At(endpoint, site).mean_busy_ms; }
+  // Samples of how long that instance takes to answer; none if the site has no instance.
+  const std::vector<float>& ReplyMs(uint32_t endpoint, uint32_t site) const {
+    return At(endpoint, site).reply_ms;
+  }
   // How long one run of a client's steps takes, on average.
   double MeanRunMs(uint32_t client) const { return mean_run_ms_[client]; }
   // For a call that belongs to a service of the snapshot, at its first instance.

@@ -41,9 +41,9 @@ class Links::Builder {
   // Services and clients in one process share its connections.
   Choice LinksOf(const Route& route) {
     const Process& caller = process(route.caller);
-    const Range targets = program_.Targets(route.callee, caller.site);
+    const Range targets = program_.Targets(route);
     const auto [links, is_new] =
-        links_.try_emplace({caller.host, owner_of_[route.caller], route.callee},
+        links_.try_emplace({caller.host, owner_of_[route.caller], targets.first},
                            Choice{.first_link = static_cast<LinkId>(out_.links_.size()),
                                   .first_server = targets.first,
                                   .count = targets.count});
@@ -68,7 +68,8 @@ class Links::Builder {
                            .handshake_turns = static_cast<uint8_t>(service.handshake_turns),
                            .client_sees_messages = mesh_.hosts[client.host].sensor != Sensor::kConnections,
                            .server_sees_messages = mesh_.hosts[server.host].sensor != Sensor::kConnections,
-                           .limited_workers = server.workers != 0});
+                           .limited_workers = server.workers != 0 && !server.elsewhere,
+                           .to_stand_in = server.elsewhere});
   }
 
   // For the link that is about to be added.
@@ -89,6 +90,7 @@ class Links::Builder {
     if (is_new_peer) channel.peers.push_back(peer);
     return {.host = host,
             .channel = channel_id,
+            .recorded_until = program_.Simulates(host) ? ripplemap::kWholeSpan : 0,
             .peer = place->second,
             .region = static_cast<uint16_t>(partition_.RegionOf(host))};
   }
@@ -99,7 +101,7 @@ class Links::Builder {
   Links& out_;
   std::vector<uint32_t> owner_of_;  // by process, whatever the host's sensor
   absl::flat_hash_map<std::pair<HostId, std::string_view>, uint32_t> owners_;
-  absl::flat_hash_map<std::tuple<HostId, uint32_t, ServiceId>, Choice> links_;
+  absl::flat_hash_map<std::tuple<HostId, uint32_t, ProcessId>, Choice> links_;
   absl::flat_hash_map<std::tuple<HostId, bool, ServiceId, uint32_t>, ChannelId> channels_;
   absl::flat_hash_map<std::pair<ChannelId, HostId>, uint16_t> peers_;
 };

@@ -46,6 +46,7 @@ struct alignas(64) Link {
   bool client_sees_messages = false;  // or else only connections
   bool server_sees_messages = false;
   bool limited_workers = false;
+  bool to_stand_in = false;  // see portion.h
 
   // A pool's growth shows only to a host that sees nothing else. Other pools are open from the start.
   bool follows_pool() const { return !client_sees_messages || !server_sees_messages; }

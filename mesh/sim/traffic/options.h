@@ -8,6 +8,8 @@
 
 namespace ripplemesh::sim {
 
+struct Portion;
+
 struct TrafficOptions {
   uint64_t seed = 1;
   // Marks are logged, and spend budget, but hold nothing.
@@ -25,6 +27,8 @@ struct TrafficOptions {
   std::vector<uint32_t> regions;
   // More requests than this in flight are an error. Each takes 128 bytes.
   int64_t most_in_flight = 20'000'000;
+  // If set, only its hosts have records. It must outlive the traffic.
+  const Portion* portion = nullptr;
 };
 
 }  // namespace ripplemesh::sim

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "mesh/model/semantics.h"
+#include "mesh/sim/traffic/portion.h"
 
 namespace ripplemesh::sim {
 namespace {
@@ -32,7 +33,8 @@ std::vector<std::vector<uint32_t>> LayOutEndpoints(const Mesh& mesh) {
 
 }  // namespace
 
-Program::Program(const Mesh& mesh) : site_count_(mesh.sites.size()) {
+Program::Program(const Mesh& mesh, const Portion* portion)
+    : portion_(portion), site_count_(mesh.sites.size()) {
   AddLinks(mesh);
   const auto entries = LayOutEndpoints(mesh);
   for (ServiceId id = 0; id < mesh.services.size(); ++id) {
@@ -41,17 +43,46 @@ Program::Program(const Mesh& mesh) : site_count_(mesh.sites.size()) {
     for (const Endpoint& endpoint : mesh.services[id].endpoints) AddSteps(endpoint.steps, id, entries);
     AddRoutes(ProcessName(mesh.services[id]), first_call);
   }
-  for (const Client& client : mesh.clients) {
-    const uint32_t first_call = Size(calls_);
-    clients_.push_back({.entry = Size(ops_), .processes = {Size(processes_), Size(client.hosts)}});
-    AddSteps(client.steps, kNoService, entries);
-    for (const uint32_t host : client.hosts) {
-      processes_.push_back({.host = host, .site = mesh.hosts[host].site});
-    }
-    AddRoutes(ProcessName(client), first_call);
-  }
+  for (const Client& client : mesh.clients) AddClient(mesh, client, entries, false);
+  if (portion != nullptr) AddStandIns(mesh, entries);
   for (CallSite& site : calls_) site.callee_moves = !mesh.services[site.service].moves.empty();
   ops_.emplace_back();  // so that even a finished task has a next op to prefetch
+}
+
+bool Program::Simulates(ripplemap::HostId host) const { return portion_ == nullptr || portion_->Has(host); }
+
+Range Program::Targets(const Route& route) const {
+  Range targets = Targets(route.callee, processes_[route.caller].site);
+  if (route.only_server == ripplemap::kNoHost) return targets;
+  while (processes_[targets.first].host != route.only_server) ++targets.first;
+  return {targets.first, 1};
+}
+
+void Program::AddClient(const Mesh& mesh, const Client& client,
+                        const std::vector<std::vector<uint32_t>>& entries, bool stand_in) {
+  const uint32_t first_call = Size(calls_);
+  clients_.push_back({.entry = Size(ops_), .processes = {Size(processes_), Size(client.hosts)}});
+  AddSteps(client.steps, kNoService, entries);
+  for (const uint32_t host : client.hosts) {
+    processes_.push_back(
+        {.host = host, .site = mesh.hosts[host].site, .elsewhere = !stand_in && !Simulates(host)});
+  }
+  AddRoutes(ProcessName(client), first_call);
+}
+
+void Program::AddStandIns(const Mesh& mesh, const std::vector<std::vector<uint32_t>>& entries) {
+  for (const Portion::Caller& caller : portion_->callers) {
+    AddClient(mesh, caller.client, entries, true);
+    routes_.back().only_server = caller.server;
+  }
+  std::vector<uint32_t> in_order;
+  for (const auto& of_service : entries)
+    in_order.insert(in_order.end(), of_service.begin(), of_service.end());
+  for (CallSite& call : calls_) {
+    const size_t endpoint = std::ranges::lower_bound(in_order, call.entry) - in_order.begin();
+    call.answers = Size(ops_) + kOpsOfAnswer * site_count_ * endpoint;
+  }
+  for (const WorkStep& answer : portion_->answers) AddSteps({answer}, kNoService, entries);
 }
 
 void Program::AddLinks(const Mesh& mesh) {
@@ -74,7 +105,8 @@ void Program::AddInstances(const Mesh& mesh, ServiceId id) {
                             .site = site,
                             .workers = service.workers.value_or(0),
                             .from = FromSeconds(from_s),
-                            .until = FromSeconds(until_s)});
+                            .until = FromSeconds(until_s),
+                            .elsewhere = !Simulates(host)});
       ++local.count;
     }
     const auto is_local = [&](uint32_t host) { return mesh.hosts[host].site == site; };
@@ -125,6 +157,7 @@ void Program::AddRoutes(const std::string& name, uint32_t first_call) {
   for (ProcessId id = Size(names_); id < processes_.size(); ++id) {
     names_.push_back(name);
     processes_[id].first_route = Size(routes_);
+    if (processes_[id].elsewhere) continue;
     for (const ServiceId callee : callees) routes_.push_back({.caller = id, .callee = callee});
   }
 }

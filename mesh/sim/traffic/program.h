@@ -12,6 +12,8 @@
 
 namespace ripplemesh::sim {
 
+struct Portion;
+
 using ProcessId = uint32_t;
 using RouteId = uint32_t;
 
@@ -38,6 +40,7 @@ struct alignas(64) CallSite {
   uint32_t entry = 0;  // the first op of the endpoint that it calls
   uint32_t route = 0;  // among those of the calling process
   uint32_t count = 1;
+  uint32_t answers = 0;  // with a portion, the first op of the stand-ins for that endpoint
   bool wait = true;
   bool callee_moves = false;
   ripplemap::ServiceId caller = ripplemap::kNoService;  // kNoService in a client's steps
@@ -52,6 +55,7 @@ struct Process {
   RouteId first_route = 0;
   Nanos from = 0;  // it is given calls only in this time
   Nanos until = kNever;
+  bool elsewhere = false;  // outside the portion, so its steps never run
 
   bool RunsAt(Nanos time) const { return from <= time && (time < until || until == kNever); }
 };
@@ -60,6 +64,7 @@ struct Process {
 struct Route {
   ProcessId caller = 0;
   ripplemap::ServiceId callee = 0;
+  ripplemap::HostId only_server = ripplemap::kNoHost;  // of a stand-in
 };
 
 struct ClientProgram {
@@ -70,7 +75,7 @@ struct ClientProgram {
 // Immutable. Hosts and services keep their positions in the mesh as their IDs.
 class Program {
  public:
-  explicit Program(const Mesh& mesh);
+  explicit Program(const Mesh& mesh, const Portion* portion = nullptr);
 
   const Op& op(uint32_t index) const { return ops_[index]; }
   std::span<const CallSite> calls() const { return calls_; }
@@ -85,18 +90,30 @@ class Program {
   Range Targets(ripplemap::ServiceId service, uint32_t site) const {
     return targets_[service * site_count_ + site];
   }
+  Range Targets(const Route& route) const;
+  bool Simulates(ripplemap::HostId host) const;
+  // The first op of a call that a stand-in serves.
+  uint32_t AnswerOf(const CallSite& call, ProcessId server) const {
+    return call.answers + kOpsOfAnswer * processes_[server].site;
+  }
   // Half the round trip between two different hosts of these sites.
   Nanos OneWay(uint32_t site_a, uint32_t site_b) const { return one_way_[site_a * site_count_ + site_b]; }
   // The same within one host.
   Nanos loopback() const { return loopback_; }
 
  private:
+  static constexpr uint32_t kOpsOfAnswer = 2;
+
   void AddLinks(const Mesh& mesh);
   void AddInstances(const Mesh& mesh, ripplemap::ServiceId id);
   void AddSteps(const std::vector<Step>& steps, ripplemap::ServiceId caller,
                 const std::vector<std::vector<uint32_t>>& entries);
   void AddRoutes(const std::string& name, uint32_t first_call);
+  void AddClient(const Mesh& mesh, const Client& client, const std::vector<std::vector<uint32_t>>& entries,
+                 bool stand_in);
+  void AddStandIns(const Mesh& mesh, const std::vector<std::vector<uint32_t>>& entries);
 
+  const Portion* portion_;
   size_t site_count_;
   std::vector<Op> ops_;
   std::vector<CallSite> calls_;

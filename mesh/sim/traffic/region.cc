@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "mesh/sim/traffic/portion.h"
+
 namespace ripplemesh::sim {
 namespace {
 
@@ -38,7 +40,10 @@ Region::Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOpt
   for (uint32_t peer = 0; peer < partition_.regions(); ++peer) {
     if (peer != id) (InZone(peer) ? near_peers_ : far_peers_).push_back(peer);
   }
-  for (uint32_t client = 0; client < mesh.clients.size(); ++client) AddClient(mesh, client);
+  uint32_t index = 0;
+  for (const Client& client : mesh.clients) AddClient(mesh, client, index++);
+  if (options.portion == nullptr) return;
+  for (const Portion::Caller& caller : options.portion->callers) AddClient(mesh, caller.client, index++);
 }
 
 void Region::RunWindow(Nanos limit, bool begins_stretch) {
@@ -114,15 +119,15 @@ void Region::Dispatch(Task* task) {
   }
 }
 
-void Region::AddClient(const Mesh& mesh, uint32_t index) {
-  const Client& client = mesh.clients[index];
+void Region::AddClient(const Mesh& mesh, const Client& client, uint32_t index) {
   const Range processes = program_.clients()[index].processes;
   const bool closed = client.arrivals == Client::Arrivals::kClosed;
   Random streams(seed_, Random::Purpose::kClient, index);
   for (uint32_t share = 0; share < processes.count; ++share) {
     Random loops = streams.Fork();
     const ProcessId process = processes.first + share;
-    if (partition_.RegionOf(program_.processes()[process].host) != id_) continue;
+    const Process& place = program_.processes()[process];
+    if (place.elsewhere || partition_.RegionOf(place.host) != id_) continue;
     for (uint32_t left = LoopsOf(client, share, processes.count); left > 0; --left) {
       Task* task = tasks_.New(closed ? Task::Role::kClosedRun : Task::Role::kTimer, loops.Fork(), process);
       task->origin = closed ? index : static_cast<uint32_t>(sources_.size());

@@ -29,7 +29,7 @@ namespace ripplemesh::sim {
 // What the regions of one network have in common.
 struct Commons {
   Commons(const Mesh& mesh, const TrafficOptions& options)
-      : program(mesh),
+      : program(mesh, options.portion),
         partition(mesh, options.regions),
         links(mesh, program, partition),
         injectors(program, links, mesh.hosts.size(), options),
@@ -84,7 +84,7 @@ class alignas(64) Region {
   };
 
   // Clients.
-  void AddClient(const Mesh& mesh, uint32_t index);
+  void AddClient(const Mesh& mesh, const Client& client, uint32_t index);
   void StartOpenRun(Task* source);
   void StartRun(Task* run, Nanos now);
   void EndRun(Task* run, Nanos now);
@@ -119,9 +119,10 @@ class alignas(64) Region {
   bool IsConsidered(const Task* call, Stop stop) const {
     return Injectors::Considers(links_[call->link], stop, call->draws[stop], call->multiplexed());
   }
+  bool Pulses(const Task* call) const { return pulsers_.enabled() && !links_[call->link].to_stand_in; }
   // Whether the message must reach the injector in its turn, and not ahead of the queue's clock.
   bool NeedsTurn(const Task* call, Stop stop) const {
-    return (stop == kRequestIn && pulsers_.enabled()) || IsConsidered(call, stop);
+    return (stop == kRequestIn && Pulses(call)) || IsConsidered(call, stop);
   }
   static Injectors::Passage PassageOf(const Task* call, Stop stop, Nanos now);
   std::optional<Nanos> Pulse(Task* call, bool first_turn, Nanos now);

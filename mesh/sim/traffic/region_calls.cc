@@ -65,6 +65,7 @@ void Region::Dial(Task* call, Nanos now) {
   backlog_.CountDial();
   ++counters_.calls;
   const Link& link = links_[call->link];
+  if (link.to_stand_in) call->op = program_.AnswerOf(program_.calls()[call->origin], call->process);
   call->port = call->pooled && link.shared_port != 0 ? link.shared_port : DrawPort(call->random);
   call->uncounted = true;
   call->held_by_server = false;
@@ -148,7 +149,7 @@ void Region::Admit(Task* call, Nanos now) {
   counters_.seen_requests += first_turn ? 1 : 0;
   const uint32_t earned = first_turn && (call->first_exchange || call->name % 65536 < link.earning) ? 1 : 0;
   call->counted = earned > 0;
-  if (pulsers_.enabled() || call->draws[kRequestIn] < link.shares[kRequestIn]) {
+  if (Pulses(call) || call->draws[kRequestIn] < link.shares[kRequestIn]) {
     injectors_.EarnNow(call->link, earned, now);
     ++counts.told;
   } else {
@@ -244,7 +245,7 @@ Injectors::Passage Region::PassageOf(const Task* call, Stop stop, Nanos now) {
 
 // How long a pulse holds the request, if one does.
 std::optional<Nanos> Region::Pulse(Task* call, bool first_turn, Nanos now) {
-  if (!pulsers_.enabled()) return std::nullopt;
+  if (!Pulses(call)) return std::nullopt;
   const Link& link = links_[call->link];
   const auto [coin, delay, waits_behind] =
       pulsers_.Admit(link.instance, PassageOf(call, kRequestIn, now), first_turn);
