@@ -44,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
                                          "traps-hidden-ticks", "traps-queues", "traps-remainders",
                                          "traps-commits", "traps-mends", "traps-lockstep", "traps-steps",
-                                         "traps-traces", "traps-gateways", "traps-waits"));
+                                         "traps-traces", "traps-gateways", "traps-waits", "traps-strays"));
 
 class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 

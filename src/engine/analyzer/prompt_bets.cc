@@ -40,6 +40,18 @@ bool GoesOn(const Sequel& sequel, const Coin& mark) {
          sequel.quiet_for < static_cast<float>(mark.held_us + kHoldError);
 }
 
+// The steps of a relayed sham, once it has passed a call whose own reply was held for `held_us`.
+HeldAnswer::Steps StepsThrough(const HeldAnswer& sham, bool prompt, const Sequel& sequel, uint16_t held_us) {
+  const bool unsure = sham.prompt != 0 && sham.swallowable();
+  const bool held = unsure && held_us + kHoldError >= kShortestHoldUs;
+  const bool quiet = sequel.quiet_for >= static_cast<float>(held_us + kHoldError);
+  const auto push = [](uint8_t bits, bool bit) { return static_cast<uint8_t>(bits << 1 | (bit ? 1 : 0)); };
+  return {.unsure = push(sham.steps.unsure, unsure),
+          .slow = push(sham.steps.slow, unsure && !held && !prompt),
+          .stopped = push(sham.steps.stopped, held && quiet && !sequel.overtaken),
+          .went_on = push(sham.steps.went_on, held && !quiet && !sequel.disturbed)};
+}
+
 }  // namespace
 
 void PromptBets::Results::Report(pb::HostReport& report) && {
@@ -50,6 +62,7 @@ void PromptBets::Results::Report(pb::HostReport& report) && {
     evidence.set_reading(pb::DURING_HOLD);
     evidence.set_calls_per_request(bets.critical_share);
     evidence.set_requests(bets.calls);
+    evidence.set_traces(bets.traces.Packed());
   }
   for (auto& [key, answers] : answers_) {
     const auto [service, client, span] = key;
@@ -127,6 +140,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     const Message& answer = served.replies[request.exchange->reply];
     // Datagrams' names are often alike, so another of the client's programs could take the trial for its own.
     const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
+    const Flip* flip = sources[i]->FlipOn(traced[i].exchange->reply);
     const Call call{
         .reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
         .answer = answer.name,
@@ -134,8 +148,8 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
         .callee = traced[i].service,
         .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
         .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
+        .held_us = flip != nullptr && flip->coin.marked ? flip->coin.held_us : uint16_t{0},
         .sequel = sequels[i]};
-    const Flip* flip = sources[i]->FlipOn(traced[i].exchange->reply);
     if (flip != nullptr) Begin(call, *flip, callee, results);
     calls.emplace_back(call, flip != nullptr && flip->coin.marked);
   }
@@ -255,6 +269,7 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
                       ? trial.prompt != 0 || goes_on || sequel.overtaken
                       : trial.prompt != 0 && !sequel.unproved && !(relayed && sequel.rivalled) &&
                             sequel.hold_needed <= static_cast<float>(trial.hold_us);
+  if (trial.marked == 0) passed.steps = StepsThrough(trial, passed.prompt != 0, sequel, call.held_us);
   const size_t kind = KindOf(sequel, call.reply, trial.held_us);
   HeldAnswer next = Through(passed, link->second, link->second.kinds[kind]);
   if (goes_on || (trial.marked != 0 && passed.prompt != 0 && kind != KindOf(sequel, call.reply, 0))) {
@@ -266,6 +281,7 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
   const ClaimKey claim = ClaimOf(call.caller, ClaimKind::kDepends, trial.origin);
   Results::Bets& bets = results.bets_[{claim, call.callee}];
   bets.tally.Add(next.coin(), LevelOf(next.Score()));
+  bets.traces.Add(next);
   bets.calls += next.calls;
   bets.critical_share = link->second.CriticalShare();
   return next;

@@ -8,6 +8,7 @@
 #include "engine/analyzer/timed_channel.h"
 #include "engine/budget/trial.h"
 #include "engine/pulse/held_answer.h"
+#include "engine/pulse/trace_counts.h"
 #include "engine/pulse/tracer.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/bets.h"
@@ -30,6 +31,7 @@ class PromptBets {
     friend PromptBets;
     struct Bets {
       Tally tally;
+      TraceCounts traces;
       float calls = 0;
       float critical_share = 0;
     };
@@ -103,6 +105,7 @@ class PromptBets {
     HostId client = kNoHost;  // if it has services
     // From the reply to the last request that came on the answer's connection before that left.
     float crowded_after = 0;
+    uint16_t held_us = 0;  // by the callee itself
     Sequel sequel;
   };
   struct Kept {

@@ -65,7 +65,8 @@ void Dependencies::Add(const pb::Evidence& evidence) {
              .via = ServiceOf(evidence.input()),
              .on_tails = evidence.reading() != pb::DURING_HOLD,
              .critical_share = evidence.calls_per_request(),
-             .calls = evidence.requests()},
+             .calls = evidence.requests(),
+             .traces = TraceCounts::Unpack(evidence.traces())},
             evidence.tally());
 }
 

@@ -52,7 +52,7 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
                                                const Rules& rules) const {
   pb::TestRecord record;
   record.set_threshold(rules.to_prove);
-  if (steps_.Statistic(service) >= rules.to_prove) {
+  if (steps_.Proves(service, rules.to_prove)) {
     steps_.StoreProof(service, rules.to_prove, record);
     return record;
   }

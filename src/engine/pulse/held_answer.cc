@@ -11,7 +11,7 @@ namespace {
 constexpr double kLeastMargin = 0.15;
 constexpr double kMostMistakes = 0.4;  // of marks, for each prompt sham
 
-static_assert(sizeof(HeldAnswer) == 32, "it has no padding");
+static_assert(sizeof(HeldAnswer) == 36, "it has no padding");
 
 }  // namespace
 

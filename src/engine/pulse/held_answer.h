@@ -14,6 +14,15 @@ struct HeldAnswer {
   // This bit of `passed` says that later calls followed at some step, and may have swallowed the hold.
   static constexpr uint32_t kSwallowableBit = 31;
 
+  // Of a sham. Each has a bit for each step that it reached while it was prompt, and the latest is the
+  // lowest.
+  struct Steps {
+    uint8_t unsure = 0;   // a hold might have been swallowed below
+    uint8_t slow = 0;     // it stopped being prompt there
+    uint8_t stopped = 0;  // that step's own reply was held, and the work waited
+    uint8_t went_on = 0;  // or it didn't
+  };
+
   uint32_t name = 0;  // of the last such answer
   ServiceId origin = kNoService;
   uint32_t passed = 0;     // a bit for each service on the way, by a hash
@@ -26,6 +35,7 @@ struct HeldAnswer {
   uint8_t marked = 0;
   // Of a sham: every answer followed within the hold's length. Of a mark: some answer may not have waited.
   uint8_t prompt = 0;
+  Steps steps;
 
   bool swallowable() const { return passed >> kSwallowableBit != 0; }
   Coin coin() const { return {.odds = odds, .hold_us = hold_us, .marked = marked != 0, .held_us = held_us}; }

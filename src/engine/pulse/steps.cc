@@ -51,6 +51,7 @@ void Steps::Add(const Bets& bets, const pb::Tally& tally) {
       steps_.try_emplace(bets.origin, Step{.calls = -bets.calls, .requests_before = requests_}).first->second;
   if (bets.on_tails) return step.tails.Add(tally);
   step.prompt.Add(tally);
+  step.traces += bets.traces;
   step.calls += bets.calls;
   if (bets.via != bets.origin) return;
   step.direct.Add(tally);
@@ -77,6 +78,14 @@ uint32_t Steps::Review(Micros now, Micros life) {
 double Steps::Statistic(ServiceId origin) const {
   const auto step = steps_.find(origin);
   return step == steps_.end() ? 0 : step->second.prompt.statistic;
+}
+
+bool Steps::Proves(ServiceId origin, double threshold) const {
+  const auto found = steps_.find(origin);
+  if (found == steps_.end()) return false;
+  const Step& step = found->second;
+  return step.prompt.statistic >= threshold &&
+         (step.traces.StepsAreShown() || step.direct.statistic >= kPromisingAt);
 }
 
 bool Steps::IsShown(ServiceId callee, double threshold) const {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "engine/pulse/trace_counts.h"
 #include "engine/stats/tally.h"
 
 namespace ripplemap {
@@ -18,6 +19,7 @@ class Steps {
     bool on_tails = false;          // or else on prompt answers
     float critical_share = 0;       // of the calls to `via`
     float calls = 0;                // as in HeldAnswer
+    TraceCounts traces;
   };
 
   void Add(const Bets& bets, const pb::Tally& tally);
@@ -29,6 +31,7 @@ class Steps {
 
   // The log of the e-value that proves an edge with no pulse.
   double Statistic(ServiceId origin) const;
+  bool Proves(ServiceId origin, double threshold) const;
   // Whether either bet on the callee's own replies has reached the threshold.
   bool IsShown(ServiceId callee, double threshold) const;
   // These two are guesses from traces, and have no bounds. The first is the share of a hold on a direct call
@@ -36,7 +39,7 @@ class Steps {
   std::optional<double> CriticalShare(ServiceId callee) const;
   std::optional<double> Gain(ServiceId origin) const;
 
-  // Each gives `record` a part: that of Statistic(), or the one for which the step IsShown().
+  // Each gives `record` a part: the one that Proves() the edge, or the one for which the step IsShown().
   void StoreProof(ServiceId origin, double threshold, pb::TestRecord& record) const;
   void StoreShown(ServiceId callee, double threshold, pb::TestRecord& record) const;
 
@@ -54,6 +57,7 @@ class Steps {
     Test prompt;
     Test direct;  // those of its trials that were not relayed
     Test tails;
+    TraceCounts traces;
     float shares = 0;
     float reports = 0;
     double calls = 0;
@@ -62,7 +66,8 @@ class Steps {
     std::optional<Micros> promising_since;
 
     void serialize(auto& archive) {
-      archive(prompt, direct, tails, shares, reports, calls, requests_before, counted, promising_since);
+      archive(prompt, direct, tails, traces, shares, reports, calls, requests_before, counted,
+              promising_since);
     }
   };
 
