@@ -44,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
                                          "traps-hidden-ticks", "traps-queues", "traps-remainders",
                                          "traps-commits", "traps-mends", "traps-lockstep", "traps-steps",
-                                         "traps-traces", "traps-gateways", "traps-waits"));
+                                         "traps-traces", "traps-gateways", "traps-waits", "traps-strays"));
 
 class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 
@@ -144,6 +144,12 @@ TEST(Depends, BoundsACallThatIsNotWaitedFor) {
 
 TEST(Depends, BoundsNoPairWhoseSlowRequestsWait) {
   const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"slow-fifth"});
+  EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
+}
+
+// The commit swallows every hold, though each request waits for the store.
+TEST(Depends, BoundsNoPairOfLoopsInStepWithACommit) {
+  const Mesh mesh = OnlyScenes("meshes/pulse-traps-traces.json", {"loop-writes"});
   EXPECT_THAT(Pulse(mesh, 120 * kMinute).map.gain_bounds(), IsEmpty());
 }
 

@@ -38,7 +38,8 @@ void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, Tria
                                                 .odds = rule.odds(),
                                                 .budget_ppm = rule.budget_ppm(),
                                                 .longest_hold_us = rule.longest_hold_us(),
-                                                .yields = rule.yields() ? 1U : 0U},
+                                                .yields = rule.yields() ? 1U : 0U,
+                                                .until_us = rule.until_us()},
                                                instance.budget_ppm());
     if (limited.share != 0) rules[{.client = client, .instance = id, .kind = kind}] = limited;
   };
@@ -187,6 +188,9 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     programs.instances().Set(id, instance);
   }
   programs.spared_clients().Replace(spared);
+  Table<WireAddress, bool> pod_networks;
+  for (const Address& network : UnpackAddresses(plan.pod_networks())) pod_networks[ToWire(network)] = true;
+  BpfMap<WireAddress, bool>(programs.object(), "pod_networks").Replace(pod_networks);
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);
   programs.RefreshRules();
