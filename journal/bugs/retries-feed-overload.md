@@ -23,6 +23,10 @@ Neither can be mended. To its agent, a collector that is behind looks the same a
 That test still failed, and showed a second path. The peer that had the second copy compared its minute with the others', found no first copy yet, and restored it to the slow collector. While no peer has changed, it now gives such a copy 10 s from the minute's last batch.
 So only a collector that is twice as quick gets a batch again. In a site of two machines there is no third to turn to.
 
+**Where all disks were slow, a third copy was still sent.** A test that counts every copy in the site found it: a peer that had not been called lately passed for a quick one.
+A third copy can't speed up an acknowledgement while the collector's own is unsynced, so it now waits for that, unless the peer is silent (`Overload.WhereEveryCollectorIsSlowOnlyABatchsTwoCopiesAreSent`: 3 copies before, 2 after).
+One repeat remains, and the tests bound it: the quick collector to which an agent moves may have the second copy already.
+
 A tester (a model) once saw one of five etcd members stay unhealthy for 2 minutes after an overload. We stopped two, three or all five for 89 to 99.9% of 80 s, in four runs. Each time all were healthy within 4 s, and none had erased its disk.
 
 **Tests.** `Overload.ABacklogSlowsAnAgentDownAndRefusesNothing`, `ARefusalWaitsForTheAnswersToEarlierMessages`, `SlowPeer.IsNotGivenUpOnWhileItAnswersHeartbeats`. The limit on a commit has none.

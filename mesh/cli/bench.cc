@@ -90,6 +90,7 @@ void AddPipeline(CLI::App& parent) {
       "Simulate all the traffic first, under an engine of its own, so as to send it at full pace");
   command.add_option("--feed", options->feed, "Keep that traffic in this file, or read it from there")
       ->needs("--beforehand");
+  command.add_option("--sites", options->cluster.sites, "Sites to start")->check(CLI::IsMember({1, 3}));
   command.add_flag("--kill", options->kill, "Kill a collector and a detector a third of the way through");
   command.callback([options] { fmt::print("{}\n", bench::BenchPipeline(*options).dump()); });
 }
