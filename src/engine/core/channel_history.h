@@ -17,6 +17,7 @@ class ChannelHistory {
     double per_s = 0;             // messages that come in
     std::vector<HostId> servers;  // or the clients of an inbound channel, in rising order
     SpanId last_seen = 0;
+    double recorded = 1;  // about what share of a span its messages cover
 
     // Whether its records may be thinned.
     bool busy() const { return per_s * kSpanLength / kSecond > kChannelLimit / 2.0; }
@@ -29,10 +30,17 @@ class ChannelHistory {
     const auto found = entries_.find(key);
     return found == entries_.end() ? 0 : found->second.per_s;
   }
+  double Recorded(ChannelKey key) const {
+    const auto found = entries_.find(key);
+    return found == entries_.end() ? 1 : found->second.recorded;
+  }
+  // The share that all of the last span's channels cover.
+  double all_recorded() const { return all_recorded_; }
 
  private:
   absl::btree_map<ChannelKey, Entry> entries_;
   uint32_t spans_ = 0;
+  double all_recorded_ = 1;
 };
 
 }  // namespace ripplemap

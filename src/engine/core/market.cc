@@ -15,12 +15,14 @@ constexpr double kMostOdds = double{kTrialMaxOdds} / kChances;
 // Shams cost no budget, and the more there are, the more each mark tells. They do cost records.
 constexpr double kLeastOdds = 1.0 / 32;
 constexpr double kMostTrialsPerSecond = 100;
+// Of a span, for trials. It leaves room for a server's clock to differ from its client's.
+constexpr double kLeastPart = 1.0 / 16;
+static_assert(kTrialSpanUs == kSpanLength);
 // About what a claim needs, with the cost of its weights and stakes.
 constexpr double kNatsForProof = 16;
 // Only the odds limit what a mark can tell beyond this.
 constexpr double kMostInformation = 3;
-// Long holds are for tests that take longer than this, and gain that much from them.
-constexpr Micros kPatienceForShortHolds = 2 * kMinute;
+// Long holds are for tests that gain this much from them.
 constexpr double kWorthLongHolds = 1.5;
 // Other tests come before pulses if they need no longer than they have waited, within these limits.
 constexpr Micros kQuickTest = 3 * kMinute;
@@ -38,14 +40,16 @@ struct Priority {
 Priority PriorityOf(ClaimKind kind, Micros age = 0) {
   const bool young = age < kYouth;
   if (kind == ClaimKind::kCalls) return {.weight = young ? 64.0 : 1.0, .days = 4, .most_marks = 1e7};
-  if (kind == ClaimKind::kDepends) return {.weight = 1.0 / 16, .days = 1, .most_marks = 5000};
+  if (kind == ClaimKind::kDepends)
+    return {.weight = age < kMinute ? 0 : 1.0 / 16, .days = 1, .most_marks = 5000};
   return {.weight = young ? 0 : 1.0 / 16, .days = 1, .most_marks = 5000};
 }
 
 struct Bid {
   const Demand* demand = nullptr;
-  double value = 0;  // of one mark
-  double marks_per_s = 0;
+  double value = 0;        // of one mark
+  double marks_per_s = 0;  // while they are made,
+  double recorded = 0;     // which is in this first share of each span
   bool long_holds = false;
   bool yields = true;
 };
@@ -59,23 +63,25 @@ bool Yields(const Need& need, double nats_per_s) {
 }
 
 // What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth
-// of its age, or in 10 s at first. One that can't finish gets none.
+// of its age, or in 10 s at first, counting only those that are recorded. One that can't finish gets none.
 Bid BidFor(const Demand& demand) {
   const double supply = kBudget * demand.per_s;
   Bid bid{.demand = &demand,
           .marks_per_s = demand.relayed_per_s,
+          .recorded = demand.relayed_per_s > 0 ? demand.recorded : 0,
           .long_holds = demand.relayed_per_s > 0,
           .yields = demand.relayed_per_s == 0};
   for (const Need& need : demand.needs) {
-    const bool long_holds = (need.information == 0 || need.age > kPatienceForShortHolds) &&
-                            need.long_information > kWorthLongHolds * need.information;
+    const bool long_holds = need.long_information > kWorthLongHolds * need.information;
     const double information =
         std::min(long_holds ? need.long_information : need.information, kMostInformation);
     const Priority priority = PriorityOf(KindOf(need.claim), need.age);
     if (information * priority.most_marks < kNatsForProof ||
         !CanFinish(KindOf(need.claim), information * demand.per_s))
       continue;
-    const double seconds = std::max(10.0, static_cast<double>(need.age) / kSecond / 8);
+    const double recorded = std::min(need.recorded, demand.recorded);
+    const double seconds = recorded * std::max(10.0, static_cast<double>(need.age) / kSecond / 8);
+    bid.recorded = std::max(bid.recorded, recorded);
     bid.value += priority.weight * information;
     bid.marks_per_s = std::max(
         bid.marks_per_s, need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply));
@@ -126,6 +132,8 @@ void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, pb::Wis
   rule.set_longest_hold_us(bid.long_holds ? kLongHold : kUsualHold);
   rule.set_budget_ppm(LimitPpm(bid.value, demand.per_s));
   rule.set_yields(bid.yields);
+  const double part = std::sqrt(RoundUp(std::pow(std::max(bid.recorded, kLeastPart), 2)));
+  if (part < 1) rule.set_until_us(static_cast<uint32_t>(part * kSpanLength));
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ struct Need {
   double long_information = 0;  // the same with long holds
   Micros age = 0;               // of its claim's question
   bool takes_all = false;       // of the input's budget, however soon its own test would end
+  double recorded = 1;          // the share of each span that its output's messages cover
 };
 
 // One of a service's inputs on one host.
@@ -29,6 +30,7 @@ struct Demand {
   std::span<const HostId> servers;  // where replies come from
   std::vector<Need> needs;
   double relayed_per_s = 0;  // long marks that other hosts' tests can use, whatever the needs
+  double recorded = 1;       // the share of each span in which any test can read a trial
 };
 
 // Asks for marks on the inputs of `caller`. The service whose requests or replies they are makes them, and

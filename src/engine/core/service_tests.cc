@@ -113,12 +113,15 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
                       .information = test.tester->Information(kUsualHold, test.reading),
                       .long_information = test.tester->Information(kLongHold, test.reading),
                       .age = ask == Ask::kRelay ? kYouth : question.age,
-                      .takes_all = ask == Ask::kRelay};
+                      .takes_all = ask == Ask::kRelay,
+                      .recorded = history_.Recorded(test.pair.second)};
       if (ask == Ask::kRelay && need.long_information < kLeastInformationToRelay) continue;
       Demand& demand = demands[channel->first];
       demand.input = channel->first;
       demand.per_s = channel->second.per_s;
       demand.servers = channel->second.servers;
+      // A trial on a request is shipped even if the request is not.
+      demand.recorded = IsInbound(demand.input) ? 1 : channel->second.recorded;
       demand.needs.push_back(need);
     }
     if (ask != Ask::kCalls) continue;
