@@ -115,6 +115,7 @@ void StepTests::AddWishes(pb::Wishes& wishes) const {
       if (const auto tails = process.tails.find(FromOf(claim)); tails != process.tails.end())
         need.long_information = std::max(need.long_information, tails->second.Information(ToOf(claim)));
       Demand demand{.input = input, .per_s = channel.per_s, .servers = channel.servers};
+      demand.recorded = process.history.all_recorded();
       if (need.long_information > 0) demand.needs.push_back(need);
       if (prospect.relayed && prospect.information > kLeastInformationToRelay)
         demand.relayed_per_s = MarksToRelay(channel.per_s, SpanStart(span_ - process.first_seen));
