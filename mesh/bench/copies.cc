@@ -6,10 +6,10 @@
 #include <string>
 
 #include "engine/catalog/catalog.h"
-#include "engine/pulse/wire.h"
 #include "engine/span/channel_key.h"
 #include "engine/span/claim_key.h"
 #include "mesh/model/mesh_catalog.h"
+#include "proto/pulse.pb.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -98,11 +98,13 @@ class Renumbering {
     for (ClaimKey& claim : *pulses.mutable_vouched()) claim = MovedClaim(claim);
     for (pb::HostPulses::Instance& instance : *pulses.mutable_instances()) {
       instance.set_service(Moved(instance.service(), true));
-      std::optional<SlotSums> sums = UnpackSums(instance.sums());
-      if (!sums) continue;
-      for (CallStream& stream : sums->streams) stream.callee = Moved(stream.callee, false);
-      std::ranges::sort(sums->streams, {}, &CallStream::callee);
-      instance.set_sums(Pack(*sums));
+      pb::PackedSums sums;
+      if (instance.sums().empty() || !sums.ParseFromString(instance.sums())) continue;
+      auto& streams = *sums.mutable_streams();
+      for (pb::PackedSums::Stream& stream : streams) stream.set_callee(Moved(stream.callee(), false));
+      std::sort(streams.pointer_begin(), streams.pointer_end(),
+                [](const auto* a, const auto* b) { return a->callee() < b->callee(); });
+      sums.SerializeToString(instance.mutable_sums());
     }
   }
 

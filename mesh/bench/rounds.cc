@@ -93,6 +93,25 @@ SpanId PlaceOf(SpanId span, SpanId simulated) {
   return span < simulated ? span : simulated - repeated + (span - simulated) % repeated;
 }
 
+// One host's report of one span.
+struct Prepared {
+  std::vector<pb::DividedReport> by_copy;
+  pb::HostReport
+      dated;  // the rest: its relays, which name spans, and its sums, which are too large to copy ahead
+};
+
+// Messages that follow each other parse as one, in which the later span counts.
+pb::DividedReport Joined(const pb::DividedReport& first, pb::DividedReport second) {
+  const pb::Pieces more = std::exchange(*second.mutable_shares(), {});
+  const std::vector<std::string_view> ends = Split(more);
+  size_t shard = 0;
+  for (const std::string_view start : Split(first.shares())) {
+    second.mutable_shares()->mutable_data()->append(start).append(ends[shard]);
+    second.mutable_shares()->add_sizes(start.size() + ends[shard++].size());
+  }
+  return second;
+}
+
 class RoundsRun {
  public:
   RoundsRun(const Copies& copies, const Testbed::Options& layout, const Cores& cores)
@@ -103,8 +122,12 @@ class RoundsRun {
         leader_(testbed_.client_config().controllers(), testbed_.Issue({Role::kDetector, "bench"}), kMinute) {
   }
 
-  Json Run(const std::vector<SpanReports>& spans, SpanId count) {
+  Json Run(const std::vector<SpanReports>& spans, SpanId count, Micros linger) {
     while (Sync({}).assignments().empty()) Pause();
+    std::vector<std::vector<Prepared>> prepared;
+    for (const SpanReports& span : spans) prepared.push_back(Prepare(span));
+    while (Sync({}).assignments().empty()) Pause();
+    fmt::print(stderr, "The cluster is in {}\n", testbed_.folder().string());
     while (control_->ListVersions(kNewestVersion, 1).versions().empty()) {
       Sync({});
       Pause();
@@ -115,7 +138,7 @@ class RoundsRun {
     for (SpanId i = 0; i < count + kLastSpans; ++i) {
       std::vector<pb::SyncRequest> requests;
       std::vector<pb::HostReport> sums(catalog_.host_count());
-      if (i < count) requests = RequestsFor(spans[PlaceOf(i, std::ssize(spans))], first + i, sums);
+      if (i < count) requests = RequestsFor(prepared[PlaceOf(i, std::ssize(spans))], first + i, sums);
       while (SystemClock().Now() < SpanStart(first + i + 1) + kSealGrace + kSealSpread) {
         Sync({});
         watch.Look();
@@ -125,7 +148,9 @@ class RoundsRun {
       for (pb::SyncRequest& request : requests) HandIn(request);
       watch.Look();
     }
-    return Figures(watch, proofs);
+    Json figures = Figures(watch, proofs);
+    SleepFor(linger, stop_);
+    return figures;
   }
 
  private:
@@ -133,28 +158,44 @@ class RoundsRun {
     if (!SleepFor(kSyncPause, stop_)) throw Error("interrupted");
   }
 
+  // All that costs CPU is done before the run, so that the cluster can have nearly all of the same cores.
+  std::vector<Prepared> Prepare(const SpanReports& reports) const {
+    const std::vector<std::string_view> originals = Split(reports);
+    std::vector<Prepared> all(originals.size());
+    tbb::parallel_for(size_t{0}, all.size(), [&](size_t i) {
+      auto report = ParseMessage<pb::HostReport>(originals[i]);
+      pb::HostReport& dated = all[i].dated;
+      dated.set_host(report.host());
+      dated.mutable_relays()->Swap(report.mutable_relays());
+      // The sums come after the logs.
+      auto& instances = *report.mutable_pulses()->mutable_instances();
+      while (!instances.empty() && instances.rbegin()->log().empty())
+        dated.mutable_pulses()->mutable_instances()->AddAllocated(instances.ReleaseLast());
+      for (uint32_t copy = 0; copy < copies_.count(); ++copy)
+        all[i].by_copy.push_back(detector::DivideReport(copies_.ReportIn(copy, report), shards_));
+    });
+    return all;
+  }
+
   // It is called ahead of time, so it leaves the sums by host, for the post to collect with the requests.
-  std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span,
+  std::vector<pb::SyncRequest> RequestsFor(const std::vector<Prepared>& reports, SpanId span,
                                            std::vector<pb::HostReport>& sums) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
-    tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
-      for (const std::string_view report : Split(reports)) {
-        pb::HostReport copied = copies_.ReportIn(copy, ParseMessage<pb::HostReport>(report));
-        for (pb::Relay& relay : *copied.mutable_relays()) {
+    for (uint32_t copy = 0; copy < copies_.count(); ++copy) {
+      for (const Prepared& report : reports) {
+        pb::HostReport dated = copies_.ReportIn(copy, report.dated);
+        for (pb::Relay& relay : *dated.mutable_relays()) {
           if (!relay.answers().empty()) relay.set_answered_in(relay.answered_in() + span - relay.span());
           relay.set_span(span);
         }
-        copied.set_span(span);
-        pb::HostReport& apart = sums.at(copied.host());
-        apart.set_host(copied.host());
+        dated.set_span(span);
+        pb::HostReport& apart = sums.at(dated.host());
+        apart.set_host(dated.host());
         apart.set_span(span);
-        // They come after the logs.
-        auto& instances = *copied.mutable_pulses()->mutable_instances();
-        while (!instances.empty() && instances.rbegin()->log().empty())
-          apart.mutable_pulses()->mutable_instances()->AddAllocated(instances.ReleaseLast());
-        *requests[copy].add_reports() = detector::DivideReport(copied, shards_);
+        apart.set_allocated_pulses(dated.release_pulses());
+        *requests[copy].add_reports() = Joined(report.by_copy[copy], detector::DivideReport(dated, shards_));
       }
-    });
+    }
     return requests;
   }
 
@@ -238,7 +279,8 @@ Json BenchRounds(const RoundsOptions& options) {
       for (const uint32_t shards : options.shards) {
         const Testbed::Options layout{
             .roles = {"etcd", "collector", "controller"}, .controllers = controllers, .shards = shards};
-        result["estates"].push_back(RoundsRun(copies, layout, cores).Run(spans, span_count));
+        result["estates"].push_back(
+            RoundsRun(copies, layout, cores).Run(spans, span_count, options.linger * kSecond));
       }
     }
   }

@@ -14,6 +14,7 @@ struct RoundsOptions {
   Traffic::Options traffic = {.requests_per_s = 2e6};
   int seconds = 300;
   int repeat_until = 0;  // seconds, for a run that is longer than the simulation
+  int linger = 0;        // seconds for which the cluster then stays up
   std::vector<uint32_t> copies = {1, 10};
   std::vector<int> controllers = {3};
   std::vector<uint32_t> shards = {0};  // 0 for the default

@@ -113,6 +113,10 @@ void AddRounds(CLI::App& parent) {
       .add_option("--repeat-until", options->repeat_until,
                   "Then repeat the last minute's reports until this second")
       ->check(CLI::Range(0, kMostSeconds));
+  command
+      .add_option("--linger", options->linger,
+                  "Then keep the cluster up for this many seconds, for questions")
+      ->check(CLI::Range(0, kMostSeconds));
   command.add_option(
       "--reports", options->reports,
       "Keep the simulated reports in this file, or read them from it. Use the same mesh options");
