@@ -13,3 +13,4 @@ To watch etcd's CPU time for progress was not built: a member that campaigns in 
 
 **Test.** `Schedules.RecoverThoughEtcdIsStarvedOfCpuOnNewSeeds` makes each start take up to two minutes, with a stall of 8 s each minute, beside the usual faults. 300 such schedules and 1,500 usual ones passed.
 `Steering.EachFoundingInVainGetsTwiceTheTimeUntilEtcdHasServedForLong` has the rule itself.
+With three real members whose `etcd` slept 25 s before it started, ed23c205 was at generation 9 after 150 s and had never served. The new code served after 63 s, in generation 4.
