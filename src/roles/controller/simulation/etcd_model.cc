@@ -29,7 +29,8 @@ bool EtcdModel::Sits(size_t member, const Cluster& cluster) const {
 bool EtcdModel::Works(size_t member, const Cluster& cluster) const {
   constexpr Micros kStall = 8 * kSecond;
   const Micros now = world_.clock.Steady();
-  return Sits(member, cluster) && now >= members_[member].ready_at && (start_time_ == 0 || now % kMinute >= kStall);
+  return Sits(member, cluster) && now >= members_[member].ready_at &&
+         (start_time_ == 0 || now % kMinute >= kStall);
 }
 
 std::optional<size_t> EtcdModel::LeaderOf(const Cluster& cluster) const {

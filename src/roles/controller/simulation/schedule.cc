@@ -255,6 +255,8 @@ class Schedule {
 
 }  // namespace
 
-Outcome RunSchedule(uint64_t seed, Bug bug, Micros etcd_start) { return Schedule(seed, bug).Play(etcd_start); }
+Outcome RunSchedule(uint64_t seed, Bug bug, Micros etcd_start) {
+  return Schedule(seed, bug).Play(etcd_start);
+}
 
 }  // namespace ripplemap::controller::simulation

@@ -121,7 +121,8 @@ Helm::Order Helm::BesideQuorum(const Sightings& sightings, const std::string& se
   const auto leads = [](const auto& member) { return member.second.state && member.second.state->leads(); };
   if (!Most(sightings, Answers) || std::ranges::none_of(sightings, leads)) return {};
   lagged_for_ += step;
-  if (lagged_for_ < std::max(patience_, Doubled(kCatchUp, 2 * foundings_to_catch_up_, kLongestCatchUp))) return {};
+  if (lagged_for_ < std::max(patience_, Doubled(kCatchUp, 2 * foundings_to_catch_up_, kLongestCatchUp)))
+    return {};
   ++foundings_to_catch_up_;
   return Found(sightings);
 }
@@ -138,7 +139,8 @@ Helm::Order Helm::WithoutQuorum(const Sightings& sightings, Micros step) {
   const Micros turn = kTurn * std::count_if(sightings.begin(), sightings.find(self_),
                                             [](const auto& member) { return Answers(member.second); });
   const Micros roll_call = Doubled(enough_may_run ? kElection : kRollCall, foundings_in_vain_, kLongestWait);
-  return without_quorum_for_ > patience_ + turn || too_few_for_ > roll_call + turn ? Found(sightings) : Order();
+  return without_quorum_for_ > patience_ + turn || too_few_for_ > roll_call + turn ? Found(sightings)
+                                                                                   : Order();
 }
 
 // Nothing tells a slow etcd from a stuck one, and a founding undoes all that a slow one has done. So the
