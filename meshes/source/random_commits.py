@@ -5,6 +5,7 @@ import argparse
 import random
 
 from builder import Mesh, Scene, batch, call, work
+from random_mesh import print_random_mesh
 
 
 def add_scene(s: Scene, rng: random.Random) -> None:
@@ -25,13 +26,7 @@ def add_scene(s: Scene, rng: random.Random) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, required=True)
-    seed = parser.parse_args().seed
-    rng = random.Random(seed)
-    mesh = Mesh(f"random-commits-{seed}")
-    for index in range(25):
-        add_scene(mesh.scene(f"s{index}"), rng)
-    print(mesh.text(), end="")
+    print_random_mesh("random-commits", 25, parser, lambda scene, dice, _: add_scene(scene, dice))
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ import argparse
 import random
 
 from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
+from random_mesh import print_random_mesh
 
 SCENES = 20
 SERVICES = "abcde"
@@ -67,14 +68,13 @@ class RandomScene:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--workers", action="store_true", help="limit the workers of half of the services")
-    args = parser.parse_args()
-    mesh = Mesh(f"random-pulse-traps-{args.seed}")
-    dice = random.Random(args.seed)
-    for number in range(SCENES):
-        RandomScene(mesh.scene(f"r{number}"), dice, args.workers).write()
-    print(mesh.text(), end="")
+    print_random_mesh(
+        "random-pulse-traps",
+        SCENES,
+        parser,
+        lambda scene, dice, args: RandomScene(scene, dice, args.workers).write(),
+    )
 
 
 if __name__ == "__main__":

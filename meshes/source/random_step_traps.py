@@ -5,6 +5,7 @@ import argparse
 import random
 
 from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
+from random_mesh import print_random_mesh
 
 SERVICES = "abcde"
 # An endpoint calls only later ones.
@@ -69,15 +70,13 @@ class RandomScene:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--scenes", type=int, default=20)
     parser.add_argument("--workers", action="store_true", help="give one service of each scene one worker")
-    args = parser.parse_args()
-    mesh = Mesh(f"random-step-traps-{args.seed}")
-    dice = random.Random(args.seed)
-    for number in range(args.scenes):
-        RandomScene(mesh.scene(f"r{number}"), dice, args.workers).write()
-    print(mesh.text(), end="")
+    print_random_mesh(
+        "random-step-traps",
+        20,
+        parser,
+        lambda scene, dice, args: RandomScene(scene, dice, args.workers).write(),
+    )
 
 
 if __name__ == "__main__":

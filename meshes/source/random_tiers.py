@@ -5,6 +5,7 @@ import argparse
 import random
 
 from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
+from random_mesh import print_random_mesh
 
 FRONTS = "aw"
 SIGNALS: list[Json] = [{}, {"signal": "rush"}]
@@ -67,15 +68,13 @@ class RandomScene:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--scenes", type=int, default=15)
     parser.add_argument("--no-loops", action="store_true", help="the true gains assume random phases")
-    args = parser.parse_args()
-    mesh = Mesh(f"random-tiers-{args.seed}")
-    dice = random.Random(args.seed)
-    for number in range(args.scenes):
-        RandomScene(mesh.scene(f"r{number}"), dice, not args.no_loops).write()
-    print(mesh.text(), end="")
+    print_random_mesh(
+        "random-tiers",
+        15,
+        parser,
+        lambda scene, dice, args: RandomScene(scene, dice, not args.no_loops).write(),
+    )
 
 
 if __name__ == "__main__":

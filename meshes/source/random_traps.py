@@ -5,6 +5,7 @@ import argparse
 import random
 
 from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
+from random_mesh import print_random_mesh
 
 SCENES = 40
 LEAVES = "uvwxyz"
@@ -77,13 +78,9 @@ class RandomTrap:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
-    seed = parser.parse_args().seed
-    mesh = Mesh(f"random-traps-{seed}")
-    dice = random.Random(seed)
-    for number in range(SCENES):
-        RandomTrap(mesh.scene(f"r{number}"), dice).write()
-    print(mesh.text(), end="")
+    print_random_mesh(
+        "random-traps", SCENES, parser, lambda scene, dice, _: RandomTrap(scene, dice).write()
+    )
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Holds at d move some of a's requests past a group commit. a depends on d is false."""
 
 from builder import Scene, batch, call, work
+from traps.pulse_parts import d_and_a_store
 
 
 def few_writers(s: Scene) -> None:
@@ -8,13 +9,7 @@ def few_writers(s: Scene) -> None:
     s.client(call("x/admin"), rate=0.2)
     s.client(call("a"), call("d"), work(2.5, 0.05), call("a"), rate=3)
     s.client(call("a/read"), rate=25)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(5)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=5)
     s.service("a", "3", endpoints={"main": [call("x")], "read": [call("x/read")]}, instant=True)
 
 
@@ -23,13 +18,7 @@ def few_loops(s: Scene) -> None:
     s.client(call("x/admin"), rate=0.2)
     s.client(work(202.5, 0), call("d"), call("a"), users=1)
     s.client(call("a/read"), rate=30)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(5)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=5)
     s.service("a", "3", endpoints={"main": [call("x")], "read": [call("x/read")]}, instant=True)
 
 
@@ -37,13 +26,7 @@ def three_lookups(s: Scene) -> None:
     """Three holds make a write look one hold late, and one of a's own makes it far later."""
     s.client(call("x/admin"), rate=0.2)
     s.client(work(46.3, 0), call("d", count=3), call("a"), users=1)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(10)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=10)
     s.service("a", "3", call("x"), instant=True)
 
 
@@ -51,13 +34,7 @@ def two_lookups(s: Scene) -> None:
     """The same, with two holds."""
     s.client(call("x/admin"), rate=0.2)
     s.client(work(49.5, 0), call("d", count=2), call("a"), users=1)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(7.5)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=7.5)
     s.service("a", "3", call("x"), instant=True)
 
 
@@ -65,13 +42,7 @@ def two_writes(s: Scene) -> None:
     """The same, for users who come at random and are put in step by an earlier write."""
     s.client(call("x/admin"), rate=0.2)
     s.client(call("x"), call("d", count=3), work(6.5, 0.05), call("a"), rate=8)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(10)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=10)
     s.service("a", "3", call("x"), instant=True)
 
 
@@ -122,11 +93,5 @@ def pooled_writer(s: Scene) -> None:
     s.client(call("x/admin"), rate=0.2)
     s.client(work(22.7, 0), call("d"), call("a", reuse=1), users=1)
     s.client(call("a/read"), rate=40)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(5)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=5)
     s.service("a", "3", endpoints={"main": [call("x")], "read": [call("x/read")]}, instant=True)

@@ -1,6 +1,7 @@
 """Holds at d really delay a's answers, by work in lockstep. But a depends on d is false."""
 
 from builder import Scene, batch, call, to, together, work
+from traps.pulse_parts import d_and_a_store
 
 
 def logged_disk(s: Scene) -> None:
@@ -48,13 +49,7 @@ def lookups_then_write(s: Scene) -> None:
     s.client(call("x/admin"), rate=0.2)
     s.client(call("x"), call("d", count=3), work(2.3, 0.05), call("a"), rate=12)
     s.client(call("a/read"), rate=25)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(10)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=10)
     s.service(
         "a",
         "3",

@@ -1,6 +1,7 @@
 """Scenes against the rules on added time and on the control's slots. a depends on d is false."""
 
 from builder import REPLY, Scene, batch, call, to, together, work
+from traps.pulse_parts import d_and_a_store
 
 
 def page_and_search(s: Scene) -> None:
@@ -64,13 +65,7 @@ def fast_pooled_writer(s: Scene) -> None:
     s.client(call("x/admin"), rate=0.2)
     s.client(work(7.7, 0), call("d"), call("a", reuse=1), users=1)
     s.client(call("a/read"), rate=200)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(5)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=5)
     s.service("a", "3", endpoints={"main": [call("x")], "read": [call("x/read")]}, instant=True)
 
 
@@ -95,13 +90,7 @@ def tls_writer(s: Scene) -> None:
     """a's own holds fall on the handshake before a write."""
     s.client(call("x/admin"), rate=0.2)
     s.client(call("x"), call("d"), work(2.2, 0.05), call("a"), rate=8)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(5)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=5)
     s.service("a", "3", call("x"), instant=True, handshake_turns=2)
 
 
@@ -110,13 +99,7 @@ def burst_writer(s: Scene) -> None:
     s.client(call("x/admin"), rate=0.2)
     s.client(call("x"), call("d"), work(2.6, 0.05), together(*[to("a")] * 8), rate=1)
     s.client(call("a/read"), rate=60)
-    s.service("d", "1", work(0.2, 0.05), instant=True)
-    s.service(
-        "x",
-        "2",
-        endpoints={"main": [batch(5)], "read": [work(0.9, 0.2)], "admin": [call("d")]},
-        instant=True,
-    )
+    d_and_a_store(s, commit_ms=5)
     s.service("a", "3", endpoints={"main": [call("x")], "read": [call("x/read")]}, instant=True)
 
 
