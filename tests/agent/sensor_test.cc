@@ -208,19 +208,17 @@ TEST_F(PacketTest, ThePingsAroundGrpcCallsAreNoMessages) {
   EXPECT_EQ(Messages(), "request 139, reply 1198");
 }
 
-TEST_F(PacketTest, TheAnswerToAServersPingIsAnExtraTurn) {
+// The reply is as long as a ping would be under another version of TLS.
+TEST_F(PacketTest, AServersPingsAreNoMessagesButItsRepliesAre) {
   Frame last = Open(NewSyn());
-  const auto exchange = [&](size_t request_bytes, size_t reply_bytes) {
-    path_.Receive(last = last.Answer(kData, request_bytes));
-    path_.Send(last = last.Answer(kData, reply_bytes));
-    const std::vector<Event> events = path_.Events();
-    return std::ranges::any_of(events, [](const Event& event) { return event.extra_turn; });
-  };
-  exchange(90, 120);
-  SleepFor(kOpeningPromptUs + kMillisecond);
-  EXPECT_FALSE(exchange(90, 30));
-  EXPECT_TRUE(exchange(17, 30));
-  EXPECT_FALSE(exchange(17, 30));
+  for (int call = 0; call < 2; ++call) {
+    Messages();
+    for (const size_t bytes : {83, 52, 39, 59}) {
+      last = last.Answer(kData, bytes);
+      last.to_port == Rig::kPort ? path_.Receive(last) : path_.Send(last);
+    }
+  }
+  EXPECT_EQ(Messages(), "request 124, reply 1164");
 }
 
 TEST_F(PacketTest, ARingKeepsItsEventsWhereverItWrapsAndCountsWhatItDrops) {

@@ -29,24 +29,32 @@ RIPPLE_INLINE bool HasLength(uint32_t bytes, uint32_t frames) {
   return bytes == frames || IsInTls(bytes, frames);
 }
 
-RIPPLE_INLINE bool AsksPing(uint32_t bytes) {
-  return HasLength(bytes, kWindowUpdate + kPing) || HasLength(bytes, kWindowUpdate + 2 * kPing);
+// The length of the answer to the ping that a payload may hold, or 0.
+RIPPLE_INLINE uint8_t AnswerToPing(uint32_t bytes) {
+  if (HasLength(bytes, kWindowUpdate + kPing)) return bytes - kWindowUpdate;
+  return HasLength(bytes, kWindowUpdate + 2 * kPing) ? bytes - kWindowUpdate - kPing : 0;
 }
 
-// Other protocols have messages of these lengths, so only a few in a row are ever passed over.
+// A ping from either end, with its answer, shows how long the connection's pings are. Real messages can have
+// those lengths too, so only a few in a row are ever passed over.
 RIPPLE_INLINE bool IsPing(const struct Visit* visit, struct Flow* flow, struct Stream* stream) {
   const uint32_t bytes = visit->bytes;
-  const bool answers = HasLength(bytes, kPing);
-  const bool asks = AsksPing(bytes);
-  if (answers && !visit->from_client && flow->asked_ping && flow->requests.varies) flow->http2 = true;
-  if (visit->from_client) flow->asked_ping = asks;
-  if (!visit->from_client && asks) flow->server_pinged = true;
-  if (!visit->from_client && answers) flow->ping_bytes = bytes;
-  if (!visit->from_client && HasLength(bytes, kWindowUpdate + kPing))
-    flow->ping_bytes = bytes - kWindowUpdate;
-  if (!answers && !asks && !HasLength(bytes, kWindowUpdate)) {
+  const uint8_t answer = AnswerToPing(bytes);
+  if (bytes == (visit->from_client ? flow->server_pinged : flow->asked_ping) && flow->requests.varies) {
+    flow->http2 = true;
+    flow->ping_bytes = bytes;
+  }
+  if (visit->from_client) {
+    flow->asked_ping = answer;
+    flow->server_pinged = 0;
+  } else if (flow->server_pinged == 0) {
+    flow->server_pinged = answer;
+  }
+  if (answer == 0 && !HasLength(bytes, kPing) && !HasLength(bytes, kWindowUpdate)) stream->varies = true;
+  const uint32_t frames = bytes + kPing - flow->ping_bytes;
+  if (frames != kPing && frames != kWindowUpdate && frames != kWindowUpdate + kPing &&
+      frames != kWindowUpdate + 2 * kPing) {
     stream->pings = 0;
-    stream->varies = true;
     return false;
   }
   if (!flow->http2 || stream->pings == kMaxPingsInRow) return false;
@@ -114,8 +122,6 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   return 0;
 }
 
-RIPPLE_INLINE bool MayBePing(uint32_t bytes) { return HasLength(bytes, kPing) || AsksPing(bytes); }
-
 // The end of a client's TLS 1.3 handshake with either hash, or its goodbye. A busy client sends them late.
 RIPPLE_INLINE bool MayBeTlsTurn(uint32_t bytes) {
   return bytes == 64 || bytes == 80 || IsInTls(bytes, kTlsAlert);
@@ -123,15 +129,11 @@ RIPPLE_INLINE bool MayBeTlsTurn(uint32_t bytes) {
 
 // For the start of a client's message. A new connection's first exchanges are one request while each follows
 // the last at once, as those of a handshake, a login and a goodbye do. Those are steps that differ, so one as
-// long as the last is a request of its own. Nor is the answer to a server's ping a request.
+// long as the last is a request of its own.
 RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   if (AcknowledgesDatagrams(visit, flow)) return true;
   flow->asked_bytes = Least(visit->bytes, UINT8_MAX);
   flow->had_full_datagram = false;
-  if (flow->server_pinged) {
-    flow->server_pinged = false;
-    if (!visit->first && MayBePing(visit->bytes) && !MayBePing(visit->previous_bytes)) return true;
-  }
   if (visit->first) {
     flow->extra_turns = visit->udp || flow->start_ns == 0 ? 0 : kOpeningTurns;
     return false;

@@ -264,9 +264,9 @@ struct Flow {
   uint8_t phase;
   uint8_t fins;           // a bit for each end that has sent one
   uint8_t http2;          // it has been seen to exchange pings
-  uint8_t asked_ping;     // the client's latest payload may have
-  uint8_t server_pinged;  // the same for the server, since the client's latest message
-  uint8_t ping_bytes;     // of a ping alone, if some payload of the server's may have been one
+  uint8_t asked_ping;     // the length of the answer to a ping in the client's latest payload, or 0
+  uint8_t server_pinged;  // the same for the server, since the client's latest payload
+  uint8_t ping_bytes;     // of a ping alone, once it is `http2`
   uint8_t answered;       // a reply has followed a request
   uint8_t owner_tries;
   uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
