@@ -13,7 +13,7 @@ from deployment import Deployment
 from lab import BIN_DIR, open_shop, run_in_sandbox
 from measures import listed
 from software import Shop
-from stack import CALLS, RECONNECT_LOOKUPS, SERVICES, Pair
+from stack import CALLS, RECONNECT_LOOKUPS, SERVICES, Pair, pairs_without_pools
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,7 +40,7 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> dict[Pair, dic
         for edge in json.loads(content)["edges"]:
             if edge["kind"] == "depends":
                 claim = claims.setdefault((edge["from"], edge["to"]), {"minute": minute})
-                claim.update({name: edge[name] for name in ("gain", "gain_low", "gain_high")})
+                claim.update({name: edge.get(name) for name in ("gain", "gain_low", "gain_high")})
         print(f"{minute} minutes: {len(claims)} edges, agents {deployment.agent_totals()}", flush=True)
     deployment.command("verify")
     return claims
@@ -66,12 +66,14 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     suffering = freeze_in_turn(shop, options.freeze)
     proved = {pair for pair in claims if pair[1] in options.freeze}
     indirect = suffering - CALLS - RECONNECT_LOOKUPS
+    unpooled = suffering & pairs_without_pools()
     print(f"proved {len(proved & suffering)} of {len(suffering)} pairs, and {listed(proved - suffering)}")
     last_map = options.out / "maps" / f"{options.minutes}.json"
     return {
         "blast_radii": score_blast_radii(BIN_DIR / "ripplemap", last_map, options.freeze, suffering),
         "all": {"proved": len(proved & suffering), "of": len(suffering)},
         "indirect": {"proved": len(proved & indirect), "of": len(indirect)},
+        "without_pools": {"proved": len(proved & unpooled), "of": len(unpooled)},
         "proved_but_unharmed": listed(proved - suffering),
         "missed": listed(suffering - proved),
         "claims": {" -> ".join(pair): claim for pair, claim in sorted(claims.items())},

@@ -60,9 +60,9 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> tuple[list[Any
 
 
 def open_shop(options: argparse.Namespace, exports: bool) -> tuple[Network, Shop, Process, Deployment]:
-    """Starts the shop, its users, and Ripplemap."""
+    """Starts the shop, its users, and Ripplemap. With `exports`, no HTTP connection is kept alive."""
     network = Network([host["name"] for host in STACK["hosts"]] + MACHINES, options.out / "logs", PLAIN_HOSTS)
-    shop = Shop(network)
+    shop = Shop(network, keep_alive=not exports)
     gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
     browse = [sys.executable, "-B", SOURCE / "users.py", gateway, options.load]
     users = network.start(USERS_HOST, "users", *browse)

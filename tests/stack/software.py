@@ -26,6 +26,17 @@ def postgres_program(name: str) -> Path:
     return max(Path("/usr/lib/postgresql").glob(f"*/bin/{name}"))
 
 
+def end_keep_alive() -> None:
+    """Makes each HTTP call open a connection, so that flow records show it. The data servers keep their pools."""
+    for file, old, new in (
+        ("etc/nginx.conf", " keepalive 8;", ""),
+        ("etc/haproxy.cfg", "mode http", "mode http\n  option http-server-close"),
+        ("apps/shop.js", "keepAlive: true", "keepAlive: false"),
+        ("apps/shop.py", "web.get(url,", 'web.get(url, headers={"Connection": "close"},'),
+    ):
+        (INSTALLED / file).write_text((SOURCE / file).read_text().replace(old, new))
+
+
 def command_of(name: str) -> list[object]:
     port = SERVICES[name]["port"]
     if name in stack.DATABASES:
@@ -100,10 +111,12 @@ def start_cron(network: Network) -> None:
 class Shop:
     """Starts every service, and returns once all of them work."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, keep_alive: bool = True) -> None:
         self._network = network
         self._processes: dict[str, list[Process]] = {}
         install_applications()
+        if not keep_alive:
+            end_keep_alive()
         configure_names(network)
         for name in stack.DATABASES:
             create_database(name)

@@ -50,6 +50,16 @@ def configured_calls() -> Iterator[tuple[Pair, Any]]:
 CALLS = {pair for pair, call in configured_calls() if call.get("probability") != ON_RECONNECT}
 RECONNECT_LOOKUPS = {pair for pair, _ in configured_calls()} - CALLS
 AWAITED_CALLS = {pair for pair, call in configured_calls() if call.get("wait", True)}
+HTTP_SERVERS = {"gateway", "balancer", CONTAINER, *THREADED_FLASK, *PREFORK_FLASK, *EXPRESS}
+
+
+def pairs_without_pools() -> set[Pair]:
+    """Those that chains of new connections join, once no HTTP connection is kept alive."""
+    calls = {pair for pair, call in configured_calls() if pair[1] in HTTP_SERVERS or not call.get("reuse")}
+    pairs = {pair for pair in calls if pair[0] in HTTP_SERVERS}
+    for _ in SERVICES:
+        pairs |= {(first, last) for first, middle in pairs for caller, last in calls if caller == middle}
+    return pairs
 
 
 def catalog(addresses: dict[str, str]) -> dict[str, Any]:
