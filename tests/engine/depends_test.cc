@@ -44,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
                          testing::Values("traps", "traps-clocks", "traps-controls", "traps-rhythms",
                                          "traps-hidden-ticks", "traps-queues", "traps-remainders",
                                          "traps-commits", "traps-mends", "traps-lockstep", "traps-steps",
-                                         "traps-traces", "traps-gateways", "traps-waits"));
+                                         "traps-traces", "traps-gateways", "traps-waits", "traps-flows"));
 
 class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 
@@ -53,11 +53,14 @@ TEST_P(DeceptiveAnywhere, GivesNoFalseClaim) {
   const Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
   for (const auto sensor : {ripplemap::Sensor::kRequests, ripplemap::Sensor::kConnections})
     EXPECT_THAT(Pulse(WithSensor(mesh, sensor, 1), 30 * kMinute).Edges("depends"), Not(IsEmpty()));
+  EXPECT_THAT(Pulse(WithSensor(mesh, ripplemap::Sensor::kConnections, 1000), 30 * kMinute).Edges("depends"),
+              Not(IsEmpty()));
   EXPECT_THAT(Pulse(mesh, 30 * kMinute, {.physics = {.cloud = true}}).Edges("depends"), Not(IsEmpty()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Depends, DeceptiveAnywhere,
-                         testing::Values("traps-commits", "traps-mends", "traps-lockstep", "traps-steps"));
+                         testing::Values("traps-commits", "traps-mends", "traps-lockstep", "traps-steps",
+                                         "traps-flows"));
 
 TEST(Depends, IsNotClaimedOfAJobThatGetsAheadInAQueue) {
   EXPECT_GE(Pulse(Load("meshes/wait-traps.json"), 30 * kMinute).score.gains.Recall(0).value(), 0.5);

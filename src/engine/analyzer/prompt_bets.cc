@@ -40,6 +40,20 @@ bool GoesOn(const Sequel& sequel, const Coin& mark) {
          sequel.quiet_for < static_cast<float>(mark.held_us + kHoldError);
 }
 
+HeldAnswer TrialOn(ServiceId callee, const Coin& coin) {
+  return {.origin = callee,
+          .odds = coin.odds,
+          .hold_us = coin.hold_us,
+          .held_us = coin.held_us,
+          .marked = coin.marked,
+          .prompt = !coin.marked};
+}
+
+// A missed commit can make a whole tick of a hold, so that the reply comes long after the next step.
+bool MayHaveGrown(const HeldAnswer& trial, const Sequel& sequel) {
+  return trial.marked != 0 && sequel.passed && sequel.hold_needed > static_cast<float>(trial.hold_us);
+}
+
 }  // namespace
 
 void PromptBets::Results::Report(pb::HostReport& report) && {
@@ -88,7 +102,7 @@ Heed PromptBets::HeedOf(const Callee& callee) const {
   return !callee.tried && span_ - callee.first_seen > kTimeToBeTried ? Heed::kNeverHeld : Heed::kUnknown;
 }
 
-void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& results) {
+void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records, Results& results) {
   float until = kWholeSpan;
   for (const TimedChannel& timed : channels)
     until = std::min(until, static_cast<float>(timed.channel->recorded_until));
@@ -107,7 +121,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     }
     sources.resize(traced.size(), &timed);
   }
-  std::vector<Sequel> sequels = tracer_.Trace(traced);
+  std::vector<Sequel> sequels = tracer_.Trace(traced, static_cast<float>(records.tick));
   shared_ =
       std::ranges::count_if(channels, [](const TimedChannel& timed) { return timed.channel->inbound; }) > 1;
   if (shared_) {
@@ -135,8 +149,17 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
         .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
         .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
         .sequel = sequels[i]};
-    const Flip* flip = sources[i]->FlipOn(traced[i].exchange->reply);
-    if (flip != nullptr) Begin(call, *flip, callee, results);
+    const Exchange& exchange = *traced[i].exchange;
+    const TimedChannel::Tried* flip = sources[i]->FlipOn(exchange.reply);
+    if (flip != nullptr) {
+      HeldAnswer held = TrialOn(call.callee, flip->coin);
+      if (records.of_connections) {
+        callee.ends[exchange.peer].Begin(exchange.end - exchange.start - static_cast<float>(flip->after),
+                                         held);
+        held.prompt |= MayHaveGrown(held, call.sequel) ? 1 : 0;
+      }
+      Begin(call, held, callee, results);
+    }
     calls.emplace_back(call, flip != nullptr && flip->coin.marked);
   }
   Kept kept{.span = span_};
@@ -160,21 +183,15 @@ HeldAnswer PromptBets::Through(HeldAnswer trial, const Link& link, const Kind& k
   return trial;
 }
 
-void PromptBets::Begin(const Call& call, const Flip& flip, Callee& callee, Results& results) {
-  const Coin& coin = flip.coin;
+void PromptBets::Begin(const Call& call, HeldAnswer held, Callee& callee, Results& results) {
+  const Coin coin = held.coin();
   callee.tried = true;
-  if (coin.marked && coin.held_us + kHoldError >= coin.hold_us && !call.sequel.disturbed &&
-      !call.sequel.repeated && (call.sequel.sets_off || GoesOn(call.sequel, coin)))
+  if (coin.marked && held.prompt == 0 && coin.held_us + kHoldError >= coin.hold_us &&
+      !call.sequel.disturbed && !call.sequel.repeated && (call.sequel.sets_off || GoesOn(call.sequel, coin)))
     callee.stopped =
         std::clamp(callee.stopped + (GoesOn(call.sequel, coin) ? -1 : 1), -kMostStopped, kMostStopped);
-  std::optional<HeldAnswer> trial = Bet({.origin = call.callee,
-                                         .calls = callee.since_bet,
-                                         .odds = coin.odds,
-                                         .hold_us = coin.hold_us,
-                                         .held_us = coin.held_us,
-                                         .marked = coin.marked,
-                                         .prompt = !coin.marked},
-                                        call, span_, callee, results);
+  held.calls = callee.since_bet;
+  std::optional<HeldAnswer> trial = Bet(held, call, span_, callee, results);
   if (!trial) return;
   Tally tally;
   tally.Add(coin, LevelOf(trial->Score()));
@@ -191,7 +208,7 @@ void PromptBets::Begin(const Call& call, const Flip& flip, Callee& callee, Resul
 }
 
 bool PromptBets::Places::AreUsual(const Sequel& sequel) const {
-  const std::span known = std::span(anchors).first(std::min(count, anchors.size()));
+  const std::span known = values();
   const auto is_same = [](float one, float other) {
     return one > 0 && other > 0 && std::abs(one - other) < kSamePlaceUs;
   };
@@ -220,11 +237,10 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     // A step below may have swallowed the hold, or made more of it. So a mark must not come where shams do.
     Places& places = callee.places[held.origin];
     const bool prompt = call.sequel.hold_needed <= static_cast<float>(held.hold_us);
-    const bool known = places.count >= kFewestPlaces;
-    if (held.marked == 0 && held.prompt != 0 && prompt)
-      places.anchors[places.count++ % places.anchors.size()] = call.sequel.anchors;
+    const bool known = places.size() >= kFewestPlaces;
+    if (held.marked == 0 && held.prompt != 0 && prompt) places.Add(call.sequel.anchors);
     if (!known) continue;
-    if (held.marked != 0 && (places.AreUsual(call.sequel) || (call.sequel.passed && !prompt)))
+    if ((held.marked != 0 && places.AreUsual(call.sequel)) || MayHaveGrown(held, call.sequel))
       held.prompt = 1;
     held.calls *= callee.calls / std::max(callee.usable, 1.F);
     const std::optional<HeldAnswer> trial = Bet(held, call, kept->span, callee, results);

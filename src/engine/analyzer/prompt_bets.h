@@ -7,7 +7,9 @@
 
 #include "engine/analyzer/timed_channel.h"
 #include "engine/budget/trial.h"
+#include "engine/pulse/connection_ends.h"
 #include "engine/pulse/held_answer.h"
+#include "engine/pulse/latest.h"
 #include "engine/pulse/tracer.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/bets.h"
@@ -37,6 +39,10 @@ class PromptBets {
     std::map<std::pair<ClaimKey, ServiceId>, Bets> bets_;  // with the callee that the trials came by
     std::map<std::tuple<ServiceId, HostId, SpanId>, std::string> answers_;
   };
+  struct Records {
+    bool of_connections = false;
+    Offset tick = 0;  // of their clock, unless it is too fine to matter
+  };
   struct Prospect {
     double information = 0;  // nats for each mark
     bool relayed = false;    // some of the answers go to hosts that have services
@@ -45,7 +51,7 @@ class PromptBets {
   // Call it for every span, with or without channels. Returns whether callees have lately relayed trials.
   bool Count(SpanId span, std::span<const Channel* const> channels);
   // Bets on the trials of the span that was last counted.
-  void Analyze(std::span<const TimedChannel> channels, Results& results);
+  void Analyze(std::span<const TimedChannel> channels, Records records, Results& results);
   // Bets on a callee's trials. Give it each relay only once.
   void Follow(const pb::Relay& relay, Results& results);
 
@@ -73,15 +79,13 @@ class PromptBets {
     float CriticalShare() const { return critical / std::max(placed, 1.F); }
   };
   // Where the replies of the latest prompt shams from one origin came.
-  struct Places {
-    std::array<Sequel::Anchors, 16> anchors{};
-    size_t count = 0;
-
+  struct Places : Latest<Sequel::Anchors, 16> {
     bool AreUsual(const Sequel& sequel) const;
   };
   struct Callee {
     std::map<ServiceId, Places> places;  // by origin
     std::map<ServiceId, Link> links;     // by caller
+    std::map<HostId, ConnectionEnds> ends;
     SpanId first_seen = 0;
     SpanId last_seen = 0;
     std::optional<SpanId> last_relay;
@@ -112,7 +116,7 @@ class PromptBets {
 
   Heed HeedOf(const Callee& callee) const;
   static HeldAnswer Through(HeldAnswer trial, const Link& link, const Kind& kind);
-  void Begin(const Call& call, const Flip& flip, Callee& callee, Results& results);
+  void Begin(const Call& call, HeldAnswer held, Callee& callee, Results& results);
   std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, SpanId span, const Callee& callee,
                                 Results& results) const;
   void PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const;

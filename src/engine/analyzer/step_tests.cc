@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/analyzer/host_summer.h"
 #include "engine/core/market.h"
 #include "engine/core/settled.h"
 #include "engine/core/split_work.h"
@@ -13,6 +14,8 @@ namespace {
 // Without trials, a process is traced only to learn, and for about this many messages in each span.
 constexpr size_t kMessagesToLearn = 200;
 constexpr size_t kSpansToSaveUp = 32;
+constexpr SpanId kLifeOfUntimed = 2 * kMinute / kSpanLength;
+constexpr Offset kCoarsestTick = 1000;
 constexpr double kLeastInformationToRelay = 0.1;
 
 // A settled link is still held, for the sake of the services above it. Those that are left to find are ever
@@ -31,8 +34,8 @@ double MarksToRelay(double calls_per_s, Micros age) {
 void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
                         const StreamMaker& maker, Offset tick, pb::HostReport& report) {
   span_ = span.span;
-  // A connection needn't end as its reply comes, so flow records don't show when a held one would have.
-  if (span.sensor == Sensor::kConnections) return processes_.clear();
+  const PromptBets::Records records{.of_connections = span.sensor == Sensor::kConnections,
+                                    .tick = tick > kHoldError ? tick : 0};
   std::map<std::vector<ServiceId>, std::vector<const Channel*>> by_process;
   for (const Channel& channel : span.channels) {
     const std::vector<ServiceId>& services = span.owners[channel.owner].services;
@@ -51,7 +54,7 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
   for (auto& [services, process] : processes_) {
     const std::vector<const Channel*>& channels = by_process[services];
     process.history.Add(span_, channels);
-    const Wanted wanted = Ask(briefing, process);
+    const Wanted wanted = Ask(briefing, span, process);
     bool has_trials = process.prompt.Count(span_, channels);
     size_t messages = 0;
     for (const Channel* channel : channels) {
@@ -62,18 +65,19 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
       return prompt.ProspectOf(FromOf(question.first), ToOf(question.first)).information > 0;
     };
     process.traced -= process.traced / kSpansToSaveUp;
-    const bool traces = tick <= kHoldError && !process.questions.empty() &&
+    const bool traces = tick <= kCoarsestTick && !process.questions.empty() &&
                         (process.traced < kMessagesToLearn * kSpansToSaveUp ||
                          (has_trials && std::ranges::any_of(process.questions, has_prospect)));
     std::vector<TimedChannel> timed;
     for (size_t i = 0; i < channels.size() && (traces || !wanted.empty()); ++i)
-      timed.emplace_back(*channels[i], span, maker);
+      timed.emplace_back(*channels[i], span, maker, records.tick);
     if (traces) {
-      process.prompt.Analyze(timed, results);
+      process.prompt.Analyze(timed, records, results);
       process.traced += messages;
     }
     for (const auto& [caller, callees] : wanted)
-      process.tails[caller].Analyze(caller, callees, timed, !services.empty(), process.prompt, report);
+      process.tails[caller].Analyze(caller, callees, timed, !services.empty(), records.of_connections,
+                                    process.prompt, report);
     for (const auto& [bytes, relay] : relays) process.prompt.Follow(*relay, results);
   }
   std::move(results).Report(report);
@@ -81,7 +85,7 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
 }
 
 // Returns the calls whose tails the mapper wants tested.
-StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, Process& process) const {
+StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, const HostSpan& span, Process& process) const {
   const auto& channels = process.history.entries();
   std::erase_if(process.questions, [&](const auto& entry) {
     return !channels.contains(KeyOf(FromOf(entry.first), true)) ||
@@ -90,13 +94,17 @@ StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, Process& process)
   Wanted wanted;
   for (const auto& [in, served] : channels) {
     if (!IsInbound(in)) continue;
+    // Work that a reply sets off could get ahead of a request in a queue, and no record would show it.
+    if (HasUntimedCalls(ServiceOf(in), span)) process.last_untimed = span_;
+    const bool shows_queues =
+        !process.last_untimed || std::abs(span_ - *process.last_untimed) > kLifeOfUntimed;
     for (const auto& [out, called] : channels) {
       if (IsInbound(out) || ServiceOf(out) == ServiceOf(in)) continue;
       const ClaimKey claim = ClaimOf(ServiceOf(in), ClaimKind::kDepends, ServiceOf(out));
       const Question fresh{.opened = span_, .settled = IsSettled(briefing, claim)};
       Question& question = process.questions.try_emplace(claim, fresh).first->second;
       if (question.settled != fresh.settled) question = fresh;
-      if (std::ranges::count(briefing.steps_wanted(), claim) > 0)
+      if (shows_queues && std::ranges::count(briefing.steps_wanted(), claim) > 0)
         wanted[ServiceOf(in)].push_back(ServiceOf(out));
     }
   }

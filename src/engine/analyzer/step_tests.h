@@ -27,6 +27,7 @@ class StepTests {
   // An owner, or all of the host's programs whose owner is unknown.
   struct Process {
     SpanId first_seen = 0;
+    std::optional<SpanId> last_untimed;  // call
     ChannelHistory history;
     std::map<ClaimKey, Question> questions;
     PromptBets prompt;
@@ -35,7 +36,7 @@ class StepTests {
   };
   using Wanted = std::map<ServiceId, std::vector<ServiceId>>;  // callees, by caller
 
-  Wanted Ask(const pb::Briefing& briefing, Process& process) const;
+  Wanted Ask(const pb::Briefing& briefing, const HostSpan& span, Process& process) const;
 
   std::map<std::vector<ServiceId>, Process> processes_;  // by their services
   SpanId span_ = 0;

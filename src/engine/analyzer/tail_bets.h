@@ -17,11 +17,14 @@ class TailBets {
  public:
   // `channels` are all of its process's. They are `owned` if no other program's calls are among them.
   void Analyze(ServiceId caller, std::span<const ServiceId> callees, std::span<const TimedChannel> channels,
-               bool owned, const PromptBets& prompt, pb::HostReport& report);
+               bool owned, bool of_connections, const PromptBets& prompt, pb::HostReport& report);
   // Nats for each mark.
   double Information(ServiceId callee) const;
 
  private:
+  using Lags = Latest<float, 16>;  // as in ConnectionEnds
+
+  std::map<std::pair<ServiceId, HostId>, Lags> lags_;
   RemainderFinder finder_;
   std::map<ServiceId, std::array<LatencyLaw, 2>> laws_;  // by callee and family
 };

@@ -62,8 +62,8 @@ void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
 
 bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
   const auto is_untimed = [&](const auto& route) { return !streams_.contains(route.first); };
-  return untimed_pools_ || pair.through_outsider ||
-         (untimed_calls_ && std::ranges::any_of(pair.routes, is_untimed));
+  return pair.through_outsider ||
+         (untimed_calls_ && !untimed_pools_ && std::ranges::any_of(pair.routes, is_untimed));
 }
 
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {

@@ -22,30 +22,17 @@ auto MayBeLengthened(ServiceId caller, ServiceId service, const Dependent::Rules
   };
 }
 
-// No reply can be tested by flow records.
-bool NeedsFirstStep(ServiceId via, const RouteTester& tester) {
-  return via != kNoService && 2 * tester.totals().from_flows < tester.totals().weight;
-}
-
 }  // namespace
 
+// A pulse also moves other work, which can get in a request's way at a queue that no record shows. So pulses
+// prove only a direct call, and only if holds on its own replies delay the answers too.
 bool Dependent::Passes(ServiceId service, const Pair& pair, ServiceId via, const Rules& rules) const {
   const RouteTester& tester = *pair.routes.at(via).tester;
-  const auto leads = LeadsTo(service, rules);
-  if (tester.Statistic() < rules.to_prove || (NeedsFirstStep(via, tester) && !steps_.IsShown(via, kShownAt)))
-    return false;
-  const auto is_way = [&](const auto& route) {
-    if (via != kNoService) return route.first == via && leads(via);
-    // Neither a server outside the catalog nor one behind a Unix socket can vouch for anything. A pool that
-    // flow records don't show is no way at all, since a queue looks just like it.
-    if (route.first == kNoService) return pair.through_outsider;
-    return !untimed_pools_ && !streams_.contains(route.first);
-  };
+  if (via != service || tester.Statistic() < rules.to_prove || !steps_.IsShown(via, kShownAt)) return false;
   // A hold on a reply moves no arrival.
-  const bool needs_no_control = via == service && steps_.IsShown(via, kSureAt) && tester.RulesOutQueues();
-  return std::ranges::any_of(pair.routes, is_way) &&
-         (needs_no_control || tester.RulesOutMovedArrivals(rules.to_prove)) &&
-         !pair.study->doubts.StandAgainst(via, via == service, tester, MayBeLengthened(id_, service, rules));
+  const bool needs_no_control = steps_.IsShown(via, kSureAt) && tester.RulesOutQueues();
+  return (needs_no_control || tester.RulesOutMovedArrivals(rules.to_prove)) &&
+         !pair.study->doubts.StandAgainst(via, true, tester, MayBeLengthened(id_, service, rules));
 }
 
 std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pair,
@@ -59,9 +46,7 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
   for (const auto& [via, route] : pair.routes) {
     if (!route.tester || !Passes(service, pair, via, rules)) continue;
     route.tester->StoreProof(rules.to_prove, record);
-    if (NeedsFirstStep(via, *route.tester))
-      steps_.StoreShown(via, route.tester->RulesOutMovedArrivals(rules.to_prove) ? kShownAt : kSureAt,
-                        record);
+    steps_.StoreShown(via, route.tester->RulesOutMovedArrivals(rules.to_prove) ? kShownAt : kSureAt, record);
     return record;
   }
   return std::nullopt;
@@ -75,8 +60,7 @@ Dependent::Brief Dependent::Briefed(const Rules& rules) const {
     if (pair.study->published && !pair.study->doubts.Leak(MayBeLengthened(id_, service, rules)))
       brief.vouched.push_back(service);
     for (const auto& [via, route] : pair.routes) {
-      if (route.tester && NeedsFirstStep(via, *route.tester) &&
-          !steps_.IsShown(via, via == service ? kSureAt : kShownAt) &&
+      if (route.tester && via == service && !steps_.IsShown(via, kSureAt) &&
           route.tester->Statistic() >= kStepWantedAt)
         brief.steps_wanted.push_back(via);
     }

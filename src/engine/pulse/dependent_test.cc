@@ -18,7 +18,7 @@ constexpr Offset kHoldUs = 2500;
 // A request comes in each slot, and makes a call that may be held.
 class Scene {
  public:
-  explicit Scene(bool waits, Sensor sensor = Sensor::kConnections) : waits_(waits), sensor_(sensor) {}
+  explicit Scene(bool waits, Sensor sensor = Sensor::kOwners) : waits_(waits), sensor_(sensor) {}
 
   // Returns the span's sums as they are shipped.
   std::string Run(Dependent& dependent) {
@@ -60,9 +60,18 @@ class Scene {
   SlotSummer summer_;
 };
 
+void ShowStep(Dependent& dependent) {
+  Tally tally;
+  tally.Add({.odds = kOdds, .marked = true}, LevelOf(3), 4);
+  pb::Tally stored;
+  tally.Store(stored);
+  dependent.steps().Add({.origin = kCallee, .via = kCallee, .on_tails = true}, stored);
+}
+
 std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts) {
   Scene scene(waits);
   Dependent dependent(kCaller);
+  ShowStep(dependent);
   for (SpanId span = 0; span < 100; ++span) {
     dependent.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}});
     scene.Run(dependent);
@@ -94,19 +103,15 @@ bool Proves(Scene& scene, Dependent& dependent, const Dependent::Rules& rules) {
   return false;
 }
 
-TEST(Dependent, NeedsHoldsOnRepliesWhereTheyCanBeMade) {
-  Scene scene(true, Sensor::kOwners);
+TEST(Dependent, NeedsHoldsOnRepliesEvenUnderFlowRecords) {
+  Scene scene(true, Sensor::kConnections);
   Dependent dependent(kCaller);
   dependent.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}});
   const Dependent::Rules rules{.to_prove = 30, .to_remove = 12, .retest_after = kDay};
   EXPECT_FALSE(Proves(scene, dependent, rules));
   EXPECT_EQ(dependent.Briefed(rules), Dependent::Brief{.steps_wanted = {kCallee}});
 
-  Tally tally;
-  tally.Add({.odds = kOdds, .marked = true}, LevelOf(3), 4);
-  pb::Tally stored;
-  tally.Store(stored);
-  dependent.steps().Add({.origin = kCallee, .via = kCallee, .on_tails = true}, stored);
+  ShowStep(dependent);
   EXPECT_TRUE(Proves(scene, dependent, rules));
   EXPECT_EQ(dependent.Briefed(rules), (Dependent::Brief{.settled = {kCallee}, .vouched = {kCallee}}));
 }

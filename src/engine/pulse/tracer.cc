@@ -26,7 +26,6 @@ constexpr size_t kMostCounted = 100'000;  // then the habits are halved
 // An input wakes an event loop, which then runs timers that it had rounded up to the next millisecond.
 constexpr float kHasteUs = 1064;
 constexpr float kTimingErrorUs = 128;
-constexpr float kReachUs = int{kLongestHoldUs} + kTimingErrorUs;
 
 enum Role : uint8_t { kArrival, kCall, kEarlyReply, kLastReply, kAnswer };
 
@@ -40,16 +39,28 @@ uint64_t KeyOf(ServiceId service, uint64_t role, ServiceId next = kNoService) {
 // Half of the gaps are shorter than `usual`.
 float Density(float gap, float usual) { return usual / ((gap + usual) * (gap + usual)); }
 
+// An output that follows a held reply sooner than usual can't have waited for it. That allows for haste too.
+// Counting on that costs the replies whose trace fails, so short work is taken for none.
+float LeastOf(const auto& gaps) {
+  constexpr size_t kFewest = 32;
+  constexpr float kShareSooner = 0.05F;
+  constexpr float kSlackUs = 100;
+  constexpr float kShortestUs = 250;
+  const float least = gaps.size() < kFewest ? 0 : gaps.Quantile(kShareSooner) - kSlackUs;
+  return least < kShortestUs ? 0 : std::min(least, kHasteUs);
+}
+
 }  // namespace
 
 class Tracer::Sweep {
  public:
-  Sweep(Tracer& tracer, std::span<const Traced> traced)
-      : tracer_(tracer), traced_(traced), nodes_(traced.size()), sequels_(traced.size()) {
+  Sweep(Tracer& tracer, std::span<const Traced> traced, float tick)
+      : tracer_(tracer), traced_(traced), tick_(tick), nodes_(traced.size()), sequels_(traced.size()) {
     events_.reserve(2 * traced.size());
     for (int i = 0; i < std::ssize(traced); ++i) {
       const Exchange& exchange = *traced[i].exchange;
       if (exchange.end == Exchange::kNever || exchange.end <= exchange.start) continue;
+      if (!traced[i].inbound) nodes_[i].least_work = tracer.work_[traced[i].service].least;
       events_.push_back({.at = exchange.start, .node = i, .role = traced[i].inbound ? kArrival : kCall});
       events_.push_back({.at = exchange.end, .node = i, .role = traced[i].inbound ? kAnswer : kLastReply});
     }
@@ -87,6 +98,8 @@ class Tracer::Sweep {
     int pending = 0;      // calls that it set off, and that have no reply yet
     std::array<float, 2> last_replies = {-Exchange::kNever, -Exchange::kNever};  // to those
     float last_call_at = 0;                                                      // of a thread
+    float least_work = 0;  // that usually follows its reply
+    float work = 0;        // that did, on the way to the answer
     bool loose = false;    // a long gap lies between its thread's start and it
     bool doubted = false;  // it could have set off a call that was given to another
     bool carries = false;  // it leads right up to the answer
@@ -143,7 +156,7 @@ class Tracer::Sweep {
            other = nodes_[other].earlier)
         anchors[i++] = event.at - InputAt(other);
       sequels_[event.node].passed =
-          std::max(nodes_[node.thread].last_call_at, last_stray_at_) > start + kLongestStepUs;
+          std::max(nodes_[node.thread].last_call_at, last_stray_at_) > start + kLongestStepUs + tick_;
     }
     node.input = static_cast<int>(place);
     nodes_[node.thread].latest = event.node;
@@ -197,7 +210,7 @@ class Tracer::Sweep {
                                           : event.role == kAnswer || node.input == kNone;
       const bool fresh = current && !event.used;
       const float most = (fresh ? 1 : kChanceOfSecondUse) *
-                         Density(call.at - event.at, IsInput(event) ? kUsualGapUs : kUsualGapInStepUs);
+                         Density(call.at - event.at, IsInput(event) ? usual_gap_ : usual_gap_in_step_);
       if (most <= kChanceOfSecondUse * call.weight) continue;
       const float weight = most * Chance(ServiceOf(event), event.role, ServiceOf(call));
       node.doubted |= fresh && IsInput(event) && weight > kChanceOfSecondUse * call.weight;
@@ -248,9 +261,9 @@ class Tracer::Sweep {
     bool coincides = false;
     Heed heed = Heed::kStopped;  // the least of the later calls'
     for (int call = nodes_[request].parent; call != request; call = nodes_[call].parent) {
-      const float gap = next_at - InputAt(call);
+      const float gap = nodes_[call].work = next_at - InputAt(call);
       widest = std::max(widest, gap);
-      nodes_[call].carries = widest < kReachUs;
+      nodes_[call].carries = widest < reach_;
       Sequel& sequel = sequels_[call];
       sequel.critical = true;
       sequel.has_later = next_callee != kNoService;
@@ -258,10 +271,10 @@ class Tracer::Sweep {
       coincides |= ComesWithOthers(nodes_[call].input);
       sequel.repeated = next_callee == traced_[call].service;
       sequel.unproved = heed > (nodes_[call].loose ? Heed::kStopped : Heed::kNeverHeld);
-      if (!broken) sequel.hold_needed = std::max(gap + kHasteUs, widest + kTimingErrorUs);
+      if (!broken) sequel.hold_needed = std::max(gap - nodes_[call].least_work + kHasteUs, widest + error_);
       // A commit releases many calls at once, and swallows any hold before it. So the next output may belong
       // to another input, which is then left without any.
-      const auto rival = std::ranges::lower_bound(dead_ends, next_at - kReachUs);
+      const auto rival = std::ranges::lower_bound(dead_ends, next_at - reach_);
       sequel.rivalled = rival != dead_ends.end() && *rival < next_at;
       broken |= sequel.rivalled || !MayCarry(call);
       heed = std::max(heed, traced_[call].heed);
@@ -284,11 +297,12 @@ class Tracer::Sweep {
       const bool fits = event.node != reply.node && MayHaveSetOff(reply, event);
       if (IsInput(event) || !(own || fits || gives_up)) continue;
       if (sequel.quiet_for == Exchange::kNever) {
-        sequel.quiet_for = reply.at - event.at;
+        const bool after_call = event.at > traced_[reply.node].exchange->start;
+        sequel.quiet_for = reply.at - event.at + (after_call ? -tick_ : tick_);
         sequel.disturbed = !own;
       }
       node.ends_just_after |=
-          fits && reply.at - event.at < kReachUs && (own || MayHaveSetOff(reply, event, kFarLikelier));
+          fits && reply.at - event.at < reach_ && (own || MayHaveSetOff(reply, event, kFarLikelier));
       if (event.node == reply.node || gives_up) return;
     }
   }
@@ -296,7 +310,7 @@ class Tracer::Sweep {
   bool MayHaveSetOff(const Event& reply, const Event& output, float times_likelier = 1) const {
     if (output.role != kCall) return false;
     const float most =
-        Density(std::max(0.F, output.at - reply.at + int{kShortestHoldUs}), kUsualGapUs) / times_likelier;
+        Density(std::max(0.F, output.at - reply.at + int{kShortestHoldUs}), usual_gap_) / times_likelier;
     return most >= output.weight && std::ranges::any_of(std::array{kEarlyReply, kLastReply}, [&](Role role) {
              return (role == reply.role || tracer_.follows_.contains(KeyOf(ServiceOf(reply), role))) &&
                     most * Chance(ServiceOf(reply), role, ServiceOf(output)) >= output.weight;
@@ -311,11 +325,12 @@ class Tracer::Sweep {
       const float overrun = InputAt(call) - traced_[node.thread].exchange->end;
       node.outlasts |= (overrun > 0 && overrun < kLongestOverrunUs) || node.ends_just_after ||
                        (node.doubted && !events_[node.input].used);
-      node.ends_just_after |= overrun > 0 && overrun < kReachUs;
+      node.ends_just_after |= overrun > 0 && overrun < reach_;
       // Work that leads right up to the answer may also begin other calls, which last as long as they like.
       Sequel& sequel = sequels_[call];
       sequel.overtaken =
-          overrun > 0 || (sequel.hold_needed < kReachUs ? node.ends_just_after : node.outlasts);
+          overrun > 0 || node.work < node.least_work ||
+          (sequel.hold_needed < int{kLongestHoldUs} + kTimingErrorUs ? node.ends_just_after : node.outlasts);
       if (!node.outlasts || !MayCarry(call)) continue;
       nodes_[node.parent].outlasts = true;
       nodes_[node.parent].ends_just_after |= node.ends_just_after;
@@ -329,6 +344,7 @@ class Tracer::Sweep {
       const Event& cause = events_[event.cause];
       if (event.weight > 0) ++tracer_.follows_[KeyOf(ServiceOf(cause), cause.role, ServiceOf(event))];
       if (!traced_[nodes_[event.node].thread].inbound) continue;
+      tracer_.work_[ServiceOf(event)].gaps.Add(nodes_[event.node].work);
       Count& count = tracer_.carries_[PairOf(event.node)];
       ++count.all;
       count.chosen += nodes_[event.node].carries ? 1 : 0;
@@ -341,6 +357,11 @@ class Tracer::Sweep {
 
   Tracer& tracer_;
   std::span<const Traced> traced_;
+  const float tick_;
+  const float error_ = std::max(kTimingErrorUs, tick_);
+  const float reach_ = int{kLongestHoldUs} + error_;
+  const float usual_gap_ = std::max(kUsualGapUs, tick_ * 0.7F);
+  const float usual_gap_in_step_ = std::max(kUsualGapInStepUs, tick_ * 0.3F);
   std::vector<Node> nodes_;
   std::vector<Sequel> sequels_;
   std::vector<Event> events_;  // by time
@@ -348,7 +369,7 @@ class Tracer::Sweep {
   std::vector<int> open_;      // requests
 };
 
-std::vector<Sequel> Tracer::Trace(std::span<const Traced> traced) {
+std::vector<Sequel> Tracer::Trace(std::span<const Traced> traced, float tick) {
   counted_ += traced.size();
   if (counted_ > kMostCounted) {
     counted_ /= 2;
@@ -357,7 +378,8 @@ std::vector<Sequel> Tracer::Trace(std::span<const Traced> traced) {
     absl::erase_if(follows_, [](const auto& entry) { return entry.second < 0.1; });
     absl::erase_if(carries_, [](const auto& entry) { return entry.second.all < 0.1; });
   }
-  return Sweep(*this, traced).Run();
+  for (auto& [callee, work] : work_) work.least = LeastOf(work.gaps);
+  return Sweep(*this, traced, tick).Run();
 }
 
 }  // namespace ripplemap

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/pulse/exchanges.h"
+#include "engine/pulse/latest.h"
 
 namespace ripplemap {
 
@@ -57,18 +58,25 @@ struct Sequel {
 class Tracer {
  public:
   // Traces a span by the habits of earlier ones, and then learns from it. The result is in the same order.
-  std::vector<Sequel> Trace(std::span<const Traced> traced);
+  // `tick` is that of a coarse clock.
+  std::vector<Sequel> Trace(std::span<const Traced> traced, float tick = 0);
 
  private:
   struct Count {
     float all = 0;
     float chosen = 0;
   };
+  // From a callee's replies to the next outputs on the way to the answer.
+  struct Work {
+    Latest<float, 128> gaps;  // 0 where there was none
+    float least = 0;
+  };
   class Sweep;
 
   // The counts fade.
   absl::flat_hash_map<uint64_t, float> follows_;  // by an event's type and the next callee, or none
   absl::flat_hash_map<uint64_t, Count> carries_;  // calls that lead up to an answer, by the last callee too
+  absl::flat_hash_map<ServiceId, Work> work_;
   size_t counted_ = 0;
 };
 
