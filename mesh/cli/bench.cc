@@ -10,6 +10,7 @@
 #include "mesh/bench/pipeline.h"
 #include "mesh/bench/questions.h"
 #include "mesh/bench/rounds.h"
+#include "mesh/cli/estate.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/failover/failover.h"
 #include "mesh/generate/generate.h"
@@ -112,6 +113,10 @@ void AddRounds(CLI::App& parent) {
       .add_option("--repeat-until", options->repeat_until,
                   "Then repeat the last minute's reports until this second")
       ->check(CLI::Range(0, kMostSeconds));
+  command
+      .add_option("--linger", options->linger,
+                  "Then keep the cluster up for this many seconds, for questions")
+      ->check(CLI::Range(0, kMostSeconds));
   command.add_option(
       "--reports", options->reports,
       "Keep the simulated reports in this file, or read them from it. Use the same mesh options");
@@ -167,6 +172,7 @@ void AddBenchCommand(CLI::App& app) {
   AddExports(*command);
   AddQuestions(*command);
   AddFailover(*command);
+  AddEstateBenchmark(*command);
 }
 
 }  // namespace ripplemesh
