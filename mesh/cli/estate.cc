@@ -1,5 +1,7 @@
 #include "mesh/cli/estate.h"
 
+#include <mimalloc.h>
+
 #include "mesh/estate/figures.h"
 #include "mesh/model/mesh_file.h"
 #include "plumbing/base/stop_signal.h"
@@ -63,6 +65,7 @@ void AddStarting(CLI::App& parent) {
   command.add_option("--data", run->data, "A new folder for the nodes' disks and the logs")->required();
   command.add_option("--out", run->out, "The folder for share.tar.zst")->required();
   command.callback([run] {
+    mi_option_enable(mi_option_large_os_pages);  // as for `simulate`
     run->stop = ripplemap::StopOnSignal();
     run->plan = estate::ReadPlan(run->folder);
     estate::RunMachine(*run);

@@ -34,14 +34,17 @@ Json LoadIn(const Phase& phase, const Json& portions) {
   Json load = Json::object();
   bench::Agents::Tally tally;
   for (const Json& portion : portions) {
-    for (SpanId i = phase.from; i < std::min<SpanId>(phase.until, std::ssize(portion["spans"])); ++i) {
-      const Json& span = portion["spans"][i];
+    for (const Json& span : portion["spans"]) {
+      // Most of a span's batches leave in the next one.
+      if (phase.Has(span["sent_in"].get<SpanId>() + 1)) {
+        AddTo(load["failovers"], span["failovers"]);
+        Raise(load["sender_wait_max_ms"], span["own_wait_us"].get<double>() / kMillisecond);
+        for (const Json& latency : span["latencies_us"]) tally.latencies.push_back(latency);
+      }
+      if (!phase.Has(span["sent_in"])) continue;
       for (const std::string count : {"requests", "connections", "records", "bytes"})
         AddTo(load[count + "_per_s"], span[count].get<double>() / phase.seconds());
-      AddTo(load["failovers"], span["failovers"]);
       Raise(load["sender_late_s"], span["late_us"].get<double>() / kSecond);
-      Raise(load["sender_wait_max_ms"], span["own_wait_us"].get<double>() / kMillisecond);
-      for (const Json& latency : span["latencies_us"]) tally.latencies.push_back(latency);
     }
   }
   std::ranges::sort(tally.latencies);

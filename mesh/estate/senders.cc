@@ -37,13 +37,15 @@ void Send(const Run& run, bench::Traffic& traffic, bench::Agents& agents, Json& 
   Micros late = 0;  // how far a slow simulation has put off the sending
   for (SpanId span = 0; span < times.end(); ++span) {
     run.SleepUntil(span);
-    if (span + 1 == times.site_loss()) agents.StopTiming(run.plan.sites.back());
     auto next = std::async(std::launch::async, [&] { return live.Next(); });
     late = std::max(late, bench::Overdue(start + SpanStart(span)));
+    const SpanId sent_in = span + SpanOf(late + kSpanLength / 2);
+    if (times.faults && sent_in + 1 >= times.site_loss()) agents.StopTiming(run.plan.sites.back());
     agents.SendPaced(feed, run.first_span + span, start + SpanStart(span) + late, kSpanLength);
     if (span + 1 == times.end()) agents.Drain();
     const bench::Agents::Tally tally = agents.TakeTally();
-    spans.push_back({{"requests", feed.requests},
+    spans.push_back({{"sent_in", sent_in},
+                     {"requests", feed.requests},
                      {"connections", feed.connections},
                      {"records", feed.records},
                      {"bytes", feed.bytes},
