@@ -23,6 +23,23 @@ TEST(VersionAt, IsTheNewestPublishedByThenWhateverTheGaps) {
   EXPECT_THROW(PublishedVersionAt(saved, "now", 0), NotFound);
 }
 
+TEST(VersionAt, RefusesATimeWhoseVersionHasExpired) {
+  struct Expired final : SavedMaps {
+    using SavedMaps::SavedMaps;
+    pb::VersionList ListVersions(uint32_t before, uint32_t limit) override {
+      pb::VersionList list = SavedMaps::ListVersions(before, limit);
+      list.set_expired_before(7);
+      return list;
+    }
+  };
+  pb::Map map;
+  map.set_version(7);
+  map.mutable_published()->set_seconds(10);
+  Expired kept({map}, {});
+  EXPECT_EQ(VersionAt(kept, "now", 10 * kSecond), 7);
+  EXPECT_THROW(VersionAt(kept, "1h", kHour + 9 * kSecond), NotFound);
+}
+
 TEST(VersionAt, RefusesAMapWithNoTime) {
   pb::Map map;
   map.set_version(1);

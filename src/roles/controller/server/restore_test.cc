@@ -9,6 +9,7 @@
 #include "engine/catalog/timeline.h"
 #include "plumbing/base/testing.h"
 #include "roles/controller/archive/backup.h"
+#include "roles/controller/archive/expiry.h"
 #include "roles/controller/archive/history.h"
 #include "roles/controller/archive/map_writer.h"
 #include "roles/controller/leader/earlier_catalogs.h"
@@ -74,6 +75,7 @@ class Recovery : public testing::Test {
     *edition.shards.emplace_back().mutable_map() = writer.part();
     edition.shards[0].set_state_catalog(edition.settings.catalog());
     archive.Write(std::move(blobs));
+    edition.horizon = std::exchange(next_horizon_, std::nullopt);
     publisher.Publish(std::move(edition));
   }
 
@@ -134,7 +136,25 @@ class Recovery : public testing::Test {
   Registry registry_{etcd_};
   MemoryDisk backup_;
   Precedent known_;
+  std::optional<pb::Horizon> next_horizon_;
 };
+
+TEST_F(Recovery, ABackupWhoseVersionsHaveExpiredReplacesNothingOfItsOwnCluster) {
+  BackUp(backup_);
+  Publish({"b", "c"});
+  Publish({"b", "c", "d"});
+  Archive archive(machines_.members, nullptr);
+  next_horizon_ = PlanHorizon(archive, registry_.Read().head.value, /*retention=*/0);
+  Publish({"e"});
+  ASSERT_EQ(registry_.Read().head.value.horizon().version(), 3);
+  EXPECT_FALSE(Restore(backup_).replaced());
+  MemoryDisk later;
+  BackUp(later);
+  Found();
+  const pb::RestoreReply reply = Restore(later);
+  EXPECT_EQ(reply.restored_version(), 4);
+  EXPECT_EQ(reply.files_lost(), 0);
+}
 
 TEST_F(Recovery, ANewClusterGetsExactlyWhatTheLastWholeBackupHad) {
   std::mt19937 random(1);
