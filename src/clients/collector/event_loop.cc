@@ -67,7 +67,7 @@ void EventLoop::Loop() {
   while (!stopping_ || open_tags_ > 0) {
     const Micros now = SystemClock().Steady();
     if (now >= next_tick) {
-      next_tick = now + kTick;
+      next_tick = now + kTick - SystemClock().Now() % kTick;  // in step with other machines, for heartbeats
       std::erase_if(repeated_, [](const auto& task) { return !task(); });
     }
     if (queue_->AsyncNext(&tag, &ok, In(next_tick - now)) != grpc::CompletionQueue::GOT_EVENT) continue;

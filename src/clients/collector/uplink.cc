@@ -1,6 +1,7 @@
 #include "clients/collector/uplink.h"
 
 #include <absl/random/random.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <atomic>
@@ -36,6 +37,17 @@ constexpr int kMessageBatches = 64;
 static_assert(kMessageBytes + kMaxBatchBytes < Uplink::kMaxMessageBytes);
 
 Micros Now() { return SystemClock().Steady(); }
+
+// Waking for a lone message costs a collector several times as much as the message. So its agents send their
+// heartbeats together, in two groups, whenever this number changes. A wrong clock only forgoes the saving.
+int64_t BeatOf(const std::string& host, const std::string& collector) {
+  constexpr int kGroups = 2;
+  const auto draw = [](const std::string& name, int64_t choices) {
+    return static_cast<int64_t>(XXH3_64bits(name.data(), name.size()) % choices) * kHeartbeat / choices;
+  };
+  return (SystemClock().Now() + draw(collector, kHeartbeat / EventLoop::kTick) + draw(host, kGroups)) /
+         kHeartbeat;
+}
 
 void Close(std::shared_ptr<ReportStream>& stream) {
   if (stream) std::exchange(stream, nullptr)->Close();
@@ -186,7 +198,10 @@ class Uplink::Sender {
     const Micros now = Now();
     const uint64_t end = acknowledged_ + queue_.size();
     const uint64_t limit = welcome_ ? end : sent_;
-    if (sent_ == limit && (!stream_->idle() || now - stream_->last_sent_at() < kHeartbeat)) return;
+    const int64_t beat = BeatOf(host, ranked_[rank_].name);
+    const bool beats = beat != last_beat_ || now - stream_->last_sent_at() > kHeartbeat + EventLoop::kTick;
+    if (sent_ == limit && (!stream_->idle() || !beats)) return;
+    last_beat_ = beat;
     pb::AgentMessage message;
     if (sent_ < left_.sent) message.set_left(left_.name);
     for (size_t size = 0; sent_ < limit && size < kMessageBytes && message.batches_size() < kMessageBatches;
@@ -251,6 +266,7 @@ class Uplink::Sender {
   std::shared_ptr<ReportStream> stream_;
   // After a failure, batches wait until a heartbeat is answered: a collector that refuses is spared them.
   bool welcome_ = true;
+  int64_t last_beat_ = 0;  // in which it sent anything
   Micros connect_at_ = 0;
   size_t failures_ = 0;  // since the last progress
   Scout scout_{loop};    // asks only while there is a `stream_`
