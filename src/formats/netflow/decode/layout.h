@@ -86,6 +86,8 @@ class Record {
     if (At(slot).length != sizeof(float)) return std::bit_cast<double>(Number(slot));
     return std::bit_cast<float>(static_cast<uint32_t>(Number(slot)));
   }
+  // 0 if absent.
+  size_t Length(Slot slot) const { return At(slot).length; }
   // Only if it has the slot.
   const char* Bytes(Slot slot) const { return data_ + At(slot).offset; }
 

@@ -132,6 +132,48 @@ Record Plain(const Record& record) {
                      kOctets, kEndReason, kStartMillis, kEndMillis, kIngress, kEgress);
 }
 
+// A plain record whose fields all have their standard lengths, from an exporter that is known to merge flags.
+bool IsUsual(const Layout& layout, const Options& options) {
+  constexpr std::array<std::pair<Slot, size_t>, 7> kLengths = {{{kSource4, 4},
+                                                                {kDestination4, 4},
+                                                                {kSourcePort, 2},
+                                                                {kDestinationPort, 2},
+                                                                {kProtocol, 1},
+                                                                {kStartMillis, 8},
+                                                                {kEndMillis, 8}}};
+  const Record blank = layout.Blank();
+  return options.merges_flags && options.sampling.all().empty() && !layout.two_way() &&
+         Plain(blank).HasSlotsOf(blank) && std::ranges::all_of(kLengths, [&](const auto& field) {
+           return blank.Length(field.first) == field.second;
+         });
+}
+
+// As AppendFlow, without its branches. It stops before a record that has a zero for an address or a time.
+void ReadUsualFlows(Cursor& set, Layout& layout, const Options& options, std::vector<Flow>& flows) {
+  const Flow blank = {.template_id = static_cast<uint16_t>(layout.definition().id()),
+                      .sampling = options.presumed_sampling,
+                      .unit = kMillisecond};
+  for (Cursor rest = set; const std::optional<Record> record = layout.Next(rest); set = rest) {
+    const auto number = [&](Slot slot, size_t length) { return ReadNumber(record->Bytes(slot), length); };
+    const uint32_t source = number(kSource4, 4);
+    const uint32_t destination = number(kDestination4, 4);
+    const Micros start = FromMillis(number(kStartMillis, 8));
+    const Micros end = FromMillis(number(kEndMillis, 8));
+    if (source == 0 || destination == 0 || start == 0 || end == 0) [[unlikely]]
+      return;
+    Flow& flow = flows.emplace_back(blank);
+    flow.source = Address::FromV4(source);
+    flow.real_destination = flow.destination = Address::FromV4(destination);
+    flow.source_port = number(kSourcePort, 2);
+    flow.real_destination_port = flow.destination_port = number(kDestinationPort, 2);
+    flow.protocol = number(kProtocol, 1);
+    flow.tcp_flags = record->Number(kTcpFlags);
+    flow.ended = record->Number(kEndReason) == kEndDetected;
+    flow.start = start;
+    flow.end = end;
+  }
+}
+
 }  // namespace
 
 void AppendFlow(const Record& record, const Header& header, const Options& options,
@@ -206,6 +248,7 @@ bool CompleteFlags(std::span<Flow> flows, Options& options) {
 
 [[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                                 std::vector<Flow>& flows) {
+  if (IsUsual(layout, options)) ReadUsualFlows(set, layout, options, flows);
   while (const std::optional<Record> record = layout.Next(set)) {
     if (const Record plain = Plain(*record); plain.HasSlotsOf(*record)) {
       AppendFlow(plain, header, options, flows);

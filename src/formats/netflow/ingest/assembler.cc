@@ -33,17 +33,19 @@ uint32_t DurationOf(const Half& half) {
 }
 
 // One direction of a short connection that opened and closed in order, with nothing else to tell.
-bool IsWholeAndPlain(const Flow& flow) {
+[[gnu::noinline]] bool IsWholeAndPlain(const Flow& flow) {
+  // First, since after many conditions g++ takes a comparison for rare, and calls memcmp for it.
+  if (flow.translated_source != Address() || flow.real_destination != flow.destination) return false;
   constexpr uint8_t kWhole = TH_SYN | TH_ACK | TH_FIN;
   return flow.protocol == IPPROTO_TCP && (flow.tcp_flags & (kWhole | TH_RST)) == kWhole && !flow.two_way &&
          !flow.denied && flow.initiator == Initiator::kUnknown && Exporter::Times(flow) && flow.end &&
-         *flow.end - *flow.start < std::min(kSecond, kSealGrace) && flow.translated_source == Address() &&
-         flow.real_destination == flow.destination && flow.real_destination_port == flow.destination_port;
+         *flow.end - *flow.start < std::min(kSecond, kSealGrace) &&
+         flow.real_destination_port == flow.destination_port;
 }
 
-bool AreOneConnection(const Flow& a, const Flow& b) {
-  return a.source_port == b.destination_port && a.destination_port == b.source_port &&
-         a.source == b.destination && a.destination == b.source && IsWholeAndPlain(a) && IsWholeAndPlain(b) &&
+[[gnu::noinline]] bool AreOneConnection(const Flow& a, const Flow& b) {
+  return a.source == b.destination && a.destination == b.source && a.source_port == b.destination_port &&
+         a.destination_port == b.source_port && IsWholeAndPlain(a) && IsWholeAndPlain(b) &&
          std::abs(*a.start - *b.start) <= kSameStart;
 }
 
@@ -119,8 +121,7 @@ void Assembler::Close(Micros now) {
   Maintain(now);
 }
 
-[[gnu::flatten]] void Assembler::Receive(size_t exporter, Session session, std::string_view message,
-                                         Micros now) {
+void Assembler::Receive(size_t exporter, Session session, std::string_view message, Micros now) {
   exporters_[exporter].Receive(session, message, now, flows_);
   if (log_.full()) {
     exporters_[exporter].Count(Drop::kDiskFull, flows_.size());
@@ -258,7 +259,7 @@ Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
           .end = std::clamp(flow.end.value_or(start), start, latest)};
 }
 
-void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
+[[gnu::flatten, gnu::noinline]] void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
   const Micros start = flow.start.value_or(now);
   if (start > now + Exporter::kClockTolerance) return Count(exporter, Drop::kFutureStart);
   const Placement& placement = PlacementAt(start);
@@ -280,16 +281,36 @@ void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
   AddDecided(exporter, flow, initiator, now);
 }
 
+// All that AddOriented would do with the client's record of a pair, if both ends are certain and their spans
+// open. Otherwise it does nothing, and returns false.
+[[gnu::flatten, gnu::noinline]] bool Assembler::AddWhole(size_t exporter, const Flow& flow) {
+  const Placed placed = eras_.back().placement.Place(exporter, flow, true);
+  if (!placed.watched() || !placed.possible_servers.empty() || parts_.full()) return false;
+  const Micros start = flow.start.value_or(0);
+  const SpanId span = SpanOf(start);
+  std::array<std::pair<WaitingPiece*, Direction>, 2> ends;
+  size_t count = 0;
+  placed.ForEachHost([&](HostId id, Direction direction, bool) {
+    ends[count++] = {spans_.PieceOf(id, span), direction};
+  });
+  if (ends[0].first == nullptr || ends[count - 1].first == nullptr) return false;
+  const Micros duration = std::max<Micros>(flow.end.value_or(0) - start, 0);
+  for (const auto& [piece, direction] : std::span(ends).first(count))
+    piece->AddStart(placed.ends, direction, start - SpanStart(span), duration);
+  return true;
+}
+
 // Exporters often send a connection's two directions together. The server's then adds nothing to the
 // client's, and the seal would only merge them. Returns false, having added neither, if they are not such a
 // pair.
-bool Assembler::AddPair(size_t exporter, Flow& first, Flow& second, Micros now) {
+[[gnu::flatten]] bool Assembler::AddPair(size_t exporter, Flow& first, Flow& second, Micros now) {
   if (!AreOneConnection(first, second)) return false;
   const auto [earlier, later] = std::minmax(*first.start, *second.start);
   if (earlier < eras_.back().since || later > now) return false;
   const Initiator initiator = eras_.back().placement.InitiatorByCatalog(exporter, first);
   if (initiator == Initiator::kUnknown) return false;
   const bool forth = initiator == Initiator::kSource;
+  if (AddWhole(exporter, forth ? first : second)) return true;
   if (!AddOriented(exporter, forth ? first : second, {}, now)) Add(exporter, forth ? second : first, now);
   return true;
 }
@@ -335,7 +356,8 @@ void Assembler::AddDecided(size_t exporter, const Flow& flow, Initiator initiato
 }
 
 // Returns whether it was of a connection, and came in time.
-bool Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros now) {
+[[gnu::flatten, gnu::noinline]] bool Assembler::AddOriented(size_t exporter, const Flow& flow, Way way,
+                                                            Micros now) {
   Half half = HalfOf(flow, way.from_client, now);
   const Placed placed = PlacementAt(half.start).Place(exporter, flow, way.from_client);
   const auto drop = [&](Drop cause) {

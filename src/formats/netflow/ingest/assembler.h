@@ -79,6 +79,7 @@ class Assembler {
   const Placement& PlacementAt(Micros time) const;
   void Add(size_t exporter, Flow& flow, Micros now);
   void AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
+  bool AddWhole(size_t exporter, const Flow& flow);
   bool AddPair(size_t exporter, Flow& first, Flow& second, Micros now);
   bool AddOriented(size_t exporter, const Flow& flow, Way way, Micros now);
   void AddUnoriented(size_t exporter, const Flow& flow, Micros now);

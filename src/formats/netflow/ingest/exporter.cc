@@ -146,7 +146,9 @@ void Exporter::JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows) 
     const std::span run(std::exchange(first, end), end);
     TickMeter& tick = stream.ticks[run.front().template_id];
     for (const Flow& flow : run) {
-      if (judged(flow)) tick.Add(*flow.start, now);
+      if (!judged(flow)) continue;
+      tick.Add(*flow.start, now);
+      if (tick.sated()) break;
     }
     if (tick.fine() || tick.on_trial()) continue;
     for (Flow& flow : run) flow.unit = kSecond;

@@ -17,7 +17,7 @@ constexpr int kPollMs = 100;
 constexpr size_t kMaxConnectionsEach = 16;
 constexpr size_t kLengthPrefix = 4;
 constexpr Micros kGatherTime =
-    4 * kMillisecond;  // waking for every datagram would cost more than decoding it
+    8 * kMillisecond;  // waking for every datagram would cost more than decoding it
 // Of datagrams and reads. Only a flood reaches it, which would otherwise keep the taker out. Stopping before
 // the sockets are empty puts datagrams out of order.
 constexpr int kMostSteps = 500'000;

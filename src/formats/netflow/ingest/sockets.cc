@@ -16,7 +16,10 @@
 namespace ripplemap::netflow {
 namespace {
 
-constexpr size_t kBurst = 16;
+constexpr size_t kBurst = 64;
+// At a power of two apart, all the datagrams would compete for the same lines of the cache.
+constexpr size_t kPlaceBytes = (1 << 16) + 1472;
+static_assert(kPlaceBytes >= kMaxMessageLength);
 
 // The only control message that the sockets give.
 struct Stamp {
@@ -68,7 +71,7 @@ Descriptor ListenForTcp(const std::string& listen) {
 }
 
 DatagramPort::DatagramPort(const std::string& listen)
-    : poller_(CheckSystem(epoll_create1(EPOLL_CLOEXEC), "listen")), buffer_(kBurst * kMaxMessageLength) {
+    : poller_(CheckSystem(epoll_create1(EPOLL_CLOEXEC), "listen")), buffer_(kBurst * kPlaceBytes) {
   for (int i = 0; i < kSockets; ++i) {
     const Descriptor& socket = sockets_.emplace_back(Bind(listen, SOCK_DGRAM, SO_REUSEPORT));
     SetOption(socket, SO_RCVBUF, kBytesEach);
@@ -103,7 +106,7 @@ void DatagramPort::ReadBurst(int socket, const Visitor& visit) {
   std::array<sockaddr_in6, kBurst> senders{};
   std::array<Stamp, kBurst> stamps;
   for (size_t i = 0; i < kBurst; ++i) {
-    places[i] = {&buffer_[i * kMaxMessageLength], kMaxMessageLength};
+    places[i] = {&buffer_[i * kPlaceBytes], kMaxMessageLength};
     headers[i].msg_hdr = {.msg_name = &senders[i],
                           .msg_namelen = sizeof senders[i],
                           .msg_iov = &places[i],
@@ -113,7 +116,7 @@ void DatagramPort::ReadBurst(int socket, const Visitor& visit) {
   }
   const int count = recvmmsg(socket, headers.data(), kBurst, 0, nullptr);
   for (int i = 0; i < count; ++i)
-    visit(senders[i], {&buffer_[i * kMaxMessageLength], headers[i].msg_len}, stamps[i].nanoseconds());
+    visit(senders[i], {&buffer_[i * kPlaceBytes], headers[i].msg_len}, stamps[i].nanoseconds());
 }
 
 }  // namespace ripplemap::netflow

@@ -9,7 +9,6 @@ namespace {
 
 // A busy exporter can send many starts in a row that fit a suspicion by chance, but not for this long.
 constexpr Micros kEnoughTime = 2 * kSecond;
-constexpr Micros kRest = 100 * kMillisecond;
 // A count of nanoseconds, written where a binary fraction belongs, stays under 233 ms. Coarser units stay
 // lower.
 constexpr Micros kMostMisscaled = 250 * kMillisecond;
@@ -27,7 +26,7 @@ void TickMeter::Add(Micros start, Micros now) {
     earliest_on_trial_ = std::min(earliest_on_trial_, start);
     latest_on_trial_ = std::max(latest_on_trial_, start);
   }
-  if (now < rest_until_ && rest_until_ - now <= kRest) return;
+  if (IsResting(now)) return;
   if (std::abs(start - last_start_) < kFine / 2) return;
   const Micros previous = std::exchange(last_start_, start);
   ++gaps_;
@@ -37,7 +36,8 @@ void TickMeter::Add(Micros start, Micros now) {
   // Rounded, since a clock of 2 ms is as coarse with a few microseconds of noise on top.
   const double gap = std::round(static_cast<double>(start - previous) / kFine) * kFine;
   for (size_t i = 0; i < kRates.size(); ++i) {
-    if (std::abs(std::remainder(gap, kSecond / kRates[i])) > kRoundingUs) suspicions_[i] = here;
+    const double tick = kSecond / kRates[i];
+    if (std::abs(gap - std::rint(gap / tick) * tick) > kRoundingUs) suspicions_[i] = here;
   }
   if (std::ranges::all_of(suspicions_, [&](const RuledOut& last) { return last.at == now; }))
     rest_until_ = now + kRest;

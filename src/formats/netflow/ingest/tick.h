@@ -15,6 +15,8 @@ class TickMeter {
 
   // `now` is when the start arrived.
   void Add(Micros start, Micros now);
+  // Whether more starts that arrived with the last would change nothing.
+  bool sated() const { return IsResting(heard_at_) && !on_trial(); }
 
   // Recent starts have ruled out every suspicion.
   bool fine() const;
@@ -31,6 +33,7 @@ class TickMeter {
 
  private:
   static constexpr uint64_t kEnoughGaps = 32;
+  static constexpr Micros kRest = 100 * kMillisecond;
   // In ticks a second. Most other coarse steps are multiples of one of these.
   static constexpr std::array<double, 6> kRates = {500, 1000.0 / 3, 300, 200, 128, 64};
 
@@ -38,6 +41,8 @@ class TickMeter {
     uint64_t gap = 0;  // 0 if it never was
     Micros at = 0;
   };
+
+  bool IsResting(Micros now) const { return now < rest_until_ && rest_until_ - now <= kRest; }
 
   // One for each rate. The last is that the fractions of a second are in too small a unit.
   std::array<RuledOut, kRates.size() + 1> suspicions_;
