@@ -13,6 +13,8 @@ namespace ripplemap {
 namespace {
 
 constexpr size_t kPaddingBytes = 9000;  // fills a jumbo frame
+// With gRPC's two, most of the reads that detectors make at once would each start and end a thread.
+constexpr int kIdleThreads = 48;
 
 const CollectorSet& CheckPeers(const CollectorSet& peers) {
   if (peers.empty()) throw Error("collectors: a site needs at least two, as each record is stored twice");
@@ -83,6 +85,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                 .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
       sums_(MakeSumService(disk, store_, ledger_, [this] { return CaughtUp(); })),
       server_(options.listen, credentials, {&service_, sums_.get()}, [&](grpc::ServerBuilder& builder) {
+        builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kIdleThreads);
         const WriteService::Parts parts{.service = service_,
                                         .clock = clock_,
                                         .store = store_,
