@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "formats/netflow/decode/builder.h"
 #include "formats/netflow/decode/handshake.h"
 #include "formats/netflow/decode/sequence.h"
@@ -49,6 +51,35 @@ TEST_F(Decoding, DataWaitsForItsTemplateWhileOtherSetsGoOn) {
   EXPECT_EQ(Decode(TemplateSet(300, {kSource, kPort})).at(0).source_port, 7);
   for (int i = 0; i < 1000; ++i) Decode(Set(301, Bytes(kHost, 4)));
   EXPECT_EQ(Decode(TemplateSet(301, {kSource})).size(), Decoder::kMaxWaitingSets);
+}
+
+// The usual template has a decoder of its own. A firewall's event of 0 says nothing, but rules that one out.
+TEST_F(Decoding, TheUsualFieldsMeanTheSameInAnyTemplate) {
+  std::vector<FieldSpec> fields = {kSource, {12, 4},  kPort,    {11, 2}, {4, 1},
+                                   {6, 1},  {152, 8}, {153, 8}, {136, 1}};
+  std::mt19937 random(1);
+  std::string usual;
+  std::string other;
+  for (int i = 0; i < 1000; ++i) {
+    const auto draw = [&](size_t length) {
+      return Bytes(i > 500 && random() % 30 == 0 ? 0 : random(), length);
+    };
+    const std::string record = draw(4) + draw(4) + draw(2) + draw(2) + Bytes(i % 3 == 0 ? 6 : 17, 1) +
+                               draw(1) + draw(8) + draw(8) + Bytes(i % 5, 1);
+    usual += record;
+    other += record + Bytes(0, 1);
+  }
+  Decode(TemplateSet(256, fields) + Set(256, usual));  // which shows that it merges flags
+  fields.push_back({233, 1});
+  const std::vector<Flow> expected = Decode(TemplateSet(257, fields) + Set(257, other));
+  const std::vector<Flow> flows = Decode(Set(256, usual));
+  ASSERT_EQ(flows.size(), 1000);
+  const auto all = [](const Flow& flow) {
+    return std::tie(flow.source, flow.destination, flow.real_destination, flow.translated_source,
+                    flow.source_port, flow.destination_port, flow.real_destination_port, flow.protocol,
+                    flow.tcp_flags, flow.ended, flow.bulk, flow.sampling, flow.start, flow.end, flow.unit);
+  };
+  for (size_t i = 0; i < flows.size(); ++i) ASSERT_TRUE(all(flows[i]) == all(expected.at(i))) << i;
 }
 
 TEST_F(Decoding, TemplatesBelongToADomainAndANewDefinitionWins) {

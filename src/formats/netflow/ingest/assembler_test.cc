@@ -24,6 +24,20 @@ TEST_F(Assembly, OneStartForBothDirectionsAndAllExportersOrientedByTheCatalog) {
   EXPECT_EQ(Sealed("a", kSpan).flows.at(0).direction, Direction::kOutbound);
 }
 
+TEST_F(Assembly, AConnectionsTwoDirectionsGiveTheSameTogetherAndApart) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{}, {.reverse = true}});
+  Send(0, {{.client_port = 40001}});
+  Send(0, {{.client_port = 40001, .reverse = true}});
+  std::vector<FlowRecord> flows = Sealed("b", kSpan).flows;
+  ASSERT_THAT(flows, SizeIs(2));
+  flows[1].ends.client_port = flows[0].ends.client_port;
+  const auto all = [](const FlowRecord& flow) {
+    return std::tie(flow.ends, flow.start, flow.duration_us, flow.direction);
+  };
+  EXPECT_EQ(all(flows[0]), all(flows[1]));
+}
+
 TEST_F(Assembly, APortUsedAgainAfterHalfASecondIsANewConnection) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{.start = kT + 2 * kSecond}, {.start = kT + kSecond}, {.start = kT + kSecond + kSameStart}});
