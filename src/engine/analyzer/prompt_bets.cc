@@ -1,6 +1,7 @@
 #include "engine/analyzer/prompt_bets.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "engine/core/equal_range.h"
@@ -17,15 +18,16 @@ constexpr float kMemoryOfUnproved = 0.6;  // for each call
 constexpr float kMostCounted = 2000;      // calls, before a callee's counts are halved
 constexpr float kMostTraced = 8000;       // requests and calls in a span
 constexpr int kMostStopped = 3;
+constexpr double kLeastInformationToRelay = 0.1;
 constexpr double kChanceOfWait = 0.9;
 constexpr uint16_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
 // A hold is timed only to some tens of microseconds, so a kind must not depend on so little.
 constexpr uint64_t kBlurUs = 512;
-// Shams are relayed only as far as it takes for these odds.
+// After this many trials of one callee in a span, shams are relayed only as far as it takes for these odds.
+constexpr int kRelayedInFull = 64;
 constexpr uint16_t kRelayedOdds = kTrialChanceScale / 16;
-constexpr size_t kFewestPlaces = 6;
-constexpr float kSamePlaceUs = 600;
-constexpr SpanId kMostHops = 5;
+constexpr float kHalfOfHasteUs = 500;
+constexpr SpanId kMostHops = HeldAnswer::kMostSteps;
 constexpr SpanId kTimeToBeTried = 5 * kMinute / kSpanLength;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
 constexpr SpanId kLifeOfCallee = kDay / kSpanLength;
@@ -40,16 +42,15 @@ bool GoesOn(const Sequel& sequel, const Coin& mark) {
          sequel.quiet_for < static_cast<float>(mark.held_us + kHoldError);
 }
 
-// The steps of a relayed sham, once it has passed a call whose own reply was held for `held_us`.
-HeldAnswer::Steps StepsThrough(const HeldAnswer& sham, bool prompt, const Sequel& sequel, uint16_t held_us) {
-  const bool unsure = sham.prompt != 0 && sham.swallowable();
-  const bool held = unsure && held_us + kHoldError >= kShortestHoldUs;
-  const bool quiet = sequel.quiet_for >= static_cast<float>(held_us + kHoldError);
-  const auto push = [](uint8_t bits, bool bit) { return static_cast<uint8_t>(bits << 1 | (bit ? 1 : 0)); };
-  return {.unsure = push(sham.steps.unsure, unsure),
-          .slow = push(sham.steps.slow, unsure && !held && !prompt),
-          .stopped = push(sham.steps.stopped, held && quiet && !sequel.overtaken),
-          .went_on = push(sham.steps.went_on, held && !quiet && !sequel.disturbed)};
+// No service may bet on one coin twice.
+uint32_t BitOf(ServiceId service, SpanId span) {
+  return 1U << Scatter(static_cast<uint64_t>(span) << 32 | service) % HeldAnswer::kServiceBits;
+}
+
+// The share of a hold on the reply that would reach the answer.
+float PassedShare(const Sequel& sequel) {
+  if (sequel.critical) return 1;
+  return sequel.sibling_after > 0 ? std::max(0.F, 1 - sequel.sibling_after / kUsualHoldUs) : 0;
 }
 
 HeldAnswer TrialOn(ServiceId callee, const Coin& coin) {
@@ -99,6 +100,7 @@ bool PromptBets::Count(SpanId span, std::span<const Channel* const> channels) {
     Callee& callee = callees_.try_emplace(channel->service, Callee{.first_seen = span}).first->second;
     callee.last_seen = span;
     callee.in_span = 0;
+    callee.begun = 0;
     for (const Channel::Peer& peer : channel->peers)
       callee.in_span += static_cast<float>(peer.requests - peer.extra_turns);
     callee.since_bet += callee.in_span;
@@ -179,7 +181,8 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
   Kept kept{.span = span_};
   for (const auto& [call, held] : calls) {
     Callee& callee = callees_[call.callee];
-    if (Learn(call, held, callee) && callee.last_relay) kept.calls.push_back(call);
+    Learn(call, held, callee);
+    if (callee.last_relay) kept.calls.push_back(call);
   }
   std::ranges::sort(kept.calls, {}, &Call::reply);
   if (!kept.calls.empty()) kept_.push_back(std::move(kept));
@@ -200,18 +203,19 @@ HeldAnswer PromptBets::Through(HeldAnswer trial, const Link& link, const Kind& k
 void PromptBets::Begin(const Call& call, HeldAnswer held, Callee& callee, Results& results) {
   const Coin coin = held.coin();
   callee.tried = true;
+  callee.hold_us = coin.hold_us;
   if (coin.marked && held.prompt == 0 && coin.held_us + kHoldError >= coin.hold_us &&
       !call.sequel.disturbed && !call.sequel.repeated && (call.sequel.sets_off || GoesOn(call.sequel, coin)))
     callee.stopped =
         std::clamp(callee.stopped + (GoesOn(call.sequel, coin) ? -1 : 1), -kMostStopped, kMostStopped);
   held.calls = callee.since_bet;
-  std::optional<HeldAnswer> trial = Bet(held, call, span_, callee, results);
+  std::optional<HeldAnswer> trial = Bet(held, call, callee, results);
   if (!trial) return;
   Tally tally;
   tally.Add(coin, LevelOf(trial->Score()));
   callee.links[call.caller].belief.Add(tally);
   callee.since_bet = 0;
-  if (coin.odds < kRelayedOdds) {
+  if (++callee.begun > kRelayedInFull && coin.odds < kRelayedOdds) {
     const auto against = [](double odds) { return (int{kTrialChanceScale} - odds) / odds; };
     const double draw = static_cast<double>(Scatter(~uint64_t{call.answer}) >> 40) * 0x1p-24;
     if (!coin.marked && draw * against(coin.odds) >= against(kRelayedOdds)) return;
@@ -219,19 +223,6 @@ void PromptBets::Begin(const Call& call, HeldAnswer held, Callee& callee, Result
     trial->odds = kRelayedOdds;
   }
   PassOn(*trial, call, span_, results);
-}
-
-bool PromptBets::Places::AreUsual(const Sequel& sequel) const {
-  const std::span known = values();
-  const auto is_same = [](float one, float other) {
-    return one > 0 && other > 0 && std::abs(one - other) < kSamePlaceUs;
-  };
-  const auto is_near = [&](const Sequel::Anchors& sham) {
-    const std::span others = std::span(sham).subspan(1);
-    return is_same(sham[0], sequel.anchors[0]) ||
-           std::ranges::find_first_of(others, std::span(sequel.anchors).subspan(1), is_same) != others.end();
-  };
-  return 3 * std::ranges::count_if(known, is_near) >= std::ssize(known);
 }
 
 void PromptBets::Follow(const pb::Relay& relay, Results& results) {
@@ -246,46 +237,67 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     if (calls.size() != 1 || calls[0].callee != relay.service() ||
         held.origin >= results.catalog_.service_count())
       continue;
-    const Call& call = calls[0];
-    if (shared_ && call.sequel.contested && held.swallowable()) continue;
-    // A step below may have swallowed the hold, or made more of it. So a mark must not come where shams do.
-    Places& places = callee.places[held.origin];
-    const bool prompt = call.sequel.hold_needed <= static_cast<float>(held.hold_us);
-    const bool known = places.size() >= kFewestPlaces;
-    if (held.marked == 0 && held.prompt != 0 && prompt) places.Add(call.sequel.anchors);
-    if (!known) continue;
-    if ((held.marked != 0 && places.AreUsual(call.sequel)) || MayHaveGrown(held, call.sequel))
-      held.prompt = 1;
-    held.calls *= callee.calls / std::max(callee.usable, 1.F);
-    const std::optional<HeldAnswer> trial = Bet(held, call, kept->span, callee, results);
-    if (trial) PassOn(*trial, call, kept->span, results);
+    Call& call = kept->calls[&calls[0] - kept->calls.data()];
+    const uint32_t own_bit = BitOf(call.caller, kept->span);
+    if ((held.passed & own_bit) != 0 || held.origin == call.caller ||
+        held.step_count() >= HeldAnswer::kMostSteps)
+      continue;
+    held.name = call.answer;
+    held.passed += own_bit + HeldAnswer::kOneStep;
+    held.calls *= PassedShare(call.sequel) * callee.calls / std::max(callee.traced, 1.F);
+    Check(held, call, callee);
+    const HeldAnswer::Steps& steps = held.steps;
+    const bool tells = std::has_single_bit(steps.lost) && (steps.lost & (steps.lagging | steps.went_on)) != 0;
+    if (steps.lost != 0 && !tells && held.calls == 0) continue;
+    callee.links[call.caller].checked |= steps.lost == 0;
+    Results::Bets& bets =
+        results.bets_[{ClaimOf(call.caller, ClaimKind::kDepends, held.origin), call.callee}];
+    bets.tally.Add(held.coin(), steps.lost == 0 ? LevelOf(held.Score()) : 0);
+    bets.traces.Add(held);
+    bets.calls += held.calls;
+    PassOn(held, call, kept->span, results);
   }
+}
+
+// Gives a relayed trial what its next step showed.
+void PromptBets::Check(HeldAnswer& trial, Call& call, const Callee& callee) const {
+  const Sequel& sequel = call.sequel;
+  if (shared_ && sequel.contested && trial.swallowable()) trial.passed |= HeldAnswer::kMistakable;
+  const bool tells = trial.marked == 0 && trial.prompt != 0 && !trial.repeated() && trial.steps.lost == 0;
+  if (const uint64_t bit = uint64_t{1} << Scatter(uint64_t{call.reply} << 32 | trial.origin) % 64; tells) {
+    trial.passed |= (call.origins & bit) != 0 ? HeldAnswer::kRepeated : 0;
+    call.origins |= bit;
+  }
+  const bool held = tells && call.held_us + kHoldError >= kShortestHoldUs;
+  const bool quiet = sequel.quiet_for >= static_cast<float>(call.held_us + kHoldError);
+  const bool lost = sequel.unproved || sequel.rivalled || sequel.hold_needed > int{kLongestHoldUs};
+  const auto hold_us = static_cast<float>(callee.hold_us);
+  // Timers are hastened by only half as much on average as a prompt step allows for.
+  const bool lagging =
+      lost ? sequel.next_after > hold_us - kHalfOfHasteUs && sequel.next_after < hold_us + int{kLongestHoldUs}
+           : sequel.hold_needed > hold_us + kHalfOfHasteUs;
+  const auto push = [](uint8_t bits, bool bit) { return static_cast<uint8_t>(bits << 1 | (bit ? 1 : 0)); };
+  trial.steps = {.lost = push(trial.steps.lost, lost),
+                 .lagging = push(trial.steps.lagging, tells && !held && lagging),
+                 .stopped = push(trial.steps.stopped, held && quiet && !sequel.overtaken),
+                 .went_on = push(trial.steps.went_on,
+                                 held && (quiet ? sequel.overtaken && sequel.sets_off : !sequel.disturbed))};
 }
 
 // Returns the trial as it goes on from the call's answer, if it was bet on. A mark counts as prompt wherever
 // a sham could have been, had the answer come at the same time.
-std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& call, SpanId span,
-                                          const Callee& callee, Results& results) const {
+std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& call, const Callee& callee,
+                                          Results& results) const {
   const auto link = callee.links.find(call.caller);
-  // No service may bet on one coin twice.
-  const uint32_t own_bit =
-      1U << Scatter(static_cast<uint64_t>(span) << 32 | call.caller) % HeldAnswer::kSwallowableBit;
-  if (link == callee.links.end() || link->second.unproved > kMostUnproved || (trial.passed & own_bit) != 0 ||
-      trial.origin == call.caller)
-    return std::nullopt;
-  // A relayed hold may have been swallowed on its way, and then only a hold of the reply itself shows a wait.
-  const bool relayed = trial.origin != call.callee;
-  if (relayed && HeedOf(callee) > Heed::kNeverHeld) return std::nullopt;
+  if (link == callee.links.end() || link->second.unproved > kMostUnproved) return std::nullopt;
   const Sequel& sequel = call.sequel;
   const bool goes_on = trial.marked != 0 && GoesOn(sequel, trial.coin());
   HeldAnswer passed = trial;
   passed.name = call.answer;
-  passed.passed |= own_bit;
-  passed.prompt = trial.marked != 0
-                      ? trial.prompt != 0 || goes_on || sequel.overtaken
-                      : trial.prompt != 0 && !sequel.unproved && !(relayed && sequel.rivalled) &&
-                            sequel.hold_needed <= static_cast<float>(trial.hold_us);
-  if (trial.marked == 0) passed.steps = StepsThrough(trial, passed.prompt != 0, sequel, call.held_us);
+  passed.passed |= BitOf(call.caller, span_);
+  passed.prompt = trial.marked != 0 ? trial.prompt != 0 || goes_on || sequel.overtaken
+                                    : trial.prompt != 0 && !sequel.unproved &&
+                                          sequel.hold_needed <= static_cast<float>(trial.hold_us);
   const size_t kind = KindOf(sequel, call.reply, trial.held_us);
   HeldAnswer next = Through(passed, link->second, link->second.kinds[kind]);
   if (goes_on || (trial.marked != 0 && passed.prompt != 0 && kind != KindOf(sequel, call.reply, 0))) {
@@ -297,7 +309,6 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
   const ClaimKey claim = ClaimOf(call.caller, ClaimKind::kDepends, trial.origin);
   Results::Bets& bets = results.bets_[{claim, call.callee}];
   bets.tally.Add(next.coin(), LevelOf(next.Score()));
-  bets.traces.Add(next);
   bets.calls += next.calls;
   bets.critical_share = link->second.CriticalShare();
   return next;
@@ -306,10 +317,9 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
 void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const {
   if (call.client == kNoHost) return;
   const bool usually_later = callees_.at(call.callee).links.at(call.caller).with_later > 0.5;
-  // A mistake between two requests would give the trial to the wrong client.
-  if (call.sequel.contested && (usually_later || trial.swallowable())) return;
-  if (usually_later || call.sequel.has_later) trial.passed |= 1U << HeldAnswer::kSwallowableBit;
-  if (trial.marked == 0 && call.sequel.mistakable) trial.prompt = 0;
+  if (usually_later || call.sequel.has_later) trial.passed |= HeldAnswer::kSwallowable;
+  if (call.sequel.mistakable || (call.sequel.contested && trial.swallowable()))
+    trial.passed |= HeldAnswer::kMistakable;
   // The hold may have let another request in, whose answer is then taken for this one.
   if (trial.marked != 0 && call.crowded_after > -static_cast<float>(trial.held_us) &&
       call.sequel.hold_needed > static_cast<float>(trial.hold_us))
@@ -317,22 +327,16 @@ void PromptBets::PassOn(HeldAnswer trial, const Call& call, SpanId span, Results
   Append(trial, results.answers_[{call.caller, call.client, span}]);
 }
 
-// Returns whether any of the link's calls can be bet on.
-bool PromptBets::Learn(const Call& call, bool held, Callee& callee) {
+void PromptBets::Learn(const Call& call, bool held, Callee& callee) {
   const Sequel& sequel = call.sequel;
   Link& link = callee.links[call.caller];
-  const auto is_usable = [&](const Kind& kind) {
-    return Through({.hold_us = kUsualHoldUs}, link, kind).HasMargin();
-  };
-  const bool any_usable = std::ranges::any_of(link.kinds, is_usable);
-  if (held) return any_usable;
+  if (held) return;
   link.relayed |= call.client != kNoHost;
   if (sequel.critical || sequel.sibling_after > 0) {
     ++link.placed;
-    link.critical += sequel.critical ? 1 : std::max(0.F, 1 - sequel.sibling_after / kUsualHoldUs);
+    link.critical += PassedShare(sequel);
   }
   Kind& kind = link.kinds[KindOf(sequel, call.reply, 0)];
-  callee.usable += is_usable(kind) ? 1 : 0;
   ++kind.calls;
   kind.mistaken += sequel.overtaken || (sequel.disturbed && sequel.quiet_for < kUsualHoldUs) ? 1 : 0;
   for (uint32_t lane = 0; lane < kHoldLengths; ++lane)
@@ -341,11 +345,10 @@ bool PromptBets::Learn(const Call& call, bool held, Callee& callee) {
     link.unproved = std::lerp(sequel.unproved ? 1.F : 0.F, link.unproved, kMemoryOfUnproved);
     link.with_later = std::lerp(sequel.has_later ? 1.F : 0.F, link.with_later, kMemoryOfUnproved);
   }
-  return any_usable;
 }
 
 void PromptBets::Fade(Callee& callee) {
-  for (float* count : {&callee.calls, &callee.traced, &callee.usable}) *count /= 2;
+  for (float* count : {&callee.calls, &callee.traced}) *count /= 2;
   for (auto& [caller, link] : callee.links) {
     link.placed /= 2;
     link.critical /= 2;
@@ -365,7 +368,9 @@ PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) 
   double sum = 0;
   for (const Kind& kind : link.kinds)
     sum += kind.calls * Through({.hold_us = kUsualHoldUs}, link, kind).Information();
-  return {link.belief.Strength(kChanceOfWait) * sum / std::max(found->second.traced, 1.F), link.relayed};
+  const double information = link.belief.Strength(kChanceOfWait) * sum / std::max(found->second.traced, 1.F);
+  return {information, link.checked || (link.relayed && information > kLeastInformationToRelay) ||
+                           (HeedOf(found->second) == Heed::kUnknown && link.critical > 0)};
 }
 
 }  // namespace ripplemap

@@ -9,7 +9,6 @@
 #include "engine/budget/trial.h"
 #include "engine/pulse/connection_ends.h"
 #include "engine/pulse/held_answer.h"
-#include "engine/pulse/latest.h"
 #include "engine/pulse/trace_counts.h"
 #include "engine/pulse/tracer.h"
 #include "engine/span/claim_key.h"
@@ -19,7 +18,7 @@
 namespace ripplemap {
 
 // One process's bets that an answer which is due doesn't leave while a reply is held. Each trial is then
-// relayed to the host that got the answer, which makes the same bet on its own answer, and so on upwards.
+// relayed to the host that got the answer, which follows it to its own answer, and so on upwards.
 // docs/internals/held-replies.md gives the argument.
 class PromptBets {
  public:
@@ -47,7 +46,8 @@ class PromptBets {
   };
   struct Prospect {
     double information = 0;  // nats for each mark
-    bool relayed = false;    // some of the answers go to hosts that have services
+    // Marks serve other pairs too: those above it or below it, or with an earlier call.
+    bool serves_others = false;
   };
 
   // Call it for every span, with or without channels. Returns whether callees have lately relayed trials.
@@ -76,29 +76,26 @@ class PromptBets {
     float unproved = 0;    // a share of the latest prompt ones
     float with_later = 0;  // and those that later calls followed
     bool relayed = false;
+    bool checked = false;  // trials have been relayed through it
     RippleBelief belief;
 
     float CriticalShare() const { return critical / std::max(placed, 1.F); }
   };
-  // Where the replies of the latest prompt shams from one origin came.
-  struct Places : Latest<Sequel::Anchors, 16> {
-    bool AreUsual(const Sequel& sequel) const;
-  };
   struct Callee {
-    std::map<ServiceId, Places> places;  // by origin
-    std::map<ServiceId, Link> links;     // by caller
+    std::map<ServiceId, Link> links;  // by caller
     std::map<HostId, ConnectionEnds> ends;
     SpanId first_seen = 0;
     SpanId last_seen = 0;
     std::optional<SpanId> last_relay;
     bool tried = false;
-    int stopped = 0;  // marks that stopped the work, less those that didn't
+    int stopped = 0;                    // marks that stopped the work, less those that didn't
+    uint16_t hold_us = kLongestHoldUs;  // of its last trial
+    int begun = 0;                      // trials, in this span
     float in_span = 0;
     float since_bet = 0;  // calls
     // In the spans that were traced. These fade.
     float calls = 0;
     float traced = 0;
-    float usable = 0;
   };
   // A call that a trial may yet be relayed for.
   struct Call {
@@ -110,6 +107,7 @@ class PromptBets {
     // From the reply to the last request that came on the answer's connection before that left.
     float crowded_after = 0;
     uint16_t held_us = 0;  // by the callee itself
+    uint64_t origins = 0;  // of the prompt shams that have passed it, by a hash
     Sequel sequel;
   };
   struct Kept {
@@ -120,10 +118,11 @@ class PromptBets {
   Heed HeedOf(const Callee& callee) const;
   static HeldAnswer Through(HeldAnswer trial, const Link& link, const Kind& kind);
   void Begin(const Call& call, HeldAnswer held, Callee& callee, Results& results);
-  std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, SpanId span, const Callee& callee,
+  std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, const Callee& callee,
                                 Results& results) const;
+  void Check(HeldAnswer& trial, Call& call, const Callee& callee) const;
   void PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const;
-  static bool Learn(const Call& call, bool held, Callee& callee);
+  static void Learn(const Call& call, bool held, Callee& callee);
   static void Fade(Callee& callee);
 
   Tracer tracer_;

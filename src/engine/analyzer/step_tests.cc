@@ -16,17 +16,16 @@ constexpr size_t kMessagesToLearn = 200;
 constexpr size_t kSpansToSaveUp = 32;
 constexpr SpanId kLifeOfUntimed = 2 * kMinute / kSpanLength;
 constexpr Offset kCoarsestTick = 1000;
-constexpr double kLeastInformationToRelay = 0.1;
 
-// A settled link is still held, for the sake of the services above it. Those that are left to find are ever
-// quieter, and the retests need only a few marks a day.
+// A settled link is still held, for the sake of the chains through it. In time a busy one needs fewer marks,
+// since a retest takes only a few.
 double MarksToRelay(double calls_per_s, Micros age) {
-  constexpr double kFirstShare = 1.0 / 64;
+  constexpr double kShare = 0.0199;  // a bid for the whole budget would ask for higher odds
   constexpr double kMostPerSecond = 1;
   constexpr double kLeastPace = 0.25;
   constexpr double kTimeAtFullPace = 30 * kMinute;
   const double pace = std::clamp(kTimeAtFullPace / static_cast<double>(std::abs(age) + 1), kLeastPace, 1.0);
-  return pace * std::min<double>(kFirstShare * calls_per_s, kMostPerSecond);
+  return std::min(kShare * calls_per_s, pace * kMostPerSecond);
 }
 
 }  // namespace
@@ -125,7 +124,7 @@ void StepTests::AddWishes(pb::Wishes& wishes) const {
       Demand demand{.input = input, .per_s = channel.per_s, .servers = channel.servers};
       demand.recorded = process.history.all_recorded();
       if (need.long_information > 0) demand.needs.push_back(need);
-      if (prospect.relayed && prospect.information > kLeastInformationToRelay)
+      if (prospect.serves_others)
         demand.relayed_per_s = MarksToRelay(channel.per_s, SpanStart(span_ - process.first_seen));
       ripplemap::AddWishes(FromOf(claim), {&demand, 1}, wishes);
     }

@@ -14,6 +14,11 @@ constexpr double kBudget = double{kBudgetMaxPpm} / double{kBudgetPpmScale};
 constexpr double kMostOdds = double{kTrialMaxOdds} / kChances;
 // Shams cost no budget, and the more there are, the more each mark tells. They do cost records.
 constexpr double kLeastOdds = 1.0 / 32;
+// A relayed sham also tells which replies above it came from its origin, so nearly every call is one.
+constexpr double kLeastRelayedOdds = 1.0 / 64;
+// As much as an open test of a wait. With less, a quiet instance would make none while it has a call to
+// prove.
+constexpr double kValueOfRelayed = 1.0 / 16;
 constexpr double kMostTrialsPerSecond = 100;
 // Of a span, for trials. It leaves room for a server's clock to differ from its client's.
 constexpr double kLeastPart = 1.0 / 16;
@@ -67,6 +72,7 @@ bool Yields(const Need& need, double nats_per_s) {
 Bid BidFor(const Demand& demand) {
   const double supply = kBudget * demand.per_s;
   Bid bid{.demand = &demand,
+          .value = demand.relayed_per_s > 0 ? kValueOfRelayed : 0,
           .marks_per_s = demand.relayed_per_s,
           .recorded = demand.relayed_per_s > 0 ? demand.recorded : 0,
           .long_holds = demand.relayed_per_s > 0,
@@ -124,8 +130,9 @@ void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, pb::Wis
   // that is allowed must be made before the minute ends.
   const bool whole = bid.marks_per_s >= kBudget * demand.per_s;
   const double held = std::min(RoundUp(whole ? 2 * kBudget : bid.marks_per_s / demand.per_s), kMostOdds);
-  const double odds = std::clamp(RoundUp(held * std::max(1.0, demand.per_s / kMostTrialsPerSecond)),
-                                 kLeastOdds, std::max(kMostOdds / 2, held));
+  const double odds =
+      std::clamp(RoundUp(held * std::max(1.0, demand.per_s / kMostTrialsPerSecond)),
+                 demand.relayed_per_s > 0 ? kLeastRelayedOdds : kLeastOdds, std::max(kMostOdds / 2, held));
   pb::TrialRule& rule = *wish.mutable_rule();
   rule.set_odds(static_cast<uint32_t>(odds * kChances));
   rule.set_share(static_cast<uint32_t>(std::ceil(held / odds * kChances)));

@@ -39,7 +39,12 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
                                                const Rules& rules) const {
   pb::TestRecord record;
   record.set_threshold(rules.to_prove);
-  if (steps_.Proves(service, rules.to_prove)) {
+  const auto is_way = [&](ServiceId via) {
+    const auto first = pairs_.find(via);
+    return first != pairs_.end() && first->second.study && first->second.study->published &&
+           rules.vouches(via, service);
+  };
+  if (steps_.Proves(service, rules.to_prove, is_way)) {
     steps_.StoreProof(service, rules.to_prove, record);
     return record;
   }

@@ -11,14 +11,22 @@ namespace ripplemap {
 
 // A trial on a reply from `origin`, on its way up through the answers that may have waited for it.
 struct HeldAnswer {
-  // This bit of `passed` says that later calls followed at some step, and may have swallowed the hold.
-  static constexpr uint32_t kSwallowableBit = 31;
+  // `passed` has this many bits for services, then three flags, and then the count of its steps.
+  static constexpr uint32_t kServiceBits = 26;
+  // Later calls followed at some step, and may have swallowed the hold.
+  static constexpr uint32_t kSwallowable = 1U << kServiceBits;
+  // They may also hide that two requests were taken for each other, which gives the trial to the wrong
+  // client.
+  static constexpr uint32_t kMistakable = 2U << kServiceBits;
+  // Another sham from its origin has shared one of its replies, and tells of the holds on those.
+  static constexpr uint32_t kRepeated = 4U << kServiceBits;
+  static constexpr uint32_t kOneStep = 8U << kServiceBits;
+  static constexpr uint32_t kMostSteps = 5;  // above the first
 
-  // Of a sham. Each has a bit for each step that it reached while it was prompt, and the latest is the
-  // lowest.
+  // Each has a bit for each step above the first, and the latest is the lowest.
   struct Steps {
-    uint8_t unsure = 0;   // a hold might have been swallowed below
-    uint8_t slow = 0;     // it stopped being prompt there
+    uint8_t lost = 0;     // it was not prompt there, and is no longer bet on
+    uint8_t lagging = 0;  // the next output came so late that a hold would have seemed to stop it
     uint8_t stopped = 0;  // that step's own reply was held, and the work waited
     uint8_t went_on = 0;  // or it didn't
   };
@@ -27,17 +35,20 @@ struct HeldAnswer {
   ServiceId origin = kNoService;
   uint32_t passed = 0;     // a bit for each service on the way, by a hash
   float prompt_share = 1;  // the chance that a sham is `prompt`
-  float kept_share = 1;    // and that a mark isn't, if all of them wait
+  float kept_share = 1;    // and that a mark isn't, if the first answer waits
   float calls = 0;    // those to `origin` that the trial stands for, less what the answers don't wait for
   uint16_t odds = 0;  // as in Coin
   uint16_t hold_us = 0;
   uint16_t held_us = 0;
   uint8_t marked = 0;
-  // Of a sham: every answer followed within the hold's length. Of a mark: some answer may not have waited.
+  // Of a sham: the first answer followed promptly. Of a mark: it may not have waited.
   uint8_t prompt = 0;
   Steps steps;
 
-  bool swallowable() const { return passed >> kSwallowableBit != 0; }
+  bool swallowable() const { return (passed & kSwallowable) != 0; }
+  bool mistakable() const { return (passed & kMistakable) != 0; }
+  bool repeated() const { return (passed & kRepeated) != 0; }
+  uint32_t step_count() const { return passed / kOneStep; }
   Coin coin() const { return {.odds = odds, .hold_us = hold_us, .marked = marked != 0, .held_us = held_us}; }
   // Whether marks and shams differ so much that no small flaw in a trace can win the bet.
   bool HasMargin() const;

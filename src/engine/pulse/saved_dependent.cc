@@ -28,7 +28,7 @@ namespace ripplemap {
 namespace {
 
 // It rises with each change of what is saved, or of what that means.
-constexpr uint32_t kLayout = 13;
+constexpr uint32_t kLayout = 14;
 constexpr float kFaintestSaved = 1;  // strength of a lead
 
 template <typename Proto, typename Archive, typename Sums>

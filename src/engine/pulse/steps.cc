@@ -22,7 +22,7 @@ bool MarksAgree(const Tally& tally) {
   double due = 0;  // marks that would have lost, by the count of the shams
   for (const Tally::Entry& entry : tally.entries()) {
     const auto count = static_cast<double>(entry.count);
-    if (entry.marked()) (entry.level() > 0 ? won : lost) += count;
+    if (entry.marked() && entry.level() != 0) (entry.level() > 0 ? won : lost) += count;
     if (!entry.marked() && entry.level() < 0) due += count * entry.odds() / (1 - entry.odds());
   }
   return won >= std::max(kFewestMarks, kShareCounted * (due - lost) - std::sqrt(due)) &&
@@ -51,7 +51,7 @@ void Steps::Add(const Bets& bets, const pb::Tally& tally) {
       steps_.try_emplace(bets.origin, Step{.calls = -bets.calls, .requests_before = requests_}).first->second;
   if (bets.on_tails) return step.tails.Add(tally);
   step.prompt.Add(tally);
-  step.traces += bets.traces;
+  if (bets.via != bets.origin) step.traces[bets.via] += bets.traces;
   step.calls += bets.calls;
   if (bets.via != bets.origin) return;
   step.direct.Add(tally);
@@ -80,12 +80,14 @@ double Steps::Statistic(ServiceId origin) const {
   return step == steps_.end() ? 0 : step->second.prompt.statistic;
 }
 
-bool Steps::Proves(ServiceId origin, double threshold) const {
-  const auto found = steps_.find(origin);
-  if (found == steps_.end()) return false;
-  const Step& step = found->second;
-  return step.prompt.statistic >= threshold &&
-         (step.traces.StepsAreShown() || step.direct.statistic >= kPromisingAt);
+bool Steps::Proves(ServiceId origin, double threshold, absl::FunctionRef<bool(ServiceId)> is_way) const {
+  const auto step = steps_.find(origin);
+  if (step == steps_.end() || step->second.prompt.statistic < threshold) return false;
+  TraceCounts traces;
+  for (const auto& [via, counts] : step->second.traces) {
+    if (is_way(via)) traces += counts;
+  }
+  return step->second.direct.statistic >= threshold || (traces.StepsAreShown() && traces.RequestsAreKnown());
 }
 
 bool Steps::IsShown(ServiceId callee, double threshold) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 
@@ -31,7 +33,8 @@ class Steps {
 
   // The log of the e-value that proves an edge with no pulse.
   double Statistic(ServiceId origin) const;
-  bool Proves(ServiceId origin, double threshold) const;
+  // `is_way` says whether edges are known to lead through a callee to the origin.
+  bool Proves(ServiceId origin, double threshold, absl::FunctionRef<bool(ServiceId)> is_way) const;
   // Whether either bet on the callee's own replies has reached the threshold.
   bool IsShown(ServiceId callee, double threshold) const;
   // These two are guesses from traces, and have no bounds. The first is the share of a hold on a direct call
@@ -57,7 +60,7 @@ class Steps {
     Test prompt;
     Test direct;  // those of its trials that were not relayed
     Test tails;
-    TraceCounts traces;
+    std::map<ServiceId, TraceCounts> traces;  // of the relayed trials, by callee
     float shares = 0;
     float reports = 0;
     double calls = 0;

@@ -45,6 +45,33 @@ TEST(Steps, RelayedTrialsShowNoDirectStep) {
   EXPECT_FALSE(steps.IsShown(kBelow, 6) || steps.IsShown(kCallee, 6));
 }
 
+// Whether a won bet proves the edge, after 100 prompt shams and these others have come by two more steps.
+bool ProvesChain(std::vector<HeldAnswer::Steps> steps, uint32_t flags = 0, bool is_way = true) {
+  steps.resize(steps.size() + 100);
+  TraceCounts traces;
+  for (const HeldAnswer::Steps one : steps)
+    traces.Add({.passed = 2 * HeldAnswer::kOneStep | flags, .prompt = 1, .steps = one});
+  Steps all;
+  all.Add({.origin = kBelow, .via = kCallee, .traces = TraceCounts::Unpack(traces.Packed())},
+          TallyOf(6, 0, 90));
+  return all.Proves(kBelow, 13, [&](ServiceId) { return is_way; });
+}
+
+TEST(Steps, AChainNeedsRealHoldsAtEachStep) {
+  const HeldAnswer::Steps both{.stopped = 3};
+  const HeldAnswer::Steps top{.stopped = 1};
+  EXPECT_TRUE(ProvesChain({both, both}));
+  EXPECT_FALSE(ProvesChain({}));
+  EXPECT_FALSE(ProvesChain({top, top, top, top}));
+  EXPECT_FALSE(ProvesChain({both, both, {.lost = 2, .went_on = 2}}));
+  EXPECT_FALSE(ProvesChain({both, both}, 0, false));
+  EXPECT_FALSE(ProvesChain({both, both}, HeldAnswer::kMistakable));
+
+  std::vector<HeldAnswer::Steps> by_chance(100, {.lost = 1, .lagging = 1});
+  by_chance.insert(by_chance.end(), 4, both);
+  EXPECT_FALSE(ProvesChain(by_chance));
+}
+
 TEST(Steps, TailsShowAStepForAWhileAndProveNothing) {
   Steps steps;
   steps.Add({.origin = kCallee, .via = kCallee, .on_tails = true}, TallyOf(6, 0, 90));

@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/pulse/held_answer.h"
 #include "engine/pulse/slots.h"
 
 namespace ripplemap {
 namespace {
 
-// With fewer, the marks that can't have been swallowed decide the bet.
-constexpr double kFewestUnsure = 0.2;  // of the prompt shams
+// With fewer, the shorter chains decide the bet.
+constexpr double kFewestToReach = 0.5;  // of the prompt shams
 constexpr double kStopsIfAwaited = 0.93;
 constexpr double kFewestFalseStops = 0.05;
 constexpr double kMostFalseStops = 0.7;
@@ -19,15 +18,19 @@ constexpr double kShownAt = 5;
 }  // namespace
 
 void TraceCounts::Add(const HeldAnswer& trial) {
-  if (trial.marked != 0) return;
-  const float prompt = trial.prompt != 0 ? 1 : 0;
-  prompt_ += prompt;
-  for (size_t i = 0; i < steps_.size(); ++i) {
+  if (trial.marked != 0 || trial.repeated()) return;
+  const float whole = trial.steps.lost == 0 ? 1 : 0;
+  clear_ += trial.mistakable() ? 0 : whole;
+  if (trial.prompt == 0) return;
+  prompt_ += whole;
+  clear_and_prompt_ += trial.mistakable() ? 0 : whole;
+  for (size_t i = 0; i < trial.step_count(); ++i) {
+    if ((trial.steps.lost & ~(1U << i)) != 0) continue;
     const auto bit = [i](uint8_t bits) { return static_cast<float>(bits >> i & 1); };
-    steps_[i].unsure += prompt * bit(trial.steps.unsure);
-    steps_[i].slow += bit(trial.steps.slow);
-    steps_[i].stopped += prompt * bit(trial.steps.stopped);
-    steps_[i].went_on += bit(trial.steps.went_on);
+    steps_.at(i) = Added(steps_.at(i), {.reached = whole,
+                                        .lagging = bit(trial.steps.lagging),
+                                        .stopped = whole * bit(trial.steps.stopped),
+                                        .went_on = bit(trial.steps.went_on)});
   }
 }
 
@@ -35,13 +38,20 @@ TraceCounts& TraceCounts::operator+=(const TraceCounts& other) { return *this = 
 
 bool TraceCounts::StepsAreShown() const {
   return prompt_ > 0 && std::ranges::all_of(steps_, [&](const Step& step) {
-           // Without a wait, a hold seems to stop the work only if it makes a slow step look prompt.
-           const double by_chance =
-               std::clamp((step.slow + 1.0) / (step.slow + prompt_ + 2), kFewestFalseStops, kMostFalseStops);
+           // Without a wait, a hold seems to stop the work only if it makes a lagging step look prompt.
+           const double by_chance = std::clamp((step.lagging + 1.0) / (step.lagging + prompt_ + 2),
+                                               kFewestFalseStops, kMostFalseStops);
            const double evidence = step.stopped * std::log(kStopsIfAwaited / by_chance) +
                                    step.went_on * std::log((1 - kStopsIfAwaited) / (1 - by_chance));
-           return step.unsure < kFewestUnsure * prompt_ || evidence >= kShownAt;
+           return step.reached < kFewestToReach * prompt_ || evidence >= kShownAt;
          });
+}
+
+bool TraceCounts::RequestsAreKnown() const {
+  constexpr float kFewest = 8;
+  constexpr float kLeastShareOfPrompt = 0.02;
+  constexpr float kLeastShareOfClear = 0.15;
+  return clear_and_prompt_ >= std::max({kFewest, kLeastShareOfPrompt * prompt_, kLeastShareOfClear * clear_});
 }
 
 std::string TraceCounts::Packed() const {

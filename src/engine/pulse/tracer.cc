@@ -75,6 +75,7 @@ class Tracer::Sweep {
       if (IsReply(events_[i])) LookBack(i);
     }
     FindOvertaken();
+    FindNextOutputs();
     Learn();
     return std::move(sequels_);
   }
@@ -89,20 +90,20 @@ class Tracer::Sweep {
     float weight = 0;   // of that guess
   };
   struct Node {
-    int parent = kNone;   // whose input set off the call, or the request's answer
-    int thread = kNone;   // the first of its forebears
-    int input = kNone;    // its event
-    int latest = kNone;   // of a thread: the node of its last input so far
-    int earlier = kNone;  // that of its thread's input before its own
-    int in_row = 0;       // calls to the same callee that led up to it
-    int pending = 0;      // calls that it set off, and that have no reply yet
+    int parent = kNone;  // whose input set off the call, or the request's answer
+    int thread = kNone;  // the first of its forebears
+    int input = kNone;   // its event
+    int latest = kNone;  // of a thread: the node of its last input so far
+    int in_row = 0;      // calls to the same callee that led up to it
+    int pending = 0;     // calls that it set off, and that have no reply yet
     std::array<float, 2> last_replies = {-Exchange::kNever, -Exchange::kNever};  // to those
     float last_call_at = 0;                                                      // of a thread
-    float least_work = 0;  // that usually follows its reply
-    float work = 0;        // that did, on the way to the answer
-    bool loose = false;    // a long gap lies between its thread's start and it
-    bool doubted = false;  // it could have set off a call that was given to another
-    bool carries = false;  // it leads right up to the answer
+    float next_output_at = Exchange::kNever;  // likewise, as the sweep goes back
+    float least_work = 0;                     // that usually follows its reply
+    float work = 0;                           // that did, on the way to the answer
+    bool loose = false;                       // a long gap lies between its thread's start and it
+    bool doubted = false;                     // it could have set off a call that was given to another
+    bool carries = false;                     // it leads right up to the answer
     // Of the calls that follow from it:
     bool outlasts = false;
     bool ends_just_after = false;  // the answer, or another call that it could have set off
@@ -148,13 +149,8 @@ class Tracer::Sweep {
       if (--parent.pending > 0) event.role = kEarlyReply;
       parent.last_replies = {event.at, parent.last_replies[0]};
     }
-    if (const int latest = nodes_[node.thread].latest; IsReply(event) && latest != kNone) {
+    if (IsReply(event) && nodes_[node.thread].latest != kNone) {
       const float start = traced_[event.node].exchange->start;
-      node.earlier = latest;
-      Sequel::Anchors& anchors = sequels_[event.node].anchors = {event.at - start};
-      for (int other = latest, i = 1; other != kNone && InputAt(other) > start && i < std::ssize(anchors);
-           other = nodes_[other].earlier)
-        anchors[i++] = event.at - InputAt(other);
       sequels_[event.node].passed =
           std::max(nodes_[node.thread].last_call_at, last_stray_at_) > start + kLongestStepUs + tick_;
     }
@@ -334,6 +330,15 @@ class Tracer::Sweep {
       if (!node.outlasts || !MayCarry(call)) continue;
       nodes_[node.parent].outlasts = true;
       nodes_[node.parent].ends_just_after |= node.ends_just_after;
+    }
+  }
+
+  void FindNextOutputs() {
+    for (size_t i = events_.size(); i-- > 0;) {
+      const Event& event = events_[i];
+      float& next_at = nodes_[nodes_[event.node].thread].next_output_at;
+      if (IsReply(event)) sequels_[event.node].next_after = next_at - event.at;
+      if (!IsInput(event)) next_at = event.at;
     }
   }
 

@@ -34,20 +34,17 @@ struct Sequel {
   // The time back from the reply to the last output that it might have set off, had it come earlier.
   float quiet_for = Exchange::kNever;
   float sibling_after = -Exchange::kNever;  // to the last reply of the other calls that began with it
-  // The times back from the reply to the call's start, and to its request's last other inputs since then, or
-  // 0. Whatever doesn't wait for the reply keeps its distance from one of those.
-  using Anchors = std::array<float, 4>;
-  Anchors anchors{};
-  uint8_t crowd = 0;        // requests that were open when it began
-  bool disturbed = false;   // that last output was of other work
-  bool sets_off = false;    // some output
-  bool critical = false;    // it leads to the answer, however slowly
-  bool rivalled = false;    // though the next output may be another input's
-  bool repeated = false;    // by way of another call to the same callee
-  bool unproved = false;    // by way of a callee that is not known to stop the work
-  bool passed = false;      // the request may have taken a later step while the call was out
-  bool contested = false;   // another request could have made the call
-  bool has_later = false;   // later calls lie between the reply and the answer
+  float next_after = Exchange::kNever;      // and to its request's next output
+  uint8_t crowd = 0;                        // requests that were open when it began
+  bool disturbed = false;                   // that last output was of other work
+  bool sets_off = false;                    // some output
+  bool critical = false;                    // it leads to the answer, however slowly
+  bool rivalled = false;                    // though the next output may be another input's
+  bool repeated = false;                    // by way of another call to the same callee
+  bool unproved = false;                    // by way of a callee that is not known to stop the work
+  bool passed = false;                      // the request may have taken a later step while the call was out
+  bool contested = false;                   // another request could have made the call
+  bool has_later = false;                   // later calls lie between the reply and the answer
   bool mistakable = false;  // and they may be another request's, which ends together with this one
   bool overtaken = false;   // the answer may have left before all that it set off had ended
 };
