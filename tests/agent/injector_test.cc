@@ -111,7 +111,7 @@ TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }
 
-TEST_F(ConnectionPacketTest, OnlyTheFirstReplyIsATrialAndNeverAGreeting) {
+TEST_F(ConnectionPacketTest, OnlyOneReplyIsATrialAndNeverAGreeting) {
   AllowHolds(0, 1);
   Frame last = Open(NewSyn()).Then(kData, 70);
   path_.Send(last);
@@ -122,6 +122,21 @@ TEST_F(ConnectionPacketTest, OnlyTheFirstReplyIsATrialAndNeverAGreeting) {
     EXPECT_EQ(path_.instance().trials, 1U);
   }
   EXPECT_EQ(Messages(), "");
+}
+
+TEST_F(ConnectionPacketTest, TheTrialIsOnTheReplyThatWasLastOnThePortsLatestConnection) {
+  AllowHolds(0, 1);
+  std::vector<uint64_t> trials;
+  for (int connection = 0; connection < 2; ++connection) {
+    Frame last = Open(NewSyn());
+    for (int exchange = 0; exchange < 2; ++exchange) {
+      path_.Receive(last = last.Answer(kData, 100));
+      path_.Send(last = last.Answer(kData, 10));
+      trials.push_back(path_.instance().trials);
+    }
+    path_.Receive(last.Answer(TH_FIN | TH_ACK, 0));
+  }
+  EXPECT_EQ(trials, (std::vector<uint64_t>{1, 1, 1, 2}));
 }
 
 TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {

@@ -42,17 +42,13 @@ class Pulses : public testing::Test {
     for (const ripplemap::pb::Edge& edge : watcher_->map().edges()) {
       if (edge.kind() != "depends") continue;
       EXPECT_LT(edge.gain_low(), 1) << edge.DebugString();
-      // Without owners, the client on store's host may be store, so that front's requests may wait for each
-      // other.
-      const bool may_lack_bound = from_flows_ && edge.has_why_no_gain_high();
-      EXPECT_TRUE(edge.has_gain_high() ? edge.gain_high() > 1 : may_lack_bound) << edge.DebugString();
+      EXPECT_GT(edge.gain_high(), 1) << edge.DebugString();
     }
     for (const Json& version : watcher_->history()["versions"]) EXPECT_EQ(version["false_claims"], 0);
     EXPECT_EQ(ripplemap::Verify(live_->control(), watcher_->map(), {}).failed(), 0);
   }
 
   Mesh mesh_ = LoadMesh(SOURCE_DIR "/tests/depends/mesh.json");
-  bool from_flows_ = false;
   ripplemap::RunFolder folder_;
   std::unique_ptr<LiveMesh> live_;
   std::unique_ptr<MapWatcher> watcher_;
@@ -90,7 +86,6 @@ TEST_F(Pulses, GoOnWhenADetectorAndTheLeaderAreKilled) {
 
 TEST_F(Pulses, NeedOnlySoftflowdsRecords) {
   for (Host& host : mesh_.hosts) host.clock = {};
-  from_flows_ = true;
   mesh_.hosts[0].clock.offset_ms = 300;  // the agent's clock, against its exporter's
   Start();
   const std::vector<ripplemap::Process> exporters = RecordWithSoftflowd(*live_, folder_.path());

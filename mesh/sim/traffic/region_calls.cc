@@ -180,9 +180,9 @@ void Region::Reply(Task* call, Nanos now) {
 void Region::Leave(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   if (link.server_sees_messages) Note(call, link.server, true, now);
-  const bool considered =
-      IsConsidered(call, kReplyOut) &&
-      (link.server_sees_messages || (call->first_exchange && now < SealTime(call->server_start)));
+  const bool considered = IsConsidered(call, kReplyOut) &&
+                          (link.server_sees_messages ||
+                           (call->turns_left == 0 && !call->pooled && now < SealTime(call->server_start)));
   if (call->pooled && !call->multiplexed())
     tally_.AddBusy(call->link, (now - call->server_start + 2 * link.one_way) / kNanosPerMicro);
   Nanos arrived = now + Hop(call);

@@ -86,3 +86,11 @@ def sent_before_answer(s: Scene) -> None:
     s.service("d", "1", work(4, 0.05))
     s.service("x", "2", work(6, 0.4))
     s.service("a", "3", call("x"), REPLY, call("d"), work(1), call("d"))
+
+
+def audit_ahead_after_handshake(s: Scene) -> None:
+    """A hold on the audit's handshake would move its lock, and a answers just after the audit has ended."""
+    s.client(call("a"), rate=20)
+    s.service("x", "2", endpoints={"main": [work(5, 0.05)], "read": [work(0.1, 0.05)]}, workers=1)
+    s.service("d", "1", call("x", reuse=1), handshake_turns=1, instant=True)
+    s.service("a", "3", call("d", wait=False), work(4.5, 0.05), call("x/read", reuse=1), instant=True)

@@ -60,15 +60,7 @@ void Dependent::SetCandidates(const std::vector<Candidate>& candidates) {
                  std::move_iterator(pairs.end()));
 }
 
-bool Dependent::NeedsWholeLatencies(const Pair& pair) const {
-  const auto is_untimed = [&](const auto& route) { return !streams_.contains(route.first); };
-  return pair.through_outsider ||
-         (untimed_calls_ && !untimed_pools_ && std::ranges::any_of(pair.routes, is_untimed));
-}
-
 void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
-  untimed_calls_ |= sums.untimed_calls;
-  untimed_pools_ |= sums.untimed_pools;
   steps_.CountRequests(sums.requests);
   std::map<ServiceId, StreamView> views;
   for (const CallStream& stream : sums.streams)
@@ -76,7 +68,6 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
   for (auto& [service, pair] : pairs_) {
     const PulseTrials& trials = board.TrialsOf(service);
     if (trials.odds == 0) continue;
-    const bool untimed = NeedsWholeLatencies(pair);
     const auto is_route = [&routes = pair.routes](ServiceId via) { return routes.contains(via); };
     const PairSpan span{.dependency = service,
                         .at_d = trials,
@@ -87,15 +78,14 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
                         .ways = pair.ways};
     if (pair.study) pair.study->meter.Add(span);
     pair.bound.Add(span);
-    for (auto& [via, route] : pair.routes) {
-      const auto view = views.find(via);
-      if (view == views.end()) continue;
-      if (route.tester) route.tester->Add(view->second, trials);
-      if (via != kNoService || untimed) route.lead.Add(view->second, trials);
+    if (const auto view = views.find(service); view != views.end() && is_route(service)) {
+      Route& direct = pair.routes.at(service);
+      if (direct.tester) direct.tester->Add(view->second, trials);
+      direct.lead.Add(view->second, trials);
     }
     if (!pair.study) continue;
     for (const auto& [callee, view] : views)
-      pair.study->doubts.Add(view.stream(), !pair.study->proof && pair.routes.contains(callee), trials);
+      pair.study->doubts.Add(view.stream(), !pair.study->proof && callee == service, trials);
   }
 }
 

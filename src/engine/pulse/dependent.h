@@ -111,8 +111,7 @@ class Dependent {
     }
   };
   struct Pair {
-    // By first callee. That of kNoService reads whole latencies, and is used only if some calls can't be
-    // timed.
+    // By first callee. That of kNoService reads whole latencies. Only a direct call's is ever tested.
     boost::container::flat_map<ServiceId, Route, std::less<>,
                                boost::container::small_vector<std::pair<ServiceId, Route>, 2>>
         routes;
@@ -126,9 +125,8 @@ class Dependent {
   // Each span and each review go through all of them, so they lie side by side.
   using Pairs = boost::container::flat_map<ServiceId, Pair>;
 
-  bool NeedsWholeLatencies(const Pair& pair) const;
   std::optional<pb::TestRecord> Prove(ServiceId service, const Pair& pair, const Rules& rules) const;
-  bool Passes(ServiceId service, const Pair& pair, ServiceId via, const Rules& rules) const;
+  bool Passes(ServiceId service, const Pair& pair, const Rules& rules) const;
   std::optional<Finding> Conclude(ServiceId service, Pair& pair, Micros now, const Rules& rules) const;
   static std::optional<Finding> FollowGain(Study& study, Micros now);
   static std::optional<Finding> Measure(Study& study, const pb::TestRecord& proof);
@@ -139,8 +137,6 @@ class Dependent {
   std::map<ServiceId, StreamPast> streams_;  // by callee
   Pairs pairs_;                              // by dependency
   Steps steps_;
-  bool untimed_calls_ = false;
-  bool untimed_pools_ = false;
   Micros faded_ = 0;
 };
 

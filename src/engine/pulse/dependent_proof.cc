@@ -26,13 +26,13 @@ auto MayBeLengthened(ServiceId caller, ServiceId service, const Dependent::Rules
 
 // A pulse also moves other work, which can get in a request's way at a queue that no record shows. So pulses
 // prove only a direct call, and only if holds on its own replies delay the answers too.
-bool Dependent::Passes(ServiceId service, const Pair& pair, ServiceId via, const Rules& rules) const {
-  const RouteTester& tester = *pair.routes.at(via).tester;
-  if (via != service || tester.Statistic() < rules.to_prove || !steps_.IsShown(via, kShownAt)) return false;
+bool Dependent::Passes(ServiceId service, const Pair& pair, const Rules& rules) const {
+  const RouteTester& tester = *pair.routes.at(service).tester;
+  if (tester.Statistic() < rules.to_prove || !steps_.IsShown(service, kShownAt)) return false;
   // A hold on a reply moves no arrival.
-  const bool needs_no_control = steps_.IsShown(via, kSureAt) && tester.RulesOutQueues();
+  const bool needs_no_control = steps_.IsShown(service, kSureAt) && tester.RulesOutQueues();
   return (needs_no_control || tester.RulesOutMovedArrivals(rules.to_prove)) &&
-         !pair.study->doubts.StandAgainst(via, true, tester, MayBeLengthened(id_, service, rules));
+         !pair.study->doubts.StandAgainst(service, tester, MayBeLengthened(id_, service, rules));
 }
 
 std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pair,
@@ -44,7 +44,7 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
     return record;
   }
   for (const auto& [via, route] : pair.routes) {
-    if (!route.tester || !Passes(service, pair, via, rules)) continue;
+    if (!route.tester || !Passes(service, pair, rules)) continue;
     route.tester->StoreProof(rules.to_prove, record);
     steps_.StoreShown(via, route.tester->RulesOutMovedArrivals(rules.to_prove) ? kShownAt : kSureAt, record);
     return record;

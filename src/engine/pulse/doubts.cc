@@ -44,13 +44,12 @@ void Doubts::Add(const CallStream& stream, bool tested, const PulseTrials& at_d)
   signs.younger.Add(stream, &SlotSum::younger, at_d);
 }
 
-bool Doubts::StandAgainst(ServiceId via, bool direct, const RouteTester& tester, Leads leads) const {
+bool Doubts::StandAgainst(ServiceId via, const RouteTester& tester, Leads leads) const {
   const auto found = signs_.find(via);
   if (found == signs_.end() || EntersElsewhere(found->second, tester, leads)) return true;
   const Signs& route = found->second;
   if (tester.ShiftedShare() * route.late.marked_weight < kFewestLate) return true;
-  return via != kNoService && (AddsNoTime(route, tester) || LeavesLatenciesAlone(route, tester) ||
-                               (!direct && LeavesCallsAlone(route, tester)));
+  return AddsNoTime(route, tester) || LeavesLatenciesAlone(route, tester);
 }
 
 bool Doubts::Leak(Leads leads) const {
@@ -66,10 +65,6 @@ bool Doubts::AddsNoTime(const Signs& route, const RouteTester& tester) {
   return !BearsOut(route.rank, Forecast(route.rank, &StreamTotals::rank_shift, tester)) ||
          BearsOut(route.younger,
                   kShareOfForecast * Forecast(route.younger, &StreamTotals::younger_shift, tester));
-}
-
-bool Doubts::LeavesCallsAlone(const Signs& route, const RouteTester& tester) {
-  return !BearsOut(route.call_score, Forecast(route.call_score, &StreamTotals::call_shift, tester));
 }
 
 // If the time is lost in calls to a service that doesn't wait for the dependency, then it is lost in a queue,

@@ -18,7 +18,7 @@ class Doubts {
   // For each stream of each span. `tested` says whether a route's test reads it.
   void Add(const CallStream& stream, bool tested, const PulseTrials& at_d);
 
-  bool StandAgainst(ServiceId via, bool direct, const RouteTester& tester, Leads leads) const;
+  bool StandAgainst(ServiceId via, const RouteTester& tester, Leads leads) const;
   // Whether the pulses clearly lengthen any call that doesn't lead to them, however little. Then the
   // service's callers may be those who lose that time.
   bool Leak(Leads leads) const;
@@ -38,7 +38,6 @@ class Doubts {
   };
 
   static bool AddsNoTime(const Signs& route, const RouteTester& tester);
-  static bool LeavesCallsAlone(const Signs& route, const RouteTester& tester);
   bool EntersElsewhere(const Signs& route, const RouteTester& tester, Leads leads) const;
   bool LeavesLatenciesAlone(const Signs& route, const RouteTester& tester) const;
 

@@ -28,7 +28,7 @@ namespace ripplemap {
 namespace {
 
 // It rises with each change of what is saved, or of what that means.
-constexpr uint32_t kLayout = 13;
+constexpr uint32_t kLayout = 15;
 constexpr float kFaintestSaved = 1;  // strength of a lead
 
 template <typename Proto, typename Archive, typename Sums>
@@ -59,7 +59,7 @@ void serialize(auto& archive, GainCeiling::Counts& counts) {
 std::string Dependent::Save() const {
   std::ostringstream bytes;
   cereal::BinaryOutputArchive archive(bytes);
-  archive(kLayout, streams_, steps_, untimed_calls_, untimed_pools_, faded_);
+  archive(kLayout, streams_, steps_, faded_);
   const auto has_lead = [](const auto& route) { return route.second.lead.strength() >= kFaintestSaved; };
   for (const auto& [service, pair] : pairs_) {
     if (pair.study || pair.bound.high() || std::ranges::any_of(pair.routes, has_lead)) archive(service, pair);
@@ -76,8 +76,7 @@ bool Dependent::Load(std::string_view bytes) try {
   if (layout != kLayout) return false;
   Dependent loaded(id_);
   ServiceId service = kNoService;
-  archive(loaded.streams_, loaded.steps_, loaded.untimed_calls_, loaded.untimed_pools_, loaded.faded_,
-          service);
+  archive(loaded.streams_, loaded.steps_, loaded.faded_, service);
   for (; service != kNoService; archive(service)) archive(loaded.pairs_[service]);
   *this = std::move(loaded);
   return true;

@@ -46,6 +46,13 @@ TEST_F(Tracing, AReplyIsPromptHoweverLongTheLaterCallsLast) {
   EXPECT_FALSE(cache.overtaken || cache.unproved);
 }
 
+TEST_F(Tracing, SteadyWorkAfterAReplyNeedsNoAllowanceForHaste) {
+  const Sequel usual = Learn({{kOwn, 0, 3000}, {kCache, 300, 1000}})[1];
+  EXPECT_LT(usual.hold_needed, kHoldUs);
+  EXPECT_FALSE(usual.overtaken);
+  EXPECT_TRUE(Trace({{kOwn, 0, 4000}, {kCache, 300, 1000 + kHoldUs}})[1].overtaken);
+}
+
 TEST_F(Tracing, SlowWorkSpoilsOnlyTheRepliesBeforeIt) {
   const auto sequels = Learn({{kOwn, 0, 32'000}, {kCache, 300, 1000}, {kStore, 30'000, 31'800}});
   EXPECT_GT(sequels[1].hold_needed, kHoldUs);

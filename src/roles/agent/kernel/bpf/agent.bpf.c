@@ -6,6 +6,7 @@
 #include "roles/agent/kernel/bpf/groups.h"
 #include "roles/agent/kernel/bpf/injector.h"
 #include "roles/agent/kernel/bpf/jumbo.h"
+#include "roles/agent/kernel/bpf/last_reply.h"
 #include "roles/agent/kernel/bpf/new_callees.h"
 #include "roles/agent/kernel/bpf/passage.h"
 #include "roles/agent/kernel/bpf/unix_calls.h"
@@ -54,8 +55,8 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
 RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   if (visit->from_client) return record_messages && OnRequestPayload(visit, flow);
   if (!record_messages) {
-    return StartsMessage(visit) && flow->requests.last_us != 0 && !flow->answered && !visit->udp &&
-           OnFirstReply(visit, flow);
+    return StartsMessage(visit) && flow->requests.last_us != 0 && !visit->udp &&
+           SeemsLastReply(visit, flow) && OnLastReply(visit, flow);
   }
   if (StartsMessage(visit) && flow->round_trip_us == 0) LearnRoundTrip(skb, flow);
   return OnReplyPayload(visit, flow);
@@ -86,6 +87,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
 RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   if (flow->instance != 0 && tcp->fin && !visit->from_client) NoteClosing(visit, flow);
+  if (!record_messages) NoteReplyCount(visit, flow);
   flow->fins |= tcp->rst ? kClientFin | kServerFin : visit->from_client ? kClientFin : kServerFin;
   // A refused SYN may be sent again, and must then be known.
   if (flow->fins == (kClientFin | kServerFin) && flow->phase == kFlowEstablished &&

@@ -138,7 +138,7 @@ __noinline int AddSyn(struct Visit* visit) {
   return true;
 }
 
-// Where messages are not recorded, a connection is one request. Its SYN and its first reply are the moments.
+// Where messages are not recorded, a connection is one request. Its SYN and its last reply are the moments.
 __noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   if (!AddSyn(visit)) {
@@ -151,7 +151,7 @@ __noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
   return CanBeHeld(visit, flow) && IsChosen(flow->request_share);
 }
 
-__noinline int OnFirstReply(struct Visit* visit, struct Flow* flow) {
+__noinline int OnLastReply(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow || flow->start_ns == 0) return 0;
   // The trial is logged in the span of the connection's start, so that span must still be open.
   const uint64_t span = (flow->start_ns / 1000 + control.wall_offset_us) / span_us;

@@ -270,6 +270,8 @@ struct Flow {
   uint8_t server_pinged;  // the same for the server, since the client's latest payload
   uint8_t ping_bytes;     // of a ping alone, once it is `http2`
   uint8_t answered;       // a reply has followed a request
+  uint8_t reply_count;    // as in last_reply.h, like the next
+  uint8_t last_reply;
   uint8_t owner_tries;
   uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
   uint8_t holding;      // the Holding that later packets must queue behind
