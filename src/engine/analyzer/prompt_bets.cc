@@ -158,14 +158,13 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
     const Exchange& exchange = *traced[i].exchange;
     const TimedChannel::Tried* flip = sources[i]->FlipOn(exchange.reply);
-    const Call call{
+    Call call{
         .reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
         .answer = answer.name,
         .caller = request.service,
         .callee = traced[i].service,
         .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
         .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
-        .held_us = flip != nullptr && flip->coin.marked ? flip->coin.held_us : uint16_t{0},
         .sequel = sequels[i]};
     if (flip != nullptr) {
       HeldAnswer held = TrialOn(call.callee, flip->coin);
@@ -174,6 +173,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
                                          held);
         held.prompt |= MayHaveGrown(held, call.sequel) ? 1 : 0;
       }
+      call.held_us = held.marked != 0 && held.prompt == 0 ? held.held_us : 0;
       Begin(call, held, callee, results);
     }
     calls.emplace_back(call, flip != nullptr && flip->coin.marked);

@@ -106,7 +106,7 @@ class PromptBets {
     HostId client = kNoHost;  // if it has services
     // From the reply to the last request that came on the answer's connection before that left.
     float crowded_after = 0;
-    uint16_t held_us = 0;  // by the callee itself
+    uint16_t held_us = 0;  // by the callee itself, if the records show that
     uint64_t origins = 0;  // of the prompt shams that have passed it, by a hash
     Sequel sequel;
   };
