@@ -158,14 +158,13 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
     const Exchange& exchange = *traced[i].exchange;
     const TimedChannel::Tried* flip = sources[i]->FlipOn(exchange.reply);
-    Call call{
-        .reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
-        .answer = answer.name,
-        .caller = request.service,
-        .callee = traced[i].service,
-        .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
-        .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
-        .sequel = sequels[i]};
+    Call call{.reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
+              .answer = answer.name,
+              .caller = request.service,
+              .callee = traced[i].service,
+              .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
+              .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
+              .sequel = sequels[i]};
     if (flip != nullptr) {
       HeldAnswer held = TrialOn(call.callee, flip->coin);
       if (records.of_connections) {
@@ -369,8 +368,13 @@ PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) 
   for (const Kind& kind : link.kinds)
     sum += kind.calls * Through({.hold_us = kUsualHoldUs}, link, kind).Information();
   const double information = link.belief.Strength(kChanceOfWait) * sum / std::max(found->second.traced, 1.F);
-  return {information, link.checked || (link.relayed && information > kLeastInformationToRelay) ||
-                           (HeedOf(found->second) == Heed::kUnknown && link.critical > 0)};
+  const auto is_unproved = [&](const auto& other) {
+    const auto earlier = other.second.links.find(caller);
+    return earlier != other.second.links.end() && earlier->second.unproved > kMostUnproved;
+  };
+  const bool awaited = HeedOf(found->second) == Heed::kUnknown && link.critical > 0 &&
+                       std::ranges::any_of(callees_, is_unproved);
+  return {information, link.checked || (link.relayed && information > kLeastInformationToRelay) || awaited};
 }
 
 }  // namespace ripplemap

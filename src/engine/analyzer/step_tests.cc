@@ -17,15 +17,17 @@ constexpr size_t kSpansToSaveUp = 32;
 constexpr SpanId kLifeOfUntimed = 2 * kMinute / kSpanLength;
 constexpr Offset kCoarsestTick = 1000;
 
-// A settled link is still held, for the sake of the chains through it. In time a busy one needs fewer marks,
-// since a retest takes only a few.
+// A settled link is still held, for the sake of the chains through it. A quiet one gets all that its budget
+// allows. A busy one leaves more to pulses, and more again in time, since a retest takes only a few marks.
 double MarksToRelay(double calls_per_s, Micros age) {
   constexpr double kShare = 0.0199;  // a bid for the whole budget would ask for higher odds
-  constexpr double kMostPerSecond = 1;
+  constexpr double kQuietPerSecond = 10;
+  constexpr double kMostPerSecond = 50;
   constexpr double kLeastPace = 0.25;
   constexpr double kTimeAtFullPace = 30 * kMinute;
   const double pace = std::clamp(kTimeAtFullPace / static_cast<double>(std::abs(age) + 1), kLeastPace, 1.0);
-  return std::min(kShare * calls_per_s, pace * kMostPerSecond);
+  return kShare *
+         std::min(calls_per_s, pace * std::min(std::sqrt(kQuietPerSecond * calls_per_s), kMostPerSecond));
 }
 
 }  // namespace

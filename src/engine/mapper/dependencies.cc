@@ -237,7 +237,7 @@ void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecor
         .retest_after = TimeToRetest(id),
         .vouches = [&](ServiceId callee, ServiceId to) { return calls_.Vouches(callee, to); }};
     Dependent::Findings findings = service.dependent.Review(sources.now, rules);
-    if (Dependent::Brief brief = service.dependent.Briefed(rules); brief != service.brief) {
+    if (Dependent::Brief brief = service.dependent.Briefed(); brief != service.brief) {
       service.brief = std::move(brief);
       newly_briefed_.insert(id);
     }

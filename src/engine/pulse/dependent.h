@@ -68,7 +68,7 @@ class Dependent {
   void SetCandidates(const std::vector<Candidate>& candidates);
   // Ends the tests that are decided, drops those that lead nowhere, and opens others.
   Findings Review(Micros now, const Rules& rules);
-  Brief Briefed(const Rules& rules) const;
+  Brief Briefed() const;
   // Says that the map has this edge. Its retest begins, unless a test of the pair is under way.
   void Reopen(ServiceId dependency, const Gain& published, Micros now);
   // The services whose pulses can still tell it something.

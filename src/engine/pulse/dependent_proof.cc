@@ -57,13 +57,12 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
   return std::nullopt;
 }
 
-Dependent::Brief Dependent::Briefed(const Rules& rules) const {
+Dependent::Brief Dependent::Briefed() const {
   Brief brief;
   for (const auto& [service, pair] : pairs_) {
     if (!pair.study) continue;
     if (pair.study->proof && pair.routes.contains(service)) brief.settled.push_back(service);
-    if (pair.study->published && !pair.study->doubts.Leak(MayBeLengthened(id_, service, rules)))
-      brief.vouched.push_back(service);
+    if (pair.study->published) brief.vouched.push_back(service);
     for (const auto& [via, route] : pair.routes) {
       if (route.tester && via == service && !steps_.IsShown(via, kSureAt) &&
           route.tester->Statistic() >= kStepWantedAt)

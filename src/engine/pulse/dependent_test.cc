@@ -68,8 +68,8 @@ void ShowStep(Dependent& dependent) {
   dependent.steps().Add({.origin = kCallee, .via = kCallee, .on_tails = true}, stored);
 }
 
-std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts) {
-  Scene scene(waits);
+std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts, Sensor sensor) {
+  Scene scene(waits, sensor);
   Dependent dependent(kCaller);
   ShowStep(dependent);
   for (SpanId span = 0; span < 100; ++span) {
@@ -86,13 +86,18 @@ std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts) {
   return std::nullopt;
 }
 
-TEST(Dependent, ProvesAWaitWithItsGain) {
-  const Gain gain = FirstFinding(true, false).value().gain.value();
+class EachSensor : public testing::TestWithParam<Sensor> {};
+INSTANTIATE_TEST_SUITE_P(Dependent, EachSensor, testing::Values(Sensor::kOwners, Sensor::kConnections));
+
+TEST_P(EachSensor, ProvesAWaitWithItsGain) {
+  const Gain gain = FirstFinding(true, false, GetParam()).value().gain.value();
   EXPECT_NEAR(gain.estimate, 1, 0.1);
   EXPECT_TRUE(gain.low < 1 && gain.high > 1);
 }
 
-TEST(Dependent, ClaimsNothingOfACallThatIsNotWaitedFor) { EXPECT_FALSE(FirstFinding(false, false)); }
+TEST_P(EachSensor, ClaimsNothingOfACallThatIsNotWaitedFor) {
+  EXPECT_FALSE(FirstFinding(false, false, GetParam()));
+}
 
 // Whether the callee's pulses prove the edge, within a few minutes.
 bool Proves(Scene& scene, Dependent& dependent, const Dependent::Rules& rules) {
@@ -109,16 +114,16 @@ TEST(Dependent, NeedsHoldsOnRepliesEvenUnderFlowRecords) {
   dependent.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}});
   const Dependent::Rules rules{.to_prove = 30, .to_remove = 12, .retest_after = kDay};
   EXPECT_FALSE(Proves(scene, dependent, rules));
-  EXPECT_EQ(dependent.Briefed(rules), Dependent::Brief{.steps_wanted = {kCallee}});
+  EXPECT_EQ(dependent.Briefed(), Dependent::Brief{.steps_wanted = {kCallee}});
 
   ShowStep(dependent);
   EXPECT_TRUE(Proves(scene, dependent, rules));
-  EXPECT_EQ(dependent.Briefed(rules), (Dependent::Brief{.settled = {kCallee}, .vouched = {kCallee}}));
+  EXPECT_EQ(dependent.Briefed(), (Dependent::Brief{.settled = {kCallee}, .vouched = {kCallee}}));
 }
 
-TEST(Dependent, LosesNothingBySavingAndLoading) {
-  const Dependent::Finding steady = FirstFinding(true, false).value();
-  const Dependent::Finding restarted = FirstFinding(true, true).value();
+TEST_P(EachSensor, LosesNothingBySavingAndLoading) {
+  const Dependent::Finding steady = FirstFinding(true, false, GetParam()).value();
+  const Dependent::Finding restarted = FirstFinding(true, true, GetParam()).value();
   EXPECT_EQ(restarted.record.DebugString(), steady.record.DebugString());
   EXPECT_EQ(restarted.gain.value().high, steady.gain.value().high);
 }

@@ -6,7 +6,6 @@ namespace ripplemap {
 namespace {
 
 // In standard errors.
-constexpr float kPlain = 3.5;
 constexpr float kClear = 2.5;
 constexpr float kShown = 2;
 constexpr float kFaint = 1;
@@ -50,12 +49,6 @@ bool Doubts::StandAgainst(ServiceId via, const RouteTester& tester, Leads leads)
   const Signs& route = found->second;
   if (tester.ShiftedShare() * route.late.marked_weight < kFewestLate) return true;
   return AddsNoTime(route, tester) || LeavesLatenciesAlone(route, tester);
-}
-
-bool Doubts::Leak(Leads leads) const {
-  return std::ranges::any_of(signs_, [&](const auto& entry) {
-    return entry.second.call_score.strength() >= kPlain && !leads(entry.first);
-  });
 }
 
 // A hold on a call that nobody waits for can shorten remainders, and under a law with two peaks that looks

@@ -19,9 +19,6 @@ class Doubts {
   void Add(const CallStream& stream, bool tested, const PulseTrials& at_d);
 
   bool StandAgainst(ServiceId via, const RouteTester& tester, Leads leads) const;
-  // Whether the pulses clearly lengthen any call that doesn't lead to them, however little. Then the
-  // service's callers may be those who lose that time.
-  bool Leak(Leads leads) const;
 
   void serialize(auto& archive) { archive(signs_); }
 
