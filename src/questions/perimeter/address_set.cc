@@ -1,10 +1,11 @@
 #include "questions/perimeter/address_set.h"
 
 #include <absl/numeric/int128.h>
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+
+#include "engine/catalog/prefix.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -76,21 +77,15 @@ Spans Joined(const Spans& a, const Spans& b) {
 }  // namespace
 
 std::optional<AddressRange> AddressRange::Parse(std::string_view text) {
-  const size_t split = text.find_first_of("/-");
-  const std::optional<Address> first = Address::Parse(text.substr(0, split));
-  if (!first) return std::nullopt;
-  if (split == std::string_view::npos) return Of(*first);
-  const std::string rest(text.substr(split + 1));
-  if (text[split] == '-') {
-    const std::optional<Address> last = Address::Parse(rest);
-    if (!last || *last < *first || last->IsV4() != first->IsV4()) return std::nullopt;
+  if (const size_t dash = text.find('-'); dash != std::string_view::npos) {
+    const std::optional<Address> first = Address::Parse(text.substr(0, dash));
+    const std::optional<Address> last = Address::Parse(text.substr(dash + 1));
+    if (!first || !last || *last < *first || last->IsV4() != first->IsV4()) return std::nullopt;
     return AddressRange{*first, *last};
   }
-  const int width = first->IsV4() ? kV4Bits : kV6Bits;
-  int length = 0;
-  if (!absl::SimpleAtoi(rest, &length) || length < 0 || length > width) return std::nullopt;
-  const Number free = LowBits(width - length);
-  return AddressRange{AddressOf(NumberOf(*first) & ~free), AddressOf(NumberOf(*first) | free)};
+  const std::optional<Prefix> prefix = Prefix::Parse(text);
+  if (!prefix) return std::nullopt;
+  return AddressRange{prefix->first, AddressOf(NumberOf(prefix->first) | LowBits(prefix->free_bits))};
 }
 
 std::string AddressRange::ToString() const {
