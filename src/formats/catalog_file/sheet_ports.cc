@@ -1,7 +1,10 @@
 #include "formats/catalog_file/sheet_ports.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "plumbing/base/address.h"
@@ -10,16 +13,25 @@ namespace ripplemap::catalog_file {
 namespace {
 
 // Who has a port on a host, and beside which addresses.
-struct Users {
-  std::set<std::string> services;
-  std::set<std::string> addresses;
-
-  bool ToldApartByAddress() const {
-    return services.size() > 1 && addresses.size() > 1 && !addresses.contains("");
+class Users {
+ public:
+  void Add(std::string_view service, std::string_view address) {
+    if (first_service_.empty()) std::tie(first_service_, first_address_) = std::pair(service, address);
+    other_service_ |= service != first_service_;
+    other_address_ |= address != first_address_;
+    no_address_ |= address.empty();
   }
+  bool ToldApartByAddress() const { return other_service_ && other_address_ && !no_address_; }
+
+ private:
+  std::string_view first_service_;
+  std::string_view first_address_;
+  bool other_service_ = false;
+  bool other_address_ = false;
+  bool no_address_ = false;
 };
 
-using UsersByPort = std::map<std::pair<std::string, std::string>, Users>;  // by host and port
+using UsersByPort = absl::flat_hash_map<std::pair<std::string_view, std::string>, Users>;  // by host and port
 
 // One listener for each instance and port.
 std::vector<Listener> ListInstances(const pb::Catalog::Service& service,
@@ -74,11 +86,8 @@ void SheetPorts::AddTo(pb::Catalog& catalog) const {
   for (const auto& [service, rows] : rows_) {
     for (const Row& row : rows) {
       for (const std::string& host : row.hosts) {
-        for (const Listener& listener : row.ports) {
-          Users& entry = users[{host, FormatPort(listener)}];
-          entry.services.insert(service);
-          entry.addresses.insert(row.address);
-        }
+        for (const Listener& listener : row.ports)
+          users[{host, FormatPort(listener)}].Add(service, row.address);
       }
     }
   }

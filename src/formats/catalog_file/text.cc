@@ -38,13 +38,18 @@ std::string WithPlainSpaces(const std::string& text) {
   return plain;
 }
 
-// One spelling for what looks the same: composed accents, plain spaces and plain line ends.
-std::string Normalize(const std::string& text) {
+std::string ComposeAccents(const std::string& text) {
+  if (std::ranges::all_of(text, absl::ascii_isascii)) return text;
   const std::unique_ptr<uint8_t, decltype(&free)> composed(
       utf8proc_NFC(reinterpret_cast<const uint8_t*>(text.c_str())), free);
   if (!composed) throw Error("this is not UTF-8 text");
+  return reinterpret_cast<const char*>(composed.get());
+}
+
+// One spelling for what looks the same: composed accents, plain spaces and plain line ends.
+std::string Normalize(const std::string& text) {
   return WithPlainSpaces(absl::StrReplaceAll(
-      reinterpret_cast<const char*>(composed.get()),
+      ComposeAccents(text),
       {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00A0", kNoBreak}, {"\u200B", ""}, {"\uFEFF", ""}}));
 }
 

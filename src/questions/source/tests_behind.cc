@@ -1,5 +1,6 @@
 #include "questions/source/tests_behind.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace ripplemap {
@@ -16,12 +17,18 @@ std::map<std::string, pb::TestRecord> FetchTests(Control& control, std::vector<s
 }
 
 std::vector<std::string> ExperimentsOf(const pb::Map& map) {
-  std::vector<std::string> experiments;
+  std::vector<std::pair<int64_t, const std::string*>> dated;
   for (const pb::Edge& edge : map.edges()) {
-    experiments.push_back(edge.experiment());
-    if (edge.has_waits()) experiments.push_back(edge.waits().experiment());
+    dated.emplace_back(edge.last_confirmed().seconds(), &edge.experiment());
+    if (edge.has_waits())
+      dated.emplace_back(edge.waits().last_confirmed().seconds(), &edge.waits().experiment());
   }
-  for (const pb::Removal& removal : map.removed()) experiments.push_back(removal.experiment());
+  for (const pb::Removal& removal : map.removed())
+    dated.emplace_back(removal.at().seconds(), &removal.experiment());
+  std::ranges::stable_sort(dated, {}, [](const auto& entry) { return entry.first; });
+  std::vector<std::string> experiments;
+  experiments.reserve(dated.size());
+  for (const auto& [time, experiment] : dated) experiments.push_back(*experiment);
   return experiments;
 }
 
