@@ -11,9 +11,9 @@ namespace ripplemap::api {
 namespace {
 
 constexpr size_t kVersionsKept = 4;
-// A map with more entries takes hundreds of megabytes, so only as many are kept as a diff needs.
+// A map with more entries takes hundreds of megabytes, so only one is kept beside those indexed ahead.
 constexpr int kLargeMap = 200'000;
-constexpr size_t kLargeVersionsKept = 2;
+constexpr size_t kLargeVersionsKept = 3;
 constexpr uint32_t kVersionsIndexedAhead = 2;  // for the changes from one to the next
 constexpr size_t kMostEvictedInUse = 2;
 constexpr Micros kRoomPoll = 5 * kMillisecond;
@@ -58,6 +58,11 @@ std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
   const std::scoped_lock admitting(admitting_);
   while (CountEvictedInUse() >= kMostEvictedInUse) SleepFor(kRoomPoll);
   malloc_trim(0);  // or each thread's arena keeps the room of the last version that it loaded
+  return Find(version);
+}
+
+std::shared_ptr<const query::Graph> GraphCache::GetAnother(uint32_t version) {
+  compared_ = version;
   return Find(version);
 }
 
@@ -109,7 +114,10 @@ std::shared_ptr<const query::Graph> GraphCache::Find(uint32_t version) {
   const std::scoped_lock lock(mutex_);
   if (auto graph = Use(map->version())) return graph;
   graphs_.push_front(Index(std::move(map)));
-  while (graphs_.size() > kept) evicted.splice(evicted.end(), graphs_, std::prev(graphs_.end()));
+  while (graphs_.size() > kept) {
+    const bool stays = graphs_.back()->map().version() == compared_;
+    evicted.splice(evicted.end(), graphs_, std::prev(graphs_.end(), stays ? 2 : 1));
+  }
   evicted_.remove_if([](const auto& graph) { return graph.expired(); });
   evicted_.insert(evicted_.end(), evicted.begin(), evicted.end());
   return graphs_.front();

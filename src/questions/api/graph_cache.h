@@ -23,8 +23,9 @@ class GraphCache {
   std::shared_ptr<const query::Graph> Get(uint32_t version);
   // As Control::GetCurrentMap.
   std::shared_ptr<const query::Graph> GetCurrent();
-  // As Get, for a caller that holds one, and so can't wait for others.
-  std::shared_ptr<const query::Graph> GetAnother(uint32_t version) { return Find(version); }
+  // As Get, for a caller that holds one, and so can't wait for others. The last such version stays, since
+  // a rule or an open page compares each new one with it.
+  std::shared_ptr<const query::Graph> GetAnother(uint32_t version);
   // Does at once what it would soon do anyway.
   void IndexNewest();
 
@@ -50,7 +51,8 @@ class GraphCache {
   std::string current_rates_id_;
   std::mutex last_mutex_;
   std::weak_ptr<const query::Graph> last_;  // to be indexed
-  std::atomic<Micros> index_until_ = 0;     // by the steady clock
+  std::atomic<uint32_t> compared_ = 0;
+  std::atomic<Micros> index_until_ = 0;  // by the steady clock
   Repeater indexer_;
 };
 

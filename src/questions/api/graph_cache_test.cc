@@ -23,5 +23,17 @@ TEST(GraphCache, LoadsNoMoreOldVersionsWhileQuestionsHoldTooMany) {
   EXPECT_EQ(waiting.get(), 7);
 }
 
+TEST(GraphCache, KeepsTheVersionThatNewOnesAreComparedWith) {
+  std::vector<pb::Map> maps(9);
+  for (size_t i = 0; i < maps.size(); ++i) maps[i].set_version(i + 1);
+  query::SavedMaps saved(maps, {});
+  GraphCache cache(saved);
+  const std::weak_ptr<const query::Graph> compared = cache.GetAnother(1);
+  const std::weak_ptr<const query::Graph> other = cache.Get(2);
+  for (uint32_t version = 3; version <= 9; ++version) cache.Get(version);
+  EXPECT_FALSE(compared.expired());
+  EXPECT_TRUE(other.expired());
+}
+
 }  // namespace
 }  // namespace ripplemap::api
