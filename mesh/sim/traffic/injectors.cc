@@ -58,30 +58,38 @@ Injectors::Injectors(const Program& program, Links& links, size_t host_count, co
       gates_(links.size()),
       queues_(links.size()),
       pools_(links.size()),
-      instances_(program.processes().size()),
-      unearned_(instances_.size()),
       hosts_(host_count) {
   for (HostState& host : hosts_) {
     host.injector.lease_until = std::numeric_limits<uint64_t>::max();
     host.injector.longest_hold_us = kLongestHoldUs;
     host.injector.room_us = kHoldLimitUs - (physics_.LatestRelease() / kNanosPerMicro);
   }
-  for (ProcessId id = 0; id < instances_.size(); ++id) {
-    instances_[id].random = Random(options.seed, Random::Purpose::kInjector, id);
-    instances_[id].host = program.processes()[id].host;
-  }
-  FindPayers();
+  FindPayers(options.seed);
   for (LinkId link = 0; schedule_ != nullptr && link < links.size(); ++link)
     SetRule(link, kRequestIn, kScheduled);
 }
 
-void Injectors::FindPayers() {
+void Injectors::FindPayers(uint64_t seed) {
+  const std::span<const Process> processes = program_.processes();
+  const auto pays = [](const Process& process) {
+    return process.service != ripplemap::kNoService && !process.elsewhere;
+  };
+  instances_.reserve(1 + std::ranges::count_if(processes, pays));
+  instances_.emplace_back();
+  std::vector<uint32_t> payers(processes.size());
+  for (ProcessId id = 0; id < processes.size(); ++id) {
+    if (!pays(processes[id])) continue;
+    payers[id] = instances_.size();
+    instances_.push_back(
+        {.random = Random(seed, Random::Purpose::kInjector, id), .host = processes[id].host});
+  }
+  unearned_.resize(instances_.size());
   absl::flat_hash_map<std::pair<ProcessId, HostId>, uint32_t> credits;
   for (LinkId id = 0; id < links_.size(); ++id) {
     const Link& link = links_[id];
     const HostId client = link.client.host;
     gates_[id][kRequestIn] = gates_[id][kReplyOut] = {
-        .payer = link.instance,
+        .payer = payers[link.instance],
         .credit = credits.try_emplace({link.instance, client}, credits.size()).first->second};
   }
   credits_.resize(credits.size());
@@ -101,7 +109,8 @@ void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) 
     const bool may_be_own =
         own.own_clients().all() || std::ranges::count(own.own_clients().hosts(), client) > 0;
     gates_[link][kRequestIn].own = may_be_own;
-    instances_[links_[link].instance].longest_request_us = LongestRequestUs(own.longest_request_ms());
+    instances_[gates_[link][kRequestIn].payer].longest_request_us =
+        LongestRequestUs(own.longest_request_ms());
     SetRule(link, kRequestIn, may_be_own ? TrialRule{} : on_requests);
     SetRule(link, kReplyOut, may_be_own ? TrialRule{} : ReplyRuleFor(client, own));
   }

@@ -98,7 +98,7 @@ class Injectors {
   // Where a link's messages pass one injector.
   struct alignas(32) Gate {
     TrialRule rule{};
-    ProcessId payer = 0;
+    uint32_t payer = 0;
     uint32_t credit = 0;
     bool own = false;  // the link's calls may be the service's own
   };
@@ -120,7 +120,7 @@ class Injectors {
     Injector injector{};
   };
 
-  void FindPayers();
+  void FindPayers(uint64_t seed);
   void ApplyTo(const ChannelLayout& channel, const ripplemap::pb::HostPlan& plan);
   void SetRule(LinkId link, Stop stop, TrialRule rule);
   Verdict Try(const Passage& passage);
@@ -144,7 +144,7 @@ class Injectors {
   std::vector<std::array<Queue, kStopCount>> queues_;
   std::vector<std::vector<Connection>> pools_;
   std::vector<Credit> credits_;
-  std::vector<Instance> instances_;  // by process, like the next
+  std::vector<Instance> instances_;  // by payer, like the next; all stand-ins share the first
   std::vector<Load> unearned_;
   std::vector<HostState> hosts_;
   uint32_t tick_ = 0;
