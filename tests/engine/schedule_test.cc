@@ -35,7 +35,7 @@ TEST(Schedule, RestsOnceAllIsSettledAndWakesForTheRetest) {
   const Mesh mesh = Loop(1);
   WatchedMethod method(mesh);
   const Outcome outcome = MapTruthfully(mesh, method, 20 * 60 * kMinute, {});
-  EXPECT_GT(method.ChanceAt(4 * kMinute), 0.01);
+  EXPECT_GT(method.ChanceAt(5 * kMinute), 0.01);
   EXPECT_EQ(method.ChanceAt(8 * 60 * kMinute), 0);
   const auto edge = std::ranges::find(outcome.map.edges(), "depends", &pb::Edge::kind);
   ASSERT_NE(edge, outcome.map.edges().end());

@@ -137,6 +137,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     sources.resize(traced.size(), &timed);
   }
   std::vector<Sequel> sequels = tracer_.Trace(traced, static_cast<float>(records.tick));
+  of_connections_ = records.of_connections;
   shared_ =
       std::ranges::count_if(channels, [](const TimedChannel& timed) { return timed.channel->inbound; }) > 1;
   if (shared_) {
@@ -262,6 +263,12 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
 void PromptBets::Check(HeldAnswer& trial, Call& call, const Callee& callee) const {
   const Sequel& sequel = call.sequel;
   if (shared_ && sequel.contested && trial.swallowable()) trial.passed |= HeldAnswer::kMistakable;
+  if (of_connections_ && call.held_us > 0) {
+    // The hold also moved the connection's end at the callee, whose answer so looked slow. No bet is made.
+    trial.prompt |= trial.marked == 0 && trial.step_count() == 1 ? 1 : 0;
+    trial.steps.lost &= ~1U;
+    trial.prompt_share = 1 - trial.kept_share;
+  }
   const bool tells = trial.marked == 0 && trial.prompt != 0 && !trial.repeated() && trial.steps.lost == 0;
   if (const uint64_t bit = uint64_t{1} << Scatter(uint64_t{call.reply} << 32 | trial.origin) % 64; tells) {
     trial.passed |= (call.origins & bit) != 0 ? HeldAnswer::kRepeated : 0;

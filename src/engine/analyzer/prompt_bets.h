@@ -127,7 +127,8 @@ class PromptBets {
 
   Tracer tracer_;
   SpanId span_ = 0;
-  bool shared_ = false;  // by several services
+  bool of_connections_ = false;  // as in Records
+  bool shared_ = false;          // by several services
   std::map<ServiceId, Callee> callees_;
   std::deque<Kept> kept_;
 };
