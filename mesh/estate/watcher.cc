@@ -55,7 +55,11 @@ Json WatchCluster(const Run& run) {
     statuses.push_back(std::move(status));
   }
   run.SleepUntil(times.end());
-  if (calm_version) SaveEdges(run, *calm_version, kCalmMapFile);
+  if (calm_version) {
+    SaveEdges(run, *calm_version, kCalmMapFile);
+  } else {
+    WriteFile(run.results() / kCalmMapFile, "");  // no client could have read any edge
+  }
   if (times.faults) SaveEdges(run, kNewestVersion, kLastMapFile);
   return statuses;
 }

@@ -84,5 +84,24 @@ TEST(Machines, RunUnattendedWithTheCheckerAndRestartANodeThatDies) {
   EXPECT_EQ(report["records"]["stored_connections"], report["traffic"]["connections"]);
 }
 
+TEST(Machines, TheEstatesBenchmarkReadsBackWhatItsPortionsSent) {
+  EnterSandbox(testing::TempDir() + "estate-" + std::to_string(getpid()));
+  setenv("TMPDIR", "/run", 1);
+  RunProgram({"ip", "link", "set", "lo", "up"});
+  const ripplemap::RunFolder run;
+  const fs::path plan = run.path() / "plan";
+  const std::string servers = "127.0.0.1,127.0.0.2,127.0.0.3";
+  RunProgram({kProgram, "bench", "estate", "prepare", kMesh, "--out", plan, "--seconds=10", "--portions=3",
+              "--senders=127.0.0.4", "--collectors=" + servers, "--detectors=" + servers,
+              "--controllers=" + servers});
+  RunProgram({kProgram, "bench", "estate", "start", plan, "--data", run.path() / "data", "--out",
+              run.path() / "shares", fmt::format("--at={}", SystemClock().Now() / kSecond + kLeadSeconds)});
+  // It throws if a node crashed or a record was lost.
+  Json figures =
+      Json::parse(RunProgram({kProgram, "bench", "estate", "gather", plan, run.path() / "shares"}));
+  EXPECT_GT(figures["records_verified"], 0);
+  EXPECT_GT(figures["warm"]["collector"]["cores"], 0);
+}
+
 }  // namespace
 }  // namespace ripplemesh
