@@ -18,6 +18,7 @@ import yaml
 from exporters import SERVED_PORT, Exporters, plan_exporters
 from history import Json
 from joining import JOINED, RULED_OUT, WATCHED, adoption_rules, begin_join, finish_join
+from monitoring import RULES
 
 SITES = {"east": 1, "west": 2, "north": 3}
 HOW = {
@@ -103,6 +104,7 @@ class Cluster:
             self.catalog["services"].append({"name": f"on-{e.host}", "port": SERVED_PORT, "hosts": [e.host]})
         if self.joined:
             self.catalog["adopt"] = adoption_rules(self.services)
+            self.catalog["never"] = RULES
         json.dump(self.catalog, open("catalog.json", "w"))
 
         def at(*ends: Any) -> str:
@@ -330,12 +332,15 @@ class Cluster:
         )
 
     def https(self, controller: str, path: str, method: str = "GET") -> Json | None:
+        return json.loads(self.fetch(controller, path, method) or "null")
+
+    def fetch(self, controller: str, path: str, method: str = "GET") -> str | None:
         link, self.last.code = self.connect(controller), 0
         try:
             link.request(method, "/api/v1/" + path, headers={"Authorization": "Bearer " + self.token})
             reply = link.getresponse()
             self.last.code = reply.status
-            return json.loads(reply.read()) if reply.status == 200 else None
+            return reply.read().decode() if reply.status == 200 else None
         except (OSError, http.client.HTTPException):
             return None
         finally:

@@ -15,6 +15,7 @@ from judge_delays import judge_delays
 from judge_exports import judge_exports
 from judge_joining import judge_joining
 from judge_maps import judge_maps, judge_seen_calls, report_gains
+from judge_monitoring import judge_monitoring
 from judge_records import judge_records
 from judge_settings import judge_settings
 
@@ -99,6 +100,7 @@ def main() -> int:
     judge_settings()
     judge_exports()
     judge_joining(mesh)
+    judge_monitoring(mesh, rows, hosts)
     judge_lost_site(holds)
     report_gains(mesh)
     report_recovery(holds)
@@ -116,9 +118,12 @@ def main() -> int:
         "depends",
         "reads",
         "confirmed_changes",
+        "health_rates",
+        "edge_counters",
+        "diffs",
         "exports_stored",
         "export_drops_due_to_be_counted",
-        *["adopted_services"] * (not events["upgraded"]),
+        *["adopted_services", "verdicts_on_rules"] * (not events["upgraded"]),
     ):
         if not figures[name]:
             breach("the run looked at something", 0, f"no {name}")

@@ -16,6 +16,7 @@ from batch import make_batch, varint
 from cluster import BUDGETS, HOW, SINKS, SITES, Cluster, sh
 from history import Json
 from joining import NEW_CALL, NEWCOMERS, RULED_OUT, WATCHED
+from monitoring import monitor
 
 LOAD = {"east": (1100, 1100, 1), "west": (700, 20, 25), "north": (120, 120, 1)}  # high rate, low rate, period
 
@@ -89,7 +90,7 @@ class Lab(Cluster):
                 step(*arguments)
                 time.sleep(pause)
 
-        jobs = [(1, self.relabel), (1, self.set_budget)] + [
+        jobs = [(1, self.relabel), (1, self.set_budget), (2, monitor, self)] + [
             (p, f, s) for s in SITES for p, f in ((0, self.witness), (4, self.query))
         ]
         jobs += [
