@@ -40,14 +40,15 @@ def judge_health(mesh: Json, calls: dict[Pair, np.ndarray]) -> None:
                 breach("M1 health is right or unknown", e["t"], f"{pair} is no call")
                 continue
             for period, start in ("now", e["t"] - OLDEST_NOW), ("day", mesh["epoch"] + SPAN):
-                rate, truth = edge[period].get("requests_per_s"), rates_by_span(calls[pair], start, e["t"])
+                said = edge.get(period, {})
+                rate, truth = said.get("requests_per_s"), rates_by_span(calls[pair], start, e["t"])
                 figures["health_unknown" if rate is None else "health_rates"] += 1
                 # A day may begin before the traffic, and a name's calls end when it is changed.
                 least = 0 if period == "day" or {"mid-east", "side-east"} & {*pair} else truth.min()
                 if rate is not None and not least * (1 - TOLERANCE) <= rate <= truth.max() * (1 + TOLERANCE):
                     text = f"{pair}, {period}: {rate}, not {least} to {truth.max()}"
                     breach("M1 health is right or unknown", e["t"], text)
-                if edge[period].get("refusals_per_s"):
+                if said.get("refusals_per_s"):
                     breach("M1 health is right or unknown", e["t"], f"{pair} was never refused")
 
 
