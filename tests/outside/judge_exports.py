@@ -8,6 +8,7 @@ from exporters import DELAY, IN_MESSAGE, number_of
 from history import Json, breach, events, figures
 
 UNSYNCED = 0.25  # seconds: the manual's tenth, and the collector's wait for a crowded CPU
+UNSYNCED_IN_OLDER = 1.15  # 0.3.1 wrote once a second
 WAITING = DELAY + 15  # seconds until a healthy site has stored a record on two machines
 COUNTED_WITHIN = 2  # seconds
 ON_DISK = 'cause="damaged log"', 'cause="crash"'  # losses that only a later process can find
@@ -23,7 +24,8 @@ def allowed_losses(name: str) -> list[tuple[float, float, str]]:
         back = min(
             (s["t"] for s in events["start"] if s["node"] == name and s["t"] > e["t"]), default=math.inf
         )
-        periods.append((min(frozen, e["t"]) - UNSYNCED * (e["number"] == SIGKILL), back, "in_a_crash"))
+        unsynced = UNSYNCED_IN_OLDER if events["upgraded"] and not periods else UNSYNCED
+        periods.append((min(frozen, e["t"]) - unsynced * (e["number"] == SIGKILL), back, "in_a_crash"))
         frozen = math.inf
     for e in (e for e in events["wiped"] if name in e["nodes"]):
         well = max((f["began"] for f in events["fault"] if f["began"] < e["t"]), default=0)
@@ -76,7 +78,8 @@ def judge_exports() -> None:
     counts = {(e["node"], e["process"]): e for e in events["drops"]}  # the last of each process
     upgraded = max((e["t"] for e in events["upgraded"]), default=0)  # the older release counted no drops
     heard, owed = set(), collections.defaultdict(list)
-    for e in events["export"]:
+    firsts = {e["host"]: e["number"] for e in events["first_export"]}
+    for e in (e for e in events["export"] if e["first"] >= firsts.get(e["host"], 0)):
         found = [stored.pop((e["host"], e["first"] + i), 0) for i in range(IN_MESSAGE)]
         missing = found.count(0)
         figures.update(exported_records=IN_MESSAGE, exports_stored=IN_MESSAGE - missing)

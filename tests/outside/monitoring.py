@@ -13,7 +13,7 @@ RULES = [
     {"name": "a neighbour's call", "from": ["mid-north"], "calls": ["decoy-north"]},
     {"name": "a call that nobody waits for", "from": ["front-*"], "depends_on": ["audit-*"]},
 ]
-REQUESTS = re.compile(r'^traces_service_graph_request_total\{client="(.*)",server="(.*)"\} (\S+)$', re.M)
+REQUESTS = re.compile(r'^traces_service_graph_request_total\{client="(.*?)".*server="(.*?)".* (\S+)$', re.M)
 
 
 def monitor(cluster: "Cluster") -> None:

@@ -5,6 +5,7 @@ import time
 from signal import SIGKILL, SIGTERM
 
 from cluster import SITES
+from exporters import number_of
 from history import Json
 from lab import Lab
 from steps import damage, stands, wipe
@@ -21,10 +22,17 @@ def settings(lab: Lab) -> Json:
 
 
 def records(lab: Lab, last_span: int) -> list[Json]:
-    """Exported records may still be waiting, and are judged by their numbers."""
     answers = [lab.cli("flows", "query", "--all", "--from", "2h", view=site) for site in SITES]
     found = (r for a in answers for r in map(json.loads, a.stdout.splitlines()))
+    # Exported records may still be waiting, so they are judged by their numbers.
     return [r for r in found if r["span"] <= last_span and not r["host"].startswith("exporter-")]
+
+
+def log_first_exports(lab: Lab) -> None:
+    """0.3.1 drops the first span of each exporter, which is no fault of the upgrade."""
+    for e in lab.exporters.exporters:
+        lines = lab.answer("flows", "query", "--from", "2h", "--host", e.host, view=e.site).splitlines()
+        lab.log("first_export", host=e.host, number=min(map(number_of, lines))[1])
 
 
 def filled(fields: Json) -> Json:
@@ -68,6 +76,7 @@ def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
     newest, last_span = max(lab.versions), int(time.time() // 5) - 2
     versions = {v: contents(lab, v) for v in range(newest, 0, -5)}
     old_settings, old_records = settings(lab), records(lab, last_span)
+    log_first_exports(lab)
     lab.insist("backup", "older-backup")
     lab.binary = binary
     collector, controller = (random.choice(lab.role(role)) for role in ("collector", "controller"))
