@@ -14,8 +14,8 @@ from traps import (
     bursts, chains, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, lockstep, owners,
     placement, pulse_arrivals, pulse_bounds, pulse_changes, pulse_clocks, pulse_commits, pulse_controls,
     pulse_flows, pulse_gains, pulse_gateways, pulse_hidden_ticks, pulse_intervals, pulse_lockstep,
-    pulse_mends, pulse_overlaps, pulse_queues, pulse_remainders, pulse_rhythms, pulse_steps, pulse_strays,
-    pulse_traces, pulse_waits, routes, twins, waits,
+    pulse_mends, pulse_overlaps, pulse_pauses, pulse_queues, pulse_remainders, pulse_rhythms, pulse_steps,
+    pulse_strays, pulse_traces, pulse_waits, routes, twins, waits,
 )
 
 Trap = Callable[[Scene], None]
@@ -90,6 +90,7 @@ def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(traps_in(pulse_traces), "pulse-traps-traces")
     yield trap_mesh(traps_in(pulse_gateways), "pulse-traps-gateways")
     yield trap_mesh(traps_in(pulse_strays), "pulse-traps-strays")
+    yield trap_mesh(traps_in(pulse_pauses), "pulse-traps-pauses")
     yield trap_mesh(traps_in(pulse_flows), "pulse-traps-flows")
     yield trap_mesh(traps_in(pulse_overlaps), "pulse-traps-overlaps")
     yield trap_mesh(traps_in(pulse_waits), "pulse-traps-waits")
