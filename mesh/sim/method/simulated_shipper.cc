@@ -1,6 +1,7 @@
 #include "mesh/sim/method/simulated_shipper.h"
 
 #include "engine/span/cut_at.h"
+#include "engine/span/limit_of_calls.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemesh {
@@ -42,7 +43,7 @@ void SimulatedShipper::Ship(const Catalog& catalog, HostSpan& span) {
   if (span.sensor == Sensor::kConnections) return;
   for (const Channel& channel : span.channels) {
     KeyedRoute& route = span.routes.emplace_back(KeyedRouteOf(channel));
-    if (route.requests < kChannelLimit / 2) continue;
+    if (route.requests < LimitOfCalls(kChannelLimit) / 2) continue;
     for (const ServiceSocket& socket : catalog.ServerSockets(channel.service, span.host))
       route.port = socket.port;
   }

@@ -7,6 +7,7 @@
 
 #include "engine/span/channel_key.h"
 #include "engine/span/host_span.h"
+#include "engine/span/limit_of_calls.h"
 
 namespace ripplemap {
 
@@ -20,7 +21,7 @@ class ChannelHistory {
     double recorded = 1;  // about what share of a span its messages cover
 
     // Whether its records may be thinned.
-    bool busy() const { return per_s * kSpanLength / kSecond > kChannelLimit / 2.0; }
+    bool busy() const { return per_s * kSpanLength / kSecond > LimitOfCalls(kChannelLimit) / 2.0; }
   };
 
   // Call it for every span that is analysed, with or without channels.

@@ -1,6 +1,7 @@
 #include "engine/core/lag_histogram.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <utility>
 
@@ -53,7 +54,7 @@ class LagCounter {
   std::array<uint32_t, kLagBins>& counts_;
   uint32_t& ahead_;
   Offset sign_;  // all ones if the lags run backwards
-  std::array<Offset, 16 * kBlock> lags_{};
+  std::array<Offset, 8 * kBlock> lags_{};
   size_t size_ = 0;
 };
 
@@ -103,6 +104,7 @@ void LagHistogram::AddRange(std::span<const Offset> inputs, std::span<const Offs
     }
   }
   counter.Flush();
+  if (!long_lags) samples_ += static_cast<uint64_t>(samples);
   range.chance_per_us += samples * many_per_us;
   range.inputs += samples * static_cast<double>(inputs.size()) /
                   static_cast<double>(forwards ? inputs.size() : outputs.size());
@@ -113,6 +115,25 @@ void LagHistogram::Fade() {
   for (Range& range : ranges_) range = {range.inputs / 2, range.chance_per_us / 2};
   ahead_ /= 2;
   pairs_ /= 2;
+}
+
+// Outputs above chance tell less the wider they are spread, by the square of that width over the hold.
+double LagHistogram::Promise() const {
+  constexpr int kRun = kBinsPerOctave / 2;
+  constexpr double kHold = 2500;
+  constexpr double kByChance = 1;  // in the root of a count, this is two standard errors
+  double promise = 0;
+  for (int first = 0; first < kLagBins; first += kRun) {
+    uint32_t count = 0;
+    for (int i = 0; i < kRun; ++i) count += counts_[first + i];
+    const Range& range = ranges_[first >= kFirstLongBin];
+    const double end = BinStart(first + kRun);
+    const double chance = range.chance_per_us * (end - BinStart(first));
+    if (count <= chance + kByChance) continue;
+    const double excess = count + chance - 2 * std::sqrt(count * chance) - kByChance;
+    promise += std::max(excess, 0.0) * kHold * kHold / (range.inputs * (kHold * kHold + end * end / 4));
+  }
+  return promise;
 }
 
 double LagHistogram::OutputsPerUs() const {

@@ -26,6 +26,10 @@ class LagHistogram {
   double ChanceAhead() const { return ranges_[0].chance_per_us * kAhead; }
   double OutputsPerUs() const;
   uint64_t pairs() const { return pairs_; }
+  // How many messages of the rarer side it has looked at.
+  uint64_t samples() const { return samples_; }
+  // A rough guess at what a mark on the input would tell, for far less work than fitting a law.
+  double Promise() const;
 
  private:
   // Long lags cost 16 times as much to count as short ones, so they have a smaller sample of their own.
@@ -43,6 +47,7 @@ class LagHistogram {
   std::array<Range, 2> ranges_;
   uint32_t ahead_ = 0;
   uint64_t pairs_ = 0;
+  uint64_t samples_ = 0;
 };
 
 }  // namespace ripplemap

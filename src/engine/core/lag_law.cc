@@ -107,23 +107,49 @@ class Sums {
 // By bin, how far the outputs are above chance, as a share of it.
 using Curve = std::array<float, kLagBins>;
 
-// Three passes of a moving average are nearly a Gaussian's.
-Curve Blurred(const Curve& above, int reach) {
-  // The true widths double at each octave, which would leave a ripple there.
-  const auto width = [](int bin) { return static_cast<float>(BinMiddle(bin) + BinStart(kBinsPerOctave)); };
-  Curve outputs;
-  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] = above[bin] * width(bin);
-  for (int pass = 0; pass < 3; ++pass) {
-    std::array<double, kLagBins + 1> sums{};
-    for (int bin = 0; bin < kLagBins; ++bin) sums[bin + 1] = sums[bin] + outputs[bin];
-    for (int bin = 0; bin < kLagBins; ++bin) {
-      const int first = std::max(0, bin - reach);
-      const int end = std::min(kLagBins, bin + reach + 1);
-      outputs[bin] = static_cast<float>((sums[end] - sums[first]) / (end - first));
+constexpr std::array kReaches = {0, 1, 2, 3, 4, 6, 8, 11};
+constexpr int kLongestReach = kReaches.back();
+
+constexpr Curve CurveOf(auto value_of_bin) {
+  Curve curve{};
+  for (int bin = 0; bin < kLagBins; ++bin) curve[bin] = static_cast<float>(value_of_bin(bin));
+  return curve;
+}
+
+// A running sum would wait for itself at each bin. These sums don't, and the compiler makes several at once.
+Curve MovingAverage(const Curve& curve, int reach) {
+  static constexpr auto kShares = [] {
+    std::array<Curve, kLongestReach + 1> shares{};
+    for (int r = 0; r <= kLongestReach; ++r)
+      shares[r] =
+          CurveOf([r](int bin) { return 1.0 / (std::min(kLagBins, bin + r + 1) - std::max(0, bin - r)); });
+    return shares;
+  }();
+  std::array<float, kLagBins + 2 * kLongestReach> padded;
+  const auto end = std::ranges::copy(curve, std::fill_n(padded.begin(), kLongestReach, 0.F)).out;
+  std::fill_n(end, kLongestReach, 0.F);
+  Curve average;
+  for (int first = 0; first < kLagBins; first += kBinsPerOctave) {
+    std::array<float, kBinsPerOctave> sums{};
+    for (int from = kLongestReach + first - reach; from <= kLongestReach + first + reach; ++from) {
+#pragma GCC unroll 16
+      for (int i = 0; i < kBinsPerOctave; ++i) sums[i] += padded[from + i];
     }
+#pragma GCC unroll 16
+    for (int i = 0; i < kBinsPerOctave; ++i) average[first + i] = sums[i] * kShares[reach][first + i];
   }
-  for (int bin = 0; bin < kLagBins; ++bin) outputs[bin] /= width(bin);
-  return outputs;
+  return average;
+}
+
+// Three passes of a moving average are nearly a Gaussian's.
+Curve Blurred(Curve curve, int reach) {
+  if (reach == 0) return curve;
+  // The true widths double at each octave, which would leave a ripple there.
+  static constexpr Curve kWidths = CurveOf([](int bin) { return BinMiddle(bin) + BinStart(kBinsPerOctave); });
+  for (int bin = 0; bin < kLagBins; ++bin) curve[bin] *= kWidths[bin];
+  curve = MovingAverage(MovingAverage(MovingAverage(curve, reach), reach), reach);
+  for (int bin = 0; bin < kLagBins; ++bin) curve[bin] /= kWidths[bin];
+  return curve;
 }
 
 // A wide law's scores are its slopes, which noise spoils far sooner than its levels. So it is blurred half as
@@ -131,22 +157,28 @@ Curve Blurred(const Curve& above, int reach) {
 // none.
 void SmoothIfWide(const Sums& sums, int first, int end, Curve& above) {
   Curve raw{};
+  Curve chances;
   for (int bin = 0; bin < kLagBins; ++bin) {
     const Run run = sums.Of(bin, bin + 1);
+    chances[bin] = static_cast<float>(run.chance);
     if (run.chance > 0) raw[bin] = static_cast<float>(run.count / run.chance - 1);
   }
+  Curve roots;
+  for (int bin = first; bin < end; ++bin) roots[bin] = std::sqrt(1 + raw[bin]);
   int best = 0;
-  double least_cost = std::numeric_limits<double>::infinity();
-  for (const int reach : {0, 1, 2, 3, 4, 6, 8, 11}) {
+  double least_cost = kCostOfDetail * (end - first);
+  for (const int reach : std::span(kReaches).subspan(1)) {
     const Curve blurred = Blurred(raw, reach);
     Curve rest;
     std::ranges::transform(raw, blurred, rest.begin(), std::minus());
     rest = Blurred(rest, reach);
-    double cost = kCostOfDetail * (end - first) / (2 * reach + 1);
+    float misfit = 0;
     for (int bin = first; bin < end; ++bin) {
-      const double fitted = std::max(1 + blurred[bin] + rest[bin], 1.F);
-      cost += 4 * sums.Of(bin, bin + 1).chance * std::pow(std::sqrt(1 + raw[bin]) - std::sqrt(fitted), 2);
+      const float error = roots[bin] - std::sqrt(std::max(1 + blurred[bin] + rest[bin], 1.F));
+      misfit += 4 * chances[bin] * error * error;
     }
+    if (misfit > least_cost) break;  // and more blur fits worse still
+    const double cost = misfit + kCostOfDetail * (end - first) / (2 * reach + 1);
     if (cost < least_cost) std::tie(least_cost, best) = std::pair(cost, reach);
   }
   if (best == 0) return;

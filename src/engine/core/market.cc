@@ -18,6 +18,7 @@ constexpr double kMostTrialsPerSecond = 100;
 // Of a span, for trials. It leaves room for a server's clock to differ from its client's.
 constexpr double kLeastPart = 1.0 / 16;
 static_assert(kTrialSpanUs == kSpanLength);
+constexpr double kMostRelayed = 1.0 / 64;  // of the replies, where marks are crowded into such a part
 // About what a claim needs, with the cost of its weights and stakes.
 constexpr double kNatsForProof = 16;
 // Only the odds limit what a mark can tell beyond this.
@@ -67,7 +68,8 @@ bool Yields(const Need& need, double nats_per_s) {
 Bid BidFor(const Demand& demand) {
   const double supply = kBudget * demand.per_s;
   Bid bid{.demand = &demand,
-          .marks_per_s = demand.relayed_per_s,
+          .marks_per_s = std::min(demand.relayed_per_s / demand.recorded,
+                                  std::max(demand.relayed_per_s, kMostRelayed * demand.per_s)),
           .recorded = demand.relayed_per_s > 0 ? demand.recorded : 0,
           .long_holds = demand.relayed_per_s > 0,
           .yields = demand.relayed_per_s == 0};

@@ -15,6 +15,9 @@ namespace {
 // run side by side, every reply comes before what follows, but only the last one moves it, and promptly.
 constexpr float kLikely = 0.8F;
 constexpr float kUnlikely = 0.25F;
+constexpr float kUsualStrength = 0.1F;
+constexpr float kLeastTrust = 0.01F;
+constexpr uint64_t kEnoughSamples = 32;
 // A law that rests on this many pairs changes slowly, so it learns from fewer spans.
 constexpr uint64_t kManyPairs = 200'000;
 constexpr uint32_t kSpansForEachLesson = 8;
@@ -41,7 +44,7 @@ Neighbours InputsBefore(const Stream& input, const Flip& flip, Offset longest) {
 }  // namespace
 
 size_t LearningWork(size_t messages, size_t testers) {
-  constexpr size_t kWorkForEachMessage = 12;
+  constexpr size_t kWorkForEachMessage = 8;
   constexpr size_t kLeastWork = 750;
   return std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers, 1));
 }
@@ -69,6 +72,16 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
   return score;
 }
 
+float PairTester::StrengthOfBest() const {
+  float expected = 0;
+  float full = 1e-9;
+  for (const Bets& bets : bets_) {
+    expected = std::max(expected, bets.information[1] * bets.strength);
+    full = std::max(full, bets.information[1]);
+  }
+  return expected / full;
+}
+
 Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading reading) {
   Bets& bets = bets_[reading];
   Tally tally;
@@ -93,10 +106,18 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
   if (tally.empty()) return tally;
   bets.belief.Add(tally);
   bets.strength = static_cast<float>(bets.belief.Strength(bets.prior));
+  trust_ = std::clamp(StrengthOfBest() / kUsualStrength, kLeastTrust, 1.F);
   return tally;
 }
 
 void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
+  Count(input, output, work);
+  FitIfDue(!IsInbound(input.key));
+}
+
+bool PairTester::well_sampled() const { return histogram_.samples() >= kEnoughSamples; }
+
+void PairTester::Count(const Stream& input, const Stream* output, size_t work) {
   if (++spans_ % kHalfLifeSpans == 0) {
     histogram_.Fade();
     inputs_ /= 2;
@@ -111,8 +132,11 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   constexpr size_t kStepsToSearch = 8;
   if (!IsInbound(input.key) && IsInbound(output->key))
     calling_share_.Learn(input, *output, 1 + work / kStepsToSearch);
+  promise_ = static_cast<float>(histogram_.Promise());
+}
 
-  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 2) Fit(!IsInbound(input.key));
+void PairTester::FitIfDue(bool on_replies) {
+  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ * 7 / 8) Fit(on_replies);
 }
 
 // Bets that were made with an older law count for less, so a test that lost is tried again now and then.

@@ -24,6 +24,13 @@ class PairTester {
   Tally Bet(const Stream& input, const Stream& output, pb::Reading reading = pb::WHOLE);
   // `output` is null if the span had none. `work` is as in LagHistogram::Add().
   void Learn(const Stream& input, const Stream* output, size_t work);
+  // The two halves of Learn(), for a caller that can't afford a law for every pair.
+  void Count(const Stream& input, const Stream* output, size_t work);
+  void FitIfDue(bool on_replies);
+  // Ranks it among other pairs, with or without a law. It falls as its bets lose.
+  double promise() const { return promise_ * trust_; }
+  // Whether a plain law would have shown by now.
+  bool well_sampled() const;
 
   bool promising() const { return law_ != nullptr; }
   const LagLaw& law() const { return *law_; }
@@ -42,6 +49,7 @@ class PairTester {
   };
 
   double InputsPerUs() const { return inputs_ / (watched_us_ + 1); }
+  float StrengthOfBest() const;
   void Fit(bool on_replies);
   double Score(const Stream& input, const Flip& flip, const Stream& output, pb::Reading reading) const;
 
@@ -54,6 +62,8 @@ class PairTester {
   double outputs_per_us_at_fit_ = 0;
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
+  float promise_ = 0;
+  float trust_ = 1;
 };
 
 }  // namespace ripplemap

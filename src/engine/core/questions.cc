@@ -1,13 +1,19 @@
 #include "engine/core/questions.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "engine/core/split_work.h"
+#include "engine/span/scatter.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr size_t kTestsForEachQuestion = 8;
+constexpr size_t kLeadersForEachChannel = 3;
+constexpr uint32_t kSpansForEachTurn = 8;
+constexpr uint32_t kSpansForEachFit = 4 * kSpansForEachTurn;
 
 bool Suits(pb::Reading reading, Ask ask, ChannelKey input, const PairTester& tester) {
   if (IsInbound(input)) return reading == pb::WHOLE;
@@ -50,7 +56,7 @@ absl::InlinedVector<Questions::Key, 4> Questions::ServedBy(Pair pair) const {
 
 const PairTester* Questions::Promising(Pair pair) const {
   const auto found = testers_.find(pair);
-  return found != testers_.end() && found->second->promising() ? found->second.get() : nullptr;
+  return found != testers_.end() && found->second.tester->promising() ? found->second.tester.get() : nullptr;
 }
 
 // Several questions may share a test, which must bet only once.
@@ -74,25 +80,62 @@ void Questions::Bet(const Streams& streams, size_t messages) {
 }
 
 void Questions::Learn(const Streams& streams, size_t messages, const ChannelHistory& history) {
-  for (const auto& [input_key, input] : streams) {
-    if (input.inputs.empty()) continue;
-    for (const auto& [output_key, output] : streams) {
-      const Pair pair(input_key, output_key);
-      if (!output.outputs.empty() && !testers_.contains(pair) && !ServedBy(pair).empty())
-        testers_.emplace(pair, std::make_unique<PairTester>());
+  struct Lesson {
+    PairTester* tester;
+    const Stream* input;
+    const Stream* output;
+  };
+  std::vector<Lesson> lessons;
+  ++spans_;
+  const auto has_turn = [&](Pair pair, uint32_t period) {
+    return (Scatter(uint64_t{pair.first} << 32 | pair.second) + spans_) % period == 0;
+  };
+  for (const auto& input : streams) {
+    auto next = testers_.lower_bound({input.first, 0});
+    const auto teach_next = [&](const Stream* output) {
+      const auto& [pair, entry] = *next++;
+      if (entry.leads || has_turn(pair, kSpansForEachTurn) || !entry.tester->well_sampled())
+        lessons.push_back({entry.tester.get(), &input.second, output});
+    };
+    for (const auto& [key, output] : streams) {
+      const Pair pair(input.first, key);
+      while (next != testers_.end() && next->first < pair) teach_next(nullptr);
+      if (next == testers_.end() || next->first != pair) {
+        if (input.second.inputs.empty() || output.outputs.empty() || ServedBy(pair).empty()) continue;
+        next = testers_.try_emplace(next, pair);
+      }
+      teach_next(&output);
     }
+    while (next != testers_.end() && next->first.first == input.first) teach_next(nullptr);
   }
   const size_t work = LearningWork(messages, testers_.size());
-  std::vector<std::pair<Pair, PairTester*>> learners;
-  for (const auto& [pair, tester] : testers_) {
-    if (streams.contains(pair.first)) learners.emplace_back(pair, tester.get());
+  SplitWork(lessons.size(), messages,
+            [&](size_t i) { lessons[i].tester->Count(*lessons[i].input, lessons[i].output, work); });
+  ChooseLeaders(history);
+  for (const auto& [pair, entry] : testers_) {
+    if (entry.leads || has_turn(pair, kSpansForEachFit)) entry.tester->FitIfDue(!IsInbound(pair.first));
   }
-  SplitWork(learners.size(), messages, [&](size_t i) {
-    const auto [pair, tester] = learners[i];
-    const auto output = streams.find(pair.second);
-    tester->Learn(streams.at(pair.first), output == streams.end() ? nullptr : &output->second, work);
-  });
   ChooseTests(history);
+}
+
+// The pairs with the service's own requests or answers are few, so they all lead.
+void Questions::ChooseLeaders(const ChannelHistory& history) {
+  struct Rival {
+    double promise;
+    Pair pair;
+    bool* leads;
+  };
+  std::vector<Rival> rivals;
+  for (auto& [pair, entry] : testers_) {
+    entry.leads = IsInbound(pair.first) || IsInbound(pair.second);
+    if (!entry.leads && entry.tester->promise() > 0)
+      rivals.push_back({entry.tester->promise() * history.PerSecond(pair.first), pair, &entry.leads});
+  }
+  std::ranges::stable_sort(rivals, std::greater<>(), &Rival::promise);
+  absl::flat_hash_map<ChannelKey, size_t> by_input, by_output;
+  for (const Rival& rival : rivals)
+    *rival.leads =
+        std::min(by_input[rival.pair.first]++, by_output[rival.pair.second]++) < kLeadersForEachChannel;
 }
 
 void Questions::ChooseTests(const ChannelHistory& history) {
@@ -102,7 +145,8 @@ void Questions::ChooseTests(const ChannelHistory& history) {
     Test test;
   };
   std::vector<Candidate> candidates;
-  for (const auto& [pair, tester] : testers_) {
+  for (const auto& [pair, entry] : testers_) {
+    PairTester* const tester = entry.tester.get();
     if (!tester->promising()) continue;
     const double per_s = history.PerSecond(pair.first);
     for (const auto& [callee, ask] : ServedBy(pair)) {
@@ -110,7 +154,7 @@ void Questions::ChooseTests(const ChannelHistory& history) {
         const double nats_per_s = per_s * tester->Information(kLongHold, reading);
         if (nats_per_s == 0 || !Suits(reading, ask, pair.first, *tester)) continue;
         candidates.push_back(
-            {{callee, ask}, nats_per_s, {.pair = pair, .reading = reading, .tester = tester.get()}});
+            {{callee, ask}, nats_per_s, {.pair = pair, .reading = reading, .tester = tester}});
       }
     }
   }

@@ -19,6 +19,9 @@ enum class Ask : uint8_t {
 // The open questions of one service on one host, and the tests that answer them best.
 //
 // A wait is proved only by answers that are missing while a hold lasts. Later ones may just be queuing.
+//
+// A service with 100 callees has 10,000 pairs. Only each channel's few most promising pairs *lead*: they
+// learn from every span, and have their laws fitted. The others take turns at that, so none is given up.
 class Questions {
  public:
   using Pair = std::pair<ChannelKey, ChannelKey>;  // the input and the output
@@ -49,12 +52,19 @@ class Questions {
   const PairTester* Promising(Pair pair) const;
 
  private:
+  struct Entry {
+    std::unique_ptr<PairTester> tester = std::make_unique<PairTester>();
+    bool leads = true;
+  };
+
+  void ChooseLeaders(const ChannelHistory& history);
   absl::InlinedVector<Key, 4> ServedBy(Pair pair) const;
   void ChooseTests(const ChannelHistory& history);
 
   ServiceId service_;
   absl::btree_map<Key, Question> open_;
-  absl::btree_map<Pair, std::unique_ptr<PairTester>> testers_;
+  absl::btree_map<Pair, Entry> testers_;
+  uint32_t spans_ = 0;
 };
 
 }  // namespace ripplemap

@@ -86,16 +86,17 @@ std::vector<Mover> MoversBack(float sign) {
   return movers;
 }
 
-// Three passes of a moving average are nearly a Gaussian's.
-Curve Density(Curve counts, int reach) {
+// Three passes of a moving average are nearly a Gaussian's. They leave nothing from the bin `used` on.
+Curve Density(Curve counts, int reach, int used) {
   for (int pass = 0; pass < 3 && reach > 0; ++pass) {
-    std::array<double, kBins + 1> sums{};
-    for (int bin = 0; bin < kBins; ++bin) sums[bin + 1] = sums[bin] + counts[bin];
-    for (int bin = 0; bin < kBins; ++bin) {
+    std::array<double, kBins + 1> sums;
+    double sum = sums[0] = 0;
+    for (int bin = 0; bin < used; ++bin) sums[bin + 1] = sum += counts[bin];
+    for (int bin = 0; bin < used; ++bin) {
       const int first = std::max(0, bin - reach);
       const int end = std::min(kBins, bin + reach + 1);
-      counts[bin] =
-          static_cast<float>(sums[end] - sums[first]) / (EdgeOf(end) - EdgeOf(first)) * WidthOf(bin);
+      counts[bin] = static_cast<float>(sums[std::min(end, used)] - sums[first]) /
+                    (EdgeOf(end) - EdgeOf(first)) * WidthOf(bin);
     }
   }
   for (int bin = 0; bin < kBins; ++bin) counts[bin] /= WidthOf(bin);
@@ -106,9 +107,13 @@ Curve LogRatio(const Curve& counts, int reach, bool later) {
   static const std::vector<Mover> if_later = MoversBack(1);
   static const std::vector<Mover> if_earlier = MoversBack(-1);
   const std::vector<Mover>& movers = later ? if_later : if_earlier;
-  const Curve usual = Density(counts, reach);
+  int used = kBins;
+  while (used > 0 && counts[used - 1] == 0) --used;
+  used = std::min(kBins, used + 3 * reach);
+  const Curve usual = Density(counts, reach, used);
   Curve log_ratio{};
-  for (int bin = 0; bin < kBins; ++bin) {
+  const int last = BinOf(EdgeOf(used + 1) + kShifts.back().holds * kHoldMs);
+  for (int bin = 0; bin <= last; ++bin) {
     float shifted = 0;
     for (size_t i = 0; i < kShifts.size(); ++i) shifted += kShifts[i].share * movers[i](usual, bin);
     if (shifted == usual[bin]) continue;  // far from all times

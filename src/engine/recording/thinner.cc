@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/span/limit_of_calls.h"
+
 namespace ripplemap {
 
 void Thinner::SetPlan(const pb::HostPlan& plan) {
@@ -12,8 +14,11 @@ void Thinner::SetPlan(const pb::HostPlan& plan) {
   if (bytes != names_->bytes()) names_ = std::make_shared<const RouteNames>(bytes);
 }
 
-Offset Thinner::NeededUntil(uint16_t port, uint64_t earlier_requests) const {
-  return whole_ports_.contains(port) ? kWholeSpan : RecordedUntil(earlier_requests, channel_limit_);
+Offset Thinner::NeededUntil(const KeyedRoute& route, uint64_t earlier_requests) const {
+  if (whole_ports_.contains(route.port)) return kWholeSpan;
+  // Trials on the replies of a thinned UDP channel can't be read at all.
+  return RecordedUntil(earlier_requests,
+                       route.inbound || route.udp ? channel_limit_ : LimitOfCalls(channel_limit_));
 }
 
 absl::flat_hash_set<uint32_t> Thinner::Resting(SpanId span, std::span<const KeyedRoute> routes) const {
@@ -51,7 +56,7 @@ std::vector<Offset> Thinner::Cut(SpanId span, std::span<const KeyedRoute> routes
   for (const KeyedRoute& route : routes) {
     const uint64_t earlier = earlier_requests_[route.keys.wide];
     const Offset length = resting.contains(route.keys.wide) ? RecordedUntil(earlier, kSampleLimit)
-                                                            : NeededUntil(route.port, earlier);
+                                                            : NeededUntil(route, earlier);
     ends.push_back(std::clamp(kWholeSpan - watched + length, 1, kWholeSpan));
   }
   earlier_requests_ = std::move(requests);

@@ -27,7 +27,7 @@ class Thinner {
   const std::shared_ptr<const RouteNames>& names() const { return names_; }
 
   // The latest end that Cut() can give a route, if its wide key had that many requests in the span before.
-  Offset NeededUntil(uint16_t port, uint64_t earlier_requests) const;
+  Offset NeededUntil(const KeyedRoute& route, uint64_t earlier_requests) const;
 
   // Gives each route's Channel::recorded_until. Call it for every span, in order. `watched` is how much of
   // the span the routes cover. One that they don't cover is never tested, so it is thinned by its own counts.

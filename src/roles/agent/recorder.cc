@@ -195,12 +195,13 @@ void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
 
 ChannelLog::Placement Recorder::Place(const ChannelRecord& record, SpanId span) const {
   const OwnerRecord* owner = options_.sensor == Sensor::kOwners ? options_.caller(record.owner) : nullptr;
-  const RouteKeys keys = KeyedRouteOf(record, KeyOfOwner(owner)).keys;
+  const KeyedRoute route = KeyedRouteOf(record, KeyOfOwner(owner));
+  const RouteKeys& keys = route.keys;
   const auto before = spans_.find(span - 1);
   const ChannelLog& earlier = before != spans_.end() ? before->second.channels : last_sealed_;
   const Thinner& thinner = shipper_.thinner();
   return {.group = keys.wide,
-          .needed_until = thinner.NeededUntil(record.server_port, earlier.RequestsOf(keys.wide)),
+          .needed_until = thinner.NeededUntil(route, earlier.RequestsOf(keys.wide)),
           .summed = thinner.names()->IsSummed(thinner.names()->Find(keys))};
 }
 

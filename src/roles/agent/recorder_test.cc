@@ -139,7 +139,7 @@ TEST_F(RecorderTest, EachKindOfMarkHasItsMeasuredLength) {
 
 TEST_F(RecorderTest, AnOwnersBusyChannelsAreThinnedTogetherByTheSpanBefore) {
   pb::HostPlan plan;
-  plan.set_channel_limit(10);
+  plan.set_channel_limit(25);  // which allows 10 calls
   recorder_.SetPlan(plan);
   const auto call_through = [&](SpanId span) {
     for (int i = 0; i < 100; ++i) Call(SpanStart(span - kSpan) + i * kSpanLength / 100, kWorker + i % 2);
