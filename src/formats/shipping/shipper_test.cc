@@ -37,8 +37,8 @@ Catalog CatalogWhere(ServiceId two_hosts) {
   return Catalog(data);
 }
 
-// No answer waits for a call, so no test wants replies held.
-ChannelRecord Exchanges(bool inbound, int other_host, int count) {
+// Unless a call is `awaited`, it ends after the answer, so no test wants its reply held.
+ChannelRecord Exchanges(bool inbound, int other_host, int count, bool awaited = false) {
   ChannelRecord record{.client = At(inbound ? other_host : 0),
                        .server = At(inbound ? 0 : other_host),
                        .server_port = kPort,
@@ -48,7 +48,12 @@ ChannelRecord Exchanges(bool inbound, int other_host, int count) {
   for (int i = 0; i < count; ++i) {
     const auto at = static_cast<Offset>(i * (kWholeSpan / count) + Scatter(i) % 100);
     record.requests.push_back({.at = at + (inbound ? 0 : 20), .name = static_cast<uint32_t>(i)});
-    record.replies.push_back({.at = at + (inbound ? 70 : 250) + i % 7, .name = static_cast<uint32_t>(i)});
+    record.replies.push_back({.at = at +
+                                    (inbound   ? 70
+                                     : awaited ? 50
+                                               : 250) +
+                                    i % 7,
+                              .name = static_cast<uint32_t>(i)});
   }
   return record;
 }
@@ -61,7 +66,7 @@ class Shipping : public testing::Test {
     Batch batch{.header = {.piece = {++span_, "h0"}, .sensor = Sensor::kOwners},
                 .owners = {{.command = "shop", .listeners = {{.port = kPort}}}},
                 .channels = {Exchanges(true, 2, requests)}};
-    for (const auto& [host, count] : calls) batch.channels.push_back(Exchanges(false, host, count));
+    for (const auto& [host, count] : calls) batch.channels.push_back(Exchanges(false, host, count, awaited_));
     pb::HostPulses pulses;
     pulses.set_clock_ahead_us(0);
     batch.pulses = pulses.SerializeAsString();
@@ -100,6 +105,7 @@ class Shipping : public testing::Test {
   Shipper shipper_;
   HostAnalyzer analyzer_;
   pb::Briefing briefing_;
+  bool awaited_ = false;
   SpanId span_ = 1000;
   size_t shipped_ = 0;
   SlotSums sums_;
@@ -141,10 +147,21 @@ TEST_F(Shipping, ASettledServiceShipsSamplesButForALessonOrAnUnprovedCall) {
   EXPECT_NEAR(fewest, kSampleLimit, 1) << "a rare call's test needs only the spans that have one";
 }
 
+TEST_F(Shipping, ASettledServiceThatWaitsKeepsItsRecordsForTheServicesAbove) {
+  awaited_ = true;
+  Settle(kStock);
+  RunSpans(4, kBusy, {{1, kBusy}});
+  for (int i = 0; i < kSpansForEachLesson; ++i) {
+    RunSpan(kBusy, {{1, kBusy}});
+    EXPECT_NEAR(shipped_, kChannelLimit, 2);
+  }
+}
+
 TEST_F(Shipping, CalleesWithOnePortGetAStreamEach) {
+  awaited_ = true;
   RunSpans(4, kBusy, {{1, kBusy}, {2, 50}});
   EXPECT_EQ(SlotsOf(kStock), kSlotsPerSpan);
-  EXPECT_THAT(SlotsOf(kMail), testing::AllOf(testing::Gt(25), testing::Le(50))) << "those within a request";
+  EXPECT_EQ(SlotsOf(kMail), 50);
 
   RunSpan(kBusy, {{1, kBusy}, {2, 50}, {3, 500}});
   EXPECT_EQ(sums_.requests, 0) << "the agent has no name yet for the new instance";
