@@ -135,8 +135,10 @@ void PairTester::Count(const Stream& input, const Stream* output, size_t work) {
   promise_ = static_cast<float>(histogram_.Promise());
 }
 
+// A young histogram grows by a half with nearly every span, so it waits for more.
 void PairTester::FitIfDue(bool on_replies) {
-  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ * 7 / 8) Fit(on_replies);
+  const uint64_t eighths = spans_ < kMinute / kSpanLength ? 7 : 3;
+  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ * eighths / 8) Fit(on_replies);
 }
 
 // Bets that were made with an older law count for less, so a test that lost is tried again now and then.

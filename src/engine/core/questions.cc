@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kTestsForEachQuestion = 8;
 constexpr size_t kLeadersForEachChannel = 3;
+constexpr size_t kFewMessages = 4;  // cost little to learn from, and can't be spared
 constexpr uint32_t kSpansForEachTurn = 8;
 constexpr uint32_t kSpansForEachFit = 4 * kSpansForEachTurn;
 
@@ -94,7 +95,9 @@ void Questions::Learn(const Streams& streams, size_t messages, const ChannelHist
     auto next = testers_.lower_bound({input.first, 0});
     const auto teach_next = [&](const Stream* output) {
       const auto& [pair, entry] = *next++;
-      if (entry.leads || has_turn(pair, kSpansForEachTurn) || !entry.tester->well_sampled())
+      const bool is_rare =
+          output == nullptr || std::min(input.second.inputs.size(), output->outputs.size()) <= kFewMessages;
+      if (entry.leads || is_rare || has_turn(pair, kSpansForEachTurn) || !entry.tester->well_sampled())
         lessons.push_back({entry.tester.get(), &input.second, output});
     };
     for (const auto& [key, output] : streams) {

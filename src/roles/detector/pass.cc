@@ -1,6 +1,10 @@
 #include "roles/detector/pass.h"
 
+#include <tbb/info.h>
+
 #include <algorithm>
+#include <condition_variable>
+#include <mutex>
 #include <utility>
 
 #include "plumbing/base/error.h"
@@ -18,6 +22,28 @@ Micros ReadFor(const HostSpanCopies& copies) {
   constexpr Micros kWithExporter = 90 * kSecond;
   return copies.flows()->source == Source::kAgent ? kWithAgent : kWithExporter;
 }
+
+// Waits until one of the process's cores is free, and has it for its own lifetime.
+class CoreTurn {
+ public:
+  CoreTurn() {
+    std::unique_lock lock(mutex_);
+    freed_.wait(lock, [] { return taken_ < tbb::info::default_concurrency(); });
+    ++taken_;
+  }
+  ~CoreTurn() {
+    const std::scoped_lock lock(mutex_);
+    --taken_;
+    freed_.notify_one();
+  }
+  CoreTurn(const CoreTurn&) = delete;
+  CoreTurn& operator=(const CoreTurn&) = delete;
+
+ private:
+  static inline std::mutex mutex_;
+  static inline std::condition_variable freed_;
+  static inline int taken_ = 0;  // under the mutex
+};
 
 }  // namespace
 
@@ -189,7 +215,7 @@ void Pass::Analyze(SpanId span) {
   ReplyTrialsByClient reply_trials = GatherReplyTrials(span);
   const std::vector<Host*>& hosts = work_.at(span);
   for (const Host* host : hosts) reply_trials.try_emplace(host->cursor.host);
-  InParallel(hosts.size(), kThreads, [&](size_t i) {
+  InParallel(hosts.size(), ThreadsFor(hosts.size()), [&](size_t i) {
     AnalyzeHost(*hosts[i], span, std::move(reply_trials.at(hosts[i]->cursor.host)));
   });
 }
@@ -211,6 +237,7 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
     HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
     records.reply_trials = std::move(reply_trials);
     const size_t count = RequestCount(records);
+    const CoreTurn turn;
     workload_.Finish(host.cursor,
                      host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)),
                      {.source = copies.flows()->source, .batches = copies.flows()->holders.size()}, count,

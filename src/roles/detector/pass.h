@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <map>
 #include <memory>
 #include <string>
@@ -17,8 +19,9 @@ namespace ripplemap::detector {
 // span.
 class Pass {
  public:
-  // More than there may be cores, since each also waits for collectors, perhaps in another site.
-  static constexpr size_t kThreads = 16;
+  // Each waits for one host's records, for up to a tenth of a second across sites. Only as many as there are
+  // cores analyse at once.
+  static size_t ThreadsFor(size_t hosts) { return std::clamp<size_t>(std::bit_ceil(hosts / 16), 16, 128); }
   // How far back a host's tests catch up after it, its site or its detector has been away.
   static constexpr SpanId kLongestBacklog = 120;
   // How far back it is still read for who called.

@@ -69,6 +69,14 @@ class Detector {
     return watches;
   }
 
+  // TBB starts another thread whenever the last pass's have yet to fall asleep, and each keeps memory for
+  // good.
+  void LimitThreads(size_t hosts) {
+    const size_t threads = detector::Pass::ThreadsFor(hosts);
+    if (std::exchange(threads_, threads) != threads)
+      pool_ = std::make_unique<tbb::global_control>(tbb::global_control::max_allowed_parallelism, threads);
+  }
+
   void Sync() {
     std::string problem;
     try {
@@ -92,6 +100,7 @@ class Detector {
       });
       node_.metrics.Gauge("detector_hosts", "Hosts that this detector analyses")
           .Set(reply.assignments_size());
+      LimitThreads(reply.assignments_size());
       clock_.correction = reply.clock_correction_us();
       node_.metrics.SetProblem(
           "clock", clock_.correction == 0 ? "" : fmt::format("{} s off", -clock_.correction / kSecond));
@@ -117,6 +126,9 @@ class Detector {
       node_.metrics.SetOutsideProblem("sums", "some tests of `depends` get no latencies: " + failure);
   }
 
+  size_t threads_ = detector::Pass::ThreadsFor(0);
+  std::unique_ptr<tbb::global_control> pool_ =
+      std::make_unique<tbb::global_control>(tbb::global_control::max_allowed_parallelism, threads_);
   const Node& node_;
   const NodePlace place_;
   CorrectedClock clock_;
@@ -140,9 +152,6 @@ class Detector {
 
 void RunDetector(const Node& node) {
   node.metrics.SetProblem(kLeaderPart, "not found yet");
-  // TBB starts another thread whenever the last pass's have yet to fall asleep, and each keeps memory for
-  // good.
-  const tbb::global_control pool(tbb::global_control::max_allowed_parallelism, detector::Pass::kThreads);
   const Detector detector(node);
   // Each thread's arena would otherwise keep the room of the largest span that it ever analysed.
   const Repeater trimmer(kMinute, [](const std::stop_token&) { malloc_trim(0); });
