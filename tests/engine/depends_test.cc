@@ -115,6 +115,14 @@ Mesh OnlyScenes(const std::string& file, const std::vector<std::string>& scenes)
   return mesh;
 }
 
+TEST(Depends, IsNotClaimedOfANeighboursCallWhereOwnersAreUnknown) {
+  const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-flows.json", {"neighbour-page"}),
+                               ripplemap::Sensor::kRequests, 1);
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.seed = seed}).Edges("depends"),
+                Not(Contains("neighbour-page-a depends neighbour-page-d")));
+}
+
 void ExpectIntervalsToHold(const Mesh& mesh, const Outcome& outcome) {
   for (const GainScore::Pair& pair : outcome.score.gains.pairs) {
     if (!pair.published) continue;

@@ -103,8 +103,9 @@ void CallTeller::CountHeld(const Channel& inbound) {
   for (const Message& request : inbound.requests) ++by_peer[request.peer].requests;
   for (const Trial& hold : inbound.pulsed) {
     const auto end = std::ranges::upper_bound(inbound.requests, hold.at, {}, &Message::at);
-    const auto first = std::ranges::lower_bound(inbound.requests.begin(), end, hold.at, {}, &Message::at);
-    const auto request = std::ranges::find(first, end, hold.name, &Message::name);
+    const auto first = std::partition_point(inbound.requests.begin(), end,
+                                            [&](const Message& one) { return one.at < hold.at; });
+    const auto request = std::find_if(first, end, [&](const Message& one) { return one.name == hold.name; });
     if (request != end) ++by_peer[request->peer].held;
   }
   for (size_t peer = 0; peer < by_peer.size(); ++peer) {

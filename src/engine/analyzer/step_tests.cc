@@ -91,6 +91,9 @@ StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, const HostSpan& s
     return !channels.contains(KeyOf(FromOf(entry.first), true)) ||
            !channels.contains(KeyOf(ToOf(entry.first), false));
   });
+  // A neighbour's reply sets off work that can get ahead of a request in a queue, just as if it had waited.
+  const bool alone =
+      std::ranges::count_if(channels, [](const auto& entry) { return IsInbound(entry.first); }) == 1;
   Wanted wanted;
   for (const auto& [in, served] : channels) {
     if (!IsInbound(in)) continue;
@@ -104,7 +107,7 @@ StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, const HostSpan& s
       const Question fresh{.opened = span_, .settled = IsSettled(briefing, claim)};
       Question& question = process.questions.try_emplace(claim, fresh).first->second;
       if (question.settled != fresh.settled) question = fresh;
-      if (shows_queues && std::ranges::count(briefing.steps_wanted(), claim) > 0)
+      if (alone && shows_queues && std::ranges::count(briefing.steps_wanted(), claim) > 0)
         wanted[ServiceOf(in)].push_back(ServiceOf(out));
     }
   }
