@@ -35,6 +35,17 @@ void AddCells(const Figures& figures, std::vector<report::Cell>& row) {
   add(figures.has_p99_ms(), figures.p99_ms());
 }
 
+size_t CountBusyCalls(const query::Graph& graph, const pb::HealthRequest& request) {
+  const auto busy = [](std::span<const query::Call> calls) -> size_t {
+    return std::ranges::count_if(calls, [](const query::Call& call) { return call.calls_per_s > 0; });
+  };
+  if (request.has_service())
+    return busy(graph.Callers(request.service())) + busy(graph.Callees(request.service()));
+  size_t count = 0;
+  for (const ServiceId id : graph.services()) count += busy(graph.Callees(id));
+  return count;
+}
+
 }  // namespace
 
 pb::HealthCounts NamedCounts(Control& control, const query::Graph& graph, const pb::HealthRequest& request) {
@@ -69,8 +80,13 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
   const auto note_if_any = [&](auto applies, const char* note) {
     if (std::ranges::any_of(health.edges(), applies)) health.add_notes(note);
   };
-  if (counts.shards_missing() > 0)
+  if (counts.shards_missing() > 0) {
     health.add_notes("A controller is out of reach, so some edges are missing.");
+  } else if (counts.edge_count() < std::max<size_t>(CountBusyCalls(graph, request), 1)) {
+    health.add_notes(
+        "If counting has only just begun, as after a change of leader, some edges are missing. Calls over "
+        "Unix sockets are never counted.");
+  }
   note_if_any(
       [](const auto& edge) { return !edge.has_now() || !edge.has_day(); },
       "A rate is unknown while counting has only just begun, or if a calling host has fallen silent.");
