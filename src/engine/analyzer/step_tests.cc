@@ -71,7 +71,6 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
     std::vector<TimedChannel> timed;
     for (size_t i = 0; i < channels.size() && (traces || !wanted.empty()); ++i)
       timed.emplace_back(*channels[i], span, maker, records.tick);
-    if (records.of_connections) round_trips_.TakeOff(catalog, span.host, records.tick, timed);
     if (traces) {
       process.prompt.Analyze(timed, records, results);
       process.traced += messages;

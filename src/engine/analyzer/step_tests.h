@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "engine/analyzer/prompt_bets.h"
-#include "engine/analyzer/round_trips.h"
 #include "engine/analyzer/tail_bets.h"
 #include "engine/core/channel_history.h"
 
@@ -40,7 +39,6 @@ class StepTests {
   Wanted Ask(const pb::Briefing& briefing, const HostSpan& span, Process& process) const;
 
   std::map<std::vector<ServiceId>, Process> processes_;  // by their services
-  RoundTrips round_trips_;
   SpanId span_ = 0;
 };
 
