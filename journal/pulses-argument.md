@@ -2,6 +2,7 @@
 
 This is written to be attacked. It is the sixth version: the first is in commit 8cc478fd, the fourth, which scored whole latencies, in ed6b9256, and the fifth in 8213c7ff.
 It covers the edges that pulses prove. Most are now proved by [held replies](held-replies-argument.md).
+**Its claim to join two true steps was refuted.** [Pulses now prove only direct calls](depends-from-flows.md), so read "route" below as a direct call whose held replies have shown the delay, under any sensor.
 [reviewing-the-pulses.md](reviewing-the-pulses.md) has the attacks, and [pulses.md](pulses.md) the measurements.
 Section 1 is a theorem, 2 is one but for small terms, 3 is an experiment under stated assumptions, and 4 is a set of guards with no bound.
 
