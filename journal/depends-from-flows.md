@@ -80,7 +80,3 @@ With both changes, a replay of a new run's first ten minutes proved **72 of 91**
 The same records gave 45 with ec1ece89, which checks each relayed step by real holds, and was needed against other false edges.
 
 Queue consumers and workers behind Unix sockets are still untried. Nor did I try making relayed marks yield after five minutes.
-
-## Where it stands
-
-RUNS
