@@ -4,7 +4,7 @@
 import argparse
 import random
 
-from builder import Mesh, Scene, batch, call, work
+from builder import Scene, batch, call, work
 from random_mesh import print_random_mesh
 
 

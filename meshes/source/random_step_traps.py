@@ -4,7 +4,7 @@
 import argparse
 import random
 
-from builder import REPLY, Json, Mesh, Scene, batch, to, together, work
+from builder import REPLY, Json, Scene, batch, to, together, work
 from random_mesh import print_random_mesh
 
 SERVICES = "abcde"

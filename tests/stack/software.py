@@ -27,7 +27,7 @@ def postgres_program(name: str) -> Path:
 
 
 def end_keep_alive() -> None:
-    """Makes each HTTP call open a connection, so that flow records show it. The data servers keep their pools."""
+    """Makes each HTTP call open a connection, so that flow records show it. Data servers keep their pools."""
     for file, old, new in (
         ("etc/nginx.conf", " keepalive 8;", ""),
         ("etc/haproxy.cfg", "mode http", "mode http\n  option http-server-close"),

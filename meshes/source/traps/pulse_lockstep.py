@@ -1,6 +1,6 @@
 """Holds at d really delay a's answers, by work in lockstep. But a depends on d is false."""
 
-from builder import Scene, batch, call, to, together, work
+from builder import Scene, call, to, together, work
 from traps.pulse_parts import d_and_a_store
 
 
