@@ -140,7 +140,8 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
       const Outcome outcome = Pulse(mesh, 30 * kMinute);
       ExpectIntervalsToHold(mesh, outcome);
       EXPECT_GE(outcome.score.gains.covered.whole, 15);
-      EXPECT_LT(outcome.score.gains.median_width, 1.1);
+      // Flow records don't tell whose calls they are, so they bound a gain less tightly.
+      EXPECT_LT(outcome.score.gains.median_width, sensor == ripplemap::Sensor::kOwners ? 1.1 : 1.3);
     }
   }
 }
