@@ -26,25 +26,30 @@ auto MayBeLengthened(ServiceId caller, ServiceId service, const Dependent::Rules
 
 // A pulse also moves other work, which can get in a request's way at a queue that no record shows. So pulses
 // prove only a direct call, and only if holds on its own replies delay the answers too.
-bool Dependent::Passes(ServiceId service, const Pair& pair, ServiceId via, const Rules& rules) const {
-  const RouteTester& tester = *pair.routes.at(via).tester;
-  if (via != service || tester.Statistic() < rules.to_prove || !steps_.IsShown(via, kShownAt)) return false;
+bool Dependent::Passes(ServiceId service, const Pair& pair, const Rules& rules) const {
+  const RouteTester& tester = *pair.routes.at(service).tester;
+  if (tester.Statistic() < rules.to_prove || !steps_.IsShown(service, kShownAt)) return false;
   // A hold on a reply moves no arrival.
-  const bool needs_no_control = steps_.IsShown(via, kSureAt) && tester.RulesOutQueues();
+  const bool needs_no_control = steps_.IsShown(service, kSureAt) && tester.RulesOutQueues();
   return (needs_no_control || tester.RulesOutMovedArrivals(rules.to_prove)) &&
-         !pair.study->doubts.StandAgainst(via, true, tester, MayBeLengthened(id_, service, rules));
+         !pair.study->doubts.StandAgainst(service, tester, MayBeLengthened(id_, service, rules));
 }
 
 std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pair,
                                                const Rules& rules) const {
   pb::TestRecord record;
   record.set_threshold(rules.to_prove);
-  if (steps_.Proves(service, rules.to_prove)) {
+  const auto is_way = [&](ServiceId via) {
+    const auto first = pairs_.find(via);
+    return first != pairs_.end() && first->second.study && first->second.study->published &&
+           rules.vouches(via, service);
+  };
+  if (steps_.Proves(service, rules.to_prove, is_way)) {
     steps_.StoreProof(service, rules.to_prove, record);
     return record;
   }
   for (const auto& [via, route] : pair.routes) {
-    if (!route.tester || !Passes(service, pair, via, rules)) continue;
+    if (!route.tester || !Passes(service, pair, rules)) continue;
     route.tester->StoreProof(rules.to_prove, record);
     steps_.StoreShown(via, route.tester->RulesOutMovedArrivals(rules.to_prove) ? kShownAt : kSureAt, record);
     return record;
@@ -52,13 +57,12 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
   return std::nullopt;
 }
 
-Dependent::Brief Dependent::Briefed(const Rules& rules) const {
+Dependent::Brief Dependent::Briefed() const {
   Brief brief;
   for (const auto& [service, pair] : pairs_) {
     if (!pair.study) continue;
     if (pair.study->proof && pair.routes.contains(service)) brief.settled.push_back(service);
-    if (pair.study->published && !pair.study->doubts.Leak(MayBeLengthened(id_, service, rules)))
-      brief.vouched.push_back(service);
+    if (pair.study->published) brief.vouched.push_back(service);
     for (const auto& [via, route] : pair.routes) {
       if (route.tester && via == service && !steps_.IsShown(via, kSureAt) &&
           route.tester->Statistic() >= kStepWantedAt)
