@@ -15,8 +15,6 @@ namespace {
 constexpr size_t kPaddingBytes = 9000;  // fills a jumbo frame
 // With gRPC's two, most of the reads that detectors make at once would each start and end a thread.
 constexpr int kIdleThreads = 48;
-// Each connection keeps its buffer, which would otherwise grow to twice its agent's longest burst.
-constexpr int kReadBytes = 64 << 10;
 
 const CollectorSet& CheckPeers(const CollectorSet& peers) {
   if (peers.empty()) throw Error("collectors: a site needs at least two, as each record is stored twice");
@@ -88,7 +86,6 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
       sums_(MakeSumService(disk, store_, ledger_, [this] { return CaughtUp(); })),
       server_(options.listen, credentials, {&service_, sums_.get()}, [&](grpc::ServerBuilder& builder) {
         builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kIdleThreads);
-        builder.AddChannelArgument(GRPC_ARG_TCP_MAX_READ_CHUNK_SIZE, kReadBytes);
         const WriteService::Parts parts{.service = service_,
                                         .clock = clock_,
                                         .store = store_,
