@@ -105,3 +105,20 @@ Twice nfcapd would be about 185 ns with that idling included. In the last row's 
 A run of five minutes at a million records a second **failed**: 85% were stored, 43 million were counted as dropped, and the collector reached 3.3 GiB. We had started 24 other collectors and two system tests on its three cores, with the machine's load near 200. It was not repeated on quiet cores, so that target is unproved for this code.
 
 The plan, by expected gain: cut the [idle cost](idle-collectors.md), and stop visiting every open piece ten times a second. Then place by route, reuse the log's files, and encode flows without the five columns of 64-bit values that each batch now builds.
+
+## Short paths for the usual record
+
+At 4.9 million records a second, `memcmp` had 7% of the collector's samples. No code called it by name: after a long chain of conditions g++ takes a block for cold, and stops inlining the comparison of two addresses.
+Placing had 10%, decoding 7%, judging the exporters' clocks 3% (mostly `remainder`), and zeroing the log's fresh pages 8%.
+
+Five changes were made together, and not timed apart. Addresses are compared first, in small functions. A whole pair goes straight to its pieces. The usual template has a decoder without branches. A clock that is resting skips the rest of its message. The sockets are read 64 datagrams at a time, every 8 ms.
+
+`bench exports --seed 1 --rate 1.35e6 --spans 6`, one run each under `perf`, on three shared cores. Both kept every record, with all spans complete.
+
+| code | collectors' CPU seconds | million records for each | nfcapd in that run |
+| --- | --- | --- | --- |
+| Before | 45.4 | 3.26 | 3.81 |
+| After | 39.0 | 3.80 | 2.87 |
+
+The gain is 14% of the CPU. The ratio rose from 0.86 to 1.32, but most of that is nfcapd's own spread, so **twice nfcapd is missed**.
+That would be 130 to 175 ns a record, and we take 260. Ours includes 100 s of three idle collectors that wait out the delay, and nfcapd's has no such wait.
