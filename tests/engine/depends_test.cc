@@ -91,6 +91,11 @@ TEST(Depends, NeedsOnlyFlowRecordsInMilliseconds) {
   EXPECT_THAT(Pulse(mesh, 30 * kMinute).Edges("depends"), Contains("front depends disk"));
 }
 
+TEST(Depends, IsNotClaimedOfAnAuditBesideAWriteInMilliseconds) {
+  const Mesh mesh = WithSensor(Load("meshes/pulse-traps-strays.json"), ripplemap::Sensor::kConnections, 1000);
+  EXPECT_THAT(Pulse(mesh, 30 * kMinute, {.seed = 91}).Edges("depends"), Not(IsEmpty()));
+}
+
 TEST(Depends, IsNotClaimedUnderAPlacebo) {
   EXPECT_THAT(Pulse(Load("tests/engine/chain.json"), 30 * kMinute, {.placebo = true}).Edges("depends"),
               IsEmpty());

@@ -136,6 +136,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     }
     sources.resize(traced.size(), &timed);
   }
+  coarse_ = records.tick > 0;
   std::vector<Sequel> sequels = tracer_.Trace(traced, static_cast<float>(records.tick));
   of_connections_ = records.of_connections;
   shared_ =
@@ -242,6 +243,8 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     if ((held.passed & own_bit) != 0 || held.origin == call.caller ||
         held.step_count() >= HeldAnswer::kMostSteps)
       continue;
+    // Ticks blur the check of a step that the hold may not have reached.
+    if (coarse_ && held.swallowable()) continue;
     held.name = call.answer;
     held.passed += own_bit + HeldAnswer::kOneStep;
     held.calls *= PassedShare(call.sequel) * callee.calls / std::max(callee.traced, 1.F);

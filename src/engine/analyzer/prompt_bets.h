@@ -128,6 +128,7 @@ class PromptBets {
   Tracer tracer_;
   SpanId span_ = 0;
   bool of_connections_ = false;  // as in Records
+  bool coarse_ = false;          // its records' clock
   bool shared_ = false;          // by several services
   std::map<ServiceId, Callee> callees_;
   std::deque<Kept> kept_;
