@@ -54,7 +54,8 @@ sh(f"g++ -std=c++20 -O2 -pthread {source}/traffic.cc -o traffic")
 for tool in ("wan", "slowsync") * bool(options.round_trip):
     sh(f"g++ -std=c++20 -O2 -w -pthread {source}/{tool}.cc -o {tool}")
 random.seed(options.seed)
-names = [n for n in FAULTS if re.search(options.only, n)] * options.rounds
+names = [n for n in FAULTS if re.search(options.only, n) and ("x_" in options.only or n[:2] != "x_")]
+names *= options.rounds
 if not options.in_order:
     random.shuffle(names)
 if options.upgrade_from:  # its controllers let nobody join, and its backup needs all three sites

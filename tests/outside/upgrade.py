@@ -64,6 +64,8 @@ def restart(lab: Lab, *names: str, crash: bool, damaged: str | None = None) -> N
         time.sleep(random.uniform(0.05, 0.6))
         lab.kill(*names)
     lab.start(*names)
+    if crash and lab.is_agent(names[0]):  # it may wait a minute for its budget, so it is awaited at the end
+        return
     deadline = time.time() + 15
     while any(map(lab.sick, names)) and time.time() < deadline:
         time.sleep(0.1)
