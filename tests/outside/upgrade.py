@@ -90,7 +90,7 @@ def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
         restart(lab, host, crash=i % 2 == 1)
         lab.log("quiet", hosts=[host], began=began, grace=0, port=None)
     lab.command_line = binary
-    if problems := lab.settle()[1]:
+    if problems := lab.settle(75)[1]:
         lab.log("unwell", problems=problems)
     same(lab, "the settings after the upgrade", old_settings, settings(lab))
     same_versions(lab, "upgrade", versions)
