@@ -13,6 +13,7 @@ The scenes were written with the code in view, so they show that failures exist,
 | `overlaps` | A write queues behind an audit, and every request waits for it. There is no loop and no commit | **6 bounds** of 0.01 to 0.2 on a true gain of 1, in 2 runs | No bound, in 1 run of 46e5b918 |
 | `pauses` | These were written against the mends: steady work after a reply, handshakes, and locks behind a pool | | 0 of 15, in 2 runs of 46e5b918 |
 
+On a38ef502, 13 runs of these scenes and the last review's, with fresh seeds and all three sensors, had no false edge among 242, and no wrong bound. One interval missed, where a queue adds to the gain and the truth ignores queues.
 Flow records proved only one edge in `pauses`, so their new path is barely tested by it.
 
 I had expected random scenes to find more. `meshes/source/random_strays.py` gave no false edge among 493 on ed23c205, so these failures need steady timing. It did find the wrong bounds.
@@ -39,7 +40,7 @@ It now takes the next process's counts of losses on the disk too, and uses each 
 ## Health, rules, metrics and changes
 
 The outside check now asks for these every few seconds, through any controller. The promises are M1 to M5 in `tests/outside/judge_monitoring.py`.
-No rate, counter or diff was wrong in the first run. But after a failover `health` listed no edge at all, and didn't say that any was missing. That was so in 26 of 149 readings on bcdf21cd.
+No rate, counter or diff was wrong in the first run. But after a failover `health` listed no edge at all, and didn't say that any was missing. That was so in 26 of 149 readings on bcdf21cd. 6be92740 adds a note for it.
 
 ## The upgrade from 0.3.1
 
@@ -48,13 +49,19 @@ The upgrade now has exporters. Half of the nodes are killed, and then killed thr
 The first run (bcdf21cd, 9 later faults) kept all 127,267 records, the versions, the settings and the backup, but **failed** with 15 breaches for exports.
 Each exporter's first span was missing, and so was the last second before an old collector was killed. 0.3.1 documents the second. For the first, the checker now asks the old release what it has before the upgrade.
 
+The second run (f84114b6, 14 later faults) **failed by my mistake.** My pattern also chose a fault that empties two of a site's machines at once, which no promise covers. Queries then rightly refused, so the final records could not be judged.
+Its 119,660 records were whole just after the upgrade, as were the versions, the settings and the backup. It also showed that 0.3.1 itself lacks each exporter's first records.
+
 ## Tests that were changed
 
 | Test | Verdict |
 | --- | --- |
-| `Shipping` (5ae41874, febbf90f) | **Weaker.** No answer in its workload waits any more, and a count of 50 slots became 26 to 50 |
+| `Shipping` (5ae41874, febbf90f) | **Weaker.** No answer in its workload waits any more, and a count of 50 slots became 26 to 50. Both have since been restored |
 | `churn.py` | Looser only where the pods' logs show that the traffic changed, which is right |
 | The outside judge's mends for a lost site and for intervals | They are right. The test of intervals is Fieller's, and the others excuse only what follows a site's last query |
 | `NeedOnlySoftflowdsRecords` | It demands an upper bound again, but on an **easier workload**: its client left the store's host |
 | `tests/stack` with exports | An **easier workload**: it keeps no HTTP connection alive |
+| `HasIntervalsThatHoldOnScenesAgainstThem` | **Weaker.** Its limit on the median width under flow records rose from 1.1 to 1.3, after the width rose from 0.92 to 1.23 |
+| `Schedule.RestsOnceAllIsSettledAndWakesForTheRetest` | Looser: it reads the odds of pulses a minute later |
+| The agent's audit under faults | Looser by one kind of resend on one CPU, which [comes with no agent running](bugs/resent-segments.md). That is justified |
 | The timer's rate, `ARateThatMoves`, `Overload`, `OneFileTest`, the lab's connections | Stricter again |
