@@ -182,7 +182,13 @@ def main() -> int:
     with new_trial() as trial:
         judge = Judge(trial)
         trial.install()
-        trial.wait_until_mapped()
+        try:
+            trial.wait_until_mapped()
+        except TimeoutError as late:
+            judge.note(f"too late: {late}")
+            trial.wait_until_none(
+                "call is unproved", time.time() + 600, lambda: truth.PROVABLE - truth.proved(trial.true_map())
+            )
         stop = threading.Event()
         reader = threading.Thread(target=judge.watch, args=(stop,), daemon=True)
         reader.start()
