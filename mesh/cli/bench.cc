@@ -90,6 +90,7 @@ void AddPipeline(CLI::App& parent) {
       "Simulate all the traffic first, under an engine of its own, so as to send it at full pace");
   command.add_option("--feed", options->feed, "Keep that traffic in this file, or read it from there")
       ->needs("--beforehand");
+  command.add_option("--sites", options->cluster.sites, "Sites to start")->check(CLI::IsMember({1, 3}));
   command.add_flag("--kill", options->kill, "Kill a collector and a detector a third of the way through");
   command.callback([options] { fmt::print("{}\n", bench::BenchPipeline(*options).dump()); });
 }
@@ -112,6 +113,10 @@ void AddRounds(CLI::App& parent) {
   command
       .add_option("--repeat-until", options->repeat_until,
                   "Then repeat the last minute's reports until this second")
+      ->check(CLI::Range(0, kMostSeconds));
+  command
+      .add_option("--linger", options->linger,
+                  "Then keep the cluster up for this many seconds, for questions")
       ->check(CLI::Range(0, kMostSeconds));
   command.add_option(
       "--reports", options->reports,
