@@ -115,6 +115,7 @@ void Interfaces::Follow() {
   SetAddresses();
   SetGuestLinks();
   for (const auto& [ifindex, link] : links_) {
+    if (link.master != 0) programs_.control().has_masters = 1;
     try {
       if (IsWanted(ifindex, link)) {
         Watch(ifindex, link);

@@ -74,7 +74,6 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
     return;
   }
   FollowPlan(visit, flow);
-  if (visit->from_client && StartsMessage(visit)) NoteExtraTurn(visit, flow);
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
   if (flow->instance != 0 && !ClientIsNewCallee(visit, flow)) {
     NoteJumbo(skb, visit);
@@ -101,6 +100,13 @@ RIPPLE_INLINE bool MayWait(const struct Visit* visit) {
   return !visit->waits || visit->covered || visit->payload == kPayloadNone || !record_messages;
 }
 
+// Asks for all of its cache lines at once, so that their misses overlap.
+RIPPLE_INLINE void Fetch(const struct Flow* flow) {
+  enum { kCacheLine = 64 };
+#pragma unroll
+  for (int at = sizeof *flow - 1; at >= 0; at -= kCacheLine) (void)((const volatile char*)flow)[at];
+}
+
 // Deals with the packet for one end of its flow.
 __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (!visit) return kPass;
@@ -108,6 +114,8 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   const bool ends = tcp->fin || tcp->rst;
   visit->key = KeyAt(visit, visit->leaving);
   struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(visit->key));
+  if (flow) Fetch(flow);
+  if (visit->bytes != 0) ReadClock(visit);
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);
 
   if (flow && visit->udp) flow = CheckUdpFlow(skb, visit, flow);
@@ -161,7 +169,9 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
   visit.udp = visit.packet.protocol == IPPROTO_UDP;
   if (visit.udp && (passage & kMayComeAgain)) return kPass;  // TCP knows a repeat by its sequence number
   // The line would part it from the tracker's entry, and on loopback it has the tracker still to pass.
-  if (visit.hook.loopback || ingress) visit.spared = MatchTranslated(skb, &visit.packet.tuple, ingress);
+  // Only what has crossed a bridge or its like comes in with one.
+  if (visit.hook.loopback || (ingress && control.has_masters))
+    visit.spared = MatchTranslated(skb, &visit.packet.tuple, ingress);
   visit.bytes = PayloadBytes(skb, &visit.packet);
   if (passage & kLeaves) {
     visit.leaving = true;

@@ -21,8 +21,7 @@ enum Passage {
 
 enum { kVlanIdMask = 0xfff };
 
-// Returns a set of Passage bits. Call it once for each packet at each hook.
-__noinline uint32_t PassageOf(struct __sk_buff* skb, bool ingress) {
+__noinline uint32_t FindPassage(struct __sk_buff* skb, bool ingress) {
   const bool back = IsFromLine(skb);
   const bool has_left = back && Restore(skb);
   // It is seen again on its VLAN's interface. A tag with only a priority has none.
@@ -48,6 +47,18 @@ __noinline uint32_t PassageOf(struct __sk_buff* skb, bool ingress) {
   const uint32_t from = skb->ingress_ifindex;
   if (forwarded && !container && bpf_map_lookup_elem(&guest_links, &from)) return passage | kFromGuest;
   return hosts_too && !forwarded && skb->tc_index != kTagLeft ? passage | kLeaves : passage;
+}
+
+// Returns a set of Passage bits. Call it once for each packet at each hook. The commonest need no call, which
+// the kernel's guards against speculation make dear.
+RIPPLE_INLINE uint32_t PassageOf(struct __sk_buff* skb, bool ingress) {
+  if (skb->tc_index != 0 || skb->vlan_present || control.has_containers ||
+      (ingress ? skb->pkt_type == PACKET_OTHERHOST
+               : skb->ifindex == kLoopbackIndex || skb->ingress_ifindex != 0)) {
+    return FindPassage(skb, ingress);
+  }
+  if (ingress) CountArrival(skb);
+  return ingress ? kArrives : kLeaves;
 }
 
 // For a packet that a container sends onto a bridge. With br_netfilter it can't be held once it has crossed,

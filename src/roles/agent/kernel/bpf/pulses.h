@@ -19,12 +19,11 @@ struct PulseScratch {
 DEFINE_MAP(pulse_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct PulseScratch);
 
 // For each request. Sets whether Pulse is due, which it is once for a connection in an unmarked slot.
-__noinline int MeetSlot(struct Visit* visit, struct Flow* flow, bool holdable) {
-  if (!visit || !flow || !flow->pulses) return 0;
+RIPPLE_INLINE void MeetSlot(struct Visit* visit, struct Flow* flow, bool holdable) {
+  if (!flow->pulses) return;
   flow->unlogged_requests += !visit->extra_turn;
   visit->pulse_due = flow->in_pulse || flow->connection.slot != (uint32_t)SlotOf(TimeOf(visit).wall);
   visit->may_be_pulsed = holdable && !flow->spared;
-  return 0;
 }
 
 // Returns false if the plan has dropped the instance.

@@ -76,6 +76,29 @@ RIPPLE_INLINE bool AcknowledgesDatagrams(const struct Visit* visit, const struct
          flow->had_full_datagram && Since(visit, flow->replies.last_us) < kAcknowledgementUs;
 }
 
+// The end of a client's TLS 1.3 handshake with either hash, or its goodbye. A busy client sends them late.
+RIPPLE_INLINE bool MayBeTlsTurn(uint32_t bytes) {
+  return bytes == 64 || bytes == 80 || IsInTls(bytes, kTlsAlert);
+}
+
+// For the start of a client's message. A new connection's first exchanges are one request while each follows
+// the last at once, as those of a handshake, a login and a goodbye do. Those are steps that differ, so one as
+// long as the last is a request of its own.
+RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
+  if (AcknowledgesDatagrams(visit, flow)) return true;
+  flow->asked_bytes = Least(visit->bytes, UINT8_MAX);
+  flow->had_full_datagram = false;
+  if (visit->first) {
+    flow->extra_turns = visit->udp || flow->start_ns == 0 ? 0 : kOpeningTurns;
+    return false;
+  }
+  if (flow->extra_turns == 0) return false;
+  const uint32_t pause_us = Least(visit->silence_us, Since(visit, flow->replies.last_us));
+  const bool prompt = pause_us < kOpeningPromptUs + flow->round_trip_us || MayBeTlsTurn(visit->bytes);
+  flow->extra_turns = prompt ? flow->extra_turns - 1 : 0;
+  return prompt && visit->bytes != visit->previous_bytes;
+}
+
 // For a packet with a payload. Fills in what the sensor makes of the visit.
 __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
@@ -119,34 +142,8 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   if (!visit->from_client || !AcknowledgesDatagrams(visit, flow)) stream->ack = ack;
   stream->ends_write = tcp->psh;
   if (visit->udp && !visit->from_client && visit->bytes >= kFullDatagramBytes) flow->had_full_datagram = true;
-  return 0;
-}
-
-// The end of a client's TLS 1.3 handshake with either hash, or its goodbye. A busy client sends them late.
-RIPPLE_INLINE bool MayBeTlsTurn(uint32_t bytes) {
-  return bytes == 64 || bytes == 80 || IsInTls(bytes, kTlsAlert);
-}
-
-// For the start of a client's message. A new connection's first exchanges are one request while each follows
-// the last at once, as those of a handshake, a login and a goodbye do. Those are steps that differ, so one as
-// long as the last is a request of its own.
-RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
-  if (AcknowledgesDatagrams(visit, flow)) return true;
-  flow->asked_bytes = Least(visit->bytes, UINT8_MAX);
-  flow->had_full_datagram = false;
-  if (visit->first) {
-    flow->extra_turns = visit->udp || flow->start_ns == 0 ? 0 : kOpeningTurns;
-    return false;
-  }
-  if (flow->extra_turns == 0) return false;
-  const uint32_t pause_us = Least(visit->silence_us, Since(visit, flow->replies.last_us));
-  const bool prompt = pause_us < kOpeningPromptUs + flow->round_trip_us || MayBeTlsTurn(visit->bytes);
-  flow->extra_turns = prompt ? flow->extra_turns - 1 : 0;
-  return prompt && visit->bytes != visit->previous_bytes;
-}
-
-__noinline int NoteExtraTurn(struct Visit* visit, struct Flow* flow) {
-  if (visit && flow) visit->extra_turn = IsExtraTurn(visit, flow);
+  if (visit->from_client && StartsMessage(visit) && !flow->doubted)
+    visit->extra_turn = IsExtraTurn(visit, flow);
   return 0;
 }
 

@@ -126,6 +126,7 @@ struct Control {
   uint32_t room_us;
   uint32_t trial_share;  // of the chosen moments that the host can afford, in 1/65536
   uint32_t has_containers;
+  uint32_t has_masters;  // some interface is the port of a bridge, a switch, a VRF or the like
   uint32_t spares_loopback;
   uint32_t rules_version;  // flows look up their instance and rules again when it changes
 };
