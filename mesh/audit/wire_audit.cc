@@ -135,7 +135,11 @@ bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_
   if (ahead < 0) {
     const auto last = std::ranges::find(connection.sightings.rbegin(), connection.sightings.rend(),
                                         from_client, &Sighting::from_client);
-    resends_.push_back({.first = last->time, .again = segment.time, .client = connection.client});
+    resends_.push_back(
+        {.first = last->time,
+         .again = segment.time,
+         .client = connection.client,
+         .awaits_close = segment.fin && segment.payload_bytes > 0 && !connection.client_closed});
   }
   out_of_order_ += ahead > 0 ? 1 : 0;
   if (ahead >= 0) next = segment.sequence + SequenceLength(segment);
@@ -149,6 +153,7 @@ void WireAudit::AddFromWire(const Segment& segment) {
   if (!from_client) sent_by_host_.push_back(segment.time);
   Connection& connection = ConnectionOf(segment, from_client);
   connection.ended |= segment.fin || segment.rst;
+  connection.client_closed |= from_client && (segment.fin || segment.rst);
   const bool is_empty = segment.rst || SequenceLength(segment) == 0;
   // A server that still has an old connection from that port answers a SYN with a bare ACK. The hold is over
   // then, though the client waits some kernel ticks before it tries again.

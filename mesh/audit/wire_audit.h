@@ -52,6 +52,8 @@ struct Resend {
   Micros held = 0;     // the length of a hold on its connection in between, or just before
   Micros stalled = 0;  // the longest that a CPU was in between
   SocketName client;
+  // It is a reply's end with the server's FIN, which Linux acknowledges only when the client closes.
+  bool awaits_close = false;
 };
 
 struct WireReport {
@@ -118,6 +120,7 @@ class WireAudit {
     bool overlaps = false;  // then replies can't be matched with requests
     bool answered = false;
     bool ended = false;
+    bool client_closed = false;
     std::set<int64_t> disturbed;  // the requests during which a segment came again, or out of order
   };
   struct Detour {

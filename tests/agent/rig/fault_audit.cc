@@ -68,16 +68,17 @@ void CompareWithFaults(const std::vector<Fault>& faults, FaultAuditResult& resul
 }  // namespace
 
 bool FaultAuditResult::Passed() const {
-  return wire.PromisesKept() && load.failed == 0 && load.answered == wire.requests && capture_drops == 0 &&
-         latest_hold_after_fault <= kLease;
+  return wire.PromisesKept() && wire.disturbed_holds == 0 && load.failed == 0 &&
+         load.answered == wire.requests && capture_drops == 0 && latest_hold_after_fault <= kLease;
 }
 
 std::string FaultAuditResult::ToString() const {
   return fmt::format(
       "{}answered: {}; failed: {}; dropped by the capture: {}\nholds under way at a fault: {}\n"
-      "latest new hold after a fault: {} us\n",
+      "latest new hold after a fault: {} us\nunheld replies whose ends were resent before their clients "
+      "closed: {}\n",
       wire.ToString(), load.answered, load.failed, capture_drops, holds_across_faults,
-      latest_hold_after_fault);
+      latest_hold_after_fault, late_closes);
 }
 
 FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
@@ -130,6 +131,12 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   FaultAuditResult result{.load = load.Finish()};
   result.capture_drops = client_side->Finish() + detours->Finish();
   result.wire = audit.Report(probe.Finish());
+  // On one CPU the clients wait for each other, and Linux then makes these with no agent at all.
+  if (options.cpus == 1) {
+    result.late_closes = std::erase_if(result.wire.resends, [](const ripplemesh::Resend& resend) {
+      return resend.awaits_close && resend.held == 0;
+    });
+  }
   CompareWithFaults(faults, result);
   return result;
 }
