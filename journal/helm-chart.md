@@ -29,6 +29,23 @@ Agents keep their key and budgets in memory-backed `emptyDir`s. A new pod thus h
 Without volumes, the map is on the nodes, so "lose nothing" and "leave nothing" conflict. The hook moves a backup into the namespace's Secrets, and only then sweeps the nodes. If it can't, the data stays.
 On the next install, agents can't start until the restore is done, because the backup has the pause and the budgets. A pause survived an upgrade, an uninstall and an install on the lab. The last day's records don't.
 
+## An uninstall that keeps the records
+
+That design deleted the day's records by default, and the only way to keep them was an option. The wrong assumption was that a backup is all that a server has.
+
+| Option | Verdict |
+| --- | --- |
+| Always leave the folders | Safe, but every short trial would litter three nodes |
+| Add the records to the backup, through the collectors' API | Not built. It stores one copy for two, but needs a new right to write any host's records, and misses those acknowledged after the backup |
+| Refuse to uninstall when the data is too large | Not built. Most real clusters could then not be uninstalled without an upgrade first |
+| **Pack each stopped server's folder as it is, and leave all if any doesn't fit** | Chosen |
+
+Servers then start from their own disks, as after a power cut. So the `save` and `restore` hooks, `Insist`, the barring of agents and `servers.keepData` are gone, and it works when the servers are down.
+The price is size: the lab makes about 1.5 MiB a minute for each server, so the default 256 MiB hold about an hour of it. Beyond that, "lose nothing" wins over "leave nothing". A pack also can't be unpacked onto a storage class, which a backup could.
+The Secrets `ripplemap-backup-N` of the unreleased design are no longer read. Joined, they are a `tar.gz` of a folder that `ripplemap restore` takes.
+
+`churn.py` ends with three uninstalls: one that packs, one with no room to pack, and one that deletes. Every record came back after the first two, and the first and last left nothing.
+
 ## What went wrong
 
 - etcd's supervisor needs a writable `/tmp`, which only the first real install showed. Its crash loop was a fair test of the upgrade hook, which replaces unhealthy servers first.

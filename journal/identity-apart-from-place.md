@@ -131,3 +131,9 @@ A host that didn't wait would have all such calls in doubt. Waiting only for tha
 - Every workload has an ID for ever, so namespaces that are made for each pull request fill the catalog.
 - The simulator hands the analyzers named records, so it tests neither reused addresses nor a source that is behind. Unit tests and the lab do.
 - The collectors place exported flows without the leases.
+
+## Flow exports
+
+Collectors have no leases, so I read each step of their placement for a way to a wrong name. Names are given later, by the leases of the record's time, so a call to a pod is right. One step was unsound:
+a collector takes a host with one listed service to have no other, and it drops the calls among pods. A pod's masqueraded call could then be proved as the listed service's. I did not reproduce a false edge.
+Sending leases to every collector would make their work grow with the estate. So the reader, which has them, lists such a host's exports and makes no channel of them (`Pods.ANodesExportsAreListedWithNoCallerAndProveNothing`).

@@ -127,3 +127,20 @@ A second cause was found by reading. While a source is away, its new pods have n
 The outside check also found that `connections_per_s` was just the request rate wherever no connection lasted a span: 20 for a true 0.4. It is now unknown unless connections are what was counted.
 
 **Cost.** A row is about 40 bytes larger, and a new or changed rate takes one or two beats longer to appear.
+
+## Fewer unknown rates
+
+Under churn 43% of readings were unknown. A trace of one stop of the API server showed all eight rates unknown for 76 s after its return, while the pods' logs had them steady. Only two of the eight had a new pod.
+The wrong assumption was that a source's doubt spoils all its services' counts. It spoils only those of a service that had a pod with no name.
+
+So counts from a doubt of under two minutes now stand, unless a lease of either end began in it or just before. A pod can also come and go unseen, so they stand only if they have no change. The figure after this is in [the lab's runs](kubernetes-trials.md#short-connections-again).
+
+Three tests had been loosened for the beats. Each is as strict as before again, and each needed a change:
+
+| test, restored | how it failed | change |
+| --- | --- | --- |
+| A timer's rate is known two summaries after any change | It had needed three. After the first change, 3 of 5,000 were still unknown, all at one call a second | The beat after a step is kept if it agrees with the later ones. Scatter is remembered for 120 s, not 135, so its first guess fades sooner |
+| `ARateThatMoves`, in one minute | It read 1,100 for 1,200, since steps 45 s apart passed for scatter | Two large counts that agree to one call show a timer |
+| A hiccup in a short summary | Unknown in one phase of three | One odd beat leaves the old rate standing until the next |
+
+With half a random call a second, readings over 10% off rose from 1.5% to 2.0%. The table's other shares of wrong readings moved by under half a point.

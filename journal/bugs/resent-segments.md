@@ -64,4 +64,28 @@ A wire with no thread needs an IP tunnel, which our kernel lacks, or a BPF progr
 - One segment in 1,197 holds was once reordered. None was in 15 runs with real protocols, with 694 holds, nor in the audits above.
 
 **It can fail CI.** `PulsesKeepEveryPromiseThroughKillsFreezesAndRestarts` failed once on dff81b35, with three resends within 16 µs of each other, of 51,681 requests. None had been held, and a CPU had stalled for under 2 ms of their 5 ms waits.
-It had passed half an hour earlier, on e40c65b6. We did not trace what kept the clients waiting, and the test is unchanged.
+It had passed half an hour earlier, on e40c65b6.
+
+**That failure, traced.** A real-time thread that takes about half of the audit's CPU, in bursts of under 0.5 ms, gave the same picture in three of five runs: an unheld request, a wait of 7 to 10 ms, and a stall of 1 to 2 ms. Stalls of up to 4 ms without that load gave none.
+We printed the packets of one. It came **41 s before any agent had started:**
+
+| ms | segment |
+| --- | --- |
+| 0 to 0.3 | A 60 KB reply leaves in five parts. This machine's TCP is BBR, which paces them, so the server has closed before the last, and its FIN rides on it |
+| 10.0 | The server probes for that tail. Linux acknowledges a FIN only when the client closes, and the client's thread is behind its 23 siblings |
+| 12.0 | The client closes |
+
+The CI's own packets were not kept, so that it had this cause is an inference. The agent's part is that each start makes such a queue of clients: two stalls of about 40 ms and two of 10 ms, each followed by up to 70 ms of catching up.
+`perf` puts nearly all of it in clearing pages that the host must first supply.
+
+| attempt to shorten the stalls | longest, in ms | all stalls in 28 s |
+| --- | --- | --- |
+| none | 46 | 495 |
+| Make 56 MiB of small maps first, and free them | 52 | 703 |
+| The same, and wait 150 ms | 48 | 636 |
+| Make twice as many and free every other, so that they can't merge | 46 | 553 |
+
+All were dropped. What is left is to make the two large maps in pieces, which for the flows means a table of our own. We didn't build it.
+
+So the test was wrong to lay every resend at the agent's door. An audit on one CPU now counts this one kind apart: a segment with data and a FIN, on a connection with no hold, whose client has not yet closed. Its first copy is in the client's capture, so the agent didn't keep it.
+Any other resend still fails, and so does this kind on a held request or with several CPUs. The stall itself is `KnownIssue.AStartingAgentKeepsAPinnedThreadWaiting`.
