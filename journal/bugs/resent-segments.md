@@ -66,7 +66,7 @@ A wire with no thread needs an IP tunnel, which our kernel lacks, or a BPF progr
 **It can fail CI.** `PulsesKeepEveryPromiseThroughKillsFreezesAndRestarts` failed once on dff81b35, with three resends within 16 µs of each other, of 51,681 requests. None had been held, and a CPU had stalled for under 2 ms of their 5 ms waits.
 It had passed half an hour earlier, on e40c65b6.
 
-**That failure, traced.** A real-time thread that takes about half of the audit's CPU, in bursts of under 0.5 ms, gave the same picture in three of five runs: an unheld request, a wait of 7 to 10 ms, and a stall of 1 to 2 ms. Stalls of up to 4 ms without that load gave none.
+**That failure, traced.** A real-time thread that takes about half of the audit's CPU, in bursts of under 0.5 ms, gave the same picture in three of four runs: an unheld request, a wait of 7 to 10 ms, and a stall of 1 to 2 ms. Stalls of up to 4 ms without that load gave none.
 We printed the packets of one. It came **41 s before any agent had started:**
 
 | ms | segment |

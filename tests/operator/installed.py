@@ -90,7 +90,7 @@ def map_servers() -> None:
         "services": [{"name": name, "port": port, "hosts": ["here"]} for name, port in PORTS.items()],
     }
     Path("root/tmp/catalog.json").write_text(json.dumps(catalog))
-    ripplemap = ["unshare", "--root=root", "--wd=/tmp", "env", "-i", "PATH=/usr/bin", "HOME=/tmp", "ripplemap"]
+    ripplemap = "unshare --root=root --wd=/tmp env -i PATH=/usr/bin HOME=/tmp ripplemap".split()
     with contextlib.ExitStack() as stack:
         start_servers(stack)
         cluster = stack.enter_context(running(*ripplemap, "up", "--catalog=catalog.json", "--agent=here"))
@@ -100,7 +100,8 @@ def map_servers() -> None:
             assert cluster.poll() is None and time.monotonic() < began + PATIENCE_S, proved
             time.sleep(1)
             graph = json.loads(subprocess.run([*ripplemap, "map"], capture_output=True).stdout or "{}")
-            proved = {(edge["from"], edge["to"]) for edge in graph.get("edges", []) if edge["kind"] == "calls"}
+            edges = graph.get("edges", [])
+            proved = {(edge["from"], edge["to"]) for edge in edges if edge["kind"] == "calls"}
             assert proved <= CALLS, proved
         print(f"Both calls were proved in {time.monotonic() - began:.0f} s", flush=True)
         subprocess.run([*ripplemap, "verify"], check=True)
@@ -110,7 +111,7 @@ def map_servers() -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("files", nargs="*", type=Path, help="packages and images (default: in build/packages)")
+    parser.add_argument("files", nargs="*", type=Path, help="packages and images (default: the built ones)")
     files = [file.resolve() for file in parser.parse_args().files]
     if os.getpid() == 1:
         shell('mount -t tmpfs none "$1"', Path.cwd())
@@ -118,11 +119,13 @@ def main() -> None:
         (install_package if files[0].suffix == ".deb" else unpack_image)(files[0])
         return map_servers()
     built = CHECKOUT / "build/packages"
-    for file in files or [max(built.glob("ripplemap_*.deb"), key=os.path.getmtime), built / "ripplemap-image.tar"]:
+    files = files or [max(built.glob("ripplemap_*.deb"), key=os.path.getmtime), built / "ripplemap-image.tar"]
+    for file in files:
         print(f"== {file}", flush=True)
         with tempfile.TemporaryDirectory() as folder:
             apart = ["unshare", "--mount", "--net", "--pid", "--kill-child", "--mount-proc"]
-            subprocess.run([*apart, sys.executable, "-B", Path(__file__).resolve(), file], cwd=folder, check=True)
+            again = [sys.executable, "-B", Path(__file__).resolve(), file]
+            subprocess.run([*apart, *again], cwd=folder, check=True)
 
 
 if __name__ == "__main__":

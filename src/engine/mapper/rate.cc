@@ -199,7 +199,7 @@ SteadyAverage RateSum::From(SpanId first_beat) const {
   if (!sum.changed || sum.seconds > 0) return sum;
   // One odd beat may be a hiccup, so the rate before it stands until the next.
   const SteadyAverage before = without(1);
-  return {before, /*changed=*/true, before.sure && !before.changed};
+  return {{before.count, before.seconds}, /*changed=*/true, before.sure && !before.changed};
 }
 
 }  // namespace ripplemap
