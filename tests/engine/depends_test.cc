@@ -115,6 +115,14 @@ Mesh OnlyScenes(const std::string& file, const std::vector<std::string>& scenes)
   return mesh;
 }
 
+TEST(Depends, IsNotClaimedOfANeighboursCallWhereOwnersAreUnknown) {
+  const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-flows.json", {"neighbour-page"}),
+                               ripplemap::Sensor::kRequests, 1);
+  for (uint64_t seed = 1; seed <= 12; ++seed)
+    EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.seed = seed}).Edges("depends"),
+                Not(Contains("neighbour-page-a depends neighbour-page-d")));
+}
+
 void ExpectIntervalsToHold(const Mesh& mesh, const Outcome& outcome) {
   for (const GainScore::Pair& pair : outcome.score.gains.pairs) {
     if (!pair.published) continue;
@@ -132,7 +140,8 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
       const Outcome outcome = Pulse(mesh, 30 * kMinute);
       ExpectIntervalsToHold(mesh, outcome);
       EXPECT_GE(outcome.score.gains.covered.whole, 15);
-      EXPECT_LT(outcome.score.gains.median_width, 1.1);
+      // Flow records don't tell whose calls they are, so they bound a gain less tightly.
+      EXPECT_LT(outcome.score.gains.median_width, sensor == ripplemap::Sensor::kOwners ? 1.1 : 1.3);
     }
   }
 }
