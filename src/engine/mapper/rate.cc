@@ -169,6 +169,10 @@ SteadyAverage RateSum::From(SpanId first_beat) const {
   bool has_older = false;
   float older_per_s = 0;
   float older_variance = 0;
+  float longest_s = 0;
+  for (const auto& [rate, until] : rows_)
+    longest_s = std::clamp(rate->older_.seconds, longest_s, kMemorySeconds);
+  float young_per_s = 0;
   for (const auto& [rate, until] : rows_) {
     // An exporter's counts, or those of a host with a slow clock, may be too far behind to wait for.
     const auto ahead = static_cast<int>(
@@ -185,8 +189,11 @@ SteadyAverage RateSum::From(SpanId first_beat) const {
     has_older |= rate->older_.count > 0;
     const Average older = rate->older_.seconds > 0 ? rate->older_ : rate->estimate_;
     older_per_s += older.per_s();
+    if (2 * rate->older_.seconds < longest_s) young_per_s += older.per_s();
     if (older.count > 0) older_variance += older.per_s() / older.seconds;
   }
+  // A young row may have taken its traffic from another, whose long average still has it.
+  has_older &= young_per_s <= kMostUnsure * older_per_s;
   // Rows' older averages are over different times, so their sum is worth what its variance says.
   const SpanId trusted = std::max<SpanId>(counted_until_ / kSpansOfBeat - first_beat, 0);
   const float older_s = has_older && trusted >= shared ? older_per_s / older_variance : 0;

@@ -170,6 +170,33 @@ TEST(Rate, IsRightWhileAConnectionGoesFromOneReplicaToAnother) {
   EXPECT_LT(shares.unknown, 0.05);
 }
 
+// The old hosts' counts are too uneven to show that they have lost a part to the new one.
+TEST(Rate, DoesNotAddANewHostsShareToTheOthersOlderAverages) {
+  std::mt19937 random(6);
+  int readings = 0;
+  int high = 0;
+  int low = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    HostId serving = 0;
+    double level = 0;
+    const auto calls = [&](HostId host, int span) {
+      if (host == 0) {
+        serving = random() % (span < 200 ? 2 : 3);
+        level = std::uniform_real_distribution(25.0, 55.0)(random);
+      }
+      return Arrivals(host == serving ? level : 0, random);
+    };
+    Published rate(calls, 3, 4);
+    for (rate.RunTo(200); rate.span < 300; rate.Step(), ++readings) {
+      high += rate.per_s > 44;
+      low += rate.per_s > 0 && rate.per_s < 36;
+    }
+  }
+  std::cout << high << " of " << readings << " were too high, and " << low << " too low\n";
+  EXPECT_LT(high, 2 * low) << "chance errs both ways";
+  EXPECT_LT(high + low, readings / 50);
+}
+
 TEST(Rate, IsNotLowAfterAnOutage) {
   std::mt19937 random(5);
   for (int trial = 0; trial < 500; ++trial) {
