@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kTestsForEachQuestion = 8;
 constexpr size_t kLeadersForEachChannel = 3;
 constexpr size_t kFewMessages = 4;  // cost little to learn from, and can't be spared
+constexpr Micros kSlowProof = 5 * kMinute;
 constexpr uint32_t kSpansForEachTurn = 8;
 constexpr uint32_t kSpansForEachFit = 4 * kSpansForEachTurn;
 
@@ -121,16 +122,22 @@ void Questions::Learn(const Streams& streams, size_t messages, const ChannelHist
   ChooseTests(history);
 }
 
-// The pairs with the service's own requests or answers are few, so they all lead.
+// The pairs with the service's own requests or answers are few, so they all lead. So do those of a call that
+// is slow to prove, which may need a pair that promises little.
 void Questions::ChooseLeaders(const ChannelHistory& history) {
   struct Rival {
     double promise;
     Pair pair;
     bool* leads;
   };
+  const auto is_slow = [&](ChannelKey callee) {
+    const auto question = open_.find({ServiceOf(callee), Ask::kCalls});
+    return question != open_.end() && question->second.age > kSlowProof;
+  };
   std::vector<Rival> rivals;
   for (auto& [pair, entry] : testers_) {
-    entry.leads = IsInbound(pair.first) || IsInbound(pair.second);
+    entry.leads =
+        IsInbound(pair.first) || IsInbound(pair.second) || is_slow(pair.first) || is_slow(pair.second);
     if (!entry.leads && entry.tester->promise() > 0)
       rivals.push_back({entry.tester->promise() * history.PerSecond(pair.first), pair, &entry.leads});
   }

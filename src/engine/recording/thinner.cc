@@ -16,9 +16,10 @@ void Thinner::SetPlan(const pb::HostPlan& plan) {
 
 Offset Thinner::NeededUntil(const KeyedRoute& route, uint64_t earlier_requests) const {
   if (whole_ports_.contains(route.port)) return kWholeSpan;
-  // Trials on the replies of a thinned UDP channel can't be read at all.
-  return RecordedUntil(earlier_requests,
-                       route.inbound || route.udp ? channel_limit_ : LimitOfCalls(channel_limit_));
+  // A slow test may read any of the host's replies, and trials on a thinned UDP channel's can't be read at
+  // all.
+  const bool needs_more = route.inbound || route.udp || !whole_ports_.empty();
+  return RecordedUntil(earlier_requests, needs_more ? channel_limit_ : LimitOfCalls(channel_limit_));
 }
 
 absl::flat_hash_set<uint32_t> Thinner::Resting(SpanId span, std::span<const KeyedRoute> routes) const {
