@@ -41,6 +41,8 @@ And the marks must agree: at least three are high, low ones are at most half as 
 
 ## Chains
 
+This section describes the first design, which [real holds at each step](testing-each-step.md) have replaced.
+
 B's detector sends each such trial, with the name of B's answer, to the host that got that answer. That host treats it as a trial on its own reply, which was due as much earlier as the hold lasted, and sends it on. So one coin is followed up one request, for five steps at most.
 A sham is low if it was prompt at every step, and a mark if it was low at any. If some step doesn't wait, the first such step makes the mark low.
 
