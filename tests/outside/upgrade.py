@@ -64,6 +64,8 @@ def restart(lab: Lab, *names: str, crash: bool, damaged: str | None = None) -> N
         time.sleep(random.uniform(0.05, 0.6))
         lab.kill(*names)
     lab.start(*names)
+    if crash and lab.is_agent(names[0]):  # it may wait a minute for its budget, so it is awaited at the end
+        return
     deadline = time.time() + 15
     while any(map(lab.sick, names)) and time.time() < deadline:
         time.sleep(0.1)
@@ -88,7 +90,7 @@ def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
         restart(lab, host, crash=i % 2 == 1)
         lab.log("quiet", hosts=[host], began=began, grace=0, port=None)
     lab.command_line = binary
-    if problems := lab.settle()[1]:
+    if problems := lab.settle(75)[1]:
         lab.log("unwell", problems=problems)
     same(lab, "the settings after the upgrade", old_settings, settings(lab))
     same_versions(lab, "upgrade", versions)
