@@ -118,7 +118,7 @@ Five changes were made together, and not timed apart. Addresses are compared fir
 | code | collectors' CPU seconds | million records for each | nfcapd in that run |
 | --- | --- | --- | --- |
 | Before | 45.4 | 3.26 | 3.81 |
-| After | 39.0 | 3.80 | 2.87 |
+| After (4d6c319e) | 39.0 | 3.80 | 2.87 |
 
 The gain is 14% of the CPU. The ratio rose from 0.86 to 1.32, but most of that is nfcapd's own spread, so **twice nfcapd is missed**.
 That would be 130 to 175 ns a record, and we take 260. Ours includes 100 s of three idle collectors that wait out the delay, and nfcapd's has no such wait.

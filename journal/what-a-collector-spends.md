@@ -13,7 +13,7 @@ With detectors reading too, the event loop had 75% of the samples and the commit
 | change | cores | slowest 1% of acknowledgements | verdict |
 | --- | --- | --- | --- |
 | None | 0.331 | 32 ms | |
-| A collector's agents send their heartbeats together, in two groups, by the wall clock | 0.286 | 34 ms | Kept. We had guessed a third, and got 14%. Two groups keep a burst of 500 agents to about 15 ms, by computation |
+| A collector's agents send their heartbeats together, in two groups, by the wall clock (98fff357) | 0.286 | 34 ms | Kept. We had guessed a third, and got 14%. Two groups keep a burst of 500 agents to about 15 ms, by computation |
 | Keep up to 48 idle threads for reads, where gRPC kept two | Not measured alone | | Kept. A profile showed threads starting and ending for detectors' reads |
 | Bound each connection's read buffer to 64 KiB (ddb1508c), with `--channel-limit 0` | 0.79 against 0.70 | 878 against 207 ms | Dropped. It was meant to save memory, and the peak was 703 against 525 MiB, at a load near 250 |
 
