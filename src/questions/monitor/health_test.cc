@@ -1,0 +1,33 @@
+#include "questions/monitor/health.h"
+
+#include <gmock/gmock.h>
+
+#include "questions/query/saved_maps.h"
+#include "questions/query/test_maps.h"
+
+namespace ripplemap::monitor {
+namespace {
+
+struct CountingMaps : query::SavedMaps {
+  CountingMaps() : SavedMaps({query::ShopMap()}, {}) {}
+  pb::HealthCounts GetHealth(const pb::HealthRequest& /*request*/) override { return counts; }
+
+  pb::HealthCounts counts;
+};
+
+TEST(FindHealth, SaysSoIfItHasFewerEdgesThanTheMapHasBusyCalls) {
+  CountingMaps cluster;
+  const query::Graph graph(cluster.GetMap(kNewestVersion));
+  const auto warns = testing::Contains(testing::HasSubstr("some edges are missing"));
+  for (const std::string service : {"", "orders"}) {
+    for (const uint32_t counted : {0, 1}) {
+      cluster.counts.set_edge_count(counted);
+      EXPECT_THAT(FindHealth(cluster, graph, service, 10).notes(), warns);
+    }
+    cluster.counts.set_edge_count(100);
+    EXPECT_THAT(FindHealth(cluster, graph, service, 10).notes(), testing::Not(warns));
+  }
+}
+
+}  // namespace
+}  // namespace ripplemap::monitor
