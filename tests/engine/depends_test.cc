@@ -151,6 +151,13 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
   }
 }
 
+// The holds that the request doesn't wait for are those that pass its other calls.
+TEST(Depends, CountsEveryHoldOfAStepUnderFlowRecords) {
+  const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-strays.json", {"audit-validate-render"}),
+                               ripplemap::Sensor::kConnections, 1);
+  EXPECT_THAT(Pulse(mesh, 12 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
+}
+
 TEST(Depends, BoundsACallThatIsNotWaitedFor) {
   Mesh mesh = Snapshot(Load("tests/engine/fading.json"), kAfterAllChanges);
   std::get<CallsStep>(mesh.services[0].endpoints[0].steps.back()).calls.at(0).from_s = 0;

@@ -172,9 +172,10 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
       if (records.of_connections) {
         callee.ends[exchange.peer].Begin(exchange.end - exchange.start - static_cast<float>(flip->after),
                                          held);
-        held.prompt |= MayHaveGrown(held, call.sequel) ? 1 : 0;
       }
+      // What the request did meanwhile must not decide whether the hold counts.
       call.held_us = held.marked != 0 && held.prompt == 0 ? held.held_us : 0;
+      held.prompt |= records.of_connections && MayHaveGrown(held, call.sequel) ? 1 : 0;
       Begin(call, held, callee, results);
     }
     calls.emplace_back(call, flip != nullptr && flip->coin.marked);
