@@ -99,3 +99,12 @@ When the second stalled at 34 we blamed the new market, since the map had 35 `re
 The second run's 25 kills made another service fail 92 times, each named by `blast-radius`, and none of the 38 named as waiting was wrong. Its strict, reviewed perimeter cut no real call and blocked a new one. The first run gave the same, with 49 named as waiting.
 
 hotelReservation under `chrt -r 1` gave 10 of 11 calls by 120 s, all by 570 s, and 9 waits. At ordinary priority its `reservation` service panicked on a memcached timeout after seven minutes, while the whole machine was stalling, and a second such run began to fail too.
+
+## Figures that the manual gave until 0.4.0
+
+One run had `--seconds 360 --kill`, at ordinary priority, on nine cores of an AMD EPYC virtual machine. Ripplemap proved 35 of the 41 calls within 60 s, all within 120 s, and 15 of the 36 waits by the end, with no false claim or failed request.
+The perimeter cut no real call. Nine more lookups happen only when a pool reconnects, and are counted apart.
+That run killed no service. In one of an earlier release, the 25 kills made another service fail 92 times, and `blast-radius` had named it every time.
+
+Two runs of 0.3.0 have not been repeated. A shop that was starved of CPU (`--hogs 4`, on four shared cores) gave only 13 calls.
+And the lab ran DeathStarBench's unmodified hotelReservation, which is not in this repository. Ripplemap proved 10 of its 11 calls within 120 s and the last within 570 s, with none false.
