@@ -98,3 +98,32 @@ No segment arrived out of order.
 | Redis, pipelined | 50; 1,000; 10,000 | 1.48%; 0.86%; 1.06% | 1.68% | 0 |
 | Redis with Nagle's algorithm | 1,000; 10,000 | 1.32%; 1.48% | 1.79% | 0 |
 | gRPC over TLS | 50; 1,000; 10,000 | 1.36%; 0.84%; 1.01% | 1.50% | 2; 3 without holds |
+
+## Fewer calls for each packet
+
+The targets were now 0.9 µs for a request with its reply, and 4% of a saturated Redis. By the floor above, the pair needs about 0.5 µs in any design, and 0.9 µs with our table and one lock.
+
+`perf` put a quarter of the programs' time in the flow's lookup, and a sixth in probe reads. This kernel also guards each return against speculation, so I counted calls, and found about 22 for a request.
+These are the pair's nanoseconds in `agent_bench packets`, in alternating runs at a load average of 100 to 280. Each row includes those above it.
+
+| Change | Three rounds | Five later rounds |
+| --- | --- | --- |
+| none | 1,168; 1,183; 981 | |
+| An arriving packet is asked for its NAT entry only if the host has a bridge or its like | 1,071; 1,113; 861 | |
+| The commonest passage, the slot and the extra turn need no call | 980; 979; 873 | 1,128; 1,207; 1,038; 1,101; 1,081 |
+| All the flow's lines are asked for before the clock is read | 995; 982; 793 | 1,110; 1,056; 1,029; 971; 1,102 |
+
+With one connection, all three took it from 742 to 602. A last alternating run gave:
+
+| Program | Three rounds |
+| --- | --- |
+| af2731a1 | 1,969; 1,838; 1,731 |
+| before these changes | 1,450; 1,302; 1,231 |
+| after | 1,160; 1,016; 1,077 |
+
+So they gain about a sixth, and **the target is missed** on this crowded machine, but for its quietest round. What is left is mostly cache misses, which a table of our own would not end, as the designs above showed.
+
+**Redis's loss could not be measured.** Three runs of five rounds gave medians of -1.4, 13.2 and -8.2%, and af2731a1's benchmark between them -2.0, 8.7 and 9.9%. So there is no evidence that it moved from 8%.
+Other tests' agents were running, and every agent's two tracepoint programs run for each send and each dropped packet on the machine. They took 8 to 11% of the samples in `packets` too, between the timed calls.
+
+**Summing** latencies by slot had never been timed. At 40,000 requests a second, the process went from 4.06 to 4.88% of a core, and from 5.68 to 6.45% in a second pair. That is 0.2 µs a request, and 44 MiB. The service made no calls, which would add to both.

@@ -69,3 +69,29 @@ The kernel names an owner when it first sends. So a pod's connection that was ol
 A connection with no request proves nothing, so its source address may name it: by the pod's lease, or as the node's own. kube-proxy's idle watch kept egress policies from being written in the same way.
 
 The lab's Nodes have no `podCIDR`, which showed two more gaps. The dry run took 1,156 probes for calls that a policy would cut, and an address that was changing hands was listed as an outside client. The records and the leases now settle both.
+
+## Short connections again
+
+The estate's connections last 20 requests again. Each run had two or three cores, at a load average of 20 to 340.
+
+| Program | Listed | Proved | Notes |
+| --- | --- | --- | --- |
+| ed23c205 | 68 s | 224 s | Eight minutes of churn, with no fault |
+| with [the new sparing](new-exempt-callers.md) | 78, 86, 87 s | 293, 276, 198 s | |
+| f3bae65c | 43 s | 182 s | The half hour below |
+
+All met the five minutes, two of them narrowly. The marks' times show no gap in the schedule: holds begin at 40 s, and come at the four to twelve a minute that each client earns.
+Ending a connection's opening second after 12 turns would about double that. I didn't, because a long conversation on a new connection would then count as several requests, and the budget matters more than this test.
+
+The half hour had 24 events, no false, misnamed or lost edge, and no exempt hold in 1,584 records with holds. Of 2,200 readings of rates, 28% were unknown, against 43% before.
+**It exited with 1:** six of 1,586 known rates, all of one call, read 47 or 48 for 42. [Request rates](request-rates.md#a-share-that-was-counted-twice) has the likely cause and its fix. The half hour was not run again after that.
+`odd_scenes.py` passed all 14 scenes. `two_clusters.py` was not run again.
+
+Nor were these simulations, so they have left the manual. They give the shares of true `calls` that were proved, with no false claim.
+
+| mesh | after | at rest | with 1% of the instances moving each minute |
+| --- | --- | --- | --- |
+| `--services 4000 --hosts 1500 --rate 400000 --seed 3403` | 15 minutes | 60.9% | 60.7% |
+| `--services 120 --hosts 45 --rate 30000`, seeds 3411 to 3413 | an hour | 79.0% | 78.1% |
+
+The same goes for joining, where three calls were on the map 36 to 41 s after the command in five runs.

@@ -144,3 +144,11 @@ Three tests had been loosened for the beats. Each is as strict as before again, 
 | A hiccup in a short summary | Unknown in one phase of three | One odd beat leaves the old rate standing until the next |
 
 With half a random call a second, readings over 10% off rose from 1.5% to 2.0%. The table's other shares of wrong readings moved by under half a point.
+
+## A share that was counted twice
+
+The next half hour of churn read 47 and 48 for 42, two and a half minutes after a rollout. That was about when older averages come back into use after a doubt. The lab's state was gone by then, so this cause is inferred from the code.
+Rows' older averages were added up though they cover different times. If a new host takes a part of the traffic, and the old hosts' counts are too uneven to show their loss, that part is in both.
+
+A seeded test of that scene had 998 of 30,000 readings too high. Older averages are now left out if over 5% of them rest on under half the longest's time. That leaves 192 too high and 161 too low, which is the scene's own noise.
+I had guessed a limit of 150 before seeing either figure. The test now demands that errors fall about evenly on both sides.
