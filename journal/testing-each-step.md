@@ -58,6 +58,7 @@ Proved calls stayed between 370 and 380 in all of these runs. A busy link then g
 
 **Wrong guesses.** I expected real holds to come as often as relayed ones. They came up to 100 times less often, because nobody asked for marks at the top step, and a quiet instance made none that had no value.
 I also first counted a held reply once for each sham that had passed it, which is no valid bet.
+Under flow records I left out the holds that had passed another call, and those are just the ones that lose. That gave `audit-validate-render` a false edge in 2 hours of 28, and in none once they counted.
 
 **What it costs.** A chain through a service that is too quiet to hold is no longer proved. More replies are held and more shams relayed, and what that costs a cluster at full size was not measured.
 A step needs only 5 nats on the pair's own requests, so a scene in which a callee is awaited for some requests, and ends just before the answer of others, may pass once in 150 tests. Nobody has attacked this design yet.

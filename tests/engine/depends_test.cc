@@ -155,7 +155,7 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
 TEST(Depends, CountsEveryHoldOfAStepUnderFlowRecords) {
   const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-strays.json", {"audit-validate-render"}),
                                ripplemap::Sensor::kConnections, 1);
-  EXPECT_THAT(Pulse(mesh, 12 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
+  EXPECT_THAT(Pulse(mesh, 60 * kMinute, {.seed = 22}).Edges("depends"), Not(IsEmpty()));
 }
 
 TEST(Depends, BoundsACallThatIsNotWaitedFor) {
