@@ -9,15 +9,14 @@ namespace {
 
 constexpr ServiceId kDependency = 1;
 constexpr uint16_t kOdds = 1311;
-constexpr float kHoldMs = 2.5;
 constexpr float kRequests = kSlotsPerSpan;
 
 // A request comes in each slot, and calls each callee once.
 struct Scene {
   std::vector<ServiceId> callees = {kDependency};
-  float passed = 1;  // what the answer gains for each millisecond that a call does
+  float passed = 1;   // what the answer gains for each millisecond that a call does
   float awaited = 1;  // the share of the calls that end before the answer
-  float held = 1;  // the share of a hold that the calls meet
+  float held = 1;     // the share of a hold that the calls meet
   float logged_at_dependency = kRequests;
   Ways ways = {.unlisted = false};
 
@@ -29,8 +28,9 @@ struct Scene {
     totals.weight = totals.full_shift = totals.sure = totals.focused = totals.unshared = kRequests;
     totals.in_time = awaited * kRequests;
     for (const PulseTrials::Slot& trial : trials.slots) {
-      stream.slots.emplace_back(trial.slot,
-                                SlotSum{.weight = 1, .excess = passed * held * trial.held_ms, .slower = held * trial.held_ms});
+      stream.slots.emplace_back(
+          trial.slot,
+          SlotSum{.weight = 1, .excess = passed * held * trial.held_ms, .slower = held * trial.held_ms});
     }
     return stream;
   }
@@ -51,7 +51,8 @@ struct Scene {
       for (const ServiceId callee : callees) at_a.streams.push_back(StreamOf(callee, trials));
       at_a.streams.push_back(StreamOf(kNoService, trials));
       std::map<ServiceId, StreamView> views;
-      for (const CallStream& stream : at_a.streams) views.try_emplace(stream.callee, stream, pasts[stream.callee]);
+      for (const CallStream& stream : at_a.streams)
+        views.try_emplace(stream.callee, stream, pasts[stream.callee]);
       sums.Add({.dependency = kDependency,
                 .at_d = trials,
                 .at_a = at_a,
@@ -66,7 +67,8 @@ struct Scene {
 
 TEST(GainSums, BoundAPlainWaitClosely) {
   const pb::TestRecord::Gain gain = Scene().Measure();
-  EXPECT_TRUE(0.8 < gain.low() && gain.low() <= 1 && 1 <= gain.high() && gain.high() < 1.1) << gain.DebugString();
+  EXPECT_TRUE(0.8 < gain.low() && gain.low() <= 1 && 1 <= gain.high() && gain.high() < 1.1)
+      << gain.DebugString();
 }
 
 TEST(GainSums, CountCallsThatTheDependencysLogsLeaveOut) {
