@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <boost/container/flat_map.hpp>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
@@ -25,7 +27,7 @@ class PileUp {
     double rows = 0;  // of calls that each follow the last at once
     double calls = 0;
   };
-  using ByCallee = absl::btree_map<ServiceId, Calls>;
+  using ByCallee = boost::container::flat_map<ServiceId, Calls>;
 
   void Add(const pb::HostPulses& pulses);
 
@@ -44,7 +46,7 @@ class PileUp {
     ByCallee callees;
   };
 
-  absl::btree_map<ServiceId, Caller> callers_;
+  absl::flat_hash_map<ServiceId, Caller> callers_;
 };
 
 }  // namespace ripplemap

@@ -85,7 +85,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
     }
     if (!pair.study) continue;
     for (const auto& [callee, view] : views)
-      pair.study->doubts.Add(view.stream(), !pair.study->proof && callee == service, trials);
+      pair.study->doubts.Add(view, !pair.study->proof && callee == service, trials);
   }
 }
 
