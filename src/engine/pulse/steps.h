@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 
 #include "engine/pulse/trace_counts.h"
@@ -71,7 +71,7 @@ class Steps {
     }
   };
 
-  std::map<ServiceId, Step> steps_;  // by origin
+  boost::container::flat_map<ServiceId, Step> steps_;  // by origin
   double requests_ = 0;
 };
 
