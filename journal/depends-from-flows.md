@@ -95,5 +95,7 @@ Queue consumers and workers behind Unix sockets are still untried. Nor did I try
 **So 60% in 20 minutes is met only in a replay.** No cluster ran the final code. The hour's measured and inferred rows all suffered, and covered 87 of 94 pairs, against aims of 95% and 70%.
 The softflowd run is not comparable with the earlier one that proved nothing, whose shop kept its connections. I ran two shops at once from the hour's 26th minute, and both were the worse for it.
 
+**The aim for flow records is missed, at 13 / 9 on F.** That run predates the last two mends in the table of false edges. A fresh mesh of 400 services (seed 9412) had 9.3 / 6.7 after 15 minutes with none false, at about f774e483. Its hour wasn't finished.
+
 With flow records, in milliseconds or with `--cloud`, four fresh random meshes had no false edge in 65, but a recall of only 4 to 13%. That is far too few edges to show a false rate. No day from flow records was run, and no placebo on them.
 Held replies take budget from pulses there, so the median interval on `pulse-traps-intervals.json` grew from 0.92 to 1.23 gains, with 30 edges for 23. Its test's limit was raised from 1.1 to 1.3.
