@@ -13,7 +13,7 @@ The scenes were written with the code in view, so they show that failures exist,
 | `overlaps` | A write queues behind an audit, and every request waits for it. There is no loop and no commit | **6 bounds** of 0.01 to 0.2 on a true gain of 1, in 2 runs | No bound, in 1 run of 46e5b918 |
 | `pauses` | These were written against the mends: steady work after a reply, handshakes, and locks behind a pool | | 0 of 15, in 2 runs of 46e5b918 |
 
-On a38ef502, 13 runs of these scenes and the last review's, with fresh seeds and all three sensors, had no false edge among 242, and no wrong bound. One interval missed, where a queue adds to the gain and the truth ignores queues.
+On a38ef502, 13 runs of these scenes and the last review's, with fresh seeds and all three sensors, had no false edge among 242, and no wrong bound. Three fresh random meshes had none among 211. One interval missed, where a queue adds to the gain and the truth ignores queues.
 Flow records proved only one edge in `pauses`, so their new path is barely tested by it.
 
 I had expected random scenes to find more. `meshes/source/random_strays.py` gave no false edge among 493 on ed23c205, so these failures need steady timing. It did find the wrong bounds.
@@ -41,6 +41,12 @@ It now takes the next process's counts of losses on the disk too, and uses each 
 
 The outside check now asks for these every few seconds, through any controller. The promises are M1 to M5 in `tests/outside/judge_monitoring.py`.
 No rate, counter or diff was wrong in the first run. But after a failover `health` listed no edge at all, and didn't say that any was missing. That was so in 26 of 149 readings on bcdf21cd. 6be92740 adds a note for it.
+
+## The whole check
+
+One run on a38ef502 **failed**, with 13 breaches that were all in `health`. [The manual](../docs/promises.md#the-outside-check) has its figures.
+The six that I read were rates that were too low, for adopted services on a joined host, soon after collectors or agents had restarted. I did not trace them.
+The same run estimated three gains of 0.5 at 1.35 to 1.67. The second upgrade run had 0.47 to 0.51 for them, so I suspect f774e483, which came between the two.
 
 ## The upgrade from 0.3.1
 
