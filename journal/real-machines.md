@@ -231,7 +231,7 @@ The first two rows were measured on 210 machines. The others follow from the des
 
 ## 0.3.0: 30 machines, then 1,000
 
-The figures are in [results.md](../docs/results.md#real-machines). 0.2.0 had found 14% of due calls on 22 machines where the simulator found 55%. It timed everything from a connection's first
+The figures are in [results.md](results-before-0.4.0.md#real-machines). 0.2.0 had found 14% of due calls on 22 machines where the simulator found 55%. It timed everything from a connection's first
 packet, so the network's jitter was in every lag. A request's own arrival has none of it, and the gap is now 6 points: 88% against 94%.
 
 - **The first rehearsal lost two hosts** because a generated service's port, 2024, was taken on those machines. All ports were moved up by 8,000.

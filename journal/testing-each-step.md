@@ -65,6 +65,15 @@ A step needs only 5 nats on the pair's own requests, so a scene in which a calle
 
 Deleted: the distances from other inputs (`Places`, `Sequel::anchors`), the product of the steps' margins, the dropping of contested trials, and `Doubts::Leak`.
 
+## On fresh seeds
+
+[The manual's hour](../docs/results.md) is of 7bb4751f. It gave 55 / 46, and 39 / 30 of the indirect pairs. The code from before was not run on that mesh.
+
+A day of `generate --services 400 --hosts 150 --rate 4000 --seed 44001` (f774e483) was stopped after 12 hours for lack of time. Its median service gets 0.6 requests a second, which is too few to hold, so it can't be set against the aims for a day.
+It had 32 / 25 after an hour, 44 / 35 after six and 49 / 39 after twelve, with 30 / 24 of the indirect pairs and 53% of all calls. None of its 657 edges was false.
+
+The 30,000 claims without a false one, the baseline, and the comparison of `calls` with 0.3.1 were not run again.
+
 ## Two wrong answers in blast radii
 
 - **"No delay passed"** rested on a null result, which a commit or a queue can give for a call that every request waits for. Excluding loops would not have done, as `pulse-traps-overlaps` has none. A bound now also needs the answers to leave before the calls end. Services that always have a request open lose their bounds.
