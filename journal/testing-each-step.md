@@ -58,11 +58,21 @@ Proved calls stayed between 370 and 380 in all of these runs. A busy link then g
 
 **Wrong guesses.** I expected real holds to come as often as relayed ones. They came up to 100 times less often, because nobody asked for marks at the top step, and a quiet instance made none that had no value.
 I also first counted a held reply once for each sham that had passed it, which is no valid bet.
+Under flow records I left out the holds that had passed another call, and those are just the ones that lose. That gave `audit-validate-render` a false edge in 2 hours of 28, and in none once they counted.
 
 **What it costs.** A chain through a service that is too quiet to hold is no longer proved. More replies are held and more shams relayed, and what that costs a cluster at full size was not measured.
 A step needs only 5 nats on the pair's own requests, so a scene in which a callee is awaited for some requests, and ends just before the answer of others, may pass once in 150 tests. Nobody has attacked this design yet.
 
 Deleted: the distances from other inputs (`Places`, `Sequel::anchors`), the product of the steps' margins, the dropping of contested trials, and `Doubts::Leak`.
+
+## On fresh seeds
+
+[The manual's hour](../docs/results.md) is of 7bb4751f. It gave 55 / 46, and 39 / 30 of the indirect pairs. The code from before was not run on that mesh.
+
+A day of `generate --services 400 --hosts 150 --rate 4000 --seed 44001` (f774e483) was stopped after 12 hours for lack of time. Its median service gets 0.6 requests a second, which is too few to hold, so it can't be set against the aims for a day.
+It had 32 / 25 after an hour, 44 / 35 after six and 49 / 39 after twelve, with 30 / 24 of the indirect pairs and 53% of all calls. None of its 657 edges was false.
+
+The 30,000 claims without a false one, the baseline, and the comparison of `calls` with 0.3.1 were not run again.
 
 ## Two wrong answers in blast radii
 
