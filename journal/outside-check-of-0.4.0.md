@@ -46,7 +46,7 @@ No rate, counter or diff was wrong in the first run. But after a failover `healt
 
 One run on a38ef502 **failed**, with 13 breaches that were all in `health`. [The manual](../docs/promises.md#the-outside-check) has its figures.
 The six that I read were rates that were too low, for adopted services on a joined host, soon after collectors or agents had restarted. I did not trace them.
-The same run estimated three gains of 0.5 at 1.35 to 1.67. The second upgrade run had 0.47 to 0.51 for them, so I suspect f774e483, which came between the two.
+The same run estimated three gains of 0.5 at 1.35 to 1.67. The second upgrade run had 0.47 to 0.51 for them, so I suspected f774e483, which came between the two. But the third upgrade run has that commit, and had 0.44 to 0.54. The cause is unknown.
 
 ## The upgrade from 0.3.1
 
@@ -57,6 +57,8 @@ Each exporter's first span was missing, and so was the last second before an old
 
 The second run (f84114b6, 14 later faults) **failed by my mistake.** My pattern also chose a fault that empties two of a site's machines at once, which no promise covers. Queries then rightly refused, so the final records could not be judged.
 Its 119,660 records were whole just after the upgrade, as were the versions, the settings and the backup. It also showed that 0.3.1 itself lacks each exporter's first records.
+
+The third run (5dcdd23b, the same seed, 5 later faults) passed, with 127,199 older records and 65,472 exported ones.
 
 ## Tests that were changed
 
