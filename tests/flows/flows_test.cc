@@ -73,7 +73,7 @@ TEST_F(Flows, EveryAcknowledgedRecordIsReadBackOnceThroughAFreezeAndAKill) {
   EXPECT_EQ(first["service"], service.name());
   EXPECT_EQ(first["dst_port"], service.port());
 
-  EXPECT_THAT([&] { Query({"--from", "yesterday"}); }, FailsWith("--from: \"yesterday\" is neither"));
+  EXPECT_THAT([&] { Query({"--from", "lately"}); }, FailsWith("--from: \"lately\" is neither"));
   EXPECT_THAT([&] { Query({"--catalog", file, "--service", "nope"}); }, FailsWith("no service \"nope\""));
 }
 
