@@ -39,7 +39,12 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
                                                const Rules& rules) const {
   pb::TestRecord record;
   record.set_threshold(rules.to_prove);
-  if (steps_.Proves(service, rules.to_prove)) {
+  const auto is_way = [&](ServiceId via) {
+    const auto first = pairs_.find(via);
+    return first != pairs_.end() && first->second.study && first->second.study->published &&
+           rules.vouches(via, service);
+  };
+  if (steps_.Proves(service, rules.to_prove, is_way)) {
     steps_.StoreProof(service, rules.to_prove, record);
     return record;
   }
@@ -52,13 +57,12 @@ std::optional<pb::TestRecord> Dependent::Prove(ServiceId service, const Pair& pa
   return std::nullopt;
 }
 
-Dependent::Brief Dependent::Briefed(const Rules& rules) const {
+Dependent::Brief Dependent::Briefed() const {
   Brief brief;
   for (const auto& [service, pair] : pairs_) {
     if (!pair.study) continue;
     if (pair.study->proof && pair.routes.contains(service)) brief.settled.push_back(service);
-    if (pair.study->published && !pair.study->doubts.Leak(MayBeLengthened(id_, service, rules)))
-      brief.vouched.push_back(service);
+    if (pair.study->published) brief.vouched.push_back(service);
     for (const auto& [via, route] : pair.routes) {
       if (route.tester && via == service && !steps_.IsShown(via, kSureAt) &&
           route.tester->Statistic() >= kStepWantedAt)
