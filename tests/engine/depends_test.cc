@@ -91,6 +91,11 @@ TEST(Depends, NeedsOnlyFlowRecordsInMilliseconds) {
   EXPECT_THAT(Pulse(mesh, 30 * kMinute).Edges("depends"), Contains("front depends disk"));
 }
 
+TEST(Depends, IsNotClaimedOfAnAuditBesideAWriteInMilliseconds) {
+  const Mesh mesh = WithSensor(Load("meshes/pulse-traps-strays.json"), ripplemap::Sensor::kConnections, 1000);
+  EXPECT_THAT(Pulse(mesh, 30 * kMinute, {.seed = 91}).Edges("depends"), Not(IsEmpty()));
+}
+
 TEST(Depends, IsNotClaimedUnderAPlacebo) {
   EXPECT_THAT(Pulse(Load("tests/engine/chain.json"), 30 * kMinute, {.placebo = true}).Edges("depends"),
               IsEmpty());
@@ -144,6 +149,13 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
       EXPECT_LT(outcome.score.gains.median_width, sensor == ripplemap::Sensor::kOwners ? 1.1 : 1.3);
     }
   }
+}
+
+// The holds that the request doesn't wait for are those that pass its other calls.
+TEST(Depends, CountsEveryHoldOfAStepUnderFlowRecords) {
+  const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-strays.json", {"audit-validate-render"}),
+                               ripplemap::Sensor::kConnections, 1);
+  EXPECT_THAT(Pulse(mesh, 60 * kMinute, {.seed = 22}).Edges("depends"), Not(IsEmpty()));
 }
 
 TEST(Depends, BoundsACallThatIsNotWaitedFor) {

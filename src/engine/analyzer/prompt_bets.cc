@@ -136,6 +136,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     }
     sources.resize(traced.size(), &timed);
   }
+  coarse_ = records.tick > 0;
   std::vector<Sequel> sequels = tracer_.Trace(traced, static_cast<float>(records.tick));
   of_connections_ = records.of_connections;
   shared_ =
@@ -171,9 +172,10 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
       if (records.of_connections) {
         callee.ends[exchange.peer].Begin(exchange.end - exchange.start - static_cast<float>(flip->after),
                                          held);
-        held.prompt |= MayHaveGrown(held, call.sequel) ? 1 : 0;
       }
+      // What the request did meanwhile must not decide whether the hold counts.
       call.held_us = held.marked != 0 && held.prompt == 0 ? held.held_us : 0;
+      held.prompt |= records.of_connections && MayHaveGrown(held, call.sequel) ? 1 : 0;
       Begin(call, held, callee, results);
     }
     calls.emplace_back(call, flip != nullptr && flip->coin.marked);
@@ -242,6 +244,8 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     if ((held.passed & own_bit) != 0 || held.origin == call.caller ||
         held.step_count() >= HeldAnswer::kMostSteps)
       continue;
+    // Ticks blur the check of a step that the hold may not have reached.
+    if (coarse_ && held.swallowable()) continue;
     held.name = call.answer;
     held.passed += own_bit + HeldAnswer::kOneStep;
     held.calls *= PassedShare(call.sequel) * callee.calls / std::max(callee.traced, 1.F);

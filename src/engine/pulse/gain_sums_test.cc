@@ -9,7 +9,6 @@ namespace {
 
 constexpr ServiceId kDependency = 1;
 constexpr uint16_t kOdds = 1311;
-constexpr float kHoldMs = 2.5;
 constexpr float kRequests = kSlotsPerSpan;
 
 // A request comes in each slot, and calls each callee once.

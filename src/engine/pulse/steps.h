@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <boost/container/flat_map.hpp>
+#include <map>
 #include <optional>
 
 #include "engine/pulse/trace_counts.h"
