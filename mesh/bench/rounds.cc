@@ -181,7 +181,7 @@ class RoundsRun {
   std::vector<pb::SyncRequest> RequestsFor(const std::vector<Prepared>& reports, SpanId span,
                                            std::vector<pb::HostReport>& sums) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
-    tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
+    for (uint32_t copy = 0; copy < copies_.count(); ++copy) {
       for (const Prepared& report : reports) {
         pb::HostReport dated = copies_.ReportIn(copy, report.dated);
         for (pb::Relay& relay : *dated.mutable_relays()) {
@@ -195,7 +195,7 @@ class RoundsRun {
         apart.set_allocated_pulses(dated.release_pulses());
         *requests[copy].add_reports() = Joined(report.by_copy[copy], detector::DivideReport(dated, shards_));
       }
-    });
+    }
     return requests;
   }
 

@@ -43,18 +43,17 @@ const CallGraph::Callees& CallGraph::CalleesOf(ServiceId caller) const {
 }
 
 // By callee. A host's favour is measured, and its services share that as their use of connections suggests.
-CallGraph::Favours CallGraph::FavoursOfHoldable(HostId host, const pb::HostPulses& pulses) {
-  absl::flat_hash_map<ServiceId, Counts> from_host;
+std::map<ServiceId, float> CallGraph::FavoursOfHoldable(HostId host, const pb::HostPulses& pulses) {
+  std::map<ServiceId, Counts> from_host;
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
     for (int i = 0; i < calls.callees_size(); ++i) {
       if (!IsCounted(calls, i) || HoldableShare(calls, i) <= 0) continue;
-      favours_.Prefetch(host, calls.callees(i));
       for (Counts* counts : {&from_host[calls.callees(i)], &into_[calls.callees(i)]})
         *counts =
             Added(*counts, {.calls = 1, .holdable = HoldableShare(calls, i), .lately = 1}, calls.counts(i));
     }
   }
-  Favours favours(from_host.size());
+  std::map<ServiceId, float> favours;
   for (const auto& [callee, own] : from_host) {
     if (own.holdable <= 0) continue;
     const float share = own.holdable / own.calls;
@@ -66,7 +65,7 @@ CallGraph::Favours CallGraph::FavoursOfHoldable(HostId host, const pb::HostPulse
 void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
   for (const ClaimKey claim : pulses.vouched()) vouched_[claim] = now;
   favours_.Add(pulses);
-  Favours favours = FavoursOfHoldable(host, pulses);
+  std::map<ServiceId, float> favours = FavoursOfHoldable(host, pulses);
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
     for (int i = 0; i < calls.callees_size(); ++i) {
       for (const ServiceId caller : calls.callers()) {
@@ -104,11 +103,8 @@ void CallGraph::ForgetOld(Micros now) {
   const auto forget = [&](Callees& callees) {
     fade(callees);
     for (auto& [callee, link] : callees) link.worst_row = std::min(link.worst_row / kFadeOfRow, 1.F);
-    for (auto call = callees.begin(); call != callees.end();) {
-      const bool untold = std::abs(now - call->second.told) > kLongestUntold;
-      version_ += untold ? 1 : 0;
-      call = untold ? callees.erase(call) : call + 1;
-    }
+    version_ += std::erase_if(
+        callees, [&](const auto& call) { return std::abs(now - call.second.told) > kLongestUntold; });
   };
   std::ranges::for_each(callees_, forget);
   forget(called_by_others_);
@@ -140,7 +136,7 @@ struct CallGraph::LastHops : Counts {
 };
 
 void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const {
-  absl::flat_hash_map<ServiceId, LastHops> into(reached.size());
+  absl::flat_hash_map<ServiceId, LastHops> into;
   // A probe or an idle connection of unknown owner is told as a call of every service on its host.
   LastHops own;
   for (const auto& [callee, link] : CalleesOf(from)) {
@@ -151,7 +147,7 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
            (callee == kNoService && faded_ - link.made < kLifeOfUncounted);
   };
   std::vector<ServiceId> callers = {from};
-  absl::flat_hash_set<ServiceId> met(reached.size());
+  absl::flat_hash_set<ServiceId> met;
   for (size_t next = 0; next < std::min(callers.size(), kMostCandidates); ++next) {
     for (const auto& [callee, link] : CalleesOf(callers[next])) {
       if (next > 0) into[callee].Add(link, faded_);

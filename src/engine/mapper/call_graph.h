@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <boost/container/flat_map.hpp>
+#include <map>
 #include <vector>
 
 #include "engine/mapper/client_favours.h"
@@ -57,18 +57,17 @@ class CallGraph {
 
     bool IsUncounted(Micros now) const;
   };
-  using Callees = boost::container::flat_map<ServiceId, Link>;
-  using Favours = absl::flat_hash_map<ServiceId, float>;
+  using Callees = std::map<ServiceId, Link>;
   struct LastHops;
 
   Callees& CalleesOf(ServiceId caller);
   const Callees& CalleesOf(ServiceId caller) const;
-  Favours FavoursOfHoldable(HostId host, const pb::HostPulses& pulses);
+  std::map<ServiceId, float> FavoursOfHoldable(HostId host, const pb::HostPulses& pulses);
   void AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const;
 
   std::vector<Callees> callees_;  // by caller
   Callees called_by_others_;
-  absl::flat_hash_map<ServiceId, Counts> into_;  // by callee
+  std::map<ServiceId, Counts> into_;  // by callee
   ClientFavours favours_;
   absl::flat_hash_map<ClaimKey, Micros> vouched_;
   uint64_t version_ = 0;

@@ -13,9 +13,6 @@ constexpr float kHoldsForGuess = 5;
 
 void ClientFavours::Add(const pb::HostPulses& pulses) {
   for (const pb::HostPulses::Clients& told : pulses.clients()) {
-    for (const HostId host : told.hosts()) Prefetch(host, told.service());
-  }
-  for (const pb::HostPulses::Clients& told : pulses.clients()) {
     for (int i = 0; i < std::min({told.hosts_size(), told.requests_size(), told.held_size()}); ++i) {
       for (Counts* counts : {&by_client_[{told.hosts(i), told.service()}], &in_all_[told.service()]}) {
         counts->first += static_cast<float>(told.requests(i));

@@ -20,7 +20,6 @@ class ClientFavours {
   bool Knows(ServiceId service) const { return in_all_.contains(service); }
   // 1 if they are held as often as the rest. It is near `guess` while few could have been held.
   float Of(HostId client, ServiceId service, float guess) const;
-  void Prefetch(HostId client, ServiceId service) const { by_client_.prefetch({client, service}); }
 
  private:
   using Counts = std::pair<float, float>;  // requests, and those held. They fade

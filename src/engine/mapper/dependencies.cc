@@ -113,9 +113,8 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& call
   }
   if (std::exchange(claims_lack_tests_, false)) ReopenClaims(sources.now);
   trials_ = spans_.Close(sources.catalog, sources.now);
-  if (std::exchange(follows_in_lull_, sums_apart_)) FollowCalls(sources.catalog, sources.now);  // none came
   BetOnSpans(sources.catalog, sources.identities, sources.now, sums_apart_ ? kOverdue : 0);
-  if (!follows_in_lull_) FollowCalls(sources.catalog, sources.now);
+  FollowCalls(sources);
   if (++rounds_ >= next_review_) {
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
     ReviewTests(sources, records);
@@ -134,7 +133,6 @@ void Dependencies::Schedule(const Sources& sources, Planner& planner) {
 }
 
 void Dependencies::BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round) {
-  if (std::exchange(follows_in_lull_, false)) FollowCalls(catalog, last_round);
   if (!claims_lack_tests_) BetOnSpans(catalog, identities, last_round, kWaitForSums);
 }
 
@@ -201,15 +199,14 @@ void Dependencies::ReopenClaims(Micros now) {
   }
 }
 
-std::vector<Dependent::Candidate> Dependencies::CandidatesOf(ServiceId id, const Catalog& catalog,
-                                                             Micros now) const {
+std::vector<Dependent::Candidate> Dependencies::CandidatesOf(ServiceId id, const Sources& sources) const {
   constexpr size_t kMostSampled = 16;
   std::vector<Dependent::Candidate> candidates = calls_.Reach(id);
   for (Dependent::Candidate& candidate : candidates) {
-    const std::span<const HostId> all = catalog.HostsOf(candidate.service);
+    const std::span<const HostId> all = sources.catalog.HostsOf(candidate.service);
     const std::span<const HostId> hosts = all.first(std::min(all.size(), kMostSampled));
     const auto recorded =
-        std::ranges::count_if(hosts, [&](HostId host) { return spans_.IsRecorded(host, now); });
+        std::ranges::count_if(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
     if (recorded > 0)
       candidate.ways.recorded = static_cast<float>(recorded) / static_cast<float>(hosts.size());
   }
@@ -217,7 +214,7 @@ std::vector<Dependent::Candidate> Dependencies::CandidatesOf(ServiceId id, const
 }
 
 // In a large estate some call is new in nearly every round, so the services take turns.
-void Dependencies::FollowCalls(const Catalog& catalog, Micros now) {
+void Dependencies::FollowCalls(const Sources& sources) {
   auto next = services_.upper_bound(last_followed_);
   for (size_t turns = std::min(services_.size(), kMostFollowedInRound); turns > 0; --turns) {
     if (next == services_.end()) next = services_.begin();
@@ -225,7 +222,7 @@ void Dependencies::FollowCalls(const Catalog& catalog, Micros now) {
     last_followed_ = id;
     if (service.loaded && rounds_ < kRoundsToTellCalls) continue;
     if (std::exchange(service.calls_version, calls_.version()) == calls_.version()) continue;
-    const std::vector<Dependent::Candidate> reached = CandidatesOf(id, catalog, now);
+    const std::vector<Dependent::Candidate> reached = CandidatesOf(id, sources);
     for (const Dependent::Candidate& candidate : reached) candidates_.insert(candidate.service);
     service.dependent.SetCandidates(reached);
   }

@@ -78,8 +78,8 @@ class Dependencies {
   void Bet(PulseSpans::Joined span);
   void CountRetestTime(const PulseSpans::Joined& span);
   void ReopenClaims(Micros now);
-  std::vector<Dependent::Candidate> CandidatesOf(ServiceId id, const Catalog& catalog, Micros now) const;
-  void FollowCalls(const Catalog& catalog, Micros now);
+  std::vector<Dependent::Candidate> CandidatesOf(ServiceId id, const Sources& sources) const;
+  void FollowCalls(const Sources& sources);
   void Schedule(const Sources& sources, Planner& planner);
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
@@ -107,7 +107,6 @@ class Dependencies {
   absl::btree_set<ServiceId> newly_briefed_;
   bool restored_ = false;  // some tests have candidates from before
   bool claims_lack_tests_ = false;
-  bool follows_in_lull_ = false;
   ServiceId last_followed_ = kNoService;
   uint64_t rounds_ = 0;
   uint64_t next_review_ = 0;

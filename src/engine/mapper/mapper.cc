@@ -10,7 +10,6 @@
 #include "engine/mapper/draw_map.h"
 #include "engine/mapper/identities.h"
 #include "engine/mapper/ledger.h"
-#include "engine/mapper/newcomers.h"
 #include "engine/mapper/planner.h"
 #include "engine/mapper/report_check.h"
 #include "engine/mapper/review.h"
@@ -68,17 +67,6 @@ struct Mapper::State {
     planner.SetCatalog(*catalog);
     briefer.SetCatalog(*catalog);
     sections.SetCatalog(*catalog);
-    pace.Ask(VersionPace::kAtOnce);
-  }
-
-  void Welcome(const Newcomers& newcomers, std::shared_ptr<const Catalog> next) {
-    catalog = std::move(next);
-    heirs.emplace(catalog);
-    stays.SetCatalog(*catalog, inventory);
-    planner.FollowLeases(*catalog, newcomers.services, newcomers.hosts);
-    briefer.MakeDue(newcomers.hosts);
-    sections.List(*catalog);
-    for (const SectionKey section : SectionsTouchedBy(newcomers, *catalog, inventory)) sections.Add(section);
     pace.Ask(VersionPace::kAtOnce);
   }
 
@@ -294,14 +282,10 @@ Mapper::Mapper(std::shared_ptr<const Catalog> catalog, const MapperOptions& opti
 
 Mapper::~Mapper() = default;
 
-bool Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
-  if (catalog->data().version() == state_->catalog->data().version()) {
-    if (catalog->leases() != state_->catalog->leases()) state_->FollowLeases(std::move(catalog));
-    return true;
-  }
-  const std::optional<Newcomers> newcomers = FindNewcomers(*state_->catalog, *catalog);
-  newcomers ? state_->Welcome(*newcomers, std::move(catalog)) : state_->SetCatalog(std::move(catalog));
-  return newcomers.has_value();
+void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
+  if (catalog->data().version() != state_->catalog->data().version())
+    return state_->SetCatalog(std::move(catalog));
+  if (catalog->leases() != state_->catalog->leases()) state_->FollowLeases(std::move(catalog));
 }
 
 void Mapper::SetPolicy(const pb::Policy& policy) { state_->SetPolicy(policy); }

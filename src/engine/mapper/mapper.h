@@ -71,9 +71,8 @@ class Mapper {
   Mapper(std::shared_ptr<const Catalog> catalog, const MapperOptions& options);
   ~Mapper();
 
-  // `catalog` must keep the IDs of the previous one. Returns whether what was saved before can be restored
-  // under it.
-  bool SetCatalog(std::shared_ptr<const Catalog> catalog);
+  // `catalog` must keep the IDs of the previous one.
+  void SetCatalog(std::shared_ptr<const Catalog> catalog);
   void SetPolicy(const pb::Policy& policy);
 
   // Counts a report unless its span is at or before LastAbsorbed(host), so nothing counts twice.

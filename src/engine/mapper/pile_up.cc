@@ -50,8 +50,7 @@ void PileUp::Add(const pb::HostPulses& pulses) {
       Calls& made = caller.callees[sample.callees(i)];
       made = {made.rows + sample.rows(i), made.calls + sample.calls_in_rows(i)};
     }
-    for (auto made = caller.callees.begin(); made != caller.callees.end();)
-      made = made->second.rows < kFewestCalls ? caller.callees.erase(made) : made + 1;
+    absl::erase_if(caller.callees, [](const auto& entry) { return entry.second.rows < kFewestCalls; });
   }
 }
 

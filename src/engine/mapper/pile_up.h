@@ -1,9 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
-#include <boost/container/flat_map.hpp>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
@@ -27,7 +25,7 @@ class PileUp {
     double rows = 0;  // of calls that each follow the last at once
     double calls = 0;
   };
-  using ByCallee = boost::container::flat_map<ServiceId, Calls>;
+  using ByCallee = absl::btree_map<ServiceId, Calls>;
 
   void Add(const pb::HostPulses& pulses);
 
@@ -46,7 +44,7 @@ class PileUp {
     ByCallee callees;
   };
 
-  absl::flat_hash_map<ServiceId, Caller> callers_;
+  absl::btree_map<ServiceId, Caller> callers_;
 };
 
 }  // namespace ripplemap

@@ -36,15 +36,14 @@ void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) 
   // The pauses differ, which spreads the work over the rounds.
   asker.pause = std::min<Micros>(asker.pause + kSpanLength, kMinute + id % 7 * kSpanLength);
   Demands demands;
-  pb::PulseDemand::Level highest = pb::PulseDemand::NONE;
   for (const auto& [dependency, need] : dependent.Needs()) {
     const bool its_hour = (now / kHour + dependency) % kHoursForEachSearch == 0;
     if (need == Dependent::Need::kSearch && now - asker.since > kLongestFullSearch && !its_hour) continue;
     const auto level = need == Dependent::Need::kVerdict ? pb::PulseDemand::URGENT : pb::PulseDemand::SPARE;
-    demands.emplace_hint(demands.end(), dependency, Demand{level});
-    highest = std::max(highest, level);
+    // Its own pulses are the tests' control.
+    for (const ServiceId pulsed : {dependency, id})
+      demands[pulsed].level = std::max(demands[pulsed].level, level);
   }
-  if (!demands.empty()) demands[id].level = highest;  // its own pulses are the tests' control
   FollowUsage(id, now, asker);
   for (const auto& [service, usage] : asker.usage) {
     if (std::abs(now - usage.changed) < kTimeToMeasureAgain)
@@ -52,9 +51,8 @@ void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) 
   }
   for (const auto& [service, chance] : pile_up_.LimitsFor(id)) demands[service].most_odds = RoundOdds(chance);
   if (asker.demands == demands) return;
-  Count(demands, asker.demands, 1);
-  Count(asker.demands, demands, -1);
-  asker.demands = demands;
+  Count(demands, 1);
+  Count(std::exchange(asker.demands, std::move(demands)), -1);
 }
 
 void PulseDemands::FollowUsage(ServiceId id, Micros now, Asker& asker) const {
@@ -69,21 +67,18 @@ void PulseDemands::FollowUsage(ServiceId id, Micros now, Asker& asker) const {
   }
 }
 
-void PulseDemands::Count(const Demands& demands, const Demands& others, int change) {
-  std::vector<Demands::value_type> differing;
-  std::ranges::set_difference(demands, others, std::back_inserter(differing));
-  for (const auto& [service, demand] : differing) {
+void PulseDemands::Count(const Demands& demands, int change) {
+  for (const auto& [service, demand] : demands) {
     auto& askers = counts_[service];
-    const int count = askers[demand] += change;
-    if (count == 0) askers.erase(demand);
-    if (count == 0 || count == change) changed_.insert(service);
+    if ((askers[demand] += change) == 0) askers.erase(demand);
+    changed_.insert(service);
   }
 }
 
 void PulseDemands::Give(const Catalog& catalog, Micros now, Planner& planner) {
   absl::erase_if(askers_, [&](const auto& entry) {
     const bool idle = std::abs(now - entry.second.timed) > kLongestUntimed;
-    if (idle) Count(entry.second.demands, {}, -1);
+    if (idle) Count(entry.second.demands, -1);
     return idle;
   });
   for (const ServiceId service : std::exchange(changed_, {})) {

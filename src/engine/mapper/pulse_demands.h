@@ -2,10 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
-#include <boost/container/flat_map.hpp>
-#include <boost/container/small_vector.hpp>
 #include <optional>
 
 #include "engine/mapper/pile_up.h"
@@ -34,7 +31,7 @@ class PulseDemands {
 
     friend auto operator<=>(const Demand&, const Demand&) = default;
   };
-  using Demands = boost::container::flat_map<ServiceId, Demand>;
+  using Demands = absl::btree_map<ServiceId, Demand>;
   struct Usage {
     double calls = 0;  // for each request, at the last change
     Micros changed = 0;
@@ -45,17 +42,15 @@ class PulseDemands {
     std::optional<Micros> followed;
     Micros pause = 0;  // until the next time
     Demands demands;
-    boost::container::flat_map<ServiceId, Usage> usage;
+    absl::btree_map<ServiceId, Usage> usage;
   };
 
   void FollowUsage(ServiceId id, Micros now, Asker& asker) const;
-  // Counts those of `demands` that `others` lacks.
-  void Count(const Demands& demands, const Demands& others, int change);
+  void Count(const Demands& demands, int change);
 
   PileUp pile_up_;
   absl::btree_map<ServiceId, Asker> askers_;
-  // How many ask that of each service.
-  absl::flat_hash_map<ServiceId, boost::container::small_flat_map<Demand, int, 3>> counts_;
+  absl::btree_map<ServiceId, absl::btree_map<Demand, int>> counts_;  // how many ask that of each service
   absl::btree_set<ServiceId> changed_;
 };
 

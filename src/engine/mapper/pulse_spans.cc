@@ -59,7 +59,7 @@ void ReadTrials(const pb::JoinedLogs& joined, absl::FunctionRef<bool(ServiceId)>
     if (joined.services(i) >= trials.size() || !wanted(joined.services(i))) continue;
     const std::optional<PulseLog> log = UnpackLog(bytes);
     if (!log) continue;
-    const auto turnouts = TurnoutsOf(trials[joined.services(i)] = TrialsOf(*log));
+    const auto turnouts = TurnoutsOf(trials[joined.services(i)] = TrialsOf(std::array{&*log}));
     int next = i * static_cast<int>(turnouts.size());
     for (double* turnout : turnouts) *turnout = next < joined.turnouts_size() ? joined.turnouts(next++) : 0;
   }

@@ -6,17 +6,13 @@
 namespace ripplemap {
 
 void SectionsDue::SetCatalog(const Catalog& catalog) {
-  List(catalog);
-  due_.insert(all_.cbegin(), all_.cend());
-}
-
-void SectionsDue::List(const Catalog& catalog) {
   all_.clear();
   for (ServiceId id = shard_.index; id < catalog.service_count(); id += shard_.count)
     all_.push_back(SectionOfService(id));
   for (HostId id = shard_.index; id < catalog.host_count(); id += shard_.count)
     all_.push_back(SectionOfHost(id));
   all_.push_back(kHeaderSection);
+  due_.insert(all_.begin(), all_.end());
 }
 
 void SectionsDue::Add(SectionKey section) {

@@ -17,8 +17,6 @@ class SectionsDue {
 
   // Makes every section due.
   void SetCatalog(const Catalog& catalog);
-  // Makes none due.
-  void List(const Catalog& catalog);
   // Other shards' sections are ignored.
   void Add(SectionKey section);
   // Those that were added, the next `share` of all, and the header, in order.

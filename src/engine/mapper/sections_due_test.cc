@@ -1,5 +1,4 @@
 // A map that is kept up section by section, beside one that is drawn whole.
-#include "engine/mapper/flow_key.h"
 #include "engine/mapper/test_clients.h"
 #include "plumbing/base/error.h"
 
@@ -75,39 +74,6 @@ TEST_F(Sections, EachKindOfNewsIsInTheNextVersion) {
     EXPECT_NE(Entries(map_), before);
     ExpectTheSameAsWhole();
   }
-}
-
-TEST_F(Sections, ANewServiceDrawsOnlyWhatItChangesAndKeepsTheSavedStateGood) {
-  constexpr uint32_t kPort = 4242;
-  pb::HostSummary::Flow unlisted = CallsBy({kSide}, kNoService);
-  unlisted.set_address(BytesOf(catalog_->OwnAddresses(kData).front()));
-  unlisted.set_port(kPort);
-  flows_[kApp].push_back(unlisted);
-  evidence_ = {MarksFor(kFrontCallsStore, 10)};
-  Step();
-  const std::string state = mapper_->Save();
-
-  pb::Catalog next = catalog_->data();
-  next.set_version(next.version() + 1);
-  pb::Catalog::Service& service = *next.add_services();
-  service.set_name("newcomer");
-  service.set_port(kPort);
-  service.add_hosts("data");
-  ASSERT_TRUE(mapper_->SetCatalog(std::make_shared<const Catalog>(next)));
-  std::vector<SectionKey> drawn;
-  mapper_->DrawChanges(
-      [&](SectionKey key, const pb::Map& section) { sections_[drawn.emplace_back(key)] = section; });
-  EXPECT_THAT(drawn, testing::Not(testing::Contains(SectionOfService(kFront))));
-  map_ = mapper_->Round(SpanStart(span_ + 1)).map.value_or(pb::Map());
-  EXPECT_THAT(Entries(map_), testing::Contains("appsidenewcomertcp"));
-  ExpectTheSameAsWhole();
-  mapper_->Restore(state);
-  Step();
-  EXPECT_THAT(Edges(), ElementsAre("front calls store", "front reaches store"));
-
-  next.set_version(next.version() + 1);
-  service.set_port(kPort + 1);
-  EXPECT_FALSE(mapper_->SetCatalog(std::make_shared<const Catalog>(next)));
 }
 
 TEST_F(Sections, ADoubtChangesAsSoonAsItsServersAgentCountsAsGone) {

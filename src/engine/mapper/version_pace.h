@@ -10,8 +10,8 @@
 
 namespace ripplemap {
 
-// When to draw a new version. Every version is kept for months, so what matters less waits to go with
-// something else.
+// When to draw a new version. Every version is kept for ever, so what matters less waits to go with something
+// else.
 class VersionPace {
  public:
   static constexpr Micros kAtOnce = 0;           // a new or removed edge, a catalog or a policy

@@ -21,11 +21,11 @@ class CoinSums {
     sums_.Add(value, exposure);
     missed_squares_ -= value * value;
   }
-  // `shams` has their values and exposures, each negated. A sham's exposure is usually 0.
-  void AddShams(double chance, const EffectSums& shams) {
+  // The exposure is that of a sham, which is usually 0.
+  void AddSham(double chance, double value, double exposure = 0) {
     const double odds = chance / (1 - chance);
-    sums_.AddScaled(shams, odds);
-    missed_squares_ += odds * shams.effect_squares();
+    sums_.Add(-odds * value, -odds * exposure);
+    missed_squares_ += odds * value * value;
   }
   CoinSums& operator+=(const CoinSums& other) {
     sums_ += other.sums_;

@@ -21,9 +21,7 @@ TEST(CoinSums, BoundsHoldAtAllTimesThoughOutliersPassTheLimit) {
       bool held = true;
       for (int slot = 1; slot <= 20'000; ++slot) {
         const double noise = side * (random() % 50 == 0 ? 98 : -2);
-        EffectSums sham;
-        sham.Add(-noise, 0);
-        random() % 50 == 0 ? sums.AddMark(noise + 2.5, 1) : sums.AddShams(kChance, sham);
+        random() % 50 == 0 ? sums.AddMark(noise + 2.5, 1) : sums.AddSham(kChance, noise);
         if (slot % 250 == 0)
           held &= side > 0 ? sums.Sums().High(kError) > 2.5 : sums.Sums().Low(kError) < 2.5;
       }

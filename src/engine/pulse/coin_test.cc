@@ -38,18 +38,19 @@ TEST(PulseTrials, NeedEveryInstanceWithTheSameOdds) {
   PulseLog other{.odds = 500, .requests = 2};
   other.took_part.set(20);
   const auto slots = [&](const PulseLog* second) {
-    return TrialsOf(std::array<const PulseLog*, 2>{&one, second});
+    return TrialsOf(std::array<const PulseLog*, 2>{&one, second}).slots;
   };
-  EXPECT_EQ(slots(&other).tried, SlotSet().set(9).set(20));  // the span's first slot is none
-  EXPECT_EQ(slots(&other).marked, SlotSet().set(9));
-  EXPECT_TRUE(slots(nullptr).tried.none());
+  ASSERT_EQ(slots(&other).size(), 2);  // the span's first slot is none
+  EXPECT_TRUE(slots(&other)[0].marked);
+  EXPECT_FALSE(slots(&other)[1].marked);
+  EXPECT_TRUE(slots(nullptr).empty());
   other.coin_id = 1;
-  EXPECT_TRUE(slots(&other).tried.none());
+  EXPECT_TRUE(slots(&other).empty());
   one.coin_id = other.coin_id = kMixedCoins;
-  EXPECT_TRUE(slots(&other).tried.none());
+  EXPECT_TRUE(slots(&other).empty());
   one.coin_id = other.coin_id = 1;
   other.odds = 600;
-  EXPECT_TRUE(slots(&other).tried.none());
+  EXPECT_TRUE(slots(&other).empty());
 }
 
 }  // namespace

@@ -85,7 +85,7 @@ void Dependent::Add(const SlotSums& sums, const PulseBoard& board) {
     }
     if (!pair.study) continue;
     for (const auto& [callee, view] : views)
-      pair.study->doubts.Add(view, !pair.study->proof && callee == service, trials);
+      pair.study->doubts.Add(view.stream(), !pair.study->proof && callee == service, trials);
   }
 }
 
@@ -167,17 +167,18 @@ void Dependent::Study::BeginRetest(Micros now) {
 // Those that have waited longest take the free places.
 void Dependent::ReviewBounds(Micros now, const Rules& rules) {
   size_t room = kMostBoundsMeasured;
-  const auto has_edge = [](const Pair& pair) { return pair.study && pair.study->published; };
-  for (auto& [service, pair] : pairs_) {
-    if (has_edge(pair)) pair.bound = {};
-    pair.bound.Review(pair.ways, now);
-    room -= pair.bound.is_measured() && room > 0 ? 1 : 0;
-  }
-  if (room == 0) return;
   std::vector<GainBound*> waiting;
   for (auto& [service, pair] : pairs_) {
-    if (!pair.bound.is_measured() && !has_edge(pair) && pair.bound.IsDue(now, rules.retest_after))
+    if (pair.study && pair.study->published) {
+      pair.bound = {};
+      continue;
+    }
+    pair.bound.Review(pair.ways, now);
+    if (pair.bound.is_measured()) {
+      room -= room > 0 ? 1 : 0;
+    } else if (pair.bound.IsDue(now, rules.retest_after)) {
       waiting.insert(pair.routes.contains(service) ? waiting.begin() : waiting.end(), &pair.bound);
+    }
   }
   std::ranges::stable_sort(waiting, {}, &GainBound::began);
   for (GainBound* bound : std::span(waiting).first(std::min(room, waiting.size()))) bound->Begin(now);

@@ -32,15 +32,15 @@ bool SpeaksAgainst(const Lead& seen, double forecast) {
 
 }  // namespace
 
-void Doubts::Add(const StreamView& view, bool tested, const PulseTrials& at_d) {
-  Signs& signs = signs_[view.stream().callee];
-  signs.late.Add(view, at_d);
-  if (view.stream().callee == kNoService) return;
-  if (!tested)
-    return Lead::AddEach<&SlotSum::call_score, &SlotSum::slower>(view, at_d,
-                                                                 {&signs.call_score, &signs.added_ms});
-  Lead::AddEach<&SlotSum::call_score, &SlotSum::slower, &SlotSum::rank, &SlotSum::younger>(
-      view, at_d, {&signs.call_score, &signs.added_ms, &signs.rank, &signs.younger});
+void Doubts::Add(const CallStream& stream, bool tested, const PulseTrials& at_d) {
+  Signs& signs = signs_[stream.callee];
+  signs.late.Add(stream, &SlotSum::score, at_d);
+  if (stream.callee == kNoService) return;
+  signs.call_score.Add(stream, &SlotSum::call_score, at_d);
+  signs.added_ms.Add(stream, &SlotSum::slower, at_d);
+  if (!tested) return;
+  signs.rank.Add(stream, &SlotSum::rank, at_d);
+  signs.younger.Add(stream, &SlotSum::younger, at_d);
 }
 
 bool Doubts::StandAgainst(ServiceId via, const RouteTester& tester, Leads leads) const {

@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <boost/container/flat_map.hpp>
+#include <map>
 
 #include "engine/pulse/route_tester.h"
 
@@ -16,7 +16,7 @@ using Leads = absl::FunctionRef<bool(ServiceId callee)>;
 class Doubts {
  public:
   // For each stream of each span. `tested` says whether a route's test reads it.
-  void Add(const StreamView& view, bool tested, const PulseTrials& at_d);
+  void Add(const CallStream& stream, bool tested, const PulseTrials& at_d);
 
   bool StandAgainst(ServiceId via, const RouteTester& tester, Leads leads) const;
 
@@ -38,7 +38,7 @@ class Doubts {
   bool EntersElsewhere(const Signs& route, const RouteTester& tester, Leads leads) const;
   bool LeavesLatenciesAlone(const Signs& route, const RouteTester& tester) const;
 
-  boost::container::flat_map<ServiceId, Signs> signs_;  // by callee
+  std::map<ServiceId, Signs> signs_;  // by callee
 };
 
 }  // namespace ripplemap

@@ -30,8 +30,7 @@ void GainBound::Begin(Micros now) {
 void GainBound::Review(const Ways& ways, Micros now) {
   if (std::abs(now - found_) > kLife) high_.reset();
   const Micros age = std::abs(now - began_);
-  if (!turn_ || age < kMinute || std::abs(now - turn_->read) < std::max(kMinute, age / kReadingsInAge))
-    return;
+  if (!turn_ || std::abs(now - turn_->read) < std::max(kMinute, age / kReadingsInAge)) return;
   turn_->read = now;
   const GainCeiling& ceiling = turn_->ceiling;
   const double high = HighEnd(ceiling.Terms(GainCeiling::Of::kSingleHolds, ways));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
-#include <utility>
 
 namespace ripplemap {
 namespace {
@@ -22,37 +20,28 @@ double SpreadOf(const EffectSums& calls) {
 }
 
 void AddAround(const StreamView::BySlot& around, const PulseTrials& at_d, CoinSums& sums) {
-  static constexpr auto kOnesAtBits = [] {
-    std::array<std::array<float, 4>, 16> table{};
-    for (size_t i = 0; i < 64; ++i) table[i / 4][i % 4] = static_cast<float>(i / 4 >> i % 4 & 1);
-    return table;
-  }();
-  for (const PulseTrials::Mark& mark : at_d.marks) sums.AddMark(around[mark.slot], 1);
-  FourFloats values{};
-  FourFloats squares{};
-  size_t first = 0;
-  for (uint64_t word : WordsOf(at_d.tried ^ at_d.marked)) {
-    for (size_t slot = std::exchange(first, first + 64); word != 0; slot += 4, word >>= 4) {
-      FourFloats ms;
-      std::memcpy(&ms, &around[slot], sizeof ms);
-      ms *= std::bit_cast<FourFloats>(kOnesAtBits[word & 15]);
-      values += ms;
-      squares += ms * ms;
+  const double chance = at_d.chance();
+  for (const PulseTrials::Slot& trial : at_d.slots) {
+    const float ms = around[trial.slot];
+    if (trial.marked) {
+      sums.AddMark(ms, 1);
+    } else if (ms != 0) {
+      sums.AddSham(chance, ms);
     }
   }
-  EffectSums shams;
-  for (int i = 0; i < 4; ++i) shams.AddUnexposed(-values[i], squares[i]);
-  sums.AddShams(at_d.chance(), shams);
 }
 
 void AddPassed(const StreamView& view, const PulseTrials& at_d, CoinSums& sums) {
   sums.Limit(view.most_by_holds(), 0);
-  EffectSums shams;
-  ForEachSlot(view.weighty() & at_d.tried, [&](size_t slot) {
-    const float slower = view.Damping(slot) * view[slot].slower;
-    at_d.marked[slot] ? sums.AddMark(view.Narrow(slot), slower) : shams.Add(-view.Narrow(slot), -slower);
-  });
-  sums.AddShams(at_d.chance(), shams);
+  for (const auto& [slot, sum] : view.stream().slots) {
+    if (!at_d.tried[slot] || sum.weight == 0) continue;
+    const float slower = view.Damping(slot) * sum.slower;
+    if (at_d.marked[slot]) {
+      sums.AddMark(view.Narrow(slot), slower);
+    } else {
+      sums.AddSham(at_d.chance(), view.Narrow(slot), slower);
+    }
+  }
 }
 
 GainTerm Count(const char* name, double for_each_request) {
@@ -89,7 +78,7 @@ void GainCeiling::Add(const PairSpan& span) {
                 .absent = at_d.absent,
                 .turnout = at_d.turnout * at_d.requests,
                 .least_turnout = at_d.least_turnout * at_d.requests,
-                .trials = static_cast<double>(at_d.count)};
+                .trials = static_cast<double>(at_d.slots.size())};
   StreamView::BySlot through{};
   float by_holds = 0;
   double all_calls = 0;
@@ -126,7 +115,7 @@ void GainCeiling::Add(const PairSpan& span) {
   counts_ = Added<double>(counts_, counts, at_d.chance());
   direct_calls_.Add(counts.direct, counts.seen);
   through_calls_.Add(counts.through, counts.seen);
-  for (const PulseTrials::Mark& trial : at_d.marks) {
+  for (const PulseTrials::Slot& trial : at_d.slots) {
     counts_.marked += trial.requests;
     counts_.held += trial.held;
     counts_.held_ms += trial.held_ms;

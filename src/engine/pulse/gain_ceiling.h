@@ -87,6 +87,10 @@ class GainCeiling {
   // And those that it adds to a direct call's remainder, for each that it adds to the call.
   EffectSums passed() const { return passed_.Sums(); }
 
+  void serialize(auto& archive) {
+    archive(counts_, whole_, through_, passed_, direct_, direct_calls_, through_calls_);
+  }
+
  private:
   double Paid() const;
   GainTerms MakeUpForUnheld(GainTerm added, Holdable worst) const;

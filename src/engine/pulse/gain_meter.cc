@@ -32,7 +32,7 @@ void GainMeter::Add(const PairSpan& span) {
   ways_ = span.ways;
   recent_.Add(span);
   for (const auto& [callee, view] : span.views) {
-    if (span.is_route(callee)) times_[callee].Add(view, span.at_d);
+    if (span.is_route(callee)) times_[callee].Add(view.stream(), span.at_d);
   }
 }
 

@@ -51,27 +51,19 @@ void GainSums::AddStream(const StreamView& at_a, const PulseTrials& at_d, Part& 
   part.weight += at_d.chance() * at_a.totals().weight;
   part.added.Limit(at_a.most_by_holds(), at_a.most_by_holds());
   const double full_shift = at_a.totals().full_shift / at_a.totals().weight;
-  EffectSums added;
-  EffectSums scored;
-  double in_trials = 0;
-  ForEachSlot(at_a.weighty() & (at_d.tried ^ at_d.marked), [&](size_t slot) {
-    const double ms = at_a.Narrow(slot);
-    const double score = at_a[slot].score;
-    in_trials += at_a[slot].weight;
-    added.AddUnexposed(-ms, ms * ms);
-    scored.AddUnexposed(-score, score * score);
-  });
-  part.added.AddShams(at_d.chance(), added);
-  part.scored.AddShams(at_d.chance(), scored);
-  for (const PulseTrials::Mark& trial : at_d.marks) {
+  for (const PulseTrials::Slot& trial : at_d.slots) {
     const SlotSum& sum = at_a[trial.slot];
     if (sum.weight == 0) continue;
-    in_trials += sum.weight;
+    part.in_trials += at_d.chance() * sum.weight;
+    if (!trial.marked) {
+      part.added.AddSham(at_d.chance(), at_a.Narrow(trial.slot));
+      part.scored.AddSham(at_d.chance(), sum.score);
+      continue;
+    }
     const double hold_ms = trial.held > 0 ? trial.held_ms / trial.held : kPulseHoldUs / kMillisecond;
     part.added.AddMark(at_a.Narrow(trial.slot), at_a.Damping(trial.slot) * sum.weight * hold_ms);
     part.scored.AddMark(sum.score, sum.weight * full_shift);
   }
-  part.in_trials += at_d.chance() * in_trials;
 }
 
 GainSums& GainSums::operator+=(const GainSums& other) {

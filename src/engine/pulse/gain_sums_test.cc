@@ -27,12 +27,11 @@ struct Scene {
     StreamTotals& totals = stream.totals;
     totals.weight = totals.full_shift = totals.sure = totals.focused = totals.unshared = kRequests;
     totals.in_time = awaited * kRequests;
-    ForEachSlot(trials.tried, [&](size_t slot) {
-      const auto mark = std::ranges::find(trials.marks, slot, &PulseTrials::Mark::slot);
-      const float ms = mark == trials.marks.end() ? 0 : mark->held_ms;
-      stream.slots.emplace_back(slot,
-                                SlotSum{.weight = 1, .excess = passed * held * ms, .slower = held * ms});
-    });
+    for (const PulseTrials::Slot& trial : trials.slots) {
+      stream.slots.emplace_back(
+          trial.slot,
+          SlotSum{.weight = 1, .excess = passed * held * trial.held_ms, .slower = held * trial.held_ms});
+    }
     return stream;
   }
 

@@ -60,18 +60,16 @@ void RouteTester::Add(const StreamView& at_a, const PulseTrials& at_d) {
   // Where D is quiet, its trials pick out the requests that have to do with it. So the control reads only
   // those too.
   SlotSum in_trials;
-  ForEachSlot(at_d.tried, [&](size_t slot) {
-    check_.Bet(at_a[slot - 1].late + at_a[slot].late, {.guide = at_a.UsualLate(slot)}, at_d.marked[slot]);
-  });
-  ForEachSlot(at_d.tried & at_a.weighty(), [&](size_t slot) {
-    const SlotSum& sum = at_a[slot];
-    const bool marked = at_d.marked[slot];
-    const Bettor::Context context{.guide = sum.weight, .size = sum.weight};
-    proof_.Bet(sum.score, context, marked);
+  for (const PulseTrials::Slot& trial : at_d.slots) {
+    const SlotSum& sum = at_a[trial.slot];
+    check_.Bet(at_a[trial.slot - 1].late + sum.late, {.guide = at_a.UsualLate(trial.slot)}, trial.marked);
+    if (sum.weight == 0) continue;
     in_trials += sum;
-    effect += (marked ? 1 : sham) * proof_.Residual(sum.score, context);
-    marked_weight += marked ? sum.weight : 0;
-  });
+    const Bettor::Context context{.guide = sum.weight, .size = sum.weight};
+    proof_.Bet(sum.score, context, trial.marked);
+    effect += (trial.marked ? 1 : sham) * proof_.Residual(sum.score, context);
+    marked_weight += trial.marked ? sum.weight : 0;
+  }
   proof_.EndSpan(at_d.odds);
   check_.EndSpan(at_d.odds);
   const StreamTotals& totals = at_a.totals();

@@ -1,7 +1,4 @@
 // A Dependent as bytes. They can be computed again by testing anew, so no release reads another's.
-#include <absl/container/fixed_array.h>
-#include <google/protobuf/io/coded_stream.h>
-
 #include <algorithm>
 #include <bit>
 #include <cereal/archives/binary.hpp>
@@ -30,55 +27,34 @@ void serialize(Archive& archive, Proto& proto) {
 namespace ripplemap {
 namespace {
 
-using google::protobuf::io::CodedInputStream;
-using google::protobuf::io::CodedOutputStream;
-
 // It rises with each change of what is saved, or of what that means.
-constexpr uint32_t kLayout = 20;
+constexpr uint32_t kLayout = 16;
 constexpr float kFaintestSaved = 1;  // strength of a lead
 
-// For sums that are numbers and nothing else. Many have yet to get any.
-template <typename Sums>
-void AsBytes(auto& archive, Sums& sums) {
-  using Bytes = std::array<char, sizeof sums>;
-  bool any = std::bit_cast<Bytes>(sums) != Bytes{};
-  archive(any);
-  if (any) archive(cereal::binary_data(&sums, sizeof sums));
+template <typename Proto, typename Archive, typename Sums>
+void AsProto(Archive& archive, Sums& sums) {
+  Proto proto;
+  sums.Store(proto);
+  archive(proto);
+  if (Archive::is_loading::value) sums = Sums(proto);
+}
+
+template <typename Archive, typename Sums>
+void AsFloats(Archive& archive, Sums& sums) {
+  auto floats = std::bit_cast<FloatsOf<Sums>>(sums);
+  archive(floats);
+  if (Archive::is_loading::value) sums = std::bit_cast<Sums>(floats);
 }
 
 }  // namespace
 
-void save(auto& archive, const Tally& tally) {
-  constexpr size_t kLongestEntry = 15;
-  absl::FixedArray<uint8_t, 4096> bytes(kLongestEntry * tally.entries().size());
-  uint8_t* end = bytes.data();
-  uint32_t last = 0;
-  for (const auto& [cell, count] : tally.entries()) {
-    end = CodedOutputStream::WriteVarint32ToArray(cell - std::exchange(last, cell), end);
-    end = CodedOutputStream::WriteVarint64ToArray(count, end);
-  }
-  const uint32_t size = end - bytes.data();
-  archive(size, cereal::binary_data(bytes.data(), size));
+void serialize(auto& archive, Tally& tally) { AsProto<pb::Tally>(archive, tally); }
+void serialize(auto& archive, EffectSums& sums) { AsProto<pb::Effect>(archive, sums); }
+void serialize(auto& archive, StreamTotals& totals) { AsFloats(archive, totals); }
+void serialize(auto& archive, StreamPast& past) { AsFloats(archive, past); }
+void serialize(auto& archive, GainCeiling::Counts& counts) {
+  archive(cereal::binary_data(&counts, sizeof counts));
 }
-
-void load(auto& archive, Tally& tally) {
-  uint32_t size = 0;
-  archive(size);
-  std::vector<uint8_t> bytes(size);
-  archive(cereal::binary_data(bytes.data(), size));
-  CodedInputStream in(bytes.data(), static_cast<int>(size));
-  Tally::Entry entry;
-  for (uint32_t step = 0; in.ReadVarint32(&step) && in.ReadVarint64(&entry.count);) {
-    entry.cell += step;
-    tally.Add({.odds = static_cast<uint16_t>(entry.cell >> 8), .marked = entry.marked()}, entry.level(),
-              entry.count);
-  }
-}
-
-void serialize(auto& archive, EffectSums& sums) { AsBytes(archive, sums); }
-void serialize(auto& archive, StreamTotals& totals) { AsBytes(archive, totals); }
-void serialize(auto& archive, StreamPast& past) { AsBytes(archive, past); }
-void serialize(auto& archive, GainCeiling& ceiling) { AsBytes(archive, ceiling); }
 
 std::string Dependent::Save() const {
   std::ostringstream bytes;

@@ -30,11 +30,8 @@ struct Lead {
   float marked_weight = 0;
   float marks = 0;
 
-  // Adds one of the sums to each lead, in one pass.
-  template <float SlotSum::*... kValues>
-  static void AddEach(const StreamView& view, const PulseTrials& trials,
-                      const std::array<Lead*, sizeof...(kValues)>& leads);
-  // Adds SlotSum::score, in a few steps however busy the stream is.
+  void Add(const CallStream& stream, float SlotSum::*value, const PulseTrials& trials);
+  // The same for SlotSum::score, in a few steps however busy the stream is.
   void Add(const StreamView& view, const PulseTrials& trials);
   // Halves the weight of all that was added.
   void Fade() { *this = {score / 2, variance / 4, marked_weight / 2, marks / 2}; }
@@ -44,23 +41,7 @@ struct Lead {
   void serialize(auto& archive) { archive(score, variance, marked_weight, marks); }
 
  private:
-  // `values` and `squares` are over all trials.
-  void AddSpan(const StreamView& view, float SlotSum::*value, double values, double squares,
-               const PulseTrials& trials);
+  void AddTried(double values, double squares, const PulseTrials& trials);
 };
-
-template <float SlotSum::*... kValues>
-void Lead::AddEach(const StreamView& view, const PulseTrials& trials,
-                   const std::array<Lead*, sizeof...(kValues)>& leads) {
-  FourFloats values{};
-  FourFloats squares{};
-  ForEachSlot(view.busy() & trials.tried, [&](size_t slot) {
-    const FourFloats parts = {view[slot].*kValues...};
-    values += parts;
-    squares += parts * parts;
-  });
-  size_t i = 0;
-  ((leads[i]->AddSpan(view, kValues, values[i], squares[i], trials), ++i), ...);
-}
 
 }  // namespace ripplemap

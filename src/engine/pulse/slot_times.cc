@@ -10,13 +10,13 @@ constexpr float kFirstEdgeMs = -5.25;
 
 }  // namespace
 
-void SlotTimes::Add(const StreamView& view, const PulseTrials& trials) {
-  lead_.Add(view, trials);
-  ForEachSlot(view.weighty() & trials.tried, [&](size_t slot) {
-    const SlotSum& sum = view[slot];
+void SlotTimes::Add(const CallStream& stream, const PulseTrials& trials) {
+  lead_.Add(stream, &SlotSum::score, trials);
+  for (const auto& [slot, sum] : stream.slots) {
+    if (!trials.tried[slot] || !(sum.weight > 0)) continue;
     const float place = std::clamp<float>((sum.excess / sum.weight - kFirstEdgeMs) / kBinMs, 0, kBins - 1);
-    ++(trials.marked[slot] ? marked_ : unmarked_)[static_cast<int>(place)];
-  });
+    ++(trials.marked[slot] ? marked_ : unmarked_)[static_cast<size_t>(place)];
+  }
 }
 
 pb::TestRecord::SlotTimes SlotTimes::Stored() const {

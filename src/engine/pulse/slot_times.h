@@ -10,7 +10,7 @@ namespace ripplemap {
 // A picture of one stream in another service's marked and unmarked slots, for people. No test reads it.
 class SlotTimes {
  public:
-  void Add(const StreamView& view, const PulseTrials& trials);
+  void Add(const CallStream& stream, const PulseTrials& trials);
 
   // How far the two differ, in standard errors.
   float clarity() const { return lead_.strength(); }

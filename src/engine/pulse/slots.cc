@@ -76,24 +76,25 @@ std::optional<PulseLog> JoinLogs(std::span<const PulseLog* const> logs) {
 
 PulseTrials TrialsOf(std::span<const PulseLog* const> logs) {
   const std::optional<PulseLog> log = JoinLogs(logs);
-  return log ? TrialsOf(*log) : PulseTrials();
-}
-
-PulseTrials TrialsOf(const PulseLog& joined) {
-  PulseTrials trials{
-      .odds = joined.odds, .requests = static_cast<double>(joined.requests), .costs = joined.costs};
-  if (joined.odds == 0) return trials;
-  const SlotSet inner = ~SlotSet() << kFirstTrialSlot & ~SlotSet() >> (kSlotsPerSpan - 1 - kLastTrialSlot);
-  trials.tried = joined.took_part & inner;
-  trials.count = trials.tried.count();
-  trials.marks.reserve(joined.marks.size());
-  for (const PulseLog::Mark& mark : joined.marks) {
-    if (!trials.tried.test(mark.slot) || trials.marked[mark.slot]) continue;
-    trials.marked[mark.slot] = true;
-    trials.marks.push_back({.slot = mark.slot,
-                            .requests = static_cast<float>(mark.requests),
-                            .held = static_cast<float>(mark.held),
-                            .held_ms = static_cast<float>(mark.held_us) / kMillisecond});
+  if (!log) return {};
+  PulseTrials trials{.odds = log->odds, .requests = static_cast<double>(log->requests), .costs = log->costs};
+  const std::bitset<kSlotsPerSpan>& tried = log->took_part;
+  if (tried.none()) return trials;
+  std::array<PulseTrials::Slot, kSlotsPerSpan> slots{};
+  for (const PulseLog::Mark& mark : log->marks) {
+    PulseTrials::Slot& slot = slots.at(mark.slot);
+    slot.marked = true;
+    slot.requests += static_cast<float>(mark.requests);
+    slot.held += static_cast<float>(mark.held);
+    slot.held_ms += static_cast<float>(mark.held_us) / kMillisecond;
+  }
+  trials.slots.reserve(tried.count());
+  for (uint16_t slot = kFirstTrialSlot; slot <= kLastTrialSlot; ++slot) {
+    slots[slot].slot = slot;
+    if (!tried[slot]) continue;
+    trials.slots.push_back(slots[slot]);
+    trials.tried[slot] = true;
+    trials.marked[slot] = slots[slot].marked;
   }
   return trials;
 }

@@ -18,21 +18,6 @@ static_assert(kPulseSpanUs == kSpanLength);
 inline constexpr double kSlotUs = double{kSpanLength} / int{kSlotsPerSpan};
 inline constexpr double kPulseHoldUs = kShortestPulseHoldUs + kPulseHoldStepUs;  // on average
 
-using SlotSet = std::bitset<kSlotsPerSpan>;
-
-inline auto WordsOf(const SlotSet& slots) {
-  return std::bit_cast<std::array<uint64_t, sizeof slots / 8>>(slots);
-}
-
-// In rising order.
-[[gnu::always_inline]] inline void ForEachSlot(const SlotSet& slots, const auto& visit) {
-  size_t first = 0;
-  for (uint64_t word : WordsOf(slots)) {
-    for (; word != 0; word &= word - 1) visit(first + std::countr_zero(word));
-    first += 64;
-  }
-}
-
 // What pulses cost, beside what the budget allows.
 struct PulseCosts {
   double earned = 0;   // holds that the budget allows
@@ -173,8 +158,9 @@ Sums Added(const Sums& one, const Sums& other, Number times = 1) {
 
 // One service's trials.
 struct PulseTrials {
-  struct Mark {
+  struct Slot {
     uint16_t slot = 0;
+    bool marked = false;
     // These can depend on the coin, so only estimates of the gain read them.
     float requests = 0;  // at the instances that took part
     float held = 0;
@@ -187,10 +173,9 @@ struct PulseTrials {
   double absent = 0;         // the requests of instances that seldom take part
   double least_turnout = 1;  // of the others
   PulseCosts costs;          // of all its instances
-  SlotSet tried;
-  SlotSet marked;           // those of them
-  uint32_t count = 0;       // of `tried`
-  std::vector<Mark> marks;  // by rising slot
+  std::vector<Slot> slots;
+  std::bitset<kSlotsPerSpan> tried;  // the same slots, by number
+  std::bitset<kSlotsPerSpan> marked;
 
   double chance() const { return odds / double{kPulseOddsScale}; }
 };
@@ -199,7 +184,6 @@ struct PulseTrials {
 // at one instance can move a request at another, so only all of them together tell which slots were trials.
 // There are none if a log is missing, or if the logs disagree.
 PulseTrials TrialsOf(std::span<const PulseLog* const> logs);
-PulseTrials TrialsOf(const PulseLog& joined);
 // One log that gives the same trials, if there can be any.
 std::optional<PulseLog> JoinLogs(std::span<const PulseLog* const> logs);
 

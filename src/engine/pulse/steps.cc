@@ -60,8 +60,9 @@ void Steps::Add(const Bets& bets, const pb::Tally& tally) {
 }
 
 uint32_t Steps::Review(Micros now, Micros life) {
-  for (auto step = steps_.begin(); step != steps_.end();)
-    step = std::abs(now - step->second.promising_since.value_or(now)) > life ? steps_.erase(step) : step + 1;
+  std::erase_if(steps_, [&](const auto& entry) {
+    return std::abs(now - entry.second.promising_since.value_or(now)) > life;
+  });
   uint32_t opened = 0;
   for (auto& [origin, step] : steps_) {
     if (step.prompt.statistic < kLostAt)

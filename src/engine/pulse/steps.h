@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <boost/container/flat_map.hpp>
 #include <map>
 #include <optional>
 
@@ -75,7 +74,7 @@ class Steps {
     }
   };
 
-  boost::container::flat_map<ServiceId, Step> steps_;  // by origin
+  std::map<ServiceId, Step> steps_;  // by origin
   double requests_ = 0;
 };
 

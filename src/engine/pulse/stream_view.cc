@@ -21,7 +21,6 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
   for (const auto& [slot, sum] : stream.slots) {
     slots_[slot] = sum;
     busy_[slot] = true;
-    weighty_[slot] = sum.weight > 0;
     scores_ += sum.score;
     squared_scores_ += double{sum.score} * sum.score;
   }
@@ -33,13 +32,12 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
   past = std::bit_cast<StreamPast>(floats);
   past.totals += stream.totals;
   ++past.spans;
-  float late = past.usual_late;
   for (size_t slot = 2; slot + 1 < slots_.size(); ++slot) {
-    usual_late_[slot] = late = kLateMemory * late + (1 - kLateMemory) * (slots_[slot - 2].late + 1e-9F);
+    past.usual_late += (1 - kLateMemory) * (slots_[slot - 2].late + 1e-9F - past.usual_late);
+    usual_late_[slot] = past.usual_late;
     around_[slot] = for_untimed * (slots_[slot - 1].carried + slots_[slot - 1].begun + slots_[slot].begun +
                                    slots_[slot + 1].begun);
   }
-  past.usual_late = late;
 }
 
 float StreamView::most_by_holds() const { return fullest_ * kLongestHoldMs; }

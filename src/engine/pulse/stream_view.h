@@ -6,8 +6,6 @@
 
 namespace ripplemap {
 
-using FourFloats [[gnu::vector_size(4 * sizeof(float))]] = float;
-
 // What earlier spans showed of a stream. It fades.
 struct StreamPast {
   StreamTotals totals;
@@ -18,7 +16,7 @@ struct StreamPast {
 // One span of a stream, as all tests of it read it.
 class StreamView {
  public:
-  using BySlot = std::array<float, 8 * sizeof(SlotSet)>;
+  using BySlot = std::array<float, kSlotsPerSpan>;
 
   // Adds the span to `past`, of which the view copies the earlier state. Keeps `stream`.
   StreamView(const CallStream& stream, StreamPast& past);
@@ -29,7 +27,6 @@ class StreamView {
   const SlotSum& operator[](size_t slot) const { return slots_[slot]; }
   // The slots that have any sums, and their scores added up.
   const std::bitset<kSlotsPerSpan>& busy() const { return busy_; }
-  const SlotSet& weighty() const { return weighty_; }  // those with remainders
   double scores() const { return scores_; }
   double squared_scores() const { return squared_scores_; }
   // The recent level of SlotSum::late, from slots that no pulse in this one can have reached.
@@ -51,7 +48,6 @@ class StreamView {
   float fullest_;
   std::array<SlotSum, kSlotsPerSpan> slots_{};
   std::bitset<kSlotsPerSpan> busy_;
-  SlotSet weighty_;
   double scores_ = 0;
   double squared_scores_ = 0;
   BySlot usual_late_{};

@@ -16,6 +16,7 @@ constexpr uint32_t kLogMethod = 2;
 constexpr uint32_t kSumsMethod = 9;
 constexpr int kNumbersPerMark = 4;
 
+using SlotSet = std::bitset<kSlotsPerSpan>;
 using Floats = FloatsOf<SlotSum>;
 static_assert(std::tuple_size_v<Floats> <= 16);
 

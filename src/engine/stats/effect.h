@@ -20,20 +20,6 @@ class EffectSums {
     exposure_squares_ += exposure * exposure;
     exposed_ += exposure > 0 ? 1 : 0;
   }
-  // For trials with no exposure.
-  void AddUnexposed(double effects, double squares) {
-    effect_ += effects;
-    effect_squares_ += squares;
-  }
-  // As if each of the other's trials were added, with both of its numbers times `factor`, which is above 0.
-  void AddScaled(const EffectSums& other, double factor) {
-    effect_ += factor * other.effect_;
-    exposure_ += factor * other.exposure_;
-    effect_squares_ += factor * factor * other.effect_squares_;
-    products_ += factor * factor * other.products_;
-    exposure_squares_ += factor * factor * other.exposure_squares_;
-    exposed_ += other.exposed_;
-  }
   // This can only widen the bounds.
   void AddSquares(double squares) { effect_squares_ += squares; }
   EffectSums& operator+=(const EffectSums& other);
@@ -42,7 +28,6 @@ class EffectSums {
   void LimitExposure(double exposure);
   void Store(pb::Effect& out) const;
 
-  double effect_squares() const { return effect_squares_; }
   double exposure() const { return exposure_; }
   double exposed() const { return exposed_; }  // trials
   double ratio() const { return exposure_ > 0 ? effect_ / exposure_ : 0; }

@@ -43,9 +43,6 @@ void Tally::Check(const pb::Tally& stored) {
 
 void Tally::Add(const pb::Tally& stored) {
   Check(stored);
-  if (entries_.empty()) entries_.reserve(stored.cells_size());
-  // The entries are seldom in a cache, and a search would wait for one line after another.
-  for (size_t i = 0; i < entries_.size(); i += 64 / sizeof(Entry)) __builtin_prefetch(&entries_[i]);
   for (int i = 0; i < stored.cells_size(); ++i) AddCell(stored.cells(i), stored.counts(i));
 }
 

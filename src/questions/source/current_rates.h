@@ -1,4 +1,4 @@
-// Rates move all the time, and versions are kept for months. So the rates that have moved since the newest
+// Rates move all the time, and versions are kept for ever. So the rates that have moved since the newest
 // version are stored beside it, in files that are soon replaced.
 #pragma once
 

@@ -11,16 +11,6 @@
 #include "roles/controller/leader/reply_clients.h"
 
 namespace ripplemap::controller {
-namespace {
-
-void Mark(const auto& hosts, std::vector<bool>& marks) {
-  for (const HostId host : hosts) {
-    if (host >= marks.size()) marks.resize(host + 1);
-    marks[host] = true;
-  }
-}
-
-}  // namespace
 
 void PlanBoard::ResetLimits() {
   if (catalog_) limits_ = PlanLimits(*catalog_, policy_, paused_sites_, reported_);
@@ -42,7 +32,6 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
   for (; !changed.empty(); changed.erase(changed.begin())) {
     const HostId id = changed.begin()->first;
     plans_.at(id) = std::move(changed.begin()->second);
-    reply_clients_.erase(id);
     Renew(id);
   }
 }
@@ -117,26 +106,17 @@ void PlanBoard::InheritAddresses(const pb::Head& head) {
 
 void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts) {
   const absl::MutexLock lock(&mutex_);
-  std::vector<bool> changed;
-  std::vector<HostId> ids;
-  std::ranges::set_symmetric_difference(unread_[site], hosts, std::back_inserter(ids));
+  std::set<HostId> changed;
+  std::ranges::set_symmetric_difference(unread_[site], hosts, std::inserter(changed, changed.end()));
   unread_.erase(site);
   if (!hosts.empty()) unread_[site] = std::move(hosts);
-  if (ids.empty()) return;
-  Mark(ids, changed);
-  is_unread_.clear();
-  for (const auto& [name, unread] : unread_) Mark(unread, is_unread_);
-  for (HostId id = 0; id < plans_.size(); ++id) {
+  for (HostId id = 0; !changed.empty() && id < plans_.size(); ++id) {
     if (Concerns(changed, id)) Renew(id);
   }
 }
 
-bool PlanBoard::Concerns(const std::vector<bool>& hosts, HostId host) const {
-  const auto is_one = [&](HostId id) { return id < hosts.size() && hosts[id]; };
-  if (hosts.empty() || is_one(host)) return !hosts.empty();
-  const auto [clients, added] = reply_clients_.try_emplace(host);
-  if (added) clients->second = ReplyClientsOf(plans_[host]);
-  return std::ranges::any_of(clients->second, is_one);
+bool PlanBoard::Concerns(const std::set<HostId>& unread, HostId host) const {
+  return unread.contains(host) || HoldsRepliesTo(unread, plans_[host]);
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
@@ -177,7 +157,8 @@ void PlanBoard::MoveSome(std::set<HostId>& hosts,
     std::string& sent = plans[catalog_->host(host).name()] = plans_[host];
     bytes += sent.size();
     const std::set<ServiceId> namesakes = namesakes_.On(catalog_->host(host).name());
-    const bool spares_unread = Concerns(is_unread_, host);
+    bool spares_unread = false;
+    for (const auto& [site, unread] : unread_) spares_unread |= Concerns(unread, host);
     if (limits_.AllowAll() && !spares_unread && namesakes.empty() && !sent.empty()) continue;
     auto plan = ParseMessage<pb::HostPlan>(sent);
     plan.set_host(host);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/synchronization/mutex.h>
 
 #include <cstdint>
@@ -77,7 +76,7 @@ class PlanBoard {
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether they have changed.
   bool SetAddresses(const std::string& host, const std::string& packed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool Concerns(const std::vector<bool>& hosts, HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool Concerns(const std::set<HostId>& unread, HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SpareUnread(pb::HostPlan& plan) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MoveSome(std::set<HostId>& hosts, google::protobuf::Map<std::string, std::string>& plans) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -92,9 +91,6 @@ class PlanBoard {
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::set<HostId>> unread_ ABSL_GUARDED_BY(mutex_);        // by site; none is empty
   std::map<std::string, std::vector<Address>> reported_ ABSL_GUARDED_BY(mutex_);  // by host
-  std::vector<bool> is_unread_ ABSL_GUARDED_BY(mutex_);                           // by host, in any site
-  // Of the plans that have been skimmed since they were posted.
-  mutable absl::flat_hash_map<HostId, std::vector<HostId>> reply_clients_ ABSL_GUARDED_BY(mutex_);
   Namesakes namesakes_ ABSL_GUARDED_BY(mutex_);
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed

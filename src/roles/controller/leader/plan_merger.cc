@@ -44,10 +44,11 @@ std::vector<HostId> PlanMerger::Shares::TakeChanged() {
 }
 
 void PlanMerger::SetCatalog(const Catalog& catalog) {
-  bare_plans_.resize(catalog.host_count());
+  bare_plans_.clear();
+  for (HostId host = 0; host < catalog.host_count(); ++host) bare_plans_.push_back(BarePlan(catalog, host));
   plans_.Resize(catalog.host_count());
   briefings_.Resize(catalog.host_count());
-  for (HostId host = 0; host < catalog.host_count(); ++host) FollowLeases(catalog, {&host, 1});
+  plans_.TouchAll();
 }
 
 void PlanMerger::FollowLeases(const Catalog& catalog, std::span<const HostId> changed) {

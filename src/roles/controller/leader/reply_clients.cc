@@ -11,36 +11,35 @@ namespace {
 using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;
 
-// Calls `visit` for each message in that field. It finds the input at the start of each.
-void ForEach(int field, CodedInputStream& input, const auto& visit) {
+// Whether `test` holds for any message in that field. It finds the input at the start of each.
+bool AnyOf(int field, CodedInputStream& input, const auto& test) {
   while (const uint32_t tag = input.ReadTag()) {
     if (tag != WireFormatLite::MakeTag(field, WireFormatLite::WIRETYPE_LENGTH_DELIMITED)) {
       if (!WireFormatLite::SkipField(&input, tag)) break;
       continue;
     }
     const CodedInputStream::Limit outer = input.ReadLengthAndPushLimit();
-    visit();
+    if (test()) return true;
     input.Skip(input.BytesUntilLimit());
     input.PopLimit(outer);
   }
+  return false;
 }
 
 }  // namespace
 
-std::vector<HostId> ReplyClientsOf(std::string_view plan) {
+bool HoldsRepliesTo(const std::set<HostId>& hosts, std::string_view plan) {
   CodedInputStream input(reinterpret_cast<const uint8_t*>(plan.data()), static_cast<int>(plan.size()));
-  std::vector<HostId> clients;
-  ForEach(pb::HostPlan::kInstancesFieldNumber, input, [&] {
-    ForEach(pb::InstancePlan::kOnRepliesFieldNumber, input, [&] {
+  return AnyOf(pb::HostPlan::kInstancesFieldNumber, input, [&] {
+    return AnyOf(pb::InstancePlan::kOnRepliesFieldNumber, input, [&] {
       // Fields are written in the order of their numbers, and not at all if they are 0.
       static_assert(pb::InstancePlan::ReplyRule::kClientHostFieldNumber == 1);
       uint32_t client = 0;
       if (input.ExpectTag(WireFormatLite::MakeTag(1, WireFormatLite::WIRETYPE_VARINT)))
         input.ReadVarint32(&client);
-      clients.push_back(client);
+      return hosts.contains(client);
     });
   });
-  return clients;
 }
 
 }  // namespace ripplemap::controller

@@ -1,14 +1,14 @@
 #pragma once
 
+#include <set>
 #include <string_view>
-#include <vector>
 
 #include "engine/catalog/catalog.h"
 
 namespace ripplemap::controller {
 
-// The hosts on replies to which a serialized HostPlan has rules. It only skims the bytes, since the
+// Whether a serialized HostPlan has a rule on replies to any of the hosts. It only skims the bytes, since the
 // leader asks this of every plan.
-std::vector<HostId> ReplyClientsOf(std::string_view plan);
+bool HoldsRepliesTo(const std::set<HostId>& hosts, std::string_view plan);
 
 }  // namespace ripplemap::controller

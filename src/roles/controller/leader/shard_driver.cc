@@ -90,16 +90,13 @@ bool ShardDriver::Answers(const std::string& controller, const std::stop_token& 
 }
 
 void ShardDriver::Work(const std::stop_token& stop) {
-  // The shards of one controller take turns at their checkpoints.
-  const Micros turn =
-      static_cast<Micros>(parts_.shard / parts_.links.size()) * 2 * kSpanLength % kCheckpointPeriod;
   for (size_t tried = 0; !grant_; ++tried) {
     if (tried == parts_.links.size()) return;
     const std::string controller = parts_.placement.Place(parts_.shard);
     if (Answers(controller, stop))
       grant_ = Grant{.controller = controller,
                      .number = ++grants_,
-                     .next_checkpoint = parts_.clock.Steady() + kFirstCheckpoint + turn};
+                     .next_checkpoint = parts_.clock.Steady() + kFirstCheckpoint};
   }
   const Micros next_checkpoint = grant_->next_checkpoint;
   try {

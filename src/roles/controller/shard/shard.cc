@@ -100,7 +100,8 @@ void Shard::Adopt(const pb::StoredSettings& settings) {
     catalog_ = catalogs_.Get(settings.catalog());
     saved_.set_state_catalog(settings.catalog());
     leases_.SetCatalog(*catalog_);
-    if (!mapper_->SetCatalog(leases_.catalog())) saved_.clear_state();
+    mapper_->SetCatalog(leases_.catalog());
+    saved_.clear_state();  // which was saved under the last catalog
   }
   if (settings.settings().false_rate() != options_.false_rate) {
     options_.false_rate = settings.settings().false_rate();
