@@ -7,13 +7,18 @@ The files beside this one each record a design decision, with the options that l
 
 - [Adopting services](adoption.md)
 - [An address is no identity](an-address-is-no-identity.md)
+- [An archive that starts quickly and levels off](archive-retention.md)
 - [Direction and delivery: ask the kernel, or say that it is in doubt](ask-or-doubt.md)
 - [Two things that only the operator knows](asking-the-operator.md)
 - [Bounding the gain](bounding-the-gain.md)
 - [Calls that come back](calls-that-come-back.md)
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
+- [The controllers' cost with pulses](controllers-with-pulses.md)
+- [`depends` from flow records and on real servers](depends-from-flows.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
+- [Calls in the first minute](first-minute.md)
+- [Ten times Kestrel, on one mesh](full-size.md)
 - [Edges' health, and rules of what should never happen](health-and-rules.md)
 - [Why a `depends` edge from held replies can be believed](held-replies-argument.md)
 - [Proving `depends` by held replies](held-replies.md)
@@ -25,11 +30,14 @@ The files beside this one each record a design decision, with the options that l
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
 - [What the lab showed, and rates while pods move](kubernetes-trials.md)
 - [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
+- [Reading fewer pairs, and shipping fewer calls](leading-pairs.md)
 - [A command line that two services have names neither](namesakes.md)
+- [Sparing an exempt caller that no plan has heard of](new-exempt-callers.md)
 - [A budget with one assumption](one-assumption.md)
 - [One keeper of the control state](one-keeper.md)
 - [One table of seen calls](one-table-of-seen-calls.md)
 - [Only the kernel names a caller](only-the-kernel-names-a-caller.md)
+- [The outside check of 0.4.0](outside-check-of-0.4.0.md)
 - [The outside check of pods, exports and joining](outside-check-of-pods-exports-and-joining.md)
 - [The outside check of pulses and leases](outside-check-of-pulses-and-leases.md)
 - [The outside check of the redesigns](outside-check-of-the-redesigns.md)
@@ -37,8 +45,10 @@ The files beside this one each record a design decision, with the options that l
 - [Why a `depends` edge can be believed](pulses-argument.md)
 - [Taking pulses from the simulator to the cluster](pulses-in-the-cluster.md)
 - [Pulses in the kernel](pulses-in-the-kernel.md)
+- [Pulses and held replies on real machines](pulses-on-real-machines.md)
 - [Pulses: what was tried, and what it gained](pulses.md)
 - [Checks that are quick enough to run](quick-checks.md)
+- [Results before 0.4.0](results-before-0.4.0.md)
 - [Reviewing the pulses](reviewing-the-pulses.md)
 - [Rules for each host, a trial in the kernel, and doubts that the operator decides](rules-for-each-host.md)
 - [Scheduling pulses](scheduling-pulses.md)
@@ -46,15 +56,18 @@ The files beside this one each record a design decision, with the options that l
 - [Sharing the budget between calls and pulses](sharing-the-budget.md)
 - [Summing latencies at the source, and shipping what tests read](sums-at-the-source.md)
 - [Collectors sum their own records](sums-on-the-collectors.md)
+- [Testing each step of a chain by its own holds](testing-each-step.md)
 - [A third review of `depends`](third-review-of-depends.md)
 - [Timing answers from the call](timing-from-the-call.md)
 - [The calls that a day doesn't prove](unproved-calls.md)
 - [`verify` and `catalog check` at 40,000 services](verify-and-catalogs-at-size.md)
+- [What a collector spends its CPU on](what-a-collector-spends.md)
 - [Counting the mapper's work at two sizes](work-at-two-sizes.md)
 
 ## Open
 
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
+- [`health` gave low rates after restarts](bugs/health-rates-after-restarts.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 
 ## Partly fixed
@@ -123,6 +136,7 @@ The files beside this one each record a design decision, with the options that l
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [A collector's crash lost the exported calls of UDP clients on low ports](bugs/crash-loses-low-port-clients.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
+- [Damage to the waiting log went uncounted](bugs/damaged-waiting-log.md)
 - [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
@@ -308,6 +322,7 @@ The files beside this one each record a design decision, with the options that l
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
 - [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
 - [Controllers that were all short of CPU passed the lead round](bugs/starved-controllers-pass-the-lead.md)
+- [An etcd that was starved of CPU was founded anew for ever](bugs/starved-etcd-is-founded-for-ever.md)
 - [A restart just after a change of the catalog lost the clients of a moved port](bugs/state-named-with-a-newer-catalog.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
