@@ -40,6 +40,25 @@ Laws of latencies are also fitted only as far as they have counts. That took the
 No claim was false. The loss of calls is 1.0 and 0.4 points. It may be chance, since both meshes were level after 15 minutes, but there was no time to show that, and the round had only 0.4 points left.
 So a slow call gets back what it had: its host ships 2,000 calls while it asks for whole records, and after five minutes all its pairs lead. **Most of the gain is therefore in the first minutes, which are the ones that the benchmark measures.**
 
+The merged code (42a9bd31) then proved 475 and 1,272 calls, with 380 and 824 `depends`, and none false. That is **2.2 and 1.4 points fewer calls than before**, and more than the round allows.
+It also has the new schedule and relays for `depends`, which use more of the budget: 42% against 34% on the second mesh. That is the likelier cause, but the two were not run apart.
+
+## At full size
+
+`bench pipeline --seed 21 --cores 12 --seconds 45 --beforehand` ran alternately for the two commits, on a 32-core machine that ran nothing else. The runs are in order. The new commit has the other roles' changes too.
+
+| | aim | 0.3.1 | 42a9bd31 |
+| --- | --- | --- | --- |
+| Cores | 4.8 | 10.2, 9.1, 9.1 | 7.0, 6.9, 6.5 |
+| Of which detectors | 2.5 | 5.1, 5.8, 5.7 | 3.8, 3.9, 3.7 |
+| And collectors | | 4.2, 2.6, 2.7 | 2.2, 1.9, 1.9 |
+| Slowest 1% of acknowledgements, ms | 50 | 14,145, 1,209, 2,169 | 68, 49, 52 |
+| Detectors' worst lag, s | 8 | 28, 22, 24 | 6.6, 6.1, 6.7 |
+| TB a day | 4 | about 12, from its manual | 13.1 |
+| Due calls proved at the end | no fewer | 44.4, 51.3, 51.2% | 50.5, 50.0, 50.8% |
+
+Only the lag met its aim in all three runs. All records were read back, and no claim was false.
+
 ## Reads in flight
 
 On real machines, detectors fell behind with half their cores idle: each of 16 threads waited 20 to 100 ms for one host's records. A detector now has a thread for about every 16 hosts, from 16 to 128, and analyses only as many hosts at once as it has cores. Loopback doesn't show this change, and it was not measured by itself.
