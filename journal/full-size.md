@@ -40,6 +40,28 @@ This was 9c3f353f, with 36 collectors on 3 cores each, 9 detectors and 3 control
 | detectors' lag at the end, s | 32 | 47 | 85 | 154 |
 
 Nothing crashed, and all 27.4 billion records of the 354 portions were read back. But **the detectors fell ever further behind, while more and more of their cores were idle.**
-Each of a detector's 16 threads waited for one host's records at a time. With 1,667 hosts, a read and its analysis may then take only 48 ms. On loopback that never mattered.
+We blamed this: each of a detector's 16 threads waited for one host's records at a time. With 1,667 hosts, a read and its analysis may then take only 48 ms. On loopback that never mattered.
 
 A collector's sync took 7 ms, but its writes 200 to 600. Nearly all of a span's bytes come within 1.5 s, and the waits followed the bytes. Over half of those machines' CPU went on the kernel and on the tunnels between them, so we think that they saturate in each burst. We did not measure within a span.
+
+## The second run
+
+This was 9a1d71c0, on machines of the same sizes, with Kestrel's size beside it on 21 more. [The figures](../docs/internals/real-machines.md#kestrels-size-and-ten-times-that) are in the docs.
+A detector now had up to 128 reads in flight, and its analysis was cheaper. We did not measure those two apart.
+
+| question | answer |
+| --- | --- |
+| Is the cost linear? | It looks so: 7.8 cores, and 71.5 for 10.4 times the load. But the larger cluster left some of its work undone |
+| Do 48 cores carry it? | **No.** We never tried it on 48. The servers had 204 cores, used 57 to 77, and still fell behind, so we don't know how many would do |
+| Is recall within 5 points? | **Just not:** 39.3% of due calls at 90 s, against 44.4% |
+| Does every acknowledged record survive? | Yes: all 28,085,443,777, after both faults. No node crashed, and no claim was false |
+
+**More reads in flight were only part of the cure.** The lag at 90 s fell from 47 s to 28, but after the faults it reached 142, and the detectors used less CPU the further behind they were. These are the leads, none of them tested:
+
+- A collector's machine is about 80% busy for two or three seconds of each span, while it writes 100 MB a second, and 35% otherwise. A detector lists, gathers reply trials from all 36 collectors, and only then reads, so each step waits for the slowest of them.
+- A collector keeps the reply trials of only three spans indexed. Detectors that lag by different amounts evict each other's.
+- The bytes nearly double in the first two minutes, as slow tests ask for whole records.
+
+The collectors' peak memory rose from 0.5 GiB each at 45 s to 2.0 at 240 s, in both runs, and we did not trace it. Nor did we measure what dividing a mesh into portions does to the recall of `calls`; both sizes were divided alike.
+
+Borrowed machines took 305 core-hours in all: 11 for Kestrel's size, 13 for the rehearsal that failed, 140 and 119 for the two runs, and 22 for [the runs with real agents](pulses-on-real-machines.md). About 35 of the first run's were spent after it had ended.

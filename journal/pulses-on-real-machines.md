@@ -25,3 +25,14 @@ We set one host's clock 7 ms ahead and another's 40 ms. Three servers lost power
 
 **It did not settle the question for pulses.** We had taken the machines' clocks for synchronized, but nothing synchronizes them. `coverage` named at least four hosts whose clocks were 16 to 63 ms from the median, and we had skewed only two of those.
 So the product did what it should, and left their services out of the pulses, but that was most of the mesh. One more run on as many machines is needed, with chrony setting the clocks first.
+
+## The second run
+
+This was f84114b6, with the same mesh and faults. [Its figures](../docs/internals/real-machines.md#a-run-on-22-machines) are in the docs. **The 2% budget held in both runs, and no request was held twice,** so the old breach did not recur, though on only 12 hosts.
+The checker did report seven holds over 5 ms, each in a stall of its machine that explains the excess. Acknowledgements and publishing resumed within 0.61 and 3.5 s.
+
+Setting the clocks once was not enough. No clock was named at 360 s, but by the end they had drifted by up to 18 ms, and `coverage` named four hosts. chrony's own measurements then agreed with its offsets to within 3 ms.
+
+**The clocks were not why so few `depends` were found.** This run had 8, and only 5 at 360 s. The simulator finds 83 with `--cloud`, and 85 with `--jitter-ms 3.5` too, so the links' jitter doesn't explain it either.
+It also finds 57 `waits` against 13, and 101 due calls against 75. What remains is the faults, the hosts that rested after stalls, and something that real agents or these processes do and the simulator doesn't. Running this mesh with `ripplemesh run` would tell the last apart, and we had no time for it.
+One of seven gains was outside its interval, as two of 11 had been. The truth takes no account of these machines' slow links and busy cores, so we can't say which is wrong.

@@ -47,3 +47,19 @@ So a lack of CPU no longer adds 7 MiB, and the rise slows from 3 MiB an hour to 
 **Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`. `Detecting.ItsHeapHardlyGrowsInHalfADay` guards the role's own lists, and fails if read spans are never forgotten.
 
 **Cost.** Two locks for each inbound channel of a span, and two for each `InParallel`.
+
+**Two hours, for every role.** `tests/run/memory.py` ran ed23c205 on `generate --services 60 --hosts 8 --rate 1500 --seed 7`. These are a process's mean anonymous resident MiB, in the quarter of an hour up to each minute:
+
+| minute | 15 | 30 | 46 | 61 | 76 | 91 | 107 | 122 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| agent | 8.7 | 9.3 | 9.3 | 9.5 | 9.9 | 11.0 | 11.7 | 12.8 |
+| collector | 10.2 | 11.0 | 11.2 | 11.5 | 13.3 | 14.7 | 15.4 | 16.4 |
+| detector | 29.2 | 36.6 | 37.2 | 37.8 | 47.4 | 56.3 | 62.9 | 74.1 |
+| controller | 37.5 | 51.6 | 53.6 | 54.8 | 64.8 | 80.9 | 85.6 | 95.6 |
+| etcd's supervisor | 11.4 | 11.7 | 11.8 | 11.9 | 13.5 | 16.3 | 17.6 | 18.8 |
+
+**This does not show that memory levels off.** By minute 57 the detectors rose by 1.8 MiB an hour, the controllers by 3.7 and the others by 0.5 or less. Then we spoiled the run, by starting a second cluster on the same three cores.
+They were starved from then on, and the leader was elected over 30 times. Every role grew, and one detector went from 23 to 84 MiB in five minutes. Most of a server's memory was then in malloc's arenas, of which it had 69 to 117, about one for each thread.
+So starvation still costs memory that doesn't come back, and we can't rule out a leak at each failover.
+
+A run of 3e4a3cf2 for 51 minutes, with 24 services on those crowded cores, ended flat for detectors at 40 MiB. Agents and collectors rose by about 0.5 MiB an hour, and controllers by 6.7. Two hours on idle cores are still to be run.
