@@ -2,7 +2,6 @@
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/clock.h"
 #include "questions/monitor/rule_check.h"
-#include "questions/query/moment.h"
 
 namespace ripplemap {
 namespace {
@@ -21,7 +20,7 @@ pb::RuleCheck CheckFile(const Options& options) {
   const query::Graph graph(KeepUntilExit(control->GetMap(options.version)));
   const auto earlier = [&](const std::string& moment) {
     return std::make_shared<const query::Graph>(
-        control->GetMap(query::PublishedVersionAt(*control, moment, SystemClock().Now())));
+        control->GetMap(monitor::VersionToCompare(*control, moment, SystemClock().Now())));
   };
   return monitor::CheckRules(graph, file.never(), earlier, options.limit);
 }

@@ -27,6 +27,18 @@ class BackstageTest(CommandCase):
         self.assertEqual(entities["orders"]["spec"], {**spec, "dependsOn": callees})
         self.assertEqual(entities["reports"]["spec"]["dependsOn"], ["component:default/auth"])
 
+    def test_an_owners_reference_is_kept_and_teams_stay_apart(self) -> None:
+        labels = ["group:default/billing", "user:anna", "shop/carts", "R-D", "R&D", "R/D", "仓储组", "物流组"]
+        services = [
+            {"name": f"s{i}", "port": 80 + i, "hosts": ["h"], "labels": {"owner": label}}
+            for i, label in enumerate(labels)
+        ]
+        catalog = {"hosts": [{"name": "h", "addresses": ["10.0.0.1"]}], "services": services}
+        entities = self.export("--map", self.save("map.json", {"edges": [], "catalog": catalog}))
+        owners = [entity["spec"]["owner"] for entity in entities.values()]
+        self.assertEqual(owners[:4], [labels[0], "user:default/anna", "group:shop/carts", "group:default/R-D"])
+        self.assertEqual(len(set(owners)), len(labels))
+
     def test_any_name_gets_a_valid_reference_of_its_own(self) -> None:
         draw = random.Random(1)
         names = ["404", "true", "Shop.EU/cart", "shop-eu/Cart", "x" * 70, "x" * 71]

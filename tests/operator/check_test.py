@@ -34,6 +34,7 @@ class CheckTest(CommandCase):
     def test_a_dependency_counts_through_a_chain(self) -> None:
         measured = json.loads(SHOP_FILE.read_text()) | {"version": 8}
         measured["edges"].append({"from": "orders", "to": "auth", "kind": "depends", "gain": 2})
+        measured["edges"][2]["waits"]["share"] = 1
         newer = f"--map={self.save('measured.json', measured)}"
         found = self.pairs({"from": "team=front", "depends_on": "auth"}, newer, exit_code=2)
         self.assertEqual(found, {"web > auth: inferred", "admin > auth: possible"})
@@ -45,6 +46,7 @@ class CheckTest(CommandCase):
         found = self.pairs({"calls": "auth", "new_since": "2027-01-02"}, newer, exit_code=2)
         self.assertEqual(found, {"web > auth: proved"})
         self.pairs({"calls": "auth", "new_since": "2026-12-31"}, newer, exit_code=1)
+        self.pairs({"calls": "auth", "new_since": "2207-01-02"}, newer, exit_code=1)
         self.assertEqual(self.ask("diff", "2027-01-02", SHOP, newer), self.ask("diff", "7", SHOP, newer))
 
     def test_a_slip_never_passes_for_a_rule_that_is_kept(self) -> None:

@@ -8,7 +8,7 @@ from typing import Any
 from command_case import SHOP, CommandCase
 from large_map import make_versions
 from programs import RIPPLEMAP
-from resolver import serve_names
+from resolver import FAILURE, serve_names
 
 EDGE: dict[str, Any] = {"from": "orders", "to": "auth", "kind": "calls", "statistic": 23.4}
 
@@ -94,6 +94,10 @@ class CommandsTest(CommandCase):
             self.assertEqual(len(asked), 3)
             blast = self.ask("blast-radius", "b.bank.example", saved, f"--reverse-dns={resolver}")
             self.assertEqual(blast["affected"][0]["path"], ["orders", "2001:db8::1 port 443"])
+            self.assertEqual(blast["unknowns"].get("warnings", []), [])
+        with serve_names(names, otherwise=FAILURE) as (resolver, _):
+            result = self.run_command("blast-radius", "*.bank.example", saved, f"--reverse-dns={resolver}")
+            self.assertIn("1 reverse DNS lookup did not finish", result.stdout)
         self.assertIn("ADDRESS", self.run_command("outside", saved, "--reverse-dns=yes", exit_code=1).stderr)
 
     def test_a_misspelt_name_fails_with_a_suggestion(self) -> None:

@@ -22,6 +22,15 @@ button.click();
 window.fetch = send;
 return answer.then((response) => response.ok);
 """
+# Says whether the click sent anything.
+CLICK_RESUME = """
+const send = window.fetch;
+let sent = false;
+window.fetch = (...request) => ((sent = true), send(...request));
+document.querySelector("button.primary").click();
+window.fetch = send;
+return sent;
+"""
 REPEAT_CLICK = "return fetch(...window.clicked).then((response) => response.status)"
 MARKUP = "<img src=x onerror=alert(1)> & #?/"
 STORED_TEST = {
@@ -53,6 +62,9 @@ def shop_versions(gains: dict[tuple[str, str], float]) -> list[dict[str, Any]]:
     newer = json.loads(text.replace('"admin"', json.dumps(MARKUP)))
     newer["unexplained"].append({"client_address": "203.0.113.5", "to": "web", "doubt": "HANDSHAKE"})
     newer["edges"].append({**DEPENDS, "gain": 2, "gain_low": 1.5})
+    newer["edges"][2]["waits"]["share"] = 1
+    if gains:
+        del newer["unresolved"]  # which would leave the shares open
     for (caller, callee), gain in gains.items():
         newer["edges"].append({"from": caller, "to": callee, "kind": "depends", "gain": gain})
     newer["catalog"]["never"] = [{"name": "apart", "from": ["web"], "depends": True, "to": ["ledger"]}]
@@ -87,9 +99,9 @@ class ChainsTest(SavedMapCase):
     def test_a_blast_radius_tells_what_is_measured_what_waits_and_what_is_down(self) -> None:
         self.page.open("/service?name=ledger")
         rows = [row.text for row in self.page.find_all("tbody tr") if "→" in row.text and "%" in row.text]
-        self.assertRegex(rows[0], r"(?s)orders.*measured\s+20/s\s+40%")
-        self.assertRegex(rows[1], r"(?s)web.*inferred\s+20/s\s+20%")
-        self.assertRegex(self.page.text(), r"possible\s*stale\s+unknown\s+unknown")
+        self.assertRegex(rows[0], r"(?s)orders.*measured\s+20\s+40%")
+        self.assertRegex(rows[1], r"(?s)web.*inferred\s+20\s+20%")
+        self.assertRegex(self.page.text(), r"possible \(calls\), stale\s+\?\s+~40%")
         self.assertRegex(self.page.text(), r"(?s)doesn't know of the blast radius.*who has a fallback")
         self.page.open("/blast-radius?name=west")
         self.assertIn("2 services wholly down, and 1 with some instances lost", self.page.text())
@@ -111,6 +123,18 @@ class ChainsTest(SavedMapCase):
         self.page.find("input[name=slow]").send_keys("50 ms", Keys.ENTER)
         self.page.wait_for("Entry points hit: web (~60 ms slower, inferred).")
         self.assertIn("extrapolation", self.page.text())
+
+    def test_the_cells_are_the_commands(self) -> None:
+        with tempfile.NamedTemporaryFile("w") as file:
+            Path(file.name).write_text(json.dumps(shop_versions(self.gains)[1]))
+            command = [RIPPLEMAP, "blast-radius", "auth", "--slow=50ms", f"--map={file.name}"]
+            lines = [" ".join(line.split()) for line in subprocess.check_output(command, text=True).splitlines()]
+        self.page.open("/blast-radius?name=auth&slow=50ms")
+        rows = [row.find_elements("css selector", "td") for row in self.page.find_all("tbody tr")]
+        shown = [" ".join(cell.text for cell in cells[1:6]) for cells in rows if "→" in cells[-1].text]
+        self.assertEqual(len(shown), 4)
+        for cells, line in zip(shown, (line for line in lines if " -> " in line), strict=True):
+            self.assertIn(cells, line)
 
     def test_a_broken_rule_names_its_pair(self) -> None:
         self.page.open("/health")
@@ -264,6 +288,48 @@ class SavedMapTest(SavedMapCase):
         self.assertEqual(len(shapes), 2)
         self.assertRegex("".join(shapes), r"^[-\d.,LM]+$")
 
+    def test_a_wait_shows_its_own_experiments_statistic(self) -> None:
+        self.page.open("/why?from=orders&to=auth&experiment=e-a")
+        self.assertEqual(self.page.find("dd").text, "33")
+
+    def test_a_question_takes_slashes_survives_a_correction_and_can_be_asked_again(self) -> None:
+        self.page.open("/blast-radius")
+        self.page.find("textarea").send_keys("192.0.2.0/24\nlegder")
+        self.page.find("input[name=slow]").send_keys("50", Keys.ENTER)
+        self.page.wait_for("with its unit")
+        self.page.find("input[name=slow]").send_keys(Keys.END, "ms", Keys.ENTER)
+        self.page.find("main a").click()
+        self.page.wait_for("If 192.0.2.0/24, ledger are 50 ms slower")
+        self.page.driver.execute_script("fetch = () => new Promise(() => {})")
+        self.page.find("form button").click()
+        self.page.find('main[aria-busy="true"]')
+
+    def test_search_takes_a_socket_and_says_when_it_opens_another_name(self) -> None:
+        self.page.find(".search input").send_keys("10.0.1.1:5432", Keys.ENTER)
+        self.page.wait_for("Port 5432")
+        self.page.find(".search input").send_keys("app3", Keys.ENTER)
+        self.page.wait_for("Nothing is named “app3”")
+
+    def test_no_rules_are_shown_for_other_choices_than_those_in_view(self) -> None:
+        def click(selector: str) -> None:
+            self.page.driver.execute_script("arguments[0].click()", self.page.find(selector))
+
+        self.page.open("/perimeter?service=auth&label=team%3Dpay")
+        self.assertEqual(self.page.find("h1").text, "team=pay, auth")
+        click("select ~ span button")
+        self.page.wait_for("table inet")
+        click("input[name=trial]")
+        self.assertNotIn("table inet", self.page.text())
+        self.page.find("input[name=name]").send_keys("x")
+        click("select ~ span button")
+        self.page.wait_for("The choices above have changed")
+        click("input[name=strict]")
+        self.page.wait(lambda: "strict=true" in self.page.driver.current_url)
+
+    def test_the_picker_shows_a_comparison_with_the_empty_map(self) -> None:
+        self.page.open("/changes?since=2020-01-01")
+        self.assertEqual(self.page.find("option:checked").text, "v0")
+
     def test_a_misspelt_link_offers_the_right_one(self) -> None:
         self.page.open("/service?name=legder")
         self.page.find("main a").click()
@@ -314,13 +380,21 @@ class ClusterTest(unittest.TestCase):
             for fragment, expected in {
                 "/blast-radius?name=east&name=bank": "By team: shop (1 down).",
                 "/service?name=front": "Health of 0 calls",
-                "/health": "kept",
+                "/health": "app is silent",
             }.items():
                 page.open(fragment)
                 page.wait_for(expected)
             open_as("operator")
             page.wait_for("Paused")
             page.driver.execute_script("document.querySelector('button.primary').click()")
+            page.wait_for("Running")
+
+            page.driver.execute_script("performance.now = () => 0")  # so that any two clicks are a double click
+            page.wait(pause, "the cluster never agreed to pause")
+            page.wait_for("Paused")
+            self.assertFalse(page.driver.execute_script(CLICK_RESUME))
+            page.driver.execute_script("document.querySelector('button.primary').focus({focusVisible: true})")
+            subprocess.run([RIPPLEMAP, "resume"], cwd=folder, check=True)
             page.wait_for("Running")
 
 

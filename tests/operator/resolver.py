@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from ipaddress import ip_address
 
 HEADER_BYTES = 12
-FOUND, NO_SUCH_NAME = 0x8180, 0x8183
+FOUND, FAILURE, NO_SUCH_NAME = 0x8180, 0x8182, 0x8183
 THE_QUESTION, PTR, INTERNET = 0xC00C, 12, 1
 
 
@@ -17,7 +17,7 @@ def encode(name: str) -> bytes:
 
 
 @contextlib.contextmanager
-def serve_names(names: dict[str, str]) -> Iterator[tuple[str, list[bytes]]]:
+def serve_names(names: dict[str, str], otherwise: int = NO_SUCH_NAME) -> Iterator[tuple[str, list[bytes]]]:
     """Yields its ADDRESS:PORT, and a list to which it adds each question."""
     known = {encode(ip_address(address).reverse_pointer): encode(name) for address, name in names.items()}
     asked: list[bytes] = []
@@ -28,7 +28,7 @@ def serve_names(names: dict[str, str]) -> Iterator[tuple[str, list[bytes]]]:
             end = query.index(0, HEADER_BYTES) + 1
             asked.append(query[HEADER_BYTES:end])
             name = known.get(asked[-1])
-            header = struct.pack("!5H", FOUND if name else NO_SUCH_NAME, 1, bool(name), 0, 0)
+            header = struct.pack("!5H", FOUND if name else otherwise, 1, bool(name), 0, 0)
             self.wfile.write(query[:2] + header + asked[-1] + struct.pack("!2H", PTR, INTERNET))
             if name:
                 self.wfile.write(struct.pack("!3HIH", THE_QUESTION, PTR, INTERNET, 60, len(name)) + name)

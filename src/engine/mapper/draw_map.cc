@@ -132,6 +132,10 @@ double RequestsPerSecond(const MapSources& sources, ServiceId service) {
     sum.AddHost(until);
     host.ForEachFlow(Side::kRequests, service,
                      [&](const FlowKey&, const HostTraffic::Flow& flow) { sum.Add(flow.requests, until); });
+    // A request over a Unix socket is recorded only as its caller's call.
+    host.ForEachFlow(Side::kCalls, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
+      if (!key.path.empty()) sum.Add(flow.requests, until);
+    });
   }
   return sum.per_s();
 }
@@ -185,6 +189,7 @@ void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb
   }
   const double calls_per_s = calls.per_s();
   edge.set_calls_per_s(Rounded(calls_per_s));
+  if (const auto few = calls.few_calls(); few && calls_per_s == 0) *edge.mutable_few_calls() = *few;
   edge.set_calls_per_request(requests_per_s > 0 ? Rounded(calls_per_s / requests_per_s) : 0);
 }
 
@@ -233,7 +238,8 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
     ListService(sources, id, map);
   } else {
     const pb::Catalog::Host& host = sources.catalog.host(id);
-    if (!host.retired() && IsUnheard(sources, id)) map.add_unheard_hosts(host.name());
+    if (!host.retired() && !sources.inventory.host(id).IsCurrent(sources.now))
+      *(IsUnheard(sources, id) ? map.add_unheard_hosts() : map.add_silent_hosts()) = host.name();
     if (!host.retired() && sources.inventory.host(id).sees_unix) map.add_unix_hosts(host.name());
     if (!host.retired() && sources.inventory.IsWatched({&id, 1}, sources.now))
       map.add_watched_hosts(host.name());

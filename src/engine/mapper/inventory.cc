@@ -176,7 +176,10 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
   AddTraffic(catalog, id, summary, {.at = at, .arrived = at}, /*counted=*/true);
   host.EndSummary(
       summary, [&](const FlowKey& key) { Note(key.SectionOn(id)); },
-      [&](const FlowKey& key, Rate::Change change) { NoteMove(key.SectionOn(id), change); });
+      [&](const FlowKey& key, Rate::Change change) {
+        NoteMove(key.SectionOn(id), change);
+        if (!key.path.empty() && key.service != kNoService) NoteMove(SectionOfService(key.service), change);
+      });
   host.BoundClients();
   DropAdopted(catalog, id, summary);
   if (!AnyDoubtedAfter(catalog, at - kLongestUnsummarized)) return;

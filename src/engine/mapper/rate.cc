@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace ripplemap {
 namespace {
@@ -13,6 +14,8 @@ constexpr float kMemorySeconds = 720;
 constexpr float kMemoryCount = 100;     // rare calls are remembered for longer
 constexpr float kScatterSeconds = 120;  // for which that is remembered
 constexpr double kMostUnsure = 0.05;
+constexpr int kBeatsOfMinute = kMinute / kSpanLength / kSpansOfBeat;
+constexpr float kFewCalls = 90;  // in all of the beats
 
 constexpr SpanId kMostSpans = kHour / kSpanLength;
 constexpr float kSpanSeconds = kBeatSeconds / kSpansOfBeat;
@@ -65,6 +68,10 @@ void Rate::Estimate(Average summary) {
   if (estimate_.seconds == 0) estimate_ = {summary, /*changed=*/true};
 }
 
+float Rate::CountIn(int newest_beats) const {
+  return std::accumulate(beats_.begin(), beats_.begin() + newest_beats, 0.0F);
+}
+
 bool Rate::Leaps() {
   if (estimate_.count > 0 && !estimate_.sure) return false;
   const float now = estimate_.per_s();
@@ -76,6 +83,7 @@ bool Rate::Leaps() {
 Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat) {
   if (counted.seconds <= 0) return Change::kNone;
   const Average summary = {static_cast<float>(count), counted.seconds};
+  const bool had_calls = CountIn(kBeats) > 0;
   if (!counted.goes_on) open_beat_ = 0;
   if (!std::exchange(has_beats_, true)) {
     // On a host that was counting, the traffic began within this summary.
@@ -96,10 +104,11 @@ Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat
   const SteadyAverage before = estimate_;
   Estimate(summary);
   const float drift = std::max(kLeastChange, std::sqrt(scatter_ / std::max(estimate_.count, 1.0F)));
-  // While its beats have a change, any sum that it is part of may move with each count.
+  // While its beats have a change, any sum that it is part of may move with each count. So may the
+  // count that stands in for an unknown rate.
   const bool moved =
       estimate_.changed || before.changed || estimate_.sure != before.sure ||
-      (known_ < kBeats && older_.seconds == 0) ||
+      (known_ < kBeats && older_.seconds == 0) || (!estimate_.sure && (had_calls || CountIn(kBeats) > 0)) ||
       (estimate_.sure && std::abs(estimate_.per_s() - published_per_s_) > drift * published_per_s_);
   const bool leapt = Leaps();
   if (!leapt && !moved) return Change::kNone;
@@ -141,7 +150,10 @@ void RateSum::AddHost(SpanId counted_until) {
 }
 
 void RateSum::Add(const Rate& rate, SpanId counted_until) {
-  if (counted_until == kNotCurrent || !rate.has_beats_) return AddPossible(rate);
+  if (counted_until == kNotCurrent || !rate.has_beats_) {
+    all_counted_ = false;
+    return AddPossible(rate);
+  }
   AddHost(counted_until);
   rows_.emplace_back(&rate, counted_until);
 }
@@ -158,6 +170,23 @@ double RateSum::per_s() const {
   SteadyAverage sum = From(first_trusted_beat_);
   if (sum.changed && first_beat_of_change_ > first_trusted_beat_) sum = From(first_beat_of_change_);
   return sum.sure && unsure_per_s_ <= kMostUnsure * sum.per_s() ? sum.per_s() : 0;
+}
+
+std::optional<pb::FewCalls> RateSum::few_calls() const {
+  float count = 0;
+  float lately = 0;
+  bool whole = all_counted_ && unsure_per_s_ == 0 && !rows_.empty() &&
+               counted_until_ / kSpansOfBeat - kBeatsOfMinute >= first_trusted_beat_;
+  for (const auto& [rate, until] : rows_) {
+    count += rate->CountIn(kBeatsOfMinute);
+    lately += rate->CountIn(Rate::kBeats) + rate->open_beat_;
+    whole &= rate->known_ >= kBeatsOfMinute || rate->quiet_s_ >= Rate::kBeats * kBeatSeconds;
+  }
+  if (lately > kFewCalls || (!whole && count == 0)) return std::nullopt;
+  pb::FewCalls few;
+  few.set_count(std::round(count));
+  few.set_whole(whole);
+  return few;
 }
 
 SteadyAverage RateSum::From(SpanId first_beat) const {

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 
 #include "engine/mapper/steady.h"
 #include "proto/mapper_state.pb.h"
@@ -61,6 +62,7 @@ class Rate {
   void EndBeat();
   void Estimate(Average summary);
   bool Leaps();
+  float CountIn(int newest_beats) const;
 
   std::array<float, kBeats> beats_{};  // the newest first
   float open_beat_ = 0;
@@ -92,6 +94,8 @@ class RateSum {
   void DistrustChangesUntil(Micros time);
   // 0 if it is unknown: too little was counted since its last change, or too much is not measured as of now.
   double per_s() const;
+  // For a rate that is unknown. There is none unless that is for want of calls.
+  std::optional<pb::FewCalls> few_calls() const;
 
  private:
   SteadyAverage From(SpanId first_beat) const;
@@ -101,6 +105,7 @@ class RateSum {
   SpanId first_trusted_beat_ = 0;
   SpanId first_beat_of_change_ = 0;
   double unsure_per_s_ = 0;
+  bool all_counted_ = true;
 };
 
 }  // namespace ripplemap

@@ -80,6 +80,9 @@ void NameClient(const Catalog& catalog, const Seen& seen, pb::Unexplained& entry
     if (id != key.service) entry.add_candidates(catalog.service(id).name());
   }
   for (const ServiceId id : seen.suspects) entry.add_candidates(catalog.service(id).name());
+  const bool may_call_itself =
+      key.caller() == kNoService && std::ranges::count(key.owner_services, key.service) > 0;
+  if (!seen.suspects.empty() || may_call_itself) entry.set_may_be_another(true);
 }
 
 bool Before(const Seen& a, const Seen& b) { return a.host != b.host ? a.host < b.host : a.key < b.key; }
@@ -136,6 +139,8 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   entry.set_share(1);
   entry.set_open_connections(open_connections);
   entry.set_requests_per_s(Rounded(rate.per_s()));
+  if (const auto few = rate.few_calls(); few && entry.requests_per_s() == 0)
+    *entry.mutable_few_calls() = *few;
   // Other sensors count requests, of which a connection may carry any number.
   if (open_connections == 0 && parts.front().recorder->sensor == Sensor::kConnections)
     entry.set_connections_per_s(entry.requests_per_s());

@@ -122,5 +122,34 @@ TEST_F(Clients, OfAUnixSocketAreListedWithTheirTransport) {
   for (const pb::Unexplained& entry : map_.unexplained()) EXPECT_EQ(entry.transport(), "unix");
 }
 
+TEST_F(Clients, OfAUnixSocketCountInTheServicesRate) {
+  flows_[kApp] = {CallsBy({kFront}, kSide)};
+  flows_[kApp][0].set_path("/run/side.sock");
+  Pass(3 * kMinute);
+  EXPECT_EQ(map_.requests_per_s().at("side"), 10);
+}
+
+TEST_F(Clients, HostsAreListedAsSilentWithinTwoMinutes) {
+  Pass(5 * kHour);
+  EXPECT_THAT(map_.silent_hosts(), IsEmpty());
+  flows_.erase(kData);
+  Pass(2 * kMinute);
+  EXPECT_THAT(map_.silent_hosts(), ElementsAre("data"));
+  flows_[kData] = {};
+  Pass(kMinute);
+  EXPECT_THAT(map_.silent_hosts(), IsEmpty());
+}
+
+TEST_F(Clients, WithTooFewCallsForARateHaveACountWhileTheyAreWatched) {
+  flows_[kApp] = {CallsBy({kFront}, kStore, 2)};
+  Pass(3 * kMinute);
+  EXPECT_EQ(map_.unexplained(0).requests_per_s(), 0);
+  EXPECT_EQ(map_.unexplained(0).few_calls().count(), 2);
+  EXPECT_TRUE(map_.unexplained(0).few_calls().whole());
+  flows_.erase(kApp);
+  Pass(2 * kMinute);
+  EXPECT_FALSE(map_.unexplained(0).few_calls().whole());
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -4,13 +4,12 @@
 #include "questions/monitor/edge_metrics.h"
 #include "questions/monitor/health.h"
 #include "questions/monitor/rule_check.h"
-#include "questions/query/moment.h"
 
 namespace ripplemap::api {
 
 pb::RuleCheck CheckOwnRules(Control& control, GraphCache& graphs, const query::Graph& graph, size_t limit) {
   const auto earlier = [&](const std::string& moment) {
-    return graphs.GetAnother(query::PublishedVersionAt(control, moment, SystemClock().Now()));
+    return graphs.GetAnother(monitor::VersionToCompare(control, moment, SystemClock().Now()));
   };
   return monitor::CheckRules(graph, graph.map().catalog().never(), earlier, limit);
 }

@@ -5,6 +5,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/synchronization/mutex.h>
 #include <ares.h>
+#include <arpa/nameser.h>
 #include <netdb.h>
 #include <poll.h>
 
@@ -26,39 +27,68 @@ constexpr int kTryMs = 400;
 constexpr int kPollMs = 20;
 constexpr Micros kPatience = 2 * kSecond;
 constexpr Micros kMemory = 10 * kMinute;
+constexpr Micros kRestAfterFailure = 30 * kSecond;
 
 struct Lookup {
   Address address;
   size_t* in_flight;
-  std::string name;
+  std::optional<std::string> name;
 };
 
 using Channel = std::unique_ptr<ares_channeldata, decltype(&ares_destroy)>;
 
 Channel Open(const std::string& server) {
-  char only_dns[] = "b";
-  ares_options options = {.timeout = kTryMs, .tries = 2, .lookups = only_dns};
+  char only_files[] = "f";
+  ares_options options = {.timeout = kTryMs, .tries = 2, .lookups = only_files};
   const bool own = server != kSystem;
   ares_channel opened = nullptr;
-  int status = ares_init_options(&opened, &options,
-                                 ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | (own ? ARES_OPT_LOOKUPS : 0));
+  int status = ares_init_options(&opened, &options, ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS);
   Channel channel(opened, ares_destroy);
   if (status == ARES_SUCCESS && own) status = ares_set_servers_ports_csv(opened, server.c_str());
   if (status != ARES_SUCCESS) throw Error("reverse DNS: {}", ares_strerror(status));
   return channel;
 }
 
-void Send(ares_channel channel, Lookup& lookup) {
+std::span<const uint8_t> BytesOf(const Address& address) {
+  return std::span(address.bytes).last(address.IsV4() ? sizeof(in_addr) : sizeof(in6_addr));
+}
+
+int FamilyOf(const Address& address) { return address.IsV4() ? AF_INET : AF_INET6; }
+
+std::string QuestionAbout(const Address& address) {
+  std::string name = address.IsV4() ? "in-addr.arpa" : "ip6.arpa";
+  for (const int byte : BytesOf(address))
+    name.insert(0,
+                address.IsV4() ? fmt::format("{}.", byte) : fmt::format("{:x}.{:x}.", byte & 0xf, byte >> 4));
+  return name;
+}
+
+// It answers at once.
+void ReadHostsFile(ares_channel channel, Lookup& lookup) {
   const auto done = [](void* argument, int status, int /*timeouts*/, hostent* host) {
+    if (status == ARES_SUCCESS) static_cast<Lookup*>(argument)->name = absl::AsciiStrToLower(host->h_name);
+  };
+  const auto bytes = BytesOf(lookup.address);
+  ares_gethostbyaddr(channel, bytes.data(), static_cast<int>(bytes.size()), FamilyOf(lookup.address), done,
+                     &lookup);
+}
+
+// ares_gethostbyaddr would report a resolver's failure as an address without a name.
+void Send(ares_channel channel, Lookup& lookup) {
+  const auto done = [](void* argument, int status, int /*timeouts*/, unsigned char* reply, int length) {
     Lookup& answered = *static_cast<Lookup*>(argument);
+    const auto bytes = BytesOf(answered.address);
+    hostent* host = nullptr;
+    if (status == ARES_SUCCESS)
+      status = ares_parse_ptr_reply(reply, length, bytes.data(), static_cast<int>(bytes.size()),
+                                    FamilyOf(answered.address), &host);
     if (status == ARES_SUCCESS) answered.name = absl::AsciiStrToLower(host->h_name);
+    if (status == ARES_ENOTFOUND || status == ARES_ENODATA) answered.name = "";
+    ares_free_hostent(host);
     --*answered.in_flight;
   };
-  const bool v4 = lookup.address.IsV4();
-  const auto bytes = std::span(lookup.address.bytes).last(v4 ? sizeof(in_addr) : sizeof(in6_addr));
   ++*lookup.in_flight;
-  ares_gethostbyaddr(channel, bytes.data(), static_cast<int>(bytes.size()), v4 ? AF_INET : AF_INET6, done,
-                     &lookup);
+  ares_query(channel, QuestionAbout(lookup.address).c_str(), ns_c_in, ns_t_ptr, done, &lookup);
 }
 
 void Receive(ares_channel channel) {
@@ -83,7 +113,9 @@ std::deque<Lookup> Resolve(const std::string& server, std::span<const Address> a
   const Micros deadline = SystemClock().Steady() + kPatience;
   while ((lookups.size() < addresses.size() || in_flight > 0) && SystemClock().Steady() < deadline) {
     if (lookups.size() < addresses.size() && in_flight < kMostInFlight) {
-      Send(channel.get(), lookups.emplace_back(Lookup{addresses[lookups.size()], &in_flight}));
+      Lookup& lookup = lookups.emplace_back(Lookup{addresses[lookups.size()], &in_flight});
+      if (server == kSystem) ReadHostsFile(channel.get(), lookup);
+      if (!lookup.name) Send(channel.get(), lookup);
     } else {
       Receive(channel.get());
     }
@@ -96,28 +128,33 @@ class Names {
  public:
   explicit Names(std::string server) : server_(std::move(server)) {}
 
-  std::vector<std::string> Of(std::span<const Address> addresses) {
+  ReverseNames Of(std::span<const Address> addresses) {
     const absl::MutexLock lock(&mutex_);
     const Micros now = SystemClock().Steady();
-    absl::erase_if(known_, [now](const auto& entry) { return entry.second.until <= now; });
+    absl::erase_if(known_, [now](const auto& entry) { return entry.second.asked + kMemory <= now; });
     std::vector<Address> missing;
     for (const Address& address : addresses) {
       if (!known_.contains(address) && missing.size() < kMostLookups) missing.push_back(address);
     }
-    if (!missing.empty()) {
-      for (Lookup& lookup : Resolve(server_, missing))
-        known_[lookup.address] = {std::move(lookup.name), now + kMemory};
+    for (const Address& address : addresses) {
+      const auto found = known_.find(address);
+      if (found != known_.end() && !found->second.name && found->second.asked + kRestAfterFailure <= now &&
+          missing.size() < kMostLookups)
+        missing.push_back(address);
     }
-    std::vector<std::string> names;
+    if (!missing.empty()) {
+      for (Lookup& lookup : Resolve(server_, missing)) known_[lookup.address] = {std::move(lookup.name), now};
+    }
+    ReverseNames names;
     for (const Address& address : addresses)
-      names.push_back(known_.contains(address) ? known_[address].name : "");
+      names.push_back(known_.contains(address) ? known_[address].name : std::nullopt);
     return names;
   }
 
  private:
   struct Known {
-    std::string name;
-    Micros until = 0;
+    std::optional<std::string> name;
+    Micros asked = 0;
   };
 
   const std::string server_;
@@ -136,7 +173,7 @@ std::string ServerOf(const std::string& resolver) {
 
 }  // namespace
 
-std::function<std::vector<std::string>(std::span<const Address>)> ReverseDns(const std::string& resolver) {
+std::function<ReverseNames(std::span<const Address>)> ReverseDns(const std::string& resolver) {
   if (resolver.empty()) return {};
   return std::bind_front(&Names::Of, std::make_shared<Names>(ServerOf(resolver)));
 }

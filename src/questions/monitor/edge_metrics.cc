@@ -67,12 +67,13 @@ void AddEdges(const query::Graph& graph, const pb::HealthCounts& counts,
 void AddRules(const pb::RuleCheck& check, std::vector<MetricFamily>& families) {
   MetricFamily breaches{"ripplemap_rule_breaches", "Pairs that break a rule of what should never happen",
                         Gauge};
-  MetricFamily doubts{"ripplemap_rule_doubts", "Pairs that may break it", Gauge};
+  MetricFamily doubts{"ripplemap_rule_doubts", "Pairs that may break it, and gaps that could hide one",
+                      Gauge};
   MetricFamily unchecked{"ripplemap_rule_unchecked", "1 if the rule can't be checked", Gauge};
   for (const pb::RuleCheck::Rule& rule : check.rules()) {
     const std::vector<ClientMetric::Label> labels = {{"rule", rule.name()}};
     AddSeries(breaches, labels).gauge.value = rule.breach_count();
-    AddSeries(doubts, labels).gauge.value = rule.doubt_count();
+    AddSeries(doubts, labels).gauge.value = rule.doubt_count() + rule.gap_count();
     AddSeries(unchecked, labels).gauge.value = rule.verdict() == kUnchecked;
   }
   families.insert(families.end(), {breaches, doubts, unchecked});

@@ -37,7 +37,7 @@ void AddCells(const Figures& figures, std::vector<report::Cell>& row) {
 
 size_t CountBusyCalls(const query::Graph& graph, const pb::HealthRequest& request) {
   const auto busy = [](std::span<const query::Call> calls) -> size_t {
-    return std::ranges::count_if(calls, [](const query::Call& call) { return call.calls_per_s > 0; });
+    return std::ranges::count_if(calls, [](const query::Call& call) { return call.calls_per_s.narrow(); });
   };
   if (request.has_service())
     return busy(graph.Callers(request.service())) + busy(graph.Callees(request.service()));

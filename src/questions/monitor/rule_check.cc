@@ -1,42 +1,28 @@
 #include "questions/monitor/rule_check.h"
 
 #include <algorithm>
+#include <map>
 
 #include "engine/catalog/program_names.h"
 #include "formats/catalog_file/never_rules.h"
-#include "questions/query/blast_radius.h"
+#include "plumbing/base/moment.h"
+#include "questions/monitor/earlier_calls.h"
+#include "questions/monitor/selectors.h"
+#include "questions/query/gaps.h"
+#include "questions/query/moment.h"
 #include "questions/query/seen_calls.h"
+#include "questions/query/unknowns.h"
+#include "questions/source/in_pieces.h"
 
 namespace ripplemap::monitor {
 namespace {
 
+using query::Channel;
 using query::Graph;
 using query::ServiceSet;
 using Breach = pb::RuleCheck::Breach;
+using Had = EarlierCalls::Had;
 using Rule = pb::Catalog::NeverRule;
-using Selectors = google::protobuf::RepeatedPtrField<std::string>;
-
-constexpr const char* kPossible = "possible";
-
-bool Fits(const std::string& selector, const pb::Catalog::Service& service) {
-  if (MatchesPattern(selector, service.name())) return true;
-  const size_t equals = selector.find('=');
-  if (equals == std::string::npos) return false;
-  const auto label = service.labels().find(selector.substr(0, equals));
-  return label != service.labels().end() && MatchesPattern(selector.substr(equals + 1), label->second);
-}
-
-ServiceSet Select(const Graph& graph, const Selectors& selectors, bool each_must_fit) {
-  ServiceSet chosen(graph.size());
-  for (const std::string& selector : selectors) {
-    bool fits = selector == kOutsideSelector;
-    for (const ServiceId id : graph.services()) {
-      if (Fits(selector, graph.entry(id))) chosen[id] = fits = true;
-    }
-    if (!fits && each_must_fit) throw Error("no service fits {:?}", selector);
-  }
-  return chosen;
-}
 
 Breach MakeBreach(const std::string& from, const std::string& to, const std::string& basis) {
   Breach breach;
@@ -46,95 +32,224 @@ Breach MakeBreach(const std::string& from, const std::string& to, const std::str
   return breach;
 }
 
-// One rule's two sides in one map.
-class Sides {
+// What all rules share.
+struct Estate {
+  const Graph& graph;
+  SelectorIndex selectors;
+  query::Gaps gaps;
+  size_t limit;
+};
+
+// Who waits for some services, or may. Rules about the same ones share it.
+struct Dependents {
+  Dependents(const Estate& estate, const ServiceSet& services)
+      : shares(services.begin(), services.end()),
+        spread(estate.graph, {.shares = shares}),
+        suspects(estate.gaps.FindSuspects(spread, query::Undirected::kMayCall).services) {}
+
+  std::vector<double> shares;
+  query::Spread spread;
+  std::vector<ServiceId> suspects;
+};
+
+// Judges one rule. Its constructor throws Error if the rule can't be checked.
+class Judge {
  public:
-  Sides(const Graph& graph, const Rule& rule)
-      : graph_(graph),
+  Judge(const Estate& estate, const Rule& rule, pb::RuleCheck::Rule& result)
+      : estate_(estate),
+        graph_(estate.graph),
         rule_(rule),
-        to_(Select(graph, rule.to(), true)),
-        from_(Select(graph, rule.from(), true)) {
-    const ServiceSet excepted = Select(graph, rule.except(), false);
-    for (const ServiceId id : graph.services())
-      from_[id] = (rule.from().empty() ? !to_[id] : from_[id]) && !excepted[id];
+        result_(result),
+        to_(estate.selectors.Restricted(rule.to())),
+        from_(estate.selectors.Restricted(rule.from())),
+        to_outside_(std::ranges::count(rule.to(), kOutsideSelector) > 0),
+        from_outside_(rule.from().empty() || std::ranges::count(rule.from(), kOutsideSelector) > 0) {
+    if (rule.from().empty()) {
+      from_ = to_;
+      from_.flip();
+    }
+    for (const std::string& selector : rule.except()) {
+      const std::vector<ServiceId> excepted = estate.selectors.Excepted(selector);
+      for (const ServiceId id : excepted) from_[id] = false;
+      if (excepted.empty()) excepted_clients_.push_back(selector);
+    }
   }
 
-  std::vector<Breach> Calls(std::span<const query::SeenCall> seen) const {
-    std::vector<Breach> found;
-    for (const ServiceId id : graph_.services()) {
-      for (const query::Arc& arc : to_[id] ? graph_.Incoming(id) : std::span<const query::Arc>()) {
-        if (arc.kind == query::Kind::kCalls && from_[arc.other])
-          found.push_back(MakeBreach(graph_.name(arc.other), graph_.name(id), "proved"));
-      }
+  const ServiceSet& to() const { return to_; }
+
+  // `earlier` is null unless only new calls count.
+  void CheckCalls(const EarlierCalls* earlier) {
+    std::vector<ServiceId> callees;
+    std::ranges::copy_if(graph_.services(), std::back_inserter(callees),
+                         [this](ServiceId id) -> bool { return to_[id]; });
+    for (const ServiceId id : callees) AddProved(id, earlier);
+    // A pair counts once, by the surest of its entries.
+    std::vector<const Channel*> doubts;
+    const auto weigh = [&](const Channel& channel, bool is_callee) {
+      const Had had = !MayBeForbidden(channel) ? Had::kYes
+                      : earlier == nullptr     ? Had::kNo
+                                               : earlier->Find(channel);
+      if (had == Had::kYes) return;
+      is_callee&& had == Had::kNo&& IsForbidden(channel) ? AddSeen(channel, /*doubt=*/false)
+                                                         : doubts.push_back(&channel);
+    };
+    for (const Channel& channel : graph_.unexplained()) {
+      if (channel.to == kNoService ? to_outside_ : to_[channel.to]) weigh(channel, /*is_callee=*/true);
     }
-    const bool to_outside = std::ranges::count(rule_.to(), kOutsideSelector) > 0;
-    for (const query::SeenCall& call : seen) {
-      const query::Channel& channel = *call.channel;
-      if (channel.traffic->expected() || !(channel.to == kNoService ? to_outside : to_[channel.to])) continue;
-      if (const char* basis = BasisOf(call))
-        found.push_back(MakeBreach(call.Caller(graph_), call.Server(graph_), basis));
-    }
-    return found;
+    for (const Channel* channel : graph_.MaybeInto(callees)) weigh(*channel, /*is_callee=*/false);
+    for (const Channel* channel : doubts) AddSeen(*channel, /*doubt=*/true);
+    Conclude(from_);
   }
 
-  std::vector<Breach> Dependencies() const {
-    query::BlastQuestion question = {.type = query::NameType::kService};
+  void CheckDependencies(const Dependents& dependents) {
     for (const ServiceId id : graph_.services()) {
       if (to_[id] && from_[id]) throw Error("{:?} is on both sides; put it under except", graph_.name(id));
-      if (to_[id]) question.names.push_back(graph_.name(id));
     }
-    const pb::BlastRadius radius = FindBlastRadius(graph_, question);
-    std::vector<Breach> found;
-    for (const pb::BlastRadius::Hit& hit : radius.affected()) {
-      if (hit.no_delay_passed() || !graph_.Contains(from_, hit.service())) continue;
-      found.push_back(MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis()));
-      *found.back().mutable_path() = hit.path();
+    const query::Spread& spread = dependents.spread;
+    for (const ServiceId id : spread.reached()) {
+      if (!from_[id] || !spread.MayWait(id)) continue;
+      Add(spread.BasisOf(id) == query::Basis::kPossible, [&] {
+        pb::BlastRadius::Hit hit;
+        spread.Describe(id, hit);
+        Breach breach = MakeBreach(hit.service(), *hit.path().rbegin(), hit.basis());
+        *breach.mutable_path() = hit.path();
+        return breach;
+      });
     }
-    return found;
+    for (const ServiceId id : dependents.suspects) {
+      if (!from_[id]) continue;
+      Add(/*doubt=*/true,
+          [&] { return MakeBreach(graph_.name(id), fmt::to_string(fmt::join(rule_.to(), ", ")), kInDoubt); });
+    }
+    Conclude(CallersAndAllBehindThem());
   }
 
  private:
-  // Null if none that may have made the call is forbidden to.
-  const char* BasisOf(const query::SeenCall& call) const {
-    const query::Channel& channel = *call.channel;
-    size_t callers = channel.clients.size();
-    size_t forbidden = std::ranges::count_if(channel.clients, [&](ServiceId id) { return from_[id]; });
-    if (channel.from == kNoService) {
-      const auto names_it = [name = call.Caller(graph_)](const auto& text) {
-        return MatchesPattern(text, name);
-      };
-      if (std::ranges::any_of(rule_.except(), names_it)) return nullptr;
-      ++callers;
-      forbidden += rule_.from().empty() || std::ranges::count(rule_.from(), kOutsideSelector) > 0;
-    }
-    if (forbidden == 0) return nullptr;
-    return forbidden == callers && channel.doubt == pb::CONFIRMED ? "seen" : kInDoubt;
+  void Add(bool doubt, const auto& describe) {
+    doubt ? result_.set_doubt_count(result_.doubt_count() + 1)
+          : result_.set_breach_count(result_.breach_count() + 1);
+    auto& list = *(doubt ? result_.mutable_doubts() : result_.mutable_breaches());
+    if (std::cmp_less(list.size(), estate_.limit)) *list.Add() = describe();
   }
 
+  void AddProved(ServiceId to, const EarlierCalls* earlier) {
+    for (const query::Arc& arc : graph_.Incoming(to)) {
+      if (arc.kind != query::Kind::kCalls || !from_[arc.other]) continue;
+      counted_.emplace(arc.other, to);
+      const Had had = earlier == nullptr ? Had::kNo : earlier->Find(arc.other, to);
+      if (had == Had::kYes) continue;
+      Add(had == Had::kPerhaps, [&] {
+        return MakeBreach(graph_.name(arc.other), graph_.name(to), had == Had::kNo ? "proved" : kInDoubt);
+      });
+    }
+  }
+
+  void AddSeen(const Channel& channel, bool doubt) {
+    const bool between_services = channel.from != kNoService && channel.to != kNoService;
+    if (between_services ? !counted_.emplace(channel.from, channel.to).second
+                         : !others_counted_.insert(query::PairOf(graph_, channel)).second)
+      return;
+    const query::SeenCall call = {&channel};
+    Add(doubt,
+        [&] { return MakeBreach(call.Caller(graph_), call.Server(graph_), doubt ? kInDoubt : "seen"); });
+  }
+
+  // The words "address" and "host" in a client's text fit only themselves.
+  bool IsExcepted(const Channel& channel) const {
+    if (excepted_clients_.empty()) return false;
+    const std::string text = query::SeenCall{&channel}.Caller(graph_);
+    const std::string name = query::CallerOf(*channel.traffic);
+    return std::ranges::any_of(excepted_clients_, [&](const std::string& pattern) {
+      return MatchesPattern(pattern,
+                            pattern.starts_with("address") || pattern.starts_with("host") ? text : name);
+    });
+  }
+
+  // Whether any that may have made the call is forbidden to.
+  bool MayBeForbidden(const Channel& channel) const {
+    // What comes in at a NodePort is expected too, but is a call like any other.
+    if (channel.traffic->expected() && (channel.from != kNoService || channel.to == kNoService)) return false;
+    if (channel.from != kNoService) return from_[channel.from];
+    return ((from_outside_ && !IsOfServices(channel)) ||
+            std::ranges::any_of(estate_.gaps.SendersOf(channel),
+                                [this](ServiceId id) { return from_[id]; })) &&
+           !IsExcepted(channel);
+  }
+
+  // Whether all are, and it is surely a call.
+  bool IsForbidden(const Channel& channel) const {
+    return channel.doubt == pb::CONFIRMED && (from_outside_ || IsOfServices(channel)) &&
+           std::ranges::all_of(channel.clients, [this](ServiceId id) { return from_[id]; });
+  }
+
+  // Whether one of its clients made it, as in a process that they share.
+  static bool IsOfServices(const Channel& channel) {
+    const pb::Unexplained& traffic = *channel.traffic;
+    return channel.from != kNoService ||
+           (!traffic.owner().empty() && channel.clients.size() > 1 && !traffic.may_be_another());
+  }
+
+  // A new call by any of these could make a dependency.
+  ServiceSet CallersAndAllBehindThem() const {
+    ServiceSet reached = from_;
+    std::vector<ServiceId> left;
+    std::ranges::copy_if(graph_.services(), std::back_inserter(left),
+                         [this](ServiceId id) { return from_[id]; });
+    while (!left.empty()) {
+      const ServiceId id = left.back();
+      left.pop_back();
+      for (const query::Call& step : graph_.StepsFrom(id)) {
+        if (reached[step.other] || to_[step.other] || step.no_delay) continue;
+        reached[step.other] = true;
+        left.push_back(step.other);
+      }
+    }
+    return reached;
+  }
+
+  void Conclude(const ServiceSet& callers) {
+    result_.set_gap_count(
+        estate_.gaps.FindUnwatched({callers, to_, from_outside_ && !rule_.depends(), to_outside_},
+                                   estate_.limit, *result_.mutable_gaps()));
+    const bool open = result_.doubt_count() + result_.gap_count() > 0;
+    result_.set_verdict(result_.breach_count() > 0 ? kBroken : open ? kInDoubt : kKept);
+  }
+
+  const Estate& estate_;
   const Graph& graph_;
   const Rule& rule_;
+  pb::RuleCheck::Rule& result_;
   ServiceSet to_;
   ServiceSet from_;
+  bool to_outside_;
+  bool from_outside_;
+  std::vector<std::string> excepted_clients_;  // the exceptions that fit no service
+  absl::flat_hash_set<std::pair<ServiceId, ServiceId>> counted_;
+  absl::flat_hash_set<query::CallPair> others_counted_;
 };
 
-void KeepOnlyNew(const Graph& old, std::vector<Breach>& breaches) {
-  absl::flat_hash_set<std::pair<std::string, std::string>> known;
-  for (const pb::Edge& edge : old.map().edges()) {
-    if (edge.kind() == "calls") known.emplace(edge.from(), edge.to());
+// Checks rules that have the same `new_since`, or are about depending on the same services.
+void CheckAlike(const Estate& estate, const NeverRules& rules, std::span<const int> places,
+                const EarlierGraph& earlier, pb::RuleCheck& check) {
+  std::optional<Dependents> dependents;
+  std::optional<EarlierCalls> calls;
+  for (const int place : places) {
+    const Rule& rule = rules[place];
+    pb::RuleCheck::Rule& result = *check.mutable_rules(place);
+    try {
+      CheckNeverRule(rule);
+      Judge judge(estate, rule, result);
+      if (rule.depends()) {
+        judge.CheckDependencies(dependents ? *dependents : dependents.emplace(estate, judge.to()));
+        continue;
+      }
+      if (!calls && !rule.new_since().empty()) calls.emplace(*earlier(rule.new_since()), estate.graph);
+      judge.CheckCalls(calls ? &*calls : nullptr);
+    } catch (const Error& error) {
+      result.set_verdict(kUnchecked);
+      result.set_problem(error.what());
+    }
   }
-  for (const query::SeenCall& call : SeenCallsOf(old)) known.emplace(call.Caller(old), call.Server(old));
-  std::erase_if(breaches, [&](const Breach& breach) { return known.contains({breach.from(), breach.to()}); });
-}
-
-void Judge(std::vector<Breach> breaches, size_t limit, pb::RuleCheck::Rule& result) {
-  for (Breach& breach : breaches) {
-    const bool doubt = breach.basis() == kInDoubt || breach.basis() == kPossible;
-    doubt ? result.set_doubt_count(result.doubt_count() + 1)
-          : result.set_breach_count(result.breach_count() + 1);
-    auto& list = *(doubt ? result.mutable_doubts() : result.mutable_breaches());
-    if (std::cmp_less(list.size(), limit)) *list.Add() = std::move(breach);
-  }
-  result.set_verdict(result.breach_count() > 0 ? kBroken : result.doubt_count() > 0 ? kInDoubt : kKept);
 }
 
 std::string Sentence(const pb::RuleCheck::Rule& rule) {
@@ -142,34 +257,41 @@ std::string Sentence(const pb::RuleCheck::Rule& rule) {
     return fmt::format("{} can't be checked: {}.", rule.name(), rule.problem());
   if (rule.verdict() == kBroken)
     return fmt::format("{} is BROKEN by {}.", rule.name(), query::Count(rule.breach_count(), "pair"));
-  if (rule.verdict() == kInDoubt)
-    return fmt::format("{} is in doubt: {} may break it.", rule.name(),
-                       query::Count(rule.doubt_count(), "pair"));
-  return fmt::format("{} is kept.", rule.name());
+  if (rule.verdict() == kKept) return fmt::format("{} is kept.", rule.name());
+  if (rule.doubt_count() == 0)
+    return fmt::format("{} is in doubt: not all that could break it is watched.", rule.name());
+  return fmt::format("{} is in doubt: {} may break it.", rule.name(),
+                     query::Count(rule.doubt_count(), "pair"));
 }
 
 }  // namespace
+
+uint32_t VersionToCompare(Control& control, const std::string& new_since, Micros now) {
+  if (Moment::Parse(new_since, now).time > now) throw Error("new_since: {:?} is in the future", new_since);
+  return query::PublishedVersionAt(control, new_since, now);
+}
 
 pb::RuleCheck CheckRules(const Graph& graph, const NeverRules& rules, const EarlierGraph& earlier,
                          size_t limit) {
   pb::RuleCheck check;
   check.set_version(graph.map().version());
   if (rules.empty()) return check;
-  const std::vector<query::SeenCall> seen = SeenCallsOf(graph);
-  for (const Rule& rule : rules) {
-    pb::RuleCheck::Rule& result = *check.add_rules();
-    result.set_name(rule.name());
-    try {
-      CheckNeverRule(rule);
-      const Sides sides(graph, rule);
-      std::vector<Breach> breaches = rule.depends() ? sides.Dependencies() : sides.Calls(seen);
-      if (!rule.new_since().empty()) KeepOnlyNew(*earlier(rule.new_since()), breaches);
-      Judge(std::move(breaches), limit, result);
-    } catch (const Error& error) {
-      result.set_verdict(kUnchecked);
-      result.set_problem(error.what());
-    }
+  const Estate estate = {graph, SelectorIndex(graph), query::Gaps(graph), limit};
+  std::map<std::string, std::vector<int>> by_moment;
+  std::map<std::vector<std::string>, std::vector<int>> by_dependency;
+  std::vector<std::vector<int>> jobs;
+  for (int place = 0; place < rules.size(); ++place) {
+    const Rule& rule = rules[place];
+    check.add_rules()->set_name(rule.name());
+    std::vector<int>& alike = !rule.new_since().empty() ? by_moment[rule.new_since()]
+                              : rule.depends()          ? by_dependency[{rule.to().begin(), rule.to().end()}]
+                                                        : jobs.emplace_back();
+    alike.push_back(place);
   }
+  for (auto& [services, places] : by_dependency) jobs.push_back(std::move(places));
+  ForEachInPieces(jobs.size(), 1, [&](size_t job) { CheckAlike(estate, rules, jobs[job], earlier, check); });
+  // One earlier map at a time is in memory.
+  for (const auto& [moment, places] : by_moment) CheckAlike(estate, rules, places, earlier, check);
   if (const int unheard = graph.map().unheard_hosts_size(); unheard > 0)
     check.add_notes(fmt::format("{} sent no records in the last day, so calls from there may be missing.",
                                 query::Count(unheard, "host")));
@@ -182,6 +304,11 @@ report::Report Describe(const pb::RuleCheck& answer) {
   report.tables = {{"Breaches", columns}, {"In doubt", columns}};
   for (const pb::RuleCheck::Rule& rule : answer.rules()) {
     report.summary.push_back("The rule " + Sentence(rule));
+    for (const std::string& gap : rule.gaps())
+      report.unknowns.push_back(fmt::format("{}: {}", rule.name(), gap));
+    if (const size_t more = rule.gap_count() - rule.gaps_size(); more > 0)
+      report.unknowns.push_back(
+          fmt::format("{}: {} beyond the limit.", rule.name(), query::Count(more, "gap")));
     for (const auto& [table, list] : {std::pair(0, &rule.breaches()), std::pair(1, &rule.doubts())}) {
       for (const Breach& breach : *list) {
         report.tables[table].rows.push_back({rule.name(), breach.from(), breach.to(), breach.basis(),

@@ -1,30 +1,37 @@
-// How strongly each service of a spread is tied to its origins. These are estimates: they assume that a
-// service treats all of its callers' requests alike.
+// How strongly each service of a spread is tied to its origins.
 #pragma once
 
 #include <vector>
 
-#include "questions/query/spread.h"
+#include "questions/query/gaps.h"
 
 namespace ripplemap::query {
 
-struct Amount {
-  // The share of requests, if each step whose share isn't measured is taken by none, or by all that its rate
-  // allows.
-  double least = 0;
-  double most = 0;
-  double gain = 0;
-  double calls_per_s = 0;  // of its own calls, those that lead to an origin
+// Over some of the paths. It assumes that a service treats all of its callers' requests alike, that paths are
+// taken independently, and that callers spread evenly over instances.
+struct Estimate {
+  Interval share = Interval::Exactly(0);  // of the requests
+  Interval gain = Interval::Exactly(0);
+  Interval calls_per_s = Interval::Exactly(0);  // of its own calls, those that lead to an origin
 
-  // `requests_per_s` is that of the service whose requests these are.
-  void Describe(double requests_per_s, pb::BlastRadius::Hit& hit) const;
-  // A service that takes no requests has only its calls to go by.
-  double HitPerSecond(double requests_per_s) const {
-    return requests_per_s > 0 ? most * requests_per_s : calls_per_s;
-  }
+  // Of calls that lead straight there.
+  static Estimate OfCalls(Interval calls_per_s, Interval requests_per_s);
 };
 
-// By service. A measured or inferred one has the sum of the paths that wait, and any other that of all paths.
-std::vector<Amount> FindAmounts(const Spread& spread);
+struct Amount {
+  // A measured or inferred service counts the paths that wait, and any other all paths.
+  Estimate counted;
+  Estimate possible;  // with the paths that may wait, and the calls in doubt
+  // The share, without the assumptions of an estimate.
+  Interval proved = Interval::Exactly(0);
+
+  // `subject` is the service whose requests these are.
+  void Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hit& hit) const;
+  // On the counted paths.
+  Interval HitPerSecond(const Graph& graph, ServiceId subject) const;
+};
+
+// By service.
+std::vector<Amount> FindAmounts(const Spread& spread, const DoubtfulCalls& doubtful);
 
 }  // namespace ripplemap::query

@@ -55,6 +55,11 @@ Reference ReferenceTo(const std::string& service) {
           Plain(service.substr(slash + 1), "-_.")};
 }
 
+std::string WithHash(const std::string& name, const std::string& of) {
+  const std::string hash = fmt::format("-{:08x}", XXH32(of.data(), of.size(), 0));
+  return Plain(name, "-_.", kLongestName - hash.size()) + hash;
+}
+
 // Backstage ignores case. Those that would share a reference each get a hash of their own name.
 std::vector<Reference> ReferencesOf(const Graph& graph) {
   std::vector<Reference> references(graph.size());
@@ -65,16 +70,50 @@ std::vector<Reference> ReferencesOf(const Graph& graph) {
   }
   for (const ServiceId id : graph.services()) {
     if (uses[absl::AsciiStrToLower(references[id].Text())] == 1) continue;
-    const std::string hash = fmt::format("-{:08x}", XXH32(graph.name(id).data(), graph.name(id).size(), 0));
-    references[id].name = Plain(references[id].name, "-_.", kLongestName - hash.size()) + hash;
+    references[id].name = WithHash(references[id].name, graph.name(id));
   }
   return references;
+}
+
+// The whole reference, if the text is a group's or a user's, in the form [KIND:][NAMESPACE/]NAME.
+std::optional<std::string> AsReference(const std::string& text) {
+  const size_t colon = text.find(':');
+  const std::string kind =
+      colon == std::string::npos ? "group" : absl::AsciiStrToLower(text.substr(0, colon));
+  if (kind != "group" && kind != "user") return std::nullopt;
+  const std::string path = (text.find('/') == std::string::npos ? "default/" : "") + text.substr(colon + 1);
+  const Reference valid = ReferenceTo(path);
+  return path == valid.space + "/" + valid.name ? std::optional(kind + ":" + path) : std::nullopt;
+}
+
+std::string OwnerOf(const pb::Catalog::Service& service) {
+  return LabelOr(service, {"owner", "team"}, "unknown");
+}
+
+// By their labels. A valid name stays, since that group is defined elsewhere. Any other gets a hash if it
+// would share its group.
+absl::flat_hash_map<std::string, std::string> OwnersOf(const Graph& graph) {
+  constexpr char kGroup[] = "group:default/";
+  absl::flat_hash_map<std::string, std::string> owners;
+  absl::flat_hash_map<std::string, int> uses;
+  for (const ServiceId id : graph.services()) {
+    const std::string label = OwnerOf(graph.entry(id));
+    if (owners.contains(label)) continue;
+    owners[label] = AsReference(label).value_or(kGroup + Plain(label, "-_."));
+    ++uses[absl::AsciiStrToLower(owners[label])];
+  }
+  for (auto& [label, owner] : owners) {
+    if (uses[absl::AsciiStrToLower(owner)] > 1 && !AsReference(label))
+      owner = kGroup + WithHash(label, label);
+  }
+  return owners;
 }
 
 }  // namespace
 
 std::string BackstageComponents(const Graph& graph, std::span<const std::pair<ServiceId, ServiceId>> pairs) {
   const std::vector<Reference> references = ReferencesOf(graph);
+  const auto owners = OwnersOf(graph);
   std::vector<std::set<std::string>> depends_on(graph.size());
   for (const auto& [from, to] : pairs) {
     if (from != to && !graph.IsRetired(to)) depends_on[from].insert(references[to].Text());
@@ -91,7 +130,7 @@ std::string BackstageComponents(const Graph& graph, std::span<const std::pair<Se
         {"spec",
          {{"type", "service"},
           {"lifecycle", LabelOr(service, {"lifecycle"}, "production")},
-          {"owner", "group:default/" + Plain(LabelOr(service, {"owner", "team"}, "unknown"), "-_.")},
+          {"owner", owners.at(OwnerOf(service))},
           {"dependsOn", depends_on[id]}}}};
     // JSON is YAML too, and keeps a name such as 404 text.
     documents.push_back(EscapeOddLetters(entity.dump(2)) + "\n");

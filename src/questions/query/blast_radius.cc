@@ -10,7 +10,6 @@
 #include "questions/query/amounts.h"
 #include "questions/query/failure.h"
 #include "questions/query/headlines.h"
-#include "questions/query/suspects.h"
 
 namespace ripplemap::query {
 namespace {
@@ -35,7 +34,8 @@ class Writer {
         failure_(failure),
         limit_(question.limit),
         spread_(graph, {.shares = failure.lost, .calls = failure.calls}),
-        amounts_(FindAmounts(spread_)),
+        suspects_(Gaps(graph).FindSuspects(spread_)),
+        amounts_(FindAmounts(spread_, suspects_.calls)),
         answer_(answer) {}
 
   void AddFailed() {
@@ -52,7 +52,7 @@ class Writer {
 
   void AddAffected() {
     std::array<uint32_t, 3> standings{};
-    for (const ServiceId id : Ranked(spread_, [this](ServiceId id) { return HitPerSecond(id); })) {
+    for (const ServiceId id : Ranked(spread_, [this](ServiceId id) { return HitPerSecond(id).low; })) {
       ++standings[static_cast<size_t>(spread_.StandingOf(id))];
       CountBasis(spread_.BasisOf(id), answer_);
       if (HasRoom(answer_.affected())) Describe(id, *answer_.add_affected());
@@ -76,7 +76,7 @@ class Writer {
     for (auto& [name, group] : groups) ranked.emplace_back(&group)->set_name(std::string(name));
     std::ranges::stable_sort(ranked, std::greater<>(), [](const auto* group) {
       const bool sure = group->down_count() + group->measured_count() + group->inferred_count() > 0;
-      return std::tuple(sure, group->requests_per_s(), group->possible_per_s());
+      return std::tuple(sure, group->requests_range().low(), group->possible_range().low());
     });
     answer_.set_group_count(ranked.size());
     for (auto* group : ranked) {
@@ -85,9 +85,8 @@ class Writer {
   }
 
   void AddSuspects() {
-    const std::vector<ServiceId> suspects = FindSuspects(graph_, failure_, spread_.reached());
-    answer_.set_suspect_count(suspects.size());
-    for (const ServiceId id : suspects) {
+    answer_.set_suspect_count(suspects_.services.size());
+    for (const ServiceId id : suspects_.services) {
       if (HasRoom(answer_.suspects())) answer_.add_suspects(graph_.name(id));
     }
   }
@@ -101,7 +100,7 @@ class Writer {
       client.set_client(ClientOf(*channel.traffic));
       client.set_owner(channel.traffic->owner());
       client.set_to(ServerOf(*channel.traffic));
-      client.set_requests_per_s(channel.calls_per_s);
+      client.set_requests_per_s(channel.rate.per_s().point().value_or(0));
     }
   }
 
@@ -119,7 +118,8 @@ class Writer {
     NoteUndirected(unknowns);
     unknowns.add_notes(kFallbackCaveat);
     if (answer_.failed_count() > answer_.down_count())
-      unknowns.add_notes("Shares assume that callers spread evenly over instances and don't retry.");
+      Warn("Shares assume that callers spread evenly over instances and don't retry.", unknowns);
+    WarnOfLookups(failure_.unfinished_lookups, unknowns);
     const auto is_machines = [](const Failure::Subject& subject) {
       return subject.type == NameType::kHost || subject.type == NameType::kSite;
     };
@@ -130,7 +130,7 @@ class Writer {
 
  private:
   bool HasRoom(const auto& list) const { return std::cmp_less(list.size(), limit_); }
-  double HitPerSecond(ServiceId id) const { return amounts_[id].HitPerSecond(graph_.requests_per_s(id)); }
+  Interval HitPerSecond(ServiceId id) const { return amounts_[id].HitPerSecond(graph_, id); }
 
   std::string_view GroupOf(ServiceId id) const {
     const auto& labels = graph_.entry(id).labels();
@@ -154,10 +154,11 @@ class Writer {
 
   void Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
     spread_.Describe(id, hit);
-    amounts_[id].Describe(graph_.requests_per_s(id), hit);
+    amounts_[id].Describe(graph_, id, hit);
     hit.set_group(std::string(GroupOf(id)));
-    if (answer_.has_slow_ms() && !hit.no_delay_passed())
-      hit.set_slower_ms(amounts_[id].gain * answer_.slow_ms());
+    if (answer_.has_slow_ms() && !hit.no_delay_passed() && hit.has_estimated_gain())
+      hit.set_slower_ms(hit.estimated_gain() * answer_.slow_ms());
+    AddWords(answer_.slow_ms(), hit);
   }
 
   void NoteUndirected(pb::Unknowns& unknowns) const {
@@ -172,23 +173,26 @@ class Writer {
   }
 
   void AddToGroup(ServiceId id, pb::BlastRadius::Group& group) const {
-    if (failure_.lost[id] == 1) {
-      group.set_down_count(group.down_count() + 1);
-      group.set_requests_per_s(group.requests_per_s() + graph_.requests_per_s(id));
-      return;
-    }
-    CountBasis(spread_.BasisOf(id), group);
-    if (spread_.BasisOf(id) == Basis::kPossible) {
-      group.set_possible_per_s(group.possible_per_s() + HitPerSecond(id));
-    } else {
-      group.set_requests_per_s(group.requests_per_s() + HitPerSecond(id));
-    }
+    if (!group.has_requests_range())
+      *group.mutable_requests_range() = *group.mutable_possible_range() = Stored(Interval::Exactly(0));
+    const bool down = failure_.lost[id] == 1;
+    down ? group.set_down_count(group.down_count() + 1) : CountBasis(spread_.BasisOf(id), group);
+    pb::Interval& sum = *(down || spread_.BasisOf(id) != Basis::kPossible ? group.mutable_requests_range()
+                                                                          : group.mutable_possible_range());
+    sum = Stored(IntervalIn(sum) + (down ? RequestsLost(id) : HitPerSecond(id)));
+    group.set_requests_per_s(IntervalIn(group.requests_range()).point().value_or(0));
+    group.set_possible_per_s(IntervalIn(group.possible_range()).point().value_or(0));
+  }
+
+  Interval RequestsLost(ServiceId id) const {
+    return graph_.TakesRequests(id) ? graph_.RequestsTo(id) : Interval::Exactly(0);
   }
 
   const Graph& graph_;
   const Failure& failure_;
   const size_t limit_;
   const Spread spread_;
+  const Suspects suspects_;
   const std::vector<Amount> amounts_;
   pb::BlastRadius& answer_;
 };

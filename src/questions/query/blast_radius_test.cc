@@ -21,8 +21,15 @@ std::vector<std::string> Summary(const pb::BlastRadius& answer) {
   return lines;
 }
 
+// While `auth` may call `ledger`, no share of those who wait for both is settled.
+pb::Map ResolvedShopMap() {
+  pb::Map map = ShopMap();
+  map.clear_unresolved();
+  return map;
+}
+
 TEST(BlastRadius, TellsWhoWaitsFromWhoOnlyCalls) {
-  const pb::BlastRadius answer = FindBlastRadius(GraphOf(WithGains(ShopMap())), "ledger");
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(WithGains(ResolvedShopMap())), "ledger");
   EXPECT_THAT(Summary(answer), ElementsAre("waits 0.40 orders>ledger", "waits 0.20 web>orders>ledger",
                                            "calls 0.00 admin>orders>ledger"));
   EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "ledger").affected(0).experiment(), "e-9");
@@ -30,7 +37,7 @@ TEST(BlastRadius, TellsWhoWaitsFromWhoOnlyCalls) {
   EXPECT_EQ(answer.affected(1).requests_per_s(), 20);
   EXPECT_TRUE(answer.affected(2).stale());
   EXPECT_EQ(answer.unknowns().untested_count(), 1u);
-  EXPECT_EQ(answer.unknowns().unresolved_count(), 1u);
+  EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "ledger").unknowns().unresolved_count(), 1u);
   EXPECT_EQ(answer.unknowns().unexplained_count(), 2u);
 }
 
@@ -59,9 +66,13 @@ TEST(BlastRadius, AShareCountsEveryPath) {
   AddWait(map, "back", "ring", 1);
   AddWait(map, "sure", "db", 7);
   AddWait(map, "sure", "orders", 1);
-  EXPECT_THAT(Summary(FindBlastRadius(GraphOf(WithGains(map)), "db")),
-              testing::UnorderedElementsAre("waits 1.00 orders>db", "waits 1.00 web>db", "waits 0.67 ring>db",
-                                            "waits 0.67 back>ring>db", "waits 1.00 sure>db"));
+  map.mutable_requests_per_s()->insert({{"ring", 100}, {"back", 50}});
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(WithGains(map)), "db");
+  std::vector<std::string> shares;
+  for (const auto& hit : answer.affected())
+    shares.push_back(fmt::format("{} {}", hit.words().share(), fmt::join(hit.path(), ">")));
+  EXPECT_THAT(shares, testing::UnorderedElementsAre("100% orders>db", "100% web>db", "~58% ring>db",
+                                                    "~58% back>ring>db", "100% sure>db"));
 }
 
 TEST(BlastRadius, AFewRequestsWithManyCallsAreNotTakenForManyWithOne) {
@@ -129,11 +140,12 @@ TEST(BlastRadius, TheLimitCutsTheFailedButNotTheirCount) {
 TEST(BlastRadius, AHostTakesItsShareOfInstances) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "app1");
   EXPECT_EQ(answer.scope(), "host");
-  EXPECT_THAT(Summary(answer), ElementsAre("waits 0.25 web>orders", "calls 0.00 admin>orders"));
+  EXPECT_THAT(Summary(answer), ElementsAre("waits 0.00 web>orders", "calls 0.00 admin>orders"));
+  EXPECT_EQ(answer.affected(0).estimated_share(), 0.25);
 }
 
 TEST(BlastRadius, SurvivingInstancesAreHitThroughTheirCallees) {
-  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "west");
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ResolvedShopMap()), "west");
   EXPECT_EQ(answer.failed_size(), 3);
   EXPECT_THAT(Summary(answer), testing::Contains("waits 0.40 orders>ledger"));
 }
@@ -252,7 +264,7 @@ TEST(BlastRadius, TakesSeveralNamesOfAnySortAtOnce) {
 }
 
 TEST(BlastRadius, ItsFirstLinesNameTheEntryPointsAndTeams) {
-  EXPECT_THAT(FindBlastRadius(GraphOf(WithGains(ShopMap())), "ledger").summary(),
+  EXPECT_THAT(FindBlastRadius(GraphOf(WithGains(ResolvedShopMap())), "ledger").summary(),
               testing::IsSupersetOf({"Services hit: 1 measured, 1 inferred, 1 possible.",
                                      "Entry points hit: web (20%, inferred).",
                                      "By team: pay (1 down, 1 hit), front (1 hit)."}));
@@ -274,13 +286,14 @@ TEST(BlastRadius, RanksByRequestsHit) {
 
 TEST(BlastRadius, ASlowdownGrowsWithTheCallsThatAreWaitedFor) {
   pb::Map map;
-  AddWait(map, "orders", "db", 3);
+  AddWait(map, "orders", "db", 3).mutable_waits()->set_share(1);
   AddWait(map, "web", "orders", 0.5);
   AddEdge(map, "web", "db").set_calls_per_request(10);
   const pb::BlastRadius answer =
       FindBlastRadius(GraphOf(WithGains(map)), {.names = {"db"}, .slow_ms = ParseDelayMs("0.05s")});
   EXPECT_EQ(answer.affected(0).slower_ms(), 150);
   EXPECT_EQ(answer.affected(1).slower_ms(), 75);
+  EXPECT_EQ(answer.affected(1).words().slower(), "~75 to ~575 ms");
   for (const char* text : {"50", "-1ms", "0", "inf", "soon"}) EXPECT_THROW(ParseDelayMs(text), Error) << text;
 }
 
@@ -291,6 +304,8 @@ TEST(BlastRadius, IdleTrafficThatAKnownCallerAccountsForMakesNoSuspects) {
   pb::Unexplained& traffic = AddSeen(map, "", "db");
   traffic.add_candidates("orders");
   traffic.add_candidates("neighbour");
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "db").suspect_count(), 1) << "an unknown rate is not idle";
+  traffic.mutable_few_calls()->set_whole(true);
   EXPECT_EQ(FindBlastRadius(GraphOf(map), "db").suspect_count(), 0);
   traffic.set_requests_per_s(1);
   EXPECT_THAT(FindBlastRadius(GraphOf(map), "db").suspects(), ElementsAre("neighbour"));

@@ -144,7 +144,7 @@ std::vector<Call> Busiest(std::span<const Call> all, bool proved, size_t limit, 
   std::vector<Call> calls;
   std::ranges::copy_if(all, std::back_inserter(calls),
                        [&](const Call& call) { return (call.edge != nullptr) == proved; });
-  std::ranges::stable_sort(calls, std::greater(), &Call::calls_per_s);
+  std::ranges::stable_sort(calls, std::greater(), [](const Call& call) { return call.calls_per_s.low; });
   count = calls.size();
   calls.resize(std::min(limit, calls.size()));
   return calls;
@@ -155,7 +155,7 @@ uint32_t ListProved(std::span<const Call> calls, size_t limit,
                     google::protobuf::RepeatedPtrField<pb::Edge>& out) {
   uint32_t count = 0;
   for (const Call& call : Busiest(calls, /*proved=*/true, limit, count))
-    (*out.Add() = *call.edge).set_calls_per_s(call.calls_per_s);
+    (*out.Add() = *call.edge).set_calls_per_s(call.calls_per_s.point().value_or(0));
   return count;
 }
 
@@ -167,7 +167,7 @@ uint32_t ListSeen(const Graph& graph, ServiceId id, bool incoming, size_t limit,
     pb::ServiceView::SeenCall& seen = *out.Add();
     seen.set_from(graph.name(incoming ? call.other : id));
     seen.set_to(graph.name(incoming ? id : call.other));
-    seen.set_calls_per_s(call.calls_per_s);
+    seen.set_calls_per_s(call.calls_per_s.point().value_or(0));
   }
   return count;
 }

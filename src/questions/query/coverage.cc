@@ -54,6 +54,13 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
   coverage.mutable_unresolved()->Swap(unknowns.mutable_unresolved());
   coverage.mutable_unexplained()->Swap(unknowns.mutable_unexplained());
   coverage.mutable_notes()->Swap(unknowns.mutable_notes());
+  size_t unrated = 0;
+  for (const ServiceId id : graph.services())
+    unrated += std::ranges::count_if(graph.Callees(id),
+                                     [](const Call& call) { return !call.calls_per_s.bounded(); });
+  if (unrated > 0 && coverage.has_explained_share())
+    coverage.add_notes(
+        fmt::format("The share of the traffic leaves out {} whose rate is unknown.", Count(unrated, "call")));
   return coverage;
 }
 

@@ -10,28 +10,38 @@
 namespace ripplemap::query {
 namespace {
 
+// A mean time needs this share of the requests.
+constexpr double kLeastTimed = 0.8;
+
 // The calls to one group of outside servers, for each request of the service that is asked about.
 struct OutsideUse {
-  double gain = 0;
+  Interval gain = Interval::Exactly(0);
+  Interval calls_per_s = Interval::Exactly(0);
+  // Of the caller that adds the most.
   double heaviest = -1;
-  const NamedCall* call = nullptr;  // that adds the most
+  const NamedCall* call = nullptr;
+  Interval its_calls_per_s;
 };
 
-std::vector<OutsideUse> SumByGroup(const Graph& graph, std::span<const NamedCall> calls,
+std::vector<OutsideUse> SumByGroup(const Graph& graph, ServiceId asked, std::span<const NamedCall> calls,
                                    std::span<const Amount> amounts) {
-  std::map<std::string_view, OutsideUse> groups;
+  std::map<std::pair<std::string_view, ServiceId>, std::pair<const NamedCall*, CallRate>> by_caller;
   for (const NamedCall& call : calls) {
-    const ServiceId caller = call.channel->from;
-    const double requests_per_s = graph.requests_per_s(caller);
-    const double gain =
-        amounts[caller].gain * (requests_per_s > 0 ? call.channel->calls_per_s / requests_per_s : 1);
-    OutsideUse& use = groups[call.group];
-    use.gain += gain;
-    if (gain > use.heaviest) use = {use.gain, gain, &call};
+    by_caller.try_emplace({call.group, call.channel->from}, &call, CallRate()).first->second.second +=
+        call.channel->rate;
   }
   std::vector<OutsideUse> uses;
-  for (const auto& [name, use] : groups) uses.push_back(use);
-  std::ranges::stable_sort(uses, std::greater<>(), &OutsideUse::gain);
+  for (const auto& [key, sum] : by_caller) {
+    const auto& [group, caller] = key;
+    const Interval per_s = sum.second.per_s();
+    const Interval gain = amounts[caller].possible.gain * (per_s / graph.RequestsTo(caller));
+    OutsideUse& use = uses.empty() || uses.back().call->group != group ? uses.emplace_back() : uses.back();
+    use.gain += gain;
+    use.calls_per_s += {caller == asked ? per_s.low : 0, per_s.high};
+    if (use.call == nullptr || gain.low > use.heaviest)
+      use = {use.gain, use.calls_per_s, gain.low, sum.first, per_s};
+  }
+  std::ranges::stable_sort(uses, std::greater<>(), [](const OutsideUse& use) { return use.gain.low; });
   return uses;
 }
 
@@ -48,11 +58,12 @@ void DescribeOutside(const Spread& spread, ServiceId asked, const OutsideUse& us
   hit.set_basis("possible");
   hit.set_dependence("seen");
   hit.set_no_delay_passed(caller.no_delay_passed());
-  hit.set_calls_per_s(channel.calls_per_s);
+  hit.set_calls_per_s(use.its_calls_per_s.point().value_or(0));
   *hit.mutable_path() = caller.path();
   hit.add_path(ServerOf(*channel.traffic));
-  Amount{.most = std::min(use.gain, 1.0), .gain = use.gain}.Describe(spread.graph().requests_per_s(asked),
-                                                                     hit);
+  const Estimate estimate = {Min(use.gain, Interval::Exactly(1)), use.gain, use.calls_per_s};
+  Amount{estimate, estimate}.Describe(spread.graph(), asked, hit);
+  AddWords(0, hit);
 }
 
 struct MeanTime {
@@ -60,10 +71,12 @@ struct MeanTime {
     seconds += counts.latency_s();
     calls += std::reduce(counts.buckets().begin(), counts.buckets().end(), 0.0);
   }
+  // Whether it is the mean of nearly all of so many calls. Those that aren't timed may be of another kind.
+  bool Covers(Interval calls_per_s) const { return calls * kSecond / kDay >= kLeastTimed * calls_per_s.high; }
   double ms() const { return seconds * kSecond / kMillisecond / calls; }
 
   double seconds = 0;
-  double calls = 0;
+  double calls = 0;  // in a day
 };
 
 }  // namespace
@@ -74,8 +87,8 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
   std::vector<double> shares(graph.size());
   shares[asked] = 1;
   const Spread spread(graph, {.shares = shares, .towards = Towards::kCallees});
-  std::vector<Amount> amounts = FindAmounts(spread);
-  amounts[asked].gain = 1;
+  std::vector<Amount> amounts = FindAmounts(spread, Gaps(graph).FindDoubtfulCalls(spread));
+  amounts[asked].possible.gain = Interval::Exactly(1);
 
   pb::Dependencies answer;
   answer.set_version(graph.map().version());
@@ -83,21 +96,25 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
   answer.set_requests_per_s(graph.requests_per_s(asked));
   ServiceSet callers(graph.size());
   callers[asked] = true;
-  for (const ServiceId id : Ranked(spread, [&](ServiceId id) { return amounts[id].gain; })) {
+  for (const ServiceId id : Ranked(spread, [&](ServiceId id) { return amounts[id].counted.gain.low; })) {
     callers[id] = true;
     CountBasis(spread.BasisOf(id), answer);
     if (std::cmp_equal(answer.dependencies_size(), limit)) continue;
     pb::BlastRadius::Hit& hit = *answer.add_dependencies();
     spread.Describe(id, hit);
-    amounts[id].calls_per_s = hit.path_size() == 2 ? hit.calls_per_s() : 0;  // the others are not its own
-    amounts[id].Describe(answer.requests_per_s(), hit);
+    // Only its own calls are known to be on its behalf.
+    const auto own = std::ranges::find(graph.Callees(asked), id, &Call::other);
+    amounts[id].counted.calls_per_s = amounts[id].possible.calls_per_s =
+        own != graph.Callees(asked).end() && !graph.TakesRequests(asked) ? own->calls_per_s : Interval();
+    amounts[id].Describe(graph, asked, hit);
+    AddWords(0, hit);
   }
 
   std::vector<const Channel*> leaving;
   std::ranges::copy_if(graph.outside_calls(), std::back_inserter(leaving),
                        [&](const Channel* call) { return call->from != kNoService && callers[call->from]; });
   const std::vector<NamedCall> named = NameServers(graph, leaving, lookup);
-  for (const OutsideUse& use : SumByGroup(graph, named, amounts)) {
+  for (const OutsideUse& use : SumByGroup(graph, asked, named, amounts)) {
     answer.set_outside_count(answer.outside_count() + 1);
     if (answer.outside_count() <= limit) DescribeOutside(spread, asked, use, *answer.add_outside());
   }
@@ -109,7 +126,13 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
               .unexplained =
                   [&](const Channel& channel) {
                     return std::ranges::any_of(channel.clients, [&](ServiceId id) { return callers[id]; });
+                  },
+              .silent_host =
+                  [&](HostId host) {
+                    return std::ranges::any_of(graph.catalog().ServicesOn(host),
+                                               [&](ServiceId id) -> bool { return callers[id]; });
                   }});
+  WarnOfLookups(CountUnfinished(named), *answer.mutable_unknowns());
   answer.mutable_unknowns()->add_notes(kFallbackCaveat);
   AddHeadlines(answer);
   return answer;
@@ -121,19 +144,28 @@ void AddTimes(const Graph& graph, const pb::HealthCounts& health, size_t limit, 
   for (const pb::HealthCounts::Edge& edge : health.edges()) {
     if (edge.caller() == asked || edge.callee() == asked) means[edge.callee()].Add(edge.now());
   }
-  if (means[asked].calls > 0) answer.set_latency_ms(means[asked].ms());
+  if (means[asked].Covers(graph.RequestsTo(asked))) answer.set_latency_ms(means[asked].ms());
   auto& times = *answer.mutable_times();
+  std::vector<std::string> untimed;
   for (const Call& call : graph.Callees(asked)) {
-    if (answer.requests_per_s() == 0 || means[call.other].calls == 0) continue;
+    const std::optional<double> calls = (call.calls_per_s / graph.RequestsTo(asked)).point();
+    if (!calls || !means[call.other].Covers(call.calls_per_s)) {
+      if (!call.stopped) untimed.push_back(graph.name(call.other));
+      continue;
+    }
     pb::Dependencies::Time& time = *times.Add();
     time.set_service(graph.name(call.other));
-    time.set_calls_per_request(call.calls_per_s / answer.requests_per_s());
+    time.set_calls_per_request(*calls);
     time.set_call_ms(means[call.other].ms());
     time.set_ms_per_request(time.calls_per_request() * time.call_ms());
   }
   std::stable_sort(times.begin(), times.end(),
                    [](const auto& a, const auto& b) { return a.ms_per_request() > b.ms_per_request(); });
   while (std::cmp_greater(times.size(), limit)) times.RemoveLast();
+  if (!untimed.empty() && !times.empty()) {
+    Warn(fmt::format("The time of its calls to {} is unknown.", FirstOf(untimed, untimed.size(), 5)),
+         *answer.mutable_unknowns());
+  }
   answer.clear_summary();
   AddHeadlines(answer);
 }

@@ -8,7 +8,9 @@ namespace ripplemap::query {
 namespace {
 
 TEST(Dependencies, AreRankedByTheWaitsOfOneRequest) {
-  EXPECT_THAT(FindDependencies(GraphOf(WithGains(ShopMap())), "web").summary(),
+  pb::Map map = ShopMap();
+  map.mutable_edges(2)->mutable_waits()->set_share(1);  // every order calls `auth`
+  EXPECT_THAT(FindDependencies(GraphOf(WithGains(map)), "web").summary(),
               testing::IsSupersetOf(
                   {"Services: 1 measured, 2 inferred.",
                    "It waits most often for: auth (gain ~1), orders (gain ~0.5), ledger (gain ~0.2)."}));
@@ -17,20 +19,30 @@ TEST(Dependencies, AreRankedByTheWaitsOfOneRequest) {
 TEST(Dependencies, TheTimeOfACalleeIsThatOfAllCallsToIt) {
   const Graph graph = GraphOf(ShopMap());
   pb::HealthCounts health;
-  const auto time = [&](const char* from, const char* to, double ms) {
+  const auto time = [&](const char* from, const char* to, double per_s, double ms) {
+    const double in_a_day = per_s * kDay / kSecond;
     pb::HealthCounts::Edge& edge = *health.add_edges();
     edge.set_caller(graph.Find(from));
     edge.set_callee(graph.Find(to));
-    edge.mutable_now()->add_buckets(1000);
-    edge.mutable_now()->set_latency_s(ms);
+    edge.mutable_now()->add_buckets(std::lround(in_a_day));
+    edge.mutable_now()->set_latency_s(in_a_day * ms / 1000);
   };
-  time("web", "orders", 12);
-  time("orders", "auth", 3);
-  time("orders", "ledger", 10);
+  time("web", "orders", 50, 12);
+  time("orders", "auth", 100, 3);
+  time("orders", "ledger", 20, 10);
   pb::Dependencies answer = FindDependencies(graph, "orders");
   AddTimes(graph, health, kNoLimit, answer);
   EXPECT_THAT(answer.summary(),
               testing::Contains("A request takes 12 ms. Its calls: auth (6 ms), ledger (4 ms)."));
+
+  health.clear_edges();
+  time("admin", "orders", 1, 0.5);
+  time("orders", "auth", 100, 3);
+  time("orders", "ledger", 2, 10);
+  answer = FindDependencies(graph, "orders");
+  AddTimes(graph, health, kNoLimit, answer);
+  EXPECT_THAT(answer.summary(), testing::Contains("A request's calls: auth (6 ms).")) << "few are timed";
+  EXPECT_THAT(answer.unknowns().warnings(), testing::Contains("The time of its calls to ledger is unknown."));
 }
 
 }  // namespace

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
-#include "plumbing/base/endpoint.h"
-
 namespace ripplemap::query {
 namespace {
+
+bool MayBeInDns(const std::string& name) {
+  return name.find('.') != std::string::npos && name.find_first_of(":/") == std::string::npos &&
+         !Address::Parse(name);
+}
 
 class FailureFinder {
  public:
@@ -21,9 +24,12 @@ class FailureFinder {
         wanted ? std::span(&*wanted, 1) : std::span<const NameType>(kNameTypes);
     for (const NameType type : types) {
       if (!TryAs(type, name)) continue;
-      if (std::ranges::count(failure_.subjects, name, &Failure::Subject::name) == 0)
-        failure_.subjects.push_back({type, std::move(name)});
+      if (names_.insert(name).second) failure_.subjects.push_back({type, std::move(name)});
       return;
+    }
+    if (failure_.unfinished_lookups > 0 && MayBeInDns(name)) {
+      throw Error("no server is known as {:?}, but the reverse lookups of {} of the addresses did not finish",
+                  name, failure_.unfinished_lookups);
     }
     std::vector<std::string> known;
     for (const NameType type : types) std::ranges::move(NamesOf(graph_, type), std::back_inserter(known));
@@ -60,18 +66,9 @@ class FailureFinder {
     return false;
   }
 
-  ServiceId ServiceAt(const std::string& socket) const {
-    const std::optional<Endpoint> endpoint = Endpoint::Parse(socket);
-    const std::optional<Address> address = endpoint ? Address::Parse(endpoint->host) : std::nullopt;
-    if (!address) return kNoService;
-    const ServiceId by_tcp = catalog_.FindServer(kNoHost, {*address, endpoint->port}).service;
-    return by_tcp != kNoService ? by_tcp
-                                : catalog_.FindServer(kNoHost, {*address, endpoint->port, true}).service;
-  }
-
   bool TryService(std::string& name) {
     ServiceId id = graph_.Find(name);
-    if (id == kNoService) id = ServiceAt(name);
+    if (id == kNoService) id = ServiceAt(catalog_, name);
     if (id == kNoService) return false;
     failure_.lost[id] = 1;
     name = graph_.name(id);
@@ -115,8 +112,10 @@ class FailureFinder {
     if (!outside_) outside_ = NameServers(graph_, graph_.outside_calls(), lookup_);
     const std::vector<const Channel*> calls = CallsTo(*outside_, name);
     failure_.calls.insert(failure_.calls.end(), calls.begin(), calls.end());
-    return !calls.empty() ||
-           std::ranges::count(graph_.map().catalog().outside(), name, &pb::Catalog::Outside::name) > 0;
+    if (std::ranges::count(graph_.map().catalog().outside(), name, &pb::Catalog::Outside::name) > 0)
+      return true;
+    if (MayBeInDns(name)) failure_.unfinished_lookups = CountUnfinished(*outside_);
+    return !calls.empty();
   }
 
   void AddWhatHostsRun() {
@@ -134,6 +133,7 @@ class FailureFinder {
   const Catalog& catalog_;
   const ReverseLookup& lookup_;
   Failure failure_;
+  absl::flat_hash_set<std::string> names_;
   std::vector<bool> hosts_;
   std::optional<std::vector<NamedCall>> outside_;
 };

@@ -21,8 +21,8 @@ constexpr size_t kAbsent = SIZE_MAX;
 constexpr size_t kEntriesAtOnce = 8192;
 constexpr size_t kServicesAtOnce = 1024;
 constexpr double kEntryShare = 0.1;
-// A service's own rate and its callers' are measured at different times.
-constexpr double kRatesMayDiffer = 1.5;
+// A service's own rate and its callers' are each good to a tenth.
+constexpr double kRatesMayDiffer = 1.2;
 
 Kind KindOf(const pb::Edge& edge) {
   if (edge.kind() == "calls") return Kind::kCalls;
@@ -57,6 +57,14 @@ std::optional<Destination> SocketCalled(const Channel& channel) {
 ServiceId ServiceCalled(const Catalog& catalog, const Channel& channel) {
   const std::optional<Destination> socket = SocketCalled(channel);
   return socket ? catalog.FindServer(channel.host, *socket).service : kNoService;
+}
+
+std::vector<bool> HostsNamed(const Catalog& catalog, const auto& names) {
+  std::vector<bool> named(catalog.host_count());
+  for (const std::string& name : names) {
+    if (const HostId host = catalog.FindHost(name); host != kNoHost) named[host] = true;
+  }
+  return named;
 }
 
 bool HasCatalogOf(const Graph* graph, const pb::Map& map) {
@@ -105,18 +113,15 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   for (const pb::Untested& untested : map_->untested()) {
     if (const ServiceId id = Intern(untested.service()); id != kNoService) nodes_[id].untested = true;
   }
-  unheard_.resize(catalog_.host_count());
-  watched_.resize(catalog_.host_count());
-  for (const std::string& name : map_->watched_hosts()) {
-    if (const HostId host = catalog_.FindHost(name); host != kNoHost) watched_[host] = true;
-  }
-  for (const std::string& name : map_->unheard_hosts()) {
-    if (const HostId host = catalog_.FindHost(name); host != kNoHost) unheard_[host] = true;
-  }
+  unheard_ = HostsNamed(catalog_, map_->unheard_hosts());
+  silent_ = HostsNamed(catalog_, map_->silent_hosts());
+  watched_ = HostsNamed(catalog_, map_->watched_hosts());
+  sees_unix_ = HostsNamed(catalog_, map_->unix_hosts());
   IndexUnexplained();
   IndexUnlisted();
   for (const auto& [name, rate] : map_->requests_per_s()) {
-    if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_per_s = rate;
+    if (const ServiceId id = Find(name); id != kNoService && rate > 0)
+      nodes_[id].requests_per_s = Interval::Exactly(rate);
   }
   IndexCeilings();
   IndexSteps();
@@ -187,7 +192,7 @@ void Graph::IndexUnexplained() {
     Channel& channel = unexplained_[places[i]];
     channel.traffic = &traffic;
     channel.doubt = DoubtOf(traffic);
-    channel.calls_per_s = rates[i];
+    channel.rate = CallRate(rates[i], traffic.few_calls());
     NameChannel(channel);
     if ((channel.to == kNoService && !traffic.to().empty()) ||
         (channel.from == kNoService && !traffic.from().empty()))
@@ -213,13 +218,15 @@ void Graph::IndexUnlisted() {
       possible[*socket].insert(Find(listener.service()));
   }
   for (Channel& channel : unexplained_) {
-    const std::optional<Destination> server = channel.to == kNoService ? SocketCalled(channel) : std::nullopt;
+    if (channel.to != kNoService) continue;
+    const std::optional<Destination> server = SocketCalled(channel);
+    if (!server && channel.traffic->transport() != kUnix) continue;
+    channel.server_host = server ? catalog_.FindHost(server->address, channel.host) : channel.host;
+    if (channel.traffic->client_address().empty() && channel.doubt != pb::DIRECTION &&
+        !channel.traffic->expected())
+      outside_calls_.push_back(&channel);
     if (!server) continue;
     channel.server = server->address;
-    channel.server_host = catalog_.FindHost(server->address, channel.host);
-    if (channel.server_host == kNoHost && channel.traffic->client_address().empty() &&
-        channel.doubt != pb::DIRECTION && !channel.traffic->expected())
-      outside_calls_.push_back(&channel);
     const auto services = possible.find(*server);
     channel.to_possible_listener = services != possible.end();
     if (MayFloat(catalog_, server->address, channel.host)) {
@@ -249,7 +256,7 @@ void Graph::AddSteps(ServiceId to, std::vector<size_t>& places) {
   for (const Ceiling& ceiling : node.ceilings_into) {
     if (places[ceiling.other] == kAbsent) continue;
     Call& step = node.steps_into[places[ceiling.other]];
-    step.no_delay = !step.waits() && RulesOutWait(ceiling.bound, step.rates.most);
+    step.no_delay = !step.waits() && RulesOutWait(ceiling.bound, step.rates.share.low);
   }
   for (const Call& step : node.steps_into) places[step.other] = kAbsent;
 }
@@ -289,23 +296,28 @@ void Graph::MarkImpliedWaits() {
 
 void Graph::AddCalls(ServiceId to, std::vector<size_t>& places) {
   std::vector<Call>& callers = nodes_[to].steps_into;
+  std::vector<CallRate> rates;
   for (const Arc& arc : nodes_[to].incoming) {
     if (arc.kind != Kind::kCalls) continue;
     places[arc.other] = callers.size();
     const Standing standing = arc.edge->has_waits() ? Standing::kWaits : Standing::kProved;
-    callers.push_back({arc.other, standing, arc.edge, RateOf(*arc.edge, *map_)});
+    callers.push_back({arc.other, standing, arc.edge});
+    rates.emplace_back(RateOf(*arc.edge, *map_), arc.edge->few_calls());
     callers.back().stale = arc.edge->stale() || arc.edge->waits().stale();
   }
   for (const Channel* channel : nodes_[to].unexplained) {
-    if (channel->from == kNoService || channel->from == to) continue;
-    // Of these it is known neither that they are calls nor that they arrive, so the sender is a suspect.
-    if (channel->doubt != pb::CONFIRMED && channel->doubt != pb::ONE_WAY) continue;
+    if (!channel->IsKnownCall() || channel->from == to) continue;
     if (places[channel->from] == kAbsent) {
       places[channel->from] = callers.size();
-      callers.push_back({channel->from, Standing::kSeen, nullptr, 0});
+      callers.push_back({channel->from, Standing::kSeen, nullptr});
+      rates.emplace_back();
     }
-    Call& call = callers[places[channel->from]];
-    if (call.edge == nullptr) call.calls_per_s += channel->calls_per_s;
+    if (const size_t place = places[channel->from]; callers[place].edge == nullptr)
+      rates[place] += channel->rate;
+  }
+  for (size_t place = 0; place < callers.size(); ++place) {
+    callers[place].calls_per_s = rates[place].per_s();
+    callers[place].stopped = rates[place].stopped();
   }
 }
 
@@ -328,18 +340,26 @@ void Graph::AddLeaps(Node& node, std::vector<size_t>& places) {
 }
 
 void Graph::AddRates(Node& node) {
-  double calls_per_s = 0;
-  double strangers_per_s = 0;
-  for (const Call& step : node.steps_into) calls_per_s += step.calls_per_s;
+  CallRate strangers;
+  CallRate doubtful;
   for (const Channel* channel : node.unexplained) {
-    if (channel->from != kNoService) continue;
-    calls_per_s += channel->calls_per_s;
-    if (channel->IsFromNoService()) strangers_per_s += channel->calls_per_s;
+    const bool is_step = channel->IsKnownCall() && channel->from != channel->to;
+    if (!is_step) (channel->IsFromNoService() ? strangers : doubtful) += channel->rate;
   }
-  node.entry_point = strangers_per_s > kEntryShare * calls_per_s ||
-                     (node.steps_into.empty() && calls_per_s == 0 && node.requests_per_s > 0);
-  if (node.requests_per_s > kRatesMayDiffer * calls_per_s) calls_per_s = node.requests_per_s;
-  for (Call& step : node.steps_into) step.rates = RatesOfStep(step, requests_per_s(step.other), calls_per_s);
+  // What has stopped sends none of today's requests.
+  Interval services = doubtful.stopped() ? Interval::Exactly(0) : doubtful.per_s();
+  for (const Call& step : std::span(node.steps_into).first(node.caller_count)) {
+    if (!step.stopped) services += step.calls_per_s;
+  }
+  const Interval others = strangers.stopped() ? Interval::Exactly(0) : strangers.per_s();
+  const Interval calls = services + others;
+  const Interval own = node.requests_per_s;
+  const double most_of_others = std::clamp(own.high - services.low, others.low, others.high);
+  node.entry_point = most_of_others > kEntryShare * std::max(calls.low, own.low) ||
+                     (node.steps_into.empty() && calls.high == 0 && own.low > 0);
+  const bool accounted_for = calls.narrow() && own.high <= kRatesMayDiffer * calls.high;
+  const double most = accounted_for ? calls.high : kRatesMayDiffer * std::max(own.high, calls.low);
+  for (Call& step : node.steps_into) step.rates = RatesOfStep(step, RequestsTo(step.other), most);
 }
 
 ServiceId Graph::Intern(const std::string& name) {
@@ -358,12 +378,16 @@ const pb::ClusterStatus::MapSummary& Graph::summary() const {
   return summary_->value;
 }
 
-std::vector<const Channel*> Graph::MaybeInto(ServiceId id) const {
+std::vector<const Channel*> Graph::MaybeInto(std::span<const ServiceId> ids) const {
   std::vector<const Channel*> channels;
-  if (const auto found = public_by_service_.find(id); found != public_by_service_.end())
-    channels = found->second;
-  if (unlisted_by_port_.empty() || id >= catalog_.service_count()) return channels;
-  for (const uint16_t port : catalog_.PortsOf(id)) {
+  std::set<uint16_t> ports;
+  for (const ServiceId id : ids) {
+    if (const auto found = public_by_service_.find(id); found != public_by_service_.end())
+      std::ranges::copy(found->second, std::back_inserter(channels));
+    if (unlisted_by_port_.empty() || id >= catalog_.service_count()) continue;
+    for (const uint16_t port : catalog_.PortsOf(id)) ports.insert(port);
+  }
+  for (const uint16_t port : ports) {
     const auto found = unlisted_by_port_.find(port);
     if (found != unlisted_by_port_.end()) std::ranges::copy(found->second, std::back_inserter(channels));
   }

@@ -14,6 +14,7 @@
 #include "engine/catalog/catalog.h"
 #include "proto/controller.pb.h"
 #include "proto/map.pb.h"
+#include "questions/query/call_rate.h"
 
 namespace ripplemap::query {
 
@@ -30,10 +31,11 @@ struct Arc {
 enum class Standing : uint8_t { kWaits, kProved, kSeen };
 
 struct StepRates {
-  double gain = 0;  // measured, or else what it would be if every call were waited for
-  // The share of the caller's requests that take the step lies between these.
-  double least = 0;
-  double most = 0;
+  Interval gain;  // measured, or else what it would be if every call were waited for
+  // Of the caller's requests, those that take the step. Unless it is measured, it is too high if some repeat
+  // it.
+  Interval share = {0, 1};
+  bool share_measured = false;
   // If the step waits: the shares of the caller's and of the callee's requests that are surely on it. Above
   // 0.
   double of_caller = 0;
@@ -45,12 +47,13 @@ struct Call {
   ServiceId other;
   Standing standing;
   const pb::Edge* edge;  // null if it is only seen
-  double calls_per_s;
+  Interval calls_per_s;
   const pb::Edge* depends = nullptr;
   bool leap = false;      // no call is known to join the two, but a `depends` or `reaches` edge does
   bool no_delay = false;  // a test has ruled out that the caller waits
   bool implied = false;   // a longer `depends` edge can only have come through it
   bool stale = false;
+  bool stopped = false;
   StepRates rates;
 
   bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
@@ -74,13 +77,15 @@ struct Channel {
   // program that is no service has none.
   absl::InlinedVector<ServiceId, 4> clients;
   bool to_possible_listener = false;  // its server is among the map's `possible_listeners`
-  double calls_per_s = 0;
+  CallRate rate;
   // These two are set if it goes to an address that is no service's.
   Address server;
   HostId server_host = kNoHost;
 
   // Whether its caller is outside the catalog, or a program that no service is known to run.
   bool IsFromNoService() const { return clients.empty(); }
+  // Of any other it isn't known who sent it, or that it is a call and arrives.
+  bool IsKnownCall() const { return from != kNoService && (doubt == pb::CONFIRMED || doubt == pb::ONE_WAY); }
 };
 
 // A flag for each service.
@@ -104,7 +109,13 @@ class Graph {
 
   const std::string& name(ServiceId id) const { return nodes_[id].entry->name(); }
   const pb::Catalog::Service& entry(ServiceId id) const { return *nodes_[id].entry; }
-  double requests_per_s(ServiceId id) const { return nodes_[id].requests_per_s; }
+  // As the map gives it, for showing and sorting: 0 if it is unknown.
+  double requests_per_s(ServiceId id) const { return RequestsTo(id).low; }
+  Interval RequestsTo(ServiceId id) const { return nodes_[id].requests_per_s; }
+  // False for a worker, of which the map has no rate and no client.
+  bool TakesRequests(ServiceId id) const {
+    return RequestsTo(id).bounded() || !StepsInto(id).empty() || !UnexplainedInto(id).empty();
+  }
   std::span<const Arc> Incoming(ServiceId id) const { return nodes_[id].incoming; }
   std::span<const Arc> Outgoing(ServiceId id) const { return nodes_[id].outgoing; }
   std::span<const Call> Callers(ServiceId id) const { return StepsInto(id).first(nodes_[id].caller_count); }
@@ -114,7 +125,7 @@ class Graph {
   std::span<const Call> StepsFrom(ServiceId id) const { return nodes_[id].steps_from; }
   std::span<const Ceiling> CeilingsInto(ServiceId id) const { return nodes_[id].ceilings_into; }
   std::span<const Ceiling> CeilingsFrom(ServiceId id) const { return nodes_[id].ceilings_from; }
-  // Whether a good part of its requests come from clients that are no service.
+  // Whether a good part of its requests come from clients that are no service, or may.
   bool IsEntryPoint(ServiceId id) const { return nodes_[id].entry_point; }
   // Sorted.
   std::span<const std::string> label_keys() const { return label_keys_; }
@@ -126,17 +137,21 @@ class Graph {
   }
   bool IsRetired(const std::string& name) const { return retired_.contains(name); }
   bool IsUnheard(HostId id) const { return unheard_[id]; }
+  // Whether no complete records come from it now. An unheard host is silent too.
+  bool IsSilent(HostId id) const { return silent_[id] || unheard_[id]; }
+  bool SeesUnixSockets(HostId id) const { return sees_unix_[id]; }
   // Whether each of its hosts has an agent that reports the datagrams that arrive.
   bool IsWatched(ServiceId id) const;
   // The busiest first.
   std::span<const Channel> unexplained() const { return unexplained_; }
   std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
-  // To addresses that no host of the catalog has, without the cluster's own traffic. The busiest first.
+  // To servers that are no service, without the cluster's own traffic. The busiest first.
   std::span<const Channel* const> outside_calls() const { return outside_calls_; }
   // Traffic to one of the service's ports, at a private address that the catalog lacks, or has only as a
   // container's elsewhere. It may be a floating one.
   // A public address counts too if it is one of the service's possible listeners.
-  std::vector<const Channel*> MaybeInto(ServiceId id) const;
+  std::vector<const Channel*> MaybeInto(std::span<const ServiceId> ids) const;
+  std::vector<const Channel*> MaybeInto(ServiceId id) const { return MaybeInto({&id, 1}); }
 
   // Returns kNoService if there is none.
   ServiceId Find(const std::string& name) const;
@@ -147,7 +162,7 @@ class Graph {
  private:
   struct Node {
     const pb::Catalog::Service* entry;
-    double requests_per_s = 0;
+    Interval requests_per_s;
     std::vector<Arc> incoming;
     std::vector<Arc> outgoing;
     std::vector<Call> steps_into;
@@ -191,8 +206,11 @@ class Graph {
   std::unique_ptr<Summary> summary_ = std::make_unique<Summary>();
   absl::flat_hash_map<uint32_t, std::vector<const Channel*>> unlisted_by_port_;
   absl::flat_hash_map<ServiceId, std::vector<const Channel*>> public_by_service_;
-  std::vector<bool> unheard_;  // by host
-  std::vector<bool> watched_;  // by host
+  // These four are by host.
+  std::vector<bool> unheard_;
+  std::vector<bool> silent_;
+  std::vector<bool> watched_;
+  std::vector<bool> sees_unix_;
   absl::flat_hash_map<std::string, ServiceId> by_name_;
   absl::flat_hash_set<std::string> retired_;
 };

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <cstring>
 
 #include "questions/query/unknowns.h"
@@ -16,9 +15,9 @@ using Hit = pb::BlastRadius::Hit;
 constexpr size_t kNamesShown = 10;
 constexpr size_t kLongestList = 80;  // in letters
 
-std::string Percent(double share, bool estimated = false) {
+std::string Percent(double share) {
   if (share < 0.001) return "under 0.1%";
-  return fmt::format("{}{:.{}f}%", estimated ? "~" : "", share * 100, share < 0.01 ? 1 : 0);
+  return fmt::format("{:.{}f}%", share * 100, share < 0.01 ? 1 : 0);
 }
 
 std::string List(const auto& entries, size_t total, const auto& describe) {
@@ -58,12 +57,23 @@ std::string Question(const pb::BlastRadius& answer) {
 }
 
 std::string DescribeEntryPoint(const Hit& hit) {
-  std::string amount;
-  if (hit.has_estimated_share()) amount = Percent(hit.estimated_share(), !hit.has_share()) + ", ";
-  if (hit.has_slower_ms()) amount = fmt::format("~{} ms slower, ", Rough(hit.slower_ms()));
-  if (!amount.empty() && !amount.starts_with("under") && hit.basis() == "possible")
-    amount = "up to " + amount;
-  return fmt::format("{} ({}{})", hit.service(), amount, hit.basis());
+  const Hit::Words& words = hit.words();
+  std::string amount = words.slower().empty() ? words.share() : words.slower() + " slower";
+  if (amount.starts_with('?')) return fmt::format("{} ({})", hit.service(), hit.basis());
+  if (amount.starts_with("0 to ")) amount.replace(0, 1, "up");
+  if (amount.find(' ') == std::string::npos && hit.basis() == "possible") amount = "up to " + amount;
+  return fmt::format("{} ({}, {})", hit.service(), amount, hit.basis());
+}
+
+// That nothing is recorded means little where nothing was watched.
+std::string NoCall(std::string_view direction, const pb::Unknowns& unknowns) {
+  if (unknowns.unexplained_count() > 0) {
+    return fmt::format("No call {} it is known, but {} may be one.", direction,
+                       Count(unknowns.unexplained_count(), "unexplained flow"));
+  }
+  if (unknowns.silent_host_count() > 0)
+    return fmt::format("No call {} it is known, but {} could hide one.", direction, SilentHosts(unknowns));
+  return fmt::format("The map has no record of a call {} it.", direction);
 }
 
 std::string DescribeGroup(bool slow, const pb::BlastRadius::Group& group) {
@@ -112,15 +122,6 @@ std::string DescribeOther(const pb::BlastRadius::OtherClient& other) {
 
 }  // namespace
 
-std::string Rounded(double value) {
-  return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
-}
-
-std::string Rough(double value) {
-  if (value < 0.01) return value == 0 ? "0" : "<0.01";
-  return value < 10 ? fmt::format("{:.2g}", value) : fmt::format("{:.0f}", value);
-}
-
 std::string FirstOf(std::span<const std::string> names, size_t total, size_t shown) {
   names = names.first(std::min(shown, names.size()));
   if (names.empty()) return total == 0 ? "" : std::to_string(total);
@@ -142,7 +143,7 @@ void AddHeadlines(pb::BlastRadius& answer) {
   AddLine("Suspects, of calls in doubt", answer.suspect_count(),
           List(answer.suspects(), answer.suspect_count(), std::identity()), answer);
   if (hit + answer.suspect_count() + answer.other_client_count() == 0)
-    answer.add_summary("The map has no record of a call to it.");
+    answer.add_summary(NoCall("to", answer.unknowns()));
 }
 
 void AddHeadlines(pb::Dependencies& answer) {
@@ -151,6 +152,7 @@ void AddHeadlines(pb::Dependencies& answer) {
   AddLine("Services", sure + answer.possible_count(), Counts(answer), answer);
   const auto describe = [](const Hit& hit) -> std::string {
     if (hit.basis() == "possible") return "";
+    if (!hit.has_estimated_gain()) return hit.service();
     return fmt::format("{} (gain ~{})", hit.service(), Rough(hit.estimated_gain()));
   };
   AddLine("It waits most often for", sure, List(answer.dependencies(), sure, describe), answer);
@@ -165,7 +167,7 @@ void AddHeadlines(pb::Dependencies& answer) {
           List(answer.outside(), answer.outside_count(), [](const Hit& hit) { return hit.service(); }),
           answer);
   if (sure + answer.possible_count() + answer.outside_count() == 0)
-    answer.add_summary("The map has no record of a call from it.");
+    answer.add_summary(NoCall("from", answer.unknowns()));
 }
 
 }  // namespace ripplemap::query

@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "proto/answers.pb.h"
+#include "questions/query/words.h"
 
 namespace ripplemap::query {
 
@@ -16,10 +16,6 @@ inline constexpr char kFallbackCaveat[] =
 void AddHeadlines(pb::BlastRadius& answer);
 void AddHeadlines(pb::Dependencies& answer);
 
-// To three digits, or to a whole number.
-std::string Rounded(double value);
-// For an estimate, which deserves two digits at most.
-std::string Rough(double value);
 // "a, b and 7 more". `names` may be only the first of `total`.
 std::string FirstOf(std::span<const std::string> names, size_t total, size_t shown);
 

@@ -18,7 +18,7 @@ struct Detours {
   explicit Detours(const Graph& graph)
       : unknown_caller(graph.size()), called_from_outside(graph.size()), calls_outside(graph.size()) {
     for (const Channel& channel : graph.unexplained()) {
-      if (channel.calls_per_s == 0) break;
+      if (channel.rate.stopped()) continue;
       if (channel.to == kNoService) {
         for (const ServiceId id : channel.clients) calls_outside[id] = true;
       } else if (channel.IsFromNoService()) {
@@ -48,7 +48,7 @@ std::vector<Reached> ReachFrom(const Graph& graph, ServiceId start, const Detour
   absl::flat_hash_map<ServiceId, size_t> places = {{start, 0}};
   for (size_t i = 0; i < reached.size(); ++i) {
     for (const Call& call : graph.Callees(reached[i].id)) {
-      if (call.edge == nullptr && call.rates.most == 0) continue;
+      if (call.edge == nullptr && call.stopped) continue;
       const auto [place, added] = places.try_emplace(call.other, reached.size());
       if (added) reached.push_back({.id = call.other, .dominator = i});
       reached[place->second].callers.push_back(i);

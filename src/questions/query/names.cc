@@ -7,6 +7,8 @@
 #include <optional>
 #include <tuple>
 
+#include "plumbing/base/endpoint.h"
+
 namespace ripplemap::query {
 namespace {
 
@@ -110,7 +112,9 @@ std::vector<std::string> NamesOf(const Graph& graph, NameType type) {
   }
   if (type == NameType::kOutside) {
     for (const pb::Catalog::Outside& entry : graph.map().catalog().outside()) names.push_back(entry.name());
-    for (const Channel* call : graph.outside_calls()) names.push_back(call->traffic->server_address());
+    for (const Channel* call : graph.outside_calls()) {
+      if (call->server_host == kNoHost) names.push_back(call->traffic->server_address());
+    }
   }
   if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
@@ -125,10 +129,21 @@ UnknownName::UnknownName(std::vector<std::string> suggestions, std::string_view 
                suggestions.empty() ? "" : fmt::format("; did you mean {}?", fmt::join(suggestions, " or "))),
       suggestions_(std::move(suggestions)) {}
 
+ServiceId ServiceAt(const Catalog& catalog, std::string_view socket) {
+  const std::optional<Endpoint> endpoint = Endpoint::Parse(socket);
+  const std::optional<Address> address = endpoint ? Address::Parse(endpoint->host) : std::nullopt;
+  if (!address) return kNoService;
+  const ServiceId by_tcp = catalog.FindServer(kNoHost, {*address, endpoint->port}).service;
+  return by_tcp != kNoService ? by_tcp
+                              : catalog.FindServer(kNoHost, {*address, endpoint->port, true}).service;
+}
+
 pb::SearchResults Search(const Graph& graph, std::string_view text, size_t limit) {
   std::vector<Match> matches;
   for (const NameType type : kNameTypes) AddMatches(text, type, NamesOf(graph, type), matches);
   AddHostsByAddress(graph, text, matches);
+  if (const ServiceId id = ServiceAt(graph.catalog(), text); id != kNoService)
+    matches.push_back({0, NameType::kService, 0, graph.name(id)});
   KeepBest(matches, limit);
   pb::SearchResults results;
   results.set_version(graph.map().version());

@@ -38,4 +38,7 @@ class UnknownName : public NotFound {
 // finds its host.
 pb::SearchResults Search(const Graph& graph, std::string_view text, size_t limit);
 
+// The service that listens at ADDRESS:PORT, or kNoService.
+ServiceId ServiceAt(const Catalog& catalog, std::string_view socket);
+
 }  // namespace ripplemap::query

@@ -30,6 +30,10 @@ Outlook OutlookOf(const Graph& graph, const Channel& channel) {
     return {"the records leave the call in doubt", "see each entry's remedy; a doubt proves nothing"};
   if (channel.traffic->transport() == kUnix)
     return {"calls over Unix sockets are not tested", "none is needed to list them"};
+  if (channel.from == channel.to)
+    return {"a service's calls to itself are not tested", "none is needed to list them"};
+  if (channel.from == kNoService && !channel.traffic->owner().empty())
+    return {"several services may be the caller", "run them as separate processes"};
   const auto can_hold = [&](ServiceId id) { return CanHold(graph, id); };
   if (!can_hold(channel.to) && std::ranges::none_of(channel.clients, can_hold)) {
     return {"neither end can be tested",

@@ -35,8 +35,10 @@ Graph ShopWithOutside() {
   return GraphOf(map);
 }
 
-std::vector<std::string> InOneDomain(std::span<const Address> addresses) {
-  std::vector<std::string> names;
+using Names = std::vector<std::optional<std::string>>;
+
+Names InOneDomain(std::span<const Address> addresses) {
+  Names names;
   for (const Address& address : addresses)
     names.push_back(fmt::format("m{}.cloud.example", address.bytes.back()));
   return names;
@@ -51,9 +53,9 @@ std::vector<std::string> Groups(const pb::OutsideServers& answer) {
 
 TEST(Outside, TheNarrowestNameOfTheOperatorComesBeforeTheDns) {
   EXPECT_THAT(Groups(ListOutsideServers(ShopWithOutside())),
-              ElementsAre("bank 25", "ldap 14", "2001:db8::1 3", "192.0.2.80 0.1"));
+              ElementsAre("bank 25", "ldap 14", "2001:db8::1 3", "192.0.2.80 0.1", "db1:8125 0"));
   EXPECT_THAT(Groups(ListOutsideServers(ShopWithOutside(), InOneDomain)),
-              ElementsAre("bank 25", "ldap 14", "*.cloud.example 3.1"));
+              ElementsAre("bank 25", "ldap 14", "*.cloud.example 3.1", "db1:8125 0"));
 }
 
 TEST(Outside, HasABlastRadiusByEachOfItsNames) {
@@ -73,6 +75,40 @@ TEST(Outside, IsAmongTheDependencies) {
   const pb::Dependencies answer = FindDependencies(ShopWithOutside(), "web");
   EXPECT_THAT(answer.summary(), testing::Contains("Outside servers: ldap, bank, 2001:db8::1."));
   EXPECT_THAT(answer.outside(0).path(), ElementsAre("web", "orders", "auth", "198.51.100.9 port 389"));
+}
+
+TEST(Outside, IncludesAListedHostsUnlistedPort) {
+  pb::Map map = ShopMap();
+  AddCallTo(map, "ledger", "10.0.0.3", 6379);
+  const Graph graph = GraphOf(map);
+  EXPECT_THAT(FindDependencies(graph, "ledger").summary(), testing::Contains("Outside servers: cron1:6379."));
+  for (const char* name : {"cron1:6379", "10.0.0.3:6379"})
+    EXPECT_EQ(FindBlastRadius(graph, name).possible_count(), 4) << name;
+}
+
+TEST(Outside, SaysWhenLookupsDidNotFinish) {
+  const auto only_first = [](std::span<const Address> addresses) { return InOneDomain(addresses.first(1)); };
+  const Graph graph = ShopWithOutside();
+  const auto told = ElementsAre(testing::HasSubstr("reverse DNS lookups did not finish"));
+  EXPECT_THAT(FindBlastRadius(graph, {.names = {"*.cloud.example"}}, only_first).unknowns().warnings(), told);
+  EXPECT_THAT(ListOutsideServers(graph, only_first).unknowns().warnings(), told);
+  EXPECT_THAT(FindDependencies(graph, "web", kNoLimit, only_first).unknowns().warnings(), told);
+  EXPECT_THAT([&] { FindBlastRadius(graph, {.names = {"m9.cloud.example"}}, only_first); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("did not finish")));
+  EXPECT_THAT(FindBlastRadius(graph, {.names = {"bank"}}, only_first).unknowns().warnings(), ElementsAre());
+  EXPECT_THAT(FindBlastRadius(graph, {.names = {"*.cloud.example"}}, InOneDomain).unknowns().warnings(),
+              ElementsAre());
+}
+
+TEST(Outside, APublicSuffixIsNoDomain) {
+  const auto lookup = [](std::span<const Address>) -> Names {
+    return {"bank.co.uk", "courier.co.uk", "a.shop.co.uk", "ec2-1.compute-1.amazonaws.com"};
+  };
+  pb::Map map;
+  for (int i = 1; i <= 4; ++i) AddCallTo(map, "web", fmt::format("192.0.2.{}", i), 443);
+  EXPECT_THAT(
+      Groups(ListOutsideServers(GraphOf(map), lookup)),
+      ElementsAre("bank.co.uk 0", "courier.co.uk 0", "*.shop.co.uk 0", "*.compute-1.amazonaws.com 0"));
 }
 
 TEST(Outside, IsFoundByASearchAndSoIsAHostsAddress) {

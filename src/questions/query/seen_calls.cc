@@ -9,29 +9,6 @@
 namespace ripplemap::query {
 namespace {
 
-// The caller's service, or its program and its host or address. Then the server's service, or its socket.
-using Pair = std::tuple<std::string_view, std::string_view, std::string_view, std::string_view,
-                        std::string_view, uint32_t>;
-
-Pair PairOf(const Graph& graph, const Channel& channel) {
-  const pb::Unexplained& traffic = *channel.traffic;
-  Pair pair;
-  auto& [from, owner, client, to, address, port] = pair;
-  if (channel.from != kNoService) {
-    from = graph.name(channel.from);
-  } else {
-    owner = traffic.owner();
-    client = traffic.host().empty() ? traffic.client_address() : traffic.host();
-  }
-  if (channel.to != kNoService) {
-    to = graph.name(channel.to);
-  } else {
-    address = traffic.server_address();
-    port = traffic.port();
-  }
-  return pair;
-}
-
 bool IsProved(const Graph& graph, ServiceId from, ServiceId to) {
   return from != kNoService && std::ranges::any_of(graph.Callees(from), [to](const Call& call) {
            return call.other == to && call.edge != nullptr;
@@ -64,12 +41,12 @@ Filter MayBeNew(const Graph& graph, const Graph& other) {
 }
 
 std::vector<SeenCall> Gather(const Graph& graph, const Filter& wanted,
-                             const absl::flat_hash_set<Pair>& left_out) {
+                             const absl::flat_hash_set<CallPair>& left_out) {
   std::vector<SeenCall> calls;
-  absl::flat_hash_map<Pair, size_t> places;
+  absl::flat_hash_map<CallPair, size_t> places;
   for (const Channel& channel : graph.unexplained()) {
     if (!wanted(channel) || IsProved(graph, channel.from, channel.to)) continue;
-    const Pair pair = PairOf(graph, channel);
+    const CallPair pair = PairOf(graph, channel);
     if (left_out.contains(pair)) continue;
     const auto [place, added] = places.try_emplace(pair, calls.size());
     SeenCall& call = added ? calls.emplace_back(SeenCall{&channel}) : calls[place->second];
@@ -80,6 +57,25 @@ std::vector<SeenCall> Gather(const Graph& graph, const Filter& wanted,
 }
 
 }  // namespace
+
+CallPair PairOf(const Graph& graph, const Channel& channel) {
+  const pb::Unexplained& traffic = *channel.traffic;
+  CallPair pair;
+  auto& [from, owner, client, to, address, port] = pair;
+  if (channel.from != kNoService) {
+    from = graph.name(channel.from);
+  } else {
+    owner = traffic.owner();
+    client = traffic.host().empty() ? traffic.client_address() : traffic.host();
+  }
+  if (channel.to != kNoService) {
+    to = graph.name(channel.to);
+  } else {
+    address = traffic.server_address();
+    port = traffic.port();
+  }
+  return pair;
+}
 
 std::string SeenCall::Caller(const Graph& graph) const {
   if (channel->from != kNoService) return graph.name(channel->from);
@@ -98,7 +94,7 @@ std::vector<SeenCall> SeenCallsOf(const Graph& graph) {
 
 std::vector<SeenCall> SeenCallsOnlyIn(const Graph& graph, const Graph& other) {
   const Filter may_be_new = MayBeNew(graph, other);
-  absl::flat_hash_set<Pair> known;
+  absl::flat_hash_set<CallPair> known;
   for (const Channel& channel : other.unexplained()) {
     if (may_be_new(channel)) known.insert(PairOf(other, channel));
   }

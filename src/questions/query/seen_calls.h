@@ -1,11 +1,17 @@
 #pragma once
 
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "questions/query/graph.h"
 
 namespace ripplemap::query {
+
+// The caller's service, or its program and its host or address. Then the server's service, or its socket.
+using CallPair = std::tuple<std::string_view, std::string_view, std::string_view, std::string_view,
+                            std::string_view, uint32_t>;
+CallPair PairOf(const Graph& graph, const Channel& channel);
 
 // All unexplained traffic between one caller and one server. A service is one caller on all of its hosts.
 struct SeenCall {

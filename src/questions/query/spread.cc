@@ -56,7 +56,7 @@ std::span<const Call> Spread::StepsBack(ServiceId id) const {
 void Spread::NoteDirect(ServiceId origin) {
   const auto rank = [](const Call& step) {
     return std::tuple(!step.measured(), StandingOfStep(step), step.stale, step.depends == nullptr,
-                      -step.rates.gain);
+                      -step.rates.gain.low);
   };
   for (const Call& step : StepsOn(origin)) {
     Tie& tie = ties_[step.other];
@@ -79,7 +79,7 @@ void Spread::Extend(ServiceId from, const Route& so_far) {
                    .steps = so_far.steps + 1,
                    .previous = from,
                    .sure = 0,
-                   .gain = so_far.gain * step.rates.most,
+                   .gain = so_far.gain * step.rates.share.low,
                    .step = &step};
     const bool measured = tie.direct != nullptr && tie.direct->measured();
     route.no_delay = so_far.no_delay || step.no_delay || (!measured && RulesOutWait(tie.bound, route.gain));
@@ -135,7 +135,7 @@ void Spread::Describe(ServiceId id, pb::BlastRadius::Hit& hit) const {
   hit.set_dependence(kDependences[static_cast<size_t>(route.standing)]);
   hit.set_basis(kBases[static_cast<size_t>(basis)]);
   hit.set_no_delay_passed(basis == Basis::kNoDelay);
-  hit.set_calls_per_s(route.calls_per_s());
+  hit.set_calls_per_s(route.calls_per_s().point().value_or(0));
   hit.set_stale(route.stale);
   hit.set_entry_point(graph_.IsEntryPoint(id));
   DescribePath(id, route, hit);

@@ -32,10 +32,13 @@ class Spread {
 
   const Graph& graph() const { return graph_; }
   const Origins& origins() const { return origins_; }
+  bool towards_callers() const { return origins_.towards == Towards::kCallers; }
   bool has_one_origin() const { return origin_count_ == 1; }
   // Each comes after the others on its path. An origin is among them only if a part of it remains.
   std::span<const ServiceId> reached() const { return reached_; }
   bool Reached(ServiceId id) const { return ties_[id].settled; }
+  // Whether it was reached, and no test has ruled the tie out.
+  bool MayWait(ServiceId id) const { return Reached(id) && BasisOf(id) != Basis::kNoDelay; }
   std::span<const Call> StepsBack(ServiceId id) const;
 
   // These are for a service that was reached.
@@ -55,11 +58,11 @@ class Spread {
     int steps = 0;
     ServiceId previous = kNoService;
     double sure = 1;  // the share that must be tied to an origin
-    double gain = 1;  // if every call on the way is waited for
+    double gain = 1;  // at least, if every call on the way is waited for
     const Call* step = nullptr;
     const Channel* unlisted = nullptr;  // in the place of `step`, for a server that is no service
 
-    double calls_per_s() const { return step != nullptr ? step->calls_per_s : unlisted->calls_per_s; }
+    Interval calls_per_s() const { return step != nullptr ? step->calls_per_s : unlisted->rate.per_s(); }
     using Cost = std::tuple<bool, Standing, double, int, int, double>;
     Cost cost() const { return {no_delay, standing, -sure, leaps, steps, -gain}; }
   };
@@ -71,7 +74,6 @@ class Spread {
     bool settled = false;
   };
 
-  bool towards_callers() const { return origins_.towards == Towards::kCallers; }
   std::span<const Call> StepsOn(ServiceId id) const;
   void NoteDirect(ServiceId origin);
   void Extend(ServiceId from, const Route& so_far);

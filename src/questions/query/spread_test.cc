@@ -33,6 +33,7 @@ pb::Map TwoCallersWithoutGains(double share) {
   AddWait(map, "api", "db", share);
   AddWait(map, "busy", "api", 1).set_calls_per_s(90);
   AddWait(map, "quiet", "api", 1).set_calls_per_s(10);
+  (*map.mutable_requests_per_s())["api"] = 100;
   return map;
 }
 
@@ -44,6 +45,25 @@ TEST(Spread, ACallerThatMayUseAnotherEndpointIsOnlyPossible) {
   EXPECT_EQ(BasisOf(TwoCallers(1), "quiet", "db"), "inferred");
   EXPECT_EQ(BasisOf(TwoCallers(0.1), "busy", "db"), "possible");
   EXPECT_THAT(ExplainPair(TwoCallers(1), "busy", "db", {}).verdict(), HasSubstr("A wait is inferred"));
+}
+
+TEST(Spread, NothingIsInferredFromAnUnknownRate) {
+  pb::Map map = WithGains(TwoCallersWithoutGains(0.25));
+  ASSERT_EQ(BasisOf(GraphOf(map), "busy", "db"), "inferred");
+  AddSeen(map, "", "api").set_client_address("192.0.2.0/24");
+  for (const double requests_per_s : {130, 0}) {
+    (*map.mutable_requests_per_s())["api"] = requests_per_s;
+    EXPECT_EQ(BasisOf(GraphOf(map), "busy", "db"), "possible");
+  }
+}
+
+TEST(Spread, ATenthOfTheRequestsMayMakeAllOfTheCalls) {
+  pb::Map map = WithGains(TwoCallersWithoutGains(1));
+  map.mutable_edges(0)->mutable_waits()->clear_share();
+  EXPECT_EQ(BasisOf(GraphOf(map), "busy", "db"), "possible");
+  map.mutable_edges(1)->set_calls_per_s(100);
+  for (const int quiets : {5, 2}) map.mutable_edges()->DeleteSubrange(quiets, 1);
+  EXPECT_EQ(BasisOf(GraphOf(map), "busy", "db"), "inferred") << "it is the only caller";
 }
 
 TEST(Spread, NoChainIsInferredThroughAStepWithoutAGain) {
@@ -140,6 +160,11 @@ struct HiddenEndpoints {
            std::ranges::any_of(callees[endpoint], [&](int next) { return Reaches(next, service); });
   }
 
+  double ShareOf(int from, int to) {
+    return (rates[2 * from] * Reaches(2 * from, to) + rates[2 * from + 1] * Reaches(2 * from + 1, to)) /
+           (rates[2 * from] + rates[2 * from + 1]);
+  }
+
   pb::Map map;
   std::map<int, double> rates;
   std::map<int, std::vector<int>> callees;
@@ -164,6 +189,65 @@ TEST(Spread, WhatIsInferredIsTrueOfTheHiddenEndpoints) {
   }
   EXPECT_GT(inferred, 100);
   EXPECT_LT(wrong, inferred / 20);
+}
+
+pb::Map WithoutSomeFigures(pb::Map map, std::mt19937& random) {
+  const auto forgets = [&] { return random() % 5 == 0; };
+  for (int service = 0; service < HiddenEndpoints::kServices; ++service) {
+    if (forgets()) map.mutable_requests_per_s()->erase(HiddenEndpoints::Name(service));
+  }
+  for (pb::Unexplained& users : *map.mutable_unexplained()) {
+    if (forgets()) users.clear_requests_per_s();
+  }
+  for (pb::Edge& edge : *map.mutable_edges()) {
+    if (forgets()) edge.clear_calls_per_request();
+    if (edge.has_waits() && forgets()) edge.mutable_waits()->clear_share();
+    if (forgets()) edge.clear_waits();
+  }
+  if (forgets()) map.mutable_edges()->RemoveLast();  // a gain
+  return map;
+}
+
+void ExpectNoSurer(const pb::BlastRadius::Hit& less, const pb::BlastRadius::Hit& more, double truth) {
+  const auto sureness = [](const auto& hit) {
+    return (hit.basis() == "measured") + (hit.basis() != "possible");
+  };
+  EXPECT_LE(sureness(less), sureness(more));
+  EXPECT_LE(less.has_share(), more.has_share());
+  EXPECT_LE(less.gain_range().has_high(), more.gain_range().has_high());
+  EXPECT_LE(less.basis() == "possible" ? 0 : less.gain_range().low(), more.gain_range().low() + 0.01);
+  EXPECT_GE(IntervalIn(less.gain_range()).high, more.gain_range().high() - 0.01);
+  for (const auto* hit : {&less, &more}) {
+    EXPECT_TRUE(truth > 0 || hit->basis() == "possible");
+    EXPECT_NEAR(hit->has_share() ? hit->share() : truth, truth, 0.18 * truth);
+  }
+}
+
+TEST(Spread, KnowingLessNeverMakesAnAnswerSurerOrWrong) {
+  std::mt19937 random(1);
+  int measured_shares = 0;
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
+    HiddenEndpoints mesh(random);
+    const Graph whole = GraphOf(WithGains(mesh.map));
+    const Graph part = GraphOf(WithoutSomeFigures(whole.map(), random));
+    for (int asked = 0; asked < HiddenEndpoints::kServices; ++asked) {
+      const std::string name = HiddenEndpoints::Name(asked);
+      const auto compare = [&](const auto& less, const auto& more, bool reverse) {
+        ASSERT_EQ(less.size(), more.size());
+        for (const pb::BlastRadius::Hit& hit : less) {
+          SCOPED_TRACE(fmt::format("round {}: {}", round, fmt::join(hit.path(), ">")));
+          const int other = std::stoi(hit.service());
+          ExpectNoSurer(hit, *std::ranges::find(more, hit.service(), &pb::BlastRadius::Hit::service),
+                        reverse ? mesh.ShareOf(asked, other) : mesh.ShareOf(other, asked));
+          measured_shares += hit.has_share();
+        }
+      };
+      compare(FindBlastRadius(part, name).affected(), FindBlastRadius(whole, name).affected(), false);
+      compare(FindDependencies(part, name).dependencies(), FindDependencies(whole, name).dependencies(),
+              true);
+    }
+  }
+  EXPECT_GT(measured_shares, 1000);
 }
 
 }  // namespace

@@ -8,8 +8,8 @@
 
 namespace ripplemap::query {
 
-// `requests_per_s` is the caller's, and `callees_per_s` is that of all calls to the callee.
-StepRates RatesOfStep(const Call& step, double requests_per_s, double callees_per_s);
+// `requests_per_s` is the caller's, and `callees_per_s` is the most that the callee may get from everyone.
+StepRates RatesOfStep(const Call& step, Interval requests_per_s, double callees_per_s);
 
 // Whether the bound, which may be null, is far below the gain that waiting for the calls would give. No fixed
 // limit would do, since a rare call has a small gain even if it is waited for.

@@ -48,4 +48,13 @@ inline pb::Unexplained& AddSeen(pb::Map& map, const std::string& from, const std
   return traffic;
 }
 
+// To a server that is no service.
+inline pb::Unexplained& AddCallTo(pb::Map& map, const std::string& from, const std::string& address,
+                                  int port) {
+  pb::Unexplained& traffic = AddSeen(map, from, "");
+  traffic.set_server_address(address);
+  traffic.set_port(port);
+  return traffic;
+}
+
 }  // namespace ripplemap::query

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "questions/query/headlines.h"
 #include "questions/query/outlook.h"
 
 namespace ripplemap::query {
@@ -44,8 +45,10 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
        "holds delay it, but another program on the host may be the caller");
   note(unknowns.unexplained_count(), "unexplained flow",
        "traffic that is seen, but that no proved call accounts for");
-  unknowns.set_silent_host_count(graph.map().unheard_hosts_size());
-  note(unknowns.silent_host_count(), "silent host", "no records for a day, so any call may be missing");
+  if (unknowns.silent_host_count() > 0)
+    unknowns.add_notes(SilentHosts(unknowns) +
+                       ": no complete records come from there, so any call may be missing.");
+  if (graph.map().has_unread_since()) Warn(kUnreadRecords, unknowns);
   const auto hosts = std::ranges::count(graph.catalog().data().hosts(), false, &pb::Catalog::Host::retired);
   note(std::max<ptrdiff_t>(hosts - graph.map().unix_hosts_size(), 0), "host",
        "Unix sockets are not watched there, so local callers may be missing. That takes the agent's default "
@@ -87,8 +90,26 @@ pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t
       List(*channel.traffic, OutlookOf(graph, channel).remedy, *unknowns.mutable_unexplained());
     unknowns.set_unexplained_count(unknowns.unexplained_count() + 1);
   }
+  for (HostId host = 0; host < graph.catalog().host_count(); ++host) {
+    if (!graph.IsSilent(host) || !relevance.silent_host(host)) continue;
+    if (unknowns.silent_host_count() < kUnknownsListed)
+      unknowns.add_silent_hosts(graph.catalog().host(host).name());
+    unknowns.set_silent_host_count(unknowns.silent_host_count() + 1);
+  }
   AddNotes(graph, unknowns);
   return unknowns;
+}
+
+void Warn(const std::string& text, pb::Unknowns& unknowns) {
+  unknowns.add_notes(text);
+  unknowns.add_warnings(text);
+}
+
+std::string SilentHosts(const pb::Unknowns& unknowns) {
+  constexpr size_t kNamesShown = 5;
+  const std::vector<std::string> names(unknowns.silent_hosts().begin(), unknowns.silent_hosts().end());
+  return fmt::format("{} ({})", Count(unknowns.silent_host_count(), "silent host"),
+                     FirstOf(names, unknowns.silent_host_count(), kNamesShown));
 }
 
 void CutLists(pb::Unknowns& unknowns, size_t limit) {

@@ -12,12 +12,15 @@
 namespace ripplemap::query {
 
 inline constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
+inline constexpr char kUnreadRecords[] =
+    "Records are being read again after a restore, so recent calls may be missing.";
 
-// Which entries of the map's three lists bear on a question. By default, all.
+// Which entries of the map's lists bear on a question. By default, all.
 struct Relevance {
   std::function<bool(const pb::Untested&)> untested = [](const auto&) { return true; };
   std::function<bool(const pb::Unresolved&)> unresolved = [](const auto&) { return true; };
   std::function<bool(const Channel&)> unexplained = [](const auto&) { return true; };
+  std::function<bool(HostId)> silent_host = [](HostId) { return true; };
 };
 
 // Entries with either end in `services`. Both arguments must outlive the result.
@@ -27,6 +30,11 @@ inline constexpr size_t kUnknownsListed = 20;
 
 // Lists the `limit` entries of each sort that matter most, each with what would settle it.
 pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t limit = kUnknownsListed);
+
+// Adds a note that even a brief answer shows.
+void Warn(const std::string& text, pb::Unknowns& unknowns);
+// "2 silent hosts (a, b)".
+std::string SilentHosts(const pb::Unknowns& unknowns);
 
 // Leaves at most `limit` entries of each sort.
 void CutLists(pb::Unknowns& unknowns, size_t limit);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cfloat>
 
 #include "questions/query/headlines.h"
 #include "questions/query/unknowns.h"
@@ -14,8 +13,6 @@ namespace {
 
 using Hit = pb::BlastRadius::Hit;
 using Hits = google::protobuf::RepeatedPtrField<Hit>;
-using query::Rough;
-using query::Rounded;
 
 constexpr size_t kNamesInACell = 3;
 constexpr int kLongestPathShown = 4;
@@ -43,48 +40,57 @@ Cell Path(const Hit& hit) {
 
 Table WholeTable(std::string title, const Hits& hits) {
   Table table = {std::move(title),
-                 {"service", "dependence", "basis", "share", "requests_per_s", "calls_per_s", "stale",
-                  "experiment", "path", "gain", "gain_low", "gain_high", "no_delay_passed", "estimated_share",
-                  "estimated_per_s", "estimated_gain", "slower_ms", "entry_point", "group"}};
+                 {"service",
+                  "dependence",
+                  "basis",
+                  "share",
+                  "requests_per_s",
+                  "calls_per_s",
+                  "stale",
+                  "experiment",
+                  "path",
+                  "gain",
+                  "gain_low",
+                  "gain_high",
+                  "no_delay_passed",
+                  "estimated_share",
+                  "estimated_per_s",
+                  "estimated_gain",
+                  "slower_ms",
+                  "entry_point",
+                  "group",
+                  "share_low",
+                  "share_high"}};
   for (const Hit& hit : hits) {
-    table.rows.push_back(
-        {hit.service(), hit.dependence(), hit.basis(), Percent(If(hit.has_share(), hit.share())),
-         Positive(hit.requests_per_s()), Positive(hit.calls_per_s()), Flag(hit.stale()), hit.experiment(),
-         Path(hit), Number(If(hit.has_gain(), hit.gain())), Number(If(hit.has_gain_low(), hit.gain_low())),
-         Number(If(hit.has_gain_high(), hit.gain_high())), Flag(hit.no_delay_passed()),
-         Percent(If(hit.has_estimated_share(), hit.estimated_share())),
-         Number(If(hit.has_estimated_per_s(), hit.estimated_per_s())), Number(hit.estimated_gain()),
-         Number(If(hit.has_slower_ms(), hit.slower_ms())), Flag(hit.entry_point()), hit.group()});
+    table.rows.push_back({hit.service(),
+                          hit.dependence(),
+                          hit.basis(),
+                          Percent(If(hit.has_share(), hit.share())),
+                          Positive(hit.requests_per_s()),
+                          Positive(hit.calls_per_s()),
+                          Flag(hit.stale()),
+                          hit.experiment(),
+                          Path(hit),
+                          Number(If(hit.has_gain(), hit.gain())),
+                          Number(If(hit.has_gain_low(), hit.gain_low())),
+                          Number(If(hit.has_gain_high(), hit.gain_high())),
+                          Flag(hit.no_delay_passed()),
+                          Percent(If(hit.has_estimated_share(), hit.estimated_share())),
+                          Number(If(hit.has_estimated_per_s(), hit.estimated_per_s())),
+                          Number(If(hit.has_estimated_gain(), hit.estimated_gain())),
+                          Number(If(hit.has_slower_ms(), hit.slower_ms())),
+                          Flag(hit.entry_point()),
+                          hit.group(),
+                          Percent(hit.share_range().low()),
+                          Percent(If(hit.share_range().has_high(), hit.share_range().high()))});
   }
   return table;
 }
 
-std::string Estimate(double value) { return value < 0.01 ? "<0.01" : "~" + Rough(value); }
-
-std::string BasisText(const Hit& hit) {
-  if (hit.no_delay_passed()) return "no delay passed";
-  const std::string basis =
-      hit.basis() == "possible" ? fmt::format("possible ({})", hit.dependence()) : hit.basis();
-  return hit.stale() ? basis + ", stale" : basis;
-}
-
-std::string GainText(const Hit& hit) {
-  if (hit.has_gain() && !hit.has_gain_high())
-    return fmt::format("{} (at least {})", Rough(hit.gain()), Rough(hit.gain_low()));
-  if (hit.has_gain())
-    return fmt::format("{} ({} to {})", Rough(hit.gain()), Rough(hit.gain_low()), Rough(hit.gain_high()));
-  if (hit.no_delay_passed()) return hit.has_gain_high() ? "at most " + Rounded(hit.gain_high()) : "";
-  return Estimate(hit.estimated_gain());
-}
-
-std::string ShareText(const Hit& hit) {
-  if (!hit.has_estimated_share()) return "";
-  return (hit.has_share() ? Rough(hit.share() * 100) : Estimate(hit.estimated_share() * 100)) + "%";
-}
-
-std::string SlowdownText(const Hit& hit) {
-  if (!hit.has_slower_ms()) return "";
-  return fmt::format("{}{} ms", hit.basis() == "possible" ? "0 to " : "", Estimate(hit.slower_ms()));
+// CSV gets a figure only if the range is narrow.
+Cell RateCell(const pb::Interval& stored) {
+  const Interval range = query::IntervalIn(stored);
+  return range.narrow() ? Number(range.point()) : Cell(query::RangeText(range), "");
 }
 
 void NoteCut(size_t total, Table& table) {
@@ -96,10 +102,10 @@ Table ShortTable(std::string title, std::string subject, const Hits& hits, size_
   Table table = {std::move(title), {std::move(subject), "basis", "requests/s", "share", "gain", "path"}};
   if (slow) table.columns.insert(table.columns.end() - 1, "slower");
   for (const Hit& hit : hits) {
-    std::vector<Cell> row = {hit.service(), BasisText(hit),
-                             hit.has_estimated_per_s() ? Rough(std::max(hit.estimated_per_s(), DBL_MIN)) : "",
-                             ShareText(hit), GainText(hit)};
-    if (slow) row.emplace_back(SlowdownText(hit));
+    const Hit::Words& words = hit.words();
+    std::vector<Cell> row = {hit.service(), words.basis(), words.requests_per_s(), words.share(),
+                             words.gain()};
+    if (slow) row.emplace_back(words.slower());
     row.push_back(Path(hit));
     table.rows.push_back(std::move(row));
   }
@@ -123,7 +129,7 @@ void AddLegend(const auto& answer, Table& table) {
           "can still hurt.");
   explain(true,
           "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of "
-          "delay. ~ is an estimate.");
+          "delay. ~ is an estimate, and ? is unknown.");
 }
 
 Table TimeTable(const pb::Dependencies& answer) {
@@ -169,8 +175,8 @@ Report DescribeGroups(const pb::BlastRadius& answer) {
             {"group", "down", "measured", "inferred", "requests_per_s", "possible", "possible_per_s"}});
   for (const auto& group : answer.groups()) {
     table.rows.push_back({group.name(), Number(group.down_count()), Number(group.measured_count()),
-                          Number(group.inferred_count()), Number(group.requests_per_s()),
-                          Number(group.possible_count()), Number(group.possible_per_s())});
+                          Number(group.inferred_count()), RateCell(group.requests_range()),
+                          Number(group.possible_count()), RateCell(group.possible_range())});
   }
   NoteCut(answer.group_count(), table);
   table.notes.emplace_back(
@@ -203,7 +209,7 @@ Report Describe(const pb::OutsideServers& answer) {
   Table table = {"Outside servers",
                  {"name", "named_by", "calls_per_s", "servers", "callers", "other_clients", "dns_names"}};
   for (const auto& group : answer.groups()) {
-    table.rows.push_back({group.name(), group.named_by(), Number(group.calls_per_s()),
+    table.rows.push_back({group.name(), group.named_by(), RateCell(group.calls_range()),
                           Some(group.servers(), group.server_count()),
                           Some(group.callers(), group.caller_count()),
                           Some(group.other_clients(), group.other_client_count()),
@@ -240,9 +246,10 @@ std::vector<std::string> Briefly(const pb::Unknowns& unknowns) {
   add(unknowns.untested_count(), "untested service");
   add(unknowns.unresolved_count(), "unresolved call");
   add(unknowns.unexplained_count(), "unexplained flow");
-  add(unknowns.silent_host_count(), "silent host");
+  if (unknowns.silent_host_count() > 0) gaps.push_back(query::SilentHosts(unknowns));
   std::vector<std::string> lines = {
       "Rare calls may be missing, and a service that waits may have a fallback."};
+  lines.insert(lines.end(), unknowns.warnings().begin(), unknowns.warnings().end());
   if (!gaps.empty())
     lines.push_back(fmt::format("{} may bear on this. --all says more.", fmt::join(gaps, ", ")));
   return lines;

@@ -14,6 +14,11 @@ std::string NameOf(const pb::Unexplained& entry) {
                      fmt::join(entry.candidates(), "\t"), entry.owner());
 }
 
+void CopyFewCalls(const auto& from, auto& to) {
+  to.clear_few_calls();
+  if (from.has_few_calls()) *to.mutable_few_calls() = from.few_calls();
+}
+
 void ApplyToEdges(const pb::Map& rates, pb::Map& map) {
   absl::flat_hash_map<std::pair<std::string_view, std::string_view>, const pb::Edge*> calls;
   for (const pb::Edge& edge : rates.edges()) calls[{edge.from(), edge.to()}] = &edge;
@@ -22,20 +27,25 @@ void ApplyToEdges(const pb::Map& rates, pb::Map& map) {
     if (found == calls.end()) continue;
     edge.set_calls_per_s(found->second->calls_per_s());
     edge.set_calls_per_request(found->second->calls_per_request());
+    CopyFewCalls(*found->second, edge);
   }
 }
 
 void ApplyToSeenCalls(const pb::Map& rates, pb::Map& map) {
-  absl::flat_hash_map<std::string, std::pair<double, double>> seen;
+  const auto rate = [](const pb::Unexplained& entry) {
+    return std::pair(entry.requests_per_s(), entry.connections_per_s());
+  };
+  absl::flat_hash_map<std::string, const pb::Unexplained*> seen;
   for (const pb::Unexplained& entry : rates.unexplained()) {
-    auto& rate = seen[NameOf(entry)];
-    rate = std::max(rate, std::pair(entry.requests_per_s(), entry.connections_per_s()));
+    const pb::Unexplained*& busiest = seen[NameOf(entry)];
+    if (busiest == nullptr || rate(*busiest) < rate(entry)) busiest = &entry;
   }
   for (pb::Unexplained& entry : *map.mutable_unexplained()) {
     const auto found = seen.find(NameOf(entry));
     if (found == seen.end()) continue;
-    entry.set_requests_per_s(found->second.first);
-    if (entry.open_connections() == 0) entry.set_connections_per_s(found->second.second);
+    entry.set_requests_per_s(found->second->requests_per_s());
+    if (entry.open_connections() == 0) entry.set_connections_per_s(found->second->connections_per_s());
+    CopyFewCalls(*found->second, entry);
   }
 }
 
@@ -51,6 +61,7 @@ pb::Map RatesOf(const pb::Map& section) {
     call.set_to(edge.to());
     call.set_calls_per_s(edge.calls_per_s());
     call.set_calls_per_request(edge.calls_per_request());
+    CopyFewCalls(edge, call);
   }
   for (const pb::Unexplained& entry : section.unexplained())
     (*rates.add_unexplained() = entry).clear_remedy();

@@ -7,6 +7,9 @@ const UNVERSIONED = new Set(["session", "experiments"]);
 const ALWAYS_NEWEST = new Set(["versions", "status"]);
 /** Their parameters may be too long for an address. */
 const LONG = new Set(["perimeter"]);
+/** The page says so if these go unanswered, since it would otherwise show a pause that may not hold. */
+const URGENT = new Set(["status", "experiments", "pause", "resume"]);
+const PATIENCE_MS = 10000;
 
 export class Failure extends Error {
   constructor(readonly status: number, message: string, readonly suggestions: string[]) {
@@ -28,7 +31,7 @@ async function send(path: string, params: Params, method = "GET"): Promise<Respo
   const headers = { Authorization: `Bearer ${encodeURI(token())}` };
   const response = await (LONG.has(path)
     ? fetch(`api/v1/${path}`, { method: "POST", headers, body: new URLSearchParams(toQuery(params)) })
-    : fetch(`api/v1/${path}?${toQuery(params)}`, { method, headers }));
+    : fetch(`api/v1/${path}?${toQuery(params)}`, { method, headers, signal: URGENT.has(path) ? AbortSignal.timeout(PATIENCE_MS) : null }));
   if (response.ok) return response;
   const failure = (await response.json().catch(() => ({}))) as { error?: string; suggestions?: string[] };
   throw new Failure(response.status, failure.error ?? response.statusText, failure.suggestions ?? []);

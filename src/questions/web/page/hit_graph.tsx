@@ -1,7 +1,7 @@
 // A blast radius, or its reverse, as a picture. The line at each service shows its gain and its basis.
 import { Child, h } from "./dom";
-import { clip, rough } from "./format";
-import { addressIn, basisOf, basisStyle, hitGain } from "./hits";
+import { clip } from "./format";
+import { addressIn, basisOf, basisStyle } from "./hits";
 import { Arrow, layers, Vertex } from "./layers";
 import { link } from "./links";
 import { Hit } from "./types";
@@ -10,13 +10,12 @@ const BOX = { width: 140, height: 40, letters: 18 };
 const MOST_DRAWN = 22;
 const THICKEST_GAIN = 4;
 
-const thickness = (hit?: Hit) => (!hit || hit.no_delay_passed ? 1 : 1 + 5 * Math.sqrt(Math.min(hit.estimated_gain, THICKEST_GAIN)));
+const thickness = (hit?: Hit) => (!hit || hit.no_delay_passed ? 1 : 1 + 5 * Math.sqrt(Math.min(hit.gain_range.low, THICKEST_GAIN)));
 
 function vertex(name: string, hit: Hit | undefined, focus: boolean): Vertex {
   const address = addressIn(name);
   const title = hit?.service ?? name;
-  const detail = hit && (hit.no_delay_passed ? basisOf(hit)
-    : hit.slower_ms === undefined ? `gain ${hit.gain === hit.estimated_gain ? "" : "~"}${rough(hit.estimated_gain)}` : `+${rough(hit.slower_ms)} ms`);
+  const detail = hit && (hit.no_delay_passed ? basisOf(hit) : hit.words.slower || `gain ${hit.words.gain.replace(/ \(.*/, "")}`);
   const draw = (x: number, y: number) => (
     <svg-a href={address ? link("blast-radius", { name: hit?.service ?? address }) : link("service", { name })} class={focus ? "node focus" : "node"}>
       <title>{title}</title>
@@ -32,7 +31,7 @@ function arrow(from: string, to: string, hit?: Hit): Arrow {
   const ends = hit?.basis === "measured" ? { from: hit.path[0], to: hit.path[hit.path.length - 1] } : { from, to };
   const draw = (d: string) => (
     <svg-a href={!addressIn(to) && link("why", ends)} class={basisStyle(hit ? basisOf(hit) : "possible")}>
-      <title>{hit ? `${hit.service}: ${basisOf(hit)}, gain ${hitGain(hit)}` : `${from} → ${to}`}</title>
+      <title>{hit ? `${hit.service}: ${basisOf(hit)}, gain ${hit.words.gain}` : `${from} → ${to}`}</title>
       <path d={d} class="target" />
       <path d={d} stroke-width={thickness(hit)} />
     </svg-a>

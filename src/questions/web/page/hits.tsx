@@ -1,7 +1,7 @@
 // The rows of a blast radius, or of its reverse.
 import { Child, h } from "./dom";
-import { number, rough } from "./format";
-import { GAIN_MEANING, gainText } from "./gain";
+import { number } from "./format";
+import { GAIN_MEANING } from "./gain";
 import { link } from "./links";
 import { badge, Column, meter } from "./parts";
 import { Counts, Hit } from "./types";
@@ -13,11 +13,6 @@ export const basisStyle = (basis: string) => `tie ${basis.replace(/ /g, "-")}`;
 export const rowCount = (counts: Counts) => counts.measured_count + counts.inferred_count + counts.possible_count;
 /** The last step of a path may be a server that is no service. Its address then names it in questions. */
 export const addressIn = (step: string) => /^([\da-f]*[.:][\da-f.:]*) port \d+$/.exec(step)?.[1];
-
-export function hitGain(hit: Hit): string {
-  if (hit.no_delay_passed) return hit.gain_high === undefined ? "" : `at most ${rough(hit.gain_high)}`;
-  return gainText(hit) || `~${rough(hit.estimated_gain)}`;
-}
 
 /** Each arrow opens its edge's evidence. */
 export function pathLinks(path: string[]): Child {
@@ -36,7 +31,7 @@ export function basisLegend(counts: Counts): Child {
   return [
     line("measured", counts.measured_count, "an experiment showed the wait. It doesn't show whether there is a fallback."),
     line("inferred", counts.inferred_count, "it follows from other measured waits, which is no claim."),
-    line("possible", counts.possible_count - counts.no_delay_count, "calls lead there, and no test has settled it."),
+    line("possible", counts.possible_count - counts.no_delay_count, "calls lead there, and no test has settled it. Its figures hold only if every call is waited for."),
     line(NO_DELAY, counts.no_delay_count, "small delays had no effect. A wait behind a slower parallel call, or a queue, can still hurt."),
     rowCount(counts) > 0 && <p class="more">{GAIN_MEANING} A thicker line has a higher gain, and ~ marks an estimate from the rates of calls.</p>,
   ];
@@ -44,10 +39,10 @@ export function basisLegend(counts: Counts): Child {
 
 export function hitColumns(...more: Column<Hit>[]): Column<Hit>[] {
   return [
-    ["Basis", (hit) => [badge(basisOf(hit)), hit.dependence === "seen" && badge("seen"), hit.stale && badge("stale")]],
-    ["Requests hit", (hit) => (hit.estimated_per_s === undefined ? "unknown" : `${rough(hit.estimated_per_s)}/s`), "number"],
-    ["Share", (hit) => (hit.estimated_share === undefined ? "unknown" : meter(hit.estimated_share, hit.share === undefined))],
-    ["Gain", hitGain, "number"],
+    ["Basis", (hit) => <span class="badge" data-tone={basisOf(hit)}>{hit.words.basis}</span>],
+    ["Requests/s", (hit) => hit.words.requests_per_s, "number"],
+    ["Share", (hit) => meter(hit.estimated_share ?? hit.share_range.low, hit.words.share)],
+    ["Gain", (hit) => hit.words.gain, "number"],
     ...more,
     ["Path", (hit) => [pathLinks(hit.path), hit.path_has_gaps && badge("unmapped steps")]],
   ];

@@ -21,9 +21,15 @@ export function link(view: string, params: Params = {}): string {
   return `#/${view}${query && "?" + query}`;
 }
 
+/** Opens the link, and asks again if it is open already. */
+export function ask(href: string): void {
+  if (location.hash === href) dispatchEvent(new Event("hashchange"));
+  else location.hash = href;
+}
+
 /** A link to this view, with some parameters changed. */
 export function relink(changes: Params): string {
   const { view, params } = here();
   const kept = [...params.keys()].map((name) => [name, params.getAll(name)] as const);
-  return link(view, { ...Object.fromEntries(kept), ...changes });
+  return link(view, { ...Object.fromEntries(kept), instead_of: null, ...changes });
 }

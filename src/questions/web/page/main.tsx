@@ -5,7 +5,7 @@ import { here, link, relink } from "./links";
 import { action, heading, joined } from "./parts";
 import { enterView, leaveView } from "./place";
 import { searchBox } from "./search";
-import { blastRadiusView } from "./views/blast_radius";
+import { blastRadiusView, questionForm } from "./views/blast_radius";
 import { changesView } from "./views/changes";
 import { coverageView } from "./views/coverage";
 import { experimentsView } from "./views/experiments";
@@ -75,10 +75,14 @@ function failureView(error: Error): View {
   }
   const { view, params } = here();
   const suggestions = error instanceof Failure && params.has("name") ? error.suggestions : [];
-  const offer = suggestions.length > 0 && <>Open {joined(suggestions.map((name) => <a href={link(view, { name })}>{name}</a>), " or ")}.</>;
+  const asked = params.getAll("name");
+  const misspelt = asked.find((name) => error.message.includes(`"${name}"`)) ?? asked[0];
+  const corrected = (name: string) => relink({ name: asked.map((one) => (one === misspelt ? name : one)) });
+  const offer = suggestions.length > 0 && <>Open {joined(suggestions.map((name) => <a href={corrected(name)}>{name}</a>), " or ")}.</>;
   const message = error instanceof Failure ? error.message : `no answer from the server (${error.message})`;
   const newest = params.has("version") && <a href={relink({ version: null })}>Go to the newest version</a>;
-  return { title: "No answer", body: heading("No answer", message, offer || <button onclick={render}>Try again</button>, newest) };
+  const notice = heading("No answer", message, offer || <button onclick={render}>Try again</button>, newest);
+  return { title: "No answer", body: <>{notice}{view === "blast-radius" && questionForm(params)}</> };
 }
 
 function versionChip(version?: number): Child {
@@ -117,6 +121,7 @@ async function render(): Promise<void> {
     </>,
   );
   main.replaceChildren(shown.body);
+  if (params.has("instead_of")) main.prepend(<p class="error" role="alert">Nothing is named “{params.get("instead_of")}”. This is the nearest name.</p>);
   enterView(main.dataset.view !== view || params.has("name") || params.has("from"));
   main.dataset.view = view;
   main.setAttribute("aria-busy", "false");

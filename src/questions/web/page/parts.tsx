@@ -1,7 +1,7 @@
 // The pieces that views are made of.
 import { download } from "./api";
 import { Child, Fragment, h } from "./dom";
-import { known, number, percent, rough } from "./format";
+import { known, number, percent } from "./format";
 import { link, Params } from "./links";
 import { tablePlace } from "./place";
 import { Gaps } from "./types";
@@ -37,8 +37,8 @@ export function figures(...items: [label: string, value: Child][]): HTMLElement 
   return <dl class="figures">{items.map(([label, value]) => <div><dt>{label}</dt><dd>{value}</dd></div>)}</dl>;
 }
 
-export function meter(share: number, estimated = false): Child {
-  return <span class="meter"><progress value={share} />{estimated ? `~${rough(share * 100)}%` : percent(share)}</span>;
+export function meter(share: number, text = percent(share)): Child {
+  return <span class="meter"><progress value={share} />{text}</span>;
 }
 
 export function picker(label: string, options: [text: string, href: string][], chosen: number): HTMLElement {
@@ -115,7 +115,7 @@ export function gapTables(gaps: Gaps): [title: string, total: number, table: HTM
       ["To", (row) => (row.to ? serviceLink(row.to) : `${row.server_address} port ${row.port}`)],
       ["Kind", (row) => badge(row.transport)],
       ["Requests", (row) => known(row.requests_per_s, "/s"), "number"],
-      ["Connections", (row) => (row.open_connections ? `${number(row.open_connections)} open` : `${number(row.connections_per_s)}/s`), "number"],
+      ["Connections", (row) => (row.open_connections ? `${number(row.open_connections)} open` : known(row.connections_per_s, "/s")), "number"],
       ["May be", (row) => names(row.candidates, serviceLink, 3)],
       settle,
     ], { total: gaps.unexplained_count })],

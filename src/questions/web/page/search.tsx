@@ -2,9 +2,11 @@ import { get } from "./api";
 import { h } from "./dom";
 import { link } from "./links";
 
-function destination({ type, name }: { type: string; name: string }): string {
-  if (type === "service") return link("service", { name });
-  return type === "label" ? link("perimeter", { label: name }) : link("blast-radius", { name, scope: type });
+function destination({ type, name }: { type: string; name: string }, typed: string): string {
+  const isAddress = /^[\d.]+$|:/.test(typed);
+  const instead_of = isAddress || name.toLowerCase().includes(typed.toLowerCase()) ? null : typed;
+  if (type === "service") return link("service", { name, instead_of });
+  return type === "label" ? link("perimeter", { label: name, instead_of }) : link("blast-radius", { name, scope: type, instead_of });
 }
 
 /** A search box. "/" focuses it, the arrow keys choose, and Enter opens. */
@@ -26,7 +28,7 @@ export function searchBox(): HTMLElement {
   async function search(): Promise<void> {
     const typed = input.value;
     const found = await get("search", { q: typed.trim() }).then(
-      ({ matches }) => matches.map((m) => <a role="option" href={destination(m)}>{m.name}<small>{m.type}</small></a>),
+      ({ matches }) => matches.map((m) => <a role="option" href={destination(m, typed.trim())}>{m.name}<small>{m.type}</small></a>),
       (failure: Error) => [<p>{failure.message}</p>],
     );
     if (typed !== input.value) return;
@@ -50,7 +52,7 @@ export function searchBox(): HTMLElement {
     setTimeout(() => list.replaceChildren());
   });
   addEventListener("keydown", (event) => {
-    if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
+    if (event.key !== "/" || event.target instanceof HTMLInputElement || event.target instanceof HTMLTextAreaElement) return;
     event.preventDefault();
     input.focus();
   });

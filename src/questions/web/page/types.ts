@@ -1,10 +1,12 @@
 // The parts of the API's answers that the page reads. proto/answers.proto defines them.
 
+export interface Interval { low: number; high?: number }
 export interface Gain { gain?: number; gain_low?: number; gain_high?: number }
 export interface Edge extends Gain {
   from: string; to: string; kind: string; experiment: string; statistic: number; threshold: number;
   calls_per_request: number; lag_ms: number; first_confirmed?: string; last_confirmed?: string; stale: boolean;
-  calls_per_s: number; waits?: { experiment: string; statistic: number }; why_no_gain_high?: string;
+  calls_per_s: number; waits?: { experiment: string; statistic: number; threshold: number; last_confirmed?: string };
+  why_no_gain_high?: string;
 }
 export interface SeenCall { from: string; to: string; calls_per_s: number }
 export interface Gaps {
@@ -20,7 +22,9 @@ export interface Gaps {
 export interface Hit extends Gain {
   service: string; basis: string; path: string[]; path_has_gaps: boolean; share?: number; requests_per_s?: number;
   stale: boolean; dependence: string; calls_per_s: number; no_delay_passed: boolean; entry_point: boolean;
-  estimated_share?: number; estimated_per_s?: number; estimated_gain: number; slower_ms?: number;
+  estimated_share?: number; estimated_per_s?: number; estimated_gain?: number; slower_ms?: number;
+  share_range: Interval; gain_range: Interval;
+  words: { basis: string; requests_per_s: string; share: string; gain: string; slower: string };
 }
 export interface Counts { measured_count: number; inferred_count: number; possible_count: number; no_delay_count: number }
 export interface Test {
@@ -52,7 +56,8 @@ export interface Answers {
     failed: { service: string; share: number; entry_point: boolean }[]; down_count: number; failed_count: number;
     other_clients: { client: string; owner: string }[]; other_client_count: number;
     affected: Hit[]; suspects: string[]; suspect_count: number;
-    by: string; groupings: string[]; groups: (Counts & { name: string; down_count: number; requests_per_s: number })[]; group_count: number;
+    by: string; groupings: string[]; groups: (Counts & { name: string; down_count: number; requests_per_s: number; requests_range: Interval })[];
+    group_count: number;
   };
   dependencies: Answer & Counts & {
     service: string; dependencies: Hit[]; outside: Hit[]; outside_count: number; latency_ms?: number;
@@ -61,7 +66,7 @@ export interface Answers {
   outside: Answer & {
     groups: {
       name: string; named_by: string; calls_per_s: number; servers: string[]; dns_names: string[]; callers: string[];
-      other_clients: string[];
+      other_clients: string[]; calls_range: Interval;
     }[];
     group_count: number;
   };
@@ -82,7 +87,10 @@ export interface Answers {
   health: { edges: { from: string; to: string; now?: Figures; day?: Figures }[]; edge_count: number; notes: string[] };
   check: {
     version: number; notes: string[];
-    rules: { name: string; verdict: string; problem: string; breach_count: number; doubt_count: number; breaches: Breach[]; doubts: Breach[] }[];
+    rules: {
+      name: string; verdict: string; problem: string; breach_count: number; doubt_count: number; breaches: Breach[]; doubts: Breach[];
+      gaps: string[];
+    }[];
   };
   coverage: Gaps & {
     version: number; services: number; calls: number; waits: number; seen: number; stale: number;

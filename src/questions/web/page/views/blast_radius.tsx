@@ -1,9 +1,9 @@
 import { get } from "../api";
 import { Child, Fragment, h } from "../dom";
-import { count, known, number, rough } from "../format";
+import { count, known, number, rate } from "../format";
 import { hitGraph } from "../hit_graph";
 import { basisLegend, hitColumns, rowCount } from "../hits";
-import { link, relink } from "../links";
+import { ask, link, relink } from "../links";
 import { badge, card, Column, csvButton, heading, meter, MOST_ROWS, names, picker, serviceLink, table, unknowns } from "../parts";
 import { Answers, Hit } from "../types";
 import { Viewer } from "./view";
@@ -22,7 +22,7 @@ export function affectedCard(blast: Blast, tools?: Child): HTMLElement {
     line("suspected", blast.suspect_count, ["traffic of unknown origin may be theirs. ", names(blast.suspects)]),
     line("other", blast.other_client_count, ["clients not known to be services. ", names(others, String)]),
   ];
-  const slower: Column<Hit>[] = blast.slow_ms ? [["Slower by", (hit) => hit.slower_ms !== undefined && `~${rough(hit.slower_ms)} ms`, "number"]] : [];
+  const slower: Column<Hit>[] = blast.slow_ms ? [["Slower by", (hit) => hit.words.slower, "number"]] : [];
   const unknownOnly = blast.affected.length === 0 && blast.suspect_count + blast.other_client_count > 0;
   return card("Blast radius", [tools, csvButton("blast-radius", questionOf(blast))],
     basisLegend(blast), slower.length > 0 && <p class="more">{EXTRAPOLATION}</p>, hitGraph("Blast radius", blast.affected),
@@ -41,19 +41,19 @@ function groupCard(blast: Blast): Child {
       [blast.slow_ms ? "Slow" : "Down", (group) => known(group.down_count), "number"],
       ["Measured", (group) => known(group.measured_count), "number"],
       ["Inferred", (group) => known(group.inferred_count), "number"],
-      ["Requests hit", (group) => known(group.requests_per_s, "/s"), "number"],
+      ["Requests hit", (group) => rate(group.requests_per_s, group.requests_range), "number"],
       ["Possible", (group) => known(group.possible_count), "number"],
     ], { total: blast.group_count }));
 }
 
-function questionForm(params: URLSearchParams): HTMLElement {
+export function questionForm(params: URLSearchParams): HTMLElement {
   const submit = (event: Event) => {
     event.preventDefault();
     const fields = new FormData(event.target as HTMLFormElement);
     const text = (name: string) => (fields.get(name) as string).trim();
     const name = text("name").split("\n").map((line) => line.trim()).filter(Boolean);
     const scope = name.join() === params.getAll("name").join() ? params.get("scope") : null;
-    location.hash = link("blast-radius", { name, scope, slow: text("slow").replace(/ /g, "") || null, by: params.get("by") });
+    ask(link("blast-radius", { name, scope, slow: text("slow").replace(/ /g, "") || null, by: params.get("by") }));
   };
   return (
     <form class="card fields" onsubmit={submit}>

@@ -43,11 +43,15 @@ export const changesView: Viewer = async (params) => {
   }
   const change = params.get("change");
   const diff = await get("diff", { since: since ?? version, version, change, limit: MOST_ROWS });
-  const choose = (label: string, param: string, chosen: number) => picker(
-    label,
-    versions.map((v) => [`v${v.version}, ${time(v.published)}`, relink({ since: diff.from_version, [param]: v.version })]),
-    versions.findIndex((v) => v.version === chosen),
-  );
+  const choose = (label: string, param: string, chosen: number) => {
+    const listed = versions.some((v) => v.version === chosen) ? versions : [...versions, { version: chosen, published: undefined }];
+    const text = (v: typeof listed[0]) => (v.published ? `v${v.version}, ${time(v.published)}` : `v${v.version}`);
+    return picker(
+      label,
+      listed.map((v) => [text(v), relink({ since: diff.from_version, [param]: v.version })]),
+      listed.findIndex((v) => v.version === chosen),
+    );
+  };
   const tools = [
     choose("From", "since", diff.from_version), choose("to", "until", version), sinceForm(),
     csvButton("diff", { since: diff.from_version, version, change }),

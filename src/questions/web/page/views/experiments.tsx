@@ -6,11 +6,14 @@ import { Answers } from "../types";
 import { Viewer } from "./view";
 
 const REFRESH_MS = 2000;
+const DOUBLE_CLICK_MS = 1500;
 const ROWS = 100;
 const CONFLICT = 409;
 const OUTDATED = "Your click was not applied, as the settings had changed. Click again if you still want it.";
 
 type Experiment = Answers["experiments"]["experiments"][0];
+
+let pausedAt = -Infinity;
 
 function budgetUse({ holds_per_s, requests_per_s, budget_ppm }: Experiment): number {
   return holds_per_s / ((requests_per_s * budget_ppm) / 1e6) || 0;
@@ -35,8 +38,12 @@ async function snapshot(mayOperate: boolean, refresh: (notice?: string) => Promi
   const paused = status.policy?.paused ?? false;
   const sum = (of: (row: Experiment) => number) => (Array.isArray(listed) ? number(listed.reduce((total, row) => total + of(row), 0)) : "?");
   // A click is for the settings that are shown, so however late it arrives, it undoes no other change.
-  const change = () => post(paused ? "resume" : "pause", { revision: status.settings_revision })
-    .then(() => refresh(), (failure: Failure) => (failure.status === CONFLICT ? refresh(OUTDATED) : Promise.reject(failure)));
+  const change = async () => {
+    if (!paused) pausedAt = performance.now();
+    else if (performance.now() < pausedAt + DOUBLE_CLICK_MS) return;
+    await post(paused ? "resume" : "pause", { revision: status.settings_revision })
+      .then(() => refresh(), (failure: Failure) => refresh(failure.status === CONFLICT ? OUTDATED : `Your click was not confirmed: ${failure.message}`));
+  };
   const toggle = action(paused ? "Resume experiments" : "Pause all experiments", change,
     { class: paused ? "primary" : "danger", disabled: !mayOperate });
   return (
@@ -61,15 +68,19 @@ export const experimentsView: Viewer = async () => {
   const warning = <p class="error" role="alert" />;
   const body = <div class="stack" />;
   const notice = <p class="error" role="alert" />;
-  const refresh = async (text = "") => {
-    notice.textContent = text;
-    body.replaceChildren(...(text ? [notice] : []), await snapshot(session.role === "operator", refresh));
+  const refresh = async (text = "", polled = false) => {
+    if (!polled) notice.textContent = text;
+    if (text) body.prepend(notice);
+    const fresh = await snapshot(session.role === "operator", refresh);
+    // A redraw would take the keyboard's place away, and fold a table that has been opened.
+    const inUse = body.querySelector(":focus-visible, :active") || body.querySelectorAll("tbody tr").length > 2 * ROWS;
+    const state = (view: HTMLElement) => view.querySelector("h1")?.textContent;
+    warning.remove();
+    if (!polled || !inUse || state(fresh) !== state(body)) body.replaceChildren(...(notice.textContent ? [notice] : []), fresh);
   };
   const poll = async () => {
     if (!body.isConnected) return;
-    // A redraw would take the keyboard's place away, and fold a table that has been opened.
-    const inUse = body.querySelector(":focus-visible, :active") || body.querySelectorAll("tbody tr").length > 2 * ROWS;
-    if (!inUse) await refresh(notice.textContent ?? "").catch((failure: Error) => {
+    await refresh("", true).catch((failure: Error) => {
       warning.textContent = `These figures are out of date: ${failure.message}`;
       body.prepend(warning);
     });

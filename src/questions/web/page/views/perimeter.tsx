@@ -53,7 +53,8 @@ async function chosenView(params: URLSearchParams): Promise<View> {
   const question = questionIn(params);
   const answer = await get("perimeter", { ...question, limit: MOST_ROWS });
   const { version, neighbours } = answer;
-  const title = params.getAll("label").join(", ") || count(answer.services.length, "service");
+  const chosen = [...params.getAll("label"), ...params.getAll("service"), ...params.getAll("around").map((name) => `${name} & co`)];
+  const title = params.has("label") ? chosen.join(", ") : count(answer.services.length, "service");
   const named = { ...question, version, name: params.get("name") ?? answer.suggested_name };
   const calls = (proved: number, seen: number) => `${number(proved + seen)}${seen ? ` (${number(proved)} proved)` : ""}`;
   const body = (

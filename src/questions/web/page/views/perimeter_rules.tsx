@@ -2,7 +2,7 @@
 import { download, get, getText } from "../api";
 import { Child, Fragment, h } from "../dom";
 import { count, number } from "../format";
-import { here, Params, relink } from "../links";
+import { ask, here, Params, relink } from "../links";
 import { action, card, csvButton, saveButton, table } from "../parts";
 import { Answers } from "../types";
 
@@ -28,10 +28,16 @@ export function choiceCard(params: URLSearchParams, suggestedName = ""): HTMLEle
     const values = (between: RegExp) => (name: string) =>
       [name, ((form.get(name) ?? "") as string).split(between).map((text) => text.trim()).filter(Boolean)] as const;
     const words = ["name", ...Object.keys({ ...WORDS, ...FLAGS })];
-    location.hash = relink(Object.fromEntries([...Object.keys(LISTS).map(values(/\n/)), ...words.map(values(/[\s,]/))]));
+    ask(relink(Object.fromEntries([...Object.keys(LISTS).map(values(/\n/)), ...words.map(values(/[\s,]/))])));
+  };
+  const edit = (event: Event) => {
+    const form = event.currentTarget as HTMLFormElement;
+    form.classList.add("edited");
+    document.querySelector("pre.rules")?.replaceChildren();
+    if ((event.target as HTMLInputElement).type === "checkbox") form.requestSubmit();
   };
   return card("What is inside, and who is admitted", null,
-    <form onsubmit={submit}>
+    <form onsubmit={submit} oninput={edit}>
       <div class="fields">
         {Object.entries(LISTS).map(([name, text]) => (
           <label class="wide">{text}<textarea name={name} rows={3} placeholder="One on each line">{params.getAll(name).join("\n")}</textarea></label>
@@ -77,10 +83,15 @@ export function rulesCard(question: Named, { hosts, warnings }: Answers["perimet
   const kind = (<select aria-label="Rules">{kinds.map(([text]) => <option>{text}</option>)}</select>) as HTMLSelectElement;
   const trial = (<input type="checkbox" name="trial" />) as HTMLInputElement;
   const shown = <pre class="rules" />;
-  const chosen = () => ({ ...question, ...kinds[kind.selectedIndex][1], trial: String(trial.checked) });
+  const chosen = () => {
+    if (document.querySelector("form.edited")) throw new Error("The choices above have changed. Press “Draw it” first. ");
+    return { ...question, ...kinds[kind.selectedIndex][1], trial: String(trial.checked) };
+  };
   const view = async () => {
     shown.replaceChildren();
-    shown.textContent = await getText("perimeter", chosen());
+    const asked = chosen();
+    const text = await getText("perimeter", asked);
+    if (JSON.stringify(asked) === JSON.stringify(chosen())) shown.textContent = text;
   };
   const file = () => kinds[kind.selectedIndex][2].replace(name, trial.checked ? `${name}_trial` : name);
   const lists = [csvButton("perimeter", question), saveButton("List to review", "perimeter", { ...question, format: "review" }, `${name}.txt`)];
@@ -88,11 +99,11 @@ export function rulesCard(question: Named, { hosts, warnings }: Answers["perimet
     <p>They are named <code>{name}</code>, and replace only rules of that name.</p>,
     warnings.map((warning) => <p>{warning}</p>),
     notes,
-    <div class="fields">
+    <div class="fields" onchange={() => shown.replaceChildren()}>
       {kind}
       <label>{trial} A trial, which only notes whom it would refuse</label>
       {action("View", view)}
-      {action("Download", () => download("perimeter", chosen(), file()))}
+      {action("Download", async () => download("perimeter", chosen(), file()))}
     </div>,
     shown);
 }

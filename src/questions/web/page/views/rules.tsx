@@ -1,12 +1,13 @@
 import { Child, h } from "../dom";
 import { pathLinks } from "../hits";
-import { badge, card, csvButton, table } from "../parts";
+import { badge, card, csvButton, names, table } from "../parts";
 import { Answers } from "../types";
 
 function verdict(rule: Answers["check"]["rules"][0]): Child {
   const pairs = [...rule.breaches, ...rule.doubts];
   return [
     <p>{badge(rule.verdict)} <strong>{rule.name}</strong> {rule.problem}</p>,
+    rule.gaps.length > 0 && <p class="more">{names(rule.gaps.map((gap) => gap.replace(/\.$/, "")), String, 3)}</p>,
     pairs.length > 0 && table(pairs, [
       ["From", (pair) => pair.from],
       ["To", (pair) => pair.to],

@@ -9,17 +9,19 @@ import { badge, card, figures, heading, hostLink, names, serviceLink, table, unk
 import { Answers, Edge, Test } from "../types";
 import { Viewer } from "./view";
 
-function edgeFigures(edge: Edge): HTMLElement {
-  const measures: [string, string][] = edge.kind === "depends" ? [["Gain", gainText(edge)]] : [
+interface Proof { statistic: number; threshold: number; last_confirmed?: string }
+
+function proofFigures(proof: Proof, edge?: Edge): HTMLElement {
+  const measures: [string, string][] = !edge ? [] : edge.kind === "depends" ? [["Gain", gainText(edge)]] : [
     ["Calls", known(edge.calls_per_s, "/s")],
     ["Calls a request", known(edge.calls_per_request)],
     ["Lag", known(edge.lag_ms, " ms")],
   ];
   return figures(
-    ["Evidence (log e-value)", number(edge.statistic)],
-    ["Threshold", known(edge.threshold)],
+    ["Evidence (log e-value)", number(proof.statistic)],
+    ["Threshold", known(proof.threshold)],
     ...measures,
-    ["Last confirmed", <small>{time(edge.last_confirmed)}</small>],
+    ["Last confirmed", <small>{time(proof.last_confirmed)}</small>],
   );
 }
 
@@ -47,15 +49,17 @@ function historyCard({ history }: Answers["why"]): HTMLElement {
 
 export const whyView: Viewer = async (params) => {
   const why = await get("why", { from: params.get("from"), to: params.get("to") });
-  const edge = why.edges.find((one) => one.experiment === params.get("experiment")) ??
-    why.edges.find(({ kind }) => kind === "depends") ?? why.edges.find(({ kind }) => kind === "calls") ?? why.edges[0];
-  const experiment = params.get("experiment") ?? edge?.experiment ?? why.tests[why.tests.length - 1]?.experiment;
-  const test = why.tests.find((stored) => stored.experiment === experiment);
+  const usual = why.edges.find(({ kind }) => kind === "depends") ?? why.edges.find(({ kind }) => kind === "calls") ?? why.edges[0];
+  const experiment = params.get("experiment") ?? usual?.experiment ?? why.tests[why.tests.length - 1]?.experiment;
+  const isChosen = (one?: { experiment: string }) => one !== undefined && one.experiment === experiment;
+  const edge = [usual, ...why.edges].find((one) => isChosen(one) || isChosen(one?.waits));
+  const test = why.tests.find(isChosen);
+  const proof = [edge, edge?.waits, test, ...why.history].find(isChosen);
   const body = (
     <>
       {heading("Evidence", [serviceLink(why.from), " → ", serviceLink(why.to)], why.verdict,
         why.path.length > 2 && ["Shortest chain of calls: ", pathLinks(why.path)])}
-      {edge && edgeFigures(edge)}
+      {proof && proofFigures(proof, edge)}
       {edge?.why_no_gain_high && <p class="more">The gain has no upper bound: {edge.why_no_gain_high}</p>}
       {test && testCard(test, why.explanations[test.experiment])}
       {!test && experiment && card(["Experiment ", <code>{experiment}</code>], null,

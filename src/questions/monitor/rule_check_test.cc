@@ -1,0 +1,161 @@
+#include "questions/monitor/rule_check.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "questions/query/test_maps.h"
+
+namespace ripplemap::monitor {
+namespace {
+
+using query::AddCallTo;
+using query::AddEdge;
+using query::AddSeen;
+
+// The shop's catalog, watched everywhere, with traffic at each service and no call between them.
+class Rules : public testing::Test {
+ protected:
+  Rules() {
+    *map_.mutable_catalog() = query::ShopMap().catalog();
+    for (const pb::Catalog::Host& host : map_.catalog().hosts()) map_.add_unix_hosts(host.name());
+    for (const auto& service : map_.catalog().services())
+      (*map_.mutable_requests_per_s())[service.name()] = 10;
+  }
+
+  pb::RuleCheck::Rule Check(const std::string& rule) const {
+    NeverRules rules;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(rule, rules.Add()));
+    const auto earlier = [this](const std::string&) {
+      return std::make_shared<const query::Graph>(std::make_shared<const pb::Map>(earlier_));
+    };
+    return CheckRules(query::GraphOf(map_), rules, earlier, 10).rules(0);
+  }
+  std::string Verdict(const std::string& rule) const { return Check(rule).verdict(); }
+
+  static pb::Unexplained& On(const char* host, const char* owner, pb::Unexplained& traffic) {
+    traffic.set_host(host);
+    traffic.set_owner(owner);
+    return traffic;
+  }
+  pb::Catalog::Service& Service(const std::string& name) {
+    return *std::ranges::find(*map_.mutable_catalog()->mutable_services(), name, &pb::Catalog::Service::name);
+  }
+  pb::Catalog::Service& List(const char* name, const char* host, int port) {
+    pb::Catalog::Service& service = *map_.mutable_catalog()->add_services();
+    service.set_name(name);
+    service.add_hosts(host);
+    service.set_port(port);
+    return service;
+  }
+
+  pb::Map map_;
+  pb::Map earlier_;
+};
+
+constexpr char kWebOnLedger[] = "from: 'web' to: 'ledger' depends: true";
+
+TEST_F(Rules, AreInDoubtWhileAHostThatCouldBreakThemIsSilent) {
+  AddEdge(map_, "web", "orders");
+  const auto concerned = {"from: 'orders' to: '(outside)'", "to: 'orders' except: 'web'", "to: '(outside)'",
+                          kWebOnLedger};
+  for (const char* rule : concerned) EXPECT_EQ(Verdict(rule), kKept) << rule;
+  map_.add_silent_hosts("app1");
+  for (const char* rule : concerned) {
+    EXPECT_EQ(Verdict(rule), kInDoubt) << rule;
+    EXPECT_THAT(Check(rule).gaps(), testing::ElementsAre(testing::StartsWith("app1 is silent")));
+  }
+  EXPECT_EQ(Verdict("from: 'auth' to: 'orders'"), kKept);
+  EXPECT_EQ(Verdict("from: 'auth' to: 'orders' depends: true"), kKept);
+  EXPECT_EQ(Verdict("from: 'web' to: 'orders'"), kBroken);
+}
+
+TEST_F(Rules, AreInDoubtWhereRecordsAreUnreadOrUnixSocketsUnwatched) {
+  map_.clear_unix_hosts();
+  EXPECT_EQ(Verdict("from: 'admin' to: 'auth'"), kInDoubt);
+  EXPECT_EQ(Verdict(kWebOnLedger), kKept);
+  map_.mutable_unread_since();
+  EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
+}
+
+TEST_F(Rules, FollowRelaysThatTheCatalogLacks) {
+  On("edge1", "", AddCallTo(map_, "web", "127.0.0.1", 6432));
+  AddSeen(map_, "", "ledger").set_client_address("10.7.0.1");
+  EXPECT_EQ(Verdict(kWebOnLedger), kKept);
+  On("edge1", "pooler", AddCallTo(map_, "", "10.7.0.1", 6000));
+  EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
+  EXPECT_EQ(Verdict("from: 'auth' to: 'ledger' depends: true"), kKept);
+}
+
+TEST_F(Rules, AreBrokenByASharedProcessOnlyIfAllInItAreForbidden) {
+  pb::Unexplained& call = On("sec1", "java", AddSeen(map_, "", "ledger"));
+  call.add_candidates("auth");
+  call.add_candidates("admin");
+  EXPECT_EQ(Verdict("from: 'auth' to: 'ledger'"), kInDoubt);
+  EXPECT_EQ(Verdict("from: 'auth' to: 'ledger' depends: true"), kInDoubt);
+  EXPECT_EQ(Verdict("from: 'a*' to: 'ledger'"), kBroken);
+  call.set_may_be_another(true);
+  EXPECT_EQ(Verdict("from: 'a*' to: 'ledger'"), kInDoubt);
+}
+
+TEST_F(Rules, RestrictALabelInAnyCaseAndExceptOnlyWhatIsWritten) {
+  (*Service("ledger").mutable_labels())["team"] = "PAY";
+  AddEdge(map_, "ledger", "auth");
+  EXPECT_EQ(Verdict("from: 'team=pay' to: 'auth'"), kBroken);
+  EXPECT_EQ(Verdict("to: 'auth' except: 'team=pay'"), kBroken);
+  EXPECT_EQ(Verdict("to: 'auth' except: 'team=PAY'"), kKept);
+}
+
+TEST_F(Rules, DoNotExceptAClientByAPatternForServices) {
+  pb::Unexplained& client = AddSeen(map_, "", "ledger");
+  client.set_client_address("192.0.2.9");
+  EXPECT_EQ(Verdict("to: 'ledger' except: ['a*', 'add*']"), kBroken);
+  EXPECT_EQ(Verdict("to: 'ledger' except: 'address 192.*'"), kKept);
+  client.set_expected(true);  // as at a NodePort
+  EXPECT_EQ(Verdict("to: 'ledger'"), kBroken);
+}
+
+TEST_F(Rules, TakeNoOldCallForNewWhenItsEndsAreListedOrRenamed) {
+  On("edge1", "", AddCallTo(map_, "web", "10.0.0.3", 6379));
+  On("app1", "backup.service", AddSeen(map_, "", "ledger"));
+  AddEdge(map_, "auth", "ledger");
+  earlier_ = map_;
+  List("cache", "cron1", 6379);
+  List("backup", "app1", 0).mutable_program()->set_unit("backup.service");
+  Service("auth").set_name("login");
+  Service("ledger").set_name("books");
+  map_.clear_edges();
+  map_.mutable_unexplained()->RemoveLast();
+  AddEdge(map_, "login", "books");
+  AddEdge(map_, "backup", "books");
+  constexpr char kRule[] = "to: ['cache', 'books'] new_since: '1'";
+  EXPECT_EQ(Verdict(kRule), kKept);
+  AddEdge(map_, "orders", "books");
+  List("newcomer", "sec1", 9000);
+  AddEdge(map_, "newcomer", "books");
+  EXPECT_EQ(Check(kRule).breach_count(), 2);
+}
+
+TEST_F(Rules, TakeNoOldCallerForNewWhenOnlyItsHostIsKnown) {
+  AddEdge(map_, "web", "ledger");
+  earlier_ = map_;
+  On("edge1", "", AddSeen(map_, "", "ledger"));
+  EXPECT_EQ(Verdict("to: 'ledger' new_since: '1'"), kInDoubt);
+}
+
+// Work that grows with the square of the services would take an hour.
+TEST(ManyRules, AreCheckedAtTheCatalogsLimits) {
+  pb::Map map;
+  for (int i = 0; i < 40'000; ++i) AddEdge(map, fmt::format("front{}", i % 200), fmt::format("back{}", i));
+  NeverRules rules;
+  for (int i = 0; i < 200; ++i) {
+    pb::Catalog::NeverRule& rule = *rules.Add();
+    rule.set_depends(true);
+    rule.add_from(fmt::format("front{}", i));
+    rule.add_to("back*");
+  }
+  const pb::RuleCheck check = CheckRules(query::GraphOf(map), rules, {}, 1);
+  EXPECT_EQ(std::ranges::count(check.rules(), 1, &pb::RuleCheck::Rule::doubt_count), 200);
+}
+
+}  // namespace
+}  // namespace ripplemap::monitor

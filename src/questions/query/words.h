@@ -1,0 +1,22 @@
+// Figures in words. The command and the page both print these, so they can't differ.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "questions/query/call_rate.h"
+
+namespace ripplemap::query {
+
+// To three digits, or to a whole number.
+std::string Rounded(double value);
+// For an estimate, which deserves two digits at most.
+std::string Rough(double value);
+// "20", "3 to 20", "at least 3" or "?". `mark` comes before each figure that is estimated.
+std::string RangeText(Interval range, std::string_view mark = "", std::string_view unit = "");
+
+// Words the rest of the row. `slow_ms` is 0 unless what is named only gets slower.
+void AddWords(double slow_ms, pb::BlastRadius::Hit& hit);
+
+}  // namespace ripplemap::query
