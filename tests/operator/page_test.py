@@ -64,7 +64,8 @@ def shop_versions(gains: dict[tuple[str, str], float]) -> list[dict[str, Any]]:
     newer["edges"].append({**DEPENDS, "gain": 2, "gain_low": 1.5})
     newer["edges"][2]["waits"]["share"] = 1
     if gains:
-        del newer["unresolved"]  # which would leave the shares open
+        del newer["unresolved"]  # these two would leave other ways to ledger open
+        newer["edges"][4]["calls_per_request"] = 0.2
     for (caller, callee), gain in gains.items():
         newer["edges"].append({"from": caller, "to": callee, "kind": "depends", "gain": gain})
     newer["catalog"]["never"] = [{"name": "apart", "from": ["web"], "depends": True, "to": ["ledger"]}]

@@ -11,6 +11,7 @@ namespace ripplemap {
 // Never negative. By default, nothing else is known.
 struct Interval {
   static constexpr double kEndless = std::numeric_limits<double>::infinity();
+  static constexpr double kNarrow = 1.35;
 
   double low = 0;
   double high = kEndless;
@@ -23,10 +24,16 @@ struct Interval {
   }
 
   bool bounded() const { return high < kEndless; }
-  // Whether its middle is good to 15%.
-  bool narrow() const { return high <= 1.35 * low; }
+  // Whether its middle is good to about 15%.
+  bool narrow() const { return high <= kNarrow * low; }
   // The one figure that may stand for it.
   std::optional<double> point() const { return narrow() ? std::optional((low + high) / 2) : std::nullopt; }
+  // For a narrow one: the figure nearest to `guess` that is no further from either end than a middle may be.
+  double NearestTo(double guess) const {
+    constexpr double kMiddle = (1 + kNarrow) / 2;
+    return std::clamp(std::min(std::max(guess, high * kMiddle / kNarrow), low * kMiddle), low,
+                      std::max(low, high));
+  }
 
   friend Interval operator+(Interval a, Interval b) { return {a.low + b.low, a.high + b.high}; }
   Interval& operator+=(Interval more) { return *this = *this + more; }

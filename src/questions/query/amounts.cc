@@ -198,7 +198,8 @@ Interval Amount::HitPerSecond(const Graph& graph, ServiceId subject) const {
 
 void Amount::Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hit& hit) const {
   const bool measured = hit.basis() != "possible" && proved.low > 0 && proved.narrow();
-  const Interval estimated = measured ? proved : counted.share;
+  const Interval estimated =
+      measured ? Interval::Exactly(proved.NearestTo(counted.share.low)) : counted.share;
   Interval share = measured ? proved : Interval{counted.share.low, possible.share.high};
   // Paths that are in question may well be taken by different requests.
   if (!share.narrow()) share.high = std::max(share.high, proved.high);

@@ -25,6 +25,7 @@ std::vector<std::string> Summary(const pb::BlastRadius& answer) {
 pb::Map ResolvedShopMap() {
   pb::Map map = ShopMap();
   map.clear_unresolved();
+  map.mutable_edges(4)->set_calls_per_request(0.2);  // so that `web` reaches it only through `orders`
   return map;
 }
 
