@@ -52,7 +52,7 @@ void WriteDay(Disk& disk, pb::Holdings holdings) {
       stint.add_spans(block.spans().lower());
       stint.add_spans(std::min(block.spans().upper(), FirstSpanOf(now)));
     }
-    SaveSmallFile(*disk.Open(block.FileName(logs)), holdings.SerializeAsString());
+    SaveCache(disk, block.FileName(logs), holdings.SerializeAsString());
   }
 }
 

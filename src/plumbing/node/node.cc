@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "plumbing/base/clock.h"
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/process.h"
@@ -57,6 +58,20 @@ void ShowExpiries(const Expiries& expiries, Metrics& metrics, std::vector<std::s
   for (const std::string& warning : warnings) LogWarning(warning);
 }
 
+// A role whose saved state can't be read must not go on as if it had none.
+void RunOnceReadable(const Node& node, const std::function<void(const Node&)>& role) {
+  std::string told;
+  do {
+    try {
+      return role(node);
+    } catch (const Unreadable& error) {
+      node.metrics.SetProblem(kNodePart, fmt::format("can't read its saved state: {}", error.what()));
+      if (std::exchange(told, error.what()) != error.what())
+        LogError("can't read the saved state; trying again", {{"cause", error.what()}});
+    }
+  } while (SleepFor(kSecond, node.stop));
+}
+
 }  // namespace
 
 void Node::Started() const { metrics.SetProblem(kNodePart, ""); }
@@ -92,12 +107,13 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
       kMinute, [&](const std::stop_token&) { ShowExpiries(keyring.expiries(), metrics, warnings); });
   CheckIns check_ins(config, keyring, stop);
   LogInfo("starting", {{"role", RoleSection(config)}, {"site", config.site()}});
-  role({.config = config,
-        .credentials = credentials,
-        .keyring = keyring,
-        .check_ins = check_ins,
-        .metrics = metrics,
-        .stop = stop.get_token()});
+  RunOnceReadable({.config = config,
+                   .credentials = credentials,
+                   .keyring = keyring,
+                   .check_ins = check_ins,
+                   .metrics = metrics,
+                   .stop = stop.get_token()},
+                  role);
   RequireUnrevoked(credentials);
   LogInfo("stopped");
 }

@@ -3,10 +3,11 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <fstream>
+#include <sstream>
 #include <string>
 #include <utility>
 
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 
@@ -14,8 +15,11 @@ namespace ripplemap {
 namespace {
 
 uint32_t ReadVersion(const std::filesystem::path& file) {
+  std::error_code error;
+  // A user who may not enter the folder has saved nothing there.
+  if (!exists(file, error) && error == std::errc::permission_denied) return 0;
   uint32_t version = 0;
-  std::ifstream(file) >> version;
+  std::istringstream(ReadIfPresent(file).value_or("")) >> version;
   return version;
 }
 

@@ -202,6 +202,7 @@ void Collector::PublishMetrics() {
   metrics_.Gauge("collector_caught_up", "1 once peers have restored what it may have lost")
       .Set(state.caught_up());
   metrics_.SetProblem("disk", state.alone() ? "" : state.refusal());
+  metrics_.SetProblem("reads", store_.unread());
   metrics_.SetProblem("peers", view_.Alone() ? kNoSecondCopy : "");
   metrics_.SetProblem("copies", WhyCopiesMayBeFew(state));
 }

@@ -17,7 +17,7 @@ constexpr size_t kOwnPosition = std::numeric_limits<size_t>::max();
 
 SpanLedger::SpanLedger(Disk& disk, const Clock& clock) : disk_(disk), clock_(clock) {
   pb::LedgerFile file;
-  if (file.ParseFromString(LoadSmallFile(*disk.Open(kLedgerFile)).value_or("")) && file.format() == kFormat) {
+  if (file.ParseFromString(LoadSmallFile(disk, kLedgerFile).value_or("")) && file.format() == kFormat) {
     first_kept_ = file.first_kept_span();
     Learn(file);
   }

@@ -17,8 +17,7 @@ constexpr int kRunsOfOneHost = 100;
 
 OverrunLog::OverrunLog(Disk& disk, const Clock& clock) : disk_(disk), clock_(clock) {
   pb::Overruns file;
-  if (!file.ParseFromString(LoadSmallFile(*disk.Open(kFile)).value_or("")) || file.format() != kFormat)
-    return;
+  if (!file.ParseFromString(LoadSmallFile(disk, kFile).value_or("")) || file.format() != kFormat) return;
   for (const pb::Overruns::Run& run : file.runs()) runs_[{run.host(), run.boot()}] = run;
 }
 

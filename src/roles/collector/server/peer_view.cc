@@ -179,6 +179,13 @@ bool PeerView::Alone() const {
   return updated_at_ - accompanied_at_ > kAloneAfter;
 }
 
+bool PeerView::PeersMayLackCopies() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(peers_, [this](const Peer& peer) {
+    return !peer.answering || peer.state.unsound() || HasLostBatches(peer);
+  });
+}
+
 std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
   const std::scoped_lock lock(mutex_);
   Survey survey{.strangers = callers_, .own_retention = own_.retention};

@@ -58,6 +58,8 @@ class PeerView {
   bool CanStore(size_t peer) const;
   // No peer has been able to store for a few seconds.
   bool Alone() const;
+  // Some peer is out of reach, or has a disk that is unsound, empty or old.
+  bool PeersMayLackCopies() const;
   Micros gone_after() const { return gone_after_; }
   // Fills in `one_machine` and `unreached`.
   void Describe(pb::CollectorState& state) const;

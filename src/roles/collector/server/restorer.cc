@@ -45,9 +45,20 @@ void Restorer::Pass(const std::stop_token& stop) try {
   const std::optional<PeerView::Survey> survey = parts_.view.TakeSurvey();
   if (!survey) return;
   const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
+  if (std::exchange(compared_epoch_, own_epoch) != own_epoch) {
+    progress_.clear();
+    const std::scoped_lock lock(mutex_);
+    finished_.reset();
+  }
   RestoreAll(*survey, now, stop);
-  passed_at_ = now;
-  if (parts_.store.epoch() == own_epoch) parts_.view.NoteCopiedAgain(*survey, own_epoch);
+  // What can't be read here has its second copy, unless a peer has lost that.
+  const std::string unread = parts_.store.unread();
+  if (!unread.empty() && parts_.view.PeersMayLackCopies()) throw Error("{}", unread);
+  if (parts_.store.epoch() != own_epoch) return;
+  if (unread.empty()) {
+    passed_at_ = now;
+    parts_.view.NoteCopiedAgain(*survey, own_epoch);
+  }
   last_failure_.clear();
   const std::scoped_lock lock(mutex_);
   finished_ = survey;

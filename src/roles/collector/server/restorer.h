@@ -79,6 +79,7 @@ class Restorer {
   const Parts parts_;
   const CollectorSet peers_;
   std::map<SegmentId, Progress> progress_;
+  uint64_t compared_epoch_ = 0;              // the store's, for which the progress holds
   std::map<size_t, Micros> unlisted_since_;  // by peer
   std::string last_failure_;
   std::atomic<uint64_t> restored_ = 0;

@@ -107,6 +107,22 @@ class Restoring : public SiteFixture {
   const SpanId old_ = span_ - SpanOf(kHour);
 };
 
+TEST_F(Restoring, ARefillWaitsForBatchesWhoseReadsFailAndThenGetsThem) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  const std::string log = Segment::LogName(SegmentOf(span_));
+  site_.disk(Choice(0)).MakeUnreadable(log, kMarkerBytes);
+  site_.Crash(Choice(1));
+  site_.disk(Choice(1)).Restore({});
+  site_.Start(Choice(1));
+  ASSERT_TRUE(Eventually([&] { return site_.metrics(Choice(0)).Problems().contains("reads"); }));
+  ASSERT_TRUE(Eventually([&] { return StateOf(0).caught_up(); }));
+  EXPECT_FALSE(StateOf(1).caught_up());
+  site_.disk(Choice(0)).MakeUnreadable(log, UINT64_MAX);
+  ASSERT_TRUE(Eventually([&] { return IsHealthy(0) && IsHealthy(1) && IsHealthy(2); }));
+  site_.Crash(Choice(0));
+  EXPECT_TRUE(ReadsBackAllSent());
+}
+
 TEST_F(Restoring, ReplacingEachDiskAsSoonAsTheLastIsHealthyLosesNothing) {
   agent_.SendSpan(span_);
   ASSERT_TRUE(Acknowledged());

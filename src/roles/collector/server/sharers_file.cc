@@ -12,7 +12,7 @@ constexpr uint32_t kFormat = 1;
 
 pb::Sharers Load(Disk& disk) {
   pb::Sharers sharers;
-  if (sharers.ParseFromString(LoadSmallFile(*disk.Open(kFile)).value_or("")) && sharers.format() == kFormat)
+  if (sharers.ParseFromString(LoadSmallFile(disk, kFile).value_or("")) && sharers.format() == kFormat)
     return sharers;
   return {};
 }

@@ -42,7 +42,7 @@ std::unique_ptr<Disk> OpenSiteFolder(const std::filesystem::path& folder, const 
   now.set_site(site);
   for (const CollectorLink& peer : peers) now.add_peers(peer.name);
   std::unique_ptr<Disk> disk = OpenDisk(folder);
-  const std::optional<std::string> saved = LoadSmallFile(*disk->Open(kSiteFile));
+  const std::optional<std::string> saved = LoadSmallFile(*disk, kSiteFile);
   if (saved == now.SerializeAsString()) return disk;
   pb::SiteFile before;
   if (saved && before.ParseFromString(*saved) && before.format() == kFormat &&
@@ -52,7 +52,8 @@ std::unique_ptr<Disk> OpenSiteFolder(const std::filesystem::path& folder, const 
   }
   try {
     SaveDurably(*disk, kSiteFile, now.SerializeAsString());
-  } catch (const Exhausted& error) {
+  } catch (const Error& error) {
+    if (disk->HasRoom()) throw;
     LogWarning("the folder's site can't be saved", {{"cause", error.what()}});
   }
   return disk;

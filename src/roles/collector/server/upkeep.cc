@@ -14,6 +14,7 @@ namespace {
 constexpr Micros kWatchPeriod = 300 * kMillisecond;
 constexpr Micros kRestorePeriod = 500 * kMillisecond;
 constexpr Micros kMaintainPeriod = 3 * kSecond;
+constexpr Micros kRereadPeriod = 2 * kSecond;
 constexpr Micros kLedgerPeriod = 2 * kSecond;
 constexpr Micros kGenerationPeriod = 2 * kSecond;  // each costs every collector a sync
 constexpr uint64_t kLooksPerWholeLedger = kMinute / kWatchPeriod;
@@ -45,6 +46,8 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
     parts_.store.Maintain();
     Expire();
   });
+  Every(kRereadPeriod,
+        [this](const std::stop_token& stop) { parts_.store.Reread([&] { return !stop.stop_requested(); }); });
   Every(kLedgerPeriod, [this](const std::stop_token&) { CountNewBatches(); });
   Every(kGenerationPeriod, [this](const std::stop_token&) {
     parts_.view.NoteStored(parts_.store.counters().batches, parts_.store.epoch());

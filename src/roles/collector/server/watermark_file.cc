@@ -15,7 +15,7 @@ constexpr Micros kLongestWait = 100 * kMillisecond;
 
 pb::Watermark Load(Disk& disk) {
   pb::Watermark mark;
-  if (!mark.ParseFromString(LoadSmallFile(*disk.Open(kSettingsFile)).value_or(""))) mark.Clear();
+  if (!mark.ParseFromString(LoadSmallFile(disk, kSettingsFile).value_or(""))) mark.Clear();
   mark.set_version(LoadNumber(disk, kVersionFile).value_or(mark.version()));
   mark.set_next_version(mark.version());
   return mark;

@@ -76,11 +76,16 @@ std::shared_ptr<Segment> BatchStore::Acquire(SegmentId id, bool create) {
   CloseIdleSegments();
   lock.unlock();
 
-  const std::scoped_lock opening(slot->opening);
   try {
-    if (!slot->segment) slot->segment.emplace(disk_, id, disk_id_, [this, id] { OnDamage(id); });
+    const std::scoped_lock opening(slot->opening);
+    if (!slot->segment)
+      slot->segment.emplace(disk_, id, disk_id_, std::bind_front(&BatchStore::OnFault, this, id));
   } catch (const Exhausted&) {
     throw;
+  } catch (const Unreadable&) {
+    OnFault(id, Segment::Fault::kUnread);
+    if (create) throw;
+    return nullptr;
   } catch (const Error& error) {
     Refuse(error.what(), true);
     if (create) throw;
@@ -97,7 +102,8 @@ void BatchStore::CloseIdleSegments() {
       Slot& slot = *item->second;
       if (item->second.use_count() > 1) continue;
       const std::scoped_lock opening(slot.opening);
-      if (slot.segment && !slot.segment->index_saved() && open_.size() <= 4 * kOpenSegments) continue;
+      const bool needs_scan = slot.segment && (!slot.segment->index_saved() || slot.segment->has_unread());
+      if (needs_scan && open_.size() <= 4 * kOpenSegments) continue;
       if (oldest == open_.end() || slot.last_used < oldest->second->last_used) oldest = item;
     }
     if (oldest == open_.end()) return;
@@ -171,10 +177,36 @@ void BatchStore::SetFault(std::atomic<bool>& fault, bool present) {
   if (fault.exchange(present) != present) epoch_ = RandomId();
 }
 
-void BatchStore::OnDamage(SegmentId id) {
-  LogWarning("stored records are damaged; peers will restore them", {{"file", Segment::LogName(id)}});
+void BatchStore::OnFault(SegmentId id, Segment::Fault fault) {
+  if (fault == Segment::Fault::kDamaged) {
+    LogWarning("stored records are damaged; peers will restore them", {{"file", Segment::LogName(id)}});
+  } else if (const std::scoped_lock lock(unread_mutex_); unread_.insert(id).second) {
+    LogError("stored records can't be read; trying again", {{"file", Segment::LogName(id)}});
+  }
   ++counters_.damage;
   epoch_ = RandomId();
+}
+
+std::string BatchStore::unread() const {
+  const std::scoped_lock lock(unread_mutex_);
+  if (unread_.empty()) return "";
+  return fmt::format("its disk fails to read stored records, as in {}", Segment::LogName(*unread_.begin()));
+}
+
+void BatchStore::Reread(const std::function<bool()>& go_on) {
+  std::unique_lock lock(unread_mutex_);
+  const std::set<SegmentId> ids = unread_;
+  lock.unlock();
+  for (const SegmentId id : ids) {
+    if (!go_on()) return;
+    const std::shared_ptr<Segment> segment = Acquire(id);
+    if (segment && segment->Reread(go_on)) epoch_ = RandomId();
+    if (!segment && Segments().contains(id)) continue;
+    const std::scoped_lock ending(unread_mutex_);
+    if (segment && segment->has_unread()) continue;
+    epoch_ = RandomId();
+    unread_.erase(id);
+  }
 }
 
 pb::Inventory BatchStore::List(const pb::ListRequest& request) {
@@ -251,7 +283,7 @@ void BatchStore::CheckLogSizes() {
       open_.erase(id);
       sizes_[id] = found[id];
     }
-    OnDamage(id);
+    OnFault(id, Segment::Fault::kDamaged);
   }
 }
 

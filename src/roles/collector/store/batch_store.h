@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -50,11 +51,15 @@ class BatchStore {
   // Why Append would throw; empty if it wouldn't.
   std::string refusal() const;
 
-  // A segment that the disk fails to open counts as empty, so that peers restore it. These may throw
-  // Exhausted.
+  // What the disk fails to open or read is left out, so that peers restore it, and shows in unread(). These
+  // may throw Exhausted.
   pb::Inventory List(const pb::ListRequest& request);
   pb::Inventory List(SegmentId segment);
   std::optional<std::string> Read(const PieceId& piece, uint32_t index, bool head_only = false);
+  // Empty, unless the logs may have batches that List leaves out because reads have failed. Then it says so.
+  std::string unread() const;
+  // Tries those reads again, for as long as `go_on` says. One thread at a time.
+  void Reread(const std::function<bool()>& go_on);
 
   // Saves changed indexes, and notices room on the disk and logs that have shrunk. Call it every few seconds.
   void Maintain();
@@ -68,7 +73,7 @@ class BatchStore {
   std::map<SegmentId, uint64_t> Segments() const;
   size_t open_segments() const;
   uint64_t disk_id() const { return disk_id_; }
-  // Changes whenever the store may have lost batches that it once listed.
+  // Changes whenever the store may have lost batches that it once listed, or has found some again.
   uint64_t epoch() const { return epoch_; }
   // False while the disk fails or hangs. It may list batches all the same, but they must not count as copies.
   bool sound() const;
@@ -92,7 +97,7 @@ class BatchStore {
   void SaveIndexes();
   void CheckLogSizes();
   void SetFault(std::atomic<bool>& fault, bool present);
-  void OnDamage(SegmentId id);
+  void OnFault(SegmentId id, Segment::Fault fault);
   void Refuse(const std::string& why, bool for_good);
 
   Disk& disk_;
@@ -106,6 +111,9 @@ class BatchStore {
   std::atomic<bool> unreadable_ = false;  // the folder, when Maintain last looked
   std::mutex writing_;                    // held by whoever adds to the logs or removes them
   std::mutex maintaining_;                // taken before writing_
+
+  mutable std::mutex unread_mutex_;  // taken last
+  std::set<SegmentId> unread_;
 
   mutable std::mutex mutex_;
   std::map<SegmentId, uint64_t> sizes_;

@@ -9,6 +9,7 @@
 #include "plumbing/base/file.h"
 #include "plumbing/base/testing.h"
 #include "roles/collector/store/log_scan.h"
+#include "roles/collector/store/small_file.h"
 #include "roles/collector/testing/memory_disk.h"
 
 namespace ripplemap {
@@ -156,6 +157,89 @@ TEST_F(BatchStoreTest, UnreadableSectorCostsOnlyItsOwnBatch) {
   AppendThree();
   disk_.MakeUnreadable(kLog, OffsetOfSecond() + 10);
   EXPECT_THAT(Intact(), ElementsAre(0, 2));
+}
+
+constexpr uint64_t kNowhere = UINT64_MAX;
+bool Always() { return true; }
+
+TEST_F(BatchStoreTest, ABatchWhoseReadFailedIsReportedAndComesBack) {
+  AppendThree();
+  disk_.MakeUnreadable(kLog, OffsetOfSecond() + 10);
+  Intact();
+  store_->Reread(Always);
+  EXPECT_THAT(store_->unread(), HasSubstr(kLog));
+  const uint64_t epoch = store_->epoch();
+  disk_.MakeUnreadable(kLog, kNowhere);
+  store_->Reread(Always);
+  EXPECT_THAT(Intact(), ElementsAre(0, 1, 2));
+  EXPECT_THAT(store_->unread(), IsEmpty());
+  EXPECT_NE(store_->epoch(), epoch);
+}
+
+TEST_F(BatchStoreTest, NoSavedIndexForgetsWhatCouldNotBeRead) {
+  AppendThree();
+  disk_.MakeUnreadable(kLog, OffsetOfSecond() + 10);
+  Intact();
+  Start();
+  EXPECT_THAT(store_->unread(), HasSubstr(kLog));
+  disk_.MakeUnreadable(kLog, kNowhere);
+  Start();
+  EXPECT_THAT(Intact(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(BatchStoreTest, ANewCopyEndsTheWaitForABadSector) {
+  AppendThree();
+  disk_.MakeUnreadable(kLog, OffsetOfSecond() + 10);
+  Intact();
+  Append({Bytes(1)});
+  store_->Reread(Always);
+  Start();
+  EXPECT_THAT(Intact(), ElementsAre(0, 1, 2));
+  EXPECT_THAT(store_->unread(), IsEmpty());
+}
+
+TEST_F(BatchStoreTest, NothingConfirmedIsLostWhicheverCallsToTheDiskFail) {
+  const PieceId expired = {.span = kPiece.span - kSegmentSpans, .host = "h0", .boot = 1};
+  Append({Bytes(0), Bytes(0, expired)});
+  store_->Maintain();
+  disk_.Open(kIndex)->Sync();
+  Append({Bytes(1)});
+  SaveNumber(disk_, "fence", 1);
+  const uint64_t disk_id = store_->disk_id();
+  LosePower();
+  const MemoryDisk::Image image = disk_.Snapshot();
+  for (const uint64_t failing : {1, 3, 1000}) {
+    for (uint64_t sound = 0, unused = 0; unused < failing; ++sound) {
+      SCOPED_TRACE(fmt::format("{} calls fail after {}", failing, sound));
+      store_.reset();
+      disk_.Restore(image);
+      disk_.FailCalls(sound, failing);
+      std::vector<uint32_t> confirmed = {0, 1};
+      uint64_t fence = 1;
+      const std::vector<std::function<void()>> steps = {
+          [&] { EXPECT_EQ(LoadNumber(disk_, "fence"), 1); },
+          [&] { Intact(); },
+          [&] { Append({Bytes(2)}), confirmed.push_back(2); },
+          [&] { SaveNumber(disk_, "fence", 2), fence = 2; },
+          [&] { store_->Scrub(kSegment, [](size_t) { return true; }); },
+          [&] { store_->Maintain(); },
+          [&] { store_->Expire(kPiece.span, 0); },
+          [&] { store_->Reread(Always); }};
+      for (const auto& step : steps) {
+        try {
+          if (!store_) Start();
+          step();
+        } catch (const Error& error) {
+          EXPECT_THAT(error.what(), HasSubstr("Input/output error"));
+        }
+      }
+      unused = disk_.FailCalls(0, 0);
+      Start();
+      EXPECT_THAT(Intact(), testing::IsSupersetOf(confirmed));
+      EXPECT_GE(LoadNumber(disk_, "fence"), fence);
+      EXPECT_EQ(store_->disk_id(), disk_id);
+    }
+  }
 }
 
 TEST_F(BatchStoreTest, DamagedIndexIsRebuiltFromTheLog) {

@@ -20,22 +20,23 @@ namespace fs = std::filesystem;
 constexpr uint64_t kMaxReserve = 1024 * kMebibyte;
 constexpr uint64_t kReserveDivisor = 100;
 
-template <typename Result>
-Result CheckWrite(Result result, const fs::path& path) {
-  if (result < 0 && (errno == ENOSPC || errno == EDQUOT)) throw DiskFull();
-  if (result < 0 && (errno == EMFILE || errno == ENFILE)) throw Exhausted("too many files are open");
-  return CheckSystem(result, path.native());
+template <typename Failure, typename Result>
+Result Checked(Result result, const fs::path& path) {
+  if (result >= 0) return result;
+  if (errno == ENOSPC || errno == EDQUOT) throw DiskFull();
+  if (errno == EMFILE || errno == ENFILE) throw Exhausted("too many files are open");
+  throw Failure("{}: {}", path.native(), std::generic_category().message(errno));
 }
 
 class PosixFile final : public DiskFile {
  public:
   explicit PosixFile(fs::path path)
       : path_(std::move(path)),
-        file_(CheckWrite(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, kSecretFile), path_)) {}
+        file_(Checked<Unreadable>(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, kSecretFile), path_)) {}
 
   uint64_t Size() const override {
     struct stat status {};
-    CheckSystem(fstat(file_.get(), &status), path_.native());
+    Checked<Unreadable>(fstat(file_.get(), &status), path_);
     return status.st_size;
   }
 
@@ -44,7 +45,7 @@ class PosixFile final : public DiskFile {
     size_t done = 0;
     while (done < size) {
       const ssize_t got =
-          CheckSystem(pread(file_.get(), &bytes[done], size - done, offset + done), path_.native());
+          Checked<Unreadable>(pread(file_.get(), &bytes[done], size - done, offset + done), path_);
       if (got == 0) break;
       done += got;
     }
@@ -58,7 +59,7 @@ class PosixFile final : public DiskFile {
       vectors.push_back({const_cast<char*>(part.data()), part.size()});
     for (std::span<iovec> left(vectors); !left.empty();) {
       const int count = std::min<size_t>(left.size(), IOV_MAX);
-      size_t written = CheckWrite(pwritev(file_.get(), left.data(), count, offset), path_);
+      size_t written = Checked<Error>(pwritev(file_.get(), left.data(), count, offset), path_);
       offset += written;
       for (; !left.empty() && written >= left[0].iov_len; left = left.subspan(1)) written -= left[0].iov_len;
       if (written > 0) left[0] = {static_cast<char*>(left[0].iov_base) + written, left[0].iov_len - written};
@@ -79,17 +80,21 @@ class PosixDisk final : public Disk {
   explicit PosixDisk(fs::path folder) : folder_(std::move(folder)) {
     CreateFolderDurably(folder_);
     handle_ = OpenFile(folder_, O_RDONLY | O_DIRECTORY);
+    for (const Entry& file : List()) {
+      if (file.name.find(".tmp-") != std::string::npos) Remove(file.name);  // a crash in Replace left it
+    }
   }
 
   std::vector<Entry> List() const override {
     std::vector<Entry> entries;
     std::error_code error;
     for (const fs::directory_entry& entry : ListFolder(folder_, error)) {
-      std::error_code not_a_file;
-      const uint64_t size = entry.file_size(not_a_file);
-      if (not_a_file) continue;
-      const fs::file_time_type written = entry.last_write_time(not_a_file);
-      if (not_a_file) continue;
+      std::error_code failure;
+      if (entry.is_directory(failure)) continue;
+      const uint64_t size = entry.file_size(failure);
+      const fs::file_time_type written = failure ? fs::file_time_type() : entry.last_write_time(failure);
+      if (failure == std::errc::no_such_file_or_directory || failure == std::errc::not_supported) continue;
+      Check(failure);
       const Micros age = (fs::file_time_type::clock::now() - written) / std::chrono::microseconds(1);
       entries.push_back({entry.path().filename(), size, age});
     }
@@ -118,7 +123,7 @@ class PosixDisk final : public Disk {
 
  private:
   void Check(const std::error_code& error) const {
-    if (error) throw Error("{}: {}", folder_.native(), error.message());
+    if (error) throw Unreadable("{}: {}", folder_.native(), error.message());
   }
 
   fs::path folder_;

@@ -1,4 +1,5 @@
-// The store's view of its folder. Everything here is thread-safe, and throws Error on failure.
+// The store's view of its folder. Everything here is thread-safe, and throws Error on failure. That is
+// Unreadable if a file could not be opened or read.
 #pragma once
 
 #include <cstdint>
@@ -9,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "plumbing/base/error.h"
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/time.h"
 
 namespace ripplemap {
@@ -47,6 +48,8 @@ class Disk {
   virtual std::vector<Entry> List() const = 0;
   // Creates the file if needed. Its name survives a power loss only after SyncNames.
   virtual std::unique_ptr<DiskFile> Open(const std::string& name) = 0;
+  // In one step, and durably. After a failure the file has its old bytes or its new ones.
+  virtual void Replace(const std::string& name, std::string_view bytes) = 0;
   // Does nothing if there is no such file.
   virtual void Remove(const std::string& name) = 0;
   virtual void SyncNames() = 0;

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "plumbing/base/log.h"
 #include "roles/collector/store/log_scan.h"
 #include "roles/collector/store/small_file.h"
 
@@ -22,8 +23,8 @@ std::optional<SegmentId> Segment::IdOfLog(const std::string& name) {
   return id;
 }
 
-Segment::Segment(Disk& disk, SegmentId id, uint64_t marker, std::function<void()> on_damage)
-    : disk_(disk), id_(id), marker_(marker), on_damage_(std::move(on_damage)), log_(disk.Open(LogName(id))) {
+Segment::Segment(Disk& disk, SegmentId id, uint64_t marker, std::function<void(Fault)> on_fault)
+    : disk_(disk), id_(id), marker_(marker), on_fault_(std::move(on_fault)), log_(disk.Open(LogName(id))) {
   LoadIndex();
   const uint64_t size = log_->Size();
   if (size > 0 && size == end_) return;
@@ -31,26 +32,31 @@ Segment::Segment(Disk& disk, SegmentId id, uint64_t marker, std::function<void()
   if (size > 0) log_->Sync();
   disk_.SyncNames();
   log_->DropCache();
-  const int damaged = ScanLog(*log_, end_, marker_, [this](const BatchSummary& batch, uint64_t offset) {
-    if (SegmentOf(batch.header.piece.span) == id_) index_.Add(batch, offset);
-  });
-  if (damaged > 0) on_damage_();
+  const SkippedBytes skipped =
+      ScanLog(*log_, {end_, size}, marker_, [this](const BatchSummary& batch, uint64_t offset) {
+        if (SegmentOf(batch.header.piece.span) == id_) index_.Add(batch, offset);
+      });
+  for (const LogStretch& stretch : skipped.unread) unread_[stretch.begin].end = stretch.end;
+  if (skipped.damage) on_fault_(Fault::kDamaged);
+  if (!unread_.empty()) on_fault_(Fault::kUnread);
   index_saved_ = size == end_;
   end_ = size;
 }
 
-void Segment::LoadIndex() {
+void Segment::LoadIndex() try {
   pb::SegmentIndex saved;
-  const std::optional<std::string> content = LoadSmallFile(*disk_.Open(IndexName(id_)));
+  const std::optional<std::string> content = LoadSmallFile(disk_, IndexName(id_));
   if (!content || !saved.ParseFromString(*content)) return;
   if (saved.log_bytes() > log_->Size()) {
     // The log was cut short, and the index would seem to fit again once it had grown.
     disk_.Remove(IndexName(id_));
     disk_.SyncNames();
-    return on_damage_();
+    return on_fault_(Fault::kDamaged);
   }
   index_ = SegmentIndex(saved);
   end_ = saved.log_bytes();
+} catch (const Unreadable& error) {
+  LogWarning("an index can't be read, so its log is scanned", {{"cause", error.what()}});
 }
 
 std::vector<const CheckedBatch*> Segment::Append(std::span<const CheckedBatch* const> batches) {
@@ -90,8 +96,10 @@ std::optional<SegmentIndex::Entry> Segment::Find(const PieceId& piece, uint32_t 
 std::optional<std::string> Segment::Read(const PieceId& piece, uint32_t index, bool head_only) {
   const std::optional<SegmentIndex::Entry> entry = Find(piece, index);
   if (!entry) return std::nullopt;
+  Fault fault = Fault::kUnread;
   try {
     std::string bytes = log_->Read(entry->offset, head_only ? entry->head_bytes : entry->bytes);
+    fault = Fault::kDamaged;
     if ((head_only ? CheckHead(bytes) : CheckBatch(bytes)).checksum != entry->checksum) {
       throw Error("another batch is in its place");
     }
@@ -99,18 +107,55 @@ std::optional<std::string> Segment::Read(const PieceId& piece, uint32_t index, b
   } catch (const Error&) {
     std::unique_lock lock(mutex_);
     if (!index_.Remove(piece, index, entry->offset)) return std::nullopt;
+    if (fault == Fault::kUnread)
+      unread_[entry->offset - kMarkerBytes] = {entry->offset + entry->bytes, std::pair(piece, index)};
     index_saved_ = false;
     lock.unlock();
-    on_damage_();
+    on_fault_(fault);
     return std::nullopt;
   }
 }
 
+bool Segment::Reread(const std::function<bool()>& go_on) {
+  std::unique_lock lock(mutex_);
+  index_saved_ = index_saved_ && unread_.empty();
+  std::erase_if(unread_, [&](const auto& entry) {
+    const auto& batch = entry.second.batch;
+    return batch && index_.Find(batch->first, batch->second);
+  });
+  const std::map<uint64_t, Unread> wanted = unread_;
+  lock.unlock();
+  bool found = false;
+  const auto add = [&](const BatchSummary& batch, uint64_t offset) {
+    if (SegmentOf(batch.header.piece.span) != id_) return;
+    const std::scoped_lock adding(mutex_);
+    index_.Add(batch, offset);
+    found = true;
+  };
+  for (const auto& [begin, unread] : wanted) {
+    if (!go_on()) break;
+    const SkippedBytes skipped = ScanLog(*log_, {begin, unread.end}, marker_, add);
+    lock.lock();
+    unread_.erase(begin);
+    for (const LogStretch& rest : skipped.unread) unread_[rest.begin] = {rest.end, unread.batch};
+    index_saved_ = false;
+    lock.unlock();
+    if (skipped.damage) on_fault_(Fault::kDamaged);
+  }
+  return found;
+}
+
+bool Segment::has_unread() const {
+  const std::scoped_lock lock(mutex_);
+  return !unread_.empty();
+}
+
+// It vouches for the log only up to the first failed read, so whoever opens it next scans on from there.
 void Segment::SaveIndex() {
   std::unique_lock lock(mutex_);
   if (index_saved_.exchange(true)) return;
   const SegmentIndex snapshot = index_;
-  const uint64_t log_bytes = end_;
+  const uint64_t log_bytes = unread_.empty() ? end_.load() : unread_.begin()->first;
   lock.unlock();
   pb::SegmentIndex saved = snapshot.ToProto();
   saved.set_log_bytes(log_bytes);

@@ -226,8 +226,12 @@ std::optional<pb::Holdings> SumStore::Load(const SumBlock& block, const LogSizes
     name = *found;
   }
   pb::Holdings saved;
-  if (const auto content = LoadSmallFile(*disk_.Open(name)); content && saved.ParseFromString(*content))
-    return saved;
+  try {
+    if (const auto content = LoadSmallFile(disk_, name); content && saved.ParseFromString(*content))
+      return saved;
+  } catch (const Unreadable&) {
+    return std::nullopt;  // the logs have the same
+  }
   disk_.Remove(name);
   const absl::MutexLock lock(&mutex_);
   files_.erase(name);
@@ -278,9 +282,9 @@ void SumStore::Write(const SumBlock& block, const LogSizes& logs) {
     for (const auto& [span, count] : total.batches) stint.add_batches(count);
     stint.set_sum(total.sum.Encode(block.spans().lower()));
   }
-  // A log that the disk fails to open is listed as empty.
-  if (!store_.sound() || store_.epoch() != epoch) throw Error("the disk has failed meanwhile");
-  SaveSmallFile(*disk_.Open(block.FileName(logs)), holdings.SerializeAsString());
+  if (!store_.sound() || !store_.unread().empty() || store_.epoch() != epoch)
+    throw Error("the disk has failed meanwhile");
+  SaveCache(disk_, block.FileName(logs), holdings.SerializeAsString());
   const absl::MutexLock lock(&mutex_);
   files_.insert(block.FileName(logs));
 }

@@ -15,18 +15,32 @@ void Overwrite(std::string& content, size_t offset, std::string_view bytes) {
 
 }  // namespace
 
+template <typename Failure>
+std::unique_lock<std::mutex> MemoryDisk::LockIfPowered() const {
+  std::unique_lock lock(mutex_);
+  if (!powered_) throw Failure("the power is off");
+  if (sound_calls_ > 0) {
+    --sound_calls_;
+  } else if (failing_calls_ > 0) {
+    --failing_calls_;
+    throw Failure("Input/output error");
+  }
+  return lock;
+}
+
 class MemoryDisk::File final : public DiskFile {
  public:
   File(MemoryDisk& disk, std::shared_ptr<Content> content) : disk_(disk), content_(std::move(content)) {}
 
   uint64_t Size() const override {
-    const auto lock = disk_.LockIfPowered();
+    const auto lock = disk_.LockIfPowered<Unreadable>();
     return content_->cached.size();
   }
 
   std::string Read(uint64_t offset, size_t size) const override {
-    const auto lock = disk_.LockIfPowered();
-    if (offset <= content_->unreadable && content_->unreadable < offset + size) throw Error("bad sector");
+    const auto lock = disk_.LockIfPowered<Unreadable>();
+    if (offset <= content_->unreadable && content_->unreadable < offset + size)
+      throw Unreadable("bad sector");
     std::string bytes = content_->cached.substr(std::min<size_t>(offset, content_->cached.size()), size);
     disk_.bytes_read_ += bytes.size();
     return bytes;
@@ -64,12 +78,6 @@ class MemoryDisk::File final : public DiskFile {
   std::shared_ptr<Content> content_;
 };
 
-std::unique_lock<std::mutex> MemoryDisk::LockIfPowered() const {
-  std::unique_lock lock(mutex_);
-  if (!powered_) throw Error("the power is off");
-  return lock;
-}
-
 uint64_t MemoryDisk::Used() const {
   uint64_t used = 0;
   for (const auto& [name, content] : names_) used += content->cached.size();
@@ -77,16 +85,25 @@ uint64_t MemoryDisk::Used() const {
 }
 
 std::vector<Disk::Entry> MemoryDisk::List() const {
-  const auto lock = LockIfPowered();
+  const auto lock = LockIfPowered<Unreadable>();
   std::vector<Entry> entries;
   for (const auto& [name, content] : names_) entries.push_back({name, content->cached.size()});
   return entries;
 }
 
 std::unique_ptr<DiskFile> MemoryDisk::Open(const std::string& name) {
-  const auto lock = LockIfPowered();
+  const auto lock = LockIfPowered<Unreadable>();
   if (!names_[name]) names_[name] = std::make_shared<Content>();
   return std::make_unique<File>(*this, names_[name]);
+}
+
+void MemoryDisk::Replace(const std::string& name, std::string_view bytes) {
+  const auto content = std::make_shared<Content>();
+  File file(*this, content);
+  file.Write(0, {&bytes, 1});
+  file.Sync();
+  const auto lock = LockIfPowered();
+  names_[name] = durable_names_[name] = content;
 }
 
 void MemoryDisk::Remove(const std::string& name) {
@@ -164,6 +181,12 @@ void MemoryDisk::StallSyncs(bool stall) {
 void MemoryDisk::MakeUnreadable(const std::string& name, uint64_t offset) {
   const std::scoped_lock lock(mutex_);
   names_.at(name)->unreadable = offset;
+}
+
+uint64_t MemoryDisk::FailCalls(uint64_t sound, uint64_t failing) {
+  const std::scoped_lock lock(mutex_);
+  sound_calls_ = sound;
+  return std::exchange(failing_calls_, failing);
 }
 
 uint64_t MemoryDisk::bytes_read() const {

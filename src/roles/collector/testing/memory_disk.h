@@ -22,6 +22,7 @@ class MemoryDisk final : public Disk {
 
   std::vector<Entry> List() const override;
   std::unique_ptr<DiskFile> Open(const std::string& name) override;
+  void Replace(const std::string& name, std::string_view bytes) override;
   void Remove(const std::string& name) override;
   void SyncNames() override;
   bool HasRoom() const override;
@@ -42,6 +43,9 @@ class MemoryDisk final : public Disk {
   void FailSyncs(bool fail);
   void StallSyncs(bool stall);
   void MakeUnreadable(const std::string& name, uint64_t offset);
+  // After `sound` more calls of any kind, the next `failing` ones fail. Returns how many of those that were
+  // last ordered had yet to fail.
+  uint64_t FailCalls(uint64_t sound, uint64_t failing);
 
   uint64_t bytes_read() const;
   uint64_t syncs() const;
@@ -56,6 +60,7 @@ class MemoryDisk final : public Disk {
   class File;
   using Names = std::map<std::string, std::shared_ptr<Content>>;
 
+  template <typename Failure = Error>
   std::unique_lock<std::mutex> LockIfPowered() const;
   uint64_t Used() const;
 
@@ -66,6 +71,8 @@ class MemoryDisk final : public Disk {
   uint64_t capacity_ = std::numeric_limits<uint64_t>::max();
   uint64_t bytes_read_ = 0;
   uint64_t syncs_ = 0;
+  mutable uint64_t sound_calls_ = 0;
+  mutable uint64_t failing_calls_ = 0;
   bool powered_ = true;
   bool fail_syncs_ = false;
   bool stall_syncs_ = false;

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 
@@ -69,6 +70,21 @@ std::vector<size_t> NotEmpty(const Standings& standings) {
   std::vector<size_t> members = Answering(standings);
   std::erase_if(members, [&](size_t member) { return standings[member]->empty(); });
   return members;
+}
+
+// The own copy and true, or else another's and false. A copy that can't be read now is not lost.
+std::pair<pb::Blob, bool> FetchNearest(ReplicaLink& local, const std::string& id,
+                                       const std::function<pb::Blob()>& from_others) {
+  try {
+    if (std::optional<pb::Blob> blob = local.Fetch(id)) return {std::move(*blob), true};
+  } catch (const Unreadable& error) {
+    try {
+      return {from_others(), false};
+    } catch (const BlobLost&) {
+      throw Unavailable("the only copy of {} can't be read ({})", id, error.what());
+    }
+  }
+  return {from_others(), false};
 }
 
 }  // namespace
@@ -266,8 +282,9 @@ void Archive::StoreLocally(const pb::Blob& blob) {
 
 pb::Blob Archive::Read(const std::string& id) {
   if (local_ == nullptr) return FetchFromOthers(id);
-  if (std::optional<pb::Blob> blob = local_->Fetch(id)) return std::move(*blob);
-  pb::Blob blob = FetchFromOthers(id);
+  auto nearest = FetchNearest(*local_, id, [&] { return FetchFromOthers(id); });
+  pb::Blob blob = std::move(nearest.first);
+  if (nearest.second) return blob;
   // A disk that is still busy with writes is slow, and most likely has this blob among them.
   for (size_t member = 0; member < members_.size(); ++member) {
     if (members_[member].link.get() == local_ && health_[member].writes_in_flight > 0) return blob;
@@ -281,9 +298,9 @@ pb::Blob Archive::Read(const std::string& id) {
 }
 
 bool Archive::Keep(const std::string& id) {
-  if (local_->Fetch(id)) return false;
-  StoreLocally(FetchFromOthers(id));
-  return true;
+  const auto [blob, own] = FetchNearest(*local_, id, [&] { return FetchFromOthers(id); });
+  if (!own) StoreLocally(blob);
+  return !own;
 }
 
 size_t Archive::Prefetch(std::span<const std::string> ids, uint32_t earlier_releases) try {

@@ -1,5 +1,6 @@
 #include "roles/controller/archive/archive.h"
 
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/test_readdir.h"
 #include "plumbing/base/testing.h"
@@ -107,11 +108,32 @@ TEST(LocalReplica, DropsAStateOnlyAfterItHasBeenUnusedForTheGrace) {
               testing::UnorderedElementsAre(write.blobs(1).id(), write.blobs(2).id()));
 }
 
-TEST(FolderDisk, AListingThatFailsHalfWayIsOnlyShorter) {
+TEST(FolderDisk, AListingThatFailsHalfWayIsNoShorterList) {
   const TemporaryFolder folder;
   for (const char* name : {"a", "b", "c", "d"}) WriteFile(folder.path() / name, "");
   entries_until_failure = 3;
-  EXPECT_LT(FolderDisk(folder.path()).List(".").size(), 4);
+  EXPECT_THROW(FolderDisk(folder.path()).List("."), Unreadable);
+  EXPECT_THAT(FolderDisk(folder.path()).List("absent"), testing::IsEmpty());
+}
+
+TEST(LocalReplica, DoesNotStartEmptyIfItsRecordCannotBeRead) {
+  const TemporaryFolder folder;
+  FolderDisk disk(folder.path());
+  EXPECT_NO_THROW(LocalReplica{disk});
+  create_directory(folder.path() / kRecordFile);
+  EXPECT_THROW(LocalReplica{disk}, Unreadable);
+}
+
+TEST(Archive, ABlobThatCannotBeReadIsNotLostAndComesFromAnotherReplica) {
+  const TemporaryFolder folder;
+  FolderDisk disk(folder.path());
+  LocalReplica own(disk);
+  create_directories(folder.path() / Sample().id());
+  const FakeMachines machines;
+  Archive archive(machines.members, &own);
+  EXPECT_THAT([&] { archive.Read(Sample().id()); }, FailsWith("can't be read"));
+  archive.Write({Sample()});
+  EXPECT_EQ(archive.Read(Sample().id()).data(), Sample().data());
 }
 
 }  // namespace

@@ -1,22 +1,18 @@
 #include "roles/controller/archive/disk.h"
 
-#include "plumbing/base/error.h"
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/list_folder.h"
 
 namespace ripplemap::controller {
 
-std::optional<std::string> FolderDisk::Read(const std::string& name) {
-  try {
-    return ReadFile(root_ / name);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
+std::optional<std::string> FolderDisk::Read(const std::string& name) { return ReadIfPresent(root_ / name); }
 
 bool FolderDisk::Has(const std::string& name) {
-  std::error_code same_as_missing;
-  return std::filesystem::exists(root_ / name, same_as_missing);
+  std::error_code error;
+  const bool present = std::filesystem::exists(root_ / name, error);
+  if (error) throw Unreadable("{}: {}", (root_ / name).native(), error.message());
+  return present;
 }
 
 void FolderDisk::Write(const std::string& name, std::string_view content) {
@@ -32,10 +28,12 @@ void FolderDisk::Remove(const std::string& name) {
 
 std::vector<std::string> FolderDisk::List(std::string_view folder) {
   std::vector<std::string> names;
-  std::error_code same_as_empty;
-  for (const auto& entry : ListFolder(root_ / folder, same_as_empty)) {
+  std::error_code error;
+  for (const auto& entry : ListFolder(root_ / folder, error)) {
     names.push_back(fmt::format("{}/{}", folder, entry.path().filename().string()));
   }
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw Unreadable("{}: {}", (root_ / folder).native(), error.message());
   return names;
 }
 

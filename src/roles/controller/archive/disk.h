@@ -13,7 +13,7 @@ namespace ripplemap::controller {
 class Disk {
  public:
   virtual ~Disk() = default;
-  // Nothing if the file is missing or can't be read.
+  // Nothing if the file is missing. Like Has and List, it throws Unreadable if it can't tell.
   virtual std::optional<std::string> Read(const std::string& name) = 0;
   virtual bool Has(const std::string& name) = 0;
   // Atomic, and durable once it returns. Throws Error.

@@ -101,8 +101,9 @@ std::vector<std::string> WorkingBlobsOf(const pb::Head& head) {
 
 LocalReplica::LocalReplica(Disk& disk, const Clock& clock)
     : disk_(disk), clock_(clock), renewed_at_(clock.Steady()) {
+  const std::optional<std::string> packed = disk_.Read(kRecordFile);
   try {
-    if (const auto packed = disk_.Read(kRecordFile)) record_ = UnpackMessage<pb::ReplicaRecord>(*packed);
+    if (packed) record_ = UnpackMessage<pb::ReplicaRecord>(*packed);
   } catch (const Error& error) {
     LogWarning("the stored head is damaged", {{"error", error.what()}});
   }
