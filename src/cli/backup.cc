@@ -89,9 +89,9 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
   }
   if (reply.settings_lost()) {
     fmt::print(
-        "No server remembered the lost cluster's newest settings: look at `ripplemap status`, and set again "
-        "any "
-        "budget or pause that is missing.\n");
+        "No server remembered the lost cluster's newest settings, so experiments are paused. Look at "
+        "`ripplemap "
+        "status`, set again any budget or exemption that is missing, and run `ripplemap resume`.\n");
   }
   if (!reply.catalog_lost()) return;
   fmt::print(

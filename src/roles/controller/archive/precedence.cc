@@ -1,6 +1,9 @@
 #include "roles/controller/archive/precedence.h"
+#include "engine/catalog/budget_share.h"
 
+#include <fmt/format.h>
 #include <algorithm>
+#include <map>
 #include <utility>
 
 namespace ripplemap::controller {
@@ -35,6 +38,35 @@ const pb::StoredSettings& NewestSettings(const pb::ReplicaRecord& record) {
 
 bool HasTaken(const pb::StoredSettings& stored, const pb::PauseFlag& pause) {
   return std::ranges::count(stored.pauses(), pause.id()) > 0;
+}
+
+void GatherPauses(const PauseFlags& flags, const pb::StoredSettings& beside, const pb::StoredSettings& later,
+                  std::vector<pb::PauseFlag>& pauses) {
+  for (const pb::PauseFlag& pause : flags) {
+    const bool forgotten = HasTaken(beside, pause) && Includes(later, beside) && !HasTaken(later, pause);
+    if (!forgotten) pauses.push_back(pause);
+  }
+}
+
+// It has the ID of their last command, so settings that take it in count as including them.
+pb::PauseFlag PauseForStray(const pb::StoredSettings& stray) {
+  constexpr size_t kBudgetsNamed = 10;
+  const auto& budgets = stray.settings().policy().budget_ppm();
+  std::vector<std::string> limits;
+  for (const auto& [service, ppm] : std::map(budgets.begin(), budgets.end())) {
+    if (limits.size() < kBudgetsNamed) limits.push_back(fmt::format("{} {}%", service, ppm / kPpmPerPercent));
+  }
+  if (limits.size() < budgets.size())
+    limits.push_back(fmt::format("{} more", budgets.size() - limits.size()));
+  pb::PauseFlag pause;
+  pause.set_id(stray.commands().empty() ? stray.origin() : stray.commands().rbegin()->id());
+  pause.set_reason(
+      fmt::format("settings have turned up that the cluster had lost (catalog version {}, false rate {}, "
+                  "lower budgets: {}); "
+                  "check the present ones, and run `ripplemap resume`",
+                  stray.settings().catalog_version(), stray.settings().false_rate(),
+                  limits.empty() ? "none" : fmt::format("{}", fmt::join(limits, ", "))));
+  return pause;
 }
 
 }  // namespace ripplemap::controller

@@ -1,6 +1,8 @@
 // Which of two copies of the settings counts.
 #pragma once
 
+#include <vector>
+
 #include "proto/archive.pb.h"
 
 namespace ripplemap::controller {
@@ -22,5 +24,15 @@ pb::StoredSettings OutlineOf(const pb::StoredSettings& b);
 const pb::StoredSettings& NewestSettings(const pb::ReplicaRecord& record);
 
 bool HasTaken(const pb::StoredSettings& stored, const pb::PauseFlag& pause);
+
+using PauseFlags = google::protobuf::RepeatedPtrField<pb::PauseFlag>;
+
+// Adds a replica's flags to `pauses`, but for those that `later` took in too long ago to list them. The
+// settings that the replica keeps `beside` them tell which those are.
+void GatherPauses(const PauseFlags& flags, const pb::StoredSettings& beside, const pb::StoredSettings& later,
+                  std::vector<pb::PauseFlag>& pauses);
+
+// The pause for settings that turn up with a change that those in force lack.
+pb::PauseFlag PauseForStray(const pb::StoredSettings& stray);
 
 }  // namespace ripplemap::controller

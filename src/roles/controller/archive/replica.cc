@@ -56,6 +56,16 @@ bool Lists(const auto& pauses, const pb::PauseFlag& pause) {
   return std::ranges::count(pauses, pause.id(), &pb::PauseFlag::id) > 0;
 }
 
+// Keeps what only the replaced settings could tell: that a flag was taken in long ago, or that a change is
+// lost.
+void ReviewPauses(const pb::StoredSettings& replaced, pb::ReplicaRecord& record) {
+  const pb::StoredSettings& newest = NewestSettings(record);
+  std::vector<pb::PauseFlag> pauses;
+  GatherPauses(record.pauses(), replaced, newest, pauses);
+  if (newest.in_doubt() && !Includes(newest, replaced)) pauses.push_back(PauseForStray(replaced));
+  record.mutable_pauses()->Assign(pauses.begin(), pauses.end());
+}
+
 }  // namespace
 
 uint64_t TermOf(const pb::ReplicaRecord& record) {
@@ -196,6 +206,9 @@ pb::Standing LocalReplica::Agree(const pb::Motion& motion) {
   *standing.mutable_settings() = OutlineOf(NewestSettings(record_));
   *standing.mutable_pauses() = record_.pauses();
   standing.mutable_pauses()->Add(unsaved_.begin(), unsaved_.end());
+  for (const pb::PauseFlag& pause : standing.pauses()) {
+    if (HasTaken(NewestSettings(record_), pause)) standing.mutable_settings()->add_pauses(pause.id());
+  }
   standing.set_since_renewal_us(clock_.Steady() - renewed_at_);
   return standing;
 }
@@ -221,7 +234,9 @@ void LocalReplica::Update(const std::function<bool(pb::ReplicaRecord&)>& change)
   auto& pauses = *record.mutable_pauses();
   pauses.Add(heard.begin(), heard.end());
   pauses.DeleteSubrange(0, std::max<int>(0, pauses.size() - static_cast<int>(kMostPauses)));
+  const pb::StoredSettings before = NewestSettings(record);
   if (!change(record) && heard.empty() && had_file) return;
+  ReviewPauses(before, record);
   disk_.Write(kRecordFile, Pack(record.SerializeAsString()));
   const absl::MutexLock lock(&mutex_);
   record_ = std::move(record);

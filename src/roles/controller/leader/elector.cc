@@ -27,14 +27,25 @@ Elector::Elector(std::string name, LeaderParts parts) : name_(std::move(name)), 
 // The archive remembers who was silent, so that a takeover or a read doesn't wait for them. Pauses spread
 // this way to the replicas that missed them.
 void Elector::Probe(const std::stop_token& stop) {
-  google::protobuf::RepeatedPtrField<pb::PauseFlag> pauses;
-  for (size_t i = 0; i < parts_.archive.members().size() && !stop.stop_requested(); ++i) {
-    if (const auto record = parts_.archive.Describe(i)) pauses.MergeFrom(record->pauses());
-  }
+  const auto describe = [&] {
+    Records records(parts_.archive.members().size());
+    for (size_t i = 0; i < records.size() && !stop.stop_requested(); ++i)
+      records[i] = parts_.archive.Describe(i);
+    return records;
+  };
+  const Records records = describe();
+  PauseFlags pauses = PausesToSpread(records);
   if (const auto objection = witnesses_.Objection()) *pauses.Add() = *objection;
   parts_.archive.Hear(pauses);
   parts_.metrics.SetProblem("controllers",
                             parts_.archive.CanWrite() ? "" : "too few are in reach to store a second copy");
+  if (!HaveAllBeenHeard(records)) return;
+  try {
+    const Snapshot snapshot = parts_.registry.Read();
+    if (HaveAllBeenHeard(describe())) EndDoubt(snapshot, parts_.registry);
+  } catch (const Error& error) {
+    LogDebug("the settings stay in doubt, as the status says", {{"cause", error.what()}});
+  }
 }
 
 Elector::~Elector() {

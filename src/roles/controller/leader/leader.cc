@@ -187,6 +187,10 @@ void Leader::GatherClocks(ClockVote& clocks) const {
 std::string Leader::WhyAllPaused() const {
   if (const pb::StoredSettings stored = settings(); stored.settings().policy().paused())
     return ReasonForPause(stored);
+  if (settings().in_doubt()) {
+    return "a controller has lost its disk, and one that is out of reach may have a later pause or budget; "
+           "start that one, or check the settings and run `ripplemap resume`";
+  }
   if (ready_ && !rounds_->dispatcher().HasDetectors()) return "no detector is running";
   return {};
 }

@@ -58,6 +58,7 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
     if (const std::string doubt = WhyNotNewest(both, known, archive_); !doubt.empty())
       throw Unavailable("{}", doubt);
     AdoptSettings(estate, draft);
+    if (MayLackASetting(estate, archive_)) draft.head.mutable_settings()->set_in_doubt(true);
   }
   TakePauses(estate.pauses, *draft.head.mutable_settings());
   draft.head.set_term(term);

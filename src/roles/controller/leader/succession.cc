@@ -42,6 +42,13 @@ void AppraiseSettings(const Precedent& known, Estate& estate) {
   }
 }
 
+bool EnoughHaveTheirDisks(Records records, const Archive& archive) {
+  for (auto& record : records) {
+    if (record && !record->has_newest()) record.reset();
+  }
+  return archive.AreEnough(records);
+}
+
 }  // namespace
 
 uint64_t NextTerm(uint64_t term, Micros now) { return std::max<uint64_t>(term + 1, now / kSecond); }
@@ -54,9 +61,11 @@ Estate Appraise(Snapshot etcd, Records records, const Precedent& known) {
     if (!record) continue;
     if (IsOlder(estate.head, record->newest())) estate.head = record->newest();
     estate.term = std::max(estate.term, TermOf(*record));
-    estate.pauses.insert(estate.pauses.end(), record->pauses().begin(), record->pauses().end());
   }
   AppraiseSettings(known, estate);
+  for (const auto& record : estate.records) {
+    if (record) GatherPauses(record->pauses(), NewestSettings(*record), estate.settings, estate.pauses);
+  }
   return estate;
 }
 
@@ -66,14 +75,15 @@ std::string WhyNotNewest(const Estate& estate, const Precedent& known, const Arc
   if (estate.settings.origin() != estate.head.settings().origin())
     return "the collectors have the settings of another cluster; run `ripplemap restore`";
   if (estate.etcd.head.exists() || known.most_remember) return {};
-  Records records = estate.records;
-  for (auto& record : records) {
-    if (record && !record->has_newest()) record.reset();
-  }
   const bool is_new = version == 0 && std::ranges::all_of(estate.records, &Records::value_type::has_value);
-  if (is_new || archive.AreEnough(records)) return {};
+  if (is_new || EnoughHaveTheirDisks(estate.records, archive)) return {};
   return fmt::format("too few controllers and collectors are left to show that version {} was the last; {}",
                      version, kWaysOut);
+}
+
+bool MayLackASetting(const Estate& estate, const Archive& archive) {
+  return !EnoughHaveTheirDisks(estate.records, archive) &&
+         !std::ranges::all_of(estate.records, &Records::value_type::has_value);
 }
 
 void CheckNotBehind(const Snapshot& snapshot, const Precedent& known) {

@@ -34,6 +34,9 @@ Estate Appraise(Snapshot etcd, Records records, const Precedent& known);
 // Why its head may not be the newest that there was, and what the operator can do. Empty if it is.
 std::string WhyNotNewest(const Estate& estate, const Precedent& known, const Archive& archive);
 
+// Whether a replica that is out of reach may have the last copy of a confirmed pause or change.
+bool MayLackASetting(const Estate& estate, const Archive& archive);
+
 // Throws Unavailable if etcd holds less than `known`, which must have been read first.
 void CheckNotBehind(const Snapshot& snapshot, const Precedent& known);
 

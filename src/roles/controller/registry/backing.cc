@@ -15,10 +15,10 @@ void RequireBacking(const Standings& standings, const Snapshot& snapshot) {
   }
 }
 
-std::vector<pb::PauseFlag> PausesIn(const Standings& standings) {
+std::vector<pb::PauseFlag> PausesIn(const Standings& standings, const pb::StoredSettings& in_force) {
   std::vector<pb::PauseFlag> pauses;
   for (const auto& standing : standings) {
-    if (standing) pauses.insert(pauses.end(), standing->pauses().begin(), standing->pauses().end());
+    if (standing) GatherPauses(standing->pauses(), standing->settings(), in_force, pauses);
   }
   return pauses;
 }
@@ -28,9 +28,35 @@ bool MayAct(uint64_t term, const Standings& standings, const Snapshot& snapshot,
   if (snapshot.head.value.term() < term) throw Unavailable("etcd has gone back to an earlier term");
   RequireBacking(standings, snapshot);
   pb::StoredSettings stored = snapshot.settings.value;
-  if (!TakePauses(PausesIn(standings), stored)) return true;
+  if (!TakePauses(PausesIn(standings, stored), stored)) return true;
   registry.ChangeSettings(snapshot.settings, stored);
   return false;
+}
+
+bool HaveAllBeenHeard(const Records& records) {
+  return std::ranges::all_of(records, [](const auto& record) {
+    return record && NewestSettings(*record).in_doubt() && record->pauses().empty();
+  });
+}
+
+void EndDoubt(const Snapshot& snapshot, Registry& registry) {
+  pb::StoredSettings stored = snapshot.settings.value;
+  if (!stored.in_doubt()) return;
+  stored.clear_in_doubt();
+  NoteCommand(snapshot.settings.value, {}, {}, stored);
+  registry.ChangeSettings(snapshot.settings, stored);
+}
+
+PauseFlags PausesToSpread(const Records& records) {
+  const pb::StoredSettings* newest = &pb::StoredSettings::default_instance();
+  for (const auto& record : records) {
+    if (record && IsLater(NewestSettings(*record), *newest)) newest = &NewestSettings(*record);
+  }
+  std::vector<pb::PauseFlag> pauses;
+  for (const auto& record : records) {
+    if (record) GatherPauses(record->pauses(), NewestSettings(*record), *newest, pauses);
+  }
+  return {pauses.begin(), pauses.end()};
 }
 
 }  // namespace ripplemap::controller

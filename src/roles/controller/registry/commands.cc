@@ -4,14 +4,11 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <map>
-#include <vector>
 
 namespace ripplemap::controller {
 namespace {
 
 constexpr int kPausesKept = 100;
-constexpr size_t kBudgetsNamed = 10;
 
 // Returns what both touch, or null.
 const char* Overlap(const Command& a, const Command& b) {
@@ -84,7 +81,10 @@ void RequireNothingUndone(const pb::StoredSettings& stored, const Basis& basis, 
 void NoteCommand(const pb::StoredSettings& before, const Basis& basis, Command command,
                  pb::StoredSettings& after) {
   after.mutable_settings()->set_revision(before.settings().revision() + 1);
-  if (command.resumes()) after.clear_pause_reason();
+  if (command.resumes()) {
+    after.clear_pause_reason();
+    after.clear_in_doubt();
+  }
   if (command.false_rate()) after.set_false_rate_chosen(true);
   List(std::move(command), basis.command, after);
 }
@@ -131,26 +131,6 @@ bool TakePauses(std::span<const pb::PauseFlag> pauses, pb::StoredSettings& store
     List(std::move(command), pause.id(), stored);
   }
   return stored.settings().revision() != before;
-}
-
-// It has the ID of their last command, so settings that take it in count as including them.
-pb::PauseFlag PauseForStray(const pb::StoredSettings& stray) {
-  const auto& budgets = stray.settings().policy().budget_ppm();
-  std::vector<std::string> limits;
-  for (const auto& [service, ppm] : std::map(budgets.begin(), budgets.end())) {
-    if (limits.size() < kBudgetsNamed) limits.push_back(fmt::format("{} {}%", service, ppm / kPpmPerPercent));
-  }
-  if (limits.size() < budgets.size())
-    limits.push_back(fmt::format("{} more", budgets.size() - limits.size()));
-  pb::PauseFlag pause;
-  pause.set_id(stray.commands().empty() ? stray.origin() : stray.commands().rbegin()->id());
-  pause.set_reason(
-      fmt::format("settings have turned up that the cluster had lost (catalog version {}, false rate {}, "
-                  "lower budgets: {}); "
-                  "check the present ones, and run `ripplemap resume`",
-                  stray.settings().catalog_version(), stray.settings().false_rate(),
-                  limits.empty() ? "none" : fmt::format("{}", fmt::join(limits, ", "))));
-  return pause;
 }
 
 }  // namespace ripplemap::controller

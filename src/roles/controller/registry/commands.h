@@ -40,7 +40,4 @@ void NoteTaken(const pb::PauseFlag& pause, pb::StoredSettings& stored);
 // Takes in each flag that `stored` hasn't yet, as a command that pauses. Returns whether there was one.
 bool TakePauses(std::span<const pb::PauseFlag> pauses, pb::StoredSettings& stored);
 
-// The pause that stands for confirmed settings which turn up after the cluster has gone on without them.
-pb::PauseFlag PauseForStray(const pb::StoredSettings& stray);
-
 }  // namespace ripplemap::controller

@@ -32,7 +32,9 @@ pb::RestoreReply Spread(pb::RestoreReply reply) {
 
 // Those that the replica had before the settings were read, and that they have yet to take in.
 void AddPauses(const pb::ReplicaRecord& record, pb::StoredSettings& stored) {
-  for (const pb::PauseFlag& pause : record.pauses()) {
+  std::vector<pb::PauseFlag> pauses;
+  GatherPauses(record.pauses(), NewestSettings(record), stored, pauses);
+  for (const pb::PauseFlag& pause : pauses) {
     if (HasTaken(stored, pause)) continue;
     NoteTaken(pause, stored);
     stored.mutable_settings()->mutable_policy()->set_paused(true);
@@ -293,7 +295,13 @@ RestoreParts Controller::PartsForRestore() {
 }
 
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
-  return Spread(RestoreBackup(request, PartsForRestore()));
+  RestoreParts parts = PartsForRestore();
+  try {
+    parts.founding = parts_.leader.found().catalog;
+  } catch (const Error& error) {
+    LogWarning("the restore can't compare with the config's catalog", {{"cause", error.what()}});
+  }
+  return Spread(RestoreBackup(request, parts));
 }
 
 pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {

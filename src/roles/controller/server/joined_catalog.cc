@@ -10,6 +10,7 @@
 
 #include "plumbing/base/error.h"
 #include "roles/controller/registry/settings.h"
+#include "roles/controller/server/joined_rules.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -93,49 +94,68 @@ void TakeLaterKeys(const pb::Catalog& saved, const pb::Catalog& present, pb::Cat
   if (changed) catalog = NextVersion(saved, std::move(catalog));
 }
 
-// Drops the entries that a new cluster only began with, where the saved ones differ. One that both have
-// changed stays, and is named.
+// Without what the cluster writes there by itself.
+pb::Catalog::Host AsOrdered(pb::Catalog::Host host) {
+  host.clear_key();
+  host.clear_certified_us();
+  host.clear_silent_since_us();
+  return host;
+}
+
+pb::Catalog::Service AsOrdered(pb::Catalog::Service service) { return service; }
+
+// Drops the later catalog's entries that nobody has changed since the first, where the earlier one's differ.
+// One that both have changed stays, and is named.
 template <typename Entry>
 void DropLeftovers(const google::protobuf::RepeatedPtrField<Entry>& first,
-                   const google::protobuf::RepeatedPtrField<Entry>& saved,
-                   google::protobuf::RepeatedPtrField<Entry>& present, JoinedCatalog& joined) {
+                   const google::protobuf::RepeatedPtrField<Entry>& earlier,
+                   google::protobuf::RepeatedPtrField<Entry>& later, const Overrule& overrule) {
   using google::protobuf::util::MessageDifferencer;
   absl::flat_hash_map<std::string, Entry> began;
   absl::flat_hash_map<std::string, Entry> kept;
-  for (const Entry& entry : first) began[entry.name()] = entry;
-  for (const Entry& entry : saved) {
-    if (!entry.retired()) kept[entry.name()] = entry;
-  }
-  const auto is_leftover = [&](const Entry& entry) {
+  for (const Entry& entry : first) began[entry.name()] = AsOrdered(entry);
+  for (const Entry& entry : earlier) kept[entry.name()] = AsOrdered(entry);
+  const auto is_leftover = [&](const Entry& whole) {
+    const Entry entry = AsOrdered(whole);
     const auto other = kept.find(entry.name());
-    if (other == kept.end() || entry.retired() || MessageDifferencer::Equals(entry, other->second))
+    if (other == kept.end() || !entry.source().empty() || !other->second.source().empty() ||
+        MessageDifferencer::Equals(entry, other->second))
       return false;
     if (MessageDifferencer::Equals(entry, began[entry.name()])) return true;
-    if (!MessageDifferencer::Equals(other->second, began[entry.name()]))
-      joined.left_out.push_back("the backup's " + entry.name());
+    if (!entry.retired() && !other->second.retired() &&
+        !MessageDifferencer::Equals(other->second, began[entry.name()]))
+      overrule(entry.name());
     return false;
   };
-  present.erase(std::remove_if(present.begin(), present.end(), is_leftover), present.end());
+  later.erase(std::remove_if(later.begin(), later.end(), is_leftover), later.end());
 }
 
 }  // namespace
 
-// A catalog that a cluster was only founded with has no time of applying, and so never counts as the later.
+// Adoptions set the time of applying too, so it settles only what operators have changed in both.
 JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
                            const std::optional<pb::Catalog>& first) {
   const bool present_is_later = present.applied() > saved.applied();
   pb::Catalog later = present_is_later ? present : saved;
   const pb::Catalog& earlier = present_is_later ? saved : present;
   JoinedCatalog joined;
-  if (first && present_is_later) {
-    DropLeftovers(first->hosts(), saved.hosts(), *later.mutable_hosts(), joined);
-    DropLeftovers(first->services(), saved.services(), *later.mutable_services(), joined);
+  const Overrule overrule = [&](const std::string& what) {
+    joined.left_out.push_back((present_is_later ? "the backup's " : "the cluster's ") + what);
+  };
+  if (first) {
+    DropLeftovers(first->hosts(), earlier.hosts(), *later.mutable_hosts(), overrule);
+    DropLeftovers(first->services(), earlier.services(), *later.mutable_services(), overrule);
   }
-  *joined.catalog.mutable_never() = (later.never().empty() ? earlier : later).never();
-  *joined.catalog.mutable_adopt() = (later.adopt().empty() ? earlier : later).adopt();
+  JoinRules({.first = first ? *first : earlier, .earlier = earlier, .later = later}, overrule,
+            joined.catalog);
+  auto outside = std::exchange(*joined.catalog.mutable_outside(), {});
   JoinEntries(earlier.hosts(), later.hosts(), *joined.catalog.mutable_hosts(), joined);
   JoinEntries(earlier.services(), later.services(), *joined.catalog.mutable_services(), joined);
-  *joined.catalog.mutable_outside() = (later.outside().empty() ? earlier : later).outside();
+  AddThoseThatFit(outside, *joined.catalog.mutable_outside(), joined.catalog);
+  for (const pb::Catalog::Outside& server : outside) {
+    if (std::ranges::count(joined.catalog.outside(), server.name(), &pb::Catalog::Outside::name) == 0)
+      joined.left_out.push_back(server.name());
+  }
   joined.catalog = MergeCatalog(saved, joined.catalog);
   AddSourcesHosts(saved, present, joined.catalog);
   TakeLaterKeys(saved, present, joined.catalog);

@@ -13,9 +13,9 @@ struct JoinedCatalog {
   std::vector<std::string> left_out;  // hosts and services whose name, address, port or host another has
 };
 
-// Has the entries of both, but for those that the later one has retired. Where two clash the later one's
-// stays, unless the earlier has retired it: a cluster that begins anew does so with its first catalog.
-// That is `first`, if the present one did. An entry that it has not changed since gives way to the saved one.
+// Has what operators have changed in either since `first`, which both come from, and which is empty if it is
+// unknown. Without `first`, the later one comes from the earlier. Where two entries clash the later one's
+// stays, unless the earlier has retired it.
 JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
                            const std::optional<pb::Catalog>& first = {});
 

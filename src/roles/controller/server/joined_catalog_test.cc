@@ -78,5 +78,55 @@ TEST(JoinCatalogs, ANewClustersFirstCatalogUndoesNoRename) {
   EXPECT_THAT(joined.left_out, ElementsAre("h1", "s0"));
 }
 
+// A catalog of s0 and s1 with those rules, which the cluster last changed at that second.
+pb::Catalog WithRules(const std::string& rules, int64_t second) {
+  pb::Catalog catalog = SmallCatalog(2);
+  catalog.MergeFrom(FromText<pb::Catalog>(rules));
+  return Applied(catalog, second);
+}
+
+const std::string kAllowAll = R"(adopt { host: "*" holds: ALLOW } )";
+const std::string kExemptDb = R"(adopt { port: 5432 holds: EXEMPT } )";
+const std::string kNever =
+    R"(never { name: "rule" to: "s0" } outside { name: "bank" addresses: "192.0.2.1" })";
+
+TEST(JoinCatalogs, AnAdoptionInANewClusterUndoesNothingOfTheBackup) {
+  pb::Catalog saved = WithRules(kExemptDb + kAllowAll + kNever, 1);
+  saved.mutable_services(1)->set_retired(true);
+  saved.mutable_hosts(0)->add_addresses("10.99.0.1");
+  pb::Catalog present = WithRules(kAllowAll, 2);
+  present.mutable_hosts(0)->set_key("joined");
+  const JoinedCatalog joined = JoinCatalogs(saved, present, WithRules(kAllowAll, 0));
+  ASSERT_EQ(joined.catalog.adopt_size(), 2);
+  EXPECT_EQ(joined.catalog.adopt(0).port(), 5432);
+  EXPECT_EQ(joined.catalog.never_size() + joined.catalog.outside_size(), 2);
+  EXPECT_THAT(Services(joined.catalog), ElementsAre("s0"));
+  EXPECT_THAT(joined.catalog.hosts(0).addresses(), testing::Contains("10.99.0.1"));
+  EXPECT_THAT(joined.left_out, testing::IsEmpty());
+}
+
+TEST(JoinCatalogs, AListThatAnOperatorHasEmptiedStaysEmpty) {
+  const pb::Catalog joined = JoinCatalogs(WithRules(kAllowAll + kNever, 1), WithRules("", 2)).catalog;
+  EXPECT_EQ(joined.adopt_size() + joined.never_size() + joined.outside_size(), 0);
+}
+
+TEST(JoinCatalogs, RulesThatEitherHasAddedAreKeptAndNoneHidesAnExemption) {
+  for (const int second : {1, 3}) {
+    const pb::Catalog joined =
+        JoinCatalogs(WithRules(kExemptDb, second), WithRules(kAllowAll + kNever, 2), WithRules("", 0))
+            .catalog;
+    ASSERT_EQ(joined.adopt_size(), 2);
+    EXPECT_EQ(joined.adopt(0).port(), 5432);
+    EXPECT_EQ(joined.never_size(), 1);
+  }
+}
+
+TEST(JoinCatalogs, ARuleThatBothHaveChangedIsNamed) {
+  const JoinedCatalog joined = JoinCatalogs(
+      WithRules(kNever, 1), WithRules(R"(never { name: "rule" to: "s1" })", 2), WithRules("", 0));
+  EXPECT_THAT(joined.catalog.never(0).to(), ElementsAre("s1"));
+  EXPECT_THAT(joined.left_out, ElementsAre("the backup's rule"));
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

@@ -31,13 +31,23 @@ void Tighten(const pb::StoredSettings& present, pb::Settings& settings) {
   if (chosen) settings.set_false_rate(std::min(settings.false_rate(), rate));
 }
 
-// The one that the cluster was founded with, or an empty one if that is no longer kept.
-pb::Catalog FirstCatalog(const pb::StoredSettings& present, Archive& archive) try {
-  if (present.earlier_catalogs().empty()) return {};
-  pb::Catalog oldest = ReadCatalog(archive, present.earlier_catalogs(0));
-  return oldest.has_applied() ? pb::Catalog() : oldest;
-} catch (const BlobLost&) {
-  return {};
+// The newest catalog that both have had, or the one that `present` was founded with if they are of two
+// clusters. Empty if it is unknown, so that all counts as an operator's change.
+pb::Catalog FirstCatalog(const pb::StoredSettings& saved, const pb::StoredSettings& present,
+                         const pb::Catalog& founding, Archive& archive) {
+  const bool same_cluster = saved.origin() == present.origin();
+  std::vector<std::string> ids = {present.catalog()};
+  ids.insert(ids.end(), present.earlier_catalogs().rbegin(), present.earlier_catalogs().rend());
+  const auto shared = std::ranges::find_if(ids, [&](const std::string& id) {
+    return id == saved.catalog() || std::ranges::count(saved.earlier_catalogs(), id) > 0;
+  });
+  try {
+    if (shared != ids.end()) return ReadCatalog(archive, *shared);
+    if (pb::Catalog oldest = ReadCatalog(archive, ids.back()); !oldest.has_applied()) return oldest;
+  } catch (const BlobLost&) {
+    // Nothing repairs earlier catalogs.
+  }
+  return same_cluster ? pb::Catalog() : MergeCatalog({}, founding);
 }
 
 // No operator is there to name the heirs.
@@ -61,8 +71,8 @@ bool HasHadCatalogOf(const pb::StoredSettings& a, const pb::StoredSettings& b) {
 }
 
 // Adds one cluster's settings to the draft's, and its catalog to `saved`.
-void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog& saved, Draft& draft,
-                 pb::RestoreReply& reply) {
+void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding, Archive& archive,
+                 pb::Catalog& saved, Draft& draft, pb::RestoreReply& reply) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
   const bool later = !Includes(stored, present);
@@ -96,7 +106,7 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
       const pb::Catalog before = saved;
       const pb::Catalog in_force = ReadCatalog(archive, present.catalog());
       std::optional<pb::Catalog> first;
-      if (!same_cluster && in_force.has_applied()) first = FirstCatalog(present, archive);
+      if (!same_cluster || forked) first = FirstCatalog(restored, present, founding, archive);
       JoinedCatalog joined = JoinCatalogs(before, in_force, first);
       saved = std::move(joined.catalog);
       reply.mutable_left_out()->Add(joined.left_out.begin(), joined.left_out.end());
@@ -128,19 +138,32 @@ void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalo
   NoteRecovery(stored);
   *stored.mutable_earlier_catalogs() = std::move(earlier);
   if (!whole) reply.set_catalog_lost(true);
-  if (same_cluster) reply.set_settings_lost(false);
+  if (same_cluster && !saved_has_more) reply.set_settings_lost(false);
 }
 
 }  // namespace
 
 void RecoverSettings(std::vector<pb::StoredSettings> present, Archive& archive, pb::Catalog saved,
-                     Draft& draft, pb::RestoreReply& reply) {
+                     Draft& draft, pb::RestoreReply& reply, const pb::Catalog& founding) {
   // The draft's own cluster goes first, since its later settings replace what the draft has.
   std::stable_partition(present.begin(), present.end(), [&](const pb::StoredSettings& settings) {
     return settings.origin() == draft.head.settings().origin();
   });
   reply.set_settings_lost(true);
-  for (const pb::StoredSettings& settings : present) AddSettings(settings, archive, saved, draft, reply);
+  for (const pb::StoredSettings& settings : present)
+    AddSettings(settings, founding, archive, saved, draft, reply);
+  if (reply.settings_lost()) PauseForLostSettings(draft, reply);
+}
+
+void PauseForLostSettings(Draft& draft, pb::RestoreReply& reply) {
+  reply.set_settings_lost(true);
+  pb::StoredSettings& stored = *draft.head.mutable_settings();
+  stored.mutable_settings()->mutable_policy()->set_paused(true);
+  if (stored.pause_reason().empty()) {
+    stored.set_pause_reason(
+        "the cluster's last settings were lost; set any later budget or exemption again, and run `ripplemap "
+        "resume`");
+  }
 }
 
 }  // namespace ripplemap::controller

@@ -96,5 +96,36 @@ TEST(RecoverSettings, ANewClusterKeepsOnlyWhatItHasChangedSinceItsFounding) {
   EXPECT_THAT(draft.head.settings().earlier_catalogs(), testing::IsEmpty());
 }
 
+TEST(RecoverSettings, PausesOnlyIfNothingRemembersTheLastSettings) {
+  const FakeMachines machines;
+  Archive archive(machines.members, nullptr);
+  for (const bool remembered : {false, true}) {
+    Draft draft = DraftFounding(First());
+    archive.Write(draft.blobs);
+    const pb::StoredSettings present = (remembered ? draft : DraftFounding(First())).head.settings();
+    pb::RestoreReply reply;
+    RecoverSettings({present}, archive, ReadCatalog(archive, present.catalog()), draft, reply);
+    EXPECT_EQ(draft.head.settings().settings().policy().paused(), !remembered);
+  }
+}
+
+TEST(RecoverSettings, ManyAdoptionsInANewClusterUndoNoChangeEither) {
+  const FakeMachines machines;
+  Archive archive(machines.members, nullptr);
+  pb::StoredSettings present = DraftFounding(First()).head.settings();
+  pb::Catalog catalog = MergeCatalog({}, First().catalog);
+  for (int second = 2; second < 40; ++second) {
+    catalog.mutable_applied()->set_seconds(second);
+    archive.Write({SetCatalog(catalog, present)});
+  }
+  catalog.mutable_applied()->set_seconds(1);
+  catalog.mutable_services(0)->set_port(9998);
+  Draft draft = DraftFounding(First());
+  pb::RestoreReply reply;
+  RecoverSettings({present}, archive, catalog, draft, reply, First().catalog);
+  archive.Write(draft.blobs);
+  EXPECT_EQ(ReadCatalog(archive, draft.head.settings().catalog()).services(0).port(), 9998);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

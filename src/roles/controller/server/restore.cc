@@ -156,7 +156,7 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.term), parts));
   *draft.head.mutable_written() = AgreedTime(parts);
   RecoverSettings(remains.AllSettings(), archive, ReadCatalog(archive, saved.settings().catalog()), draft,
-                  reply);
+                  reply, parts.founding);
   // Written again, so that no replica takes them for unused before the head has moved.
   for (const std::string& id : WorkingBlobsOf(saved)) draft.blobs.push_back(archive.Read(id));
   AppendRelease(pb::VersionSummary(), {}, draft);
@@ -194,8 +194,9 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     Remains remains = Survey(parts);
     const bool keeps_map = KeepsOwnMap(request, remains, parts.archive, chains);
-    if (keeps_map && backup.settings().origin() == remains.settings.origin() &&
-        !Includes(remains.settings, backup.settings())) {
+    const bool settings_went_back = keeps_map && backup.settings().origin() == remains.settings.origin() &&
+                                    !Includes(remains.AllSettings()[0], backup.settings());
+    if (settings_went_back) {
       remains.strays.push_back(backup.settings());
       remains.sound = false;
     }
@@ -210,6 +211,7 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
     RestoreParts told = parts;
     told.known.version = std::max(parts.known.version, request.after_version());
     Draft draft = DraftRestored(saved, chain, remains, told, reply);
+    if (settings_went_back) PauseForLostSettings(draft, reply);
     if (PutInForce(draft, remains, parts)) return reply;
   }
   throw Unavailable("the cluster kept changing during the restore");

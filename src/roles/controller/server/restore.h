@@ -13,6 +13,7 @@ struct RestoreParts {
   const Clock& clock;
   Precedent known;
   Reserve reserve = [](uint32_t) {};
+  pb::Catalog founding;  // the one in the controller's config
 };
 
 // Makes the cluster carry on from a backup whose blobs are all in the archive, or from its own map if that is

@@ -39,7 +39,7 @@ pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& comma
     const Snapshot snapshot = hooks_.current();
     RequireBacking(standings, snapshot);
     pb::StoredSettings before = snapshot.settings.value;
-    if (TakePauses(PausesIn(standings), before)) {
+    if (TakePauses(PausesIn(standings, before), before)) {
       registry_.ChangeSettings(snapshot.settings, before);
       continue;
     }

@@ -239,10 +239,7 @@ void ControllerModel::Work() {
 }
 
 void ControllerModel::Upkeep() {
-  google::protobuf::RepeatedPtrField<pb::PauseFlag> pauses;
-  for (const auto& record : archive_.Survey()) {
-    if (record) pauses.MergeFrom(record->pauses());
-  }
+  PauseFlags pauses = PausesToSpread(archive_.Survey());
   Exchange();
   if (const auto objection = testimony_.Objection()) *pauses.Add() = *objection;
   archive_.Hear(pauses);

@@ -1,0 +1,87 @@
+// Pauses on a controller that is away.
+#include "roles/controller/registry/backing.h"
+#include "roles/controller/registry/commands.h"
+#include "roles/controller/server/test_controllers.h"
+
+namespace ripplemap::controller {
+namespace {
+
+pb::PauseFlag Flag(uint64_t id) {
+  pb::PauseFlag pause;
+  pause.set_id(id);
+  return pause;
+}
+
+void Take(uint64_t id, pb::StoredSettings& stored) { TakePauses(std::array{Flag(id)}, stored); }
+
+TEST(MissingPauses, AFlagThatWasTakenInLongAgoIsNoNewPauseButAnotherIs) {
+  FakeMachine away;
+  pb::Motion motion;
+  pb::StoredSettings& stored = *motion.mutable_settings();
+  Take(1, stored);
+  *motion.add_pauses() = Flag(1);
+  *motion.add_pauses() = Flag(2);
+  const Standings standings = {away.Agree(motion)};
+  for (uint64_t id = 3; id < 200; ++id) Take(id, stored);
+  const auto only_the_second = testing::ElementsAre(testing::Property(&pb::PauseFlag::id, 2));
+  EXPECT_THAT(PausesIn(standings, stored), only_the_second);
+  pb::ReplicaRecord other;
+  *other.mutable_settings() = stored;
+  EXPECT_THAT(PausesToSpread({away.Describe(), other}), only_the_second);
+  motion.clear_pauses();
+  EXPECT_THAT(away.Agree(motion).pauses(), only_the_second);
+}
+
+class OneEmptyAndOneAway : public Controllers {
+ protected:
+  void BeginTerm(const pb::Motion& last_at_the_absent) {
+    for (auto& running : running_) running.reset();
+    machines_[1].Agree(last_at_the_absent);
+    machines_[1].down = true;
+    machines_[0].Wipe();
+    etcd_.Restore({});
+    for (const size_t i : {0, 2}) running_[i] = std::make_unique<Running>(*this, i);
+    ASSERT_TRUE(Eventually([&] { return InForce().in_doubt(); }));
+    ASSERT_TRUE(Eventually([&] {
+      try {
+        return running_[2]->controller.GetStatus().DebugString().find("may have a later pause") !=
+               std::string::npos;
+      } catch (const Unavailable&) {
+        return false;
+      }
+    }));
+  }
+
+  pb::StoredSettings InForce() { return registry_.Read().settings.value; }
+
+  bool IsPausedOnceItIsBack() {
+    machines_[1].down = false;
+    running_[1] = std::make_unique<Running>(*this, 1);
+    EXPECT_TRUE(Eventually([&] { return !InForce().in_doubt() || InForce().settings().policy().paused(); }));
+    return InForce().settings().policy().paused();
+  }
+};
+
+TEST_F(OneEmptyAndOneAway, ExperimentsWaitForItAndThenGoOn) {
+  BeginTerm({});
+  EXPECT_FALSE(IsPausedOnceItIsBack());
+}
+
+TEST_F(OneEmptyAndOneAway, ItsPauseHolds) {
+  pb::Motion motion;
+  *motion.add_pauses() = Flag(1);
+  BeginTerm(motion);
+  EXPECT_TRUE(IsPausedOnceItIsBack());
+}
+
+TEST_F(OneEmptyAndOneAway, ItsLastExemptionPauses) {
+  pb::Motion motion;
+  pb::StoredSettings& stored = *motion.mutable_settings() = InForce();
+  (*stored.mutable_settings()->mutable_policy()->mutable_budget_ppm())["s0"] = 0;
+  NoteCommand(InForce(), {}, {}, stored);
+  BeginTerm(motion);
+  EXPECT_TRUE(IsPausedOnceItIsBack());
+}
+
+}  // namespace
+}  // namespace ripplemap::controller
