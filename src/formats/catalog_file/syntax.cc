@@ -14,7 +14,7 @@ namespace ripplemap::catalog_file {
 namespace {
 
 constexpr size_t kMaxDepth = 16;
-constexpr size_t kMaxValues = 4'000'000;
+constexpr YamlReader::Size kMaxSize = {.values = 4'000'000, .bytes = 96 << 20};
 
 // Makes a tree from a parser's events. In a mapping, keys and values come in turn.
 class TreeBuilder {
@@ -74,34 +74,22 @@ class YamlEvents : public YamlReader {
     if (builder_.wants_key() && text == "<<" && tag != "!") open_.back().merge = mark;  // not in quotes
     Add(text, anchor);
   }
-  void OnNull(const YAML::Mark& /*mark*/, YAML::anchor_t anchor) override {
+  void OnNothing(YAML::anchor_t anchor) override {
     if (!open_.empty()) Add(nullptr, anchor);
   }
-  void OnAlias(const YAML::Mark& mark, YAML::anchor_t anchor) override {
+  void OnRepeat(const YAML::Mark& mark, YAML::anchor_t anchor) override {
     mark_ = mark;
-    const auto found = anchors_.find(anchor);
-    if (found == anchors_.end()) throw Error("nested over {} deep", kMaxDepth);  // it is within itself
-    Count(found->second, builder_.depth());
-    Add(found->second, YAML::NullAnchor);
+    CheckDepth(anchors_[anchor], builder_.depth());
+    Add(anchors_[anchor], YAML::NullAnchor);
   }
-  void OnSequenceStart(const YAML::Mark& mark, const std::string& /*tag*/, YAML::anchor_t anchor,
-                       YAML::EmitterStyle::value /*style*/) override {
-    Open(mark, anchor, Tree::array());
-  }
-  void OnMapStart(const YAML::Mark& mark, const std::string& /*tag*/, YAML::anchor_t anchor,
-                  YAML::EmitterStyle::value /*style*/) override {
-    Open(mark, anchor, Tree::object());
-  }
-  void OnSequenceEnd() override { Close(); }
-  void OnMapEnd() override { Close(); }
 
-  void Open(const YAML::Mark& mark, YAML::anchor_t anchor, Tree empty) {
+  void OnOpen(const YAML::Mark& mark, YAML::anchor_t anchor, bool is_mapping) override {
     mark_ = mark;
-    builder_.Open(std::move(empty));
+    builder_.Open(is_mapping ? Tree::object() : Tree::array());
     open_.push_back({anchor});
   }
 
-  void Close() {
+  void OnClose() override {
     const Collection closed = open_.back();
     open_.pop_back();
     Tree tree = builder_.Close();
@@ -109,28 +97,28 @@ class YamlEvents : public YamlReader {
       mark_ = *closed.merge;
       const Tree defaults = tree["<<"].is_array() ? tree["<<"] : Tree::array({tree["<<"]});
       tree.erase("<<");
+      absl::flat_hash_set<std::string> keys;
+      for (const auto& entry : tree.items()) keys.insert(entry.key());
       for (const Tree& source : defaults) {
         if (!source.is_object()) throw Error("<< needs a mapping");
-        for (const auto& entry : source.items()) tree.emplace(entry.key(), Tree(entry.value()));
+        for (const auto& entry : source.items()) {
+          if (keys.insert(entry.key()).second)
+            tree.get_ref<Tree::object_t&>().emplace_back(entry.key(), entry.value());
+        }
       }
     }
     Add(std::move(tree), closed.anchor);
   }
 
-  // Before a copy is made.
-  void Count(const Tree& tree, size_t depth) {
+  static void CheckDepth(const Tree& tree, size_t depth) {
     if (depth > kMaxDepth) throw Error("nested over {} deep", kMaxDepth);
-    if (++values_ > kMaxValues) throw Error("has over {} values once its aliases are expanded", kMaxValues);
     if (!tree.is_structured()) return;
-    for (const Tree& item : tree) Count(item, depth + 1);
+    for (const Tree& item : tree) CheckDepth(item, depth + 1);
   }
 
   void Add(Tree value, YAML::anchor_t anchor) {
-    Count(nullptr, builder_.depth());
-    if (anchor != YAML::NullAnchor) {
-      Count(value, builder_.depth());
-      anchors_[anchor] = value;
-    }
+    CheckDepth(nullptr, builder_.depth());
+    if (anchor != YAML::NullAnchor) anchors_[anchor] = value;
     if (!builder_.wants_key()) return builder_.Add(std::move(value));
     const std::string key = value.is_string() ? value.get<std::string>() : "";
     if (!builder_.AddKey(key)) throw Error("\"{}\" is given twice", key);
@@ -209,7 +197,7 @@ void Emit(const Tree& tree, YAML::Emitter& out) {
 Tree ParseYaml(const std::string& text) {
   YamlEvents events;
   try {
-    events.Read(text);
+    events.Read(text, kMaxSize);
   } catch (const YAML::Exception& error) {
     throw Error("line {}, column {}: {}", error.mark.line + 1, error.mark.column + 1, error.msg);
   } catch (const Error& error) {

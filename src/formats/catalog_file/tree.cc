@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "engine/catalog/prefix.h"
+#include "engine/catalog/ambiguous_prefix.h"
 #include "formats/catalog_file/adoption.h"
 #include "formats/catalog_file/fields.h"
 #include "formats/catalog_file/never_rules.h"
@@ -128,6 +128,7 @@ std::vector<std::string> Texts(const Tree& value) {
 void ReadOutside(const Tree& entry, pb::Catalog::Outside& outside) {
   const auto addresses = [&](const Tree& value) {
     for (const std::string& text : Texts(value)) {
+      RefuseAmbiguousPrefix(text);
       const std::optional<Prefix> prefix = Prefix::Parse(text);
       if (!prefix) throw Error("\"{:.60}\" is neither an IP address nor a prefix such as 192.0.2.0/24", text);
       outside.add_addresses(prefix->ToString());

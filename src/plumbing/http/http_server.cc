@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <poll.h>
 
 #include <atomic>
 #include <boost/asio/ssl.hpp>
@@ -13,9 +14,11 @@
 #include <utility>
 
 #include "plumbing/base/acceptor.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
+#include "plumbing/http/allowance.h"
 
 namespace ripplemap {
 namespace {
@@ -63,8 +66,10 @@ HttpRequest Decode(const http::request<http::string_body>& message) {
 struct Workers {
   HttpServer::Handler handler;
   HttpOptions options;
-  // Bytes of answers. Connections may outlive the workers.
-  std::shared_ptr<std::atomic<size_t>> unsent = std::make_shared<std::atomic<size_t>>(0);
+  std::shared_ptr<Allowance> allowance =
+      std::make_shared<Allowance>(options.most_unsent);  // connections may outlive the workers
+  std::atomic<size_t> waiting_readers = 0;
+  std::atomic<Micros> readers_moved_at = 0;
   asio::thread_pool reading;
   asio::thread_pool changing;
 };
@@ -91,6 +96,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   ~Connection() { DropAnswer(); }
 
   void Start() {
+    ErrorCode unknown;
+    client_ = Wire().socket().remote_endpoint(unknown).address().to_string();
     if constexpr (std::is_same_v<Stream, beast::tcp_stream>) {
       Read();
     } else {
@@ -127,6 +134,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     long_question_ = !parser_->is_done() && workers_.options.is_long_question(Decode(parser_->get()));
     const uint64_t limit = long_question_ ? kLongestQuestion : kLongestBody;
     if (parser_->content_length().value_or(0) > limit) return Refuse(413, "body", limit);
+    if (!Keep(parser_->content_length().value_or(limit)))
+      return Refuse(503, "too many large questions and answers are under way; ask again");
     parser_->body_limit(limit);
     http::async_read(stream_, buffer_, *parser_,
                      [self = this->shared_from_this(), limit](ErrorCode error, size_t) {
@@ -138,26 +147,49 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   void Refuse(int status, const char* part, size_t limit) {
-    Encode(workers_.options.refusal(status, fmt::format("the request's {} is over {} bytes", part, limit)));
+    Refuse(status, fmt::format("the request's {} is over {} bytes", part, limit));
+  }
+
+  void Refuse(int status, const std::string& why) {
+    Encode(workers_.options.refusal(status, why));
     response_.version(11);
     response_.keep_alive(false);
     Write();
   }
 
+  // In place of what it kept before.
+  bool Keep(size_t bytes) {
+    if (kept_ > 0) allowance_->GiveBack(client_, std::exchange(kept_, 0));
+    if (bytes <= kSmallAnswer) return true;
+    if (!allowance_->Take(client_, bytes)) return false;
+    kept_ = bytes;
+    return true;
+  }
+
   void DropAnswer() {
-    *unsent_ -= response_.body().size();
+    Keep(0);
     response_ = {};
-    response_.body().shrink_to_fit();
+    std::string().swap(body_);
   }
 
   void Dispatch() {
     HttpRequest request = Decode(parser_->get());
-    ErrorCode unknown;
-    request.client_address = Wire().socket().remote_endpoint(unknown).address().to_string();
+    std::string().swap(parser_->get().body());
+    request.client_address = client_;
+    request.has_left = [socket = Wire().socket().native_handle()] {
+      pollfd closing = {.fd = socket, .events = POLLRDHUP};
+      return poll(&closing, 1, 0) > 0;
+    };
     request.counter_before = counter_before_;
     const bool reads = request.method == "GET" || request.method == "HEAD" || long_question_;
+    if (reads && workers_.waiting_readers == 0) workers_.readers_moved_at = SystemClock().Steady();
+    if (reads) ++workers_.waiting_readers;
     asio::post(reads ? workers_.reading : workers_.changing,
-               [self = this->shared_from_this(), request = std::move(request)]() mutable {
+               [self = this->shared_from_this(), request = std::move(request), reads]() mutable {
+                 if (reads) {
+                   self->workers_.readers_moved_at = SystemClock().Steady();
+                   --self->workers_.waiting_readers;
+                 }
                  const bool answered = Contain([&] { self->Encode(self->workers_.handler(request)); });
                  const auto executor = self->stream_.get_executor();
                  asio::post(executor, [self = std::move(self), answered] {
@@ -167,15 +199,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   void Encode(HttpResponse answer) {
-    if (answer.body.size() > kSmallAnswer && *unsent_ > workers_.options.most_unsent)
+    if (!Keep(answer.body.size()))
       answer = workers_.options.refusal(503, "too many large answers are still being sent; ask again");
     response_.version(parser_->get().version());
     response_.keep_alive(parser_->get().keep_alive());
     response_.result(answer.status);
     for (const auto& [name, value] : answer.headers) response_.set(name, value);
-    response_.content_length(answer.body.size());
-    if (parser_->get().method() != http::verb::head) response_.body() = std::move(answer.body);
-    *unsent_ += response_.body().size();
+    body_ = std::move(answer.body);
+    const std::string_view body = body_.empty() ? answer.lasting_body : body_;
+    response_.content_length(body.size());
+    if (parser_->get().method() != http::verb::head) response_.body() = {body.data(), body.size()};
   }
 
   void Write() {
@@ -193,13 +226,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   Workers& workers_;
-  const std::shared_ptr<std::atomic<size_t>> unsent_ = workers_.unsent;
+  const std::shared_ptr<Allowance> allowance_ = workers_.allowance;
+  std::string client_;
+  size_t kept_ = 0;  // of the allowance
   uint64_t counter_before_ = workers_.options.counter();
   bool long_question_ = false;
   Stream stream_;
   beast::flat_buffer buffer_{kLongestUnparsed};
   std::optional<http::request_parser<http::string_body>> parser_;
-  http::response<http::string_body> response_;
+  std::string body_;
+  http::response<http::span_body<const char>> response_;
 };
 
 std::optional<asio::ssl::context> MakeTlsContext(const std::optional<Credentials>& tls) {
@@ -245,6 +281,9 @@ class HttpServer::Impl {
   ~Impl() { io_.stop(); }
 
   uint16_t port() const { return acceptor_.port(); }
+  Micros StuckFor() const {
+    return workers_.waiting_readers == 0 ? 0 : SystemClock().Steady() - workers_.readers_moved_at;
+  }
 
  private:
   void Open(int descriptor) {
@@ -280,5 +319,6 @@ HttpServer::HttpServer(const HttpOptions& options, Handler handler)
     : impl_(std::make_unique<Impl>(options, std::move(handler))) {}
 HttpServer::~HttpServer() = default;
 uint16_t HttpServer::port() const { return impl_->port(); }
+Micros HttpServer::StuckFor() const { return impl_->StuckFor(); }
 
 }  // namespace ripplemap

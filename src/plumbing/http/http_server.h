@@ -9,6 +9,7 @@
 #include <string>
 
 #include "plumbing/base/endpoint.h"
+#include "plumbing/base/time.h"
 #include "plumbing/pki/identity.h"
 
 namespace ripplemap {
@@ -23,12 +24,16 @@ struct HttpRequest {
   // The options' `counter` at a moment before the client can have sent this request, however long it then
   // took to arrive: before the TLS handshake, or before the previous answer on the connection.
   uint64_t counter_before = 0;
+  std::function<bool()> has_left = [] {
+    return false;
+  };  // whether its client has, for as long as the handler runs
 };
 
 struct HttpResponse {
   int status = 0;
   std::map<std::string, std::string> headers;
   std::string body;
+  std::string_view lasting_body;  // in place of `body`, for bytes that outlive the server and so need no copy
 };
 
 struct HttpOptions {
@@ -37,7 +42,8 @@ struct HttpOptions {
   size_t reading_threads = 1;
   size_t changing_threads = 1;
   std::function<uint64_t()> counter = [] { return 0; };
-  // Large answers are refused while slow readers leave this many bytes unsent.
+  // Large questions and answers are refused while others keep this many bytes, or those of their client's
+  // address a quarter of it.
   size_t most_unsent = size_t{256} << 20;
   // Whether a request, given without its body, is a trusted question that only uses POST for its length. Such
   // a body may have megabytes, and the request waits with the readers. It must not block.
@@ -61,6 +67,8 @@ class HttpServer {
   ~HttpServer();
 
   uint16_t port() const;
+  // How long readers have been waiting while no thread took any.
+  Micros StuckFor() const;
 
  private:
   class Impl;

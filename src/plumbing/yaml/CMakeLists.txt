@@ -1,2 +1,2 @@
 find_package(yaml-cpp REQUIRED)
-ripple_library(yaml_documents DEPS yaml-cpp)
+ripple_library(yaml_documents DEPS base yaml-cpp)

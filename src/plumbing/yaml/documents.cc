@@ -1,7 +1,10 @@
 #include "plumbing/yaml/documents.h"
 
+#include <fmt/format.h>
 #include <sstream>
 #include <utility>
+
+#include "plumbing/base/request_scope.h"
 
 namespace ripplemap {
 
@@ -9,12 +12,60 @@ namespace ripplemap {
 void YamlReader::OnDocumentStart(const YAML::Mark& mark) {
   if (std::exchange(position_, mark.pos) == mark.pos)
     throw YAML::ParserException(mark, "unexpected character");
+  named_.clear();
 }
 
 void YamlReader::OnScalar(const YAML::Mark& mark, const std::string& tag, YAML::anchor_t anchor,
                           const std::string& text) {
   last_scalar_ = mark;
+  Count(mark, {1, text.size()});
+  Name(mark, anchor, {1, text.size()});
   OnText(mark, tag, anchor, text);
+}
+
+void YamlReader::OnNull(const YAML::Mark& mark, YAML::anchor_t anchor) {
+  Count(mark, {1, 0});
+  Name(mark, anchor, {1, 0});
+  OnNothing(anchor);
+}
+
+void YamlReader::OnAlias(const YAML::Mark& mark, YAML::anchor_t anchor) {
+  const auto found = named_.find(anchor);
+  if (found == named_.end())
+    throw YAML::ParserException(mark, "an alias is nested within what it stands for");
+  Count(mark, found->second);
+  OnRepeat(mark, anchor);
+}
+
+void YamlReader::Begin(const YAML::Mark& mark, YAML::anchor_t anchor, bool is_mapping) {
+  begun_.push_back({mark, anchor, total_});
+  Count(mark, {1, 0});
+  OnOpen(mark, anchor, is_mapping);
+}
+
+void YamlReader::End() {
+  const Begun ended = begun_.back();
+  begun_.pop_back();
+  Name(ended.mark, ended.anchor, {total_.values - ended.before.values, total_.bytes - ended.before.bytes});
+  OnClose();
+}
+
+void YamlReader::Count(const YAML::Mark& mark, Size size) {
+  RequestScope::Check();
+  const auto add = [&](size_t& total, size_t more, size_t limit, const char* unit) {
+    total += more;
+    if (total > limit)
+      throw YAML::ParserException(mark,
+                                  fmt::format("has over {} {} once its aliases are expanded", limit, unit));
+  };
+  add(total_.values, size.values, limit_.values, "values");
+  add(total_.bytes, size.bytes, limit_.bytes, "bytes");
+}
+
+void YamlReader::Name(const YAML::Mark& mark, YAML::anchor_t anchor, Size size) {
+  if (anchor == YAML::NullAnchor) return;
+  Count(mark, size);
+  named_[anchor] = size;
 }
 
 void YamlReader::Parse(const std::string& text) {
@@ -24,20 +75,24 @@ void YamlReader::Parse(const std::string& text) {
   }
 }
 
-void YamlReader::Read(const std::string& text) {
+void YamlReader::Read(const std::string& text, Size limit) {
+  limit_ = limit;
   // yaml-cpp lets a quote stay open if only white space follows the last line.
   try {
     Parse(text.substr(0, text.find_last_not_of(" \t\r\n") + 1));
   } catch (const YAML::ParserException& error) {
     if (error.msg != YAML::ErrorMsg::EOF_IN_SCALAR) throw;
     YamlReader again;
+    again.limit_ = limit;
     again.Parse(text + "\n");
     throw YAML::ParserException(again.last_scalar_, "this quote is never closed");
   }
 }
 
 std::vector<YAML::Node> LoadYamlDocuments(const std::string& text) {
-  YamlReader().Read(text);
+  // A node takes some hundred bytes, and a text that people write has over six for each.
+  constexpr YamlReader::Size kAlways = {.values = 500'000, .bytes = 8 << 20};
+  YamlReader().Read(text, {kAlways.values + text.size() / 6, kAlways.bytes + 2 * text.size()});
   return YAML::LoadAll(text);
 }
 

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "plumbing/base/log.h"
+#include "plumbing/base/request_scope.h"
 #include "plumbing/http/http_server.h"
 #include "plumbing/tasks/repeater.h"
 #include "questions/api/route.h"
@@ -20,6 +21,7 @@ namespace {
 
 constexpr size_t kReadingThreads = 16;
 constexpr size_t kChangingThreads = 4;
+constexpr Micros kLongestStuck = 10 * kSecond;
 
 const std::map<std::string, std::string> kHeaders = {
     {"Content-Security-Policy",
@@ -96,13 +98,17 @@ class Server::Impl {
              .counter = [this] { return revision_.load(); },
              .is_long_question = [this](const HttpRequest& request) { return IsForm(request); },
              .refusal = [](int status, const std::string& why) { return ResponseOf({}, Fail(status, why)); }},
-            [this](const HttpRequest& request) { return ResponseOf(request, Answer(request)); }),
+            [this](const HttpRequest& request) { return Respond(request); }),
         url_(fmt::format("{}://{}", options_.tls ? "https" : "http",
                          Endpoint{options_.listen.host, http_.port()}.ToString())) {
     if (options_.live) watcher_.emplace(kRevisionPoll, [this](const std::stop_token&) { NoteRevision(); });
   }
 
   const std::string& url() const { return url_; }
+  std::string Problem() const {
+    if (http_.StuckFor() < kLongestStuck) return "";
+    return fmt::format("its API has begun no waiting request for over {} s", kLongestStuck / kSecond);
+  }
 
  private:
   void NoteRevision() {
@@ -133,9 +139,17 @@ class Server::Impl {
     return request.method == "POST" && route != routes_.end() && route->takes_form && Authenticate(request);
   }
 
-  Reply Answer(const HttpRequest& request) {
+  HttpResponse Respond(const HttpRequest& request) {
     const bool reads = request.method == "GET" || request.method == "HEAD";
-    if (const auto file = files_.find(request.path); reads && file != files_.end()) return file->second;
+    const auto file = files_.find(request.path);
+    if (!reads || file == files_.end()) return ResponseOf(request, Answer(request, reads));
+    HttpResponse response = ResponseOf(request, {"", file->second.type});
+    response.lasting_body = file->second.body;
+    return response;
+  }
+
+  Reply Answer(const HttpRequest& request, bool reads) {
+    const RequestScope scope(request.has_left);
     const std::optional<Access> access = Authenticate(request);
     if (!access) return Fail(401, "send a valid token in the header \"Authorization: Bearer TOKEN\"");
     const auto route = std::ranges::find(routes_, request.path, &Route::path);
@@ -167,6 +181,8 @@ class Server::Impl {
       return Fail(409, error.what());
     } catch (const Unavailable& error) {
       return Fail(503, error.what());
+    } catch (const Abandoned& error) {
+      return Fail(503, error.what());
     } catch (const Error& error) {
       return Fail(400, error.what());
     } catch (const std::exception& error) {
@@ -191,5 +207,6 @@ Server::Server(Control& control, const Questions& questions, ServerOptions optio
     : impl_(std::make_unique<Impl>(control, questions, std::move(options))) {}
 Server::~Server() = default;
 const std::string& Server::url() const { return impl_->url(); }
+std::string Server::Problem() const { return impl_->Problem(); }
 
 }  // namespace ripplemap::api

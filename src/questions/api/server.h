@@ -33,6 +33,8 @@ class Server {
 
   // Such as "https://10.0.0.1:7443".
   const std::string& url() const;
+  // Empty unless it is stuck.
+  std::string Problem() const;
 
  private:
   class Impl;

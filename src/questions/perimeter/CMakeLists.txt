@@ -1,2 +1,2 @@
-find_package(yaml-cpp REQUIRED)
-ripple_library(perimeter DEPS query traffic absl::int128 yaml-cpp PkgConfig::xxhash)
+ripple_library(perimeter DEPS query traffic absl::int128 yaml_documents PkgConfig::xxhash)
+ripple_fuzzer(rules_in_force DEPS perimeter)

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "engine/catalog/prefix.h"
+#include "plumbing/base/request_scope.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -122,6 +123,7 @@ AddressSet AddressSet::FamilyOf(const Address& address) {
 }
 
 AddressSet AddressSet::Without(const AddressSet& other) const {
+  RequestScope::Check();
   AddressSet rest;
   for (size_t i = 0; i < families_.size(); ++i) {
     for (const Span& span : families_[i]) AddGaps(span, other.families_[i], rest.families_[i]);
@@ -130,6 +132,7 @@ AddressSet AddressSet::Without(const AddressSet& other) const {
 }
 
 AddressSet AddressSet::Within(const AddressSet& other) const {
+  RequestScope::Check();
   AddressSet both;
   for (size_t i = 0; i < families_.size(); ++i) {
     const Spans& theirs = other.families_[i];
@@ -142,6 +145,7 @@ AddressSet AddressSet::Within(const AddressSet& other) const {
 }
 
 void AddressSet::Add(AddressRange range) {
+  RequestScope::Check();
   Spans& spans = families_[range.first.IsV4() ? 0 : 1];
   Span added = {NumberOf(range.first), NumberOf(range.last)};
   const auto start = FirstToReach(spans, added.first);
@@ -152,6 +156,7 @@ void AddressSet::Add(AddressRange range) {
 }
 
 void AddressSet::Add(const AddressSet& other) {
+  RequestScope::Check();
   for (size_t i = 0; i < families_.size(); ++i) {
     if (!other.families_[i].empty()) families_[i] = Joined(families_[i], other.families_[i]);
   }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/ambiguous_prefix.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/printable.h"
 #include "questions/query/names.h"
@@ -27,6 +28,7 @@ void ReadClient(const query::Graph& graph, const std::string& text, Passage& pas
   } else if (type == "host") {
     passage.host = RequireHost(graph, name);
   } else if (type == "address") {
+    RefuseAmbiguousPrefix(name);
     passage.addresses = AddressRange::Parse(name);
     if (!passage.addresses) throw Error("{:?} is neither an IP address nor a prefix", name);
   } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/request_scope.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -54,11 +55,20 @@ class Ruleset::Walk {
   AddressSet Run(const Chain& chain, AddressSet sources) {
     AddressSet returned;
     for (const Rule& rule : chain.rules) {
+      RequestScope::Check();
       if (sources.empty()) break;
       if (Applies(rule)) Apply(rule, sources, returned);
     }
     returned.Add(sources);
     return returned;
+  }
+
+  // A source that has come back from a chain would do so again, so no number of jumps takes it through twice.
+  AddressSet Enter(const std::string& name, const AddressSet& sources) {
+    const Chain& chain = table_.chains.at(name);
+    AddressSet& known = came_back_[&chain];
+    known.Add(Run(chain, sources.Without(known)));
+    return sources.Within(known);
   }
 
   bool Applies(const Rule& rule) const {
@@ -105,8 +115,8 @@ class Ruleset::Walk {
     sources = sources.Without(taken);
     if (action.kind == Action::kAccept) accepted_.Add(taken);
     if (action.kind == Action::kReturn) returned.Add(taken);
-    if (action.kind == Action::kJump) sources.Add(Run(table_.chains.at(action.chain), taken));
-    if (action.kind == Action::kGoto) returned.Add(Run(table_.chains.at(action.chain), taken));
+    if (action.kind == Action::kJump) sources.Add(Enter(action.chain, taken));
+    if (action.kind == Action::kGoto) returned.Add(Enter(action.chain, taken));
   }
 
   const Ruleset& ruleset_;
@@ -114,6 +124,7 @@ class Ruleset::Walk {
   const Marks& machine_;
   const Probe& probe_;
   Marks* learned_;
+  std::map<const Chain*, AddressSet> came_back_;
   AddressSet accepted_;  // by the base chain that is running
 };
 
@@ -134,6 +145,7 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
   if (reached >= depth) return;
   reached = depth;
   const auto follow = [&](const Action& action) {
+    RequestScope::Check();
     if (!action.chain.empty()) Survey(action.chain, depth + 1, sending, deepest);
   };
   for (const Rule& rule : table_.chains.at(chain).rules) {

@@ -106,6 +106,10 @@ class PosixDisk final : public Disk {
     return std::make_unique<PosixFile>(folder_ / name);
   }
 
+  void Replace(const std::string& name, std::string_view bytes) override {
+    WriteFileDurably(folder_ / name, bytes, kSecretFile);
+  }
+
   void Remove(const std::string& name) override {
     std::error_code error;
     fs::remove(folder_ / name, error);

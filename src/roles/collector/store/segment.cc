@@ -159,7 +159,7 @@ void Segment::SaveIndex() {
   lock.unlock();
   pb::SegmentIndex saved = snapshot.ToProto();
   saved.set_log_bytes(log_bytes);
-  SaveSmallFile(*disk_.Open(IndexName(id_)), saved.SerializeAsString());
+  SaveCache(disk_, IndexName(id_), saved.SerializeAsString());
 }
 
 }  // namespace ripplemap

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "roles/controller/archive/archive.h"
+#include "roles/controller/archive/precedence.h"
 #include "roles/controller/registry/registry.h"
 
 namespace ripplemap::controller {

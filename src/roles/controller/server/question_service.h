@@ -1,5 +1,6 @@
 #pragma once
 
+#include "plumbing/base/request_scope.h"
 #include "proto/questions.grpc.pb.h"
 #include "questions/api/questions.h"
 #include "questions/source/packing.h"
@@ -14,6 +15,7 @@ class QuestionService final : public pb::Questions::Service {
 
   grpc::Status Ask(grpc::ServerContext* context, const pb::Question* question, pb::Answer* answer) override {
     return Serve(context, {Role::kReader, Role::kOperator}, answer, [&] {
+      const RequestScope scope([&] { return context->IsCancelled(); });
       api::Query query;
       for (const auto& argument : question->arguments()) query.emplace(argument.name(), argument.value());
       const api::Reply reply = questions_.Ask(question->name(), std::move(query));

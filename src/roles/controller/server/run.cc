@@ -116,6 +116,9 @@ void Run(const Node& node) {
   served.push_back(membership.service());
   const RpcServer server(config.listen(), node.credentials, served);
   const auto http = ServeHttp(controller, questions, node);
+  const Repeater api_watch(kSecond, [&](const std::stop_token&) {
+    if (http) node.metrics.SetProblem("api", http->Problem());
+  });
   // Each thread's arena would otherwise keep the room of the largest map that was ever parsed in it.
   const Repeater trimmer(kTrimPause, [](const std::stop_token&) { malloc_trim(0); });
   node.Started();
