@@ -9,7 +9,8 @@ namespace {
 std::string Repeating(size_t bytes) {
   return fmt::format(
       "x-a: &a {}\nx-b: &b [{}]\nx-c: [{}]\nhosts: [{{name: h, site: s, addresses: [10.0.0.1]}}]\n",
-      std::string(bytes, 'a'), fmt::join(std::vector(50, "*a"), ","), fmt::join(std::vector(50, "*b"), ","));
+      std::string(bytes, 'a'), fmt::join(std::vector<std::string>(50, "*a"), ","),
+      fmt::join(std::vector<std::string>(50, "*b"), ","));
 }
 
 TEST(Aliases, CountByTheirBytes) {

@@ -9,7 +9,7 @@ pb::Catalog WithOutside(const std::string& list) {
 }
 
 TEST(OutsideNames, AreWrittenAsTheyAreRead) {
-  const pb::Catalog read = WithOutside(R"({bank: {addresses: [192.0.2.7/24, "2001:DB8::/32"]},
+  const pb::Catalog read = WithOutside(R"({bank: {addresses: [192.0.2.0/24, "2001:DB8::/32"]},
                                            ldap: {address: "10.9.0.1, 10.9.0.2", ports: [389, 636]}})");
   EXPECT_THAT(read.outside(0).addresses(), testing::ElementsAre("192.0.2.0/24", "2001:db8::/32"));
   EXPECT_EQ(read.outside(1).addresses_size() + read.outside(1).ports_size(), 4);

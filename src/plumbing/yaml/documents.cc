@@ -32,7 +32,7 @@ void YamlReader::OnNull(const YAML::Mark& mark, YAML::anchor_t anchor) {
 void YamlReader::OnAlias(const YAML::Mark& mark, YAML::anchor_t anchor) {
   const auto found = named_.find(anchor);
   if (found == named_.end())
-    throw YAML::ParserException(mark, "an alias is nested within what it stands for");
+    throw YAML::ParserException(mark, "nested over and over, as an alias is within what it stands for");
   Count(mark, found->second);
   OnRepeat(mark, anchor);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/request_scope.h"
 #include "questions/perimeter/compare_nftables.h"
 #include "questions/perimeter/network_policy.h"
 #include "questions/perimeter/nft_listing.h"
@@ -19,6 +20,7 @@ using Policies = std::vector<Policy>;
 std::optional<std::vector<Grant>> GrantsFor(const Policies& policies, const Policy& subject) {
   std::optional<std::vector<Grant>> grants;
   for (const Policy& policy : policies) {
+    RequestScope::Check();
     if (policy.egress != subject.egress || !policy.target.Include(subject.target)) continue;
     if (!grants) grants.emplace();
     std::ranges::copy(policy.grants, std::back_inserter(*grants));
@@ -41,6 +43,7 @@ void ListGains(const Grant& grant, const std::vector<Grant>& others, const Chang
   changes.Add(subject, gained.Without(strangers), where);
   for (const Pods& pods : grant.pods) {
     const auto admits = [&](const Grant& other) {
+      RequestScope::Check();
       return std::ranges::any_of(other.pods, [&](const Pods& peer) { return peer.Include(pods); });
     };
     if (std::ranges::any_of(

@@ -371,7 +371,7 @@ TEST(PlanBoard, NoCallWaitsBehindOneThatIsStuckOnTheDisk) {
   push.set_fence(1);
   disk.StallSyncs(true);
   const std::jthread stuck([&] { board.Push(push); });
-  EXPECT_TRUE(Eventually([&] { return disk.Open("fence")->Size() > 0; }));
+  EXPECT_TRUE(Eventually([&] { return disk.waiting_syncs() > 0; }));
   EXPECT_THAT([&] { board.Renew({}); }, FailsWith("still being saved"));
   disk.StallSyncs(false);
 }

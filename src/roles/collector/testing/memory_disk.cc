@@ -59,7 +59,9 @@ class MemoryDisk::File final : public DiskFile {
 
   void Sync() override {
     auto lock = disk_.LockIfPowered();
+    ++disk_.waiting_syncs_;
     disk_.changed_.wait(lock, [this] { return !disk_.stall_syncs_ || !disk_.powered_; });
+    --disk_.waiting_syncs_;
     const size_t from = std::exchange(content_->dirty_from, std::string::npos);
     if (disk_.fail_syncs_ || !disk_.powered_) throw Error("sync failed");
     ++disk_.syncs_;

@@ -1,6 +1,7 @@
 // For tests only.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
@@ -49,6 +50,7 @@ class MemoryDisk final : public Disk {
 
   uint64_t bytes_read() const;
   uint64_t syncs() const;
+  uint64_t waiting_syncs() const { return waiting_syncs_; }
 
  private:
   struct Content {
@@ -71,6 +73,7 @@ class MemoryDisk final : public Disk {
   uint64_t capacity_ = std::numeric_limits<uint64_t>::max();
   uint64_t bytes_read_ = 0;
   uint64_t syncs_ = 0;
+  std::atomic<uint64_t> waiting_syncs_ = 0;
   mutable uint64_t sound_calls_ = 0;
   mutable uint64_t failing_calls_ = 0;
   bool powered_ = true;

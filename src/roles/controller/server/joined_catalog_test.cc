@@ -32,7 +32,7 @@ TEST(JoinCatalogs, WhatANewClustersSourcesGaveUndoesNoneOfTheBackupsFile) {
   const auto present = FromText<pb::Catalog>(R"(version: 2 applied { seconds: 2 }
       hosts { name: "h0" source: "agents" } hosts { name: "new" source: "agents" key: "k" }
       services { name: "s1" source: "agents" leased: true })");
-  const Catalog joined(JoinCatalogs(Applied(file, 1), present).catalog);
+  const Catalog joined(JoinCatalogs(Applied(file, 1), present, /*first=*/pb::Catalog()).catalog);
   EXPECT_THAT(joined.HostsOf(0), ElementsAre(0));
   EXPECT_THAT(joined.HostsOf(1), ElementsAre(1));
   ASSERT_EQ(joined.FindHost("new"), 2U);

@@ -44,8 +44,8 @@ class OneEmptyAndOneAway : public Controllers {
     ASSERT_TRUE(Eventually([&] { return InForce().in_doubt(); }));
     ASSERT_TRUE(Eventually([&] {
       try {
-        return running_[2]->controller.GetStatus().DebugString().find("may have a later pause") !=
-               std::string::npos;
+        Controller& leader = running_[registry_.Read().leader() == "c0" ? 0 : 2]->controller;
+        return leader.GetStatus().DebugString().find("may have a later pause") != std::string::npos;
       } catch (const Unavailable&) {
         return false;
       }

@@ -181,6 +181,9 @@ TEST_F(Recovery, ANewClusterGetsExactlyWhatTheLastWholeBackupHad) {
     Found();
     EXPECT_GT(Restore(folder).version(), version);
     EXPECT_GT(Stored().settings().revision(), revision);
+    ASSERT_TRUE(Stored().settings().policy().paused()) << "a later exemption may have been lost";
+    const bool was_paused = saved.find("paused: true") != std::string::npos;
+    Edit([&](pb::Settings& settings) { settings.mutable_policy()->set_paused(was_paused); });
     ASSERT_EQ(Describe(), saved) << round;
     clock_.Advance(kHour);
   }

@@ -1,0 +1,13 @@
+# A collector's small files could be torn, or read as zero
+
+State: fixed
+
+**Found by** a review of 0.4.0's design (a model), by reading.
+
+**Cause.** The fence, the watermark and the ledger were overwritten in place, so a site's power cut could tear every copy at once. A failed read loaded as "none", and the next save overwrote the file. For `identity`, that also changed the marker by which logs are scanned.
+
+**Fix.** They are replaced by rename, in the frame that `plumbing/base/durable_file.h` now has for all roles. A failed read stops the start until it succeeds. The bytes on disk are the same as before.
+
+**Cost.** Each save needs a free block, so a disk that another program has filled past the collector's reserve can't note a new version.
+
+**Test.** `DurableFileTest.*` and `BatchStoreTest.NothingConfirmedIsLostWhicheverCallsToTheDiskFail`.
