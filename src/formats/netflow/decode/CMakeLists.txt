@@ -1,2 +1,2 @@
 pkg_check_modules(pcap REQUIRED IMPORTED_TARGET GLOBAL libpcap)
-ripple_library(netflow_decode DEPS base netflow_proto PkgConfig::pcap)
+ripple_library(netflow_decode DEPS base netflow_proto PkgConfig::pcap PkgConfig::xxhash)

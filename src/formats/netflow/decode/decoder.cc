@@ -1,5 +1,7 @@
 #include "formats/netflow/decode/decoder.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "formats/netflow/decode/v5.h"
@@ -145,15 +147,28 @@ Decoder::Decoder(const pb::ExporterMemory& memory) {
   for (const pb::ExporterMemory::Domain& saved : memory.domains()) {
     Domain& domain = domains_[{saved.session(), saved.protocol(), saved.id()}];
     Message none;
-    for (const Template& definition : saved.templates()) Define(domain, definition, none);
+    for (const Template& definition : saved.templates()) {
+      if ((saved.session() & kOverTcp) == 0) Define(domain, definition, none);
+    }
     for (const auto& entry : saved.sampling())
       domain.options.sampling.Set(entry.first, {.one_in = entry.second});
   }
+  for (const pb::ExporterMemory::Set& saved : memory.waiting_sets()) {
+    const Header header = {.session = saved.session(),
+                           .protocol = static_cast<uint16_t>(saved.protocol()),
+                           .domain = saved.domain(),
+                           .export_time = saved.export_time_us(),
+                           .uptime_ms = saved.uptime_ms()};
+    waiting_.push_back(
+        {header, static_cast<uint16_t>(saved.id()), std::string(Record::kLead, '\0') + saved.records()});
+  }
   changed_ = false;
+  Abandon([](const Header& header) { return (header.session & kOverTcp) != 0; });
 }
 
 Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows, Session session) {
   Message message{.header = {.session = session}, .number = ++messages_};
+  if (IsOverUdp(session)) message.digest = XXH3_64bits(bytes.data(), bytes.size());
   Cursor whole(bytes);
   Cursor cursor(whole.Take(std::min(MessageLength(bytes).value_or(bytes.size()), kMaxMessageLength)));
   const uint16_t protocol = message.header.protocol = cursor.Read<uint16_t>();
@@ -202,15 +217,25 @@ void Decoder::JudgeV5Clock(const Header& header, std::span<Flow> flows) {
   for (Flow& flow : flows) flow.unit = kSecond;
 }
 
+// Templates that came over TCP are not sent again while their connection lasts, so those go last. Returns
+// false if there is no other domain.
+bool Decoder::ForgetADomain(const Domain& but) {
+  const auto least = std::ranges::min_element(domains_, {}, [&](const auto& entry) {
+    const Domain& domain = entry.second;
+    const bool has_templates = !domain.templates.empty();
+    return std::tuple(&domain == &but, has_templates && (std::get<0>(entry.first) & kOverTcp) != 0,
+                      has_templates, domain.heard_in);
+  });
+  if (&least->second == &but) return false;
+  Withdraw(least->second, [](const Template&) { return true; });
+  domains_.erase(least);
+  return true;
+}
+
 Decoder::Domain& Decoder::DomainOf(const Header& header) {
-  if (domains_.size() >= kMaxDomains && !domains_.contains(KeyOf(header))) {
-    const auto idle =
-        std::ranges::min_element(domains_, {}, [](const auto& entry) { return entry.second.heard_at; });
-    for (const auto& [id, known] : idle->second.templates)
-      field_count_ -= known.layout.definition().fields_size();
-    domains_.erase(idle);
-  }
   Domain& domain = domains_[KeyOf(header)];
+  if (domains_.size() > kMaxDomains) ForgetADomain(domain);
+  domain.heard_in = messages_;
   if (domain.heard_at == 0) {  // those read from disk count as heard now
     for (auto& [key, other] : domains_)
       other.heard_at = other.heard_at == 0 ? header.export_time : other.heard_at;
@@ -244,9 +269,11 @@ void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) 
     } else if (id >= kFirstDataSet) {
       message.doubt = "no template";
       message.has_waiting_set = true;
-      if (waiting_.size() == max_waiting_sets_) {
+      if (waiting_.size() >= max_waiting_sets_) {
         waiting_.pop_front();
-        ++message.abandoned_sets;
+        ++abandoned_sets_;
+      } else {
+        changed_ = true;
       }
       waiting_.push_back({message.header, id, std::string(Record::kLead, '\0').append(set.rest())});
     } else {
@@ -291,9 +318,17 @@ void Decoder::ForgetTemplates(Session session) {
   for (auto& [key, domain] : domains_) {
     if (std::get<0>(key) == session) Withdraw(domain, [](const Template&) { return true; });
   }
-  for (WaitingSet& set : waiting_) {
-    if (set.header.session == session) set.id = 0;  // no template will be its own
-  }
+  // What it said of sampling may go for the next connection too.
+  std::erase_if(domains_, [&](const auto& entry) {
+    return std::get<0>(entry.first) == session && entry.second.options.sampling.all().empty();
+  });
+  Abandon([&](const Header& header) { return header.session == session; });
+}
+
+void Decoder::Abandon(const std::function<bool(const Header&)>& which) {
+  const size_t count = std::erase_if(waiting_, [&](const WaitingSet& set) { return which(set.header); });
+  abandoned_sets_ += count;
+  changed_ |= count > 0;
 }
 
 void Decoder::Define(Domain& domain, Template definition, Message& message) {
@@ -301,13 +336,16 @@ void Decoder::Define(Domain& domain, Template definition, Message& message) {
   if (const auto old = domain.templates.find(id); old != domain.templates.end()) {
     Known& known = old->second;
     known.sent_in = message.number;
-    known.sent_at = message.header.export_time;
+    const Micros sent_at = std::exchange(known.sent_at, message.header.export_time);
     if (known.layout.definition().SerializeAsString() == definition.SerializeAsString()) return;
     // IPFIX doesn't count templates in its sequence, so the first that told of the change may have been lost.
     message.doubt = "template changed";
+    if (message.replaced_template_time == 0 || (sent_at != 0 && sent_at < message.replaced_template_time))
+      message.replaced_template_time = sent_at;
     Withdraw(domain, [id](const Template& other) { return other.id() == id; });
   }
-  if (field_count_ + definition.fields_size() > kMaxFields) {
+  while (field_count_ + definition.fields_size() > kMaxFields) {
+    if (ForgetADomain(domain)) continue;
     message.fault = "its exporter has too many templates";
     return;
   }
@@ -368,6 +406,7 @@ void Decoder::ReadWaiting(Message& message, uint16_t id, Domain& domain, std::ve
       Unread(message, earlier.fault != nullptr ? "template does not fit" : earlier.unread);
     message.skipped_bytes |= earlier.fault != nullptr || earlier.skipped_bytes;
     set = waiting_.erase(set);
+    changed_ = true;
   }
 }
 
@@ -389,6 +428,16 @@ std::optional<pb::ExporterMemory> Decoder::TakeChangedMemory() {
     for (const auto& [id, known] : domain.templates) *saved.add_templates() = known.layout.definition();
     for (const auto& [sampler, selector] : domain.options.sampling.all())
       (*saved.mutable_sampling())[sampler] = selector.one_in;
+  }
+  for (const WaitingSet& set : waiting_) {
+    pb::ExporterMemory::Set& saved = *memory.add_waiting_sets();
+    saved.set_session(set.header.session);
+    saved.set_protocol(set.header.protocol);
+    saved.set_domain(set.header.domain);
+    saved.set_export_time_us(set.header.export_time);
+    saved.set_uptime_ms(set.header.uptime_ms);
+    saved.set_id(set.id);
+    saved.set_records(set.records.substr(Record::kLead));
   }
   return memory;
 }

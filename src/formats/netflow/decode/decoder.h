@@ -1,12 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "formats/netflow/decode/flow.h"
@@ -22,12 +24,14 @@ inline constexpr size_t kMaxMessageLength = 65535;
 struct Message {
   Header header;
   uint64_t number = 0;  // counts the decoder's messages from 1
+  uint64_t digest = 0;  // of its bytes, if it came over UDP
   uint32_t flows = 0;   // not counting earlier messages' flows that waited for its templates
   uint32_t other_records = 0;
   // Of the templates that it used, the one that was last sent longest ago: in which message, and when.
   uint64_t oldest_template = std::numeric_limits<uint64_t>::max();
   Micros oldest_template_time = 0;
-  uint32_t abandoned_sets = 0;  // of earlier messages, which can wait no longer for their templates
+  // If it gives a template another meaning, when the old one was last sent. 0 if that is not known.
+  Micros replaced_template_time = 0;
   bool skipped_bytes = false;   // some of it may be records, but can't be read
   bool has_waiting_set = false;
   bool sampled = false;          // some selector may have applied to its domain
@@ -49,7 +53,8 @@ size_t RawMessageLength(std::string_view bytes);
 // Decodes one exporter's NetFlow v5, v9 and IPFIX messages. Any bytes are safe. Not thread safe.
 class Decoder {
  public:
-  static constexpr size_t kMaxDomains = 256;     // past it, the one that has been silent longest is forgotten
+  // Past either limit, the domain that is least likely to be needed is forgotten.
+  static constexpr size_t kMaxDomains = 1024;
   static constexpr size_t kMaxFields = 1 << 18;  // in all templates together
   static constexpr size_t kMaxWaitingSets = 256;
 
@@ -61,14 +66,20 @@ class Decoder {
   // waits for it, and the oldest gives way.
   Message Decode(std::string_view bytes, std::vector<Flow>& flows, Session session = 0);
 
-  // A new TCP connection has none of the templates of an earlier one from its port.
+  // For a TCP connection that has ended, or whose port a new one has taken. Its waiting sets are abandoned.
   void ForgetTemplates(Session session);
+  // Gives up the waiting sets whose headers `which` picks.
+  void Abandon(const std::function<bool(const Header&)>& which);
+  // How many sets have been given up, or have given way, since the last call.
+  uint64_t TakeAbandonedSets() { return std::exchange(abandoned_sets_, 0); }
 
   // After the exporter restarts, its uptimes count from a new moment.
   void ForgetBootTime(const Header& header);
 
-  // The templates and sampling rates, if they have changed since the last call.
+  // The templates, sampling rates and waiting sets, if they have changed since the last call.
   std::optional<pb::ExporterMemory> TakeChangedMemory();
+  // While sets give way to others, that counts as a change only once this is called.
+  void NoteWaitingSets() { changed_ |= !waiting_.empty(); }
   size_t waiting_sets() const { return waiting_.size(); }
 
  private:
@@ -82,6 +93,7 @@ class Decoder {
     std::map<uint16_t, Known> templates;
     bool may_sample = false;  // it has a template to tell of sampling
     Micros heard_at = 0;
+    uint64_t heard_in = 0;  // which message; 0 if it was read from disk
     Options options;
     uint64_t boot_learnt_in = 0;  // which message
     std::optional<uint32_t> last_sequence;
@@ -95,6 +107,7 @@ class Decoder {
 
   static DomainKey KeyOf(const Header& header) { return {header.session, header.protocol, header.domain}; }
   Domain& DomainOf(const Header& header);
+  bool ForgetADomain(const Domain& but);
   uint32_t PresumedSampling(const Header& header, const Domain& domain) const;
   Session SessionOfV9(const Header& header) const;
   void JudgeV5Clock(const Header& header, std::span<Flow> flows);
@@ -111,6 +124,7 @@ class Decoder {
   size_t max_waiting_sets_ = kMaxWaitingSets;
   size_t field_count_ = 0;
   uint64_t messages_ = 0;
+  uint64_t abandoned_sets_ = 0;
   bool changed_ = false;
 };
 

@@ -55,6 +55,7 @@ struct Flow {
   // Whether it shows a packet in each direction. softflowd puts the lower address first, whoever sent.
   bool has_forward = true;
   bool has_reverse = false;
+  bool one_packet = false;  // by its count, in the forward direction
   Bulk bulk = Bulk::kUnknown;
   bool unclear = false;  // neither flags nor counts show whether its SYN was accepted
   // If the exporter gave only first packets' flags: those that its counts show, and so were added to them.

@@ -169,6 +169,7 @@ void ReadUsualFlows(Cursor& set, Layout& layout, const Options& options, std::ve
     flow.protocol = number(kProtocol, 1);
     flow.tcp_flags = record->Number(kTcpFlags);
     flow.ended = record->Number(kEndReason) == kEndDetected;
+    flow.one_packet = record->Number(kPackets) == 1;
     flow.start = start;
     flow.end = end;
   }
@@ -216,6 +217,7 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   flow.unit = start.unit;
   if (const Stamp end = FinestTime(record, kEnd, header, options); end.unit != 0) flow.end = end.time;
   flow.ended = record.Number(kEndReason) == kEndDetected;
+  flow.one_packet = record.Number(kPackets) == 1;
   if (flow.tcp_flags != 0 && !options.merges_flags) flow.bulk = BulkOf(record, flow);
 }
 

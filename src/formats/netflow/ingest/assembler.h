@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-#include <absl/synchronization/mutex.h>
-
 #include <deque>
 #include <filesystem>
 #include <map>
@@ -20,7 +17,7 @@
 namespace ripplemap::netflow {
 
 // Works out which connection each exported record tells of, and files it under its watched hosts and spans.
-// Not thread safe, but for SaveMemories.
+// Not thread safe, but for its Account.
 class Assembler {
  public:
   static constexpr Micros kCatalogPeriod = OpenSpans::kCatalogPeriod;
@@ -34,11 +31,11 @@ class Assembler {
   };
 
   // `own_ports` are those on which collectors take agents' records and exports. Templates are kept in
-  // `folder`. Throws Error, naming the field, if the config is wrong.
+  // `folder`. Throws UnreadFile, or Error that names the field if the config is wrong.
   Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Outputs outputs,
             std::set<uint16_t> own_ports = {});
 
-  // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before. It may
+  // Traffic from `now` on is resolved by this catalog, and earlier traffic by the one before. It may
   // have changed at any time since that was last confirmed, so those spans are incomplete for a host whose
   // addresses or sockets differ. Until the first call, flows wait, up to a limit.
   void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
@@ -49,8 +46,8 @@ class Assembler {
   // `exporter` is its position in the config.
   void Receive(size_t exporter, Session session, std::string_view message, Micros now);
 
-  // Call before the first message of a TCP connection.
-  void OpenSession(size_t exporter, Session session) { exporters_[exporter].OpenSession(session); }
+  // Call before the first message of a TCP connection, and after its last.
+  void EndSession(size_t exporter, Session session) { exporters_[exporter].EndSession(session); }
 
   // Call many times a second. Writes what has come to the log, and orders the seals that are due.
   void Advance(Micros now);
@@ -58,9 +55,8 @@ class Assembler {
   // Orders the seal of all that waits, in incomplete spans, and forgets the catalog.
   void Close(Micros now);
 
-  // Syncs a file for each exporter whose templates have changed. Another thread should call it, since
-  // thousands change at once when a collector first starts.
-  void SaveMemories();
+  // Another thread should save it, since thousands of files change at once when a collector first starts.
+  Account& account() { return account_; }
 
   // The names of the hosts that can be tested by their exporters: all are sending, and have a declared delay.
   std::vector<std::string> ExportedHosts(Micros now) const;
@@ -69,21 +65,33 @@ class Assembler {
   struct Way {
     bool from_client = true;
     bool or_back = false;
+    bool guessed = false;  // from the ports
   };
   struct Era {
     Micros since;
     Placement placement;
   };
 
-  static Half HalfOf(const Flow& flow, bool from_client, Micros now);
-  const Placement& PlacementAt(Micros time) const;
+  static Half HalfOf(size_t exporter, const Flow& flow, bool from_client, Micros now);
+  const Era& EraAt(Micros time) const;
+  const Placement& PlacementAt(Micros time) const { return EraAt(time).placement; }
+  const Placement& PlacementOf(size_t exporter, const Flow& flow, Micros now) const;
+  uint8_t WatcherOf(HostId host, size_t exporter) const;
+  StartMarks MarksOf(const Half& half, HostId host) const;
+  void AddAttempt(const Flow& flow, const Half& half, const Placed& placed, Micros now);
+  void AddWithoutData(const Half& half, const Placed& placed);
+  void AddByEachCatalog(const Flow& flow, bool from_client, const Half& half, Parts::Part part, Micros now);
+  void NoteLate(size_t exporter, const Placed& placed, Micros from, Micros end, Micros now);
+  void SealAll(Micros now);
+  void NoteMemory(Exporter& exporter);
+  void NoteAccount(const std::map<std::string, uint64_t>& untold);
   void Add(size_t exporter, Flow& flow, Micros now);
   void AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
   bool AddWhole(size_t exporter, const Flow& flow);
   bool AddPair(size_t exporter, Flow& first, Flow& second, Micros now);
-  bool AddOriented(size_t exporter, const Flow& flow, Way way, Micros now);
+  void AddOriented(size_t exporter, const Flow& flow, Way way, Micros now);
   void AddUnoriented(size_t exporter, const Flow& flow, Micros now);
-  bool AddPart(size_t exporter, const Half& half, const Placed& placed, Parts::Part part, bool timed);
+  bool AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed);
   bool Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
@@ -102,6 +110,7 @@ class Assembler {
   Drops& drops_;
   WaitingLog& log_;
   std::deque<Exporter> exporters_;
+  Account account_;
   std::vector<Flow> flows_;                        // of the message at hand
   std::vector<std::pair<size_t, Flow>> unplaced_;  // with their exporters, until there is a catalog
   std::deque<Era> eras_;
@@ -111,8 +120,6 @@ class Assembler {
   Resets resets_;
   Micros maintained_at_ = 0;
   SpanId pruned_at_ = 0;
-  absl::Mutex mutex_;
-  std::map<std::filesystem::path, std::string> unsaved_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace ripplemap::netflow

@@ -79,7 +79,8 @@ class Assembly : public testing::Test {
     };
     while (seals_ && sealer_->SealSome(keep)) {
     }
-    assembler_->SaveMemories();
+    assembler_->account().Save();
+    log_->Sync();
   }
 
   void Close() {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "plumbing/base/file.h"
+
 namespace ripplemap::netflow {
 namespace {
 
@@ -22,6 +24,14 @@ std::optional<std::string_view> CheckedContent(std::string_view file) {
   const std::string_view content = file.substr(kHeaderBytes, file.size() - kHeaderBytes - kFence.size());
   if (WithChecksum(content) != file) return std::nullopt;
   return content;
+}
+
+std::optional<std::string> ReadIfPresent(const std::filesystem::path& file) try {
+  std::error_code error;
+  if (!exists(file, error) && !error) return std::nullopt;
+  return ReadFile(file);
+} catch (const Error& error) {
+  throw UnreadFile("{}", error.what());
 }
 
 }  // namespace ripplemap::netflow

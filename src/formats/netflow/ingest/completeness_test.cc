@@ -409,7 +409,7 @@ TEST_F(Assembly, DatagramsBetweenTwoListedUdpPortsHaveNoDirection) {
 TEST(OpenPiece, ASynWhoseCountsFitACallAndARefusalIsInDoubt) {
   OpenPiece piece;
   const std::vector<RefusedRecord> attempts = {
-      {.ends = {Address::FromV4(kA), Address::FromV4(kB), 40000, kService}, .unclear = 1, .start = kT}};
+      {.ends = {Address::FromV4(kA), Address::FromV4(kB), 40000, kService}, .marks = RefusedRecord::kUnclear, .start = kT}};
   piece.Add({.refused = ArrayBytes(attempts)});
   Batch batch;
   PieceWriter writer({kSpan, "b", 1}, Source::kExporter,

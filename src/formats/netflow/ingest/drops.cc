@@ -31,12 +31,16 @@ constexpr std::array<std::pair<const Family*, const char*>, kDropCauses> kCauses
     {&kRecords, "damaged log"},
     {&kRecords, "crash"},
     {&kRecords, "no second copy"},
+    {&kRecords, "collector down"},
+    {&kRecords, "lost disk"},
     {&kMessages, "loss"},
     {&kMessages, "socket full"},
     {&kMessages, "sender not listed"},
     {&kMessages, "malformed"},
     {&kMessages, "sFlow"},
     {&kMessages, "no template"},
+    {&kMessages, "collector down"},
+    {&kMessages, "connection closed"},
     {&kIgnored, "not TCP or UDP"},
     {&kIgnored, "no watched host"},
     {&kIgnored, "no connection"},
@@ -52,6 +56,20 @@ void Drops::Add(Drop cause, uint64_t count, const std::string& exporter) {
       .Increment(static_cast<double>(count));
   const absl::MutexLock lock(&mutex_);
   tallies_[static_cast<size_t>(cause)].total += count;
+}
+
+std::string Drops::NameOf(Drop cause) {
+  const auto [family, name] = kCauses[static_cast<size_t>(cause)];
+  return fmt::format("{} ({})", family->unit == nullptr ? "ignored" : family->unit, name);
+}
+
+std::map<std::string, uint64_t> Drops::Totals() {
+  std::map<std::string, uint64_t> totals;
+  const absl::MutexLock lock(&mutex_);
+  for (size_t i = 0; i < kDropCauses; ++i) {
+    if (kCauses[i].first->unit != nullptr) totals[NameOf(static_cast<Drop>(i))] = tallies_[i].total;
+  }
+  return totals;
 }
 
 void Drops::Publish(Micros now) {

@@ -4,6 +4,7 @@
 #include <absl/synchronization/mutex.h>
 
 #include <array>
+#include <map>
 #include <string>
 
 #include "plumbing/base/time.h"
@@ -23,6 +24,8 @@ enum class Drop : uint8_t {
   kDamagedLog,
   kCrash,
   kNoSecondCopy,
+  kCollectorDown,
+  kLostDisk,
   // Messages, whose records can't be counted.
   kLostMessage,
   kSocketFull,
@@ -30,6 +33,8 @@ enum class Drop : uint8_t {
   kMalformed,
   kSflow,
   kNoTemplate,
+  kMessageWhileDown,
+  kConnectionClosed,
   // Records that tell of no watched host's call, and so are left out on purpose.
   kOtherProtocol,
   kUnwatched,
@@ -47,6 +52,10 @@ class Drops {
 
   // It takes a lock, so add up first where there is one for each record. `exporter` is empty if unknown.
   void Add(Drop cause, uint64_t count, const std::string& exporter = "");
+
+  // All that has been lost so far, by NameOf.
+  std::map<std::string, uint64_t> Totals();
+  static std::string NameOf(Drop cause);
 
   // Call about once a second. The problem gives the total of each cause that has grown within kShownFor.
   void Publish(Micros now);

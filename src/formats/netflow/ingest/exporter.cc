@@ -6,13 +6,11 @@
 #include <span>
 
 #include "formats/netflow/ingest/checked_file.h"
-#include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::netflow {
 namespace {
 
-constexpr size_t kMaxStreams = 1024;
 constexpr Micros kLongestDoubt = 2 * kHour;
 constexpr const char* kSilence = "silence";
 constexpr const char* kNewStream = "new stream";
@@ -36,21 +34,25 @@ bool ClockDiffers(Micros export_time, Micros now) {
   return export_time - now > Exporter::kMostClockError || now - latest > Exporter::kMostClockError;
 }
 
-// Losing the templates only costs time, since the exporter sends them again.
-pb::ExporterMemory Recall(const std::filesystem::path& file) {
-  pb::ExporterMemory memory;
-  if (exists(file) && !ParseChecked(ReadFile(file), memory)) {
-    LogWarning("ignoring damaged templates", {{"file", file.native()}});
-    memory.Clear();
+pb::ExporterMemory Recall(const std::filesystem::path& file, uint32_t generation) {
+  auto memory = RecallMessage<pb::ExporterMemory>(file);
+  if (memory.generation() == generation) return memory;
+  memory.clear_flow_domains();
+  memory.clear_shows_answers();
+  for (pb::ExporterMemory::Domain& domain : *memory.mutable_domains()) {
+    domain.clear_sampling();
+    auto& templates = *domain.mutable_templates();
+    templates.erase(std::remove_if(templates.begin(), templates.end(),
+                                   [](const pb::ExporterMemory::Template& one) { return one.options(); }),
+                    templates.end());
   }
   return memory;
 }
 
 }  // namespace
 
-Exporter::Exporter(const Address& address, Micros delay, std::filesystem::path memory_file, Metrics& metrics,
-                   Drops& drops)
-    : labels_{{"exporter", address.ToString()}},
+Exporter::Exporter(const Settings& settings, std::filesystem::path memory_file, Metrics& metrics, Drops& drops)
+    : labels_{{"exporter", settings.address.ToString()}},
       memory_file_(std::move(memory_file)),
       metrics_(metrics),
       drops_(drops),
@@ -59,31 +61,56 @@ Exporter::Exporter(const Address& address, Micros delay, std::filesystem::path m
           metrics.Counter("export_untimed_flows_total", "Flow records that can't time a hold.", labels_)),
       delay_seconds_(
           metrics.Gauge("export_delay_seconds", "How long a span waits for the exporter.", labels_)),
-      memory_(Recall(memory_file_)),
+      memory_(Recall(memory_file_, settings.generation)),
       decoder_(memory_),
-      unheard_domains_(memory_.flow_domains().begin(), memory_.flow_domains().end()),
-      declared_(delay != 0),
-      set_delay_(declared_ ? delay : kDefaultDelay),
+      streams_(memory_),
+      shows_answers_(memory_.shows_answers()),
+      generation_(settings.generation),
+      declared_(settings.delay != 0),
+      set_delay_(declared_ ? settings.delay : kDefaultDelay),
       delay_(memory_.set_delay_us() == set_delay_
                  ? std::clamp(memory_.grown_delay_us(), set_delay_, kLongestDelay)
                  : set_delay_) {}
 
+void Exporter::Resume(const pb::ExportAccount::Place& place) {
+  earlier_places_[{place.domain(), place.session(), place.protocol()}] = place;
+}
+
+void Exporter::AddPlaces(Account::Places& places) const {
+  for (const auto& [key, place] : earlier_places_) *places.Add() = place;
+  for (const auto& [key, stream] : streams_.all()) {
+    pb::ExportAccount::Place place;
+    if (!stream.awaited || !IsOverUdp(std::get<1>(key)) || !stream.sequence.Describe(place)) continue;
+    place.set_exporter(labels_.begin()->second);
+    places.Add(std::move(place));
+  }
+}
+
+void Exporter::EndSession(Session session) {
+  decoder_.ForgetTemplates(session);
+  for (auto& [key, stream] : streams_.all()) {
+    if (std::get<1>(key) != session) continue;
+    CountMissing(key, stream, /*last=*/true);
+    stream.sequence = {};
+  }
+}
+
 void Exporter::Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows) {
   flows.clear();
   const Message message = decoder_.Decode(bytes, flows, session);
-  Count(Drop::kNoTemplate, message.abandoned_sets);
   if (message.fault != nullptr) {
     const bool sflow = IsSflow(bytes);
     Count(sflow ? Drop::kSflow : Drop::kMalformed);
-    for (auto& [key, stream] : streams_) {
-      if (std::get<0>(key) == session) stream.unbroken_from = message.number;
+    for (auto& [key, stream] : streams_.all()) {
+      if (std::get<1>(key) == session) stream.unbroken_from = message.number;
     }
     Break(sflow ? "sFlow" : "malformed message", now);
   } else {
-    Stream& stream = StreamOf(message.header, now);
+    Stream& stream = streams_.Of(message.header, now);
+    const Continuity continuity = stream.sequence.Follow(message);
+    if (continuity == Continuity::kRepeated) return flows.clear();
     Count(Drop::kMalformed, message.skipped_bytes);
-    stream.has_flows |= message.flows > 0;
-    const char* cause = Follow(stream, message, now);
+    const char* cause = Follow(stream, message, continuity, now);
     if (cause == nullptr) cause = DoubtAbout(flows, now);
     if (cause != nullptr) Break(cause, now);
     JudgeClock(stream, now, flows);
@@ -95,26 +122,19 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
   new_flows_ += flows.size();
 }
 
-Exporter::Stream& Exporter::StreamOf(const Header& header, Micros now) {
-  if (streams_.size() > kMaxStreams) streams_.clear();
-  const auto [entry, added] = streams_.try_emplace({header.session, header.protocol, header.domain});
-  Stream& stream = entry->second;
-  if (added && unheard_domains_.contains(header.domain)) {
-    unheard_domains_.erase(unheard_domains_.find(header.domain));
-    stream.has_flows = true;
-  } else if (added) {
-    for (auto& [key, other] : streams_) other.superseded |= std::get<2>(key) == header.domain;
-  }
-  stream.heard = now;
-  stream.superseded = stream.lost = false;
-  return stream;
+void Exporter::CountMissing(const Streams::Key& key, Stream& stream, bool last) {
+  Count(std::get<2>(key) == kNetflow9 ? Drop::kLostMessage : Drop::kLoss, stream.sequence.TakeMissing(last));
+}
+
+void Exporter::DoubtSealedSpans(Micros exported_after) {
+  hindsight_ = std::min(hindsight_.value_or(exported_after), exported_after - delay_);
 }
 
 // Returns why records may be missing, if they may.
-const char* Exporter::Follow(Stream& stream, const Message& message, Micros now) {
+const char* Exporter::Follow(Stream& stream, const Message& message, Continuity continuity, Micros now) {
   const Header& header = message.header;
   const bool over_tcp = (header.session & kOverTcp) != 0;
-  const Continuity continuity = stream.sequence.Follow(message);
+  const bool returns = !stream.awaited;
   const bool begins = continuity == Continuity::kRestart || continuity == Continuity::kFirst;
   // A loss leaves the templates standing: an exporter that has not restarted may give an ID another meaning
   // only after it has rested that ID for three of its resends (RFC 7011, 8.4).
@@ -123,14 +143,31 @@ const char* Exporter::Follow(Stream& stream, const Message& message, Micros now)
     stream.ticks.clear();
     stream.unbroken_from = message.number;
   }
+  if (const auto earlier = begins ? earlier_places_.find(Streams::KeyOf(header)) : earlier_places_.end();
+      earlier != earlier_places_.end()) {
+    Count(header.protocol == kNetflow9 ? Drop::kMessageWhileDown : Drop::kCollectorDown,
+          Sequence::MissingSince(earlier->second, message));
+    earlier_places_.erase(earlier);
+  }
   if (continuity != Continuity::kUnbroken) unbroken_since_ = now;
   // An overtaken message may be a restart's, after all.
-  if (continuity != Continuity::kUnbroken && !begins) NoteMissed("loss", stream.export_time, now);
-  stream.export_time = std::min(header.export_time, now);
+  if (continuity != Continuity::kUnbroken && !begins) {
+    NoteMissed(continuity == Continuity::kUnsure ? kNewStream : "loss", stream.export_time, now);
+    if (returns) DoubtSealedSpans(stream.export_time);
+  }
+  if (const std::optional<Micros> after = stream.sequence.TakeHiddenLoss()) {
+    NoteMissed("loss", *after, now);
+    DoubtSealedSpans(*after);
+  }
+  // The first datagram with the new template may have been lost, which only NetFlow v9 is sure to show.
+  if (const Micros sent = message.replaced_template_time;
+      sent != 0 && !over_tcp && !begins && (header.protocol == kIpfix || unbroken_since_ > sent + kSecond))
+    DoubtSealedSpans(sent);
+  streams_.NoteHeard(stream, message, now);
 
   if (message.doubt != nullptr) return message.doubt;
   if (ClockDiffers(header.export_time, now)) return "clock differs";
-  if (continuity == Continuity::kFirst) return kNewStream;
+  if (continuity == Continuity::kFirst || returns) return kNewStream;
   if (continuity == Continuity::kRestart) return "restart";
   const bool expired = !over_tcp && message.oldest_template <= message.number &&
                        now - message.oldest_template_time > kDescriptionLife;
@@ -187,65 +224,60 @@ void Exporter::Break(const std::string& cause, Micros now) {
   whole_since_ = last_break_ + kClockTolerance;
 }
 
-void Exporter::NoteLate(Micros from, Micros end, Micros now) {
+std::optional<Micros> Exporter::NoteLate(Micros from, Micros end, Micros now) {
   // What is from before the last gap may have had an earlier record, unless this one is stale itself.
   const Micros awaited_from = std::max(from, unbroken_since_);
   const Micros lateness = now - std::min(awaited_from, end);
   // The span in which a collector starts is never open, so even a punctual record can miss it.
-  if (lateness <= (from < unbroken_since_ ? delay_ : set_delay_)) return;
+  if (lateness <= (from < unbroken_since_ ? delay_ : set_delay_)) return std::nullopt;
   metrics_
       .Counter("export_late_starts_total", "Records that came after a span of theirs was sealed.", labels_)
       .Increment();
-  if (lateness <= delay_) return;
+  if (lateness <= delay_) return now - lateness;
   const Micros needed = lateness + kSpanLength;
   if (needed > kLongestDelay) {
     doubted_until_ = std::max(doubted_until_, now + std::min(2 * (now - awaited_from), kLongestDoubt));
-    return Break(kTooLate, now);
+    Break(kTooLate, now);
+    return now - lateness;
   }
   delay_ = needed;
   LogWarning("an exporter is slower than its delay_seconds",
              {{"exporter", labels_.begin()->second}, {"waiting_seconds", delay_ / kSecond}});
+  return now - lateness;
 }
 
 Progress Exporter::ProgressOf(SpanId span, Micros now) const {
   const Micros due = SpanStart(span + 1) + delay_;
   if (now < due) return Progress::kWaiting;
-  if (std::max(whole_since_, doubted_until_) > SpanStart(span) || streams_.empty() || HasLostStream())
+  if (std::max(whole_since_, doubted_until_) > SpanStart(span) || streams_.empty() || streams_.LacksAProcess())
     return Progress::kBroken;
   if (std::ranges::any_of(gaps_,
                           [&](const Gap& gap) { return gap.after < due && SpanStart(span) < gap.until; }))
     return Progress::kBroken;
-  const bool all_past =
-      std::ranges::all_of(streams_, [&](const auto& stream) { return stream.second.export_time >= due; });
-  return all_past ? Progress::kWhole : Progress::kWaiting;
+  const bool behind = streams_.Any([&](const Stream& stream) { return stream.export_time < due; });
+  return behind ? Progress::kWaiting : Progress::kWhole;
 }
 
 bool Exporter::IsSilentAbout(SpanId span, Micros now) const {
   const Micros due = SpanStart(span + 1) + delay_;
-  return now >= due + kSpanLength && std::ranges::any_of(streams_, [&](const auto& stream) {
-           return stream.second.has_flows && stream.second.export_time < due;
-         });
-}
-
-bool Exporter::HasLostStream() const {
-  return !unheard_domains_.empty() ||
-         std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.lost; });
+  return now >= due + kSpanLength &&
+         streams_.Any([&](const Stream& stream) { return stream.has_flows && stream.export_time < due; });
 }
 
 bool Exporter::IsSending(Micros now) const {
-  return !HasLostStream() && std::ranges::any_of(streams_, [&](const auto& stream) {
-    return now - stream.second.heard <= delay_ + kSpanLength;
-  });
+  return !streams_.LacksAProcess() &&
+         streams_.Any([&](const Stream& stream) { return now - stream.heard <= delay_ + kSpanLength; });
 }
 
 std::string Exporter::Problem(Micros now) const {
   if (streams_.empty()) return now - watched_since_ > kLongestSilence ? "it is silent" : "";
-  if (HasLostStream() && now - watched_since_ > kLongestSilence) {
+  if (streams_.LacksAProcess() && now - watched_since_ > kLongestSilence) {
     return fmt::format(
-        "it, or one of its processes, is silent. If that one is gone for good, stop this collector and "
-        "delete {}",
-        memory_file_.native());
+        "one of its processes is silent. If that one is gone for good, set the exporter's generation to {} "
+        "and restart this collector",
+        generation_ + 1);
   }
+  if (has_waiting_sets()) return "some of its records wait for their template";
   if (now < doubted_until_) return std::string("its spans are incomplete: ") + kTooLate;
   if (break_cause_ != kNewStream && now - last_break_ < delay_)
     return "its spans are incomplete: " + break_cause_;
@@ -255,25 +287,27 @@ std::string Exporter::Problem(Micros now) const {
   return "";
 }
 
+void Exporter::Settle() {
+  for (auto& [key, stream] : streams_.all()) CountMissing(key, stream, /*last=*/true);
+  decoder_.NoteWaitingSets();
+}
+
 void Exporter::Maintain(Micros now) {
   if (watched_since_ == 0) watched_since_ = now;
-  for (auto& [key, stream] : streams_)
-    Count(std::get<1>(key) == kNetflow9 ? Drop::kLostMessage : Drop::kLoss, stream.sequence.TakeMissing());
+  for (auto& [key, stream] : streams_.all()) CountMissing(key, stream, /*last=*/false);
+  if (now - watched_since_ > kLongestSilence) earlier_places_.clear();
   while (!gaps_.empty() && now - gaps_.front().until > kLongestDoubt) gaps_.pop_front();
-  const auto silent = [&](const auto& stream) {
-    return now - stream.second.heard > (stream.second.superseded ? delay_ : kLongestSilence);
-  };
-  // A stream with flows is awaited until it, or another session with its domain, is heard.
-  const auto gone = [&](const auto& stream) {
-    return silent(stream) && (stream.second.superseded || !stream.second.has_flows);
-  };
-  if (std::erase_if(streams_, gone) > 0) Break(kSilence, now);
-  for (auto& stream : streams_) {
-    if (silent(stream) && !std::exchange(stream.second.lost, true)) Break(kSilence, now);
-  }
+  if (streams_.RetireSilent(now, delay_)) Break(kSilence, now);
+  decoder_.Abandon([&](const Header& header) {
+    const auto stream = streams_.all().find(Streams::KeyOf(header));
+    const bool gone =
+        stream == streams_.all().end() ? now - watched_since_ > kLongestSilence : !stream->second.awaited;
+    return gone || std::abs(now - header.export_time) > kDescriptionLife;
+  });
+  Count(Drop::kNoTemplate, decoder_.TakeAbandonedSets());
   coarse_ = false;
   unproven_ticks_.clear();
-  for (const auto& [key, stream] : streams_) {
+  for (const auto& [key, stream] : streams_.all()) {
     for (const auto& [id, tick] : stream.ticks) {
       coarse_ |= tick.coarse() && now - tick.last_heard() <= delay_ + kSpanLength;
       if (!tick.fine()) unproven_ticks_.push_back(tick);
@@ -291,19 +325,16 @@ void Exporter::Maintain(Micros now) {
 }
 
 std::optional<std::string> Exporter::TakeChangedMemory() {
-  std::multiset<uint32_t> domains = unheard_domains_;
-  for (const auto& [key, stream] : streams_) {
-    if (stream.has_flows && !stream.superseded) domains.insert(std::get<2>(key));
-  }
-  for (const auto& [key, stream] : streams_) {  // its successor may have sent no flows yet
-    if (stream.has_flows && !domains.contains(std::get<2>(key))) domains.insert(std::get<2>(key));
-  }
+  const std::vector<uint32_t> domains = streams_.FlowDomains();
   std::optional<pb::ExporterMemory> templates = decoder_.TakeChangedMemory();
   if (!templates && std::ranges::equal(domains, memory_.flow_domains()) &&
-      memory_.grown_delay_us() == delay_ && memory_.set_delay_us() == set_delay_)
+      memory_.grown_delay_us() == delay_ && memory_.set_delay_us() == set_delay_ &&
+ memory_.generation() == generation_ && memory_.shows_answers() == shows_answers_)
     return std::nullopt;
   if (templates) memory_ = *std::move(templates);
   memory_.mutable_flow_domains()->Assign(domains.begin(), domains.end());
+  memory_.set_generation(generation_);
+  memory_.set_shows_answers(shows_answers_);
   memory_.set_grown_delay_us(delay_);
   memory_.set_set_delay_us(set_delay_);
   return memory_.SerializeAsString();

@@ -6,15 +6,13 @@
 #include <limits>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "formats/netflow/decode/decoder.h"
-#include "formats/netflow/decode/sequence.h"
+#include "formats/netflow/ingest/account.h"
 #include "formats/netflow/ingest/drops.h"
-#include "formats/netflow/ingest/tick.h"
+#include "formats/netflow/ingest/streams.h"
 #include "plumbing/metrics/metrics.h"
 
 namespace ripplemap::netflow {
@@ -27,7 +25,7 @@ class Exporter {
   static constexpr Micros kMostClockError = kSecond;
   // A record's time may be this far off unnoticed, since headers have whole seconds and take time to come.
   static constexpr Micros kClockTolerance = 3 * kSecond;
-  static constexpr Micros kLongestSilence = 5 * kMinute;
+  static constexpr Micros kLongestSilence = Streams::kLongestSilence;
   static constexpr Micros kDefaultDelay = 90 * kSecond;
   static constexpr Micros kLongestDelay = 8 * kMinute;  // detectors look back 10
 
@@ -35,16 +33,31 @@ class Exporter {
   static constexpr const char* kNewCatalog = "catalog changed";
   static constexpr const char* kUnknownClient = "client unknown";
 
-  // `delay` is the longest time from a connection's start until its first record is sent, or 0 if nobody has
-  // declared that. It recalls templates, domains and a delay that has grown from `memory_file`.
-  Exporter(const Address& address, Micros delay, std::filesystem::path memory_file, Metrics& metrics,
-           Drops& drops);
+  struct Settings {
+    Address address;
+    // The longest time from a connection's start until its first record is sent, or 0 if nobody has said.
+    Micros delay = 0;
+    uint32_t generation = 0;
+  };
+
+  // It recalls templates, waiting sets, domains and a delay that has grown from `memory_file`. Throws
+  // UnreadFile.
+  Exporter(const Settings& settings, std::filesystem::path memory_file, Metrics& metrics, Drops& drops);
+
+  // Where one of its streams stood as the last run ended, and where they stand now.
+  void Resume(const pb::ExportAccount::Place& place);
+  void AddPlaces(Account::Places& places) const;
 
   // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of
   // its template have shown a fine clock, or are its first.
   void Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows);
 
-  void OpenSession(Session session) { decoder_.ForgetTemplates(session); }
+  // For a TCP connection that has ended, or whose port a new one takes.
+  void EndSession(Session session);
+
+  // Whether it has ever exported a server's direction of a TCP connection.
+  bool shows_answers() const { return shows_answers_; }
+  void NoteAnswer() { shows_answers_ = true; }
 
   // Whether the flow's start can time a hold: present, not sampled, and fine.
   static bool Times(const Flow& flow) {
@@ -60,7 +73,10 @@ class Exporter {
 
   // A record brought news of the time from `from` to `end` after some of it was sealed. Later spans wait that
   // much longer. If they can't, they are incomplete for as long as another such record may be on its way.
-  void NoteLate(Micros from, Micros end, Micros now);
+  // Returns the time from which complete spans may lack the record, unless it came within the set delay.
+  std::optional<Micros> NoteLate(Micros from, Micros end, Micros now);
+  // The time from which sealed spans have turned out to lack records or to misread them, since the last call.
+  std::optional<Micros> TakeHindsight() { return std::exchange(hindsight_, std::nullopt); }
 
   // Counts a reason why some span of its hosts is incomplete.
   void CountDoubt(const std::string& cause, Micros now);
@@ -78,6 +94,9 @@ class Exporter {
 
   // What `memory_file` should now hold, if that has changed.
   std::optional<std::string> TakeChangedMemory();
+  // Before the last call of Maintain: nothing is put off any longer.
+  void Settle();
+  bool has_waiting_sets() const { return decoder_.waiting_sets() > 0; }
   const std::filesystem::path& memory_file() const { return memory_file_; }
 
   Micros delay() const { return delay_; }
@@ -85,28 +104,16 @@ class Exporter {
   bool has_declared_delay() const { return declared_; }
 
  private:
-  struct Stream {
-    Sequence sequence;
-    Micros export_time = 0;
-    Micros heard = 0;
-    bool has_flows = false;
-    bool lost = false;        // it had flows and fell silent, so its share of the traffic is missing
-    bool superseded = false;  // since then, another session has begun to send its domain
-    // The number of the message with which it last began or was unreadable. Older templates are in doubt.
-    uint64_t unbroken_from = 0;
-    std::map<uint16_t, TickMeter> ticks;  // by template
-  };
-
   struct Gap {
     Micros after = 0;  // the missing records were exported later than this
     Micros until = 0;  // and started before this
   };
 
-  Stream& StreamOf(const Header& header, Micros now);
-  const char* Follow(Stream& stream, const Message& message, Micros now);
+  void CountMissing(const Streams::Key& key, Stream& stream, bool last);
+  void DoubtSealedSpans(Micros exported_after);
+  const char* Follow(Stream& stream, const Message& message, Continuity continuity, Micros now);
   void JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows);
   void Break(const std::string& cause, Micros now);
-  bool HasLostStream() const;
   std::string Problem(Micros now) const;
 
   const prometheus::Labels labels_;
@@ -119,11 +126,14 @@ class Exporter {
   std::string problem_;
   pb::ExporterMemory memory_;  // as in the file
   Decoder decoder_;
-  std::multiset<uint32_t> unheard_domains_;  // of each stream that had flows before the collector started
-  std::map<std::tuple<Session, uint16_t, uint32_t>, Stream> streams_;  // by session, protocol and domain
+  Streams streams_;
+  std::map<Streams::Key, pb::ExportAccount::Place> earlier_places_;  // of streams not heard in this run
+  std::optional<Micros> hindsight_;
+  bool shows_answers_;
   bool coarse_ = false;
   std::vector<TickMeter> unproven_ticks_;
   std::deque<Gap> gaps_;
+  const uint32_t generation_;
   const bool declared_;
   const Micros set_delay_;
   Micros delay_;

@@ -27,6 +27,7 @@ Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folde
                Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored,
                std::set<uint16_t> own_ports)
     : clock_(clock),
+      metrics_(metrics),
       sink_(std::move(sink)),
       all_stored_(std::move(all_stored)),
       drops_(metrics),
@@ -35,16 +36,17 @@ Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folde
       assembler_(config, folder, {metrics, drops_, log_, sealer_}, std::move(own_ports)),
       receiver_(std::in_place, config.listen(), AddressesIn(config), clock, metrics, drops_),
       syncing_(kRoundPause, [this](const std::stop_token&) { log_.Sync(); }),
-      saving_(kSecond, [this](const std::stop_token&) { assembler_.SaveMemories(); }),
+      saving_(std::in_place, kRoundPause, [this](const std::stop_token&) { assembler_.account().Save(); }),
       sealing_(std::in_place, kShortPause, [this](const std::stop_token& stop) { Seal(stop); }),
       placing_(std::in_place, kRoundPause, [this](const std::stop_token&) { Place(); }) {}
 
 Ingest::~Ingest() {
   Close();
   sealing_.reset();
+  saving_.reset();
   log_.Write();
   log_.Sync();
-  assembler_.SaveMemories();
+  assembler_.account().Save();
 }
 
 void Ingest::ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time) {
@@ -61,6 +63,8 @@ std::vector<std::string> Ingest::ExportedHosts() {
 void Ingest::Close() {
   if (!placing_) return;
   placing_.reset();
+  log_.UseReserve();
+  receiver_->Stop();
   Place();
   receiver_.reset();
   assembler_.Close(clock_.Now());
@@ -80,11 +84,12 @@ void Ingest::Place() {
   for (size_t i = 0; i < entries.size(); ++i) {
     if (i + 1 < entries.size()) Prefetch(entries[i + 1].message);
     const Arrivals::Entry& entry = entries[i];
-    if (entry.opens_session) assembler_.OpenSession(entry.exporter, entry.session);
-    assembler_.Receive(entry.exporter, entry.session, entry.message, entry.time);
+    if (entry.opens_session || entry.ends_session) assembler_.EndSession(entry.exporter, entry.session);
+    if (!entry.ends_session) assembler_.Receive(entry.exporter, entry.session, entry.message, entry.time);
   }
   assembler_.Advance(now);
   syncing_.Wake();
+  saving_->Wake();
   const absl::MutexLock lock(&mutex_);
   exported_hosts_ = assembler_.ExportedHosts(now);
 }
@@ -93,8 +98,11 @@ void Ingest::Seal(const std::stop_token& stop) {
   while (!stop.stop_requested() && all_stored_()) {
     sealer_.NoteStored();
     std::vector<std::string> batches;  // handed on together, so that they share calls and syncs
-    if (!sealer_.SealSome([&](std::string batch) { batches.push_back(std::move(batch)); })) return;
+    const bool any = sealer_.SealSome([&](std::string batch) { batches.push_back(std::move(batch)); });
     for (std::string& batch : batches) sink_(std::move(batch));
+    metrics_.SetProblem("reading exports", sealer_.read_error());
+    if (!sealer_.read_error().empty()) SleepFor(kSecond, stop);
+    if (!any) return;
   }
 }
 

@@ -19,17 +19,20 @@ namespace ripplemap::netflow {
 class Ingest {
  public:
   // `sink` gets encoded batches on the sealing thread, which waits for `all_stored` before it gives more.
-  // Throws Error, naming the field, if it can't start.
+  // Throws UnreadFile, or Error that names the field, if it can't start.
   Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
          Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored,
          std::set<uint16_t> own_ports);
   ~Ingest();
 
-  // Any thread may call these three. `catalog` was the newest at `time`, and is null if it has not changed.
+  // Any thread may call these five. `catalog` was the newest at `time`, and is null if it has not changed.
   void ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time);
   // As in Assembler.
   std::vector<std::string> ExportedHosts();
   size_t unstored_pieces() const { return sealer_.unstored(); }
+  // The log's identity and how many records wait in it, for peers to remember, and what they recall.
+  std::pair<uint64_t, uint64_t> Waiting() { return {assembler_.account().log(), log_.records()}; }
+  void NoteLostLog(uint64_t log, uint64_t records) { assembler_.account().NoteLostLog(log, records); }
 
   // Takes no more, and has all that waits sealed, in incomplete spans.
   void Close();
@@ -39,6 +42,7 @@ class Ingest {
   void Seal(const std::stop_token& stop);
 
   const Clock& clock_;
+  Metrics& metrics_;
   PieceWriter::Sink sink_;
   std::function<bool()> all_stored_;
   absl::Mutex mutex_;
@@ -52,7 +56,7 @@ class Ingest {
   std::optional<Receiver> receiver_;
   Arrivals arrivals_;
   Repeater syncing_;
-  Repeater saving_;
+  std::optional<Repeater> saving_;
   std::optional<Repeater> sealing_;
   std::optional<Repeater> placing_;
 };

@@ -10,7 +10,8 @@
 
 namespace ripplemap::netflow {
 
-// Which ends of a UDP flow have sent datagrams.
+// Which ends of a UDP flow have sent datagrams. With TCP, `client` says that the client's direction shows a
+// whole handshake, and `server` that the server has sent more than a reset.
 struct Senders {
   bool client = false;
   bool server = false;
@@ -33,10 +34,19 @@ struct ActiveRecord {
   Senders senders;
 };
 
+// A record that does not show a connection by itself. With no marks, it is of a refused attempt.
 struct RefusedRecord {
+  static constexpr uint8_t kUnclear = 1;  // it may as well have been accepted
+  static constexpr uint8_t kNoData = 2;   // it is no attempt, but a part of a connection that carried nothing
+  // These three come with kNoData.
+  static constexpr uint8_t kAnswer = 4;
+  static constexpr uint8_t kClientStays = 8;  // that end sent something, and did not close
+  static constexpr uint8_t kServerStays = 16;
+
   Endpoints ends;
   uint16_t direction = 0;
-  uint16_t unclear = 0;  // 1 if it may as well have been accepted
+  uint8_t marks = 0;
+  uint8_t watcher = 0;  // as in StartMarks
   Micros start = 0;
 };
 
@@ -48,6 +58,7 @@ struct News {
   std::string_view v6_pairs;  // of a client's and a server's Address
   std::string_view active;    // of ActiveRecord
   std::string_view refused;   // of RefusedRecord
+  bool shows_answers = false;  // the host's exporters are known to export what servers send
 
   size_t records() const {
     return starts.size() / sizeof(PackedStart) + active.size() / sizeof(ActiveRecord) +

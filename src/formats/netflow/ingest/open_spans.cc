@@ -1,5 +1,7 @@
 #include "formats/netflow/ingest/open_spans.h"
 
+#include "formats/records/retraction.h"
+
 namespace ripplemap::netflow {
 namespace {
 
@@ -24,8 +26,27 @@ void OpenSpans::Follow(const Placement& placement, Micros now) {
 
 WaitingPiece& OpenSpans::LatePiece(HostId id, SpanId span) { return late_[{id, span}]; }
 
+void OpenSpans::Retract(HostId id, SpanId first, SpanId last) {
+  Host& host = hosts_[id];
+  for (SpanId span = std::max(first, host.first_open - kMaxRetracted); span <= last && span < host.first_open;
+       ++span) {
+    const size_t age = host.first_open - 1 - span;
+    if (host.incomplete[age]) continue;
+    host.incomplete.set(age);
+    Sealer::Order order = {.id = {span, NameOf(id), kRetractionBoot}, .incomplete = true};
+    log_.Append(order.id, {}, /*untimed=*/false, order.chain);  // so that it outlasts a crash
+    sealer_.Add(std::move(order));
+  }
+}
+
 void OpenSpans::SealDue(Micros now) {
+  std::vector<std::optional<Micros>> hindsights;
+  hindsights.reserve(exporters_.size());
+  for (Exporter& exporter : exporters_) hindsights.push_back(exporter.TakeHindsight());
   for (HostId id = 0; id < hosts_.size(); ++id) {
+    for (const size_t exporter : placement_->WatchersOf(id)) {
+      if (const std::optional<Micros> since = hindsights[exporter]) Retract(id, SpanOf(*since), SpanOf(now));
+    }
     SealDueSpans(id, now);
     PreviewOverdueSpans(id, now);
   }
@@ -59,6 +80,11 @@ bool OpenSpans::TimesEveryStart(HostId id, SpanId span) const {
   return placement.SeesEveryDoor(id) && std::ranges::none_of(placement.WatchersOf(id), is_coarse);
 }
 
+bool OpenSpans::ShowsAnswers(HostId id) const {
+  return std::ranges::any_of(placement_->WatchersOf(id),
+                             [&](size_t exporter) { return exporters_[exporter].shows_answers(); });
+}
+
 void OpenSpans::SealFirstSpan(HostId id, bool whole) {
   Host& host = hosts_[id];
   host.open.resize(std::max<size_t>(host.open.size(), 2));
@@ -68,6 +94,7 @@ void OpenSpans::SealFirstSpan(HostId id, bool whole) {
                .next = host.open[1].chain(),
                .untimed = piece.untimed(),
                .incomplete = !whole || piece.incomplete()});
+  (host.incomplete <<= 1).set(0, !whole || piece.incomplete());
   host.open.erase(host.open.begin());
   ++host.first_open;
 }
@@ -131,12 +158,13 @@ void OpenSpans::LogNews() {
   for (HostId id = 0; id < hosts_.size(); ++id) {
     SpanId span = hosts_[id].first_open;
     const std::string& name = NameOf(id);
+    const bool shows_answers = ShowsAnswers(id);
     for (WaitingPiece& piece : hosts_[id].open) {
-      piece.Log(log_, span, name, boot_, !TimesEveryStart(id, span));
+      piece.Log(log_, span, name, boot_, !TimesEveryStart(id, span), shows_answers);
       ++span;
     }
   }
-  for (auto& [key, piece] : late_) piece.Log(log_, key.second, NameOf(key.first), late_boot_, false);
+  for (auto& [key, piece] : late_) piece.Log(log_, key.second, NameOf(key.first), late_boot_, false, ShowsAnswers(key.first));
 }
 
 }  // namespace ripplemap::netflow

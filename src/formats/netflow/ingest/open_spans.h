@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <bitset>
 #include <deque>
 #include <vector>
 
@@ -42,6 +43,9 @@ class OpenSpans {
   // A further, incomplete piece of a span that is sealed.
   WaitingPiece& LatePiece(HostId id, SpanId span);
 
+  // Says that the sealed spans from `first` to `last` are incomplete after all.
+  void Retract(HostId id, SpanId first, SpanId last);
+
   // Call it before either kind of seal.
   void LogNews();
   void SealDue(Micros now);
@@ -49,14 +53,19 @@ class OpenSpans {
   void SealAll();
 
  private:
+  // A template that is older than this proves nothing, and a record that is later spoils the spans to come.
+  static constexpr SpanId kMaxRetracted = (kDescriptionLife + Exporter::kLongestDelay) / kSpanLength;
+
   struct Host {
     SpanId first_open = 0;
     SpanId first_unshown = 0;        // earlier spans have had their preview
     std::vector<WaitingPiece> open;  // from `first_open` on
+    std::bitset<kMaxRetracted> incomplete;  // of the spans that it has sealed or retracted, latest first
   };
 
   bool TimesEveryStart(HostId id, SpanId span) const;
   const std::string& NameOf(HostId id) const { return placement_->catalog().host(id).name(); }
+  bool ShowsAnswers(HostId id) const;
   void SealLate();
   void SealWaiting(HostId id);
   void SealFirstSpan(HostId id, bool whole);

@@ -17,6 +17,7 @@ struct Half {
   bool pushed = false;  // either end sent data, by the record's flags
   bool closed = false;  // by its flags or by the exporter's word
   bool has_end = false;
+  size_t exporter = 0;
   Micros start = 0;
   Micros end = 0;
 };

@@ -1,5 +1,6 @@
 #include "formats/netflow/ingest/receiver.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -22,6 +23,16 @@ constexpr Micros kGatherTime =
 // the sockets are empty puts datagrams out of order.
 constexpr int kMostSteps = 500'000;
 constexpr int64_t kNanosPerMicro = 1000;
+constexpr int kMostLastReads = 16;
+
+// An exporter that loses power leaves its connection behind, and the kernel then finds that out.
+void KeepAlive(const Descriptor& socket) {
+  constexpr int kOn = 1;
+  constexpr int kSeconds = 30;
+  setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &kOn, sizeof kOn);
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
+    setsockopt(socket.get(), IPPROTO_TCP, option, &kSeconds, sizeof kSeconds);
+}
 
 }  // namespace
 
@@ -50,6 +61,13 @@ void Receiver::Take(Arrivals& arrivals) {
   const uint32_t dropped = udp_.CountDrops();
   drops_.Add(Drop::kSocketFull, dropped - std::exchange(socket_drops_, dropped));
   std::ranges::stable_sort(arrivals.entries, {}, &Arrivals::Entry::exporter);
+}
+
+void Receiver::Stop() {
+  thread_ = {};
+  ReadDatagrams();
+  for (Connection& connection : connections_) Drain(connection);
+  connections_.clear();
 }
 
 bool Receiver::Full() const {
@@ -81,7 +99,8 @@ void Receiver::Run(const std::stop_token& stop) {
     if (waits[0].revents != 0) ReadDatagrams();
     auto wait = waits.begin() + 2;
     for (auto connection = connections_.begin(); connection != connections_.end(); ++wait) {
-      const bool open = wait->revents == 0 || ReadStream(*connection);
+      const bool open = wait->revents == 0 || ReadStream(*connection) != Outcome::kEnded;
+      if (!open) End(*connection);
       connection = open ? std::next(connection) : connections_.erase(connection);
     }
     if (waits[1].revents != 0) Accept();
@@ -119,7 +138,8 @@ void Receiver::ReadDatagrams() {
   SleepFor(kGatherTime);
 }
 
-// An exporter that loses power leaves a connection behind, so its oldest gives way to its newest.
+// Past the limit, the connection that has been idle longest gives way. If its exporter is alive, the next
+// message on it is lost without an error.
 void Receiver::Accept() {
   sockaddr_in6 from{};
   socklen_t length = sizeof from;
@@ -129,16 +149,39 @@ void Receiver::Accept() {
   if (!sender) return;
   const auto same = [&](const Connection& other) { return other.sender.exporter == sender->exporter; };
   if (static_cast<size_t>(std::ranges::count_if(connections_, same)) == kMaxConnectionsEach) {
-    connections_.erase(std::ranges::find_if(connections_, same));
+    const auto idle = std::ranges::min_element(
+        connections_, {}, [&](const Connection& other) { return std::pair(!same(other), other.active_in); });
+    Drain(*idle);
+    connections_.erase(idle);
+    drops_.Add(Drop::kConnectionClosed, 1, Address{std::to_array(from.sin6_addr.s6_addr)}.ToString());
   }
-  connections_.push_back(
-      {std::move(socket), {sender->exporter, sender->session | kOverTcp, /*is_new=*/true}});
+  KeepAlive(socket);
+  connections_.push_back({.socket = std::move(socket),
+                          .sender = {sender->exporter, sender->session | kOverTcp, /*is_new=*/true},
+                          .active_in = ++turns_});
 }
 
-// Returns false once the stream has ended or lost its framing. What is left is queued, to count as malformed.
-bool Receiver::ReadStream(Connection& connection) {
+void Receiver::Drain(Connection& connection) {
+  for (int left = kMostLastReads; left > 0 && ReadStream(connection) == Outcome::kRead;) --left;
+  End(connection);
+}
+
+// What is left is queued, to count as malformed.
+void Receiver::End(Connection& connection) {
+  const Micros now = clock_.Now();
+  const std::scoped_lock lock(mutex_);
+  if (!connection.partial.empty())
+    Queue(connection.sender, std::string_view(connection.partial).substr(0, kLengthPrefix), now);
+  if (connection.sender.is_new) return;
+  Queue(connection.sender, "", now);
+  queued_.entries.back().ends_session = true;
+}
+
+// A stream that has lost its framing has ended too.
+Receiver::Outcome Receiver::ReadStream(Connection& connection) {
   const ssize_t count = read(connection.socket.get(), buffer_.data(), buffer_.size());
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return true;
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return Outcome::kEmpty;
+  connection.active_in = ++turns_;
   connection.partial.append(buffer_.data(), std::max<ssize_t>(count, 0));
   const Micros now = clock_.Now();
   const std::scoped_lock lock(mutex_);
@@ -150,9 +193,8 @@ bool Receiver::ReadStream(Connection& connection) {
     if (!length || *length > stream.rest().size()) break;
     Queue(connection.sender, stream.Take(*length), now);
   }
-  if (!open && !stream.rest().empty()) Queue(connection.sender, stream.rest().substr(0, kLengthPrefix), now);
   connection.partial.erase(0, connection.partial.size() - stream.rest().size());
-  return open;
+  return open ? Outcome::kRead : Outcome::kEnded;
 }
 
 }  // namespace ripplemap::netflow

@@ -29,6 +29,7 @@ struct Arrivals {
     std::string_view message;  // in `blocks`
     Micros time;
     bool opens_session;    // the first of a TCP connection
+    bool ends_session = false;  // it has no message, and says that its TCP connection is closed
     int64_t stamp_ns = 0;  // of a datagram
   };
   std::vector<Entry> entries;
@@ -50,6 +51,8 @@ class Receiver {
 
   // Replaces `arrivals` with all that has come since the last call. Only one thread may call it.
   void Take(Arrivals& arrivals);
+  // Reads what the sockets still hold, for a last call of Take, and then no more.
+  void Stop();
 
  private:
   struct Sender {
@@ -61,13 +64,17 @@ class Receiver {
     Descriptor socket;
     Sender sender;
     std::string partial;
+    uint64_t active_in = 0;  // by `turns_`
   };
 
   void Run(const std::stop_token& stop);
   std::optional<Sender> Allowed(const sockaddr_in6& from);
   void ReadDatagrams();
   void Accept();
-  bool ReadStream(Connection& connection);
+  enum class Outcome { kRead, kEmpty, kEnded };
+  Outcome ReadStream(Connection& connection);
+  void Drain(Connection& connection);
+  void End(Connection& connection);
   void Queue(Sender& sender, std::string_view message, Micros now);  // needs the mutex
   bool Full() const;                                                 // so does this
 
@@ -79,6 +86,7 @@ class Receiver {
   Descriptor tcp_;
   DatagramPort udp_;
   std::list<Connection> connections_;
+  uint64_t turns_ = 0;  // of reading and accepting
   std::vector<char> buffer_;
   std::mutex mutex_;
   Arrivals queued_;  // guarded by mutex_

@@ -44,7 +44,7 @@ class Receiving : public testing::Test {
       receiver_.Take(arrivals);
       for (const Arrivals::Entry& entry : arrivals.entries) {
         opened_ += entry.opens_session;
-        messages.emplace_back(entry.message);
+        if (!entry.ends_session) messages.emplace_back(entry.message);
       }
     }
     return messages;

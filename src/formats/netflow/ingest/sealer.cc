@@ -1,11 +1,12 @@
 #include "formats/netflow/ingest/sealer.h"
 
-#include "plumbing/base/log.h"
+#include "formats/records/retraction.h"
 
 namespace ripplemap::netflow {
 namespace {
 
 constexpr size_t kRecordsAtATime = 2'000'000;
+constexpr int kTriesInTurn = 3;
 constexpr size_t kPiecesAtATime = 16384;
 constexpr SpanId kSpansCarried = kHour / kSpanLength;  // a host that has gone never takes its carry
 
@@ -28,17 +29,21 @@ void Sealer::Add(Order order) {
 void Sealer::Recover() {
   std::map<uint64_t, uint64_t> boots;
   std::multimap<PieceId, WaitingLog::Leftover> leftovers;
+  std::vector<Order> orders;
   WaitingLog::Recovered recovered = log_.Recover();
   drops_.Add(Drop::kDamagedLog, recovered.damaged);
   drops_.Add(Drop::kCrash, recovered.torn);
   for (WaitingLog::Leftover& leftover : recovered.leftovers) {
+    if (leftover.id.boot == kRetractionBoot) {
+      orders.push_back({.id = leftover.id, .chain = leftover.chain, .incomplete = true});
+      continue;
+    }
     const auto [boot, added] = boots.try_emplace(leftover.id.boot);
     if (added) boot->second = RandomBoot();
     leftover.id.boot = boot->second;
     if (leftovers.contains(leftover.id)) leftover.id.boot = RandomBoot();  // a migration was cut short
     leftovers.emplace(leftover.id, leftover);
   }
-  std::vector<Order> orders;
   for (const auto& [id, leftover] : leftovers) {
     orders.push_back({.id = id, .chain = leftover.chain, .untimed = leftover.untimed, .incomplete = true});
     if (const auto next = leftovers.find({id.span + 1, id.host, id.boot}); next != leftovers.end())
@@ -63,36 +68,61 @@ void Sealer::Seal(const Order& order, const PieceWriter::Sink& sink) {
   piece_.Clear();
   const auto carried = carries_.find(order.id);
   if (carried != carries_.end()) piece_.Inherit(carried->second.carry);
-  bool incomplete = order.incomplete || (carried != carries_.end() && carried->second.damaged);
+  const bool incomplete = order.incomplete || (carried != carries_.end() && carried->second.damaged);
   const uint64_t lost = log_.Read(order.chain, [&](const News& news) { piece_.Add(news); });
-  if (order.next && piece_.has_refused())
-    incomplete |= log_.Read(*order.next, [&](const News& news) { piece_.Foresee(news); }) > 0;
-  if (!order.preview) drops_.Add(Drop::kDamagedLog, lost);
-  if (carried != carries_.end()) carries_.erase(carried);
-  carries_.erase(carries_.begin(), carries_.lower_bound({order.id.span - kSpansCarried}));
-
+  const auto read_next = [&] {
+    return log_.Read(order.next.value_or(Chain()), [&](const News& news) { piece_.Foresee(news); }) == 0;
+  };
   PieceWriter writer(order.id, Source::kExporter, sink);
   Carry carry =
       piece_.Seal(order.id.span,
                   {.untimed = order.untimed, .incomplete = incomplete || lost > 0, .preview = order.preview},
-                  sorter_, writer);
+                  sorter_, writer, read_next);
+  if (!order.preview) {
+    drops_.Add(Drop::kDamagedLog, lost);
+    drops_.Add(Drop::kNoConnection, piece_.strays());
+  }
+  if (carried != carries_.end()) carries_.erase(carried);
+  carries_.erase(carries_.begin(), carries_.lower_bound({order.id.span - kSpansCarried}));
   if (order.next) carries_[{order.id.span + 1, order.id.host, order.id.boot}] = {std::move(carry), lost > 0};
 }
 
+bool Sealer::TrySeal(const Order& order, const PieceWriter::Sink& sink) try {
+  Seal(order, sink);
+  sealed_.push_back(order.preview ? Chain() : order.chain);
+  return true;
+} catch (const Error& error) {
+  read_error_ = error.what();
+  return false;
+}
+
 bool Sealer::SealSome(const PieceWriter::Sink& sink) {
-  if (!std::exchange(recovered_, true)) Recover();
+  read_error_.clear();
+  try {
+    if (!recovered_) Recover();
+    recovered_ = true;
+  } catch (const Error& error) {
+    read_error_ = error.what();
+  }
   size_t pieces = 0;
-  for (size_t records = 0; records < kRecordsAtATime && pieces < kPiecesAtATime; ++pieces) {
+  size_t records = 0;
+  const auto has_room = [&] { return records < kRecordsAtATime && pieces < kPiecesAtATime; };
+  const auto seal = [&](const Order& order) {
+    if (!TrySeal(order, sink)) return false;
+    ++pieces;
+    records += order.chain.records;
+    return true;
+  };
+  std::erase_if(unread_, [&](const Order& order) { return has_room() && seal(order); });
+  while (has_room()) {
     const std::optional<Order> order = Next();
     if (!order) break;
-    try {
-      Seal(*order, sink);
-    } catch (const Error& error) {
-      LogWarning("can't read waiting exports yet", {{"cause", error.what()}});
-      break;
+    if (!seal(*order)) {
+      if (++failures_ < kTriesInTurn) break;
+      unread_.push_back(*order);
+      if (order->next) carries_[{order->id.span + 1, order->id.host, order->id.boot}].damaged = true;
     }
-    records += order->chain.records;
-    sealed_.push_back(order->preview ? Chain() : order->chain);
+    if (unread_.empty()) failures_ = 0;
     const absl::MutexLock lock(&mutex_);
     orders_.pop_front();
   }

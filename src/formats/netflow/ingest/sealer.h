@@ -37,8 +37,10 @@ class Sealer {
   void Add(Order order);
 
   // Gives `sink` the oldest pieces, a few million records at most, and returns whether there were any. What
-  // earlier runs left comes first, as incomplete.
+  // earlier runs left comes first, as incomplete. What can't be read is kept, and each call tries it again.
   bool SealSome(const PieceWriter::Sink& sink);
+  // Why the last call could not read something, if so.
+  const std::string& read_error() const { return read_error_; }
   // Says that all that the sink has got is stored, so the log need no longer keep it.
   void NoteStored();
 
@@ -53,6 +55,7 @@ class Sealer {
 
   void Recover();
   std::optional<Order> Next();
+  bool TrySeal(const Order& order, const PieceWriter::Sink& sink);
   void Seal(const Order& order, const PieceWriter::Sink& sink);
 
   WaitingLog& log_;
@@ -64,6 +67,9 @@ class Sealer {
 
   // The sealing thread's.
   bool recovered_ = false;
+  std::string read_error_;
+  int failures_ = 0;           // of the oldest order
+  std::deque<Order> unread_;  // set aside, so that they hold up no others
   std::vector<Chain> sealed_;
   std::map<PieceId, Carried> carries_;  // by the piece that is to get each
   OpenPiece piece_;

@@ -18,9 +18,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kFormat = ".v2";
+constexpr const char* kFormat = ".v3";
+constexpr const char* kSecondFormat = ".v2";  // it differs only in having fewer flags and marks
 constexpr uint32_t kUntimed = 1;
 constexpr uint32_t kStored = 2;  // the entry only says that its piece is stored
+constexpr uint32_t kShowsAnswers = 4;
 constexpr size_t kMostReaders = 128;
 // Twice what the store keeps free, so that it still has room for the pieces that empty the log.
 constexpr uint64_t kMaxReserve = 2048 * kMebibyte;
@@ -61,6 +63,7 @@ std::optional<Entry> Parse(std::string_view bytes, uint64_t position) {
     return std::nullopt;
   bytes.remove_prefix(sizeof frame);
   News& news = entry.news;
+  news.shows_answers = (frame.flags & kShowsAnswers) != 0;
   const std::array parts = {&entry.host, &news.starts, &news.v6_pairs, &news.active, &news.refused};
   for (size_t i = 0; i < parts.size(); bytes.remove_prefix(frame.lengths[i++]))
     *parts[i] = bytes.substr(0, frame.lengths[i]);
@@ -170,13 +173,19 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics)
   const std::vector<fs::directory_entry> listed = ListFolder(folder_, error);
   for (const fs::directory_entry& file : listed) {
     uint64_t start = 0;
-    if (error || file.path().extension() != kFormat || !absl::SimpleAtoi(file.path().stem().string(), &start))
+    const fs::path format = file.path().extension();
+    if (error || (format != kFormat && format != kSecondFormat) ||
+        !absl::SimpleAtoi(file.path().stem().string(), &start))
       continue;
     files_.insert(start);
-    end_ = written_ = std::max<uint64_t>(end_, start + file.file_size(error));
+    if (format == kSecondFormat) second_format_.insert(start);
+    // Not even an empty file of the older format takes new entries.
+    const uint64_t size = std::max<uint64_t>(file.file_size(error), format == kSecondFormat);
+    end_ = written_ = std::max<uint64_t>(end_, start + size);
   }
   // New entries could overwrite a file that was not listed.
   if (error) throw Error("{}: {}", folder_.native(), error.message());
+  synced_ = written_.load();
   written_mark_ = synced_mark_ = {.position = written_};
   for (const fs::directory_entry& file : listed) {
     if (file.path().extension() == kFirstWaitingFormat) Migrate(file.path());
@@ -185,7 +194,7 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics)
 }
 
 fs::path WaitingLog::PathOf(uint64_t position) const {
-  return folder_ / fmt::format("{:020}{}", position, kFormat);
+  return folder_ / fmt::format("{:020}{}", position, second_format_.contains(position) ? kSecondFormat : kFormat);
 }
 
 // After a failure the file stays, for the next start.
@@ -205,7 +214,8 @@ void WaitingLog::Migrate(const fs::path& file) {
 // Returns its length.
 uint64_t WaitingLog::AppendEntry(const PieceId& id, const News& news, uint32_t flags, const Chain& before) {
   const std::array parts = {std::string_view(id.host), news.starts, news.v6_pairs, news.active, news.refused};
-  Frame frame = {.position = end_, .span = id.span, .boot = id.boot, .before = before, .flags = flags};
+  Frame frame = {.position = end_, .span = id.span, .boot = id.boot, .before = before,
+ .flags = flags | (news.shows_answers ? kShowsAnswers : 0)};
   for (size_t i = 0; i < parts.size(); ++i) frame.lengths[i] = parts[i].size();
   const size_t offset = appended_.size();
   appended_.append(reinterpret_cast<const char*>(&frame), sizeof frame);
@@ -221,6 +231,7 @@ void WaitingLog::Append(const PieceId& id, const News& news, bool untimed, Chain
   const absl::MutexLock lock(&mutex_);
   const uint64_t position = end_;
   if (chain.empty()) unstored_[position] = next_record_;
+  records_ += news.records();
   chain = Extended(chain, position, AppendEntry(id, news, untimed ? kUntimed : 0, chain), news.records());
 }
 
@@ -264,6 +275,7 @@ void WaitingLog::WriteTally() {
              .records = static_cast<uint64_t>(next_record_ - first.record),
              .unsynced_records = static_cast<uint64_t>(next_record_ - synced_mark_.record)};
   }
+  if (tally_in_doubt_.exchange(false)) tally_ = {};
   if (tally == tally_) return;
   if (!tally_file_)
     tally_file_ = std::make_shared<const Descriptor>(OpenFile(tally_path_, O_WRONLY | O_CREAT, kSecretFile));
@@ -271,13 +283,13 @@ void WaitingLog::WriteTally() {
   if (tally_ == WaitingTally()) SyncFolder(tally_path_.parent_path());
   tally_ = tally;
   const absl::MutexLock lock(&mutex_);
-  unsynced_.insert(tally_file_);
+  unsynced_tally_ = tally_file_;
 }
 
 void WaitingLog::WriteTaken() {
   WriteTally();
   if (taken_.empty()) return;
-  CheckRoom(folder_);
+  if (!uses_reserve_) CheckRoom(folder_);
   if (!newest_ || written_ - newest_start_ >= kFileBytes) {
     newest_ = std::make_shared<const Descriptor>(OpenFile(PathOf(written_), O_WRONLY | O_CREAT, kSecretFile));
     newest_start_ = written_;
@@ -285,38 +297,45 @@ void WaitingLog::WriteTaken() {
     files_.insert(newest_start_);
     has_new_name_ = true;
   }
-  WriteAt(*newest_, taken_, written_ - newest_start_, folder_);
+  const uint64_t offset = written_ - newest_start_;
+  WriteAt(*newest_, taken_, offset, folder_);
   written_ += taken_.size();
-  taken_.clear();
   const absl::MutexLock lock(&mutex_);
-  unsynced_.insert(newest_);
+  unsynced_.push_back({newest_, offset, taken_});
+  taken_.clear();
   written_mark_ = {written_, taken_end_record_};
 }
 
-// What a failed sync has lost is found by its checksum when it is read.
 bool WaitingLog::Sync() {
   const absl::MutexLock syncing(&syncing_);
+  std::vector<Written>& owed = syncs_owed_;
   std::set<File> files;
   bool names = false;
   Mark mark;
   {
     const absl::MutexLock lock(&mutex_);
     mark = written_mark_;
-    files = std::exchange(unsynced_, {});
-    names = std::exchange(has_new_name_, false);
+    std::ranges::move(std::exchange(unsynced_, {}), std::back_inserter(owed));
+    if (unsynced_tally_) files.insert(std::exchange(unsynced_tally_, {}));
+    names = std::exchange(has_new_name_, false) || sync_failed_;
   }
-  const bool synced = Attempt("syncing exports", [&] {
+  sync_failed_ = !Attempt("syncing exports", [&] {
+    for (const Written& written : owed) {
+      if (sync_failed_) WriteAt(*written.file, written.bytes, written.offset, folder_);
+      files.insert(written.file);
+    }
     for (const File& file : files) CheckSystem(fdatasync(file->get()), folder_.native());
     if (names) SyncFolder(folder_);
   });
-  const absl::MutexLock lock(&mutex_);
-  if (synced) {
-    synced_mark_ = mark;
-    return true;
+  if (sync_failed_) {
+    tally_in_doubt_ = true;
+    return false;
   }
-  unsynced_.merge(files);
-  has_new_name_ |= names;
-  return false;
+  owed.clear();
+  const absl::MutexLock lock(&mutex_);
+  synced_mark_ = mark;
+  synced_ = mark.position;
+  return true;
 }
 
 WaitingLog::Recovered WaitingLog::Recover() {
@@ -327,11 +346,8 @@ WaitingLog::Recovered WaitingLog::Recover() {
   }
   Scan scan(earlier_tally_);
   for (const uint64_t start : starts) {
-    try {
-      scan.AddFile(ReadFile(PathOf(start), std::numeric_limits<size_t>::max() / 2), start);
-    } catch (const Error& error) {
-      LogWarning("exported flows from before the restart are lost", {{"cause", error.what()}});
-    }
+    const bool missing = access(PathOf(start).c_str(), F_OK) != 0 && errno == ENOENT;
+    if (!missing) scan.AddFile(ReadFile(PathOf(start), std::numeric_limits<size_t>::max() / 2), start);
   }
   Recovered recovered = scan.Losses(starts.empty() ? 0 : earlier_end_.position - starts.front());
   recovered.damaged += MostRecordsIn(unmigrated_bytes_);
@@ -339,6 +355,7 @@ WaitingLog::Recovered WaitingLog::Recover() {
   const absl::MutexLock lock(&mutex_);
   for (auto& [first, piece] : scan.pieces) {
     unstored_[first] = piece.first_record - scan.records + earlier_end_.record;
+    records_ += piece.leftover.chain.records;
     recovered.leftovers.push_back(std::move(piece.leftover));
   }
   recovered_ = true;
@@ -360,8 +377,18 @@ bool WaitingLog::ReadAt(uint64_t position, std::span<char> bytes) {
     if (opened < 0 && errno == ENOENT) return false;
     file = Descriptor(CheckSystem(opened, PathOf(start).native()));
   }
-  return pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(position - start)) ==
-         std::ssize(bytes);
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        pread(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(position - start + done));
+    if (count == 0) return false;
+    if (count < 0) {
+      const std::error_code error(errno, std::generic_category());
+      readers_.erase(start);
+      throw Error("{}: {}", PathOf(start).native(), error.message());
+    }
+    done += count;
+  }
+  return true;
 }
 
 uint64_t WaitingLog::Read(const Chain& chain, const std::function<void(const News&)>& visit) {
@@ -396,7 +423,9 @@ bool WaitingLog::HasUnneededFile() {
 void WaitingLog::Release(std::span<const Chain> chains) {
   for (const Chain& chain : chains) {
     const absl::MutexLock lock(&mutex_);
-    if (!chain.empty() && unstored_.erase(chain.first) > 0) AppendEntry({}, {}, kStored, chain);
+    if (chain.empty() || unstored_.erase(chain.first) == 0) continue;
+    AppendEntry({}, {}, kStored, chain);
+    records_ -= chain.records;
   }
   if (!HasUnneededFile()) return;
   if (Write()) Sync();  // on a full disk, only deleting helps

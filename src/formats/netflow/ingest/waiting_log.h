@@ -41,6 +41,7 @@ class WaitingLog {
  public:
   static constexpr size_t kFileBytes = 64 * kMebibyte;
   static constexpr size_t kMaxUnwrittenBytes = 64 * kMebibyte;
+  static constexpr size_t kMaxUnsyncedBytes = 1024 * kMebibyte;
 
   // A piece that an earlier run did not store.
   struct Leftover {
@@ -63,17 +64,26 @@ class WaitingLog {
   // Adds an entry in memory, and moves `chain` on. A leftover is untimed if its last entry was.
   void Append(const PieceId& id, const News& news, bool untimed, Chain& chain);
   // Once Write has succeeded the entries outlast the process, and after a later Sync a power cut. A failure
-  // is the node's problem, and the next call tries again.
+  // is the node's problem, and the next call tries again. A failed sync may have lost what it covered, so all
+  // that is written again before another is believed.
   bool Write();
   bool Sync();
-  // So much can't be written that nothing more should be appended.
-  bool full() const { return end_ - written_ > kMaxUnwrittenBytes; }
+  // For a stop, which would lose what waits in memory: writes may take the room that is kept free.
+  void UseReserve() { uses_reserve_ = true; }
+  // So much can't be written or synced that nothing more should be appended.
+  bool full() const {
+    return end_ - written_ > kMaxUnwrittenBytes ||
+           end_ - synced_ > (sync_failed_ ? kMaxUnwrittenBytes : kMaxUnsyncedBytes);
+  }
+  // Of the pieces that are not stored.
+  uint64_t records() const { return records_; }
   bool IsWritten(const Chain& chain) const { return chain.last + chain.last_bytes <= written_; }
 
-  // Reads all the files of earlier runs. Call it once. Until then nothing is deleted.
+  // Reads all the files of earlier runs. Throws Error if one is there but can't be read. Call it until it
+  // succeeds: nothing is deleted before then.
   Recovered Recover();
   // Visits the entries of a written chain in order. Returns how many records damage has put out of reach.
-  // Throws Error if a file is there but can't be opened.
+  // Throws Error if a file is there but can't be read.
   uint64_t Read(const Chain& chain, const std::function<void(const News&)>& visit);
   // Notes that the pieces are stored, and deletes the files that no other piece needs.
   void Release(std::span<const Chain> chains);
@@ -84,6 +94,11 @@ class WaitingLog {
   struct Mark {
     uint64_t position = 0;
     int64_t record = 0;
+  };
+  struct Written {
+    File file;
+    uint64_t offset = 0;
+    std::string bytes;
   };
   class Scan;
 
@@ -104,8 +119,15 @@ class WaitingLog {
   prometheus::Gauge& waiting_bytes_;
   std::atomic<uint64_t> end_ = 0;  // positions count the bytes of all files, deleted ones too
   std::atomic<uint64_t> written_ = 0;
+  std::atomic<uint64_t> synced_ = 0;
+  std::atomic<uint64_t> records_ = 0;
+  std::atomic<bool> uses_reserve_ = false;
+  std::atomic<bool> sync_failed_ = false;
+  std::atomic<bool> tally_in_doubt_ = false;
+  std::set<uint64_t> second_format_;  // those of `files_`. It never changes
 
   absl::Mutex syncing_ ABSL_ACQUIRED_BEFORE(mutex_);
+  std::vector<Written> syncs_owed_ ABSL_GUARDED_BY(syncing_);
   absl::Mutex writing_ ABSL_ACQUIRED_BEFORE(mutex_);
   std::string taken_ ABSL_GUARDED_BY(writing_);  // the bytes from `written_` on
   int64_t taken_end_record_ ABSL_GUARDED_BY(writing_) = 0;
@@ -123,7 +145,8 @@ class WaitingLog {
   Mark written_mark_ ABSL_GUARDED_BY(mutex_);
   Mark synced_mark_ ABSL_GUARDED_BY(mutex_);
   bool recovered_ ABSL_GUARDED_BY(mutex_) = false;
-  std::set<File> unsynced_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Written> unsynced_ ABSL_GUARDED_BY(mutex_);
+  File unsynced_tally_ ABSL_GUARDED_BY(mutex_);
   bool has_new_name_ ABSL_GUARDED_BY(mutex_) = false;
 
   // The reading thread's.

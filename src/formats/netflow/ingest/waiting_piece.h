@@ -13,20 +13,18 @@ namespace ripplemap::netflow {
 class WaitingPiece {
  public:
   // `offset` counts from the span's start.
-  void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us) {
-    fresh().starts.Add(ends, direction, offset, duration_us);
+  void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us, StartMarks marks) {
+    fresh().starts.Add(ends, direction, offset, duration_us, marks);
   }
-  void AddRefused(const Endpoints& ends, Direction direction, Micros start, bool unclear = false) {
-    fresh().refused.push_back({ends, static_cast<uint16_t>(direction), unclear, start});
-  }
+  void AddRefused(const RefusedRecord& record) { fresh().refused.push_back(record); }
   void AddActive(const Endpoints& ends, Direction direction, bool udp, Senders senders) {
     fresh().active.push_back({ends, direction, udp, senders});
   }
   void MarkUntimed() { untimed_ = true; }
   void MarkIncomplete() { incomplete_ = true; }
 
-  // Moves its records to the log. `untimed` says that a seal would now mark it so.
-  void Log(WaitingLog& log, SpanId span, const std::string& host, uint64_t boot, bool untimed);
+  // Moves its records to the log. `untimed` says that a seal would now mark it so, and `shows_answers` is as in News.
+  void Log(WaitingLog& log, SpanId span, const std::string& host, uint64_t boot, bool untimed, bool shows_answers);
 
   // These two are as of the last call of Log.
   const Chain& chain() const { return chain_; }
@@ -49,6 +47,7 @@ class WaitingPiece {
   Chain chain_;
   bool untimed_ = false;
   bool logged_untimed_ = false;
+  bool logged_shows_answers_ = false;
   bool incomplete_ = false;
 };
 

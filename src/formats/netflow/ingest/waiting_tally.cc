@@ -3,8 +3,6 @@
 #include <cstring>
 
 #include "formats/netflow/ingest/checked_file.h"
-#include "plumbing/base/file.h"
-#include "plumbing/base/log.h"
 
 namespace ripplemap::netflow {
 namespace {
@@ -17,19 +15,16 @@ std::string OneCopy(const WaitingTally& tally) {
 
 }  // namespace
 
-std::optional<WaitingTally> WaitingTally::Load(const std::filesystem::path& file) try {
+std::optional<WaitingTally> WaitingTally::Load(const std::filesystem::path& file) {
   WaitingTally tally;
   const size_t length = OneCopy(tally).size();
-  const std::string content = ReadFile(file);
+  const std::string content = ReadIfPresent(file).value_or("");
   for (size_t at = 0; at + length <= content.size(); at += kSecondCopyAt) {
     if (const auto copy = CheckedContent(std::string_view(content).substr(at, length))) {
       std::memcpy(&tally, copy->data(), sizeof tally);
       return tally;
     }
   }
-  return std::nullopt;
-} catch (const Error& error) {
-  LogDebug("the waiting exports have no tally", {{"cause", error.what()}});
   return std::nullopt;
 }
 

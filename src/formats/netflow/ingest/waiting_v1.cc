@@ -44,7 +44,7 @@ void Join(const pb::WaitingRecords& entry, Joined& piece) {
                             {.client = flow.client_sent(), .server = flow.server_sent()}});
   }
   for (const pb::WaitingRecords::Flow& flow : entry.refused())
-    piece.refused.push_back({EndsOf(flow), static_cast<uint16_t>(flow.direction()), 0, flow.start()});
+    piece.refused.push_back({EndsOf(flow), static_cast<uint16_t>(flow.direction()), 0, 0, flow.start()});
   piece.untimed = entry.untimed();
 }
 

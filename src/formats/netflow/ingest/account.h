@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "formats/netflow/ingest/drops.h"
+#include "proto/netflow.pb.h"
+
+namespace ripplemap::netflow {
+
+// The files that tell a collector's next run what this one knew. Counters end with their process, so that run
+// counts what the stop or the crash has cost. Thread safe.
+class Account {
+ public:
+  using Places = google::protobuf::RepeatedPtrField<pb::ExportAccount::Place>;
+
+  // Counts what the last run left untold. The references must outlive it. Throws UnreadFile.
+  Account(const std::filesystem::path& folder, Drops& drops, Metrics& metrics);
+
+  // Differs from that of any folder which the collector has lost.
+  uint64_t log() const { return earlier_.log(); }
+  const Places& earlier_places() const { return earlier_.places(); }
+
+  // `untold` is what would be dropped, and never shown, if the run ended now. It goes by Drops::NameOf.
+  void Note(Places places, const std::map<std::string, uint64_t>& untold);
+  void NoteMemory(const std::filesystem::path& file, std::string content);
+  // A peer says that so many records waited in that log. They count once, if the log is not this one.
+  void NoteLostLog(uint64_t log, uint64_t records);
+
+  // Syncs what has changed. A failure is the node's problem, and the next call tries again. One thread at a
+  // time may call it.
+  void Save();
+
+ private:
+  void NoteChange() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const std::filesystem::path file_;
+  const pb::ExportAccount earlier_;
+  Drops& drops_;
+  Metrics& metrics_;
+  absl::Mutex mutex_;
+  pb::ExportAccount account_ ABSL_GUARDED_BY(mutex_);
+  std::string noted_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::filesystem::path, std::string> unsaved_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace ripplemap::netflow
