@@ -9,6 +9,7 @@
 #include <set>
 
 #include "formats/records/resolve.h"
+#include "formats/records/unanswered.h"
 
 namespace ripplemap {
 namespace {
@@ -101,11 +102,13 @@ class LineWriter {
 
 std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& options) {
   LineWriter out(batch.header, complete, options);
+  const Unanswered unanswered(std::span(&batch, 1));
   for (const FlowRecord& flow : batch.flows) {
     out.Add(NameOf(flow.kind, kKinds), flow.ends, flow.direction, false, [&](Json& line) {
       AddStart(flow.ends, flow.start, flow.coin, line);
       line["duration_us"] = flow.duration_us == FlowRecord::kStillOpen ? Json() : Json(flow.duration_us);
       if (flow.refused) line["refused"] = true;
+      if (unanswered.Has(flow)) line["doubt"] = "HANDSHAKE";
     });
   }
   if (!options.everything) return std::move(out).Finish();
@@ -130,6 +133,7 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
     });
   }
   for (const CensusRecord& entry : batch.census) {
+    if (Unanswered::IsMark(entry)) continue;
     out.Add(entry.udp ? "udp" : "open", {entry.client, entry.server, 0, entry.server_port}, entry.direction,
             entry.udp, [&](Json& line) {
               line["count"] = entry.count;

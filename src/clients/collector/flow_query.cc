@@ -9,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "clients/collector/exported_records.h"
 #include "clients/collector/site_client.h"
 #include "clients/collector/sum_calls.h"
 #include "formats/sums/host_sum.h"
@@ -39,36 +40,6 @@ std::vector<SpanId> SpansShortOf(const std::map<SpanId, uint32_t>& stored, std::
   }
   return spans;
 }
-
-// An exporter may send to several collectors, each of which seals its own piece of a host's span.
-class ExportedRecords {
- public:
-  // Takes out what an earlier piece had. Returns whether this is the first, or has anything left.
-  bool KeepNew(std::vector<Batch>& batches) {
-    bool any = std::exchange(first_, false);
-    for (Batch& batch : batches) {
-      std::erase_if(batch.flows, [&](const FlowRecord& flow) {
-        const auto first = flows_.lower_bound({flow.ends, flow.direction, flow.start - kSameStart});
-        if (first != flows_.upper_bound({flow.ends, flow.direction, flow.start + kSameStart})) return true;
-        flows_.emplace(flow.ends, flow.direction, flow.start);
-        return false;
-      });
-      std::erase_if(batch.census, [&](CensusRecord channel) {
-        channel.count = 0;
-        channel.answered = false;
-        channel.doubt = Doubt::kConfirmed;
-        return !census_.insert(channel).second;
-      });
-      any |= !batch.flows.empty() || !batch.census.empty();
-    }
-    return any;
-  }
-
- private:
-  std::set<std::tuple<Endpoints, Direction, Micros>> flows_;
-  std::set<CensusRecord> census_;
-  bool first_ = true;
-};
 
 class SiteQuery {
  public:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "formats/records/retraction.h"
+
 namespace ripplemap {
 namespace {
 
@@ -55,6 +57,11 @@ std::vector<const PieceCopies*> HostSpanCopies::recorded(Source source) const {
   return chosen;
 }
 
+bool HostSpanCopies::retracted() const {
+  return !pieces.empty() && pieces.back().id.boot == kRetractionBoot &&
+         pieces.back().source == Source::kExporter;
+}
+
 SpanState HostSpanCopies::state() const {
   const auto lost_flows = [](const PieceCopies& p) { return p.source != Source::kInjector && p.lossy; };
   const auto awaited_trials = [](const PieceCopies& p) { return p.source == Source::kInjector && !p.lossy; };
@@ -72,11 +79,14 @@ void Listing::Merge(size_t position, const pb::Inventory& inventory) {
   changed_minutes.insert(inventory.changed_minutes().begin(), inventory.changed_minutes().end());
   for (const auto& [span, count] : inventory.seals()) seals[span] += count;
   for (const pb::Piece& piece : inventory.pieces()) {
-    PieceCopies& copies = FindOrAdd(host_spans[{piece.span(), piece.host()}].pieces, piece);
+    HostSpanCopies& all = host_spans[{piece.span(), piece.host()}];
+    PieceCopies& copies = FindOrAdd(all.pieces, piece);
     copies.sealed_batches = std::max(copies.sealed_batches, piece.sealed_batches());
     copies.lossy |= piece.lossy();
     if (piece.content() != 0) copies.content = piece.content();
     for (const uint32_t index : piece.batches()) copies.holders[index].push_back(position);
+    if (!all.retracted()) continue;
+    for (PieceCopies& other : all.pieces) other.lossy |= other.source == Source::kExporter;
   }
 }
 

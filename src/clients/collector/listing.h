@@ -38,6 +38,8 @@ struct HostSpanCopies {
   std::vector<PieceCopies> pieces;  // by boot
 
   SpanState state() const;
+  // Whether its exported pieces have turned out to lack records. They are then all lossy.
+  bool retracted() const;
   // The complete piece with the host's flows, and the one with its trials, or null. An agent's piece is both.
   const PieceCopies* flows() const;
   const PieceCopies* trials() const;

@@ -155,6 +155,10 @@ struct Mapper::State {
     const Micros at = SpanStart(report.span() + 1);
     // Traffic is dated by when it is heard of, so that a host with a slow clock doesn't seem long silent.
     const Micros heard = std::max(at, last_round.value_or(0));
+    if (report.sightings().retracted()) {  // exports prove only `depends`
+      const auto& services = catalog->ServicesOn(host);
+      dependencies.Reconsider({services.begin(), services.end()}, SpanStart(report.span()), at);
+    }
     if (report.late() || report.span() <= last_span) {
       const Micros arrived = std::max(heard, inventory.host(host).arrived);
       // After a new split, some of the shards that this one came from may not have had it.

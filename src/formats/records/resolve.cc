@@ -15,6 +15,7 @@
 #include "formats/records/path_names.h"
 #include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
+#include "formats/records/unanswered.h"
 #include "formats/records/unix_calls.h"
 #include "plumbing/base/port.h"
 
@@ -250,8 +251,12 @@ class SpanBuilder {
       const auto error = static_cast<Offset>(std::clamp(batch.header.clock_error, -kMinute, kMinute));
       result_.first_slot_at = exporter_lead_ ? std::optional(*exporter_lead_ + error) : std::nullopt;
     }
+    const Unanswered unanswered(batches_);
     ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header) {
-      AddConnections(flows, inbound, header, lone_trials);
+      if (!unanswered.Has(flows[0])) return AddConnections(flows, inbound, header, lone_trials);
+      const Path path = PathOf(flows[0].ends, false, inbound);
+      AddOther(OtherTraffic::Kind::kOpen, path, names_.PartiesOf(path), kUnknownOwner, Doubt::kHandshake)
+          .count += flows.size();
     });
   }
 

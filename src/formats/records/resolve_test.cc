@@ -1,5 +1,6 @@
 // How each kind of record becomes channels and other traffic.
 #include "formats/records/test_records.h"
+#include "formats/records/unanswered.h"
 
 namespace ripplemap::test_records {
 namespace {
@@ -28,6 +29,16 @@ TEST(Resolve, AConnectionIsARequestAndAReply) {
   EXPECT_EQ(channel.replies.at(0).at, kSecond + 5000);
   EXPECT_EQ(channel.trials.at(0).name, ConnectionName(0, 40000));
   EXPECT_THAT(span.other, IsEmpty());
+}
+
+TEST(Resolve, AConnectionThatNoServerAnsweredIsInDoubt) {
+  const FlowRecord flow = Inbound(kStart);
+  const HostSpan span =
+      Resolve({{.flows = {flow}, .census = {Unanswered::MarkOf(flow.ends, flow.direction)}}});
+  EXPECT_THAT(span.channels, IsEmpty());
+  ASSERT_EQ(span.other.size(), 1);
+  EXPECT_EQ(span.other[0].doubt, Doubt::kHandshake);
+  EXPECT_EQ(span.other[0].count, 1);
 }
 
 TEST(Resolve, OffsetsAllowForTheRecordClocksError) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "formats/records/port_proxy.h"
+#include "formats/records/unanswered.h"
 
 namespace ripplemap {
 namespace {
@@ -26,7 +27,7 @@ class Adder {
 
   void Add(const FlowCount& counted) {
     const FlowRecord& flow = counted.flow;
-    const bool completed = flow.kind == StartKind::kConnection && !flow.refused;
+    const bool completed = flow.kind == StartKind::kConnection && !flow.refused && !unanswered_.Has(flow);
     Add({flow.ends.client, flow.ends.server, flow.ends.server_port, false, flow.direction},
         {.connections = completed ? counted.count : 0,
          .facts = If(completed, kCall | kWouldShow) | If(!flow.refused, kOwnAddress)});
@@ -70,6 +71,7 @@ class Adder {
   }
 
   const Batch& batch_;
+  const Unanswered unanswered_{std::span(&batch_, 1)};
   HostSum& sum_;
   const SpanId span_;
   std::set<Address> guests_;

@@ -32,7 +32,7 @@ struct Message {
   Micros oldest_template_time = 0;
   // If it gives a template another meaning, when the old one was last sent. 0 if that is not known.
   Micros replaced_template_time = 0;
-  bool skipped_bytes = false;   // some of it may be records, but can't be read
+  bool skipped_bytes = false;  // some of it may be records, but can't be read
   bool has_waiting_set = false;
   bool sampled = false;          // some selector may have applied to its domain
   const char* doubt = nullptr;   // why records may be missing or misread, though it is well formed

@@ -359,6 +359,43 @@ TEST_F(Decoding, EveryTruncationIsAFault) {
   }
 }
 
+TEST_F(Decoding, AWaitingSetSurvivesInMemory) {
+  Decode(Set(300, Bytes(kHost, 4) + Bytes(7, 2)));
+  decoder_ = Decoder(decoder_.TakeChangedMemory().value());
+  EXPECT_EQ(Decode(TemplateSet(300, {kSource, kPort})).at(0).source_port, 7);
+  EXPECT_EQ(decoder_.TakeChangedMemory().value().waiting_sets_size(), 0);
+}
+
+TEST_F(Decoding, DeadSessionsPushOutNoTemplateOfALiveConnection) {
+  const auto in_each_domain = [&](Session session, const std::string& sets) {
+    size_t flows = 0;
+    header_.session = session;
+    for (header_.domain = 0; header_.domain < 256; ++header_.domain) flows += Decode(sets).size();
+    return flows;
+  };
+  const std::string definition = TemplateSet(256, {kSource});
+  for (Session port = 10; port < 15; ++port) in_each_domain(port | kOverTcp, definition);
+  decoder_ = Decoder(decoder_.TakeChangedMemory().value());
+  in_each_domain(1 | kOverTcp, definition);
+  for (Session port = 20; port < 25; ++port) in_each_domain(port, definition);
+  EXPECT_EQ(in_each_domain(1 | kOverTcp, Set(256, Bytes(kHost, 4))), 256);
+}
+
+TEST(Sequences, AnExporterThatCountsAheadLosesNothingByItButShowsALossThatFittedTheStandard) {
+  for (const uint32_t lost : {0, 2}) {
+    Sequence sequence;
+    uint32_t number = 0;
+    for (const uint32_t flows :
+         lost == 0 ? std::vector{3U, 3U, 5U, 5U, 1U} : std::vector{3U, 3U, 1U, 4U, 2U}) {
+      number += flows + (flows == 1 ? lost : 0);
+      EXPECT_NE(sequence.Follow({.header = {.protocol = kIpfix, .sequence = number}, .flows = flows}),
+                Continuity::kRestart);
+    }
+    EXPECT_EQ(sequence.TakeMissing(/*last=*/true), lost);
+    EXPECT_EQ(sequence.TakeHiddenLoss().has_value(), lost > 0);
+  }
+}
+
 TEST(Sequences, TellLossFromRestartByEachProtocolsCount) {
   using enum Continuity;
   const auto follow = [](uint16_t protocol,

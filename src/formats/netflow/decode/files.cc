@@ -68,7 +68,8 @@ DecodeReport DecodeFiles(const std::vector<std::string>& files,
   DecodeReport report;
   for (const std::string& file : files) DecodeFile(file, visit, sources, report);
   size_t waiting = 0;
-  for (auto& [address, source] : sources) waiting += source.decoder.waiting_sets() + source.decoder.TakeAbandonedSets();
+  for (auto& [address, source] : sources)
+    waiting += source.decoder.waiting_sets() + source.decoder.TakeAbandonedSets();
   if (waiting > 0)
     report.left_out.push_back(fmt::format("sets left out, since their templates never came: {}", waiting));
   return report;

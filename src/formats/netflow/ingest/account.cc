@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "formats/netflow/ingest/checked_file.h"
 #include "formats/netflow/ingest/piece.h"
-#include "plumbing/base/file.h"
+#include "formats/netflow/ingest/saved_message.h"
 
 namespace ripplemap::netflow {
 namespace {
@@ -21,7 +20,11 @@ pb::ExportAccount Recall(const std::filesystem::path& file) {
 }  // namespace
 
 Account::Account(const std::filesystem::path& folder, Drops& drops, Metrics& metrics)
-    : file_(folder / "account"), earlier_(Recall(file_)), drops_(drops), metrics_(metrics), account_(earlier_) {
+    : file_(folder / "account"),
+      earlier_(Recall(file_)),
+      drops_(drops),
+      metrics_(metrics),
+      account_(earlier_) {
   for (size_t i = 0; i < kDropCauses; ++i) {
     const auto cause = static_cast<Drop>(i);
     const auto untold = earlier_.untold().find(Drops::NameOf(cause));
@@ -66,7 +69,7 @@ void Account::Save() {
   std::string problem;
   std::erase_if(files, [&](const auto& file) {
     try {
-      WriteFileDurably(file.first, WithChecksum(file.second));
+      DurableFile(file.first).Save(file.second);
       return true;
     } catch (const Error& error) {
       problem = error.what();

@@ -18,7 +18,7 @@ class Account {
  public:
   using Places = google::protobuf::RepeatedPtrField<pb::ExportAccount::Place>;
 
-  // Counts what the last run left untold. The references must outlive it. Throws UnreadFile.
+  // Counts what the last run left untold. The references must outlive it. Throws Unreadable.
   Account(const std::filesystem::path& folder, Drops& drops, Metrics& metrics);
 
   // Differs from that of any folder which the collector has lost.

@@ -217,7 +217,7 @@ StartMarks Assembler::MarksOf(const Half& half, HostId host) const {
 
 // A seal is final, so the record goes into a further piece of the first span that lacks it. If that is long
 // ago, it goes into the last. Returns false for what ended a day ago, which is of no use to the map.
-bool Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start) {
+bool Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed) {
   bool kept = true;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
     const SpanId first_open = spans_.FirstOpen(id);
@@ -230,7 +230,9 @@ bool Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bo
     const SpanId span = recent ? SpanOf(from) : std::min(SpanOf(half.end), first_open - 1);
     WaitingPiece& piece = spans_.LatePiece(id, span);
     if (is_start && sure && span == SpanOf(half.start)) {
-      piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half), MarksOf(half, id));
+      piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
+                     MarksOf(half, id));
+      if (!timed) piece.MarkUntimed();
     } else {
       piece.AddActive(placed.ends, direction, half.udp, half.senders);
     }
@@ -242,7 +244,8 @@ bool Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bo
 bool Assembler::AddStart(const Half& half, const Placed& placed) {
   const SpanId span = SpanOf(half.start);
   return ChangePieces(placed, span, [&](WaitingPiece& piece, Direction direction, HostId host) {
-    piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half), MarksOf(half, host));
+    piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
+                   MarksOf(half, host));
   });
 }
 
@@ -317,15 +320,15 @@ bool Assembler::AddConnection(const Half& half, const Placed& placed, Parts::Par
 bool Assembler::AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed) {
   const size_t exporter = half.exporter;
   // An untimed piece keeps no start, but counts them.
-  if (!timed && half.senders.client && (half.flags & TH_SYN) != 0 && part.kind == Parts::Kind::kFirst &&
-      SpanOf(half.end) - SpanOf(half.start) < kMaxOpenSpans)
-    AddStart(half, placed);
+  const bool is_start =
+      part.kind == Parts::Kind::kFirst && (timed || (half.of_client && (half.flags & TH_SYN) != 0));
+  if (is_start && !timed && SpanOf(half.end) - SpanOf(half.start) < kMaxOpenSpans) AddStart(half, placed);
   const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
                               : AddConnection(half, placed, part);
   if (in_time) return true;
   if (!half.of_client && !half.udp && !(half.pushed && part.kind == Parts::Kind::kLater)) {
     Count(exporter, Drop::kNoConnection);  // the client's record tells of it
-  } else if (!KeepLate(half, placed, part.news_from, timed && part.kind == Parts::Kind::kFirst)) {
+  } else if (!KeepLate(half, placed, part.news_from, is_start, timed)) {
     Count(exporter, Drop::kTooOld);
   }
   return false;
@@ -403,10 +406,10 @@ Half Assembler::HalfOf(size_t exporter, const Flow& flow, bool from_client, Micr
   const Micros start = flow.start.value_or(0);
   const SpanId span = SpanOf(start);
   struct End {
- WaitingPiece* piece;
- Direction direction;
- uint8_t watcher;
-};
+    WaitingPiece* piece;
+    Direction direction;
+    uint8_t watcher;
+  };
   std::array<End, 2> ends{};
   size_t count = 0;
   placed.ForEachHost([&](HostId id, Direction direction, bool) {
@@ -415,7 +418,8 @@ Half Assembler::HalfOf(size_t exporter, const Flow& flow, bool from_client, Micr
   if (ends[0].piece == nullptr || ends[count - 1].piece == nullptr) return false;
   const Micros duration = std::max<Micros>(flow.end.value_or(0) - start, 0);
   for (const auto& [piece, direction, watcher] : std::span(ends).first(count))
-    piece->AddStart(placed.ends, direction, start - SpanStart(span), duration, {.watcher = watcher, .answered = true});
+    piece->AddStart(placed.ends, direction, start - SpanStart(span), duration,
+                    {.watcher = watcher, .answered = true});
   return true;
 }
 
@@ -475,10 +479,10 @@ void Assembler::AddDecided(size_t exporter, const Flow& flow, Initiator initiato
   AddOriented(exporter, flow, {.from_client = initiator == Initiator::kSource}, now);
 }
 
-// A connection may outlast a change of the catalog. Its time before that is filed under the hosts that had its
-// addresses then, and the rest under those that have them now.
-[[gnu::noinline]] void Assembler::AddByEachCatalog(const Flow& flow, bool from_client, const Half& half, Parts::Part part,
-                                 Micros now) {
+// A connection may outlast a change of the catalog. Its time before that is filed under the hosts that had
+// its addresses then, and the rest under those that have them now.
+[[gnu::noinline]] void Assembler::AddByEachCatalog(const Flow& flow, bool from_client, const Half& half,
+                                                   Parts::Part part, Micros now) {
   const bool timed = !half.udp && Exporter::Times(flow);
   const auto add = [&](const Half& some, const Placed& placed, Parts::Part its) {
     if (!Concerns(some, placed) || AddPart(some, placed, its, timed)) return;

@@ -31,7 +31,7 @@ class Assembler {
   };
 
   // `own_ports` are those on which collectors take agents' records and exports. Templates are kept in
-  // `folder`. Throws UnreadFile, or Error that names the field if the config is wrong.
+  // `folder`. Throws Unreadable, or Error that names the field if the config is wrong.
   Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Outputs outputs,
             std::set<uint16_t> own_ports = {});
 
@@ -96,7 +96,7 @@ class Assembler {
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
   bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);
-  bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start);
+  bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed);
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);
   void AddWaiting(Micros now, bool all);

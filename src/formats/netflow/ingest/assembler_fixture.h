@@ -9,6 +9,8 @@
 #include "formats/netflow/decode/builder.h"
 #include "formats/netflow/ingest/assembler.h"
 #include "formats/records/codec.h"
+#include "formats/records/retraction.h"
+#include "formats/records/unanswered.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/yaml.h"
 
@@ -51,12 +53,14 @@ class Assembly : public testing::Test {
     log_.reset();
   }
 
-  void Start(bool send_templates, uint32_t delay_seconds = 20) {
+  void StartQuietly(uint32_t delay_seconds) {
     pb::FlowExports config;
     ParseYaml("exporters: [{address: 10.0.0.2}, {address: 10.9.9.9, hosts: [b]}, {address: 10.0.0.1}]", "",
               config);
-    for (pb::FlowExports::Exporter& exporter : *config.mutable_exporters())
+    for (pb::FlowExports::Exporter& exporter : *config.mutable_exporters()) {
       exporter.set_delay_seconds(delay_seconds);
+      exporter.set_generation(generation_);
+    }
     Crash();
     log_.emplace(folder_.path(), metrics_);
     sealer_.emplace(*log_, drops_);
@@ -64,6 +68,10 @@ class Assembly : public testing::Test {
                        std::set{kCollectorPort});
     Seal();
     SetCatalog("10.0.0.2");
+  }
+
+  void Start(bool send_templates, uint32_t delay_seconds = 20) {
+    StartQuietly(delay_seconds);
     for (size_t exporter = 0; exporter < 3; ++exporter) {
       SendSets(exporter, send_templates ? TemplateSet(256, kFields) : "");
       Send(exporter, {{.start = now_ - 1000}, {.start = now_}});  // shows that its clock is fine
@@ -74,8 +82,12 @@ class Assembly : public testing::Test {
   void Seal() {
     const auto keep = [&](const std::string& bytes) {
       const Batch batch = DecodeBatch(bytes);
-      if (!batches_.try_emplace({batch.header.piece.host, batch.header.piece.span}, batch).second)
+      const PieceId& id = batch.header.piece;
+      if (id.boot == kRetractionBoot) {
+        retracted_.emplace(id.host, id.span);
+      } else if (!batches_.try_emplace({id.host, id.span}, batch).second) {
         further_.push_back(batch);
+      }
     };
     while (seals_ && sealer_->SealSome(keep)) {
     }
@@ -170,7 +182,7 @@ class Assembly : public testing::Test {
     return batches_.at({host, span});
   }
   bool Complete(const std::string& host, SpanId span) {
-    return !Sealed(host, span).header.seal.value().lossy();
+    return !Sealed(host, span).header.seal.value().lossy() && !retracted_.contains({host, span});
   }
 
   TemporaryFolder folder_;
@@ -184,6 +196,8 @@ class Assembly : public testing::Test {
   std::array<uint32_t, 3> sequences_{};
   std::map<std::pair<std::string, SpanId>, Batch> batches_;
   std::vector<Batch> further_;  // of spans that had one already
+  std::set<std::pair<std::string, SpanId>> retracted_;
+  uint32_t generation_ = 0;
   std::optional<WaitingLog> log_;
   std::optional<Sealer> sealer_;
   std::optional<Assembler> assembler_;

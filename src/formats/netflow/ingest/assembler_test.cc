@@ -38,10 +38,35 @@ TEST_F(Assembly, AConnectionsTwoDirectionsGiveTheSameTogetherAndApart) {
   EXPECT_EQ(all(flows[0]), all(flows[1]));
 }
 
-TEST_F(Assembly, APortUsedAgainAfterHalfASecondIsANewConnection) {
+TEST_F(Assembly, APortUsedAgainAfterItsConnectionHasEndedIsANewConnection) {
   RunUntil(kT + 10 * kSecond);
-  Send(0, {{.start = kT + 2 * kSecond}, {.start = kT + kSecond}, {.start = kT + kSecond + kSameStart}});
+  const Micros start = kT + kSecond;
+  Send(0, {{.start = start + kSecond}, {.start = start}, {.start = start + 1000}, {.start = start + 5000}});
+  // Another exporter's clock is ahead.
+  Send(1, {{.start = start + 100'000}, {.start = start + 105'000}, {.start = start + kSecond + kSameStart}});
+  Send(0, {{.start = kT + kSpanLength - 4000}, {.start = kT + kSpanLength + 1000}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(4));
+  EXPECT_THAT(Sealed("b", kSpan + 1).flows, SizeIs(1));
+}
+
+TEST_F(Assembly, AnAnswerToASynThatWasSentAgainBelongsToItsConnection) {
+  RunUntil(kT + 10 * kSecond);
+  for (const Micros start : {kT + 1001 * kMillisecond, kT + 4203 * kMillisecond})
+    Send(0, {{.start = start, .length = 1005 * kMillisecond}, {.start = start + kSecond, .reverse = true}});
   EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
+  for (const SpanId span : {kSpan, kSpan + 1}) EXPECT_THAT(Sealed("b", span).census, IsEmpty());
+}
+
+TEST_F(Assembly, AConnectionThatOutlastsAChangeOfTheCatalogFollowsIt) {
+  for (Micros end = kT + kSecond; end < kT + 90 * kSecond; end += kSecond) {
+    RunUntil(end);
+    if (end == kT + 31 * kSecond) SetCatalog("10.0.0.2, 10.0.0.3");
+    if (end == kT + 61 * kSecond) SetCatalog("10.0.0.2");
+    Send(1, {{.start = kT, .length = end - kT, .flags = TH_ACK | TH_PUSH, .server = kB + 1}});
+  }
+  for (SpanId span = 0; span < 17; ++span)
+    EXPECT_THAT(Sealed("b", kSpan + span).census, SizeIs(span >= 6 && span <= 12)) << span;
+  EXPECT_THAT(retracted_, IsEmpty());
 }
 
 TEST_F(Assembly, AConnectionInPartsStartsOnceAndThenCountsAsOpen) {

@@ -235,7 +235,7 @@ TEST_F(Assembly, ARestartedCollectorAwaitsAProcessThatDiedBefore) {
   Start(true);
   EXPECT_FALSE(Complete("b", kSpan + 4));
   EXPECT_TRUE(Complete("a", kSpan + 4));
-  std::filesystem::remove(folder_.path() / "10.0.0.2");
+  ++generation_;
   Start(true);
   EXPECT_TRUE(Complete("b", SpanOf(now_) + 4));
 }
@@ -280,7 +280,9 @@ TEST_F(Assembly, ARestartedCollectorAwaitsEachProcessOfADomain) {
     Send(0, {{.start = now_}});
   };
   const auto is_exported = [&] { return std::ranges::count(assembler_->ExportedHosts(now_), "b") > 0; };
-  for (const uint16_t port : {2, 1}) send_from(port);
+  for (; now_ < kT - 15 * kSecond; RunUntil(now_ + kSecond)) {
+    for (const uint16_t port : {2, 1}) send_from(port);
+  }
   RunUntil(now_ + 2 * kSecond);
   Start(true);
   EXPECT_FALSE(is_exported());
@@ -387,14 +389,41 @@ TEST_F(Assembly, AnExporterWhoseDelayIsNotDeclaredIsRecordedButItsHostsAreNotTes
   EXPECT_TRUE(Complete("b", kSpan));
 }
 
-using KnownIssue = Assembly;
-
 // The declared delay was too short.
-TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
-  RunUntil(kT + 40 * kSecond);
+TEST_F(Assembly, ALateRecordRetractsTheSpansThatLackIt) {
+  ASSERT_TRUE(Complete("b", kSpan));
+  NoteStored();
+  seals_ = false;
   Send(0, {{}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan)), "Complete");
+  RunUntil(now_ + kSecond);
+  seals_ = true;
+  Start(true);
+  EXPECT_FALSE(Complete("b", kSpan));
+  EXPECT_THAT(retracted_, SizeIs(1));
 }
+
+TEST_F(Assembly, APunctualRecordOfTheTimeBeforeARestartRetractsNothing) {
+  RunUntil(kT + 10 * kSecond);
+  Start(true);
+  Send(0, {{}, {.start = now_ - kMinute, .length = kMinute, .flags = TH_ACK | TH_PUSH}});
+  RunUntil(kT + kMinute);
+  EXPECT_THAT(retracted_, IsEmpty());
+}
+
+TEST_F(Assembly, TheLastMessagesOfAReplacedProcessDoNotMakeItAwaited) {
+  for (const Micros lateness : {kSecond, 15 * kSecond, kMinute}) {
+    const uint16_t old_port = port_++;
+    SendSets(0, TemplateSet(256, kFields));
+    Send(0, {{.start = now_}});
+    RunUntil(now_ + lateness);
+    assembler_->Receive(0, old_port, BuildMessage({.protocol = kIpfix, .export_time = now_}, ""), now_);
+    EXPECT_TRUE(Complete("b", SpanOf(now_) + 6)) << lateness;
+  }
+  Start(true);
+  EXPECT_TRUE(Complete("b", SpanOf(now_) + 2));
+}
+
+using KnownIssue = Assembly;
 
 // softflowd gives both directions the same times, so these records are the same whichever end asks.
 TEST_F(Assembly, DatagramsBetweenTwoListedUdpPortsHaveNoDirection) {
@@ -409,7 +438,9 @@ TEST_F(Assembly, DatagramsBetweenTwoListedUdpPortsHaveNoDirection) {
 TEST(OpenPiece, ASynWhoseCountsFitACallAndARefusalIsInDoubt) {
   OpenPiece piece;
   const std::vector<RefusedRecord> attempts = {
-      {.ends = {Address::FromV4(kA), Address::FromV4(kB), 40000, kService}, .marks = RefusedRecord::kUnclear, .start = kT}};
+      {.ends = {Address::FromV4(kA), Address::FromV4(kB), 40000, kService},
+       .marks = RefusedRecord::kUnclear,
+       .start = kT}};
   piece.Add({.refused = ArrayBytes(attempts)});
   Batch batch;
   PieceWriter writer({kSpan, "b", 1}, Source::kExporter,

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <span>
 
-#include "formats/netflow/ingest/checked_file.h"
+#include "formats/netflow/ingest/saved_message.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::netflow {
@@ -51,7 +51,8 @@ pb::ExporterMemory Recall(const std::filesystem::path& file, uint32_t generation
 
 }  // namespace
 
-Exporter::Exporter(const Settings& settings, std::filesystem::path memory_file, Metrics& metrics, Drops& drops)
+Exporter::Exporter(const Settings& settings, std::filesystem::path memory_file, Metrics& metrics,
+                   Drops& drops)
     : labels_{{"exporter", settings.address.ToString()}},
       memory_file_(std::move(memory_file)),
       metrics_(metrics),
@@ -81,7 +82,7 @@ void Exporter::AddPlaces(Account::Places& places) const {
   for (const auto& [key, stream] : streams_.all()) {
     pb::ExportAccount::Place place;
     if (!stream.awaited || !IsOverUdp(std::get<1>(key)) || !stream.sequence.Describe(place)) continue;
-    place.set_exporter(labels_.begin()->second);
+    place.set_exporter(address());
     places.Add(std::move(place));
   }
 }
@@ -212,8 +213,7 @@ void Exporter::CountDoubt(const std::string& cause, Micros now) {
       .Increment();
   if (cause == kNewCatalog || cause == kUnknownClient) return;
   if (cause != break_cause_ || now - last_break_ > kMinute) {
-    LogInfo("an exporter's open spans are incomplete",
-            {{"exporter", labels_.begin()->second}, {"cause", cause}});
+    LogInfo("an exporter's open spans are incomplete", {{"exporter", address()}, {"cause", cause}});
   }
   last_break_ = std::max(last_break_, now);
   break_cause_ = cause;
@@ -242,14 +242,15 @@ std::optional<Micros> Exporter::NoteLate(Micros from, Micros end, Micros now) {
   }
   delay_ = needed;
   LogWarning("an exporter is slower than its delay_seconds",
-             {{"exporter", labels_.begin()->second}, {"waiting_seconds", delay_ / kSecond}});
+             {{"exporter", address()}, {"waiting_seconds", delay_ / kSecond}});
   return now - lateness;
 }
 
 Progress Exporter::ProgressOf(SpanId span, Micros now) const {
   const Micros due = SpanStart(span + 1) + delay_;
   if (now < due) return Progress::kWaiting;
-  if (std::max(whole_since_, doubted_until_) > SpanStart(span) || streams_.empty() || streams_.LacksAProcess())
+  if (std::max(whole_since_, doubted_until_) > SpanStart(span) || streams_.empty() ||
+      streams_.LacksAProcess())
     return Progress::kBroken;
   if (std::ranges::any_of(gaps_,
                           [&](const Gap& gap) { return gap.after < due && SpanStart(span) < gap.until; }))
@@ -315,12 +316,12 @@ void Exporter::Maintain(Micros now) {
   }
 
   for (size_t cause = 0; cause < kDropCauses; ++cause)
-    drops_.Add(static_cast<Drop>(cause), std::exchange(new_drops_[cause], 0), labels_.begin()->second);
+    drops_.Add(static_cast<Drop>(cause), std::exchange(new_drops_[cause], 0), address());
   flows_total_.Increment(static_cast<double>(std::exchange(new_flows_, 0)));
   untimed_total_.Increment(static_cast<double>(std::exchange(new_untimed_flows_, 0)));
   delay_seconds_.Set(static_cast<double>(delay_) / kSecond);
   if (const std::string problem = Problem(now); std::exchange(problem_, problem) != problem) {
-    metrics_.SetOutsideProblem("exporter " + labels_.begin()->second, problem);
+    metrics_.SetOutsideProblem("exporter " + address(), problem);
   }
 }
 
@@ -329,7 +330,7 @@ std::optional<std::string> Exporter::TakeChangedMemory() {
   std::optional<pb::ExporterMemory> templates = decoder_.TakeChangedMemory();
   if (!templates && std::ranges::equal(domains, memory_.flow_domains()) &&
       memory_.grown_delay_us() == delay_ && memory_.set_delay_us() == set_delay_ &&
- memory_.generation() == generation_ && memory_.shows_answers() == shows_answers_)
+      memory_.generation() == generation_ && memory_.shows_answers() == shows_answers_)
     return std::nullopt;
   if (templates) memory_ = *std::move(templates);
   memory_.mutable_flow_domains()->Assign(domains.begin(), domains.end());

@@ -41,7 +41,7 @@ class Exporter {
   };
 
   // It recalls templates, waiting sets, domains and a delay that has grown from `memory_file`. Throws
-  // UnreadFile.
+  // Unreadable.
   Exporter(const Settings& settings, std::filesystem::path memory_file, Metrics& metrics, Drops& drops);
 
   // Where one of its streams stood as the last run ended, and where they stand now.
@@ -99,6 +99,7 @@ class Exporter {
   bool has_waiting_sets() const { return decoder_.waiting_sets() > 0; }
   const std::filesystem::path& memory_file() const { return memory_file_; }
 
+  const std::string& address() const { return labels_.begin()->second; }
   Micros delay() const { return delay_; }
   // No message tells an exporter's timeouts, and a span that lacks late records looks complete.
   bool has_declared_delay() const { return declared_; }

@@ -19,7 +19,7 @@ namespace ripplemap::netflow {
 class Ingest {
  public:
   // `sink` gets encoded batches on the sealing thread, which waits for `all_stored` before it gives more.
-  // Throws UnreadFile, or Error that names the field, if it can't start.
+  // Throws Unreadable, or Error that names the field, if it can't start.
   Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
          Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored,
          std::set<uint16_t> own_ports);
@@ -30,9 +30,8 @@ class Ingest {
   // As in Assembler.
   std::vector<std::string> ExportedHosts();
   size_t unstored_pieces() const { return sealer_.unstored(); }
-  // The log's identity and how many records wait in it, for peers to remember, and what they recall.
-  std::pair<uint64_t, uint64_t> Waiting() { return {assembler_.account().log(), log_.records()}; }
-  void NoteLostLog(uint64_t log, uint64_t records) { assembler_.account().NoteLostLog(log, records); }
+  uint64_t waiting_records() const { return log_.records(); }
+  Account& account() { return assembler_.account(); }
 
   // Takes no more, and has all that waits sealed, in incomplete spans.
   void Close();

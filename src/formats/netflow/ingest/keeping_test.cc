@@ -134,6 +134,84 @@ TEST_F(Keeping, ATemplateThatChangedInALostDatagramSpoilsTheOpenSpansWhenItIsSen
   EXPECT_FALSE(Complete("b", kSpan + 1));
 }
 
+TEST_F(Keeping, SpansThatAnOutdatedTemplateMayHaveMisreadAreRetracted) {
+  RunUntil(kT + 30 * kSecond);
+  SendSets(0, TemplateSet(256, kFields));
+  ASSERT_TRUE(Complete("b", kSpan + 8));
+  SendSets(0, TemplateSet(256, {kFields.rbegin(), kFields.rend()}));
+  RunUntil(now_ + 2 * kSecond);
+  EXPECT_THAT(IncompleteSpans("b", kSpan + 9), testing::ElementsAre(2, 3, 4, 5, 6, 7, 8));
+  EXPECT_THAT(IncompleteSpans("a", kSpan + 9), IsEmpty());
+}
+
+TEST_F(Keeping, ALossThatFitsAnotherWayOfNumberingIsALoss) {
+  for (Micros time = now_ + kSecond; time < kT + kMinute; time += kSecond) {
+    RunUntil(time, /*silent=*/0);
+    if (time == kT - 29 * kSecond) sequences_[0] = 0;  // it starts afresh, with messages of one size
+    if (time == kT + 20 * kSecond) ++sequences_[0];
+    const size_t count = time < kT + 20 * kSecond ? 1 : 2;
+    const std::string icmp =
+        Bytes(kA, 4) + Bytes(kB, 4) + Bytes(0, 4) + Bytes(1, 1) + Bytes(0, 17) + Bytes(1, 4);
+    SendSets(0, TemplateSet(256, kFields) + Set(256, count == 1 ? icmp : icmp + icmp));
+    sequences_[0] += count;
+  }
+  EXPECT_EQ(Counted("dropped_records", "loss"), 1);
+  EXPECT_THAT(IncompleteSpans("b", kSpan + 7), testing::ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(Keeping, SetsWhoseTemplateCanNoLongerComeAreCounted) {
+  for (const Session session : {Session{7}, 7 | kOverTcp, 8 | kOverTcp})
+    assembler_->Receive(0, session, BuildMessage({.protocol = kIpfix, .export_time = now_}, Set(999, "data")),
+                        now_);
+  assembler_->EndSession(0, 7 | kOverTcp);
+  RunUntil(now_ + kSecond);
+  EXPECT_EQ(Counted("dropped_messages", "no template"), 1);
+  Start(true);
+  RunUntil(now_ + kSecond);
+  EXPECT_EQ(Counted("dropped_messages", "no template"), 2);
+  RunUntil(now_ + 2 * Exporter::kLongestSilence);
+  EXPECT_EQ(Counted("dropped_messages", "no template"), 3);
+}
+
+TEST_F(Keeping, TheNextRunCountsWhatACrashOrAStopTookFromMemory) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.server_port = 60000}});
+  RunUntil(now_ + kSecond);
+  Start(true);
+  EXPECT_EQ(Counted("dropped_records", "crash"), 1);
+  Send(0, {{.server_port = 60000}});
+  Close();
+  const double unshown = Counted("dropped_records", "client unknown");
+  for (int run = 0; run < 2; ++run) {
+    Start(true);
+    RunUntil(now_ + kSecond);
+  }
+  EXPECT_EQ(Counted("dropped_records", "client unknown") - unshown, 1);
+  EXPECT_EQ(Counted("dropped_records", "crash"), 1);
+}
+
+TEST_F(Keeping, AFileThatCannotBeReadIsKeptAndHoldsUpNoLaterSpan) {
+  RunUntil(kT + 2 * kSecond);
+  NoteStored();
+  Send(0, {{}});
+  RunUntil(kT + 3 * kSecond);
+  seals_ = false;
+  Start(true);
+  seals_ = true;
+  const std::filesystem::path file = *std::filesystem::directory_iterator(folder_.path() / "waiting");
+  rename(file, folder_.path() / "away");
+  create_symlink(file, file);
+  EXPECT_TRUE(Complete("b", kSpan + 2));
+  EXPECT_THAT(sealer_->read_error(), testing::HasSubstr(file.filename()));
+  NoteStored();
+  ASSERT_TRUE(is_symlink(file));
+  rename(folder_.path() / "away", file);
+  Seal();
+  EXPECT_EQ(sealer_->read_error(), "");
+  EXPECT_EQ(further_.back().flows.at(0).start, kT + kSecond);
+  EXPECT_EQ(Counted("dropped_records", "damaged log"), 0);
+}
+
 TEST_F(Keeping, ADatagramThatWasOvertakenIsNeitherLostNorARestart) {
   RunUntil(kT + 2 * kSecond);
   const uint32_t first = sequences_[0]++;

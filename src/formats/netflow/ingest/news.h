@@ -54,10 +54,10 @@ static_assert(sizeof(PackedStart) == 20 && sizeof(ActiveRecord) == 40 && sizeof(
 
 // Some records of one host and span. Each member is the bytes of an array.
 struct News {
-  std::string_view starts;    // of PackedStart
-  std::string_view v6_pairs;  // of a client's and a server's Address
-  std::string_view active;    // of ActiveRecord
-  std::string_view refused;   // of RefusedRecord
+  std::string_view starts;     // of PackedStart
+  std::string_view v6_pairs;   // of a client's and a server's Address
+  std::string_view active;     // of ActiveRecord
+  std::string_view refused;    // of RefusedRecord
   bool shows_answers = false;  // the host's exporters are known to export what servers send
 
   size_t records() const {

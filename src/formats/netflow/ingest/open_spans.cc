@@ -68,7 +68,10 @@ void OpenSpans::SealAll() {
 void OpenSpans::SealLate() {
   for (const auto& [key, piece] : late_) {
     const auto [id, span] = key;
-    sealer_.Add({.id = {span, NameOf(id), late_boot_}, .chain = piece.chain(), .incomplete = true});
+    sealer_.Add({.id = {span, NameOf(id), late_boot_},
+                 .chain = piece.chain(),
+                 .untimed = piece.untimed(),
+                 .incomplete = true});
   }
   late_.clear();
   late_boot_ = RandomBoot();
@@ -164,7 +167,8 @@ void OpenSpans::LogNews() {
       ++span;
     }
   }
-  for (auto& [key, piece] : late_) piece.Log(log_, key.second, NameOf(key.first), late_boot_, false, ShowsAnswers(key.first));
+  for (auto& [key, piece] : late_)
+    piece.Log(log_, key.second, NameOf(key.first), late_boot_, false, ShowsAnswers(key.first));
 }
 
 }  // namespace ripplemap::netflow

@@ -58,8 +58,8 @@ class OpenSpans {
 
   struct Host {
     SpanId first_open = 0;
-    SpanId first_unshown = 0;        // earlier spans have had their preview
-    std::vector<WaitingPiece> open;  // from `first_open` on
+    SpanId first_unshown = 0;               // earlier spans have had their preview
+    std::vector<WaitingPiece> open;         // from `first_open` on
     std::bitset<kMaxRetracted> incomplete;  // of the spans that it has sealed or retracted, latest first
   };
 

@@ -4,6 +4,8 @@
 #include <map>
 #include <random>
 
+#include "formats/records/unanswered.h"
+
 namespace ripplemap::netflow {
 namespace {
 
@@ -83,7 +85,8 @@ void OpenPiece::FinishHandshakes(SpanId span, StartSorter& sorter) {
   absl::flat_hash_map<Attempt, Micros> followed;
   for (const auto& [attempt, records] : refused_) {
     const ActiveFlow flow = {attempt.first, attempt.second, false};
-    if (active_.contains(flow) || active_later_.contains(attempt)) followed.emplace(attempt, records[0].start);
+    if (active_.contains(flow) || active_later_.contains(attempt))
+      followed.emplace(attempt, records[0].start);
   }
   if (followed.empty()) return;
   for (const FlowChannel& channel : sorter.Sort(starts_, span)) {
@@ -125,11 +128,12 @@ bool OpenPiece::LacksItsStart(const FlowChannel& channel, const FlowChannel::Sta
 
 void OpenPiece::WriteStarts(const FlowChannel& channel, bool untimed, PieceWriter& writer) {
   if (channel.starts.empty()) return;
-  const bool only_counted = untimed || (shows_answers_ && !IsAnswered(KeyOf(channel)));
-  if (!only_counted && std::ranges::none_of(channel.starts, IsOnlyAnswered)) return writer.Add(channel);
+  if (!untimed && shows_answers_ && !IsAnswered(KeyOf(channel)))
+    writer.Add(Unanswered::MarkOf(EndsOf(channel, {}), channel.direction));
+  if (!untimed && std::ranges::none_of(channel.starts, IsOnlyAnswered)) return writer.Add(channel);
   for (const FlowChannel::Start& start : channel.starts) {
     const Endpoints ends = EndsOf(channel, start);
-    if (only_counted || IsOnlyAnswered(start)) {
+    if (untimed || IsOnlyAnswered(start)) {
       Activity& activity = active_[{ends, channel.direction, false}];
       activity.senders.client = true;
       ++activity.starts;
@@ -139,10 +143,10 @@ void OpenPiece::WriteStarts(const FlowChannel& channel, bool untimed, PieceWrite
   }
 }
 
-void OpenPiece::WriteRefusals(SpanId span, StartSorter& sorter, PieceWriter& writer) const {
+std::vector<FlowRecord> OpenPiece::Refusals(SpanId span, StartSorter& sorter) const {
   // Copies of one packet are this close, as it crosses an exporter's interfaces.
   constexpr uint32_t kOneAttempt = 2 * kMillisecond;
-  if (refused_.empty()) return;
+  if (refused_.empty()) return {};
   StartList attempts;
   for (const auto& [attempt, records] : refused_) {
     for (const RefusedRecord& record : records) {
@@ -151,12 +155,16 @@ void OpenPiece::WriteRefusals(SpanId span, StartSorter& sorter, PieceWriter& wri
                    {.watcher = record.watcher});
     }
   }
+  std::vector<FlowRecord> refusals;
   for (const FlowChannel& channel : sorter.Sort(attempts, span)) {
     for (const FlowChannel::Start& start : channel.starts) {
-      writer.Add(FlowRecord{
-          .ends = EndsOf(channel, start), .start = start.time, .direction = channel.direction, .refused = true});
+      refusals.push_back({.ends = EndsOf(channel, start),
+                          .start = start.time,
+                          .direction = channel.direction,
+                          .refused = true});
     }
   }
+  return refusals;
 }
 
 // Parts without data are mostly the tails of stored connections. Otherwise, if both ends sent and neither
@@ -185,6 +193,7 @@ Carry OpenPiece::Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter
   const bool has_refused = !refused_.empty();
   if (has_refused) marks.incomplete |= !read_next();
   FinishHandshakes(span, sorter);
+  const std::vector<FlowRecord> refusals = Refusals(span, sorter);
   Carry carry;
   const std::span<const StartSorter::Channel> channels = sorter.Sort(starts_, span, &carry.starts);
   NoteSigns(channels);
@@ -192,12 +201,12 @@ Carry OpenPiece::Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter
   if (!has_refused && shows_answers_ && !std::ranges::all_of(signs_, is_answered))
     marks.incomplete |= !read_next();
   const bool lacks_starts = std::ranges::any_of(channels, [&](const FlowChannel& channel) {
-    return std::ranges::any_of(channel.starts,
-                               [&](const FlowChannel::Start& start) { return LacksItsStart(channel, start); });
+    return std::ranges::any_of(
+        channel.starts, [&](const FlowChannel::Start& start) { return LacksItsStart(channel, start); });
   });
   for (const FlowChannel& channel : channels)
     WriteStarts(channel, marks.untimed || (lacks_starts && !marks.incomplete), writer);
-  WriteRefusals(span, sorter, writer);
+  for (const FlowRecord& refusal : refusals) writer.Add(refusal);
   AddIdleConnections();
   WriteCensus(writer, carry);
   if (marks.preview) {
@@ -234,7 +243,8 @@ void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
     const Endpoints back = {ends.server, ends.client, ends.server_port, ends.client_port};
     const bool both_ways = active_.contains({back, Opposite(direction), udp}) ||
                            (direction == Direction::kInbound && active_.contains({back, direction, udp}));
-    const bool accepted = udp || IsAnswered(ChannelOf(ends, direction)) || (senders.client && !shows_answers_);
+    const bool accepted =
+        udp || IsAnswered(ChannelOf(ends, direction)) || (senders.client && !shows_answers_);
     const Doubt doubt = both_ways ? Doubt::kDirection : accepted ? Doubt::kConfirmed : Doubt::kHandshake;
     CensusRecord& record = count(flow, doubt, std::max(activity.starts, 1U));
     if (!udp) continue;

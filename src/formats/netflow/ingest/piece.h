@@ -56,13 +56,14 @@ class OpenPiece {
   // server's direction shows is only counted, and so are all others if the piece could be tested.
   //
   // Anyone can send a client's packets, and an exporter sees them before the firewall does. So a channel is
-  // only counted, and in doubt, unless its server has answered in this span or one beside it. From exporters
+  // in doubt unless its server has answered in this span or one beside it. From exporters
   // that have never shown an answer, a client's whole handshake has to do.
   //
   // If the next span matters, `read_next` is called before anything is written. It should call Foresee, and
   // return false if some records are lost.
-  Carry Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter& writer,
-             const std::function<bool()>& read_next = [] { return true; });
+  Carry Seal(
+      SpanId span, Marks marks, StartSorter& sorter, PieceWriter& writer,
+      const std::function<bool()>& read_next = [] { return true; });
   // After Seal: how many records carried nothing, and were of no connection that is stored.
   uint64_t strays() const { return strays_; }
   // Readies it for another piece, and keeps the memory that its starts took.
@@ -80,7 +81,7 @@ class OpenPiece {
   bool IsAnswered(const ChannelKey& channel) const;
   bool LacksItsStart(const FlowChannel& channel, const FlowChannel::Start& start) const;
   void WriteStarts(const FlowChannel& channel, bool untimed, PieceWriter& writer);
-  void WriteRefusals(SpanId span, StartSorter& sorter, PieceWriter& writer) const;
+  std::vector<FlowRecord> Refusals(SpanId span, StartSorter& sorter) const;
   void AddIdleConnections();
   void WriteCensus(PieceWriter& writer, Carry& carry) const;
 

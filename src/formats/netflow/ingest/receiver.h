@@ -28,9 +28,9 @@ struct Arrivals {
     Session session;
     std::string_view message;  // in `blocks`
     Micros time;
-    bool opens_session;    // the first of a TCP connection
+    bool opens_session;         // the first of a TCP connection
     bool ends_session = false;  // it has no message, and says that its TCP connection is closed
-    int64_t stamp_ns = 0;  // of a datagram
+    int64_t stamp_ns = 0;       // of a datagram
   };
   std::vector<Entry> entries;
   // Growing one buffer would keep the socket unread for as long as it takes to copy it.

@@ -98,6 +98,20 @@ TEST_F(Receiving, KeepsManyMegabytesWholeUntilTheyAreTaken) {
   EXPECT_TRUE(Await(messages.size()) == messages);
 }
 
+TEST_F(Receiving, AnIdleConnectionGivesWayAndIsCounted) {
+  const std::string message = BuildMessage({.protocol = kIpfix}, "");
+  const Descriptor busy = Connect(SOCK_STREAM, kAllowed);
+  std::vector<Descriptor> idle;
+  while (idle.size() < 18) {
+    Send(idle.emplace_back(Connect(SOCK_STREAM, kAllowed)), message);
+    Await(1);
+    Send(busy, message);
+    ASSERT_THAT(Await(1), testing::ElementsAre(message)) << idle.size();
+  }
+  drops_.Publish(0);
+  EXPECT_EQ(metrics_.OutsideProblems()["dropped exports"], "3 messages (connection closed)");
+}
+
 TEST_F(Receiving, CutsAStreamIntoMessagesAndClosesOthersConnections) {
   char byte = 0;
   EXPECT_EQ(read(Connect(SOCK_STREAM, kAllowed + 1).get(), &byte, 1), 0);

@@ -68,7 +68,7 @@ class Sealer {
   // The sealing thread's.
   bool recovered_ = false;
   std::string read_error_;
-  int failures_ = 0;           // of the oldest order
+  int failures_ = 0;          // of the oldest order
   std::deque<Order> unread_;  // set aside, so that they hold up no others
   std::vector<Chain> sealed_;
   std::map<PieceId, Carried> carries_;  // by the piece that is to get each

@@ -47,9 +47,10 @@ uint64_t StartList::NumberOf(const Endpoints& ends) {
 
 ChannelKey StartList::KeyOf(const PackedStart& start) const {
   const uint64_t addresses = start.addresses;
-  const auto [client, server] = (start.offset_and_flags & kV6Flag) != 0
-                                    ? v6_pairs_[addresses]
-                                    : std::array{Address::FromV4(addresses), Address::FromV4(addresses >> 32)};
+  const auto [client, server] =
+      (start.offset_and_flags & kV6Flag) != 0
+          ? v6_pairs_[addresses]
+          : std::array{Address::FromV4(addresses), Address::FromV4(addresses >> 32)};
   return {{client, server, 0, start.server_port}, static_cast<Direction>(start.offset_and_flags % kV6Flag)};
 }
 
@@ -86,10 +87,10 @@ void StartList::ForEachAnswer(const std::function<void(const ChannelKey&)>& visi
   for (size_t i = 0; i < list.size(); ++i) {
     const PackedStart& start = list.starts_[i];
     const uint32_t bits = start.offset_and_flags;
-    items_[ends_[channel_of_[i]]++] = {
-        {origin + (bits % StartList::kAnsweredFlag >> StartList::kFlagBits), start.duration_us, start.client_port},
-        {.watcher = static_cast<uint8_t>(bits >> StartList::kWatcherShift),
-         .may_be_tail = (bits & StartList::kTailFlag) != 0}};
+    items_[ends_[channel_of_[i]]++] = {{origin + (bits % StartList::kAnsweredFlag >> StartList::kFlagBits),
+                                        start.duration_us, start.client_port},
+                                       {.watcher = static_cast<uint8_t>(bits >> StartList::kWatcherShift),
+                                        .may_be_tail = (bits & StartList::kTailFlag) != 0}};
   }
 }
 
@@ -142,7 +143,8 @@ void StartSorter::MergeRepeats(std::span<Item> items) {
   }
 }
 
-std::span<const StartSorter::Channel> StartSorter::Sort(const StartList& list, SpanId span, StartList* carry) {
+std::span<const StartSorter::Channel> StartSorter::Sort(const StartList& list, SpanId span,
+                                                        StartList* carry) {
   Group(list, span);
   starts_.clear();
   starts_.reserve(list.size());  // the channels point into it
@@ -165,11 +167,12 @@ std::span<const StartSorter::Channel> StartSorter::Sort(const StartList& list, S
       const Micros moved = std::max<Micros>(end - kSameStart - start.time, 0);
       if (start.time < SpanStart(span) || (moved > 0 && !LastsUntil(start, end))) continue;
       carry->Add({channel.client, channel.server, start.client_port, channel.server_port}, channel.direction,
-                 start.time + moved - end, start.duration_us - (start.duration_us < kOnlyAnswered ? moved : 0),
-                 item.marks);
+                 start.time + moved - end,
+                 start.duration_us - (start.duration_us < kOnlyAnswered ? moved : 0), item.marks);
     }
   }
-  std::erase_if(channels_, [](const Channel& channel) { return channel.starts.empty() && !channel.answered; });
+  std::erase_if(channels_,
+                [](const Channel& channel) { return channel.starts.empty() && !channel.answered; });
   return channels_;
 }
 

@@ -18,8 +18,8 @@ inline constexpr uint32_t kOnlyAnswered = FlowRecord::kStillOpen - 1;
 struct StartMarks {
   static constexpr unsigned kWatchers = 16;
 
-  uint8_t watcher = 0;    // which of the host's exporters sent it. Their clocks may differ
-  bool answered = false;  // the server's direction came with it
+  uint8_t watcher = 0;       // which of the host's exporters sent it. Their clocks may differ
+  bool answered = false;     // the server's direction came with it
   bool may_be_tail = false;  // it has no flags, and may be only a connection's last acknowledgement
 };
 
@@ -63,7 +63,7 @@ class StartList {
   friend class StartSorter;
 
   static constexpr unsigned kFlagBits = 3;
-  static constexpr uint32_t kV6Flag = 4;             // above the direction
+  static constexpr uint32_t kV6Flag = 4;              // above the direction
   static constexpr uint32_t kAnsweredFlag = 1 << 26;  // above the offset
   static constexpr uint32_t kTailFlag = 1 << 27;
   static constexpr unsigned kWatcherShift = 28;

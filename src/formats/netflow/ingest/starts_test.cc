@@ -40,7 +40,7 @@ TEST(StartSorter, AgreesWithThePlainWayOnRandomListsOfBothFamilies) {
       const Endpoints ends = {addresses[random() % 4], addresses[random() % 4], port(), port()};
       const auto direction = static_cast<Direction>(random() % 3);
       const Micros offset = static_cast<Micros>(random() % (kSpanLength + kSameStart)) - kSameStart;
-      list.Add(ends, direction, offset, 0);
+      list.Add(ends, direction, offset, FlowRecord::kStillOpen);
       added.emplace(ends, direction, SpanStart(kSpan) + offset);
     }
     std::multiset<Seen> sorted;

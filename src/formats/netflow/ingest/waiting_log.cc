@@ -194,7 +194,8 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics)
 }
 
 fs::path WaitingLog::PathOf(uint64_t position) const {
-  return folder_ / fmt::format("{:020}{}", position, second_format_.contains(position) ? kSecondFormat : kFormat);
+  return folder_ /
+         fmt::format("{:020}{}", position, second_format_.contains(position) ? kSecondFormat : kFormat);
 }
 
 // After a failure the file stays, for the next start.
@@ -214,8 +215,11 @@ void WaitingLog::Migrate(const fs::path& file) {
 // Returns its length.
 uint64_t WaitingLog::AppendEntry(const PieceId& id, const News& news, uint32_t flags, const Chain& before) {
   const std::array parts = {std::string_view(id.host), news.starts, news.v6_pairs, news.active, news.refused};
-  Frame frame = {.position = end_, .span = id.span, .boot = id.boot, .before = before,
- .flags = flags | (news.shows_answers ? kShowsAnswers : 0)};
+  Frame frame = {.position = end_,
+                 .span = id.span,
+                 .boot = id.boot,
+                 .before = before,
+                 .flags = flags | (news.shows_answers ? kShowsAnswers : 0)};
   for (size_t i = 0; i < parts.size(); ++i) frame.lengths[i] = parts[i].size();
   const size_t offset = appended_.size();
   appended_.append(reinterpret_cast<const char*>(&frame), sizeof frame);

@@ -1,10 +1,25 @@
 #include "formats/netflow/ingest/waiting_log.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+#include <xxhash.h>
 
 #include <random>
 
 #include "plumbing/base/test_readdir.h"
+
+namespace {
+thread_local bool syncs_fail = false;
+}
+
+// It stands in for the C library's throughout the program.
+extern "C" int FailingSync(int file) asm("fdatasync");
+extern "C" int FailingSync(int file) {
+  if (!syncs_fail) return static_cast<int>(syscall(SYS_fdatasync, file));
+  errno = EIO;
+  return -1;
+}
 
 namespace ripplemap::netflow {
 namespace {
@@ -215,6 +230,59 @@ TEST_F(Log, WhatCannotBeWrittenWaitsForTheNextTry) {
   Append("a", '2');
   EXPECT_THAT(metrics_.Problems(), IsEmpty());
   EXPECT_THAT(Restart(), ElementsAre("a12"));
+}
+
+TEST_F(Log, WhatAFailedSyncMayHaveLostIsWrittenAgain) {
+  Restart();
+  Append("a", '1');
+  syncs_fail = true;
+  EXPECT_FALSE(log_->Sync());
+  Append("a", '2');
+  EXPECT_FALSE(log_->Sync());
+  syncs_fail = false;
+  EXPECT_THAT(metrics_.Problems(), SizeIs(1));
+  resize_file(*Files().begin(), 0);
+  EXPECT_TRUE(log_->Sync());
+  EXPECT_THAT(Restart(), ElementsAre("a12"));
+}
+
+TEST_F(Log, ItTakesNoMoreOnceMuchCannotBeSynced) {
+  Append("a", '1', WaitingLog::kMaxUnwrittenBytes / sizeof(PackedStart));
+  syncs_fail = true;
+  log_->Sync();
+  syncs_fail = false;
+  EXPECT_TRUE(log_->full());
+  log_->Sync();
+  EXPECT_FALSE(log_->full());
+}
+
+TEST_F(Log, AReadThatFailsLosesNothing) {
+  Append("a", '1');
+  Append("a", '2');
+  const fs::path file = *Files().begin();
+  fs::rename(file, folder_.path() / "away");
+  fs::create_directory(file);  // which can be opened, but not read
+  EXPECT_THROW(Read(chains_["a"]), Error);
+  fs::remove(file);
+  fs::rename(folder_.path() / "away", file);
+  EXPECT_EQ(Read(chains_["a"]), "12");
+  EXPECT_EQ(lost_, 0);
+}
+
+TEST_F(Log, FilesAndATallyOfTheSecondFormatAreRead) {
+  Append("a", '1');
+  const fs::path file = *Files().begin();
+  fs::rename(file, fs::path(file).replace_extension(".v2"));
+  const WaitingTally tally = {.synced = 1000, .end = 1000, .records = 8};
+  const std::string_view bytes(reinterpret_cast<const char*>(&tally), sizeof tally);
+  WriteFile(folder_.path() / "waiting.tally", fmt::format("{0}RMX1{1:016x}{2}{0}", std::string(10, '\xff'),
+                                                          XXH3_64bits(bytes.data(), bytes.size()), bytes));
+  EXPECT_THAT(Restart(), ElementsAre("a1"));
+  EXPECT_EQ(lost_, 7);
+  Append("a", '2');
+  EXPECT_THAT(Restart(), ElementsAre("a12"));
+  log_->Release({{chains_["a"]}});
+  EXPECT_THAT(Files(), IsEmpty());
 }
 
 // It could otherwise write over a file that it has not seen.

@@ -13,7 +13,8 @@ namespace ripplemap::netflow {
 class WaitingPiece {
  public:
   // `offset` counts from the span's start.
-  void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us, StartMarks marks) {
+  void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us,
+                StartMarks marks) {
     fresh().starts.Add(ends, direction, offset, duration_us, marks);
   }
   void AddRefused(const RefusedRecord& record) { fresh().refused.push_back(record); }
@@ -23,8 +24,10 @@ class WaitingPiece {
   void MarkUntimed() { untimed_ = true; }
   void MarkIncomplete() { incomplete_ = true; }
 
-  // Moves its records to the log. `untimed` says that a seal would now mark it so, and `shows_answers` is as in News.
-  void Log(WaitingLog& log, SpanId span, const std::string& host, uint64_t boot, bool untimed, bool shows_answers);
+  // Moves its records to the log. `untimed` says that a seal would now mark it so, and `shows_answers` is as
+  // in News.
+  void Log(WaitingLog& log, SpanId span, const std::string& host, uint64_t boot, bool untimed,
+           bool shows_answers);
 
   // These two are as of the last call of Log.
   const Chain& chain() const { return chain_; }

@@ -16,7 +16,7 @@ struct WaitingTally {
   uint64_t records = 0;           // from `first` to `end`
   uint64_t unsynced_records = 0;  // from `synced` to `end`
 
-  // Nothing if the file is missing, or both of its copies are damaged. Throws UnreadFile.
+  // Nothing if the file is missing, or both of its copies are damaged. Throws Unreadable.
   static std::optional<WaitingTally> Load(const std::filesystem::path& file);
   // The file's content, which always has the same length.
   std::string Encode() const;

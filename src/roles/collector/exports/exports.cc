@@ -2,11 +2,10 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include "formats/netflow/ingest/checked_file.h"
 #include "formats/netflow/ingest/ingest.h"
+#include "formats/netflow/ingest/saved_message.h"
 #include "formats/records/codec.h"
 #include "plumbing/base/endpoint.h"
-#include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "questions/client/control_client.h"
 
@@ -30,11 +29,10 @@ std::set<uint16_t> OwnPorts(const pb::Config& config) {
 // Records that it places are in incomplete spans until the controllers confirm it. Null if there is none.
 std::shared_ptr<const Catalog> SavedCatalog(const std::filesystem::path& file) {
   try {
-    pb::Catalog catalog;
-    if (netflow::ParseChecked(ReadFile(file), catalog) && catalog.ByteSizeLong() > 0)
-      return std::make_shared<const Catalog>(std::move(catalog));
+    auto catalog = netflow::RecallMessage<pb::Catalog>(file);
+    if (catalog.ByteSizeLong() > 0) return std::make_shared<const Catalog>(std::move(catalog));
   } catch (const Error& error) {
-    LogDebug("no catalog was saved", {{"cause", error.what()}});
+    LogWarning("can't read the saved catalog", {{"cause", error.what()}});
   }
   return nullptr;
 }
@@ -49,7 +47,8 @@ void Drain(netflow::Ingest& ingest) {
     if (left == 0) return;
     SleepFor(kStopPoll);
   }
-  LogWarning("stopping with exported flows that wait for the next start", {});
+  LogWarning(
+      "stopping with exported flows unstored: the next start stores those on disk, and counts the rest", {});
 }
 
 void FollowCatalog(const Node& node, const std::filesystem::path& file, netflow::Ingest& ingest) {
@@ -67,7 +66,7 @@ void FollowCatalog(const Node& node, const std::filesystem::path& file, netflow:
       ingest.ConfirmCatalog(changed ? known : nullptr, asked_at);
       node.metrics.SetProblem("exports", "");
       saved = saved && !changed;
-      if (!saved) WriteFileDurably(file, netflow::WithChecksum(known->data().SerializeAsString()));
+      if (!saved) DurableFile(file).Save(known->data().SerializeAsString());
       saved = true;
     } catch (const Error& error) {
       LogDebug("can't read or save the catalog", {{"cause", error.what()}});
@@ -80,8 +79,7 @@ void FollowCatalog(const Node& node, const std::filesystem::path& file, netflow:
 
 }  // namespace
 
-void ServeFlowExports(const Node& node, const Outbox::Append& append,
-                      const std::function<void(std::vector<std::string>)>& on_hosts) {
+void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report) {
   const auto outbox = std::make_shared<Outbox>(append, node.metrics);
   std::optional<netflow::Ingest> ingest;
   const auto folder = std::filesystem::path(node.config.data_dir()) / "exporters";
@@ -93,13 +91,19 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append,
     ingest.emplace(
         node.config.collector().flow_exports(), folder, SystemClock(), node.metrics, send,
         [&] { return outbox->empty(); }, OwnPorts(node.config));
+  } catch (const Unreadable&) {
+    throw;
   } catch (const Error& error) {
     throw Error("collector.flow_exports.{}", error.what());
   }
   const std::jthread retries([&](const std::stop_token& stop) {
     while (SleepFor(kRetryPeriod, stop)) {
       outbox->RetryFailed();
-      on_hosts(ingest->ExportedHosts());
+      pb::WaitingExports waiting;
+      waiting.set_log(ingest->account().log());
+      waiting.set_records(ingest->waiting_records());
+      for (const pb::WaitingExports& lost : report(ingest->ExportedHosts(), waiting))
+        ingest->account().NoteLostLog(lost.log(), lost.records());
     }
   });
   FollowCatalog(node, folder / "catalog.v1", *ingest);

@@ -5,14 +5,18 @@
 #include <vector>
 
 #include "plumbing/node/node.h"
+#include "proto/collector.pb.h"
 #include "roles/collector/exports/outbox.h"
 
 namespace ripplemap {
 
+// Takes the hosts whose exports are arriving, and how many records wait on this disk alone. Returns what the
+// collector's peers recall of logs that it has lost.
+using ExportReporter =
+    std::function<std::vector<pb::WaitingExports>(std::vector<std::string>, const pb::WaitingExports&)>;
+
 // Takes the IPFIX and NetFlow exports that a collector's config allows, until the node stops. It follows the
-// controllers' catalog, which says whose traffic each flow is. Every second it tells `on_hosts` whose exports
-// are arriving.
-void ServeFlowExports(const Node& node, const Outbox::Append& append,
-                      const std::function<void(std::vector<std::string>)>& on_hosts);
+// controllers' catalog, which says whose traffic each flow is. It calls `report` every second.
+void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report);
 
 }  // namespace ripplemap

@@ -125,9 +125,13 @@ void Collector::Append(std::string batch, const Done& done) {
   writes_->Write(batches, done);
 }
 
-void Collector::SetExportedHosts(std::vector<std::string> hosts) {
+std::vector<pb::WaitingExports> Collector::ReportExports(std::vector<std::string> hosts,
+                                                         const pb::WaitingExports& waiting) {
+  std::vector<pb::WaitingExports> lost = view_.LostExports();
   const std::scoped_lock lock(mutex_);
   exported_hosts_ = std::move(hosts);
+  waiting_exports_ = waiting;
+  return lost;
 }
 
 pb::CollectorState Collector::State(const pb::StateRequest& request) const {
@@ -138,6 +142,8 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
     state.mutable_exported_hosts()->Assign(exported_hosts_.begin(), exported_hosts_.end());
     for (const auto& [part, why] : metrics_.OutsideProblems()) (*state.mutable_export_problems())[part] = why;
   }
+  if (const std::scoped_lock lock(mutex_); waiting_exports_.log() != 0)
+    *state.mutable_waiting_exports() = waiting_exports_;
   state.set_name(name_);
   state.set_disk(store_.disk_id());
   state.set_epoch(store_.epoch());
@@ -215,7 +221,7 @@ void RunCollector(const Node& node) {
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
   ServeFlowExports(
       node, [&](std::string batch, const Done& done) { collector.Append(std::move(batch), done); },
-      [&](std::vector<std::string> hosts) { collector.SetExportedHosts(std::move(hosts)); });
+      std::bind_front(&Collector::ReportExports, &collector));
 }
 
 }  // namespace ripplemap

@@ -41,8 +41,9 @@ class Collector {
   // batch.
   void Append(std::string batch, const Done& done);
 
-  // Whose flow exports this process is taking.
-  void SetExportedHosts(std::vector<std::string> hosts);
+  // An ExportReporter.
+  std::vector<pb::WaitingExports> ReportExports(std::vector<std::string> hosts,
+                                                const pb::WaitingExports& waiting);
 
   pb::CollectorState State(const pb::StateRequest& request = {}) const;
 
@@ -59,6 +60,7 @@ class Collector {
   Metrics& metrics_;
   mutable std::mutex mutex_;
   std::vector<std::string> exported_hosts_;  // guarded by mutex_
+  pb::WaitingExports waiting_exports_;       // likewise
   SharersFile sharers_;                      // before the store, to see whether the disk is new
   BatchStore store_;
   SpanLedger ledger_;

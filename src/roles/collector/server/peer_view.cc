@@ -59,6 +59,10 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     }
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
     peer.state = status.state;
+    if (const pb::WaitingExports& exports = peer.state.waiting_exports(); exports.log() != 0) {
+      if (exports.log() != peer.exports.log() && peer.exports.records() > 0) peer.lost_exports = peer.exports;
+      peer.exports = exports;
+    }
     peer.answered_at = now;
     retentions_[peer.name] = peer.state.retention_us();
     machines_.Note(i, peer.state.kernel());
@@ -166,7 +170,18 @@ void PeerView::Describe(pb::CollectorState& state) const {
   }
   for (const Peer& peer : peers_) {
     if (updated_at_ - peer.answered_at > kAloneAfter) state.add_unreached(peer.name);
+    if (peer.lost_exports.records() > 0) (*state.mutable_lost_exports())[peer.name] = peer.lost_exports;
   }
+}
+
+std::vector<pb::WaitingExports> PeerView::LostExports() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<pb::WaitingExports> lost;
+  for (const Peer& peer : peers_) {
+    const auto found = peer.state.lost_exports().find(own_.name);
+    if (found != peer.state.lost_exports().end()) lost.push_back(found->second);
+  }
+  return lost;
 }
 
 bool PeerView::CanStore(size_t peer) const {

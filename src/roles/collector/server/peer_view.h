@@ -59,8 +59,10 @@ class PeerView {
   // No peer has been able to store for a few seconds.
   bool Alone() const;
   Micros gone_after() const { return gone_after_; }
-  // Fills in `one_machine` and `unreached`.
+  // Fills in `one_machine`, `unreached` and `lost_exports`.
   void Describe(pb::CollectorState& state) const;
+  // What the peers recall of exports that waited on a disk which this collector has lost.
+  std::vector<pb::WaitingExports> LostExports() const;
 
   // Nothing while some peer is silent but not yet gone.
   std::optional<Survey> TakeSurvey() const;
@@ -88,6 +90,8 @@ class PeerView {
     Micros answered_at = 0;
     std::optional<Micros> called_at;
     uint64_t restored_for = 0;
+    pb::WaitingExports exports;  // the last that it told of
+    pb::WaitingExports lost_exports;
   };
 
   // All need the mutex.

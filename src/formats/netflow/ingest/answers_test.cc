@@ -1,0 +1,94 @@
+// A client is confirmed only by its server's answer.
+#include <gtest/gtest-spi.h>
+
+#include "formats/netflow/ingest/assembler_fixture.h"
+
+namespace ripplemap::netflow {
+namespace {
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint32_t kStranger = 0x0b000001;
+constexpr uint8_t kData = TH_ACK | TH_PUSH;
+
+// The doubt of each record that is no refusal.
+std::vector<Doubt> DoubtsOf(const Batch& batch, uint32_t client) {
+  std::vector<Doubt> doubts;
+  const Unanswered unanswered(std::span(&batch, 1));
+  for (const FlowRecord& flow : batch.flows) {
+    if (flow.ends.client.ToV4() == client && !flow.refused)
+      doubts.push_back(unanswered.Has(flow) ? Doubt::kHandshake : Doubt::kConfirmed);
+  }
+  for (const CensusRecord& record : batch.census) {
+    if (record.client.ToV4() == client && !Unanswered::IsMark(record)) doubts.push_back(record.doubt);
+  }
+  return doubts;
+}
+
+TEST_F(Assembly, NoFlagsOfAStrangersConfirmIt) {
+  RunUntil(kT + 10 * kSecond);
+  for (uint8_t flags = 0; flags < 64; ++flags) {
+    Send(0, {{.start = kT + flags * 41'000, .flags = flags, .client = kStranger + flags},
+             {.start = kT + flags * 41'000, .flags = flags, .client = kStranger + 64 + flags},
+             {.flags = TH_RST | TH_ACK, .reverse = true, .client = kStranger + 64 + flags}});
+  }
+  Send(0, {{}, {.reverse = true}});
+  for (uint32_t client = kStranger; client < kStranger + 128; ++client)
+    EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), client), testing::Each(Doubt::kHandshake)) << client - kStranger;
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger + kData), ElementsAre(Doubt::kHandshake));
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kA), ElementsAre(Doubt::kConfirmed));
+  EXPECT_TRUE(Complete("b", kSpan));
+}
+
+TEST_F(Assembly, DataWithNoHandshakeIsInDoubtEvenIfNoAnswerIsEverExported) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{}, {.flags = kData, .client = kStranger}});
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger), ElementsAre(Doubt::kHandshake));
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kA), ElementsAre(Doubt::kConfirmed));
+}
+
+TEST_F(Assembly, AnyAnswerConfirmsAClientEvenInTheNextSpan) {
+  RunUntil(kT + 10 * kSecond);
+  uint32_t client = kStranger;
+  for (const Micros start : {kT + 1003 * kMillisecond, kT + kSpanLength - 3000}) {
+    for (const auto& [asks, answers] : std::vector<std::pair<uint8_t, uint8_t>>{
+             {kWhole, kWhole}, {kData, TH_ACK}, {kData, kData}, {TH_SYN | TH_ACK, TH_SYN | TH_ACK}}) {
+      Send(0, {{.start = start, .flags = asks, .client = ++client}});
+      Send(1, {{.start = start + 4000, .flags = answers, .reverse = true, .client = client}});
+    }
+  }
+  for (; client > kStranger; --client)
+    EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), client), ElementsAre(Doubt::kConfirmed)) << client - kStranger;
+  EXPECT_EQ(Counted("ignored_records", "no connection"), 0);
+}
+
+TEST_F(Assembly, ATwoWayRecordShowsWhetherItWasAnswered) {
+  Extend(0, {{0x8000 | 6, 1}});
+  RunUntil(kT + 10 * kSecond);
+  Send(0,
+       {{.flags = kData, .more_fields = Bytes(TH_ACK, 1)}, {.more_fields = Bytes(0, 1), .client = kStranger}},
+       257);
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kA), ElementsAre(Doubt::kConfirmed));
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger), ElementsAre(Doubt::kHandshake));
+}
+
+TEST_F(Assembly, AcknowledgementsAloneAreStoredIfBothEndsSendThemAndOtherwiseCounted) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.flags = TH_ACK}, {.flags = TH_ACK, .reverse = true}, {.flags = TH_ACK, .client = kStranger}});
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kA), ElementsAre(Doubt::kConfirmed));
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger), IsEmpty());
+  EXPECT_EQ(Counted("ignored_records", "no connection"), 1);
+}
+
+using KnownIssue = Assembly;
+
+// Its record is the same as a true client's.
+TEST_F(KnownIssue, AnExporterThatNeverShowsAnAnswerConfirmsAForgedHandshake) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.client = kStranger}});
+  const std::vector<Doubt> doubts = DoubtsOf(Sealed("b", kSpan), kStranger);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, ElementsAre(Doubt::kHandshake)), "doubts");
+}
+
+}  // namespace
+}  // namespace ripplemap::netflow
