@@ -1,4 +1,5 @@
 // Records that get no turn are still read for who called.
+#include "formats/records/retraction.h"
 #include "roles/detector/detector_fixture.h"
 
 namespace ripplemap::detector {
@@ -36,6 +37,20 @@ TEST_F(Detecting, AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize)
   ReplaceDetector("d2");
   RunThrough(70);
   EXPECT_THAT(late_[0], testing::Contains(3));
+}
+
+TEST_F(Detecting, ARetractedSpanIsReportedIfItWasTestedAndOtherwiseNeverTested) {
+  site("east").source = Source::kExporter;
+  RunThrough(20);
+  site("east").AddPiece(kStart + 2, /*complete=*/false);
+  for (const SpanId span : {kStart + 4, kStart + 22}) {
+    site("east").AddPiece(span, /*complete=*/false);
+    site("east").further.back().second.set_boot(kRetractionBoot);
+  }
+  RunThrough(50);
+  EXPECT_THAT(retracted_, ElementsAre(4));
+  const Listing listing = site("east").List(kStart + 22, kStart + 23, {"h0"});
+  EXPECT_EQ(listing.StateOf(kStart + 22, "h0"), SpanState::kLost);
 }
 
 TEST_F(Detecting, BothSourcesAreReadWhereNeitherIsComplete) {
