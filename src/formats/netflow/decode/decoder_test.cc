@@ -391,7 +391,7 @@ TEST(Sequences, AnExporterThatCountsAheadLosesNothingByItButShowsALossThatFitted
       EXPECT_NE(sequence.Follow({.header = {.protocol = kIpfix, .sequence = number}, .flows = flows}),
                 Continuity::kRestart);
     }
-    EXPECT_EQ(sequence.TakeMissing(/*last=*/true), lost);
+    EXPECT_EQ(sequence.TakeAllMissing(), lost);
     EXPECT_EQ(sequence.TakeHiddenLoss().has_value(), lost > 0);
   }
 }

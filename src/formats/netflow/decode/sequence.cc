@@ -8,10 +8,11 @@ namespace {
 
 // A message that is older than the last by more than this shows that the exporter's clock was set back.
 constexpr Micros kLongestDetour = kMinute;
-// A gap that another rule explains is counted once it has stood for this many messages and seconds.
+constexpr Micros kTimeToFill = 800 * kMillisecond;
+// A gap that another rule explains is counted once it has stood for this many messages and this long.
 constexpr uint64_t kMessagesToRefute = 3;
-constexpr int kSecondsToRefute = 5;
-constexpr int kMostSecondsToRefute = 60;
+constexpr Micros kTimeToRefute = 5 * kSecond;
+constexpr Micros kMostTimeToRefute = kMinute;
 
 bool IsCountable(const Message& message) {
   return message.header.protocol == kNetflow9 || (!message.has_waiting_set && !message.skipped_bytes);
@@ -40,7 +41,7 @@ bool Sequence::IsExplained(const Gap& gap) const {
 }
 
 void Sequence::StartAfresh() {
-  missing_ = TakeMissing(/*last=*/true);
+  missing_ = TakeAllMissing();
   gaps_.clear();
   overruled_ = {};
   rules_ = kAllRules;
@@ -120,17 +121,19 @@ Continuity Sequence::Follow(const Message& message) {
   return result;
 }
 
-uint64_t Sequence::TakeMissing(bool last) {
+uint64_t Sequence::TakeMissing(Micros now) {
   for (Gap& gap : gaps_) {
-    const int patience = !IsExplained(gap)                              ? 1
-                         : followed_ - gap.found_in > kMessagesToRefute ? kSecondsToRefute
-                                                                        : kMostSecondsToRefute;
-    if (gap.age < patience && !last) {
-      ++gap.age;
-    } else {
-      missing_ += std::exchange(gap.missing, {})[Rule()];
-    }
+    const Micros patience = !IsExplained(gap)                              ? kTimeToFill
+                            : followed_ - gap.found_in > kMessagesToRefute ? kTimeToRefute
+                                                                           : kMostTimeToRefute;
+    if (!gap.found_at) gap.found_at = now;
+    if (std::abs(now - *gap.found_at) >= patience) missing_ += std::exchange(gap.missing, {})[Rule()];
   }
+  return std::exchange(missing_, 0);
+}
+
+uint64_t Sequence::TakeAllMissing() {
+  for (Gap& gap : gaps_) missing_ += std::exchange(gap.missing, {})[Rule()];
   return std::exchange(missing_, 0);
 }
 

@@ -29,9 +29,10 @@ class Sequence {
  public:
   Continuity Follow(const Message& message);
 
-  // How many records have gone missing, or for NetFlow v9 how many messages. Call it about once a second: a
-  // gap is given a moment to be filled or explained, unless the call is the `last`.
-  uint64_t TakeMissing(bool last = false);
+  // How many records have gone missing, or for NetFlow v9 how many messages. Call it several times a second.
+  // A gap is given a moment to be filled or explained, except by the second form.
+  uint64_t TakeMissing(Micros now);
+  uint64_t TakeAllMissing();
   // If a step that passed for unbroken has turned out to be a loss, the export time before it.
   std::optional<Micros> TakeHiddenLoss() { return std::exchange(hidden_loss_, std::nullopt); }
 
@@ -51,7 +52,7 @@ class Sequence {
     uint32_t to = 0;
     ByRule missing{};
     uint64_t found_in = 0;  // by `followed_`
-    int age = 0;            // in calls of TakeMissing
+    std::optional<Micros> found_at;
   };
   // What a rule would have called lost, while a more standard one saw no gap.
   struct Overruled {

@@ -538,6 +538,7 @@ void Assembler::Advance(Micros now) {
   if (maintains) spans_.SealDue(now);
   size_t memories = 0;
   for (Exporter& exporter : exporters_) {
+    exporter.CountLosses(now);
     if (exporter.has_waiting_sets() && ++memories <= kMostMemoriesEachRound) NoteMemory(exporter);
   }
   NoteAccount({{Drops::NameOf(Drop::kCrash), orienter_.size() + unplaced_.size()}});

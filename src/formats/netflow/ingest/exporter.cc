@@ -91,7 +91,7 @@ void Exporter::EndSession(Session session) {
   decoder_.ForgetTemplates(session);
   for (auto& [key, stream] : streams_.all()) {
     if (std::get<1>(key) != session) continue;
-    CountMissing(key, stream, /*last=*/true);
+    CountMissing(key, stream.sequence.TakeAllMissing());
     stream.sequence = {};
   }
 }
@@ -123,8 +123,12 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
   new_flows_ += flows.size();
 }
 
-void Exporter::CountMissing(const Streams::Key& key, Stream& stream, bool last) {
-  Count(std::get<2>(key) == kNetflow9 ? Drop::kLostMessage : Drop::kLoss, stream.sequence.TakeMissing(last));
+void Exporter::CountMissing(const Streams::Key& key, uint64_t missing) {
+  drops_.Add(std::get<2>(key) == kNetflow9 ? Drop::kLostMessage : Drop::kLoss, missing, address());
+}
+
+void Exporter::CountLosses(Micros now) {
+  for (auto& [key, stream] : streams_.all()) CountMissing(key, stream.sequence.TakeMissing(now));
 }
 
 void Exporter::DoubtSealedSpans(Micros exported_after) {
@@ -289,13 +293,12 @@ std::string Exporter::Problem(Micros now) const {
 }
 
 void Exporter::Settle() {
-  for (auto& [key, stream] : streams_.all()) CountMissing(key, stream, /*last=*/true);
+  for (auto& [key, stream] : streams_.all()) CountMissing(key, stream.sequence.TakeAllMissing());
   decoder_.NoteWaitingSets();
 }
 
 void Exporter::Maintain(Micros now) {
   if (watched_since_ == 0) watched_since_ = now;
-  for (auto& [key, stream] : streams_.all()) CountMissing(key, stream, /*last=*/false);
   if (now - watched_since_ > kLongestSilence) earlier_places_.clear();
   while (!gaps_.empty() && now - gaps_.front().until > kLongestDoubt) gaps_.pop_front();
   if (streams_.RetireSilent(now, delay_)) Break(kSilence, now);

@@ -89,6 +89,8 @@ class Exporter {
   // Whether it has sent anything within the time in which traffic on its hosts would show.
   bool IsSending(Micros now) const;
 
+  // Call several times a second.
+  void CountLosses(Micros now);
   // Call about once a second: looks for silent streams, and updates the metrics.
   void Maintain(Micros now);
 
@@ -110,7 +112,7 @@ class Exporter {
     Micros until = 0;  // and started before this
   };
 
-  void CountMissing(const Streams::Key& key, Stream& stream, bool last);
+  void CountMissing(const Streams::Key& key, uint64_t missing);
   void DoubtSealedSpans(Micros exported_after);
   const char* Follow(Stream& stream, const Message& message, Continuity continuity, Micros now);
   void JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows);
