@@ -168,6 +168,7 @@ const char* Exporter::Follow(Stream& stream, const Message& message, Continuity 
   if (const Micros sent = message.replaced_template_time;
       sent != 0 && !over_tcp && !begins && (header.protocol == kIpfix || unbroken_since_ > sent + kSecond))
     DoubtSealedSpans(sent);
+  held_up_ = std::max<Micros>(now - header.export_time - kSecond, 0);
   streams_.NoteHeard(stream, message, now);
 
   if (message.doubt != nullptr) return message.doubt;
@@ -231,23 +232,24 @@ void Exporter::Break(const std::string& cause, Micros now) {
 std::optional<Micros> Exporter::NoteLate(Micros from, Micros end, Micros now) {
   // What is from before the last gap may have had an earlier record, unless this one is stale itself.
   const Micros awaited_from = std::max(from, unbroken_since_);
-  const Micros lateness = now - std::min(awaited_from, end);
+  const Micros since = std::min(awaited_from, end);
+  const Micros lateness = now - held_up_ - since;
   // The span in which a collector starts is never open, so even a punctual record can miss it.
   if (lateness <= (from < unbroken_since_ ? delay_ : set_delay_)) return std::nullopt;
   metrics_
       .Counter("export_late_starts_total", "Records that came after a span of theirs was sealed.", labels_)
       .Increment();
-  if (lateness <= delay_) return now - lateness;
+  if (lateness <= delay_) return since;
   const Micros needed = lateness + kSpanLength;
   if (needed > kLongestDelay) {
     doubted_until_ = std::max(doubted_until_, now + std::min(2 * (now - awaited_from), kLongestDoubt));
     Break(kTooLate, now);
-    return now - lateness;
+    return since;
   }
   delay_ = needed;
   LogWarning("an exporter is slower than its delay_seconds",
              {{"exporter", address()}, {"waiting_seconds", delay_ / kSecond}});
-  return now - lateness;
+  return since;
 }
 
 Progress Exporter::ProgressOf(SpanId span, Micros now) const {
@@ -301,7 +303,10 @@ void Exporter::Maintain(Micros now) {
   if (watched_since_ == 0) watched_since_ = now;
   if (now - watched_since_ > kLongestSilence) earlier_places_.clear();
   while (!gaps_.empty() && now - gaps_.front().until > kLongestDoubt) gaps_.pop_front();
-  if (streams_.RetireSilent(now, delay_)) Break(kSilence, now);
+  if (const std::optional<Micros> missing_until = streams_.RetireSilent(now, delay_)) {
+    CountDoubt(kSilence, now);
+    whole_since_ = std::max(whole_since_, *missing_until + kClockTolerance);
+  }
   decoder_.Abandon([&](const Header& header) {
     const auto stream = streams_.all().find(Streams::KeyOf(header));
     const bool gone =

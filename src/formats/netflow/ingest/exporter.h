@@ -142,6 +142,7 @@ class Exporter {
   Micros delay_;
   Micros whole_since_ = std::numeric_limits<Micros>::max();
   Micros unbroken_since_ = 0;  // when a sequence last began or jumped
+  Micros held_up_ = 0;         // how long the last message was on its way, at least
   Micros doubted_until_ = 0;
   Micros watched_since_ = 0;
   Micros last_break_ = 0;

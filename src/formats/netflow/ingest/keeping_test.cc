@@ -116,6 +116,19 @@ TEST_F(Keeping, APunctualExportersDelayStaysAfterACrash) {
   EXPECT_THAT(metrics_.Text(), testing::Not(testing::HasSubstr("export_late_starts_total")));
 }
 
+TEST_F(Keeping, AMessageThatTheNetworkHeldUpLeavesTheDelay) {
+  RunUntil(kT + kMinute, /*silent=*/0);
+  clock_error_ = -58 * kSecond;
+  Send(0, {{.start = kT - 18 * kSecond, .length = 19 * kSecond}});
+  clock_error_ = 0;
+  RunUntil(now_ + kSecond, /*silent=*/0);
+  clock_error_ = -58 * kSecond;
+  Send(0, {{}});
+  clock_error_ = 0;
+  RunUntil(now_ + kSecond);
+  EXPECT_THAT(metrics_.Text(), testing::HasSubstr("export_delay_seconds{exporter=\"10.0.0.2\"} 20\n"));
+}
+
 TEST_F(Keeping, ALossSparesASpanThatOnlyWaitsForAnotherExporter) {
   RunUntil(kT + 20 * kSecond);
   RunUntil(kT + 40 * kSecond, /*silent=*/1);

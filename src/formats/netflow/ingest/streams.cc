@@ -71,8 +71,8 @@ bool Streams::IsReplaced(uint32_t domain, const Stream& stream) const {
          }) >= (stream.has_flows && processes != processes_.end() ? processes->second : 1);
 }
 
-bool Streams::RetireSilent(Micros now, Micros delay) {
-  bool retired = false;
+std::optional<Micros> Streams::RetireSilent(Micros now, Micros delay) {
+  std::optional<Micros> missing_until;
   for (auto& [key, stream] : all_) {
     const Micros silence = now - stream.heard;
     if (!stream.awaited) continue;
@@ -80,9 +80,9 @@ bool Streams::RetireSilent(Micros now, Micros delay) {
     stream.awaited = false;
     stream.beside_newest.reset();
     stream.ticks.clear();
-    retired = true;
+    missing_until = std::max(missing_until.value_or(0), silence > kLongestSilence ? now : stream.heard);
   }
-  return retired;
+  return missing_until;
 }
 
 bool Streams::LacksAProcess() const {

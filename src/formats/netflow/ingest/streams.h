@@ -46,8 +46,8 @@ class Streams {
   // Call it for each message of the stream but a repeated one.
   void NoteHeard(Stream& stream, const Message& message, Micros now);
   // Stops awaiting the streams that have been silent for `delay` and replaced, or silent for long. Returns
-  // whether there were any.
-  bool RetireSilent(Micros now, Micros delay);
+  // until when their traffic may be missing, if there were any.
+  std::optional<Micros> RetireSilent(Micros now, Micros delay);
 
   // Whether some process that has sent flows has no awaited stream, so its share of the traffic is missing.
   bool LacksAProcess() const;
