@@ -17,7 +17,7 @@ The same retester found that a clean stop left out flows that waited for a known
 **Since 0.3.1** the log is where records wait, and no longer a copy: [exports wait on disk](../exports-wait-on-disk.md). It is written and synced ten times a second, and holds late records too. The last catalog is saved, so records need not wait for one.
 On real processes, a kill 0.35 s after the last datagram lost none of 1,200 connections, and one while no controller ran lost none of 1,600. A power cut was not tried.
 
-**Still open.** A crash loses the last round's records, about 0.1 s, and those that wait for a template or a known client. Until its seal a record is on one disk only.
+**Still open.** A crash loses the last round's records, about 0.1 s, and those that wait for a known client. They are [counted](exports-lost-uncounted.md). Until its seal a record is on one disk only.
 No log can close that window. An exporter gets no acknowledgement and sends nothing twice, so what reaches a collector as it dies, or while it is down, is gone. An export to two collectors avoids it.
 `KnownIssue.ACrashLosesTheRecordsOfItsLastRound` shows it.
 

@@ -16,14 +16,14 @@ With softflowd's active timeout at 60 s, four in five complete spans lacked a bu
 **Simpler rules that we rejected.** Counting lateness from the start of every record drives an exporter that repeats a connection's start to the longest delay and then to permanent doubt. Counting it from the last break of any kind hides
 the second late record behind the break that the first one caused, so it counts from the last gap in the sequence. Records that waited for their template say nothing of the exporter's timeouts, and are left out.
 
-**Still open.** The spans that were sealed before the first late record came stay complete, and tests may have read them. No rule can mend that. Take two exporters that have sent the same messages up to a span's seal, of which one still holds a record of that span.
-Whatever the collector does, it does for both, and no exporter must announce its timeouts. A longer wait only moves the line, and waiting for ever tests nothing. Marking the span afterwards would not take back the bets on it, which are made within seconds.
-The grown delay now outlasts a restart (`Assembly.ADelayThatHasGrownOutlastsARestart`), so this happens once for each longer lateness, and the late call [reaches the map](records-behind-the-cursor.md).
-`delay_seconds` at or above the exporter's longest timeout avoids both. `KnownIssue.TheFirstLateRecordLeavesItsSpanComplete` shows it.
+**Retractions.** The spans that were sealed before the first late record came used to stay complete. No rule can prevent that seal: two exporters may have sent the same messages while only one still holds a record, and waiting for ever tests nothing.
+We first thought that marking the span afterwards was useless, since the bets on it are made within seconds. But claims can be doubted. The collector now stores an empty piece with a fixed boot, which readers take to make the span incomplete. That needs no new field in batches, indexes or listings.
+The detector reports it, and the `depends` edges of the host's services that were proved since then are stale, and are tested afresh. Until the late record comes, they stand. The grown delay outlasts a restart, so this happens once for each longer lateness.
+Tests: `Assembly.ALateRecordRetractsTheSpansThatLackIt`, `Detecting.ARetractedSpanIsReportedIfItWasTestedAndOtherwiseNeverTested`, `Retraction.DoubtsOnlyWhatWasProvedSinceItsSpan`.
 
 **Since 0.3.1: no test until the delay is declared.** The collector can't learn an exporter's timeouts in time, but the operator knows them. An exporter without `delay_seconds` still has all its records stored, after 90 s, but its hosts are not reported as exported,
 so the leader gives them no holds and holds no replies to them, and `status` says what to set. We rejected sealing its spans as incomplete or untimed: the first hides real loss from `export_spans_total`, and the second throws the starts away.
-What stays open is a declared delay that is too short. Test: `Assembly.AnExporterWhoseDelayIsNotDeclaredIsRecordedButItsHostsAreNotTested`.
+Test: `Assembly.AnExporterWhoseDelayIsNotDeclaredIsRecordedButItsHostsAreNotTested`.
 
 **softflowd on a quiet host.** It reads its packets only when libpcap has filled a block. At 5 connections a second, its first export came after 32 s, whatever its timeouts. That may be why it seemed to leave spans of starts out.
 
