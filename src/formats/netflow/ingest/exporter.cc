@@ -285,7 +285,7 @@ std::string Exporter::Problem(Micros now) const {
         generation_ + 1);
   }
   if (has_waiting_sets()) return "some of its records wait for their template";
-  if (now < doubted_until_) return std::string("its spans are incomplete: ") + kTooLate;
+  if (now < doubted_until_) return fmt::format("its spans are incomplete: {}", kTooLate);
   if (break_cause_ != kNewStream && now - last_break_ < delay_)
     return "its spans are incomplete: " + break_cause_;
   if (now - last_untimed_ < delay_ && now - last_break_ > delay_) {
