@@ -159,13 +159,14 @@ def upgrade_and_reinstall(trial: Trial, judge: Judge) -> None:
     def records(age: str) -> set[str]:
         return set(trial.ripplemap("flows", "query", "--all", "--partial", "--from", age).splitlines())
 
-    # The second uninstall has no room for its packs, so it must leave the data where it is.
-    for values, stays in ((["servers.packMiB=1"], False), (["servers.deleteData=true"], True)):
+    for values in ([], ["servers.deleteData=true"]):
         trial.wait_until_none("record is missing", time.time() + 60, lambda: not records("5m"))
         kept = records("5m")
         trial.helm("uninstall", "ripplemap")
-        if bool(traces := trial.traces()) != stays:
+        if (traces := trial.traces()) != [f"{node}: /var/lib/ripplemap-servers" for node in NODES]:
             judge.note(f"an uninstall left {traces}")
+        if values:
+            trial.kubectl("delete", "namespace", "ripplemap")
         trial.install(*values)
         read()
         trial.wait_until_none("record is lost", time.time() + 60, lambda: len(kept - records("10m")))

@@ -17,13 +17,11 @@ logLevel: info
 servers:
   count: 3
   controllers: 3
-  # With no class, each server keeps its data in this folder of its node.
+  # With no class, each new server keeps its data in this folder of its node.
   storageClass: ""
   storageSize: 100Gi
   nodeFolder: /var/lib/ripplemap-servers
-  # An uninstall moves those folders into Secrets if they fit in this much, and else leaves them on the nodes.
-  packMiB: 256
-  deleteData: false  # an uninstall deletes them instead
+  deleteData: false  # whether an uninstall deletes the servers' data, which otherwise stays for the next install
   # For agents outside this cluster: the Services' type, and the name or address that leads to each.
   serviceType: ClusterIP
   addresses: []

@@ -1,160 +1,178 @@
 #include "roles/chart/hooks.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <algorithm>
 
-#include "clients/kubernetes/follower.h"
-#include "clients/kubernetes/objects.h"
-#include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
+#include "plumbing/config/yaml.h"
+#include "roles/chart/errands.h"
+#include "roles/chart/inheritance.h"
 #include "roles/chart/keys.h"
 #include "roles/chart/packs.h"
+#include "roles/chart/restarts.h"
 
 namespace ripplemap::chart {
 namespace {
 
-constexpr Micros kServerPatience = 4 * kMinute;  // Helm gives a hook five by default
-constexpr Micros kNodePatience = 90 * kSecond;   // an uninstall waits three times
+constexpr const char* kAgentSettings =
+    "ripplemap-agent-settings";  // a Secret with those that the agents have
 
-struct PodState {
-  std::string uid;
-  bool ready = false;
-};
-using Pods = std::map<std::string, PodState>;
-
-Pods ListPods(Release& release, std::string_view components) {
-  Pods pods;
-  const auto note = [&](const Json& pod) {
-    const Json metadata = pod["metadata"];
-    pods[metadata["name"].String()] = {metadata["uid"].String(),
-                                       kubernetes::IsReady(pod) && !metadata["deletionTimestamp"].Exists()};
+Size SizeOf(const pb::Cluster& cluster) {
+  const auto count = [&](std::string_view role) -> size_t {
+    return std::ranges::count(cluster.nodes(), role, &pb::Cluster::Node::role);
   };
-  kubernetes::ListAll(
-      release.api(), release.Path("pods"), note,
-      fmt::format("app.kubernetes.io/name=ripplemap,app.kubernetes.io/component in ({})", components));
-  return pods;
+  return {count("collector"), count("controller")};
 }
 
-// Runs `pack` or `unpack` on the nodes of the first servers. Throws Error unless all succeed.
-void RunMovers(Release& release, const std::string& manifest, const std::string& hook,
-               const std::vector<std::string>& nodes) {
-  const auto path = [&](size_t i) { return release.Path("pods", fmt::format("ripplemap-mover-{}", i + 1)); };
-  const auto end_all = [&] {
-    for (const auto& [name, pod] : ListPods(release, "mover")) release.Delete(release.Path("pods", name));
-  };
-  end_all();
-  if (!WaitUntil(kNodePatience, [&] { return ListPods(release, "server,mover").empty(); }))
-    throw Error("some server's pod has not ended");
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    const std::string number = std::to_string(i + 1);
-    release.Apply(path(i), absl::StrReplaceAll(
-                               manifest, {{"@NODE@", nodes[i]}, {"@HOOK@", hook}, {"@NUMBER@", number}}));
-  }
-  std::string failure;
-  WaitUntil(kNodePatience, [&] {
-    failure.clear();
-    bool ended = true;
-    for (size_t i = 0; i < nodes.size(); ++i) {
-      const std::optional<Json> pod = release.Get(path(i));
-      if (!pod) throw Error("the pod that was to {} server {} is gone", hook, i + 1);
-      const Json status = (*pod)["status"];
-      if (status["phase"].Text() == "Succeeded") continue;
-      ended &= status["phase"].Text() == "Failed";
-      std::string why;
-      for (const Json& container : status["containerStatuses"].Items())
-        why = container["state"]["terminated"]["message"].String();
-      failure = fmt::format("can't {} server {} on {}: {}", hook, i + 1, nodes[i],
-                            why.empty() ? "its pod did not finish" : why);
-    }
-    return ended;
+std::vector<Volume> OwnVolumes(Release& release) {
+  std::vector<Volume> volumes = ListVolumes(release, ConfiguredSize(release));
+  std::erase_if(volumes, [&](const Volume& volume) {
+    return volume.name_space != release.name_space() ||
+           (volume.node.empty() && !volume.claimed && !volume.erasing);
   });
-  end_all();
-  if (!failure.empty()) throw Error("{}", failure);
+  return volumes;
 }
 
-// Returns whether the nodes' folders may go.
-bool PackServers(Release& release, const std::string& mover) {
-  if (CountPacks(release) > 0) return true;  // no server has run since they were made
-  const std::vector<std::string> nodes = NodesOfServers(release);
-  if (nodes.empty()) return false;
-  try {
-    RunMovers(release, mover, "pack", nodes);
-  } catch (const Error& error) {
-    LogWarning("the servers' data stays on their nodes, for the next install", {{"why", error.what()}});
-    DeletePacks(release, nodes.size());
-    return false;
+// Each server's folder, in order. It gives each of the cluster's nodes its machine.
+std::vector<Folder> PlaceFolders(const std::map<size_t, Volume>& volumes, const std::vector<Candidate>& nodes,
+                                 const std::string& node_folder, pb::Cluster& cluster) {
+  const Size size = SizeOf(cluster);
+  std::vector<std::string> before;
+  for (size_t server = 1; server <= size.servers; ++server)
+    before.push_back(volumes.contains(server) ? volumes.at(server).node : "");
+  const std::vector<Seat> seats = PlaceServers(nodes, before, size.controllers);
+  std::map<std::string, size_t> seat_at;  // by address
+  for (pb::Cluster::Node& node : *cluster.mutable_nodes())
+    node.set_machine(seats.at(seat_at.emplace(node.address(), seat_at.size()).first->second).machine);
+
+  std::vector<Folder> folders;
+  for (size_t server = 1; server <= size.servers; ++server) {
+    Folder folder = {server, seats[server - 1].node, node_folder + "/" + ServerName(server)};
+    if (folder.node == before[server - 1] && folder.path != volumes.at(server).path) {
+      folder.path = volumes.at(server).path;
+      LogWarning("a server keeps its folder, whatever servers.nodeFolder says", {{"folder", folder.path}});
+    }
+    folders.push_back(folder);
   }
-  CommitPacks(release, nodes.size());
-  return true;
+  return folders;
 }
 
-void UnpackServers(Release& release, const std::string& mover, size_t local_servers) {
+void UnpackServers(Release& release, const Values& values, const std::vector<Folder>& folders) {
   const size_t packs = CountPacks(release);
   if (packs == 0) return;
-  if (packs > local_servers) {
+  const size_t controllers = std::min(packs, ConfiguredSize(release).value_or(Size()).controllers);
+  if (packs > folders.size() || controllers > SizeOf(values.cluster).controllers) {
     throw Error(
-        "an uninstall has packed the data of {0} servers: install with servers.count={0} and no storage "
-        "class, "
-        "or delete the namespace to discard it",
-        packs);
+        "an uninstall has packed the servers' data: install with servers.count={}, servers.controllers={} "
+        "and no "
+        "storage class, or give it up with {}",
+        packs, std::max(controllers, SizeOf(values.cluster).controllers), GivingUpPacks(release));
   }
-  std::vector<std::string> nodes = NodesOfServers(release);
-  nodes.resize(packs);
-  RunMovers(release, mover, "unpack", nodes);
-  DeletePacks(release, packs);
+  if (const std::optional<std::string> pod = AwaitEnd(release, "server")) {
+    throw Error(
+        "an uninstall has packed the servers' data, but {} has not ended: try again once it has, or give up "
+        "the packs with {}",
+        *pod, GivingUpPacks(release));
+  }
+  std::vector<Folder> packed = folders;
+  packed.resize(packs);
+  RunErrands(release, values.unpacker, "unpack", packed);
 }
 
-// Replaces some of the pods, and waits until all are ready.
-void Replace(Release& release, const Pods& some, const Pods& all) {
-  for (const auto& [name, pod] : some) release.Delete(release.Path("pods", name));
-  std::string late;
-  const bool healthy = WaitUntil(kServerPatience, [&] {
-    Pods now = ListPods(release, "server");
-    return std::ranges::all_of(all, [&](const auto& old) {
-      late = old.first;
-      return now[late].ready && (!some.contains(late) || now[late].uid != old.second.uid);
-    });
-  });
-  if (!healthy)
-    throw Error("{} is not healthy, so no further server is restarted: see its log and /healthz", late);
+// An agent gets these from a controller when its pod starts.
+Files AgentSettings(pb::Cluster cluster) {
+  cluster.clear_collector();
+  cluster.clear_controller();
+  return {{"cluster.yaml", ToYaml(cluster)}};
+}
+
+std::string AgentsPath(const Release& release) {
+  return release.Path("daemonsets", "ripplemap-agent", "apis/apps/v1");
+}
+
+void UpdateAgents(Release& release, const pb::Cluster& cluster) {
+  if (release.ReadSecret(kAgentSettings) == AgentSettings(cluster)) return;
+  if (const std::optional<Json> agents = release.Get(AgentsPath(release))) {
+    LogInfo("restarting the agents, for their new settings");
+    release.Patch(AgentsPath(release),
+                  R"({"spec": {"template": {"metadata": {"annotations": {"ripplemap.io/replaces": ")" +
+                      std::to_string((*agents)["metadata"]["generation"].Number()) + R"("}}}}})");
+  }
+  release.WriteSecret(kAgentSettings, AgentSettings(cluster));
+}
+
+// All are marked first, so that no install takes what is left of them for the whole.
+void EraseServers(Release& release, const std::string& eraser) {
+  const std::vector<Volume> volumes = OwnVolumes(release);
+  if (const ServerPods pods = ListServers(release); !pods.empty()) {
+    throw Error("no data is deleted, since {} has not ended. Once it has, install and uninstall again",
+                PodName(pods.begin()->first));
+  }
+  const std::vector<Candidate> nodes = ListCandidates(release);
+  std::vector<Folder> folders;
+  for (const Volume& volume : volumes) {
+    MarkErasing(release, volume);
+    if (NodeIsGone(volume, nodes)) {
+      LogWarning("a folder's node is gone, so it is not deleted",
+                 {{"node", volume.node}, {"folder", volume.path}});
+    } else if (!volume.node.empty()) {
+      folders.push_back({volume.server, volume.node, volume.path});
+    }
+  }
+  DeletePacks(release);
+  RunErrands(release, eraser, "delete", folders);
+  for (const Volume& volume : volumes) DeleteVolume(release, volume);
 }
 
 }  // namespace
 
-void Prepare(Release& release, pb::Cluster cluster, const LocalVolumes& volumes, const Manifests& manifests) {
-  const bool local = !volumes.folder.empty();
-  if (local) ProvideVolumes(release, volumes, cluster);
-  UnpackServers(release, manifests.mover,
-                local ? std::ranges::count(cluster.nodes(), "collector", &pb::Cluster::Node::role) : 0);
-  StoreFolders(release, cluster);
-}
+void Prepare(Release& release, const Values& values) {
+  EndLeftovers(release, "prepare");
+  const Size size = SizeOf(values.cluster);
+  if (size.servers == 0) return;
+  const std::vector<Candidate> nodes = ListCandidates(release, values.node_selector);
+  const std::map<size_t, Volume> volumes = InheritVolumes(release, size, values.storage_class, nodes);
+  pb::Cluster cluster = values.cluster;
+  std::vector<Folder> folders;
+  if (values.storage_class.empty()) folders = PlaceFolders(volumes, nodes, values.node_folder, cluster);
+  UnpackServers(release, values, folders);  // first, so that a wrong folder gets no volume
 
-void Roll(Release& release) {
-  const Pods servers = ListPods(release, "server");
-  Pods unhealthy = servers;  // they go first, since the upgrade may be what mends them
-  std::erase_if(unhealthy, [](const auto& server) { return server.second.ready; });
-  Replace(release, unhealthy, servers);
-  for (const auto& server : servers) {
-    if (server.second.ready) Replace(release, {server}, servers);
+  for (const auto& [server, volume] : volumes) {
+    Keep(release, volume, std::max(volume.holding, HoldingOf(server, size)));
+    if (!volume.claimed) Offer(release, volume);
   }
+  for (const Folder& folder : folders) {
+    if (const auto old = volumes.find(folder.server); old != volumes.end()) {
+      if (old->second.node == folder.node) continue;
+      DeleteVolume(release, old->second);
+    }
+    CreateVolume(release, folder, HoldingOf(folder.server, size));
+  }
+  DeletePacks(release);
+  StoreFolders(release, cluster);
+  if (!release.Get(AgentsPath(release))) release.WriteSecret(kAgentSettings, AgentSettings(values.cluster));
 }
 
-void Clear(Release& release, Parting parting, const Manifests& manifests) {
-  const Micros deadline = SystemClock().Steady() + kNodePatience;
-  const bool data_goes =
-      parting == Parting::kDelete || (parting == Parting::kPack && PackServers(release, manifests.mover));
-  WaitUntil(deadline - SystemClock().Steady(), [&] { return ListPods(release, "server,agent").empty(); });
-  const std::string path = release.Path("daemonsets", "ripplemap-sweeper", "apis/apps/v1");
-  release.Apply(path, data_goes ? manifests.data_sweeper : manifests.sweeper);
-  const bool swept = WaitUntil(kNodePatience, [&] {
-    const Json status = release.Get(path).value()["status"];
-    return status["observedGeneration"].Number() > 0 &&
-           status["numberReady"].Number() == status["desiredNumberScheduled"].Number();
-  });
-  if (!swept) LogWarning("some nodes did not answer, and are not cleaned");
-  release.Delete(path);
-  if (data_goes) DeleteVolumes(release);
+void Roll(Release& release, const Values& values) {
+  const Size size = SizeOf(values.cluster);
+  RestartServers(release, size);
+  // Only now is it known that the others have copied what a removed server held.
+  for (const Volume& volume : OwnVolumes(release)) Keep(release, volume, HoldingOf(volume.server, size));
+  UpdateAgents(release, values.cluster);
+}
+
+void Clear(Release& release, const Values& values) {
+  const bool has_servers = !values.cluster.nodes().empty();
+  if (has_servers && !values.delete_data) {
+    for (const Volume& volume : OwnVolumes(release)) {
+      Keep(release, volume, volume.holding);
+      LogInfo("a server's data stays, for the next install",
+              {{"volume", volume.name}, {"node", volume.node}, {"folder", volume.path}});
+    }
+  }
+  EndLeftovers(release, "clear");
+  AwaitEnd(release, "server,agent");
+  SweepNodes(release, values.sweeper);
+  if (has_servers && values.delete_data) EraseServers(release, values.eraser);
 }
 
 }  // namespace ripplemap::chart

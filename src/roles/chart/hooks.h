@@ -1,29 +1,31 @@
-// What the Helm chart's hooks do. Each may be run again after a failure, which throws Error.
+// What the Helm chart's hooks do. Each may be cut short at any point, and run again. Failures throw Error.
 #pragma once
 
-#include "roles/chart/volumes.h"
+#include "proto/cluster.pb.h"
+#include "roles/chart/release.h"
 
 namespace ripplemap::chart {
 
-// What the hooks run on the nodes.
-struct Manifests {
-  std::string mover;    // a pod on the node @NODE@ that runs the hook @HOOK@ on the folder of server @NUMBER@
-  std::string sweeper;  // a DaemonSet that removes what agents have left
-  std::string data_sweeper;  // the same, and the servers' folders too
+// What the chart makes of its values.
+struct Values {
+  pb::Cluster cluster;  // the nodes at its Nth address are server N. It has none if there are only agents
+  std::string storage_class;
+  std::string node_folder;    // for new volumes, if there is no storage class
+  std::string node_selector;  // likewise
+  bool delete_data = false;
+  std::string unpacker;  // the manifests of two errands, and of the DaemonSet that cleans up after agents
+  std::string eraser;
+  std::string sweeper;
 };
 
-// What an uninstall does with the servers' folders.
-enum class Parting { kKeep, kPack, kDelete };
+// Before an install or an upgrade: gives the servers the data that is there, or refuses. It places new
+// servers, and makes their keys.
+void Prepare(Release& release, const Values& values);
 
-// Before an install or an upgrade: places the servers, unless `volumes` has no folder, gives them what an
-// uninstall has packed, and makes their keys.
-void Prepare(Release& release, pb::Cluster cluster, const LocalVolumes& volumes, const Manifests& manifests);
+// After an upgrade: restarts the servers in turn, and then the agents if their settings have changed.
+void Roll(Release& release, const Values& values);
 
-// After an upgrade: restarts the servers, each once all the others are healthy.
-void Roll(Release& release);
-
-// After an uninstall: waits for the pods to end, and cleans each node. If any server's folder is to be packed
-// and can't be, it says why, and keeps them all.
-void Clear(Release& release, Parting parting, const Manifests& manifests);
+// After an uninstall: removes what agents have left. The servers' data stays, unless `delete_data` is set.
+void Clear(Release& release, const Values& values);
 
 }  // namespace ripplemap::chart

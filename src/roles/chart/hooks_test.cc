@@ -1,91 +1,56 @@
 #include "roles/chart/hooks.h"
 
-#include <random>
-
-#include "clients/kubernetes/testing/mock_api.h"
-#include "clients/kubernetes/testing/samples.h"
 #include "plumbing/base/testing.h"
-#include "roles/chart/packs.h"
+#include "roles/chart/servers.h"
+#include "roles/chart/testing/fake_cluster.h"
 
 namespace ripplemap::chart {
 namespace {
-using kubernetes::Object;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
-constexpr const char* kFirstVolume = "/api/v1/persistentvolumes/ripplemap-server-1";
+std::string VolumePath(size_t server) { return "/api/v1/persistentvolumes/" + ServerName(server); }
 
 class HooksTest : public testing::Test {
  protected:
-  HooksTest() {
-    for (const std::string number : {"1", "2", "3"}) {
-      AddNode("node" + number, "zone" + number);
-      for (const char* role : {"etcd", "controller", "collector", "detector"}) {
-        pb::Cluster::Node& node = *cluster_.add_nodes();
-        node.set_role(role);
-        node.set_name(role + ("-" + number));
-        node.set_site("kubernetes");
-        node.set_address("ripplemap-server-" + number);
-      }
-    }
+  ~HooksTest() override { EXPECT_THAT(cluster_.stopped_too_soon(), IsEmpty()); }
+
+  // It must then serve all earlier records, and takes some more.
+  void Deploy(const Choices& choices = {}) {
+    cluster_.Deploy(choices);
+    cluster_.Pass(kMinute);
+    EXPECT_TRUE(cluster_.Serves());
+    EXPECT_EQ(cluster_.Unserved(), 0U);
+    cluster_.TakeRecords();
+  }
+  void ExpectRefusal(const Choices& choices, const std::string& why) {
+    EXPECT_THAT([&] { cluster_.Deploy(choices); }, FailsWith(why));
+  }
+  void SetZone(const std::string& node, const std::string& zone) {
+    (*cluster_.Find("/api/v1/nodes/" + node))["metadata"]["labels"]["topology.kubernetes.io/zone"] = zone;
+  }
+  // How many servers the command gives a new pod.
+  size_t Restarted(const std::function<void()>& command) {
+    ServerPods before = ListServers(release_);
+    command();
+    return std::ranges::count_if(ListServers(release_),
+                                 [&](const auto& pod) { return pod.second.uid != before[pod.first].uid; });
   }
 
-  void AddNode(const std::string& name, const std::string& zone) {
-    Object node = kubernetes::SampleNode(name);
-    node["metadata"]["labels"]["topology.kubernetes.io/zone"] = zone;
-    release_.Apply("/api/v1/nodes/" + name, node.dump());
-  }
-
-  void Serve(const httplib::Request& request, httplib::Response& response) {
-    const std::scoped_lock lock(mutex_);
-    if (request.method == "PATCH") objects_[request.path] = Object::parse(request.body);
-    if (request.method == "PATCH" && objects_[request.path].contains("ran"))
-      ran_.push_back(objects_[request.path]["ran"]);
-    if (request.has_param("limit")) {
-      std::vector<Object> items;
-      for (const auto& [path, object] : objects_) {
-        if (path.starts_with(request.path)) items.push_back(object);
-      }
-      response.body = kubernetes::ListOf(items);
-    } else if (objects_.contains(request.path)) {
-      response.body = objects_[request.path].dump();
-      if (request.method == "DELETE") objects_.erase(request.path);
-    } else {
-      kubernetes::Refuse(response, 404, "not found");
-    }
-  }
-
-  // Each has ended as soon as it is made.
-  static Manifests Ending(const std::string& phase) {
-    return {R"({"metadata": {"name": "ripplemap-mover-@NUMBER@"}, "ran": "@HOOK@ @NUMBER@ @NODE@",
-                "status": {"phase": ")" +
-                phase + "\"}}",
-            R"({"ran": "sweep", "status": {"observedGeneration": 1}})",
-            R"({"ran": "sweep data", "status": {"observedGeneration": 1}})"};
-  }
-  void Install(const std::string& phase = "Succeeded") {
-    Prepare(release_, cluster_, {.folder = "/data"}, Ending(phase));
-  }
-  std::vector<std::string> TakeRuns() {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(ran_, {});
-  }
-
-  std::mutex mutex_;
-  std::map<std::string, Object> objects_;  // by path
-  std::vector<std::string> ran_;
-  kubernetes::MockApi server_{std::bind_front(&HooksTest::Serve, this)};
-  Release release_{server_.access(), "ripplemap"};
-  pb::Cluster cluster_;
+  FakeCluster cluster_;
+  Release release_{cluster_, "ripplemap"};
+  Values values_ = ValuesFor({});
 };
 
 TEST_F(HooksTest, AnUpgradeKeepsTheKeysAndFollowsTheValues) {
-  Install();
+  for (const std::string number : {"1", "2", "3"}) SetZone("node" + number, "zone" + number);
+  Prepare(release_, values_);
   Files before = release_.ReadSecret("ripplemap-collector-1");
   EXPECT_THAT(before["config.yaml"], HasSubstr("machine: zone3"));
   EXPECT_NE(before["key.pem"], release_.ReadSecret("ripplemap-collector-2")["key.pem"]);
-  cluster_.mutable_collector()->set_retention_minutes(77);
-  Install();
+  values_.cluster.mutable_collector()->set_retention_minutes(77);
+  Prepare(release_, values_);
   Files after = release_.ReadSecret("ripplemap-collector-1");
   EXPECT_THAT(after["config.yaml"], HasSubstr("retention_minutes: 77"));
   after["config.yaml"] = before["config.yaml"];
@@ -94,75 +59,225 @@ TEST_F(HooksTest, AnUpgradeKeepsTheKeysAndFollowsTheValues) {
 }
 
 TEST_F(HooksTest, AServerDoesNotListenAtItsBalancersAddress) {
-  for (pb::Cluster::Node& node : *cluster_.mutable_nodes()) {
+  for (pb::Cluster::Node& node : *values_.cluster.mutable_nodes()) {
     node.set_address(std::string("192.0.2.") + node.name().back());
     node.set_behind_nat(true);
   }
-  Install();
+  Prepare(release_, values_);
   const std::string config = release_.ReadSecret("ripplemap-collector-1")["config.yaml"];
   EXPECT_THAT(config, HasSubstr("192.0.2.2:"));
   EXPECT_THAT(config, testing::Not(testing::ContainsRegex("listen: \"?192")));
 }
 
 TEST_F(HooksTest, AServerWhoseNodeIsGoneGetsAnother) {
-  Install();
-  release_.Delete("/api/v1/nodes/node1");
-  AddNode("node4", "zone2");
-  AddNode("node5", "zone1");
-  Install();
-  EXPECT_EQ(release_.Get(kFirstVolume).value()["metadata"]["annotations"]["ripplemap.io/node"].Text(),
-            "node5");
+  for (const std::string number : {"1", "2", "3"}) SetZone("node" + number, "zone" + number);
+  Deploy();
+  cluster_.DeleteNode("node1");
+  SetZone("node4", "zone2");
+  SetZone("node5", "zone1");
+  Deploy();
+  EXPECT_EQ(ListServers(release_)[1].node, "node5");
 }
 
-TEST_F(HooksTest, AReleaseDoesNotTakeAnothersVolumes) {
-  Install();
-  Release other(server_.access(), "other");
-  EXPECT_THAT([&] { Prepare(other, cluster_, {.folder = "/data"}, {}); },
-              FailsWith("in the namespace ripplemap"));
+TEST_F(HooksTest, TwoServersDisksAreReplacedOnlyOnceTheyAreGivenUp) {
+  Deploy();
+  for (const char* node : {"node1", "node2"}) cluster_.DeleteNode(node);
+  ExpectRefusal({}, "kubectl delete pv --wait=false ripplemap-server-1 ripplemap-server-2");
+  for (const char* node : {"node1", "node2"}) cluster_.StartNode(node);
+  Deploy();
+  for (const char* node : {"node1", "node2"}) cluster_.DeleteNode(node);
+  for (const size_t server : {1, 2}) cluster_.Remove(VolumePath(server));
+  cluster_.ForgetRecords();
+  Deploy();
 }
 
-TEST_F(HooksTest, AFolderComesBackWholeOrIsLeftAlone) {
-  std::string content(2 * kMebibyte, 0);
-  std::ranges::generate(content, std::minstd_rand(1));
-  const TemporaryFolder before;
-  std::filesystem::create_directory(before.path() / "collector");
-  WriteFile(before.path() / "collector/log", content);
-  EXPECT_THAT([&] { Pack(release_, 2, before.path(), kMebibyte); }, FailsWith("it has 2 MiB"));
-  Pack(release_, 2, before.path(), content.size());
+TEST_F(HooksTest, AReleaseTakesAnothersVolumesOnlyOnceTheyAreUnclaimed) {
+  Deploy();
+  cluster_.Uninstall();
+  ExpectRefusal({.name_space = "other", .delete_data = true}, "in the namespace ripplemap");
+  cluster_.Uninstall();
+  Deploy();
+  cluster_.DeleteNamespace();
+  Deploy({.name_space = "other"});
+}
 
-  const TemporaryFolder after;
-  WriteFile(after.path() / "stale", "");
-  Unpack(release_, 2, after.path());
-  EXPECT_FALSE(std::filesystem::exists(after.path() / "stale"));
-  for (const char* piece : {"ripplemap-pack-2-3", "ripplemap-pack-2-1"}) {
-    release_.Delete(release_.Path("secrets", piece));
-    EXPECT_THAT([&] { Unpack(release_, 2, after.path()); }, FailsWith(piece));
+TEST_F(HooksTest, TheDataIsTakenUpWhateverTheFoldersValue) {
+  Deploy({.folder = "/mnt/big"});
+  Deploy();
+  for (const char* folder : {"/mnt/big", "/mnt/other"}) {
+    cluster_.Uninstall();
+    Deploy({.folder = folder});
   }
-  EXPECT_TRUE(ReadFile(after.path() / "collector/log") == content);
+  EXPECT_THAT(cluster_.TakeErrands(), IsEmpty());
 }
 
-TEST_F(HooksTest, DataIsSweptOnlyOnceAllOfItIsPacked) {
-  Install();
-  Clear(release_, Parting::kKeep, Ending("Succeeded"));
-  EXPECT_THAT(TakeRuns(), ElementsAre("sweep"));
-  Clear(release_, Parting::kPack, Ending("Failed"));
-  EXPECT_EQ(TakeRuns().back(), "sweep");
-  EXPECT_TRUE(release_.Get(kFirstVolume));
-  Clear(release_, Parting::kPack, Ending("Succeeded"));
-  EXPECT_THAT(TakeRuns(), ElementsAre("pack 1 node1", "pack 2 node2", "pack 3 node3", "sweep data"));
-  EXPECT_FALSE(release_.Get(kFirstVolume));
+TEST_F(HooksTest, FoldersOutlastTheNamespace) {
+  Deploy();
+  cluster_.Uninstall();
+  cluster_.DeleteNamespace();
+  ExpectRefusal({.storage_class = "fast"}, "servers.storageClass=\"\"");
+  Deploy();
 }
 
-TEST_F(HooksTest, PacksStayUntilAnInstallHasUnpackedThemAll) {
-  CommitPacks(release_, 4);
-  EXPECT_THAT([&] { Install(); }, FailsWith("servers.count=4"));
-  CommitPacks(release_, 3);
-  EXPECT_THAT([&] { Install("Failed"); }, FailsWith("can't unpack server"));
-  TakeRuns();
-  Clear(release_, Parting::kPack, Ending("Succeeded"));
-  Install();
-  EXPECT_THAT(TakeRuns(), ElementsAre("sweep data", "unpack 1 node1", "unpack 2 node2", "unpack 3 node3"));
-  EXPECT_EQ(CountPacks(release_), 0U);
+TEST_F(HooksTest, SoDoAStorageClassesVolumesUntilTheyAreToBeDeleted) {
+  Deploy({.storage_class = "fast"});
+  cluster_.Uninstall();
+  cluster_.DeleteNamespace();
+  ExpectRefusal({}, "servers.storageClass=\"fast\"");
+  Deploy({.storage_class = "fast", .delete_data = true});
+  cluster_.Uninstall();
+  EXPECT_EQ(cluster_.Destroyed(), 6U);
+}
+
+TEST_F(HooksTest, AnInstallNeedsEveryServerThatHasData) {
+  Deploy({.count = 5, .controllers = 4});
+  cluster_.DeleteNamespace();
+  for (const Choices& fewer : {Choices(), Choices{.count = 4, .controllers = 4}, Choices{.count = 5}})
+    ExpectRefusal(fewer, "servers.count=5 and servers.controllers=4");
+  Deploy({.count = 5, .controllers = 4});
+}
+
+TEST_F(HooksTest, AVolumeOf040CountsUnlessTheConfigsLeaveItOut) {
+  const auto uninstall_as_040 = [&] {
+    cluster_.Uninstall();
+    for (const size_t server : {1, 2, 3, 4})
+      (*cluster_.Find(VolumePath(server)))["metadata"]["annotations"].erase("ripplemap.io/holds-v1");
+  };
+  Deploy({.count = 4});
+  Deploy();
+  uninstall_as_040();
+  Deploy();
+  uninstall_as_040();
+  cluster_.DeleteNamespace();
+  ExpectRefusal({}, "servers.count=4");
+}
+
+TEST_F(HooksTest, ServersComeAtOnceAndLeaveOneAtATime) {
+  Deploy();
+  Deploy({.count = 5});
+  ExpectRefusal({}, "servers.count=5");
+  cluster_.StopNode("node1");
+  ExpectRefusal({.count = 4}, "ripplemap-server-1-0 is away");
+  cluster_.StartNode("node1");
+  ExpectRefusal({.count = 4, .unschedulable = true}, "no further server is restarted");
+  ExpectRefusal({}, "servers.count=5");
+  Deploy({.count = 4});
+  Deploy();
+  cluster_.DeleteNamespace();
+  Deploy();
+}
+
+TEST_F(HooksTest, AControllerComesAndLeavesThoughSomeDetectorsDoNotKnowOfIt) {
+  for (const size_t controllers : {3, 4, 3}) Deploy({.count = 4, .controllers = controllers});
+}
+
+TEST_F(HooksTest, NoServingServerIsRestartedWhileAnotherIsAway) {
+  Deploy();
+  // At first the others are not ready. Then all three seem to be, until the node's silence is noticed.
+  for (const Micros away : {0 * kSecond, 6 * kSecond, 34 * kSecond, 2 * kMinute}) {
+    cluster_.StopNode("node3");
+    cluster_.Pass(away);
+    EXPECT_EQ(Restarted([&] { ExpectRefusal({}, "ripplemap-server-3-0 is away"); }), 0U);
+    cluster_.StartNode("node3");
+    EXPECT_EQ(Restarted([&] { Deploy(); }), 3U);
+  }
+}
+
+TEST_F(HooksTest, AMistakeStopsOneServerAndTheNextUpgradeMendsIt) {
+  Deploy();
+  for (const Choices& mistake : {Choices{.unschedulable = true}, Choices{.crashing = true}}) {
+    for (int attempt = 0; attempt < 2; ++attempt)
+      EXPECT_EQ(Restarted([&] { ExpectRefusal(mistake, "ripplemap-server-1-0 is away or not healthy"); }),
+                1U);
+    Deploy();
+  }
+}
+
+TEST_F(HooksTest, AnUpgradeMendsAnInstallWhoseServersAreAllBroken) {
+  for (const Choices& mistake : {Choices{.unschedulable = true}, Choices{.crashing = true}}) {
+    cluster_.Deploy(mistake);
+    cluster_.Pass(kMinute);
+    Deploy();
+    cluster_.Uninstall();
+  }
+}
+
+TEST_F(HooksTest, AgentsAreRestartedOnlyForNewSettingsThatAllControllersHave) {
+  const auto restarted = [&] {
+    return cluster_.Find(cluster_.PathsWith("daemonsets/ripplemap-agent").at(0))->contains("spec");
+  };
+  Deploy();
+  Deploy();
+  ExpectRefusal({.unschedulable = true, .spool_mib = 32}, "no further server");
+  EXPECT_FALSE(restarted());
+  Deploy({.spool_mib = 32});
+  EXPECT_TRUE(restarted());
+}
+
+TEST_F(HooksTest, AnInstallOrUpgradeEndsWhatAnUninstallLeftRunning) {
+  for (const char* name_space : {"ripplemap", "other"}) {
+    cluster_.LeaveOldSweeper(name_space);
+    cluster_.Put(release_.Path("jobs", "ripplemap-clear", "apis/batch/v1"), Object::object());
+    Deploy();
+    for (const char* node : {"node1", "node2", "node3"}) cluster_.StartNode(node);
+    EXPECT_EQ(cluster_.Destroyed(), 0U);
+    EXPECT_THAT(cluster_.PathsWith("/jobs/"), IsEmpty());
+  }
+}
+
+TEST_F(HooksTest, HooksOutlastARestartOfTheApiServer) {
+  for (int requests = 0; requests < 30; ++requests) {
+    cluster_.RestartAfter(requests);
+    Deploy();
+    cluster_.RestartAfter(requests);
+    cluster_.Uninstall();
+    EXPECT_THAT(cluster_.PathsWith("/daemonsets/"), IsEmpty());
+  }
+}
+
+TEST_F(HooksTest, TheOrderToDeleteActsOnTheVolumesFoldersAlone) {
+  Deploy({.folder = "/mnt/big"});
+  Deploy({.count = 4});
+  Deploy({.folder = "/mnt/other", .delete_data = true});
+  cluster_.Uninstall();
+  EXPECT_THAT(cluster_.TakeErrands(), ElementsAre("erase node1:/mnt/big/ripplemap-server-1",
+                                                  "erase node2:/mnt/big/ripplemap-server-2",
+                                                  "erase node3:/mnt/big/ripplemap-server-3",
+                                                  "erase node4:/var/lib/servers/ripplemap-server-4"));
+  EXPECT_THAT(cluster_.PathsWith("persistentvolume"), IsEmpty());
+}
+
+TEST_F(HooksTest, ItDeletesNothingWhileAServersNodeIsSilent) {
+  Deploy({.delete_data = true});
+  cluster_.StopNode("node2");
+  EXPECT_THAT([&] { cluster_.Uninstall(); }, FailsWith("no data is deleted"));
+  cluster_.StartNode("node2");
+  Deploy();
+}
+
+TEST_F(HooksTest, ADeletionThatIsCutShortReachesNoLaterInstall) {
+  std::set<std::string> outcomes;
+  for (int requests = 0; !outcomes.contains("deleted"); ++requests) {
+    Deploy({.delete_data = true});
+    cluster_.KillHookAfter(requests);
+    try {
+      cluster_.Uninstall();
+      outcomes.insert("deleted");
+    } catch (const Killed&) {
+      outcomes.insert("killed");
+    }
+    cluster_.EndFaults();
+    try {
+      cluster_.Deploy({.delete_data = true});
+    } catch (const Error& error) {
+      ASSERT_THAT(error.what(), HasSubstr("began to delete"));
+      outcomes.insert("refused");
+      cluster_.Uninstall();
+    }
+    if (cluster_.Destroyed() == cluster_.Unserved()) cluster_.ForgetRecords();  // all of them, or else none
+    Deploy();
+  }
+  EXPECT_THAT(outcomes, ElementsAre("deleted", "killed", "refused"));
 }
 
 }  // namespace

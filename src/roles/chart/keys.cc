@@ -1,6 +1,7 @@
 #include "roles/chart/keys.h"
 
 #include "plumbing/base/file.h"
+#include "plumbing/config/yaml.h"
 #include "roles/cluster/setup.h"
 
 namespace ripplemap::chart {
@@ -9,6 +10,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kTrustSecret = "ripplemap-trust";
 constexpr const char* kAuthorityFile = "authority.pem";
+constexpr const char* kConfigFile = "config.yaml";
 
 std::string SecretOf(const fs::path& folder) { return "ripplemap-" + folder.filename().string(); }
 
@@ -26,7 +28,7 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
   for (const fs::path& folder : folders) {
     fs::create_directories(folder);
     for (const auto& [name, content] : release.ReadSecret(SecretOf(folder))) {
-      if (name != "config.yaml") WriteFile(folder / name, content, kSecretFile);
+      if (name != kConfigFile) WriteFile(folder / name, content, kSecretFile);
     }
   }
   WriteCluster(cluster, {}, root.path());
@@ -37,6 +39,15 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
   }
   release.WriteSecret(kTrustSecret,
                       {{kAuthorityFile, release.ReadSecret(SecretOf("reader"))[kAuthorityFile]}});
+}
+
+std::optional<Size> ConfiguredSize(Release& release) {
+  const std::string secret = SecretOf("operator");
+  const std::string text = release.ReadSecret(secret)[kConfigFile];
+  if (text.empty()) return std::nullopt;
+  pb::Config config;
+  ParseYaml(text, "the Secret " + secret, config);
+  return Size{static_cast<size_t>(config.collectors_size()), static_cast<size_t>(config.controllers_size())};
 }
 
 }  // namespace ripplemap::chart

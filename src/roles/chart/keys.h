@@ -3,11 +3,14 @@
 #pragma once
 
 #include "proto/cluster.pb.h"
-#include "roles/chart/release.h"
+#include "roles/chart/servers.h"
 
 namespace ripplemap::chart {
 
 // Writes the Secrets, or brings them up to date. Keys are kept, and configs follow `cluster`.
 void StoreFolders(Release& release, const pb::Cluster& cluster);
+
+// The size in the stored configs. Nothing if the namespace has none.
+std::optional<Size> ConfiguredSize(Release& release);
 
 }  // namespace ripplemap::chart

@@ -1,10 +1,13 @@
-// A pack is a tar archive with gzip's checksum, cut into pieces that each fit a Secret. The index is written
-// last and deleted first.
+// A pack is a tar archive with gzip's checksum, cut into pieces that each fit a Secret. The index was written
+// last, and is deleted first.
 #include "roles/chart/packs.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <unistd.h>
+
+#include <set>
 
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
@@ -15,7 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kIndex = "ripplemap-packs";
 constexpr const char* kVersion = "1";
-constexpr size_t kPiece = 960 << 10;
 
 std::string PieceName(size_t server, size_t index) {
   return fmt::format("ripplemap-pack-{}-{}", server, index + 1);
@@ -28,32 +30,7 @@ void DeletePack(Release& release, size_t server) {
   while (pieces > 0) release.Delete(release.Path("secrets", PieceName(server, --pieces)));
 }
 
-}  // namespace
-
-void Pack(Release& release, size_t server, const fs::path& folder, size_t largest) {
-  const TemporaryFolder work;
-  const fs::path file = work.path() / "pack.tar.gz";
-  std::vector<std::string> command = {"tar", "-C", folder, "-czf", file};
-  size_t bytes = 0;
-  // etcd keeps nothing across a restart.
-  for (const char* role : {"collector", "controller", "detector"}) {
-    fs::create_directories(folder / role);
-    command.emplace_back(role);
-    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder / role))
-      bytes += entry.is_regular_file() ? entry.file_size() : 0;
-  }
-  if (bytes > largest) {
-    throw Error("it has {} MiB, and its share of servers.packMiB is {}", (bytes + kMebibyte - 1) / kMebibyte,
-                largest / kMebibyte);
-  }
-  RunProgram(command);
-  const std::string archive = ReadFile(file);
-  DeletePack(release, server);
-  for (size_t i = 0; i * kPiece < archive.size(); ++i)
-    release.WriteSecret(PieceName(server, i), {{"piece", archive.substr(i * kPiece, kPiece)}});
-}
-
-void Unpack(Release& release, size_t server, const fs::path& folder) {
+void Extract(Release& release, size_t server, const fs::path& folder) {
   std::string archive;
   size_t pieces = 0;
   for (Files piece; !(piece = release.ReadSecret(PieceName(server, pieces))).empty(); ++pieces)
@@ -64,15 +41,64 @@ void Unpack(Release& release, size_t server, const fs::path& folder) {
   try {
     RunProgram({"gzip", "-t", file});
   } catch (const Error&) {
-    throw Error("the Secret {} is missing, or one before it is damaged", PieceName(server, pieces));
+    throw Error(
+        "the Secret {} is missing, or one before it is damaged: restore it, or give up the packs with {}",
+        PieceName(server, pieces), GivingUpPacks(release));
   }
-  for (const fs::path& old : std::vector<fs::path>(fs::directory_iterator(folder), {})) fs::remove_all(old);
+  fs::create_directory(folder);
   RunProgram({"tar", "-C", folder, "-xzf", file});
+}
+
+// The files that a pack would have, relative to the server's folder.
+std::set<fs::path> FilesIn(const fs::path& folder) {
+  std::set<fs::path> files;
+  for (const char* role : {"collector", "controller", "detector"}) {
+    if (!fs::exists(folder / role)) continue;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder / role)) {
+      if (entry.is_regular_file()) files.insert(entry.path().lexically_relative(folder));
+    }
+  }
+  return files;
+}
+
+void SyncAll(const fs::path& folder) {
   CheckSystem(syncfs(OpenFile(folder, O_RDONLY).get()), "syncing the unpacked files");
 }
 
-void CommitPacks(Release& release, size_t servers) {
-  release.WriteSecret(kIndex, {{"version", kVersion}, {"servers", std::to_string(servers)}});
+}  // namespace
+
+// Files arrive whole, so a run that is cut short leaves a part of the pack, which the next one completes.
+void Unpack(Release& release, size_t server, const fs::path& folder) {
+  const fs::path stage = folder / "unpacking";
+  fs::remove_all(stage);
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(stage, ignored);
+  };
+  Extract(release, server, stage);
+  SyncAll(folder);
+  std::set<fs::path> packed = FilesIn(stage);
+  const std::set<fs::path> present = FilesIn(folder);
+  if (packed.empty()) {
+    if (!present.empty()) return;
+    throw Error(
+        "its pack is empty, so the data may be in another folder: set servers.nodeFolder as at the first "
+        "install, or start empty after {}",
+        GivingUpPacks(release));
+  }
+  for (const fs::path& file : present) {
+    if (packed.erase(file) == 0 || ReadFile(folder / file) != ReadFile(stage / file)) {
+      throw Error(
+          "it has other data than its pack, such as {}: move the folder away, or keep it and give up the "
+          "packs with {}",
+          file.native(), GivingUpPacks(release));
+    }
+  }
+  for (const fs::path& file : packed) {
+    fs::create_directories((folder / file).parent_path());
+    fs::rename(stage / file, folder / file);
+  }
+  SyncAll(folder);
 }
 
 size_t CountPacks(Release& release) {
@@ -83,9 +109,14 @@ size_t CountPacks(Release& release) {
   return servers;
 }
 
-void DeletePacks(Release& release, size_t servers) {
+void DeletePacks(Release& release) {
+  const size_t servers = CountPacks(release);
   release.Delete(release.Path("secrets", kIndex));
   for (size_t server = 1; server <= servers; ++server) DeletePack(release, server);
+}
+
+std::string GivingUpPacks(const Release& release) {
+  return fmt::format("`kubectl -n {} delete secret {}`", release.name_space(), kIndex);
 }
 
 }  // namespace ripplemap::chart

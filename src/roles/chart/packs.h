@@ -1,5 +1,5 @@
-// The servers' folders, kept in the namespace's Secrets from an uninstall until the next install. Servers are
-// numbered from 1. Failures throw Error.
+// The servers' folders, as an uninstall of 0.4.0 left them in the namespace's Secrets. Servers are numbered
+// from 1. Failures throw Error.
 #pragma once
 
 #include <filesystem>
@@ -8,16 +8,14 @@
 
 namespace ripplemap::chart {
 
-// Stores the folder of a server that has stopped, unless that takes over `largest` bytes.
-void Pack(Release& release, size_t server, const std::filesystem::path& folder, size_t largest);
-// Replaces the folder's content, durably. It leaves the folder alone if the pack is damaged.
+// Gives the folder the files of the pack that it lacks, durably. It changes and deletes none that are there.
+// It refuses a damaged pack, a folder with other data than the pack's, and an empty pack for an empty folder.
 void Unpack(Release& release, size_t server, const std::filesystem::path& folder);
 
-// From now on the packs of so many servers count, and whatever the nodes have doesn't.
-void CommitPacks(Release& release, size_t servers);
-// 0 unless they are committed.
+// 0 unless all servers were packed.
 size_t CountPacks(Release& release);
-// Whether or not they are committed.
-void DeletePacks(Release& release, size_t servers);
+void DeletePacks(Release& release);
+// The command with which an operator gives them up.
+std::string GivingUpPacks(const Release& release);
 
 }  // namespace ripplemap::chart

@@ -4,23 +4,47 @@
 
 #include <nlohmann/json.hpp>
 
-#include "plumbing/base/clock.h"
-
 namespace ripplemap::chart {
 
-constexpr Micros kPoll = 250 * kMillisecond;
-
-Release::Release(const kubernetes::ApiAccess& access, std::string name_space)
-    : api_(access), name_space_(std::move(name_space)) {}
+constexpr Micros kApiPatience = kMinute;
+constexpr int kForbidden = 403;
+constexpr int kTooManyRequests = 429;
+constexpr int kServerError = 500;
 
 std::string Release::Path(std::string_view collection, std::string_view name, std::string_view group) const {
   return fmt::format("/{}/namespaces/{}/{}{}{}", group, name_space_, collection, name.empty() ? "" : "/",
                      name);
 }
 
+void Release::Insist(const std::function<void()>& request) {
+  std::string failure;
+  const bool answered = WaitUntil(kApiPatience, [&] {
+    try {
+      request();
+      return true;
+    } catch (const kubernetes::Refusal& refusal) {
+      // A server that has just come back forbids everything until it has read the roles.
+      const bool passing = refusal.status() >= kServerError || refusal.status() == kTooManyRequests ||
+                           (refusal.status() == kForbidden && !failure.empty());
+      if (!passing) throw;
+      failure = refusal.what();
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+    return false;
+  });
+  if (!answered) throw Error("{}", failure);
+}
+
+std::string Release::Call(const kubernetes::ApiRequest& request) {
+  std::string body;
+  Insist([&] { body = api_.Call(request); });
+  return body;
+}
+
 std::optional<std::string> Release::CallIfFound(const kubernetes::ApiRequest& request) {
   try {
-    return api_.Call(request);
+    return Call(request);
   } catch (const kubernetes::Refusal& refusal) {
     if (refusal.status() != kubernetes::Refusal::kNotFound) throw;
     return std::nullopt;
@@ -33,10 +57,14 @@ std::optional<Json> Release::Get(const std::string& path) {
 }
 
 void Release::Apply(const std::string& path, const std::string& manifest) {
-  api_.Call({.method = "PATCH",
-             .path = path + "?fieldManager=ripplemap&force=true",
-             .body = manifest,
-             .content_type = "application/apply-patch+yaml"});
+  Call({.method = "PATCH",
+        .path = path + "?fieldManager=ripplemap&force=true",
+        .body = manifest,
+        .content_type = "application/apply-patch+yaml"});
+}
+
+void Release::Patch(const std::string& path, const std::string& patch) {
+  Call({.method = "PATCH", .path = path, .body = patch, .content_type = "application/merge-patch+json"});
 }
 
 void Release::Delete(const std::string& path) { CallIfFound({.method = "DELETE", .path = path}); }
@@ -56,13 +84,21 @@ void Release::WriteSecret(const std::string& name, const Files& files) {
   Apply(Path("secrets", name), secret.dump());
 }
 
-bool WaitUntil(Micros patience, const std::function<bool()>& condition) {
-  const Micros deadline = SystemClock().Steady() + patience;
+bool Release::WaitUntil(Micros patience, const std::function<bool()>& condition) {
+  const Micros deadline = Steady() + patience;
   while (!condition()) {
-    if (SystemClock().Steady() >= deadline) return false;
-    SleepFor(kPoll);
+    if (Steady() >= deadline) return false;
+    api_.Pause();
   }
   return true;
+}
+
+bool Release::WaitUntilGone(Micros patience, const std::string& path) {
+  return WaitUntil(patience, [&] { return !Get(path); });
+}
+
+std::string PodsOf(std::string_view components) {
+  return fmt::format("app.kubernetes.io/name=ripplemap,app.kubernetes.io/component in ({})", components);
 }
 
 }  // namespace ripplemap::chart

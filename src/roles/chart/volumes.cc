@@ -1,107 +1,184 @@
 #include "roles/chart/volumes.h"
 
-#include <nlohmann/json.hpp>
-#include <set>
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
-#include "clients/kubernetes/follower.h"
+#include <array>
+#include <nlohmann/json.hpp>
+
 #include "clients/kubernetes/objects.h"
 #include "plumbing/base/log.h"
-#include "roles/chart/placement.h"
 
 namespace ripplemap::chart {
 namespace {
+using nlohmann::json;
 
 constexpr const char* kNodes = "/api/v1/nodes";
+constexpr const char* kVolumes = "/api/v1/persistentvolumes";
+constexpr const char* kClaims = "persistentvolumeclaims";
 constexpr const char* kHostLabel = "kubernetes.io/hostname";
-constexpr const char* kNodeAnnotation = "ripplemap.io/node";
+constexpr const char* kPolicy = "persistentVolumeReclaimPolicy";
 
-std::string ServerName(size_t index) { return fmt::format("ripplemap-server-{}", index + 1); }
-std::string VolumePath(size_t index) { return "/api/v1/persistentvolumes/" + ServerName(index); }
-std::string ClaimName(size_t index) { return fmt::format("data-{}-0", ServerName(index)); }
+constexpr const char* kNodeNote = "ripplemap.io/node";
+constexpr const char* kHoldingNote = "ripplemap.io/holds-v1";
+constexpr const char* kErasingNote = "ripplemap.io/erasing";
+constexpr const char* kDisposableNote = "ripplemap.io/disposable";
+constexpr std::array<std::string_view, 3> kHoldings = {"nothing", "records", "records and map"};
+
+std::string VolumePath(const std::string& name) { return fmt::format("{}/{}", kVolumes, name); }
+std::string ClaimName(size_t server) { return "data-" + PodName(server); }
 std::string HostOf(const Json& node) { return node["metadata"]["labels"][kHostLabel].String(); }
+std::string_view WordsFor(Holding holding) { return kHoldings.at(static_cast<size_t>(holding)); }
 
-std::vector<Candidate> ListCandidates(Release& release, const std::string& selector) {
-  std::set<std::string> selected;
-  if (!selector.empty()) {
-    kubernetes::ListAll(
-        release.api(), kNodes, [&](const Json& node) { selected.insert(HostOf(node)); }, selector);
+// 0 if the claim is no server's.
+size_t ServerOfClaim(const std::string& name) {
+  size_t server = 0;
+  const bool numbered =
+      absl::SimpleAtoi(absl::StripSuffix(absl::StripPrefix(name, "data-ripplemap-server-"), "-0"), &server);
+  return numbered && name == ClaimName(server) ? server : 0;
+}
+
+// A volume of which nothing is known may hold anything.
+Holding ReadHolding(const Json& note, size_t server, const std::optional<Size>& configured) {
+  const Holding least = configured ? HoldingOf(server, *configured) : Holding::kNothing;
+  if (configured && !note.Exists()) return least;
+  for (const Holding holding : {Holding::kNothing, Holding::kRecords}) {
+    if (note.Text() == WordsFor(holding)) return std::max(holding, least);
   }
-  std::vector<Candidate> candidates;
-  kubernetes::ListAll(release.api(), kNodes, [&](const Json& node) {
-    const Json labels = node["metadata"]["labels"];
-    const bool tainted = std::ranges::any_of(node["spec"]["taints"].Items(), [](const Json& taint) {
-      return taint["effect"].Text() != "PreferNoSchedule";
-    });
-    candidates.push_back({.name = HostOf(node),
-                          .zone = labels["topology.kubernetes.io/zone"].String(),
-                          .usable = kubernetes::IsReady(node) && !node["spec"]["unschedulable"].IsTrue() &&
-                                    labels["kubernetes.io/os"].Text() == "linux" &&
-                                    (selector.empty() ? !tainted : selected.contains(HostOf(node)))});
-  });
-  return candidates;
+  return Holding::kRecordsAndMap;
 }
 
-void CreateVolume(Release& release, size_t index, const std::string& node, const std::string& folder) {
-  using nlohmann::json;
-  json volume = {{"apiVersion", "v1"}, {"kind", "PersistentVolume"}};
-  volume["metadata"] = {{"name", ServerName(index)}, {"annotations", {{kNodeAnnotation, node}}}};
-  json& spec = volume["spec"];
-  spec["accessModes"] = json::array({"ReadWriteOnce"});
-  spec["capacity"]["storage"] = "1Gi";  // nothing enforces it
-  spec["claimRef"] = {{"namespace", release.name_space()}, {"name", ClaimName(index)}};
-  spec["hostPath"] = {{"path", folder + "/" + ServerName(index)}, {"type", "DirectoryOrCreate"}};
-  spec["nodeAffinity"]["required"]["nodeSelectorTerms"][0]["matchExpressions"][0] = {
-      {"key", kHostLabel}, {"operator", "In"}, {"values", json::array({node})}};
-  release.Apply(VolumePath(index), volume.dump());
-  LogInfo("placed a server", {{"server", ServerName(index)}, {"node", node}});
-}
-
-void DeleteVolume(Release& release, size_t index) {
-  release.Delete(release.Path("persistentvolumeclaims", ClaimName(index)));
-  release.Delete(release.Path("pods", ServerName(index) + "-0"));  // its next one makes a new claim
-  release.Delete(VolumePath(index));
-  if (!WaitUntil(kMinute, [&] { return !release.Get(VolumePath(index)); }))
-    throw Error("the volume {} is still in use", ServerName(index));
-}
-
-std::optional<std::string> NodeOfVolume(Release& release, size_t index) {
-  const std::optional<Json> volume = release.Get(VolumePath(index));
-  if (!volume) return std::nullopt;
-  if (const std::string_view owner = (*volume)["spec"]["claimRef"]["namespace"].Text();
-      owner != release.name_space())
-    throw Error("the volume {} belongs to a release in the namespace {}", ServerName(index), owner);
-  return (*volume)["metadata"]["annotations"][kNodeAnnotation].String();
+Volume ReadVolume(const Json& object, const std::optional<Size>& configured) {
+  const Json notes = object["metadata"]["annotations"];
+  const Json spec = object["spec"];
+  Volume volume;
+  volume.server = ServerOfClaim(spec["claimRef"]["name"].String());
+  volume.node = notes[kNodeNote].String();
+  if (!volume.node.empty()) volume.path = spec["hostPath"]["path"].String();
+  volume.name = NameOf(object);
+  volume.storage_class = spec["storageClassName"].String();
+  volume.name_space = spec["claimRef"]["namespace"].String();
+  volume.claim_uid = spec["claimRef"]["uid"].String();
+  volume.holding = ReadHolding(notes[kHoldingNote], volume.server, configured);
+  volume.claimed = object["status"]["phase"].Text() == "Bound";
+  volume.given_up = IsEnding(object);
+  volume.erasing = notes[kErasingNote].Exists();
+  volume.disposable = spec[kPolicy].Text() == "Delete" || notes[kDisposableNote].Exists();
+  if (spec[kPolicy].Text() == "Delete" && object["status"]["phase"].Text() == "Released")
+    volume.given_up = true;
+  return volume;
 }
 
 }  // namespace
 
-void ProvideVolumes(Release& release, const LocalVolumes& volumes, pb::Cluster& cluster) {
-  std::map<std::string, size_t> servers;  // by address
-  std::vector<std::string> before;
-  for (const pb::Cluster::Node& node : cluster.nodes()) {
-    if (!servers.emplace(node.address(), before.size()).second) continue;
-    before.push_back(NodeOfVolume(release, before.size()).value_or(""));
-  }
-  const std::vector<Seat> seats =
-      PlaceServers(ListCandidates(release, volumes.node_selector), before,
-                   std::ranges::count(cluster.nodes(), "controller", &pb::Cluster::Node::role));
-  for (size_t i = 0; i < seats.size(); ++i) {
-    if (seats[i].node == before[i]) continue;
-    if (!before[i].empty()) DeleteVolume(release, i);
-    CreateVolume(release, i, seats[i].node, volumes.folder);
-  }
-  for (pb::Cluster::Node& node : *cluster.mutable_nodes())
-    node.set_machine(seats[servers[node.address()]].machine);
+Holding HoldingOf(size_t server, const Size& size) {
+  if (server > size.servers) return Holding::kNothing;
+  return server > size.controllers ? Holding::kRecords : Holding::kRecordsAndMap;
 }
 
-std::vector<std::string> NodesOfServers(Release& release) {
-  std::vector<std::string> nodes;
-  while (const std::optional<std::string> node = NodeOfVolume(release, nodes.size())) nodes.push_back(*node);
-  return nodes;
+std::vector<Volume> ListVolumes(Release& release, const std::optional<Size>& configured) {
+  std::vector<Volume> volumes =
+      release.List(kVolumes, "", [&](const Json& object) { return ReadVolume(object, configured); });
+  std::erase_if(volumes, [](const Volume& volume) { return volume.server == 0; });
+  std::ranges::stable_sort(volumes, {}, &Volume::server);
+  // A volume's phase lags behind its claim.
+  const std::vector<std::string> claims = release.List(
+      release.Path(kClaims), "", [](const Json& claim) { return claim["metadata"]["uid"].String(); });
+  for (Volume& volume : volumes) {
+    if (volume.name_space == release.name_space())
+      volume.claimed = std::ranges::count(claims, volume.claim_uid) > 0;
+  }
+  return volumes;
 }
 
-void DeleteVolumes(Release& release) {
-  for (size_t count = NodesOfServers(release).size(); count > 0;) DeleteVolume(release, --count);
+void Keep(Release& release, const Volume& volume, Holding holding) {
+  json patch;
+  patch["metadata"]["annotations"][kHoldingNote] = WordsFor(holding);
+  if (volume.disposable) {
+    patch["metadata"]["annotations"][kDisposableNote] = "true";
+    patch["spec"][kPolicy] = "Retain";
+  }
+  release.Patch(VolumePath(volume.name), patch.dump());
+}
+
+void Offer(Release& release, const Volume& volume) {
+  if (volume.claim_uid.empty() && volume.name_space == release.name_space()) return;
+  json patch;
+  patch["spec"]["claimRef"] = {
+      {"namespace", release.name_space()}, {"uid", nullptr}, {"resourceVersion", nullptr}};
+  release.Patch(VolumePath(volume.name), patch.dump());
+  LogInfo("took up an earlier install's volume", {{"volume", volume.name}});
+}
+
+void MarkErasing(Release& release, const Volume& volume) {
+  json patch;
+  patch["metadata"]["annotations"][kErasingNote] = "true";
+  release.Patch(VolumePath(volume.name), patch.dump());
+}
+
+void CreateVolume(Release& release, const Folder& folder, Holding holding) {
+  const std::string name = ServerName(folder.server);
+  json volume = {{"apiVersion", "v1"}, {"kind", "PersistentVolume"}};
+  volume["metadata"] = {{"name", name},
+                        {"annotations", {{kNodeNote, folder.node}, {kHoldingNote, WordsFor(holding)}}}};
+  json& spec = volume["spec"];
+  spec["accessModes"] = json::array({"ReadWriteOnce"});
+  spec["capacity"]["storage"] = "1Gi";  // nothing enforces it
+  spec["claimRef"] = {{"namespace", release.name_space()}, {"name", ClaimName(folder.server)}};
+  spec["hostPath"] = {{"path", folder.path}, {"type", "DirectoryOrCreate"}};
+  spec["nodeAffinity"]["required"]["nodeSelectorTerms"][0]["matchExpressions"][0] = {
+      {"key", kHostLabel}, {"operator", "In"}, {"values", json::array({folder.node})}};
+  release.Apply(VolumePath(name), volume.dump());
+  LogInfo("placed a server", {{"server", name}, {"node", folder.node}});
+}
+
+void DeleteVolume(Release& release, const Volume& volume) {
+  const std::string path = VolumePath(volume.name);
+  if (volume.disposable && !volume.given_up)
+    release.Patch(path, json({{"spec", {{kPolicy, "Delete"}}}}).dump());
+  if (volume.claimed && volume.name_space == release.name_space()) {
+    release.Delete(release.Path(kClaims, ClaimName(volume.server)));
+    release.Delete(release.Path("pods", PodName(volume.server)));  // its next one makes a new claim
+  }
+  if (!volume.disposable) release.Delete(path);
+  if (!release.WaitUntilGone(kMinute, path))
+    throw Error("the volume {} is still in use, in the namespace {}", volume.name, volume.name_space);
+}
+
+void AwaitDeletedClaims(Release& release) {
+  size_t server = 0;
+  const bool gone = release.WaitUntil(kMinute, [&] {
+    server = 0;
+    const auto read = [](const Json& claim) { return IsEnding(claim) ? ServerOfClaim(NameOf(claim)) : 0; };
+    for (const size_t one : release.List(release.Path(kClaims), "", read)) server = std::max(server, one);
+    return server == 0;
+  });
+  if (!gone) {
+    throw Error("the claim {} has been deleted: delete the pod {} too, and try again", ClaimName(server),
+                PodName(server));
+  }
+}
+
+std::vector<Candidate> ListCandidates(Release& release, const std::string& selector) {
+  std::set<std::string> selected;
+  if (!selector.empty()) {
+    for (const std::string& host : release.List(kNodes, selector, HostOf)) selected.insert(host);
+  }
+  return release.List(kNodes, "", [&](const Json& node) {
+    const Json labels = node["metadata"]["labels"];
+    const bool tainted = std::ranges::any_of(node["spec"]["taints"].Items(), [](const Json& taint) {
+      return taint["effect"].Text() != "PreferNoSchedule";
+    });
+    return Candidate{.name = HostOf(node),
+                     .zone = labels["topology.kubernetes.io/zone"].String(),
+                     .usable = kubernetes::IsReady(node) && !node["spec"]["unschedulable"].IsTrue() &&
+                               labels["kubernetes.io/os"].Text() == "linux" &&
+                               (selector.empty() ? !tainted : selected.contains(HostOf(node)))};
+  });
+}
+
+bool NodeIsGone(const Folder& folder, const std::vector<Candidate>& nodes) {
+  return !folder.node.empty() && std::ranges::count(nodes, folder.node, &Candidate::name) == 0;
 }
 
 }  // namespace ripplemap::chart

@@ -1,25 +1,53 @@
-// Where there is no volume provisioner, each server gets a PersistentVolume that is a folder of one node.
-// That also ties the server to the node.
+// The servers' PersistentVolumes. They outlast the release and its namespace, so they are the record of where
+// the data is. Where there is no storage class, each is a folder of one node, which also ties its server to
+// that node.
 #pragma once
 
-#include "proto/cluster.pb.h"
-#include "roles/chart/release.h"
+#include "roles/chart/placement.h"
+#include "roles/chart/servers.h"
 
 namespace ripplemap::chart {
 
-struct LocalVolumes {
-  std::string folder;         // on the nodes
-  std::string node_selector;  // as for kubectl. The taints of nodes that it selects are taken to be tolerated
+// What the cluster may rely on a server's volume for.
+enum class Holding { kNothing, kRecords, kRecordsAndMap };
+Holding HoldingOf(size_t server, const Size& size);
+
+struct Folder {
+  size_t server = 0;
+  std::string node;  // these are empty with a storage class
+  std::string path;
 };
 
-// Makes the volumes that are missing, or whose node is gone, and gives each of the cluster's nodes its
-// machine. The nodes at the Nth address are the pod ripplemap-server-N.
-void ProvideVolumes(Release& release, const LocalVolumes& volumes, pb::Cluster& cluster);
+struct Volume : Folder {
+  std::string name;
+  std::string storage_class;
+  std::string name_space;  // of the claim that it has or had
+  std::string claim_uid;
+  Holding holding = Holding::kRecordsAndMap;
+  bool claimed = false;     // that claim exists
+  bool given_up = false;    // someone has deleted it, and it waits for its claim to go
+  bool erasing = false;     // an uninstall has begun to delete the servers' data
+  bool disposable = false;  // its storage class would delete it with its claim
+};
 
-// The node of each of the release's volumes, in the servers' order.
-std::vector<std::string> NodesOfServers(Release& release);
+// Those of any namespace. `configured` is the size in the servers' configs, if that is known.
+std::vector<Volume> ListVolumes(Release& release, const std::optional<Size>& configured);
 
-// Deletes the volumes and their claims, but not the folders.
-void DeleteVolumes(Release& release);
+// Notes what it holds, and has it outlast its claim.
+void Keep(Release& release, const Volume& volume, Holding holding);
+// Lets the release's next claim have a volume whose claim is gone.
+void Offer(Release& release, const Volume& volume);
+void MarkErasing(Release& release, const Volume& volume);
+
+void CreateVolume(Release& release, const Folder& folder, Holding holding);
+// Deletes it with its claim, but not its folder. A storage class then does with the disk as it would have.
+void DeleteVolume(Release& release, const Volume& volume);
+// Throws Error if a server's claim has been deleted, and doesn't go.
+void AwaitDeletedClaims(Release& release);
+
+// Every node. The selector is as for kubectl, and the taints of nodes that it selects are taken to be
+// tolerated.
+std::vector<Candidate> ListCandidates(Release& release, const std::string& selector = "");
+bool NodeIsGone(const Folder& folder, const std::vector<Candidate>& nodes);
 
 }  // namespace ripplemap::chart

@@ -1,8 +1,8 @@
 {{- /* Jobs that Helm runs around an install, an upgrade and an uninstall. Their rights last only while they run. */}}
-{{- $hooks := dict "clear" "post-delete" }}
-{{- $local := not (or .Values.join.controllers .Values.servers.storageClass) }}
-{{- if not .Values.join.controllers }}
-{{- $hooks = merge $hooks (dict "prepare" "pre-install,pre-upgrade,pre-rollback" "roll" "post-upgrade,post-rollback") }}
+{{- $hooks := dict "prepare" "pre-install,pre-upgrade,pre-rollback" "clear" "post-delete" }}
+{{- $servers := not .Values.join.controllers }}
+{{- if $servers }}
+{{- $hooks = merge $hooks (dict "roll" "post-upgrade,post-rollback") }}
 {{- end }}
 {{- $policy := dict "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
 {{- $annotations := merge (dict "helm.sh/hook" (values $hooks | sortAlpha | join ",") "helm.sh/hook-weight" "-1") $policy | toJson }}
@@ -20,18 +20,22 @@ metadata: {name: ripplemap-hooks, namespace: {{ quote .Release.Namespace }}, ann
 rules:
   - {apiGroups: [""], resources: [secrets], verbs: [get, create, patch, delete]}
   - {apiGroups: [""], resources: [pods], verbs: [get, list, create, patch, delete]}
-  - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [delete]}
-  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-sweeper], verbs: [get, create, patch, delete]}
-{{- if $local }}
+  - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [list, delete]}
+  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-sweeper], verbs: [create, patch]}
+  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-agent], verbs: [get, patch]}
+  - {apiGroups: [batch], resources: [jobs], resourceNames: [ripplemap-prepare, ripplemap-roll, ripplemap-clear], verbs: [get, delete]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: ripplemap-hooks, annotations: {{ $annotations }}}
 rules:
+  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-sweeper], verbs: [get, list, delete]}
+  {{- if $servers }}
   - {apiGroups: [""], resources: [nodes], verbs: [list]}
-  - {apiGroups: [""], resources: [persistentvolumes], verbs: [get, create, patch, delete]}
-{{- end }}
-{{- range $kind := ternary (list "Role" "ClusterRole") (list "Role") $local }}
+  - {apiGroups: [""], resources: [persistentvolumes], verbs: [get, list, create, patch, delete]}
+  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [get]}
+  {{- end }}
+{{- range $kind := list "Role" "ClusterRole" }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: {{ $kind }}Binding
@@ -49,14 +53,14 @@ apiVersion: v1
 kind: ConfigMap
 metadata: {name: ripplemap-hooks, namespace: {{ quote .Release.Namespace }}, annotations: {{ $annotations }}}
 data:
+  {{- if $servers }}
   cluster.yaml: |
     {{- include "ripplemap.cluster" . | nindent 4 }}
-  mover.yaml: |
-    {{- include "ripplemap.mover" . | nindent 4 }}
-  sweeper.yaml: |
-    {{- include "ripplemap.sweeper" (list . false) | nindent 4 }}
-  data-sweeper.yaml: |
-    {{- include "ripplemap.sweeper" (list . true) | nindent 4 }}
+  {{- end }}
+  {{- range list "unpacker" "eraser" "sweeper" }}
+  {{ . }}.yaml: |
+    {{- include (print "ripplemap." .) $ | nindent 4 }}
+  {{- end }}
 {{- range $hook, $events := $hooks }}
 ---
 apiVersion: batch/v1
@@ -75,6 +79,7 @@ spec:
       tolerations: {{ toJson $.Values.servers.tolerations }}
       serviceAccountName: ripplemap-hooks
       restartPolicy: Never
+      terminationGracePeriodSeconds: 1
       containers:
         - name: hook
           {{- include "ripplemap.image" $ | nindent 10 }}
@@ -85,10 +90,10 @@ spec:
             - {{ $hook }}
             - --namespace={{ $.Release.Namespace }}
             - --files=/etc/chart
-            {{- if $local }}
             - --node-folder={{ $.Values.servers.nodeFolder }}
-            - --pack-bytes={{ include "ripplemap.packBytes" $ }}
-            - --delete-data={{ $.Values.servers.deleteData }}
+            - --delete-data={{ $.Values.servers.deleteData | default false }}
+            {{- with $.Values.servers.storageClass }}
+            - {{ print "--storage-class=" . | quote }}
             {{- end }}
             {{- if $selector }}
             - --node-selector={{ join "," $selector }}

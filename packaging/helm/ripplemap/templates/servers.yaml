@@ -6,8 +6,10 @@ apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: ripplemap-servers, namespace: {{ quote .Release.Namespace }}}
 spec:
-  maxUnavailable: 1
-  unhealthyPodEvictionPolicy: AlwaysAllow
+  # maxUnavailable would not count a server that has no pod.
+  minAvailable: {{ sub (int $servers.count) 1 }}
+  # A server that is not ready may be serving, and have some record's only copy.
+  unhealthyPodEvictionPolicy: IfHealthyBudget
   selector: {matchLabels: { {{ $all }} }}
 {{- range $index := until (int $servers.count) }}
 {{- $number := add1 $index }}
@@ -55,7 +57,11 @@ spec:
         resources: {requests: {storage: 1Gi}}
         {{- end }}
   template:
-    metadata: {labels: { {{ $labels }} }}
+    metadata:
+      labels: { {{ $labels }} }
+      annotations:
+        ripplemap.io/servers: {{ int $servers.count | quote }}
+        ripplemap.io/controllers: {{ int $servers.controllers | quote }}
     spec:
       {{- include "ripplemap.pod" (list $ $servers.nodeSelector) | nindent 6 }}
       {{- include "ripplemap.nobody" . | nindent 6 }}
