@@ -46,6 +46,11 @@ The Secrets `ripplemap-backup-N` of the unreleased design are no longer read. Jo
 
 `churn.py` ends with three uninstalls: one that packs, one with no room to pack, and one that deletes. Every record came back after the first two, and the first and last left nothing.
 
+## An uninstall that leaves the data
+
+The packer and the sweeper then destroyed data in two ways ([one](bugs/uninstall-packed-the-wrong-folder.md), [two](bugs/leftover-sweeper-wiped-servers.md)). "Leave nothing" was the wrong demand for a store, and the first row of the table above was right.
+The folders now stay, and the volumes are the record of where they are.
+
 ## What went wrong
 
 - etcd's supervisor needs a writable `/tmp`, which only the first real install showed. Its crash loop was a fair test of the upgrade hook, which replaces unhealthy servers first.

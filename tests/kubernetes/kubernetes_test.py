@@ -41,6 +41,16 @@ class KubernetesTest(unittest.TestCase):
             self.assertEqual(misjudged_pairs(trial, "--egress"), set())
             apply(trial, "perimeter", "pay/ledger")
             self.assertEqual(len(trial.kubectl("get", "networkpolicies", "-A", "-o", "name").split()), 1)
+            self.check_second_drain(trial)
+
+    def check_second_drain(self, trial: Trial) -> None:
+        """The servers that are left serve, though they are not ready until they have made new copies."""
+        servers = "app.kubernetes.io/component=server"
+        drain = ("drain", f"--pod-selector={servers}", "--delete-emptydir-data")
+        trial.kubectl(*drain, "node3", "--timeout=60s")
+        trial.kubectl("-n", "ripplemap", "wait", "--for=condition=Ready=false", "pod/ripplemap-server-2-0")
+        with self.assertRaisesRegex(ChildProcessError, "disruption budget"):
+            trial.kubectl(*drain, "node2", "--dry-run=server", "--timeout=3s")
 
     def check_coverage(self, trial: Trial) -> None:
         """Probes, the NodePort's masquerading and the tunnels are not in it."""

@@ -16,15 +16,15 @@ namespace {
 constexpr const char* kAgentSettings =
     "ripplemap-agent-settings";  // a Secret with those that the agents have
 
-Size SizeOf(const pb::Cluster& cluster) {
+Layout LayoutOf(const pb::Cluster& cluster) {
   const auto count = [&](std::string_view role) -> size_t {
     return std::ranges::count(cluster.nodes(), role, &pb::Cluster::Node::role);
   };
-  return {count("collector"), count("controller")};
+  return {{count("collector"), count("controller")}, cluster.nodes(0).site()};
 }
 
 std::vector<Volume> OwnVolumes(Release& release) {
-  std::vector<Volume> volumes = ListVolumes(release, ConfiguredSize(release));
+  std::vector<Volume> volumes = ListVolumes(release, ConfiguredLayout(release));
   std::erase_if(volumes, [&](const Volume& volume) {
     return volume.name_space != release.name_space() ||
            (volume.node.empty() && !volume.claimed && !volume.erasing);
@@ -35,7 +35,7 @@ std::vector<Volume> OwnVolumes(Release& release) {
 // Each server's folder, in order. It gives each of the cluster's nodes its machine.
 std::vector<Folder> PlaceFolders(const std::map<size_t, Volume>& volumes, const std::vector<Candidate>& nodes,
                                  const std::string& node_folder, pb::Cluster& cluster) {
-  const Size size = SizeOf(cluster);
+  const Size size = LayoutOf(cluster);
   std::vector<std::string> before;
   for (size_t server = 1; server <= size.servers; ++server)
     before.push_back(volumes.contains(server) ? volumes.at(server).node : "");
@@ -59,13 +59,13 @@ std::vector<Folder> PlaceFolders(const std::map<size_t, Volume>& volumes, const 
 void UnpackServers(Release& release, const Values& values, const std::vector<Folder>& folders) {
   const size_t packs = CountPacks(release);
   if (packs == 0) return;
-  const size_t controllers = std::min(packs, ConfiguredSize(release).value_or(Size()).controllers);
-  if (packs > folders.size() || controllers > SizeOf(values.cluster).controllers) {
+  const Layout wanted = LayoutOf(values.cluster);
+  const Layout before = ConfiguredLayout(release).value_or(wanted);
+  if (packs > folders.size() || before.controllers > wanted.controllers || before.site != wanted.site) {
     throw Error(
-        "an uninstall has packed the servers' data: install with servers.count={}, servers.controllers={} "
-        "and no "
-        "storage class, or give it up with {}",
-        packs, std::max(controllers, SizeOf(values.cluster).controllers), GivingUpPacks(release));
+        "an uninstall has packed the servers' data: install with servers.count={}, servers.controllers={}, "
+        "site={:?} and no storage class, or give it up with {}",
+        std::max(packs, before.controllers), before.controllers, before.site, GivingUpPacks(release));
   }
   if (const std::optional<std::string> pod = AwaitEnd(release, "server")) {
     throw Error(
@@ -127,17 +127,17 @@ void EraseServers(Release& release, const std::string& eraser) {
 
 void Prepare(Release& release, const Values& values) {
   EndLeftovers(release, "prepare");
-  const Size size = SizeOf(values.cluster);
-  if (size.servers == 0) return;
+  if (values.cluster.nodes().empty()) return;
+  const Layout layout = LayoutOf(values.cluster);
   const std::vector<Candidate> nodes = ListCandidates(release, values.node_selector);
-  const std::map<size_t, Volume> volumes = InheritVolumes(release, size, values.storage_class, nodes);
+  const std::map<size_t, Volume> volumes = InheritVolumes(release, layout, values.storage_class, nodes);
   pb::Cluster cluster = values.cluster;
   std::vector<Folder> folders;
   if (values.storage_class.empty()) folders = PlaceFolders(volumes, nodes, values.node_folder, cluster);
   UnpackServers(release, values, folders);  // first, so that a wrong folder gets no volume
 
   for (const auto& [server, volume] : volumes) {
-    Keep(release, volume, std::max(volume.holding, HoldingOf(server, size)));
+    Keep(release, volume, std::max(volume.holding, HoldingOf(server, layout)));
     if (!volume.claimed) Offer(release, volume);
   }
   for (const Folder& folder : folders) {
@@ -145,7 +145,7 @@ void Prepare(Release& release, const Values& values) {
       if (old->second.node == folder.node) continue;
       DeleteVolume(release, old->second);
     }
-    CreateVolume(release, folder, HoldingOf(folder.server, size));
+    CreateVolume(release, folder, layout);
   }
   DeletePacks(release);
   StoreFolders(release, cluster);
@@ -153,7 +153,7 @@ void Prepare(Release& release, const Values& values) {
 }
 
 void Roll(Release& release, const Values& values) {
-  const Size size = SizeOf(values.cluster);
+  const Size size = LayoutOf(values.cluster);
   RestartServers(release, size);
   // Only now is it known that the others have copied what a removed server held.
   for (const Volume& volume : OwnVolumes(release)) Keep(release, volume, HoldingOf(volume.server, size));

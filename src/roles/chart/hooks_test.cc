@@ -129,6 +129,14 @@ TEST_F(HooksTest, SoDoAStorageClassesVolumesUntilTheyAreToBeDeleted) {
   EXPECT_EQ(cluster_.Destroyed(), 6U);
 }
 
+TEST_F(HooksTest, AForgottenSiteIsRefused) {
+  Deploy({.site = "east"});
+  ExpectRefusal({}, "set site=\"east\"");
+  cluster_.DeleteNamespace();
+  ExpectRefusal({}, "set site=\"east\"");
+  Deploy({.site = "east"});
+}
+
 TEST_F(HooksTest, AnInstallNeedsEveryServerThatHasData) {
   Deploy({.count = 5, .controllers = 4});
   cluster_.DeleteNamespace();

@@ -14,7 +14,7 @@ std::string GivingUp(const std::string& names) {
 }
 
 // A server's volume is the one that its claim has, or else the one that an earlier claim had.
-Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<Size>& configured,
+Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<Layout>& configured,
                       const std::vector<Candidate>& nodes) {
   ServerPods pods = ListServers(release);
   Volumes chosen;
@@ -34,8 +34,7 @@ Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<Si
     if (volume.claimed) {
       throw Error(
           "the volume {0} belongs to a release in the namespace {1}: install there, or uninstall that and "
-          "run "
-          "`kubectl delete namespace {1}`, which leaves the data for this one",
+          "run `kubectl delete namespace {1}`, which leaves the data for this one",
           volume.name, volume.name_space);
     }
     if (!chosen.emplace(volume.server, volume).second) {
@@ -46,13 +45,16 @@ Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<Si
   return chosen;
 }
 
-void RequireUsable(const Volume& volume, const std::string& storage_class) {
+void RequireUsable(const Volume& volume, const std::string& site, const std::string& storage_class) {
   if (volume.erasing) {
     throw Error(
         "an uninstall began to delete the servers' data, and the volume {} is left. To finish, install in "
-        "the "
-        "namespace {} with servers.deleteData=true, which is refused too, and uninstall",
+        "the namespace {} with servers.deleteData=true, which is refused too, and uninstall",
         volume.name, volume.name_space);
+  }
+  if (!volume.site.empty() && volume.site != site) {
+    throw Error("{}'s records are of another site: set site={:?}, or give its data up with {}",
+                ServerName(volume.server), volume.site, GivingUp(volume.name));
   }
   if (volume.storage_class != storage_class) {
     throw Error(
@@ -80,7 +82,7 @@ size_t AwaitHealthOfOthers(Release& release, size_t leaving, size_t servers) {
 
 // Everything has two copies while the servers are healthy, so then one volume may be left out.
 void RequireEnough(Release& release, const Volumes& volumes, const Size& size,
-                   const std::optional<Size>& configured, const std::vector<Candidate>& nodes) {
+                   const std::optional<Layout>& configured, const std::vector<Candidate>& nodes) {
   std::vector<std::string> lost;
   std::vector<size_t> leaving;
   Size needed = size;
@@ -120,13 +122,13 @@ void RequireEnough(Release& release, const Volumes& volumes, const Size& size,
 
 }  // namespace
 
-Volumes InheritVolumes(Release& release, const Size& size, const std::string& storage_class,
+Volumes InheritVolumes(Release& release, const Layout& layout, const std::string& storage_class,
                        const std::vector<Candidate>& nodes) {
   AwaitDeletedClaims(release);
-  const std::optional<Size> configured = ConfiguredSize(release);
-  Volumes volumes = ChooseVolumes(release, size, configured, nodes);
-  for (const auto& [server, volume] : volumes) RequireUsable(volume, storage_class);
-  RequireEnough(release, volumes, size, configured, nodes);
+  const std::optional<Layout> configured = ConfiguredLayout(release);
+  Volumes volumes = ChooseVolumes(release, layout, configured, nodes);
+  for (const auto& [server, volume] : volumes) RequireUsable(volume, layout.site, storage_class);
+  RequireEnough(release, volumes, layout, configured, nodes);
   return volumes;
 }
 

@@ -6,9 +6,10 @@
 namespace ripplemap::chart {
 
 // The volumes that have, or will have, the cluster's data, by server. Throws Error, with what to do, if a
-// cluster of that size and storage class would lack any of it. It changes nothing, but to remove volumes that
-// were given up.
-std::map<size_t, Volume> InheritVolumes(Release& release, const Size& size, const std::string& storage_class,
+// cluster of that layout and storage class would lack any of it. It changes nothing, but to remove volumes
+// that were given up.
+std::map<size_t, Volume> InheritVolumes(Release& release, const Layout& layout,
+                                        const std::string& storage_class,
                                         const std::vector<Candidate>& nodes);
 
 }  // namespace ripplemap::chart

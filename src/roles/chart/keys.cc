@@ -41,13 +41,16 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
                       {{kAuthorityFile, release.ReadSecret(SecretOf("reader"))[kAuthorityFile]}});
 }
 
-std::optional<Size> ConfiguredSize(Release& release) {
+std::optional<Layout> ConfiguredLayout(Release& release) {
   const std::string secret = SecretOf("operator");
   const std::string text = release.ReadSecret(secret)[kConfigFile];
   if (text.empty()) return std::nullopt;
   pb::Config config;
   ParseYaml(text, "the Secret " + secret, config);
-  return Size{static_cast<size_t>(config.collectors_size()), static_cast<size_t>(config.controllers_size())};
+  if (config.collectors().empty()) throw Error("the Secret {} lists no collectors", secret);
+  return Layout{
+      {static_cast<size_t>(config.collectors_size()), static_cast<size_t>(config.controllers_size())},
+      config.collectors(0).site()};
 }
 
 }  // namespace ripplemap::chart

@@ -10,7 +10,7 @@ namespace ripplemap::chart {
 // Writes the Secrets, or brings them up to date. Keys are kept, and configs follow `cluster`.
 void StoreFolders(Release& release, const pb::Cluster& cluster);
 
-// The size in the stored configs. Nothing if the namespace has none.
-std::optional<Size> ConfiguredSize(Release& release);
+// That of the stored configs. Nothing if the namespace has none.
+std::optional<Layout> ConfiguredLayout(Release& release);
 
 }  // namespace ripplemap::chart

@@ -30,8 +30,7 @@ class Restarts {
       if (release_.WaitUntil(kPatience, [&] { return RestartOne(); })) continue;
       throw Error(
           "{0} is away or not healthy, so no further server is restarted: see its log and /healthz, and "
-          "upgrade "
-          "again. If only the new values can mend it, run `kubectl -n {1} delete pod {0}`",
+          "upgrade again. If only the new values can mend it, run `kubectl -n {1} delete pod {0}`",
           PodName(awaited_), release_.name_space());
     }
     if (!release_.WaitUntil(kPatience, [&] { return AllAreHealthy(); }))

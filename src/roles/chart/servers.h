@@ -13,6 +13,11 @@ struct Size {
   friend bool operator==(const Size&, const Size&) = default;
 };
 
+// What the servers' data depends on. A collector that is given another site sets its records aside.
+struct Layout : Size {
+  std::string site;
+};
+
 std::string ServerName(size_t server);
 std::string PodName(size_t server);
 

@@ -20,6 +20,7 @@ constexpr const char* kHostLabel = "kubernetes.io/hostname";
 constexpr const char* kPolicy = "persistentVolumeReclaimPolicy";
 
 constexpr const char* kNodeNote = "ripplemap.io/node";
+constexpr const char* kSiteNote = "ripplemap.io/site";
 constexpr const char* kHoldingNote = "ripplemap.io/holds-v1";
 constexpr const char* kErasingNote = "ripplemap.io/erasing";
 constexpr const char* kDisposableNote = "ripplemap.io/disposable";
@@ -39,7 +40,7 @@ size_t ServerOfClaim(const std::string& name) {
 }
 
 // A volume of which nothing is known may hold anything.
-Holding ReadHolding(const Json& note, size_t server, const std::optional<Size>& configured) {
+Holding ReadHolding(const Json& note, size_t server, const std::optional<Layout>& configured) {
   const Holding least = configured ? HoldingOf(server, *configured) : Holding::kNothing;
   if (configured && !note.Exists()) return least;
   for (const Holding holding : {Holding::kNothing, Holding::kRecords}) {
@@ -48,7 +49,7 @@ Holding ReadHolding(const Json& note, size_t server, const std::optional<Size>& 
   return Holding::kRecordsAndMap;
 }
 
-Volume ReadVolume(const Json& object, const std::optional<Size>& configured) {
+Volume ReadVolume(const Json& object, const std::optional<Layout>& configured) {
   const Json notes = object["metadata"]["annotations"];
   const Json spec = object["spec"];
   Volume volume;
@@ -59,6 +60,7 @@ Volume ReadVolume(const Json& object, const std::optional<Size>& configured) {
   volume.storage_class = spec["storageClassName"].String();
   volume.name_space = spec["claimRef"]["namespace"].String();
   volume.claim_uid = spec["claimRef"]["uid"].String();
+  volume.site = configured && !notes[kSiteNote].Exists() ? configured->site : notes[kSiteNote].String();
   volume.holding = ReadHolding(notes[kHoldingNote], volume.server, configured);
   volume.claimed = object["status"]["phase"].Text() == "Bound";
   volume.given_up = IsEnding(object);
@@ -76,7 +78,7 @@ Holding HoldingOf(size_t server, const Size& size) {
   return server > size.controllers ? Holding::kRecords : Holding::kRecordsAndMap;
 }
 
-std::vector<Volume> ListVolumes(Release& release, const std::optional<Size>& configured) {
+std::vector<Volume> ListVolumes(Release& release, const std::optional<Layout>& configured) {
   std::vector<Volume> volumes =
       release.List(kVolumes, "", [&](const Json& object) { return ReadVolume(object, configured); });
   std::erase_if(volumes, [](const Volume& volume) { return volume.server == 0; });
@@ -94,6 +96,7 @@ std::vector<Volume> ListVolumes(Release& release, const std::optional<Size>& con
 void Keep(Release& release, const Volume& volume, Holding holding) {
   json patch;
   patch["metadata"]["annotations"][kHoldingNote] = WordsFor(holding);
+  if (!volume.site.empty()) patch["metadata"]["annotations"][kSiteNote] = volume.site;
   if (volume.disposable) {
     patch["metadata"]["annotations"][kDisposableNote] = "true";
     patch["spec"][kPolicy] = "Retain";
@@ -116,11 +119,14 @@ void MarkErasing(Release& release, const Volume& volume) {
   release.Patch(VolumePath(volume.name), patch.dump());
 }
 
-void CreateVolume(Release& release, const Folder& folder, Holding holding) {
+void CreateVolume(Release& release, const Folder& folder, const Layout& layout) {
   const std::string name = ServerName(folder.server);
   json volume = {{"apiVersion", "v1"}, {"kind", "PersistentVolume"}};
   volume["metadata"] = {{"name", name},
-                        {"annotations", {{kNodeNote, folder.node}, {kHoldingNote, WordsFor(holding)}}}};
+                        {"annotations",
+                         {{kNodeNote, folder.node},
+                          {kSiteNote, layout.site},
+                          {kHoldingNote, WordsFor(HoldingOf(folder.server, layout))}}}};
   json& spec = volume["spec"];
   spec["accessModes"] = json::array({"ReadWriteOnce"});
   spec["capacity"]["storage"] = "1Gi";  // nothing enforces it

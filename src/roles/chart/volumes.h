@@ -23,6 +23,7 @@ struct Volume : Folder {
   std::string storage_class;
   std::string name_space;  // of the claim that it has or had
   std::string claim_uid;
+  std::string site;  // empty if it is unknown
   Holding holding = Holding::kRecordsAndMap;
   bool claimed = false;     // that claim exists
   bool given_up = false;    // someone has deleted it, and it waits for its claim to go
@@ -30,16 +31,16 @@ struct Volume : Folder {
   bool disposable = false;  // its storage class would delete it with its claim
 };
 
-// Those of any namespace. `configured` is the size in the servers' configs, if that is known.
-std::vector<Volume> ListVolumes(Release& release, const std::optional<Size>& configured);
+// Those of any namespace. `configured` is that of the servers' configs, if that is known.
+std::vector<Volume> ListVolumes(Release& release, const std::optional<Layout>& configured);
 
-// Notes what it holds, and has it outlast its claim.
+// Notes its site and what it holds, and has it outlast its claim.
 void Keep(Release& release, const Volume& volume, Holding holding);
 // Lets the release's next claim have a volume whose claim is gone.
 void Offer(Release& release, const Volume& volume);
 void MarkErasing(Release& release, const Volume& volume);
 
-void CreateVolume(Release& release, const Folder& folder, Holding holding);
+void CreateVolume(Release& release, const Folder& folder, const Layout& layout);
 // Deletes it with its claim, but not its folder. A storage class then does with the disk as it would have.
 void DeleteVolume(Release& release, const Volume& volume);
 // Throws Error if a server's claim has been deleted, and doesn't go.

@@ -62,7 +62,7 @@ Values ValuesFor(const Choices& choices) {
       pb::Cluster::Node& node = *values.cluster.add_nodes();
       node.set_role(role);
       node.set_name(fmt::format("{}-{}", role, server));
-      node.set_site("kubernetes");
+      node.set_site(choices.site);
       node.set_address(ServerName(server));
     }
   }

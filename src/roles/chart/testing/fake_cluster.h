@@ -14,6 +14,7 @@ struct Choices {
   std::string folder = "/var/lib/servers";
   std::string storage_class;  // all but "kept" delete a volume with its claim
   std::string name_space = "ripplemap";
+  std::string site = "kubernetes";
   bool delete_data = false;
   bool unschedulable = false;  // these two are mistakes, which show in the servers' new pods
   bool crashing = false;       // their collectors
