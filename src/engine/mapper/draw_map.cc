@@ -168,6 +168,10 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
     untested.set_service(name);
     untested.set_reason(why->reason);
     untested.set_remedy(why->remedy);
+    const bool unvouched =
+        sources.catalog.WorkloadOf(service) != nullptr && !sources.catalog.WhyUnvouched(service).empty();
+    if (unvouched || sources.identities.DoubtOf(service, sources.now) != nullptr)
+      untested.set_unwatched(true);
   }
 }
 

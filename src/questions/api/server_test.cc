@@ -196,8 +196,8 @@ TEST_F(ServerTest, APauseAfterAResumeNeedsNoRevision) {
 
 TEST_F(ServerTest, AnswersInEachFormat) {
   EXPECT_EQ(json::parse(Ask("/api/v1/blast-radius?name=ledger&limit=1").body)["waits_count"], 2);
-  EXPECT_THAT(Ask("/api/v1/blast-radius?name=ledger&format=csv").body,
-              HasSubstr("orders,waits,measured,0.4,20,"));
+  EXPECT_THAT(Ask("/api/v1/blast-radius?name=orders&format=csv").body,
+              HasSubstr("web,waits,measured,0.5,50,"));
   EXPECT_THAT(Ask("/api/v1/blast-radius?name=west&format=csv").body, HasSubstr("ledger,down,,1,"));
   EXPECT_THAT(Ask("/api/v1/perimeter?service=ledger&service=auth&format=nftables").body,
               HasSubstr("2 services"));

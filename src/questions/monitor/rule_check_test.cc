@@ -77,6 +77,24 @@ TEST_F(Rules, AreInDoubtWhereRecordsAreUnreadOrUnixSocketsUnwatched) {
   EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
 }
 
+TEST_F(Rules, AreInDoubtWhileAServicesCallsMayLackItsName) {
+  pb::Untested& untested = *map_.add_untested();
+  untested.set_service("web");
+  EXPECT_EQ(Verdict(kWebOnLedger), kKept);
+  untested.set_unwatched(true);
+  EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
+}
+
+TEST_F(Rules, StayInDoubtWhenASilentHostsInstancesHaveEnded) {
+  pb::Catalog::Service& adopted = *map_.mutable_catalog()->add_services();
+  adopted.set_name("adopted");
+  adopted.set_source("agents");
+  adopted.set_leased(true);
+  EXPECT_EQ(Verdict("from: 'adopted' to: '(outside)'"), kKept);
+  map_.add_silent_hosts("cron1");
+  EXPECT_EQ(Verdict("from: 'adopted' to: '(outside)'"), kInDoubt);
+}
+
 TEST_F(Rules, FollowRelaysThatTheCatalogLacks) {
   On("edge1", "", AddCallTo(map_, "web", "127.0.0.1", 6432));
   AddSeen(map_, "", "ledger").set_client_address("10.7.0.1");

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/pods.h"
 #include "engine/catalog/prefix.h"
 #include "questions/query/unknowns.h"
 
@@ -22,6 +23,20 @@ ServiceSet FindUnseen(const Graph& graph) {
     if (channel.from != kNoService) unseen[channel.from] = false;
   }
   return unseen;
+}
+
+std::vector<std::pair<ServiceId, std::string_view>> FindUnnamed(const Graph& graph) {
+  std::vector<std::pair<ServiceId, std::string_view>> unnamed;
+  for (const pb::Untested& entry : graph.map().untested()) {
+    if (entry.unwatched() && !entry.service().empty())
+      unnamed.emplace_back(graph.Find(entry.service()), entry.reason());
+  }
+  if (graph.map().silent_hosts().empty() && graph.map().unheard_hosts().empty()) return unnamed;
+  for (const ServiceId id : graph.services()) {
+    if (graph.entry(id).leased() && graph.HostsOf(id).empty() && !RunsInPods(graph.catalog(), id))
+      unnamed.emplace_back(id, "no agent reports an instance of it, but a silent host may have one");
+  }
+  return unnamed;
 }
 
 void Add(ServiceId id, Interval calls_per_s, DoubtfulCalls& calls) {
@@ -112,7 +127,7 @@ class Gaps::SuspectFinder {
   Suspects found_;
 };
 
-Gaps::Gaps(const Graph& graph) : graph_(graph), unseen_(FindUnseen(graph)) {
+Gaps::Gaps(const Graph& graph) : graph_(graph), unseen_(FindUnseen(graph)), unnamed_(FindUnnamed(graph)) {
   for (const Channel* call : graph.outside_calls()) {
     if (call->server_host == kNoHost) servers_.push_back(call->server);
   }
@@ -204,6 +219,10 @@ size_t Gaps::FindUnwatched(const Watch& watch, size_t limit,
   const auto has_room = [&] { return count++ < limit; };
   if (graph_.map().has_unread_since() && has_room()) reasons.Add(kUnreadRecords);
   const Catalog& catalog = graph_.catalog();
+  for (const auto& [id, reason] : unnamed_) {
+    if ((watch.callers[id] || watch.callees[id]) && has_room())
+      reasons.Add(fmt::format("Calls of {} may be missing: {}.", graph_.name(id), reason));
+  }
   for (HostId host = 0; host < catalog.host_count(); ++host) {
     if (!graph_.IsSilent(host) && graph_.SeesUnixSockets(host)) continue;
     const std::span<const ServiceId> here = catalog.ServicesOn(host);
