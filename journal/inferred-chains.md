@@ -1,5 +1,7 @@
 # A chain of waits is inferred only if the rates leave no way round it
 
+The guess of a share from the calls for each request has since been [deleted](bugs/inferred-from-repeated-calls.md).
+
 ## The problem
 
 On 23 real services, 0.3.1's `blast-radius` gave the same 71 rows before any proof as after, and its `waits` rows covered 13 of the 62 pairs that suffered.

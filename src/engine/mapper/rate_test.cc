@@ -1,5 +1,6 @@
 #include "engine/mapper/rate.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -96,6 +97,12 @@ Shares Watch(Published rate, double truth) {
   std::cout << truth << " a second: published " << shares.published << ", wrong " << shares.wrong
             << ", unknown " << shares.unknown << '\n';
   return shares;
+}
+
+TEST(KnownIssue, ASlowRateIsSometimesOverATenthOff) {
+  std::mt19937 random(1);
+  const Shares shares = Watch(Published([&](HostId, int) { return Arrivals(0.5, random); }), 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shares.wrong, 0.001), "wrong");
 }
 
 TEST(Rate, OfATimerIsKnownAndRightTwoSummariesAfterAnyChange) {

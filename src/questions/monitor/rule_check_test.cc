@@ -64,6 +64,7 @@ TEST_F(Rules, AreInDoubtWhileAHostThatCouldBreakThemIsSilent) {
     EXPECT_EQ(Verdict(rule), kInDoubt) << rule;
     EXPECT_THAT(Check(rule).gaps(), testing::ElementsAre(testing::StartsWith("app1 is silent")));
   }
+  EXPECT_EQ(Verdict("to: 'ledger'"), kKept);
   EXPECT_EQ(Verdict("from: 'auth' to: 'orders'"), kKept);
   EXPECT_EQ(Verdict("from: 'auth' to: 'orders' depends: true"), kKept);
   EXPECT_EQ(Verdict("from: 'web' to: 'orders'"), kBroken);

@@ -219,8 +219,10 @@ size_t Gaps::FindUnwatched(const Watch& watch, size_t limit,
   const auto has_room = [&] { return count++ < limit; };
   if (graph_.map().has_unread_since() && has_room()) reasons.Add(kUnreadRecords);
   const Catalog& catalog = graph_.catalog();
+  // A callee's own host records each client, and it doesn't matter whose it is.
+  const bool callees_suffice = watch.from_anywhere && !watch.to_anywhere;
   for (const auto& [id, reason] : unnamed_) {
-    if ((watch.callers[id] || watch.callees[id]) && has_room())
+    if (((watch.callers[id] && !callees_suffice) || watch.callees[id]) && has_room())
       reasons.Add(fmt::format("Calls of {} may be missing: {}.", graph_.name(id), reason));
   }
   for (HostId host = 0; host < catalog.host_count(); ++host) {
@@ -235,7 +237,7 @@ size_t Gaps::FindUnwatched(const Watch& watch, size_t limit,
         reasons.Add(fmt::format("Unix sockets are not watched on {}, where {} and {} both run.", name,
                                 graph_.name(*caller), graph_.name(*callee)));
       }
-    } else if (caller != here.end()) {
+    } else if (caller != here.end() && (!callees_suffice || watch.callees[*caller])) {
       if (has_room())
         reasons.Add(
             fmt::format("{} is silent, so calls from {} may be missing.", name, graph_.name(*caller)));
