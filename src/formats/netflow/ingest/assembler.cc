@@ -279,7 +279,8 @@ void Assembler::AddWithoutData(const Half& half, const Placed& placed) {
 
 // For a client's record of a handshake that failed, or may have.
 void Assembler::AddAttempt(const Flow& flow, const Half& half, const Placed& placed, Micros now) {
-  const SpanId span = SpanOf(half.start);
+  const Micros start = half.start < now - kDay ? half.end : half.start;
+  const SpanId span = SpanOf(start);
   if (half.end < now - kDay) return Count(half.exporter, Drop::kTooOld);
   bool in_time = true;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
@@ -289,7 +290,7 @@ void Assembler::AddAttempt(const Flow& flow, const Half& half, const Placed& pla
     (piece != nullptr ? *piece : spans_.LatePiece(id, span))
         .AddRefused({placed.ends, static_cast<uint16_t>(direction),
                      Refused(flow) ? uint8_t{0} : RefusedRecord::kUnclear, WatcherOf(id, half.exporter),
-                     half.start});
+                     start});
   });
   if (!in_time && !flow.waited) NoteLate(half.exporter, placed, half.start, half.end, now);
 }

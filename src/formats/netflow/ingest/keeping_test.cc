@@ -279,6 +279,13 @@ TEST_F(Keeping, EachRecordThatIsNotStoredIsCountedWithItsCause) {
   EXPECT_EQ(Counted("dropped_messages", "no template"), 3);
 }
 
+TEST_F(Keeping, ALateRefusalIsStoredEvenIfItsStartIsAbsurd) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{.flags = TH_SYN}, {.start = kSecond, .length = kT + kSecond, .flags = TH_SYN}});
+  RunUntil(kT + kMinute);
+  EXPECT_EQ(StoredFlows(kSpan), 2);
+}
+
 TEST_F(Keeping, RecordsThatNeverGetACatalogAreCounted) {
   Close();
   Send(0, {{.start = now_}});

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "formats/netflow/ingest/waiting_v1.h"
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/list_folder.h"
 #include "plumbing/base/log.h"
 
@@ -184,7 +185,7 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics)
     end_ = written_ = std::max<uint64_t>(end_, start + size);
   }
   // New entries could overwrite a file that was not listed.
-  if (error) throw Error("{}: {}", folder_.native(), error.message());
+  if (error) throw Unreadable("{}: {}", folder_.native(), error.message());
   synced_ = written_.load();
   written_mark_ = synced_mark_ = {.position = written_};
   for (const fs::directory_entry& file : listed) {
@@ -312,7 +313,7 @@ void WaitingLog::WriteTaken() {
 
 bool WaitingLog::Sync() {
   const absl::MutexLock syncing(&syncing_);
-  std::vector<Written>& owed = syncs_owed_;
+  std::vector<Written> owed = std::exchange(syncs_owed_, {});
   std::set<File> files;
   bool names = false;
   Mark mark;
@@ -332,10 +333,10 @@ bool WaitingLog::Sync() {
     if (names) SyncFolder(folder_);
   });
   if (sync_failed_) {
+    syncs_owed_ = std::move(owed);
     tally_in_doubt_ = true;
     return false;
   }
-  owed.clear();
   const absl::MutexLock lock(&mutex_);
   synced_mark_ = mark;
   synced_ = mark.position;
