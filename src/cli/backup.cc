@@ -120,7 +120,10 @@ void RunRestore(const BackupOptions& options) {
   } else if (options.without_backup) {
     fmt::print("The cluster has nothing to mend, and stays at version {}.\n", reply.version());
   } else {
-    fmt::print("The cluster has all that the backup holds, and stays at version {}.\n", reply.version());
+    fmt::print(
+        "The cluster has all that the backup holds, and stays at version {}. Expired versions come back only "
+        "in a new cluster.\n",
+        reply.version());
   }
   WarnOfLosses(reply);
 }

@@ -95,6 +95,8 @@ void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backu
       head.settings().settings().revision() < earlier.settings().settings().revision()) {
     throw Error("holds more than the cluster has, which must have lost it; restore it, or use a new folder");
   }
+  if (earlier.version() < head.horizon().version())
+    throw Error("holds only versions that have expired in the cluster; keep it, and use a new folder");
 }
 
 // Gives up, in `head`, the newest release of its chain that is lost, if one is.
@@ -130,7 +132,13 @@ BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> contro
     in_use.push_back(id);
     copied += archive.Keep(id) ? 1 : 0;
   });
-  replica.NoteInForce(head);
+  // The folder keeps what expires in the cluster, and a restore brings that back until the next review.
+  pb::Head whole = head;
+  if (earlier.has_map() && earlier.horizon().version() < head.horizon().version()) {
+    *whole.mutable_horizon() = earlier.horizon();
+    whole.mutable_horizon()->set_reviewed_at_us(head.ran_us());
+  }
+  replica.NoteInForce(whole);
   for (const std::string_view kind : {kStateBlob, kCatalogBlob})
     replica.DropUnused(kind, in_use, /*now=*/0, /*grace=*/0);
   return {.copied = copied, .lost = static_cast<size_t>(lossy.given_up_size() - head.given_up_size())};

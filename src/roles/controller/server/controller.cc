@@ -60,7 +60,8 @@ Controller::Controller(Parts parts)
                      elector_.ages().Note(stored);
                      return elector_.witnesses().Announce(stored, patience);
                    },
-               .agreed_time = [this] { return elector_.witnesses().clocks().Now(); }}),
+               .agreed_time = [this] { return elector_.witnesses().clocks().Now(); },
+               .own_settings = [this] { return NewestSettings(parts_.replica.Describe()); }}),
       history_(archive_, &parts_.replica.disk()),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),

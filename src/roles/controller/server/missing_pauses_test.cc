@@ -32,6 +32,17 @@ TEST(MissingPauses, AFlagThatWasTakenInLongAgoIsNoNewPauseButAnotherIs) {
   EXPECT_THAT(away.Agree(motion).pauses(), only_the_second);
 }
 
+TEST_F(Controllers, WithoutEtcdAPauseFromBeforeAResumeIsStillRefused) {
+  const uint64_t before = Client(Role::kOperator)->ChangeSettings(Pause()).revision();
+  const uint64_t after = Client(Role::kOperator)->ChangeSettings(Resume()).revision();
+  ASSERT_TRUE(
+      Eventually([&] { return NewestSettings(machines_[0].Describe()).settings().revision() == after; }));
+  etcd_.down = true;
+  Controller& controller = running_[0]->controller;
+  EXPECT_THROW(controller.ChangeSettingsOn({.revision = before}, Pause()), Outdated);
+  EXPECT_TRUE(controller.ChangeSettingsOn({.revision = after}, Pause()).policy().paused());
+}
+
 class OneEmptyAndOneAway : public Controllers {
  protected:
   void BeginTerm(const pb::Motion& last_at_the_absent) {

@@ -97,7 +97,11 @@ bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Arch
     return later.lineage() == earlier.lineage() && earlier.version() < later.horizon().version();
   };
   if (has_outlived(own, backup) || has_outlived(backup, own)) return !backup_is_later;
-  if (!backup_is_later && chains.own.Follow(own).Reaches(backup.release())) return true;
+  if (!backup_is_later) {
+    const Chain& chain = chains.own.Follow(own);
+    const bool cut_short = backup.lineage() == own.lineage() && !chain.lost().empty();
+    if (cut_short || chain.Reaches(backup.release())) return true;
+  }
   const std::string findings = DescribeFindings(ReadNewestMap(archive, own));
   if (!findings.empty() && !request.replace() && !chains.backup.Follow(backup).Reaches(own.release()))
     throw Error("the cluster has a map of its own, with {}; add --replace to discard it", findings);

@@ -156,6 +156,33 @@ TEST_F(Recovery, ABackupWhoseVersionsHaveExpiredReplacesNothingOfItsOwnCluster) 
   EXPECT_EQ(reply.files_lost(), 0);
 }
 
+TEST_F(Recovery, AFolderKeepsItsVersionsWhenTheyExpireInTheCluster) {
+  MemoryDisk outlived;
+  BackUp(outlived);
+  Publish({"b", "c"});
+  BackUp(backup_);
+  Archive archive(machines_.members, nullptr);
+  next_horizon_ = PlanHorizon(archive, registry_.Read().head.value, /*retention=*/0);
+  Publish({"d"});
+  ASSERT_EQ(registry_.Read().head.value.horizon().version(), 2);
+  EXPECT_THAT([&] { BackUp(outlived); }, FailsWith("use a new folder"));
+  BackUp(backup_);
+  Found();
+  EXPECT_EQ(Restore(backup_).restored_version(), 3);
+  EXPECT_TRUE(History(archive).FindVersion(registry_.Read().head.value, 1));
+}
+
+TEST_F(Recovery, AFileLostSinceTheBackupCostsNoLaterVersion) {
+  BackUp(backup_);
+  Publish({"b", "c"});
+  const std::string lost = registry_.Read().head.value.release();
+  Publish({"d"});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].disk.Remove(lost);
+  const pb::RestoreReply reply = Restore(backup_, /*replace=*/false);
+  EXPECT_EQ(reply.restored_version(), 3);
+  EXPECT_EQ(reply.files_lost(), 1);
+}
+
 TEST_F(Recovery, ANewClusterGetsExactlyWhatTheLastWholeBackupHad) {
   std::mt19937 random(1);
   for (int round = 0; round < 20; ++round) {

@@ -27,6 +27,12 @@ bool HaveSameEffect(const pb::Settings& a, const pb::Settings& b) {
          a.false_rate() == b.false_rate() && a.catalog_version() == b.catalog_version();
 }
 
+void RequireNoLaterResume(const pb::StoredSettings& stored, const Basis& basis) {
+  Command command;
+  command.set_pauses(true);
+  if (basis.exact || !stored.settings().policy().paused()) RequireNothingUndone(stored, basis, command);
+}
+
 }  // namespace
 
 SettingsEditor::SettingsEditor(Registry& registry, Archive& archive, Hooks hooks)
@@ -72,14 +78,12 @@ std::optional<pb::StoredSettings> SettingsEditor::PauseInEtcd(const Basis& basis
                                                               const pb::PauseFlag& pause) try {
   ++pauses_;
   const absl::Cleanup done = [&] { --pauses_; };
-  Command command;
-  command.set_pauses(true);
   for (int attempt = 1; attempt <= kAttempts; ++attempt) {
     const Snapshot snapshot = registry_.Read();
     pb::StoredSettings stored = snapshot.settings.value;
     if (!stored.has_settings()) break;
     if (HasTaken(stored, pause)) return stored;
-    if (basis.exact || !stored.settings().policy().paused()) RequireNothingUndone(stored, basis, command);
+    RequireNoLaterResume(stored, basis);
     TakePauses({&pause, 1}, stored);
     if (registry_.ChangeSettings(snapshot.settings, stored)) return stored;
   }
@@ -106,6 +110,8 @@ pb::Settings SettingsEditor::Pause(const Basis& basis) {
     } catch (const Unavailable& error) {
       LogDebug("a pause is confirmed without a revision, if at all", {{"cause", error.what()}});
     }
+  } else if (const pb::StoredSettings own = hooks_.own_settings(); !HasTaken(own, pause)) {
+    RequireNoLaterResume(own, basis);
   }
   try {
     archive_.Agree(motion);

@@ -21,6 +21,8 @@ class SettingsEditor {
     std::function<bool(const pb::StoredSettings&, Micros patience)> announce;
     std::function<Micros()> agreed_time;  // the time of day, for dates
     std::function<void(Micros)> sleep = [](Micros time) { SleepFor(time); };
+    // The newest on this controller's disk.
+    std::function<pb::StoredSettings()> own_settings = [] { return pb::StoredSettings(); };
   };
 
   // All must outlive the editor.
