@@ -8,7 +8,7 @@
 #include "questions/query/unknowns.h"
 #include "questions/traffic/catalog_history.h"
 #include "questions/traffic/discover.h"
-#include "roles/controller/members/rules.h"
+#include "roles/controller/limits/rules.h"
 
 namespace ripplemap {
 namespace {
@@ -82,7 +82,7 @@ void CheckExemptions(const pb::Catalog& wanted, const pb::Catalog& current, Cont
   if (std::ranges::count(wanted.adopt(), Rule::EXEMPT, &Rule::holds) == 0) return;
   std::set<std::string> idle;
   const std::shared_ptr<const pb::Map> map = control.GetMap(kNewestVersion);
-  for (const Rule& rule : controller::AdoptionRules(wanted).IdleExemptions(map->catalog().leases()))
+  for (const Rule& rule : controller::AdoptionRules(wanted).IdleExemptions(map->catalog()))
     idle.insert(controller::SubjectOf(rule));
   for (const Rule& rule : current.adopt()) {
     if (rule.holds() == Rule::EXEMPT) idle.erase(controller::SubjectOf(rule));

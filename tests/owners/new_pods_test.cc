@@ -41,6 +41,10 @@ TEST(PodTest, RequestsOfItsNodeAndOfANewPodAreSpared) {
   };
   EXPECT_TRUE(is_spared({Address()})) << "an exempt pod is starting";
   EXPECT_FALSE(is_spared({}));
+  plan.set_untold_since_us(SystemClock().Now() - kHour);
+  EXPECT_TRUE(is_spared({})) << "it may be an exempt pod that has been starting for long";
+  plan.set_told_pods(PackAddresses({Address::Parse(TestNetwork::kClientV4).value()}));
+  EXPECT_FALSE(is_spared({}));
   EXPECT_TRUE(is_spared({Address::Parse(TestNetwork::kClientV4).value()}));
   EXPECT_TRUE(is_spared({})) << "it has had an exempt caller";
 }

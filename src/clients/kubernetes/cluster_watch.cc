@@ -19,7 +19,8 @@ constexpr Micros kLongestPause = 4 * kSecond;
 // What the followers' threads have found.
 class Findings {
  public:
-  Findings(const pb::KubernetesCluster& cluster, const Clock& clock) : clock_(clock), estate_(cluster) {}
+  Findings(const pb::KubernetesCluster& cluster, const pb::Leases& known, const Clock& clock)
+      : clock_(clock), estate_(cluster, known) {}
 
   Follower::Sink SinkFor(size_t resource) {
     const std::string_view kind = kResources[resource].kind;
@@ -38,6 +39,13 @@ class Findings {
                   const absl::MutexLock lock(&mutex_);
                   vouched_[resource] = time;
                   problems_.erase(resource);
+                  listing_.erase(resource);
+                },
+            .lose_track =
+                [this, resource] {
+                  const absl::MutexLock lock(&mutex_);
+                  listing_.insert(resource);
+                  has_gap_ = true;
                 }};
   }
 
@@ -61,6 +69,7 @@ class Findings {
       report = estate_.TakeChanges(*slowest);
     }
     if (whole_sent_) report.set_vouched_until_us(*slowest - kKubeletLag);
+    report.set_has_gap(std::exchange(has_gap_, !listing_.empty()) && whole_sent_);
     if (!problems_.empty()) {
       report.set_problem(problems_.begin()->second);
     } else if (clock_.Now() - *slowest > 3 * Follower::kRound) {
@@ -77,6 +86,8 @@ class Findings {
   std::array<Micros, kResources.size()> vouched_ ABSL_GUARDED_BY(mutex_){};
   std::map<size_t, std::string> problems_ ABSL_GUARDED_BY(mutex_);
   Micros listed_at_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::set<size_t> listing_ ABSL_GUARDED_BY(mutex_);
+  bool has_gap_ ABSL_GUARDED_BY(mutex_) = false;  // some kind was being listed since the last report
   bool whole_sent_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
@@ -131,9 +142,9 @@ ApiAccess AccessTo(const pb::KubernetesCluster& cluster) {
   return {.server = cluster.server(), .authority_file = cluster.authority(), .token_file = cluster.token()};
 }
 
-void WatchCluster(const pb::KubernetesCluster& cluster, const Clock& clock,
+void WatchCluster(const pb::KubernetesCluster& cluster, pb::Leases known, const Clock& clock,
                   const std::function<void(pb::SourceReport)>& report, const std::stop_token& stop) {
-  Findings findings(cluster, clock);
+  Findings findings(cluster, std::exchange(known, {}), clock);
   std::vector<std::jthread> followers;
   for (size_t i = 0; i < kResources.size(); ++i) {
     followers.emplace_back(

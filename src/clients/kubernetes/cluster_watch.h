@@ -18,7 +18,8 @@ ApiAccess AccessTo(const pb::KubernetesCluster& cluster);
 
 // Follows a cluster until the stop, through any failure. It reports on the calling thread: the whole cluster
 // first, and then what changes, how far it is sure, and what keeps it from being surer.
-void WatchCluster(const pb::KubernetesCluster& cluster, const Clock& clock,
+// `known` has the workloads and instances that earlier watches found.
+void WatchCluster(const pb::KubernetesCluster& cluster, pb::Leases known, const Clock& clock,
                   const std::function<void(pb::SourceReport)>& report, const std::stop_token& stop);
 
 }  // namespace ripplemap::kubernetes

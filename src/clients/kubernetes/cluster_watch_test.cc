@@ -32,7 +32,7 @@ TEST(ClusterWatch, ReportsNothingUntilEveryKindIsListedAndSaysWhatStopsIt) {
     if (report.whole()) stage = kDown;
     if (report.problem().ends_with("503: shutting down")) stop.request_stop();
   };
-  WatchCluster(server.cluster(), clock, check, stop.get_token());
+  WatchCluster(server.cluster(), {}, clock, check, stop.get_token());
   EXPECT_EQ(whole_reports, 1);
 }
 
@@ -52,6 +52,28 @@ TEST(ClusterWatch, ABadConfigIsRefusedByItsField) {
   EXPECT_EQ(read().at(0).own_namespace(), "ripplemap");
   *config.mutable_controller()->add_kubernetes() = cluster;
   EXPECT_THAT(read, FailsWith("[1].name: \"\" is used twice"));
+}
+
+TEST(ClusterWatch, AListAfterGoneIsReportedAsAGap) {
+  std::atomic<bool> restarted = false;
+  const MockApi server([&](const httplib::Request& request, httplib::Response& response) {
+    const bool pods = request.path.ends_with("/pods");
+    if (pods && restarted && request.get_param_value("resourceVersion") == "1")
+      return Refuse(response, 410, "too old");
+    if (request.has_param("watch")) return;
+    response.body = pods && !restarted ? ListOf({SamplePod("db")}) : ListOf({}, "2");
+    if (request.path.ends_with("/namespaces")) response.body = ListOf({Named("shop", "")});
+  });
+  std::stop_source stop;
+  bool is_gone = false;
+  const auto check = [&](const pb::SourceReport& report) {
+    if (report.whole()) restarted = true;
+    if (is_gone && !report.has_gap()) stop.request_stop();
+    if (report.gone_instances().empty()) return;
+    is_gone = true;
+    EXPECT_TRUE(report.has_gap());
+  };
+  WatchCluster(server.cluster(), {}, ManualClock(1000 * kSecond), check, stop.get_token());
 }
 
 }  // namespace

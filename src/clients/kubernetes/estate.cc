@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/catalog/budgets.h"
 #include "engine/catalog/program_names.h"
 #include "plumbing/base/address.h"
 #include "plumbing/base/log.h"
@@ -80,7 +81,27 @@ bool Estate::Workload::Selects(const Labels& labels) const {
          });
 }
 
-Estate::Estate(pb::KubernetesCluster cluster) : cluster_(std::move(cluster)) {}
+Limits Estate::Workload::OfMakers() const {
+  Limits limits = heritage.limits;
+  for (const auto& [key, blueprint] : blueprints) limits.Tighten(blueprint.pods.limits);
+  return limits;
+}
+
+void Estate::Heritage::Add(Heritage more) {
+  limits.Tighten(more.limits);
+  origins.merge(more.origins);
+}
+
+Estate::Estate(pb::KubernetesCluster cluster, const pb::Leases& known) : cluster_(std::move(cluster)) {
+  absl::flat_hash_map<std::string, std::shared_ptr<const pb::Workload>> workloads;
+  for (const pb::Workload& workload : known.workloads())
+    workloads[workload.name()] = std::make_shared<const pb::Workload>(workload);
+  for (const pb::WorkloadInstance& pod : known.instances()) {
+    const auto& workload = workloads[pod.workload()];
+    if (workload && workload->kubernetes().cluster() == cluster_.name())
+      known_pods_[pod.pod_uid()] = workload;
+  }
+}
 
 void Estate::Put(std::string_view kind, const Json& object, Micros now) {
   if (kind == "Pod") return PutPod(object, now);
@@ -139,7 +160,8 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
   const Json metadata = object["metadata"];
   const std::string uid = metadata["uid"].String();
   MakerEntry& entry = makers_[uid];
-  if (entry.name_space.empty()) {
+  const bool is_new = entry.name_space.empty();
+  if (is_new) {
     entry.name_space = metadata["namespace"].String();
     entry.own = entry.workload = {std::string(kind), metadata["name"].String()};
     // Only a Job passes: a Deployment that an operator made is still a workload of its own.
@@ -149,10 +171,12 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
 
   const Json spec = object["spec"];
   const Json pods = kind == "CronJob" ? spec["jobTemplate"]["spec"]["template"] : spec["template"];
-  Blueprint& blueprint = Touch(entry.name_space, entry.workload)->second.blueprints[Key("", entry.own)];
+  Workload& workload = Touch(entry.name_space, entry.workload)->second;
+  Blueprint& blueprint = workload.blueprints[Key("", entry.own)];
   blueprint = {.kind = entry.workload.kind, .pods = TraitsOf(pods, LastingName(entry.workload))};
   blueprint.pods.limits.Tighten(LimitsOf(object));
   if (kind == "Job") return;  // its own labels and its selector are those of one run
+  if (is_new) workload.heritage.limits = {};
   blueprint.labels = metadata["labels"].Pairs();
   blueprint.selector =
       (kind == "ReplicationController" ? spec["selector"] : spec["selector"]["matchLabels"]).Pairs();
@@ -165,7 +189,9 @@ void Estate::RemoveMaker(const std::string& uid) {
   if (!EraseIfCurrent(uids_, Key(entry.name_space, entry.own), uid)) return;
   Workload& workload = Touch(entry.name_space, entry.workload)->second;
   const auto blueprint = workload.blueprints.extract(Key("", entry.own));
-  if (workload.blueprints.empty()) workload.orphans = blueprint.mapped().pods.limits;
+  const bool is_one_run =
+      entry.workload.kind == "CronJob" && uids_.contains(Key(entry.name_space, entry.workload));
+  if (!is_one_run) workload.heritage.limits.Tighten(blueprint.mapped().pods.limits);
 }
 
 void Estate::PutPod(const Json& pod, Micros now) {
@@ -203,7 +229,7 @@ void Estate::RemovePod(const std::string& uid, Micros now) {
 
 Estate::Workloads::iterator Estate::Touch(const std::string& name_space, const Maker& maker) {
   const std::string name = MapName(cluster_, name_space + "/" + LastingName(maker));
-  changed_workloads_.insert(name);
+  changed_workloads_.insert({name, name + kReleased});
   return workloads_.try_emplace(name, Workload{.name_space = name_space, .kind = maker.kind}).first;
 }
 
@@ -241,9 +267,11 @@ bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
   const bool released =
       !is_new && news.maker.kind == "Pod" && !before.workload->second.Selects(news.traits.labels);
   pod.workload = is_new || released ? Touch(news.name_space, WorkloadOf(news)) : before.workload;
+  if (is_new) Inherit(news, pod.workload);
   if (released) {
-    for (const auto& [key, blueprint] : before.workload->second.blueprints)
-      pod.workload->second.orphans.Tighten(blueprint.pods.limits);
+    const auto& [name, left] = *before.workload;
+    pod.workload->second.heritage.Add({left.OfMakers(), left.heritage.origins});
+    pod.workload->second.heritage.origins.insert(name);
   }
   std::list<Variant>& variants = pod.workload->second.variants;
   pod.variant = std::ranges::find(variants, news.traits, &Variant::traits);
@@ -264,8 +292,26 @@ bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
   return true;
 }
 
+void Estate::Inherit(const PodNews& news, Workloads::iterator workload) {
+  const auto known = known_pods_.extract(news.instance.pod_uid());
+  if (!known) return;
+  const pb::Workload& earlier = *known.mapped();
+  Heritage heritage = {.origins = {earlier.origins().begin(), earlier.origins().end()}};
+  heritage.origins.insert(earlier.name());
+  const bool is_unowned = news.maker.kind == "Pod" || WorkloadOf(news).kind != earlier.kubernetes().kind();
+  if (earlier.name() != workload->first || AwaitsMaker(news) ||
+      (is_unowned && !earlier.kubernetes().several_kinds())) {
+    if (earlier.kubernetes().has_makers_budget_ppm())
+      heritage.limits.budget_ppm = earlier.kubernetes().makers_budget_ppm();
+    heritage.limits.longest_request_ms = earlier.kubernetes().makers_longest_request_ms();
+    heritage.limits.has_custom_owner = earlier.watched_only();
+  }
+  workload->second.heritage.Add(std::move(heritage));
+  changed_workloads_.insert(workload->first);
+}
+
 void Estate::Continue(const pb::WorkloadInstance& before, pb::WorkloadInstance& after, Micros now) {
-  if (before.id() != after.id()) after.set_start_us(before.start_us());
+  if (before.id() != after.id() || !before.addresses().empty()) after.set_start_us(before.start_us());
   after.set_id(before.id());
   if (before.end_us() != 0) after.set_end_us(before.end_us());
   if (after.addresses().empty()) *after.mutable_addresses() = before.addresses();
@@ -290,6 +336,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   Traits all{.limits = LimitsIn(workload.name_space)};
   std::optional<Labels> pod_labels;
   std::optional<Labels> selector;
+  bool has_own_budget = false;
   const auto add = [&](const Traits& traits) {
     // A pod that was relabelled, to take it out of service, takes no label from the others.
     if (!pod_labels || workload.Selects(traits.labels)) KeepCommon(pod_labels, traits.labels);
@@ -297,6 +344,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
     all.ports.insert(traits.ports.begin(), traits.ports.end());
     all.probe_ports.insert(traits.probe_ports.begin(), traits.probe_ports.end());
     all.host_network |= traits.host_network;
+    has_own_budget |= traits.limits.budget_ppm.has_value();
   };
   Labels own_labels;
   std::set<std::string> kinds;
@@ -307,7 +355,19 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
     own_labels.insert(blueprint.labels.begin(), blueprint.labels.end());
   }
   for (const Variant& variant : workload.variants) add(variant.traits);
-  if (workload.blueprints.empty()) all.limits.Tighten(workload.orphans);
+  Heritage makers = {workload.OfMakers(), workload.heritage.origins};
+  if (workload.kind == "Pod" && name.ends_with(kReleased)) {
+    // No watch need have seen it go.
+    const std::string origin = name.substr(0, name.rfind(kReleased));
+    makers.Add({workloads_.contains(origin) ? workloads_.at(origin).OfMakers() : Limits(), {origin}});
+  }
+  makers.origins.erase(name);
+  all.limits.Tighten(makers.limits);
+  // One pod's short setting doesn't speak for another that has none.
+  const auto is_unset = [](const Variant& variant) { return variant.traits.limits.longest_request_ms == 0; };
+  if (makers.limits.longest_request_ms == 0 && LimitsIn(workload.name_space).longest_request_ms == 0 &&
+      std::ranges::any_of(workload.variants, is_unset))
+    all.limits.longest_request_ms = LongerRequest(0, all.limits.longest_request_ms);
   if (!all.limits.mistake.empty())
     LogWarning("exempt, since an annotation can't be read",
                {{"workload", name}, {"why", all.limits.mistake}});
@@ -322,6 +382,8 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   described.mutable_labels()->insert(labels.begin(), labels.end());
   if (all.limits.budget_ppm) described.set_budget_ppm(*all.limits.budget_ppm);
   described.set_longest_request_ms(all.limits.longest_request_ms);
+  described.mutable_origins()->Assign(makers.origins.begin(), makers.origins.end());
+  described.set_watched_only(all.limits.has_custom_owner && !has_own_budget);
   routes_.Describe(described, all.ports);
   AddPorts(all.ports, *described.mutable_ports());
   described.mutable_probe_ports()->Assign(all.probe_ports.begin(), all.probe_ports.end());
@@ -330,6 +392,8 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   details.set_namespace_name(workload.name_space);
   details.set_kind(workload.kind);
   details.set_several_kinds(kinds.size() > 1);
+  if (makers.limits.budget_ppm) details.set_makers_budget_ppm(*makers.limits.budget_ppm);
+  details.set_makers_longest_request_ms(makers.limits.longest_request_ms);
   details.set_host_network(all.host_network);
   details.mutable_pod_labels()->insert(pod_labels->begin(), pod_labels->end());
   if (selector) details.mutable_selector()->insert(selector->begin(), selector->end());
@@ -350,6 +414,7 @@ pb::SourceReport Estate::TakeChanges(Micros vouched) {
   for (const std::string& name : std::exchange(changed_workloads_, {})) {
     const auto workload = workloads_.find(name);
     if (workload == workloads_.end()) continue;
+    if (workload->second.variants.empty()) workload->second.heritage = {};
     if (workload->second.blueprints.empty() && workload->second.variants.empty()) {
       workloads_.erase(workload);
       report_.add_gone_workloads(name);

@@ -44,7 +44,9 @@ std::string MapName(const pb::KubernetesCluster& cluster, std::string_view name)
 // for a change doesn't grow with the cluster. Not thread-safe.
 class Estate {
  public:
-  explicit Estate(pb::KubernetesCluster cluster);
+  // `known` is from earlier watches. It tells the limits of the pods whose makers are gone or have let them
+  // go.
+  explicit Estate(pb::KubernetesCluster cluster, const pb::Leases& known = {});
 
   void Put(std::string_view kind, const Json& object, Micros now);
   void Remove(std::string_view kind, const std::string& uid, Micros now);
@@ -67,14 +69,22 @@ class Estate {
     Traits traits;
     size_t pods = 0;
   };
+  // What pods keep of the workloads that they were of.
+  struct Heritage {
+    Limits limits;
+    std::set<std::string> origins;
+
+    void Add(Heritage more);
+  };
   struct Workload {
     std::string name_space;
     std::string kind;
     std::map<std::string, Blueprint> blueprints;  // by KIND/NAME
     std::list<Variant> variants;
-    Limits orphans;  // of its last blueprint, for the pods that outlast that
+    Heritage heritage;  // until it has no pods. A new maker also ends the limits
 
     bool Selects(const Labels& labels) const;
+    Limits OfMakers() const;
   };
   using Workloads = std::map<std::string, Workload>;
   struct Pod {
@@ -111,6 +121,7 @@ class Estate {
   // Returns false to keep the news back.
   bool Settle(const std::string& uid, PodNews& news, Micros vouched);
   void Continue(const pb::WorkloadInstance& before, pb::WorkloadInstance& after, Micros now);
+  void Inherit(const PodNews& news, Workloads::iterator workload);
   void Leave(const Pod& pod);
   pb::Workload Describe(const std::string& name, const Workload& workload) const;
   Limits LimitsIn(const std::string& name_space) const;
@@ -127,6 +138,7 @@ class Estate {
   std::deque<std::pair<Micros, std::string>> ended_makers_;
   std::vector<std::string> reported_dead_;
   Workloads workloads_;
+  absl::flat_hash_map<std::string, std::shared_ptr<const pb::Workload>> known_pods_;  // until they are listed
   Routes routes_;
   std::map<std::string, std::optional<pb::SourceHost>> changed_hosts_;
   std::set<std::string> changed_workloads_;

@@ -318,5 +318,93 @@ TEST_F(EstateTest, ANamedClusterPrefixesItsNamesAndASilentNodeIsInDoubt) {
   EXPECT_THAT(Take().gone_hosts(), ElementsAre("west/node1"));
 }
 
+class FailingOver : public EstateTest {
+ protected:
+  void FailOver() {
+    Take(0);
+    pb::Leases known;
+    for (const auto& [name, workload] : std::exchange(workloads_, {})) *known.add_workloads() = workload;
+    for (const auto& [id, instance] : instances_) *known.add_instances() = instance;
+    estate_.emplace(Cluster(), known);
+    Put("Namespace", Named("shop", ""));
+  }
+  static Object Released() {
+    Object pod = PodOf("orders", "sick");
+    pod["metadata"]["labels"]["app"] = "debug";
+    pod["metadata"].erase("ownerReferences");
+    pod["metadata"]["generateName"] = "orders-7d9f8-";
+    return pod;
+  }
+
+  const Object exempt_ = Annotated(SampleDeployment("orders"), "exempt");
+};
+
+TEST_F(FailingOver, APodThatWasReleasedUnseenHasItsOriginsLimits) {
+  Put("Pod", Released());
+  EXPECT_EQ(BudgetOf("shop/orders-released"), -1);
+  EXPECT_THAT(workloads_["shop/orders-released"].origins(), ElementsAre("shop/orders"));
+  Put("Deployment", exempt_);
+  EXPECT_EQ(BudgetOf("shop/orders-released"), 0);
+}
+
+TEST_F(FailingOver, APodKeepsTheExemptionOfAMakerThatIsGone) {
+  for (const Object& pod : {PodOf("orders", "sick"), Released()}) {
+    Put("Deployment", exempt_);
+    Put("Pod", PodOf("orders", "sick"));
+    for (int term = 0; term < 3; ++term) {
+      FailOver();
+      Put("Pod", pod);
+      Take(0);
+      EXPECT_EQ(BudgetOf(instances_["sick"].workload()), 0);
+    }
+  }
+}
+
+TEST_F(FailingOver, AnExemptionThatWasLiftedBetweenTwoLeadersIsLifted) {
+  Put("Deployment", exempt_);
+  Put("Pod", PodOf("orders", "a"));
+  FailOver();
+  Put("Deployment", SampleDeployment("orders"));
+  Put("Pod", PodOf("orders", "a"));
+  EXPECT_EQ(BudgetOf("shop/orders"), -1);
+}
+
+TEST_F(EstateTest, WhatACustomResourceOwnsIsOnlyWatchedUntilItHasABudgetOfItsOwn) {
+  Object owned = MadeBy(SampleDeployment("queue"), "Kafka", "main");
+  owned["metadata"]["ownerReferences"][0]["apiVersion"] = "kafka.example.io/v1";
+  Object pod = PodOf("orders", "a");
+  pod["metadata"]["ownerReferences"][0]["apiVersion"] = "apps/v1";
+  Put("Deployment", owned);
+  Put("Pod", pod);
+  Take(0);
+  EXPECT_TRUE(workloads_["shop/queue"].watched_only());
+  EXPECT_FALSE(workloads_.at("shop/orders").watched_only());
+  Put("Deployment", Annotated(owned, "full"));
+  Take(0);
+  EXPECT_FALSE(workloads_["shop/queue"].watched_only());
+}
+
+TEST_F(EstateTest, OnePodsShortLongestRequestDoesNotReplaceAnothersDefault) {
+  Put("Pod", Annotated(PodOf("orders", "a"), "2ms", "ripplemap.io/longest-request"));
+  Take(0);
+  EXPECT_EQ(workloads_["shop/orders"].longest_request_ms(), 2);
+  Put("Pod", PodOf("orders", "b"));
+  Take(0);
+  EXPECT_EQ(workloads_["shop/orders"].longest_request_ms(), 0);
+}
+
+TEST(StartOf, IsWhenAPodThatWaitedFirstRan) {
+  Object pod = SamplePod("db");
+  const auto start = [&] { return StartOf(JsonParser().Parse(pod.dump())) / kSecond; };
+  Object& container = pod["status"]["containerStatuses"][0];
+  container["state"]["running"]["startedAt"] = "1970-01-01T00:10:00Z";
+  EXPECT_EQ(start(), 600);
+  container["restartCount"] = 1;
+  container["lastState"]["terminated"]["startedAt"] = "1970-01-01T00:05:00Z";
+  EXPECT_EQ(start(), 300);
+  container["restartCount"] = 2;
+  EXPECT_EQ(start(), 100) << "its first run is not on record";
+}
+
 }  // namespace
 }  // namespace ripplemap::kubernetes

@@ -54,6 +54,7 @@ void Follower::Step() {
 
 void Follower::List() {
   const Micros began = clock_.Now();
+  sink_.lose_track();
   absl::flat_hash_set<std::string> listed;
   version_ = ListAll(
       api_, path_,

@@ -26,6 +26,8 @@ class Follower {
     std::function<void(const std::string& uid)> remove;
     // Every change that the server had made by then has been handed over.
     std::function<void(Micros time)> vouch;
+    // A list begins. The next time that is vouched for says nothing of what came and went since the last.
+    std::function<void()> lose_track;
   };
 
   Follower(ApiClient& api, std::string path, Sink sink, const Clock& clock,

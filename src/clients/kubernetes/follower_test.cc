@@ -57,12 +57,14 @@ class FollowerTest : public testing::Test {
   ApiClient api_{server_.access()};
   std::set<std::string> present_;
   Micros vouched_ = 0;
+  int lists_ = 0;
   Follower follower_{
       api_,
       "/api/v1/pods",
       {.put = [this](const Json& object) { present_.insert(object["metadata"]["uid"].String()); },
        .remove = [this](const std::string& uid) { present_.erase(uid); },
-       .vouch = [this](Micros time) { vouched_ = time; }},
+       .vouch = [this](Micros time) { vouched_ = time; },
+       .lose_track = [this] { ++lists_; }},
       clock_};
 };
 
@@ -71,6 +73,7 @@ TEST_F(FollowerTest, AQuietWatchVouchesForItsTime) {
   Step({{WatchFrom("10"), "", Follower::kRound}, quorum_});
   EXPECT_EQ(vouched_, kStart + 2800 * kMillisecond);
   EXPECT_THAT(present_, ElementsAre("a", "b"));
+  EXPECT_EQ(lists_, 1);
 }
 
 TEST_F(FollowerTest, AWatchThatIsBusyToItsEndVouchesOnlyWithABookmark) {

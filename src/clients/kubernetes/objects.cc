@@ -42,6 +42,10 @@ std::vector<Json> ContainersOf(const Json& pod) {
   return AllContainers(pod["spec"], "containers", "initContainers");
 }
 
+std::vector<Json> StatusesOf(const Json& pod) {
+  return AllContainers(pod["status"], "containerStatuses", "initContainerStatuses");
+}
+
 void AddProbePorts(const Json& container, std::set<uint32_t>& ports) {
   for (const char* probe : {"livenessProbe", "readinessProbe", "startupProbe"}) {
     for (const char* method : {"httpGet", "tcpSocket", "grpc"}) {
@@ -53,6 +57,15 @@ void AddProbePorts(const Json& container, std::set<uint32_t>& ports) {
       }
     }
   }
+}
+
+bool HasCustomOwner(const Json& metadata) {
+  // The groups of the built-in kinds that make pods have no domain, and a custom one must have one.
+  const auto is_custom = [](const Json& owner) {
+    return owner["controller"].IsTrue() && owner["apiVersion"].Text().find('.') != std::string_view::npos;
+  };
+  return metadata["labels"][kRevisionHashes[1]].Exists() ||
+         std::ranges::any_of(metadata["ownerReferences"].Items(), is_custom);
 }
 
 uint32_t ParseLongestRequest(const std::string& text) {
@@ -71,11 +84,12 @@ void Limits::Tighten(const Limits& other) {
   if (other.budget_ppm) budget_ppm = std::min(*other.budget_ppm, budget_ppm.value_or(kFullBudgetPpm));
   longest_request_ms = std::max(longest_request_ms, other.longest_request_ms);
   if (mistake.empty()) mistake = other.mistake;
+  has_custom_owner |= other.has_custom_owner;
 }
 
 Limits LimitsOf(const Json& object) {
   const Json annotations = object["metadata"]["annotations"];
-  Limits limits;
+  Limits limits = {.has_custom_owner = HasCustomOwner(object["metadata"])};
   try {
     if (annotations[kBudget].Exists())
       limits.budget_ppm = ParseBudgetShare(kBudget, annotations[kBudget].String());
@@ -122,7 +136,7 @@ Maker MakerOf(const Json& object, std::string_view kind) {
   // A pod that its controller has let go would otherwise have that one's name.
   for (const char* hash : {kRevisionHashes[0], kRevisionHashes[1], "controller-revision-hash"}) {
     if (kind == "Pod" && metadata["labels"][hash].Exists())
-      return {itself.kind, Without(itself.name, "-" + metadata["labels"][hash].String()) + "-released"};
+      return {itself.kind, Without(itself.name, "-" + metadata["labels"][hash].String()) + kReleased};
   }
   return itself;
 }
@@ -172,15 +186,31 @@ std::set<Port> HostPortsOf(const Json& pod) {
 }
 
 Micros StartOf(const Json& pod) {
-  const Micros start = pod["status"]["startTime"].Time();
-  return start != 0 ? start : pod["metadata"]["creationTimestamp"].Time();
+  const Micros accepted = pod["status"]["startTime"].Time();
+  if (accepted == 0) return pod["metadata"]["creationTimestamp"].Time();
+  // It may wait for its volumes for any time after that. Only the last two runs of a container are on record.
+  std::optional<Micros> first;
+  for (const Json& container : StatusesOf(pod)) {
+    const auto restarts = container["restartCount"].Number();
+    const Json last = container["lastState"]["terminated"];
+    const Json state = container["state"];
+    if (restarts == 0 && state["waiting"].Exists() && !last.Exists()) continue;
+    const Json run =
+        restarts > 0 || last.Exists() ? last : state[state["running"].Exists() ? "running" : "terminated"];
+    const bool is_first = restarts == 0 || (restarts == 1 && !state["waiting"].Exists());
+    const Micros started = is_first ? run["startedAt"].Time() : 0;
+    first = std::min(started, first.value_or(started));
+  }
+  const Json sandbox = ConditionOf(pod, "PodReadyToStartContainers");
+  if (!first && sandbox["status"].Text() == "True") first = sandbox["lastTransitionTime"].Time();
+  return std::max(accepted, first.value_or(0));
 }
 
 Micros EndOf(const Json& pod, Micros now) {
   const std::string_view phase = pod["status"]["phase"].Text();
   if (phase != "Succeeded" && phase != "Failed") return 0;
   Micros end = 0;
-  for (const Json& container : AllContainers(pod["status"], "containerStatuses", "initContainerStatuses")) {
+  for (const Json& container : StatusesOf(pod)) {
     const Micros finished = container["state"]["terminated"]["finishedAt"].Time();
     if (finished <= 0) return now;
     end = std::max(end, finished + kSecond);  // the API drops the fraction

@@ -10,6 +10,9 @@
 
 namespace ripplemap::kubernetes {
 
+// Ends the name of a pod that its controller has let go.
+inline constexpr const char* kReleased = "-released";
+
 struct Port {
   uint32_t number = 0;
   bool udp = false;
@@ -20,7 +23,8 @@ struct Port {
 struct Limits {
   std::optional<uint32_t> budget_ppm;
   uint32_t longest_request_ms = 0;
-  std::string mistake;  // why one can't be read. The budget is then 0
+  std::string mistake;            // why one can't be read. The budget is then 0
+  bool has_custom_owner = false;  // whose annotations can't be read
 
   // Keeps the stricter of each.
   void Tighten(const Limits& other);

@@ -7,21 +7,6 @@
 namespace ripplemap {
 namespace {
 
-// Whether the operator's file gives one of the instance's sockets to a service.
-bool IsOverruled(const InstanceLease& lease, const ListedCatalog& listed) {
-  for (const ServiceId service : listed.ServicesOn(lease.host)) {
-    for (const ServiceSocket& socket : listed.InstanceSockets(service, lease.host)) {
-      if (std::ranges::count(lease.addresses, socket.address) > 0) return true;
-      if (socket.shared || listed.IsContainers(socket.address)) continue;
-      for (const pb::WorkloadPort& port : lease.data.host_ports()) {
-        const auto other = port.udp() ? pb::Catalog::Listener::TCP : pb::Catalog::Listener::UDP;
-        if (port.port() == socket.port && socket.protocol != other) return true;
-      }
-    }
-  }
-  return false;
-}
-
 template <typename Message>
 void CopySince(uint64_t serial, const LeaseBook::Shelf<Message>& shelf,
                google::protobuf::RepeatedPtrField<Message>& list) {
@@ -30,6 +15,20 @@ void CopySince(uint64_t serial, const LeaseBook::Shelf<Message>& shelf,
 }
 
 }  // namespace
+
+ServiceId ListedAtSocketOf(const pb::WorkloadInstance& instance, HostId host, const ListedCatalog& listed) {
+  for (const ServiceId service : listed.ServicesOn(host)) {
+    for (const ServiceSocket& socket : listed.InstanceSockets(service, host)) {
+      if (std::ranges::count(instance.addresses(), socket.address, Address::Parse) > 0) return service;
+      if (socket.shared || listed.IsContainers(socket.address)) continue;
+      for (const pb::WorkloadPort& port : instance.host_ports()) {
+        const auto other = port.udp() ? pb::Catalog::Listener::TCP : pb::Catalog::Listener::UDP;
+        if (port.port() == socket.port && socket.protocol != other) return service;
+      }
+    }
+  }
+  return kNoService;
+}
 
 void LeaseBook::SetCatalog(const Catalog& catalog) {
   catalog_ = std::make_shared<const Catalog>(catalog.WithLeases(nullptr));
@@ -115,7 +114,9 @@ void LeaseBook::Index(Entry<pb::WorkloadInstance>& entry, bool present) {
   for (const std::string& text : lease.data.addresses()) {
     if (const auto address = Address::Parse(text)) lease.addresses.push_back(*address);
   }
-  if (lease.service == kNoService || lease.host == kNoHost || IsOverruled(lease, catalog_->listed())) return;
+  if (lease.service == kNoService || lease.host == kNoHost ||
+      ListedAtSocketOf(lease.data, lease.host, catalog_->listed()) != kNoService)
+    return;
   entry.placed = std::make_shared<const InstanceLease>(std::move(lease));
   entry.data = {entry.placed, &entry.placed->data};
   index_.Add(entry.placed);

@@ -81,6 +81,9 @@ class LeaseBook {
   std::shared_ptr<const Catalog> catalog_;
 };
 
+// The service to which the operator's file gives one of the instance's sockets on the host, or kNoService.
+ServiceId ListedAtSocketOf(const pb::WorkloadInstance& instance, HostId host, const ListedCatalog& listed);
+
 // The catalog as a published map has it.
 pb::Catalog PublishedCatalog(const LeaseBook& book);
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "engine/catalog/host_ports.h"
+
 namespace ripplemap {
 namespace {
 
@@ -38,6 +40,19 @@ Destination SocketOf(const pb::Workload::Shared& shared) {
 const auto& HostPortsOf(const InstanceLease& lease, const pb::Workload* workload) {
   const bool all = workload != nullptr && workload->kubernetes().host_network() && lease.addresses.empty();
   return all ? workload->ports() : lease.data.host_ports();
+}
+
+// Whether a call to that address of a host reaches the port. As in the kernel, the very address wins.
+bool Reaches(const Address& address, const pb::WorkloadPort& port, const LeaseIndex::Leases& on_host,
+             const LeaseTerm& time) {
+  if (port.address().empty()) return true;
+  if (const Address own = AddressOf(port); own != Address()) return own == address;
+  return std::ranges::none_of(on_host, [&](const auto& lease) {
+    return lease->term.Overlaps(time) &&
+           std::ranges::any_of(lease->data.host_ports(), [&](const auto& other) {
+             return other.port() == port.port() && other.udp() == port.udp() && AddressOf(other) == address;
+           });
+  });
 }
 
 template <typename Key, typename List, typename Test>
@@ -170,8 +185,13 @@ void LeaseIndex::Finish(const ListedCatalog& listed) {
         }
       };
       for (const pb::WorkloadPort& port : workload->ports()) add(lease->addresses, port);
-      for (const pb::WorkloadPort& port : HostPortsOf(*lease, workload.get()))
-        add(listed.OwnAddresses(id), port);
+      for (const pb::WorkloadPort& port : HostPortsOf(*lease, workload.get())) {
+        std::vector<Address> addresses = listed.OwnAddresses(id);
+        std::erase_if(addresses, [&](const Address& address) {
+          return !Reaches(address, port, host.leases, {.start = LeaseTerm::kOpen - 1});
+        });
+        add(addresses, port);
+      }
     }
     SortOnce(host.services);
     for (auto& [service, sockets] : host.sockets) SortOnce(sockets);
@@ -227,7 +247,9 @@ ServiceId LeaseIndex::FindAtHostPort(HostId host, const Destination& to, const L
   Contest<InstanceLease> contest("", time);
   for (const auto& lease : entry->leases) {
     for (const pb::WorkloadPort& port : HostPortsOf(*lease, services.Find(lease->service)->workload.get())) {
-      if (port.port() == to.port && port.udp() == to.udp) contest.Enter(*lease, "");
+      if (port.port() == to.port && port.udp() == to.udp &&
+          (to.address == Address() || Reaches(to.address, port, entry->leases, time)))
+        contest.Enter(*lease, "");
     }
   }
   return contest.holder().entry == nullptr ? kNoService : contest.holder().entry->service;

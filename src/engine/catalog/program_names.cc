@@ -44,6 +44,19 @@ std::string WorkloadOfPod(const std::string& name) {
   return is_pods ? match.str(1) : name;
 }
 
+std::string WorkloadOfContainer(const std::string& name, const std::string& pod) {
+  static const std::regex kOfDeployment(".+-[bcdfghj-np-tv-xz24-9]{7,10}-[bcdfghj-np-tv-xz24-9]{5}");
+  return !pod.empty() || std::regex_match(name, kOfDeployment) ? WorkloadOfPod(name) : name;
+}
+
+bool IsLastingUnit(const std::string& unit) {
+  // As systemd-run names them, and as a socket with Accept=yes names that of each connection.
+  static const std::regex kOfOneRun(
+      R"((run-(r[0-9a-f]{16,}|u?\d+|p\d+-i\d+)|.+@\d+(-\d+)?-.+:\d+-.+:\d+|.+@\d+(-\d+)?-\d+(_\d+)?-\d+)\.service)");
+  const bool may_pass = unit.starts_with("run-") || unit.find('@') != std::string::npos;
+  return unit.ends_with(kServiceUnit) && !(may_pass && std::regex_match(unit, kOfOneRun));
+}
+
 bool IsContainerId(const std::string& container) {
   return container.size() >= kShortIdBytes &&
          container.find_first_not_of("0123456789abcdef") == std::string::npos;

@@ -18,6 +18,13 @@ bool MatchesPattern(std::string_view pattern, std::string_view name);
 // name comes back as it is.
 std::string WorkloadOfPod(const std::string& name);
 
+// The same for a container's host name, given its pod's UID. With none, only a name that has both of a
+// Deployment's drawn parts is cut, since one alone may be a word, as in blog-httpd.
+std::string WorkloadOfContainer(const std::string& name, const std::string& pod);
+
+// Whether the unit is a service whose next run has the same name.
+bool IsLastingUnit(const std::string& unit);
+
 // Whether a container is known only by its ID, which changes whenever it is made anew.
 bool IsContainerId(const std::string& container);
 

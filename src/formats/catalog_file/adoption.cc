@@ -1,6 +1,7 @@
 #include "formats/catalog_file/adoption.h"
 
 #include <algorithm>
+#include <regex>
 #include <set>
 
 #include "engine/catalog/program_names.h"
@@ -30,6 +31,12 @@ const std::map<std::string, std::set<std::string>> kColumns = {
     {"skip",
      {"address", "addresses", "ip", "ips", "ipaddress", "ipaddresses", "site", "datacenter", "datacentre"}},
 };
+
+// These may well say where a row's program runs, though they choose nothing.
+const std::set<std::string> kPlaceColumns = {
+    "parent",    "device",       "devicename", "virtualmachine", "vm",         "node",
+    "computer",  "computername", "machine",    "instance",       "runson",     "address",
+    "addresses", "ip",           "ips",        "ipaddress",      "ipaddresses"};
 
 // "" for a label's column.
 std::string FieldOf(const std::string& title) {
@@ -87,10 +94,58 @@ void ReadRow(const CsvRow& header, const CsvRow& row, pb::Catalog& catalog) {
   if (choosers == 0 && !fields.contains("holds")) return;  // it runs nowhere that we watch
   // A host's name for itself is not that of its every program.
   if (choosers == 1 && fields.contains("host")) make_label("name", "application");
+  if (!fields.contains("host") && fields.contains("holds") &&
+      FoldKey(fields["holds"]) == kHolds[Rule::ALLOW]) {
+    for (size_t i = 0; i < header.size(); ++i) {
+      if (!row[i].empty() && kPlaceColumns.contains(FoldTitle(header[i])))
+        throw Error(
+            R"(allows holds on every host, but "{}" seems to name one. Give it a "host", which may be *)",
+            header[i]);
+    }
+  }
   Rule rule;
   *rule.mutable_labels() = labelled.labels();
   AddRules(fields, rule, catalog);
 }
+
+// A cell that only looks like a host would fit none, and leave its programs to a wider rule.
+std::string ParseHost(const std::string& text) {
+  static const std::regex kPlaceholder("n/a|tb[acd]|none|null|unknown|all|any|various|-+", std::regex::icase);
+  std::string host = ParseName(text);
+  if (host.find_first_of(" ?[]{}()<>|&+=\"'\\") != std::string::npos || std::regex_match(host, kPlaceholder))
+    throw Error("\"{:.40}\" is not a host's name. Put commas between hosts; the only wildcard is *", host);
+  return host;
+}
+
+// For each field the first rule counts, so the later of two such rows would be ignored.
+class Agreement {
+ public:
+  void Add(const Rule& rule) {
+    Rule& first =
+        by_choice_
+            .try_emplace({FoldCase(rule.host()), rule.unit(), rule.container(), rule.command(), rule.port()},
+                         rule)
+            .first->second;
+    const auto differ = [](const auto& a, const auto& b, const auto& unset) {
+      return a != unset && b != unset && a != b;
+    };
+    // An empty cell means `watch`, which another row's `allow` must not overrule.
+    const bool widens = (first.holds() == Rule::ALLOW) != (rule.holds() == Rule::ALLOW);
+    const char* field = widens || differ(first.holds(), rule.holds(), Rule::UNSAID) ? "holds"
+                        : differ(first.name(), rule.name(), "")                     ? "name"
+                        : differ(first.longest_request_ms(), rule.longest_request_ms(), 0U)
+                            ? kLongestRequestField
+                            : nullptr;
+    if (field != nullptr) {
+      throw Error("chooses the same programs as an earlier row, but differs in `{}`{}", field,
+                  rule.host().empty() ? R"(. If a column has their hosts, title it "host")" : "");
+    }
+    first.MergeFrom(rule);
+  }
+
+ private:
+  std::map<std::tuple<std::string, std::string, std::string, std::string, uint32_t>, Rule> by_choice_;
+};
 
 void SetField(const std::string& field, const std::string& text, Rule& rule) {
   pb::Catalog::Service service;
@@ -124,7 +179,7 @@ void AddRules(const Fields& fields, Rule rule, pb::Catalog& catalog) {
       if (SplitList(text).empty()) throw Error("is empty");
       if (field == "host") {
         hosts = SplitList(text);
-        for (std::string& host : hosts) host = ParseName(host);
+        for (std::string& host : hosts) host = ParseHost(host);
       } else if (field == "port") {
         ports.clear();
         for (const Listener& listener : ParsePorts(text)) ports.insert(listener.port());
@@ -168,10 +223,15 @@ Tree WriteRule(const Rule& rule) {
 
 void ReadCmdb(const std::string& text, pb::Catalog& catalog) {
   CsvRow header;
+  Agreement agreement;
   const int before = catalog.adopt_size();
   if (!ReadRows(
           text, IsHeader, [&](const CsvRow& titles) { CheckHeader(header = titles); },
-          [&](const CsvRow& row) { ReadRow(header, row, catalog); }))
+          [&](const CsvRow& row) {
+            const int first = catalog.adopt_size();
+            ReadRow(header, row, catalog);
+            for (int i = first; i < catalog.adopt_size(); ++i) agreement.Add(catalog.adopt(i));
+          }))
     throw Error("found no header row with a column of hosts, units, containers or ports, and one more");
   if (catalog.adopt_size() == before) throw Error("no row names a host, a unit, a container or a port");
 }

@@ -58,5 +58,22 @@ TEST(CmdbExport, AHostsRowNamesNoServiceAndABusinessUnitChoosesNone) {
               FailsWith("export.csv: row 2: host: its formula"));
 }
 
+TEST(CmdbExport, RowsThatChooseTheSameProgramsMustAgree) {
+  for (const char* rows : {"db,t,80,allow\ndb,p,80,watch", "db,t,80,allow\ndb,p,80,", "a,t,80,\nb,p,80,"}) {
+    EXPECT_THAT([&] { RulesOfExport(std::string("name,where,port,holds\n") + rows); },
+                FailsWith("row 3: chooses the same programs as an earlier row"));
+    EXPECT_EQ(RulesOfExport(std::string("name,host,port,holds\n") + rows).size(), 2);
+  }
+  EXPECT_EQ(RulesOfExport("name,where,port,holds\ndb,t,80,allow\ndb,p,80,allow").size(), 2);
+  EXPECT_THAT([] { RulesOfExport("name,Device,port,holds\ndb,test1,80,allow"); },
+              FailsWith("allows holds on every host"));
+}
+
+TEST(CmdbExport, ACellThatCannotBeAListOfHostsIsRefused) {
+  for (const std::string cell : {"db1 db2", "db1 (old)", "db[1-3]", "db1|db2", "N/A"})
+    EXPECT_THAT([&] { RulesOfExport("holds,host\nexempt," + cell); }, FailsWith("is not a host's name"));
+  EXPECT_EQ(RulesOfExport("holds,host\nexempt,\"db_1.example.com, pg-*\"").size(), 2);
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <utf8proc.h>
 
+#include "engine/catalog/host_ports.h"
 #include "engine/catalog/pods.h"
 
 namespace ripplemap {
@@ -22,10 +23,12 @@ std::string Printable(std::string_view name) {
   return text;
 }
 
-bool IsContainer(const std::string& listed, const std::string& running) {
+bool IsContainer(const std::string& listed, const OwnerRecord& owner) {
+  const std::string& running = owner.container;
   if (IsContainerId(listed) && IsContainerId(running))
     return listed.starts_with(running) || running.starts_with(listed);
-  return MatchesPattern(listed, running) || (running.starts_with(listed) && WorkloadOfPod(running) == listed);
+  return MatchesPattern(listed, running) ||
+         (running.starts_with(listed) && WorkloadOfContainer(running, owner.pod) == listed);
 }
 
 // `running` is longer than the kernel's name for it if the agent found the rest.
@@ -43,27 +46,26 @@ bool IsCommand(const std::string& listed, const std::string& running) {
 // A scope's name changes with each login or run, so the command is the better name there.
 std::string NameOf(const OwnerRecord& owner) {
   if (!owner.container.empty()) return Printable(owner.container);
-  return Printable(owner.unit.ends_with(kServiceUnit) || owner.command.empty() ? owner.unit : owner.command);
+  return Printable(IsLastingUnit(owner.unit) || owner.command.empty() ? owner.unit : owner.command);
 }
 
 bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
   if (const std::string& unit = program.unit(); !unit.empty())
     return MatchesPattern(unit, owner.unit) || MatchesPattern(unit + std::string(kServiceUnit), owner.unit);
-  if (!program.container().empty()) return IsContainer(program.container(), owner.container);
+  if (!program.container().empty()) return IsContainer(program.container(), owner);
   return !program.command().empty() && IsCommand(program.command(), owner.command);
 }
 
 bool IsInstance(const pb::WorkloadInstance& lease, const OwnerRecord& owner) {
   if (!lease.pod_uid().empty() || !owner.pod.empty()) return lease.pod_uid() == owner.pod;
   if (IsKnownByPorts(lease)) {
-    const auto is_port = [](const ListenerRecord& socket, const pb::WorkloadPort& port) {
-      return socket.port == port.port() && socket.udp == port.udp();
-    };
     const auto has = [&](const std::vector<ListenerRecord>& sockets) {
-      return std::ranges::find_first_of(sockets, lease.host_ports(), is_port) != sockets.end();
+      return std::ranges::find_first_of(sockets, lease.host_ports(), IsBoundAs<ListenerRecord>) !=
+             sockets.end();
     };
     return has(owner.listeners) && !has(owner.learned) && !has(owner.taken);
   }
+  if (!lease.unit().empty() && !owner.container.empty()) return false;  // that has a lease of its own
   pb::Catalog::Program program;
   program.set_unit(lease.unit());
   program.set_container(lease.container());
@@ -74,8 +76,8 @@ bool IsInstance(const pb::WorkloadInstance& lease, const OwnerRecord& owner) {
 pb::Catalog::Program LastingNameOf(const OwnerRecord& owner) {
   pb::Catalog::Program program;
   if (!owner.container.empty() && !IsContainerId(owner.container)) {
-    program.set_container(WorkloadOfPod(owner.container));
-  } else if (owner.container.empty() && owner.unit.ends_with(kServiceUnit)) {
+    program.set_container(WorkloadOfContainer(owner.container, owner.pod));
+  } else if (owner.container.empty() && IsLastingUnit(owner.unit)) {
     program.set_unit(owner.unit);
   } else {
     program.set_command(owner.command);

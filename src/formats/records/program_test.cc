@@ -64,5 +64,28 @@ TEST(Program, OnlyAPathNamesItsFile) {
   EXPECT_FALSE(Names("/opt/", ""));
 }
 
+TEST(Program, OnlyAPodLosesTheEndOfItsName) {
+  EXPECT_EQ(LastingNameOf({.container = "blog-httpd"}).container(), "blog-httpd");
+  EXPECT_EQ(LastingNameOf({.container = "blog-httpd", .pod = "1"}).container(), "blog");
+}
+
+TEST(Program, AUnitOfOneRunIsNoLastingName) {
+  for (const char* unit :
+       {"run-r0123456789abcdef0123456789abcdef", "run-u17", "run-p310-i610",
+        "sshd@3-10.0.0.1:22-10.0.0.2:40112", "sshd@3-4097-::1:22-::1:40112", "saned@0-812-0"})
+    EXPECT_EQ(LastingNameOf({.unit = unit + std::string(".service"), .command = "job"}).command(), "job")
+        << unit;
+  for (const char* unit : {"run-reports.service", "postgresql@15-main.service", "app@8080.service"})
+    EXPECT_EQ(LastingNameOf({.unit = unit}).unit(), unit);
+}
+
+TEST(Program, ANeighbourOnTheSamePortIsNotTheInstance) {
+  pb::WorkloadInstance lease;
+  lease.add_host_ports()->set_port(80);
+  lease.mutable_host_ports(0)->set_address("10.0.0.1");
+  EXPECT_TRUE(IsInstance(lease, {.listeners = {{Address::FromV4(0x0a000001), 80}}}));
+  EXPECT_FALSE(IsInstance(lease, {.listeners = {{Address::FromV4(0x0a000005), 80}}}));
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -63,6 +63,11 @@ void CheckIns::SetHost(const pb::HostSurvey& host) {
   thread_.Wake();
 }
 
+void CheckIns::ForgetHost() {
+  const absl::MutexLock lock(&mutex_);
+  host_.reset();
+}
+
 // A channel that has failed is dropped, since thousands of agents would else dial four times a second.
 void CheckIns::Step(const std::stop_token& stop) {
   for (int tried = 0; tried < config_.controllers_size() && !stop.stop_requested(); ++tried, ++controller_) {

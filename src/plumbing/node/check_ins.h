@@ -31,6 +31,8 @@ class CheckIns {
 
   // News goes out at once.
   void SetHost(const pb::HostSurvey& host);
+  // For when that may be out of date. The controllers then take the host for silent.
+  void ForgetHost();
   // Whether the controllers want to know the host's programs.
   bool adopts() const { return adopts_; }
 

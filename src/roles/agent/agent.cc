@@ -24,6 +24,7 @@
 #include "roles/agent/patrol.h"
 #include "roles/agent/permit.h"
 #include "roles/agent/recorder.h"
+#include "roles/agent/rest_file.h"
 #include "roles/agent/spool.h"
 #include "roles/agent/surveyor.h"
 
@@ -133,6 +134,7 @@ class Agent {
         instance_counts_(programs_) {
     Try("capture", [&] { capture_.Run(); });
     found_ = WalkInterfaces(false);
+    if (datapath_.overruns().total() > 0) Rest();  // the last agent may have ended before it could
   }
 
   void Tick() {
@@ -140,7 +142,7 @@ class Agent {
     Record();
     if (IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
     if (datapath_.overruns().Poll(clocks_.monotonic)) {
-      governor_.AddOverrun();
+      Rest();
       next_health_ = 0;
     }
     RenewLease();
@@ -262,6 +264,7 @@ class Agent {
 
   std::vector<OwnerRecord> OtherOwners() {
     std::vector<OwnerRecord> owners = owners_.TakeOthers();
+    surveyor_.SetTraces(owners_.TracesByOwner());
     owners.push_back(
         {.sees_unix = unix_watch_.has_value(), .has_unwatched_guests = HasUnwatchedGuests(programs_)});
     return owners;
@@ -290,6 +293,10 @@ class Agent {
     owners_.Attribute(event);
     if (programs_.control().has_containers != 0) return translations_.Add(event);
     recorder_.Add(event, clocks_);
+  }
+
+  void Rest() {
+    if (governor_.AddOverrun()) rest_file_.Save(governor_.rest().length, clocks_);
   }
 
   void TimeTheLine() {
@@ -381,7 +388,8 @@ class Agent {
   Owners owners_;
   std::optional<Descriptor> unix_watch_;
   Recorder recorder_;
-  HoldGovernor governor_;
+  RestFile rest_file_{std::filesystem::path(node_.config.data_dir()) / "rest"};
+  HoldGovernor governor_{rest_file_.Load(clocks_)};
   InstanceCounts instance_counts_;
   std::map<std::string, std::string> faults_;
   std::string why_not_marking_;

@@ -18,17 +18,18 @@ void HoldGovernor::AddRequest(Micros asked, Micros held) {
   longest_hold_ = std::max(longest_hold_, held);
 }
 
-void HoldGovernor::AddOverrun() {
+bool HoldGovernor::AddOverrun() {
   // One stall may catch several holds.
-  if (since_overrun_ < rest_) return;
-  const bool again = rest_ > 0 && since_overrun_ < rest_ + kLongestRest;
-  rest_ = again ? std::min(kRestGrowth * rest_, kLongestRest) : kFirstRest;
-  since_overrun_ = -kPeriod;  // the present one has begun
+  if (rest_.passed < rest_.length) return false;
+  const bool again = rest_.length > 0 && rest_.passed < rest_.length + kLongestRest;
+  rest_ = {.length = again ? std::min(kRestGrowth * rest_.length, kLongestRest) : kFirstRest,
+           .passed = -kPeriod};  // the present one has begun
   verdict_.state = State::kResting;
+  return true;
 }
 
 void HoldGovernor::EndPeriod() {
-  since_overrun_ += kPeriod;
+  rest_.passed += kPeriod;
   silent_periods_ = current_.releases > 0 ? 0 : std::min(silent_periods_ + 1, kSilentPeriods);
   if (current_.releases > 0) periods_.push_back(current_);
   if (periods_.size() > kWindowPeriods) periods_.pop_front();
@@ -40,7 +41,7 @@ void HoldGovernor::EndPeriod() {
   verdict_.share = ShareOfTrials();
   if (silent_periods_ == kSilentPeriods) {
     verdict_.state = State::kLineSilent;
-  } else if (since_overrun_ < rest_) {
+  } else if (rest_.passed < rest_.length) {
     verdict_.state = State::kResting;
   } else if (periods_.size() < kWarmUpPeriods) {
     verdict_.state = State::kMeasuring;

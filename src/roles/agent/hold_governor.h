@@ -44,13 +44,23 @@ class HoldGovernor {
     double share = 1;  // of the trials that the plan asks for
   };
 
+  struct Rest {
+    Micros length = 0;
+    Micros passed = 0;  // since it began, by the periods, which are never shorter than kPeriod
+  };
+
+  HoldGovernor() = default;
+  // It goes on from an earlier agent's last rest.
+  explicit HoldGovernor(Rest rest) : rest_(rest) {}
+
   void AddProbe(Micros asked, Micros held);
   void AddRequest(Micros asked, Micros held);
-  // The verdict changes at once.
-  void AddOverrun();
+  // The verdict changes at once. Returns whether a new rest begins.
+  bool AddOverrun();
   void EndPeriod();
 
   const Verdict& verdict() const { return verdict_; }
+  const Rest& rest() const { return rest_; }
   Micros longest_hold() const { return longest_hold_; }
 
  private:
@@ -64,8 +74,7 @@ class HoldGovernor {
   Period current_;
   std::deque<Period> periods_;
   int silent_periods_ = 0;
-  Micros rest_ = 0;
-  Micros since_overrun_ = 0;  // by the periods, which are never shorter than kPeriod
+  Rest rest_;
   Verdict verdict_;
   Micros longest_hold_ = 0;
 };

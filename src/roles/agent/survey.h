@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/catalog/footprints.h"
 #include "formats/records/batch.h"
 #include "proto/membership.pb.h"
 
@@ -24,8 +25,9 @@ class Survey {
 
   explicit Survey(std::string host) : host_(std::move(host)) {}
 
-  // `addresses` are all that the host's interfaces have.
-  void Add(std::span<const Batch> batches, const std::set<Address>& addresses, Micros now);
+  // `addresses` are all that the host's interfaces have, and `traces` is from Owners::TracesByOwner.
+  void Add(std::span<const Batch> batches, const std::set<Address>& addresses, Micros now,
+           const std::map<OwnerRecord, Traces>& traces = {});
   std::vector<pb::Sighted> Programs() const;
   // Those of the last minute that are not yet among them, with all their ports.
   std::vector<pb::Sighted> Newcomers(Micros now) const;
@@ -39,14 +41,29 @@ class Survey {
     OwnerRecord owner;  // only its names
     Seen seen;
     bool serves = false;
+    bool shared_unit = false;  // with another server, at any time
     std::map<Destination, Seen> sockets;
+    std::set<Destination> published;  // a container's sockets at the host's addresses
+    uint16_t naming_port = 0;         // it keeps its name for as long as it has that
+    Traces traces;
   };
 
   void Note(const OwnerRecord& owner, const std::set<Destination>& sockets, Micros now);
+  std::set<Destination> AsBound(const OwnerRecord& program, const std::set<Destination>& sockets,
+                                const std::set<OwnerRecord>& owners) const;
+  static void KeepAlive(Entry& entry, const std::set<OwnerRecord>& owners, Micros now);
+  void NoteTraces(Entry& entry, const std::set<OwnerRecord>& owners,
+                  const std::map<OwnerRecord, Traces>& traces) const;
+  bool SharesUnit(const Entry& entry) const;
+  bool IsOfHost(const Address& address) const;
+  // Returns the ports that it has added.
+  std::set<uint16_t> AddSockets(const Entry& entry, pb::Sighted& program) const;
   pb::Sighted Describe(const Entry& entry) const;
 
   const std::string host_;
   std::vector<Entry> entries_;
+  std::set<Address> addresses_;
+  Micros now_ = 0;
 };
 
 }  // namespace ripplemap

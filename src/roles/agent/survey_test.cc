@@ -9,6 +9,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 const Address kOwn = Address::FromV4(0x0a000001);
+const Address kSecondOwn = Address::FromV4(0x0a000005);
 const Address kFar = Address::FromV4(0x0a000002);
 
 OwnerRecord Server(const std::string& unit, const std::string& command, uint16_t port) {
@@ -26,15 +27,19 @@ class Surveying : public testing::Test {
       if (owners[i].listeners.empty())
         batch.channels.push_back({.client = kOwn, .server = kFar, .server_port = 1, .owner = i + 1});
       for (const ListenerRecord& listener : owners[i].listeners)
-        batch.channels.push_back(
-            {.client = kFar, .server = kOwn, .server_port = listener.port, .inbound = true});
+        batch.channels.push_back({.client = kFar,
+                                  .server = listener.address == Address() ? kOwn : listener.address,
+                                  .server_port = listener.port,
+                                  .inbound = true});
     }
     for (const Micros end = now_ + time; now_ < end; now_ += kSpanLength)
-      survey_.Add({&batch, 1}, {kOwn}, now_);
+      survey_.Add({&batch, 1}, {kOwn, kSecondOwn}, now_);
     std::vector<std::string> lines;
     for (const pb::Sighted& program : survey_.Programs()) {
       lines.push_back(program.name());
-      for (const pb::WorkloadPort& port : program.ports()) lines.back() += " " + std::to_string(port.port());
+      for (const pb::WorkloadPort& port : program.ports())
+        lines.back() +=
+            " " + std::to_string(port.port()) + (port.address().empty() ? "" : "@" + port.address());
     }
     return lines;
   }
@@ -83,6 +88,28 @@ TEST_F(Surveying, OneOffJobsAndPortsOfSingleTransfersAreLeftOut) {
   }
   EXPECT_THAT(Watch(30 * kSecond, {ftp, {.unit = "mailer.service", .command = "ruby"}}),
               ElementsAre("ftp 21", "mailer"));
+}
+
+TEST_F(Surveying, TwoProgramsOnOnePortEachGetTheirOwnAddress) {
+  const OwnerRecord shop = {.command = "shop", .listeners = {{kOwn, 90}}};
+  const OwnerRecord pay = {.command = "pay", .listeners = {{kSecondOwn, 90}}};
+  EXPECT_THAT(Watch(kMinute, {shop}), ElementsAre("shop-90 90@10.0.0.1"));
+  EXPECT_THAT(Watch(kMinute, {shop, pay}), ElementsAre("pay-90 90@10.0.0.5", "shop-90 90@10.0.0.1"));
+  EXPECT_THAT(Watch(15 * kSecond, {Server("", "all", 90), pay}),
+              ElementsAre("all-90 90@::", "pay-90 90@10.0.0.5"));
+}
+
+TEST_F(Surveying, ALowerPortDoesNotRenameAServer) {
+  Watch(kMinute, {Server("", "ledger", 90)});
+  EXPECT_THAT(Watch(kMinute, {{.command = "ledger", .listeners = {{.port = 81}, {.port = 90}}}}),
+              ElementsAre("ledger-90 81 90"));
+}
+
+TEST_F(Surveying, AUnitHasTheTracesOfAllItsProcesses) {
+  Watch(kMinute, {Server("a.service", "java", 80),
+                  {.unit = "a.service", .command = "signer"},
+                  Server("b.service", "node", 81)});
+  EXPECT_THAT(survey_.Programs().at(0).traces().commands(), ElementsAre("java", "signer"));
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ Surveyor::Surveyor(const Node& node)
           if (!node_.config.controllers().empty()) Step();
         } catch (const Error& error) {
           LogWarning("can't survey the host", {{"cause", error.what()}});
+          node_.check_ins.ForgetHost();
         }
       }) {}
 
@@ -44,6 +45,11 @@ void Surveyor::Add(const std::string& batch) {
   for (; bytes_ + batch.size() > kMostBytes && !batches_.empty(); batches_.pop_front())
     bytes_ -= batches_.front().size();
   bytes_ += batches_.emplace_back(batch).size();
+}
+
+void Surveyor::SetTraces(std::map<OwnerRecord, Traces> traces) {
+  const absl::MutexLock lock(&mutex_);
+  traces_ = std::move(traces);
 }
 
 void Surveyor::Step() {
@@ -65,14 +71,16 @@ void Surveyor::Step() {
   }
 
   std::deque<std::string> encoded;
+  std::map<OwnerRecord, Traces> traces;
   {
     const absl::MutexLock lock(&mutex_);
     encoded.swap(batches_);
     bytes_ = 0;
+    traces = traces_;
   }
   std::vector<Batch> batches;
   for (const std::string& batch : encoded) batches.push_back(DecodeBatch(batch));
-  survey_->Add(batches, addresses, now);
+  survey_->Add(batches, addresses, now, traces);
   for (pb::Sighted& program : survey_->Programs()) *report.add_programs() = std::move(program);
   for (pb::Sighted& program : survey_->Newcomers(now)) *report.add_newcomers() = std::move(program);
   report.set_settled(now - began_at_ > kSettled);

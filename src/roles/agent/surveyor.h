@@ -6,6 +6,8 @@
 #include <memory>
 #include <string>
 
+#include "engine/catalog/footprints.h"
+#include "formats/records/batch.h"
 #include "plumbing/node/node.h"
 #include "plumbing/tasks/repeater.h"
 
@@ -23,6 +25,8 @@ class Surveyor {
 
   // An encoded batch, as it goes to the collectors.
   void Add(const std::string& batch);
+  // As Owners::TracesByOwner gives them.
+  void SetTraces(std::map<OwnerRecord, Traces> traces);
 
  private:
   void Step();
@@ -33,6 +37,7 @@ class Surveyor {
   absl::Mutex mutex_;
   std::deque<std::string> batches_ ABSL_GUARDED_BY(mutex_);
   size_t bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::map<OwnerRecord, Traces> traces_ ABSL_GUARDED_BY(mutex_);
   Repeater thread_;
 };
 

@@ -94,7 +94,7 @@ void Run() {
     if (report.whole()) PrintCost("listed", instances);
     if (instances == kPods + 2 * kReplaced) stop.request_stop();
   };
-  WatchCluster(cluster, SystemClock(), count, stop.get_token());
+  WatchCluster(cluster, {}, SystemClock(), count, stop.get_token());
   PrintCost("replaced", instances);
 }
 

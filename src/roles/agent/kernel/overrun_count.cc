@@ -1,7 +1,8 @@
 #include "roles/agent/kernel/overrun_count.h"
 
-#include <fstream>
+#include <sstream>
 
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 
@@ -15,9 +16,11 @@ constexpr Micros kTimeToDeliver = kSecond;
 
 OverrunCount::OverrunCount(const Programs& programs, std::filesystem::path file)
     : programs_(programs), file_(std::move(file)) {
-  std::ifstream(file_) >> total_ >> in_kernel_;
+  const std::optional<std::string> saved = ReadIfPresent(file_);
+  // Only an overrun makes the file, so a torn one stands for one.
+  if (saved && !(std::istringstream(*saved) >> total_ >> in_kernel_)) total_ = 1;
   if (!programs.adopted() || in_kernel_ > ReadKernel()) in_kernel_ = 0;
-  if (std::filesystem::exists(file_)) Save();
+  if (saved) Save();
 }
 
 uint64_t OverrunCount::ReadKernel() const { return programs_.line_state().Find(0).value().overruns; }
@@ -39,7 +42,9 @@ void OverrunCount::Acknowledge(Micros sent) {
 
 void OverrunCount::Save() const {
   try {
-    WriteFile(file_, fmt::format("{} {}\n", total_ - delivered_, in_kernel_), kSecretFile);
+    const std::string next = file_.native() + ".next";
+    WriteFile(next, fmt::format("{} {}\n", total_ - delivered_, in_kernel_), kSecretFile);
+    CheckSystem(std::rename(next.c_str(), file_.c_str()), next);
   } catch (const Error& error) {
     LogWarning("can't save the count of overruns", {{"cause", error.what()}});
   }

@@ -26,6 +26,15 @@ using Table = std::map<Key, Value, ByBytes>;
 
 WireAddress ParseAddress(const std::string& text) { return ToWire(ReadAddress(text)); }
 
+Table<WireAddress, uint64_t> ToldPods(const pb::HostPlan& plan) {
+  constexpr Micros kClockError = 10 * kSecond;
+  if (plan.untold_since_us() == 0) return {};
+  Table<WireAddress, uint64_t> told;
+  for (const Address& pod : UnpackAddresses(plan.told_pods())) told[ToWire(pod)] = 0;
+  told[{}] = std::max<Micros>(plan.untold_since_us() - kClockError - ReadClocks().wall_offset, 0);
+  return told;
+}
+
 std::vector<Listener> ParseSockets(const PlanSockets& sockets) {
   std::vector<Listener> parsed;
   for (const ListenerRecord& socket : ReadSockets(sockets)) parsed.push_back(ToWire(socket));
@@ -191,6 +200,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
   Table<WireAddress, bool> pod_networks;
   for (const Address& network : UnpackAddresses(plan.pod_networks())) pod_networks[ToWire(network)] = true;
   BpfMap<WireAddress, bool>(programs.object(), "pod_networks").Replace(pod_networks);
+  BpfMap<WireAddress, uint64_t>(programs.object(), "told_pods").Replace(ToldPods(plan));
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);
   programs.RefreshRules();

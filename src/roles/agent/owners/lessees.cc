@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/host_ports.h"
 #include "formats/records/program.h"
 #include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/owners/process_tree.h"
@@ -14,9 +15,8 @@ bool IsLeased(const ListenerRecord& socket, const OwnerRecord& owner, const pb::
   if (!lease.addresses().empty())
     return std::ranges::count(lease.addresses(), socket.address, Address::Parse) > 0;
   return !lease.pod_uid().empty() ||
-         std::ranges::any_of(lease.host_ports(), [&](const pb::WorkloadPort& port) {
-           return port.port() == socket.port && port.udp() == socket.udp;
-         });
+         std::ranges::any_of(lease.host_ports(),
+                             [&](const pb::WorkloadPort& port) { return IsBoundAs(socket, port); });
 }
 
 // The operator's file wins.

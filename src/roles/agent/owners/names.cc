@@ -33,15 +33,17 @@ Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname, b
   Place place{.container = std::string(own_network ? hostname : "")};
   for (const std::string& cgroup : cgroups) {
     if (IsLogin(cgroup)) break;
+    const bool is_nearest = place.unit.empty() && place.container_ids.empty();
     if (const std::string id = ContainerIdIn(cgroup); !id.empty()) {
-      place.container = hostname.empty() ? id : hostname;
-      break;
-    }
-    if (cgroup.ends_with(".service") || cgroup.ends_with(".scope")) {
-      place.unit = cgroup;
-      break;
+      if (is_nearest) place.container = hostname.empty() ? id : hostname;
+      place.container_ids.push_back(id);
+    } else if (cgroup.ends_with(".service") || cgroup.ends_with(".scope")) {
+      (is_nearest ? place.unit : place.outer_units.emplace_back()) = cgroup;
     }
   }
+  // Podman can keep a container within the unit that runs it. A pod's would only be its runtime's.
+  if (place.unit.empty() && !place.outer_units.empty() && PodOf(cgroups).empty())
+    place.unit = place.outer_units.front();
   return place;
 }
 

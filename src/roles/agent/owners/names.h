@@ -4,13 +4,16 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace ripplemap {
 
 struct Place {
   std::string unit;
   std::string container;
-  std::string pod;  // its UID
+  std::string pod;                       // its UID
+  std::vector<std::string> outer_units;  // those around `unit` or `container`
+  std::vector<std::string> container_ids;
 };
 
 // `cgroups` names a process's cgroup, then that one's parent, and so on. `hostname` is the process's, if it

@@ -34,5 +34,11 @@ TEST(PlaceOf, AHostThatWasRenamedIsNoContainer) {
 
 TEST(ReadName, LeavesNoBrokenCharacter) { EXPECT_EQ(ReadName(std::string_view("caf\xc3\0rest", 9)), "caf?"); }
 
+TEST(PlaceOf, FindsTheUnitsAroundAContainer) {
+  EXPECT_EQ(Named({"libpod-payload-" + kId, "vault.service", "system.slice"}, "safe"), "vault.service|safe");
+  const std::vector<std::string> nested = {"web.service", "libpod-payload-" + kId, "vault.service"};
+  EXPECT_EQ(PlaceOf(nested, "safe", true).outer_units, std::vector<std::string>{"vault.service"});
+}
+
 }  // namespace
 }  // namespace ripplemap

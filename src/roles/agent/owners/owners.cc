@@ -195,6 +195,22 @@ std::vector<OwnerRecord> Owners::TakeOthers() {
   return others;
 }
 
+std::map<OwnerRecord, Traces> Owners::TracesByOwner() const {
+  std::map<const OwnerRecord*, Traces> by_record;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.owner == nullptr) continue;
+    Traces& traces = by_record[entry.owner];
+    traces.units.insert(entry.place.outer_units.begin(), entry.place.outer_units.end());
+    traces.containers.insert(entry.place.container_ids.begin(), entry.place.container_ids.end());
+    traces.commands.insert(entry.command);
+  }
+  std::map<OwnerRecord, Traces> by_name;
+  for (auto& [owner, traces] : by_record)
+    by_name[{.unit = owner->unit, .container = owner->container, .command = owner->command}].Add(
+        std::move(traces));
+  return by_name;
+}
+
 void Owners::Add(const Sighting& sighting) {
   if (entries_.size() >= kMaxOwnerIds && !entries_.contains(sighting.owner)) return;
   const Sender& sender = sighting.sender;
@@ -218,7 +234,8 @@ void Owners::Add(const Sighting& sighting) {
       .id = static_cast<uint32_t>(sighting.owner),
       .sender = sender,
       .process = tree_.Add(sighting.lineage, sender.network, answered, seen, invocation),
-      .place = PlaceIn(sighting)};
+      .place = PlaceIn(sighting),
+      .command = invocation.Complete(ReadName(sighting.lineage[0].command))};
   Resolve(entry, seen);
   for (const auto& [service, socket, stranger, namesake] : entry.standings) {
     if (stranger ? !strangers_.contains(service) : !present_.contains(service)) followed_at_ = 0;

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "engine/catalog/footprints.h"
 #include "formats/records/batch.h"
 #include "proto/plan.pb.h"
 #include "roles/agent/kernel/bpf_map.h"
@@ -53,6 +54,8 @@ class Owners {
   // For a span's seal: the servers, though they may be idle, and those that have used Unix sockets since the
   // last call.
   std::vector<OwnerRecord> TakeOthers();
+  // What else an exemption may know each owner by. The keys have only names.
+  std::map<OwnerRecord, Traces> TracesByOwner() const;
 
   // Null if the owner is unknown.
   const OwnerRecord* Caller(uint32_t id);
@@ -73,6 +76,7 @@ class Owners {
     Sender sender{};
     ProcessTree::Handle process;
     Place place;
+    std::string command;  // its own, which may be a helper's
     Micros last_asked = 0;
     Micros resolved_at = 0;
     const OwnerRecord* owner = nullptr;

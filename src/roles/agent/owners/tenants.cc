@@ -7,6 +7,7 @@
 
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
@@ -33,9 +34,10 @@ bool IsAmong(const Workload& workload, const std::vector<Workload>& list) {
 }  // namespace
 
 Tenants::Tenants(std::filesystem::path file) : file_(std::move(file)) {
-  if (file_.empty() || !std::filesystem::exists(file_)) return;
+  const std::optional<std::string> saved = file_.empty() ? std::nullopt : ReadIfPresent(file_);
+  if (!saved) return;
   try {
-    Load();
+    Load(*saved);
   } catch (const std::exception& error) {
     sockets_.clear();
     LogWarning("learning anew which workload has each socket",
@@ -44,8 +46,8 @@ Tenants::Tenants(std::filesystem::path file) : file_(std::move(file)) {
   Index();
 }
 
-void Tenants::Load() {
-  const auto saved = nlohmann::json::parse(ReadFile(file_));
+void Tenants::Load(const std::string& text) {
+  const auto saved = nlohmann::json::parse(text);
   const int format = saved.at("format");
   if (format < kFormatWithCutLines || format > kTenantsFormat) throw Error("it is in another format");
   for (const auto& entry : saved.at("sockets")) {

@@ -37,6 +37,7 @@ class Tenants {
   };
 
   // Reads what `file` has, and keeps it up to date. With no file, it starts afresh and saves nothing.
+  // Throws Unreadable.
   explicit Tenants(std::filesystem::path file = {});
 
   // Forgets the sockets that are no longer their service's. Throws Error if one is malformed.
@@ -70,7 +71,7 @@ class Tenants {
     std::vector<const Socket*> others;
   };
 
-  void Load();
+  void Load(const std::string& text);
   void Index();
   // For a candidate whose name fits that tenant of the socket.
   Namesake NamesakeOf(const Applicant& candidate, const Socket& socket, const Workload& tenant) const;

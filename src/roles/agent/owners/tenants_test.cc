@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 
 namespace ripplemap {
@@ -191,6 +192,11 @@ TEST_F(Namesakes, TenantsSavedWithoutLaunchesLearnThem) {
   EXPECT_TRUE(Passes(In("aaaaaaaaaaaa")));
   EXPECT_TRUE(Passes(In("bbbbbbbbbbbb"), {81}));
   EXPECT_FALSE(Passes(In("bbbbbbbbbbbb")));
+}
+
+TEST_F(TenantsTest, AFileThatCannotBeReadIsNotTakenForEmpty) {
+  std::filesystem::create_directory(folder_.path() / "unreadable");
+  EXPECT_THROW(Tenants(folder_.path() / "unreadable"), Unreadable);
 }
 
 }  // namespace

@@ -124,8 +124,8 @@ bool Workload::RunsScript(const std::string& command) const {
 
 Workload WorkloadOf(const Place& place, bool is_main, const std::string& program) {
   if (!place.container.empty() && !IsContainerId(place.container))
-    return {.place = WithoutVersion(WorkloadOfPod(place.container))};
-  if (!place.unit.ends_with(kServiceUnit)) return {.program = program};
+    return {.place = WithoutVersion(WorkloadOfContainer(place.container, place.pod))};
+  if (!IsLastingUnit(place.unit) || !place.container.empty()) return {.program = program};
   return {.place = WithoutVersion(place.unit), .program = is_main ? "" : program};
 }
 

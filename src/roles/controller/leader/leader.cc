@@ -282,7 +282,8 @@ pb::ExperimentList Leader::GetExperiments() const {
     const std::span<const HostId> hosts = catalog->HostsOf(service);
     if (IsOnlyWatched(policy, *catalog, service)) {
       entry.set_state("paused");
-      entry.set_reason("it was adopted, and is only watched until it is given a budget");
+      entry.set_reason(
+          fmt::format("{} until it is given a budget", WhyOnlyWatched(*catalog->WorkloadOf(service))));
     } else if (entry.budget_ppm() == 0) {
       entry.set_state("exempt");
     } else if (const std::string_view doubt = catalog->WhyUnvouched(service); !doubt.empty()) {

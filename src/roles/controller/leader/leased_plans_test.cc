@@ -85,5 +85,19 @@ TEST(TwoClusters, AnExemptPodsAddressIsNotSparedWhereAnotherPodHasIt) {
   }
 }
 
+TEST_F(LeasedPlans, WhileAnExemptPodHasNoAddressPlansTellWhichPodsItIsNot) {
+  const std::string pod =
+      R"(instances { id: "o2" pod_uid: "o2" source: "k" workload: "orders" host: "n1" start_us: 7 )";
+  const auto plan_after = [&](const std::string& leases) {
+    return ParseMessage<pb::HostPlan>(After(leases).changed().at("plain"));
+  };
+  const pb::HostPlan plan =
+      plan_after(pod + R"(} workloads { name: "orders" source: "k" kubernetes {} budget_ppm: 0 }
+      instances { id: "w3" pod_uid: "w3" source: "k" workload: "web" host: "n1" addresses: "10.244.1.8" })");
+  EXPECT_EQ(plan.untold_since_us(), 7);
+  EXPECT_THAT(UnpackAddresses(plan.told_pods()), testing::Contains(Address::Parse("10.244.1.8")));
+  EXPECT_EQ(plan_after(pod + R"(addresses: "10.244.1.9" })").untold_since_us(), 0);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

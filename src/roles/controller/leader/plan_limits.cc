@@ -17,11 +17,65 @@ void RemoveIf(Rules& rules, const Test& test) {
 }
 
 bool IsExempt(const pb::Policy& policy, const Catalog& catalog, ServiceId id) {
-  return ripplemap::BudgetOf(policy, catalog, id) == 0 && !IsOnlyWatched(policy, catalog, id);
+  return LimitOf(policy, catalog, id) == 0;
 }
 
-// With their nodes' own, since a call that leaves the cluster is usually masqueraded. The empty address
-// stands for that of a pod which is starting.
+// Those on which an adopted service that is exempt has ever run. No agent is needed to say that it still
+// does.
+std::set<std::string> FormerHostsOfExempt(const Catalog& catalog, const pb::Policy& policy) {
+  std::set<std::string> hosts;
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (!catalog.service(id).leased() || catalog.service(id).footprints().empty() ||
+        !IsExempt(policy, catalog, id))
+      continue;
+    for (const pb::Catalog::Footprint& footprint : catalog.service(id).footprints())
+      hosts.insert(footprint.hosts().begin(), footprint.hosts().end());
+  }
+  return hosts;
+}
+
+// A host is retired for its agent's silence alone, so it may still call from those that nobody has taken.
+std::vector<Address> AddressesOf(const Catalog& catalog, HostId host) {
+  if (!catalog.host(host).retired()) return catalog.ClientAddresses(host, kNoHost);
+  std::vector<Address> addresses;
+  for (const std::string& text : catalog.host(host).addresses()) {
+    const std::optional<Address> address = Address::Parse(text);
+    if (address && catalog.FindHost(*address) == kNoHost) addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+// As in HostPlan, or 0.
+Micros UntoldSince(const Catalog& catalog, const pb::Policy& policy) {
+  Micros since = LeaseTerm::kOpen;
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (!RunsInPods(catalog, id) || !IsExempt(policy, catalog, id) ||
+        catalog.WorkloadOf(id)->kubernetes().host_network())
+      continue;
+    for (const auto& lease : catalog.InstancesOf(id)) {
+      if (lease->term.open() && lease->addresses.empty()) since = std::min(since, lease->term.start);
+    }
+  }
+  return since == LeaseTerm::kOpen ? 0 : std::max<Micros>(since, 1);
+}
+
+// The newest pods' addresses. An agent has known the others for long enough.
+std::vector<Address> ToldPods(const Catalog& catalog) {
+  std::vector<std::pair<Micros, Address>> pods;
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    for (const auto& lease : catalog.InstancesOn(id)) {
+      if (!lease->term.open()) continue;
+      for (const Address& address : lease->addresses) pods.emplace_back(lease->term.start, address);
+    }
+  }
+  const size_t count = std::min(pods.size(), PlanLimits::kMostToldPods);
+  std::ranges::nth_element(pods, pods.begin() + static_cast<ptrdiff_t>(count), std::greater());
+  std::set<Address> newest;
+  for (const auto& [start, address] : std::span(pods).first(count)) newest.insert(address);
+  return {newest.begin(), newest.end()};
+}
+
+// With their nodes' own, since a call that leaves the cluster is usually masqueraded.
 std::vector<Address> AddressesOfExemptPods(const Catalog& catalog, const pb::Policy& policy) {
   std::vector<Address> addresses;
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
@@ -30,10 +84,6 @@ std::vector<Address> AddressesOfExemptPods(const Catalog& catalog, const pb::Pol
       std::ranges::copy(catalog.CallerAddresses(id, host, kNoHost), std::back_inserter(addresses));
       std::ranges::copy(catalog.listed().ClientAddresses(host, kNoHost), std::back_inserter(addresses));
     }
-    const auto starts = [](const auto& lease) { return lease->term.open() && lease->addresses.empty(); };
-    if (!catalog.WorkloadOf(id)->kubernetes().host_network() &&
-        std::ranges::any_of(catalog.InstancesOf(id), starts))
-      addresses.emplace_back();
   }
   return addresses;
 }
@@ -92,7 +142,9 @@ std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy) {
     if (!IsExempt(policy, catalog, id) || RunsInPods(catalog, id)) continue;
     for (const HostId host : catalog.HostsOf(id)) hosts.insert(host);
   }
-  for (HostId id = 0; catalog.leases() && id < catalog.host_count(); ++id) {
+  const std::set<std::string> former = FormerHostsOfExempt(catalog, policy);
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    if (former.contains(catalog.host(id).name())) hosts.insert(id);
     const pb::SourceHost* node = catalog.NodeOf(id);
     if (node != nullptr && node->spared() && node->end_us() == 0) hosts.insert(id);
   }
@@ -105,7 +157,8 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     : catalog_(&catalog),
       allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()),
       spared_(ExemptHosts(catalog, policy)),
-      pod_networks_(PackAddresses(PodNetworks(catalog))) {
+      pod_networks_(PackAddresses(PodNetworks(catalog))),
+      untold_since_(UntoldSince(catalog, policy)) {
   for (const pb::Catalog::Host& host : catalog.data().hosts())
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
@@ -113,8 +166,12 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   allow_all_ &=
       spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
+  if (untold_since_ != 0) {
+    addresses.emplace_back();  // it stands for that pod's
+    told_pods_ = PackAddresses(ToldPods(catalog));
+  }
   for (const HostId client : spared_)
-    std::ranges::copy(catalog.ClientAddresses(client, kNoHost), std::back_inserter(addresses));
+    std::ranges::copy(AddressesOf(catalog, client), std::back_inserter(addresses));
   std::set<Address> unlisted;
   for (const auto& [host, found] : reported) {
     if (spared_.contains(catalog.FindHost(host))) unlisted.insert(found.begin(), found.end());
@@ -136,7 +193,8 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
 bool PlanLimits::CutLike(const PlanLimits& other) const {
   return budget_ppm_ == other.budget_ppm_ && spared_ == other.spared_ &&
          spared_addresses_ == other.spared_addresses_ && spared_in_cluster_ == other.spared_in_cluster_ &&
-         found_addresses_ == other.found_addresses_ && pod_networks_ == other.pod_networks_;
+         found_addresses_ == other.found_addresses_ && pod_networks_ == other.pod_networks_ &&
+         untold_since_ == other.untold_since_ && told_pods_ == other.told_pods_;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
@@ -164,6 +222,8 @@ void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
   plan.set_spared_clients(own == spared_in_cluster_.end() ? *spared_addresses_ : own->second);
   plan.set_found_clients(found_addresses_);
   plan.set_pod_networks(pod_networks_);
+  plan.set_untold_since_us(untold_since_);
+  plan.set_told_pods(told_pods_);
   // A host has more addresses for calls within itself.
   if (spared_.contains(plan.host()))
     *plan.mutable_spared_clients() += PackAddresses(catalog_->ClientAddresses(plan.host(), plan.host()));

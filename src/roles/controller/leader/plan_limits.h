@@ -18,6 +18,7 @@ class PlanLimits {
   // Each plan lists the addresses of all hosts with an exempt service. If there are more than an agent can
   // keep, it holds no request.
   static constexpr size_t kMostSparedAddresses = 16000;
+  static constexpr size_t kMostToldPods = 1000;
 
   PlanLimits() = default;
   // `catalog` must outlive the limits. `reported` has the addresses that agents have found, by host name.
@@ -45,6 +46,8 @@ class PlanLimits {
   std::map<std::string, std::string, std::less<>> spared_in_cluster_;
   std::string found_addresses_;  // those of them that the catalog lacks
   std::string pod_networks_;
+  Micros untold_since_ = 0;
+  std::string told_pods_;
 };
 
 // Where an exempt service runs, other than in pods. Every node has exempt pods, so those are spared by

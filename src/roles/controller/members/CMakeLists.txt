@@ -1,1 +1,2 @@
-ripple_library(controller_members DEPS controller_registry controller_sources membership_proto node records)
+ripple_library(controller_members DEPS controller_registry controller_sources membership_proto node records
+  TEST_DEPS controller_leader)

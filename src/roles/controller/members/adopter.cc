@@ -7,7 +7,11 @@
 
 #include <algorithm>
 
+#include "engine/catalog/budgets.h"
+#include "engine/catalog/host_ports.h"
+#include "engine/catalog/lease_book.h"
 #include "formats/records/program.h"
+#include "roles/controller/sources/adoption.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -15,43 +19,35 @@ using google::protobuf::util::MessageDifferencer;
 using Rule = AdoptionRules::Rule;
 
 constexpr Micros kWarningPeriod = 15 * kSecond;
-// These two labels are all that a service remembers, so that a new leader inherits it with the leases.
 constexpr const char* kGoneSince = "gone_since";
-constexpr const char* kBudgetOf = "budget_of";  // its earlier names that have a lower budget
+constexpr const char* kBudgetOf = "budget_of";  // the services whose lower budgets it has inherited
 
 std::string LabelOf(const pb::Workload& workload, const char* key) {
   return workload.labels().contains(key) ? workload.labels().at(key) : "";
 }
 
-void AddBudgetNames(const pb::Workload& workload, std::set<std::string>& names) {
-  names.merge(std::set<std::string>(absl::StrSplit(LabelOf(workload, kBudgetOf), "; ", absl::SkipEmpty())));
-}
-
-void LowerBudget(uint32_t ppm, pb::Workload& workload) {
-  workload.set_budget_ppm(workload.has_budget_ppm() ? std::min(ppm, workload.budget_ppm()) : ppm);
-}
-
 bool SharesASocket(const pb::WorkloadInstance& instance, const pb::Sighted& program) {
   return std::ranges::find_first_of(instance.addresses(), program.addresses()) !=
              instance.addresses().end() ||
-         std::ranges::find_first_of(instance.host_ports(), program.ports(), MessageDifferencer::Equals) !=
+         std::ranges::find_first_of(instance.host_ports(), program.ports(), Collide) !=
              instance.host_ports().end();
 }
 
-// Whether the operator's file has the program, or one of its sockets.
-bool IsListed(const ListedCatalog& listed, HostId host, const pb::Sighted& program) {
+bool HasNewPort(const pb::WorkloadInstance& before, const pb::Sighted& program) {
+  return std::ranges::any_of(program.ports(), [&](const pb::WorkloadPort& port) {
+    return std::ranges::none_of(before.host_ports(), std::bind_front(Collide, port));
+  });
+}
+
+// The service of the operator's file that has the program or one of its sockets, or kNoService.
+ServiceId ListedAs(const ListedCatalog& listed, HostId host, const pb::Sighted& program) {
   for (const ServiceId service : listed.ServicesOn(host)) {
-    if (Names(listed.service(service).program(), program)) return true;
-    for (const ServiceSocket& socket : listed.InstanceSockets(service, host)) {
-      if (std::ranges::count(program.addresses(), socket.address.ToString()) > 0) return true;
-      const auto is_it = [&](const pb::WorkloadPort& port) {
-        return port.port() == socket.port &&
-               socket.protocol != (port.udp() ? pb::Catalog::Listener::TCP : pb::Catalog::Listener::UDP);
-      };
-      if (!listed.IsContainers(socket.address) && std::ranges::any_of(program.ports(), is_it)) return true;
-    }
+    if (Names(listed.service(service).program(), program)) return service;
   }
-  return false;
+  pb::WorkloadInstance sockets;
+  *sockets.mutable_addresses() = program.addresses();
+  *sockets.mutable_host_ports() = program.ports();
+  return ListedAtSocketOf(sockets, host, listed);
 }
 
 }  // namespace
@@ -60,19 +56,59 @@ bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog) {
   return !host.key().empty() || (host.source().empty() && !catalog.adopt().empty());
 }
 
+void SaveFootprints(const Footprints& found, const pb::Policy& policy, pb::Catalog& catalog) {
+  Footprints footprints = FootprintsIn(catalog);
+  ForgetRetired(catalog, policy, footprints);
+  std::set<std::string> unlisted;
+  for (const auto& [host, more] : found) {
+    AddFootprints(more, footprints[host]);
+    for (const auto& [key, footprint] : more) unlisted.insert(key.service);
+  }
+  for (const pb::Catalog::Service& service : catalog.services()) unlisted.erase(service.name());
+  for (const std::string& name : unlisted) *catalog.add_services() = LeasedEntry(name, kAgentsSource);
+  SetFootprints(footprints, catalog);
+}
+
 Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_warning_(now + kDoubtAfter) {
+  TakeCatalog(catalog, now);
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
     const pb::Workload* workload = catalog.WorkloadOf(id);
     if (workload == nullptr || workload->source() != kAgentsSource || workload->end_us() != 0) continue;
     Service& service = services_[workload->name()];
     service.told = *workload;
     for (const auto& lease : catalog.InstancesOf(id)) {
+      const std::string& name = lease->data.host();
+      // The last leader may have had no time to save its footprint, and one of 0.4.0 saved none.
+      const Naming naming = {.program = ProgramOf(lease->data), .service = workload->name()};
+      HostFootprints found = TracePrograms(name, {&naming, 1}, {}, {*rules_, policy_});
+      found.begin()->second.former_names =
+          absl::StrSplit(LabelOf(*workload, kBudgetOf), "; ", absl::SkipEmpty());
+      if (!footprints_[name].contains(found.begin()->first)) Remember(name, found);
       if (!lease->term.open()) continue;
-      Host& host = hosts_[lease->data.host()];
+      Host& host = hosts_[name];
       host.heard_at = now;
+      host.doubted_before =
+          catalog.NodeOf(lease->host) != nullptr && !catalog.NodeOf(lease->host)->doubt().empty();
       service.wishes[lease->data.id()] = &(host.placed[lease->data.id()] = {lease->data, *workload}).wish;
     }
   }
+}
+
+void Adopter::TakeCatalog(const Catalog& catalog, Micros now) {
+  catalog_ = catalog;
+  rules_ = std::make_unique<AdoptionRules>(catalog_.data());
+  footprints_ = FootprintsIn(catalog_.data());
+  for (const auto& [host, found] : std::exchange(unsaved_, {})) Remember(host, found);
+  for (const pb::Catalog::Host& entry : catalog_.data().hosts()) {
+    const bool is_awaited =
+        MayAdoptOn(entry, catalog_.data()) && (!entry.key().empty() || rules_->ExemptsOn(entry.name()));
+    if ((is_awaited && !entry.retired()) || footprints_.contains(entry.name()))
+      hosts_.try_emplace(entry.name(), Host{.heard_at = now});
+  }
+}
+
+void Adopter::Remember(const std::string& host, const HostFootprints& found) {
+  if (AddFootprints(found, footprints_[host])) unsaved_[host] = footprints_[host];
 }
 
 void Adopter::Hear(const std::string& host, const pb::HostSurvey& report, Micros at) {
@@ -89,24 +125,23 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   const bool all = is_first_ || catalog.data().version() != catalog_.data().version() ||
                    !MessageDifferencer::Equals(policy, policy_) || now - reviewed_all_at_ >= kEndAfter;
   if (all) {
-    catalog_ = catalog;
-    rules_.emplace(catalog_.data());
+    TakeCatalog(catalog, now);
     policy_ = policy;
     reviewed_all_at_ = now;
-    for (const pb::Catalog::Host& entry : catalog_.data().hosts()) {
-      if (!entry.retired() && !entry.key().empty()) hosts_.try_emplace(entry.name(), Host{.heard_at = now});
-    }
+    limits_.clear();
     for (const auto& [name, service] : services_) changed_services_.insert(name);
   }
   pb::SourceReport report;
   report.set_source(kAgentsSource);
   report.set_vouched_until_us(now);
   for (auto& [name, host] : hosts_) {
-    const bool silent = now - host.heard_at > kDoubtAfter;
+    host.heard_at = std::min(host.heard_at, now);  // the time may have stepped back
+    const bool silent = now - host.heard_at > kDoubtAfter || (host.doubted_before && !host.report);
     hosts_are_due_ |= std::exchange(host.silent, silent) != silent;
-    if (all || changed_hosts_.contains(name)) ReviewExemptions(name, host);
-    if (all || changed_hosts_.contains(name) || (now - host.heard_at > kEndAfter && !host.placed.empty()))
+    if (all || changed_hosts_.contains(name) || (now - host.heard_at > kEndAfter && !host.placed.empty())) {
       ReviewInstances(name, host, now, report);
+      ReviewLimits(name, host);
+    }
   }
   changed_hosts_.clear();
   for (const std::string& name : std::exchange(changed_services_, {})) ReviewService(name, now, report);
@@ -118,26 +153,22 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
 
 std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& program) const {
   const pb::Catalog::Host& host = catalog_.host(id);
-  const std::optional<Rule> verdict = rules_ ? rules_->Judge(host.name(), program) : std::nullopt;
+  const std::optional<Rule> verdict = rules_->Judge(host.name(), program);
   const Rule rule = verdict.value_or(Rule());
   const bool serves = !program.ports().empty() || !program.addresses().empty();
   const bool has_place = !program.program().unit().empty() || !program.program().container().empty();
   // Any other caller may be somebody's shell command.
   const bool is_service = serves || has_place || (!rule.command().empty() && !program.command().empty());
-  if (!is_service || rule.ignore() || (host.key().empty() && !verdict) ||
-      IsListed(catalog_.listed(), id, program))
-    return std::nullopt;
+  if (!is_service || rule.ignore() || (host.key().empty() && !verdict)) return std::nullopt;
 
   const std::string wanted = rule.name().empty() ? program.name() : rule.name();
   const ServiceId namesake = catalog_.FindService(wanted);
   const bool is_taken = namesake != kNoService && catalog_.service(namesake).source() != kAgentsSource;
-  Placed placed;
+  Placed placed = {.wanted_name = wanted};
   pb::Workload& wish = placed.wish;
   wish.set_name(is_taken ? wanted + "-adopted" : wanted);
   *wish.mutable_labels() = rule.labels();
-  (*wish.mutable_labels())[kBudgetOf] = program.name() + "; " + wanted;
   wish.set_watched_only(rule.holds() != Rule::ALLOW);
-  if (rule.holds() == Rule::EXEMPT) wish.set_budget_ppm(0);
   wish.set_longest_request_ms(rule.longest_request_ms());
 
   pb::WorkloadInstance& instance = placed.instance;
@@ -161,37 +192,48 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
   if (!host.report) return SetInstances(host, host.placed, report);
   std::map<std::string, Placed> wanted;
   if (!host.report->settled()) wanted = host.placed;
+  std::vector<Naming> namings;
   for (const pb::Sighted& program : host.report->programs()) {
-    std::optional<Placed> placed = Place(id, program);
     const std::string stem = fmt::format("{}/{}/", name, program.id());
-    if (const auto before = host.placed.lower_bound(stem);
-        before != host.placed.end() && before->first.starts_with(stem)) {
-      wanted.erase(before->first);
-      const pb::Workload& former = services_.at(before->second.wish.name()).told;
-      if (placed)
-        (*placed->wish.mutable_labels())[kBudgetOf] +=
-            fmt::format("; {}; {}", former.name(), LabelOf(former, kBudgetOf));
+    std::erase_if(wanted, [&](const auto& other) {
+      return other.first.starts_with(stem) || SharesASocket(other.second.instance, program);
+    });
+    if (const ServiceId listed = ListedAs(catalog_.listed(), id, program); listed != kNoService) {
+      // It is adopted if it ever leaves its listed port.
+      const std::string& service = catalog_.service(listed).name();
+      if (ChosenBudget(policy_, service) < kFullBudgetPpm) namings.push_back({program, service});
+    } else if (const std::optional<Placed> placed = Place(id, program)) {
+      const auto before = host.placed.find(placed->instance.id());
+      namings.push_back(
+          {.program = program,
+           .service = placed->wish.name(),
+           .other_names = {program.name(), placed->wanted_name},
+           .is_new = before == host.placed.end() || HasNewPort(before->second.instance, program)});
+      wanted[placed->instance.id()] = *placed;
     }
-    std::erase_if(wanted, [&](const auto& other) { return SharesASocket(other.second.instance, program); });
-    if (placed) wanted[placed->instance.id()] = *placed;
   }
+  Remember(name, TracePrograms(name, namings, footprints_[name], {*rules_, policy_}));
   SetInstances(host, std::move(wanted), report);
 }
 
-void Adopter::ReviewExemptions(const std::string& name, Host& host) {
-  if (!rules_) return;
+void Adopter::ReviewLimits(const std::string& name, Host& host) {
   host.exemptions.clear();
   const pb::HostSurvey& survey = host.report ? *host.report : pb::HostSurvey::default_instance();
   for (const auto* programs : {&survey.programs(), &survey.newcomers()}) {
     for (const pb::Sighted& program : *programs)
-      std::ranges::copy(rules_->ExemptionsOf(name, program),
+      std::ranges::copy(rules_->ExemptionsOf(name, TracesOf(program)),
                         std::inserter(host.exemptions, host.exemptions.end()));
   }
-  const bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name);
+  bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name);
+  for (const auto& [service, limit] : LimitsOn(name, footprints_[name], {*rules_, policy_})) {
+    spared |= limit.imposed_ppm == 0;
+    if (std::exchange(limits_[service][name], limit) != limit && services_.contains(service))
+      changed_services_.insert(service);
+  }
   hosts_are_due_ |= std::exchange(host.spared, spared) != spared;
 }
 
-// A program whose unit or port has changed may now be under a rule that allows holds.
+// It may be misspelt, or its program may have changed beyond recognition.
 void Adopter::WarnOfIdleExemptions(Micros now, pb::SourceReport& report) {
   if (now >= next_warning_) {
     next_warning_ = now + kWarningPeriod;
@@ -205,8 +247,8 @@ void Adopter::WarnOfIdleExemptions(Micros now, pb::SourceReport& report) {
     warning_ = idle.empty()
                    ? ""
                    : fmt::format(
-                         "no running program fits the exemption of {}{}. If its unit or port has changed, it "
-                         "may be held",
+                         "no running program fits the exemption of {}{}. If that has moved or changed, "
+                         "correct the rule",
                          idle[0], idle.size() > 1 ? fmt::format(", nor {} more", idle.size() - 1) : "");
   }
   if (!warning_.empty()) report.add_warnings(warning_);
@@ -233,20 +275,24 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
   Service& service = services_.at(name);
   pb::Workload workload = service.wishes.empty() ? service.told : pb::Workload();
   workload.set_name(name);
-  std::set<std::string> budget_names;
-  AddBudgetNames(service.told, budget_names);
   auto& labels = *workload.mutable_labels();
+  if (!service.wishes.empty())
+    workload.set_longest_request_ms(service.wishes.begin()->second->longest_request_ms());
   for (const auto& [id, wish] : service.wishes) {
     labels.insert(wish->labels().begin(), wish->labels().end());
     workload.set_watched_only(workload.watched_only() || wish->watched_only());
-    workload.set_longest_request_ms(std::max(workload.longest_request_ms(), wish->longest_request_ms()));
-    if (wish->has_budget_ppm()) LowerBudget(wish->budget_ppm(), workload);
-    AddBudgetNames(*wish, budget_names);
+    workload.set_longest_request_ms(LongerRequest(workload.longest_request_ms(), wish->longest_request_ms()));
   }
-  std::erase_if(budget_names, [&](const std::string& other) {
-    return other == name || !policy_.budget_ppm().contains(other);
-  });
-  for (const std::string& other : budget_names) LowerBudget(policy_.budget_ppm().at(other), workload);
+  std::set<std::string> budget_names;
+  uint32_t budget_ppm = kFullBudgetPpm;
+  bool may_run_unseen = false;  // and exempt, so that it must stay for its host to be spared
+  for (const auto& [host, limit] : limits_[name]) {
+    budget_ppm = std::min(budget_ppm, limit.imposed_ppm);
+    budget_names.insert(limit.inherited_from.begin(), limit.inherited_from.end());
+    may_run_unseen |= limit.imposed_ppm == 0 && (hosts_.at(host).silent || !hosts_.at(host).report);
+  }
+  workload.clear_budget_ppm();
+  if (budget_ppm < kFullBudgetPpm) workload.set_budget_ppm(budget_ppm);
   labels.erase(kBudgetOf);
   if (!budget_names.empty()) labels[kBudgetOf] = fmt::to_string(fmt::join(budget_names, "; "));
 
@@ -255,7 +301,7 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
     absl::ParseTime(absl::RFC3339_sec, LabelOf(workload, kGoneSince), &since, nullptr);
     labels[kGoneSince] = absl::FormatTime(absl::RFC3339_sec, since, absl::UTCTimeZone());
     const ServiceId id = catalog_.FindService(name);
-    if (now - absl::ToUnixMicros(since) > kRetireAfter ||
+    if ((now - absl::ToUnixMicros(since) > kRetireAfter && !may_run_unseen) ||
         (id != kNoService && catalog_.service(id).source().empty())) {
       report.add_gone_workloads(name);
       services_.erase(name);

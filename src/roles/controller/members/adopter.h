@@ -1,13 +1,14 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "engine/catalog/catalog.h"
 #include "proto/plan.pb.h"
-#include "roles/controller/members/rules.h"
+#include "roles/controller/limits/tracing.h"
 
 namespace ripplemap::controller {
 
@@ -16,6 +17,9 @@ inline constexpr const char* kAgentsSource = "agents";
 
 // A host with a key from `init` is surveyed only if the catalog has rules.
 bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog);
+
+// Adds them to the catalog, with an entry for each new service, and drops those that have served their time.
+void SaveFootprints(const Footprints& found, const pb::Policy& policy, pb::Catalog& catalog);
 
 // Turns what agents say of their hosts into a source's reports, for one term of the leader. It has no clock,
 // and times are of the day. Not thread-safe.
@@ -36,17 +40,21 @@ class Adopter {
 
   // By host, each `silent_since_us` that the catalog should have and doesn't, as of the last step.
   std::map<std::string, Micros> silences() const { return silences_; }
+  // Likewise, all the footprints of each host of which the catalog lacks some.
+  const Footprints& unsaved() const { return unsaved_; }
 
  private:
   // An instance, and what it asks of its service.
   struct Placed {
     pb::WorkloadInstance instance;
     pb::Workload wish;
+    std::string wanted_name;
   };
   struct Host {
     std::optional<pb::HostSurvey> report;
     Micros heard_at = 0;
     bool silent = false;
+    bool doubted_before = false;  // by the last leader
     bool spared = false;
     std::set<int> exemptions;              // the positions of those that fit its programs
     std::map<std::string, Placed> placed;  // by the instance's ID
@@ -57,10 +65,12 @@ class Adopter {
     pb::Workload told;
   };
 
+  void TakeCatalog(const Catalog& catalog, Micros now);
   std::optional<Placed> Place(HostId id, const pb::Sighted& program) const;
   void SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
   void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
-  void ReviewExemptions(const std::string& name, Host& host);
+  void Remember(const std::string& host, const HostFootprints& found);
+  void ReviewLimits(const std::string& name, Host& host);
   void WarnOfIdleExemptions(Micros now, pb::SourceReport& report);
   void ReviewService(const std::string& name, Micros now, pb::SourceReport& report);
   void ReviewHosts(Micros now, pb::SourceReport& report);
@@ -68,7 +78,11 @@ class Adopter {
   std::map<std::string, std::vector<std::string>> AwardAddresses() const;
 
   Catalog catalog_;
-  std::optional<AdoptionRules> rules_;
+  std::unique_ptr<const AdoptionRules> rules_;
+  Footprints footprints_;
+  Footprints unsaved_;
+  std::map<std::string, std::map<std::string, Limit>>
+      limits_;  // by service, and by each host that it has run on
   pb::Policy policy_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, Service> services_;

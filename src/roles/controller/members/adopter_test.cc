@@ -1,8 +1,16 @@
 #include "roles/controller/members/adopter.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <random>
+
+#include "engine/catalog/budgets.h"
 #include "engine/catalog/test_leases.h"
+#include "plumbing/base/packed_addresses.h"
+#include "plumbing/base/testing.h"
+#include "roles/controller/leader/plan_limits.h"
+#include "roles/controller/registry/heirs.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/sources/adoption.h"
 #include "roles/controller/sources/lease_desk.h"
@@ -19,6 +27,8 @@ std::string Unit(const std::string& name, int port) {
                                     ports {{ port: {1} }} }})",
       name, port);
 }
+
+const std::string kAllow = R"(adopt { host: "*" holds: ALLOW })";
 
 // Hosts a and b have joined, and the leader keeps the leases.
 class Adopting : public testing::Test {
@@ -38,6 +48,7 @@ class Adopting : public testing::Test {
       desk_.Report(report);
       pb::Catalog next = catalog().data();
       AdoptEntries(desk_.EntriesToAdopt(), next);
+      if (!adopter_->unsaved().empty()) SaveFootprints(adopter_->unsaved(), policy_, next);
       for (pb::Catalog::Host& host : *next.mutable_hosts()) {
         if (adopter_->silences().contains(host.name()))
           host.set_silent_since_us(adopter_->silences().at(host.name()));
@@ -50,9 +61,32 @@ class Adopting : public testing::Test {
     adopter_ = std::make_unique<Adopter>(catalog(), now_);
     is_new_term_ = true;
   }
-  void Apply(const std::string& file) {
-    desk_.SetCatalog(Catalog(MergeCatalog(catalog().data(), FromText<pb::Catalog>(file))));
+  void Apply(const std::string& file, const std::vector<Bequest>& bequests = {}) {
+    const pb::Catalog next = MergeCatalog(catalog().data(), FromText<pb::Catalog>(file));
+    pb::StoredSettings stored;
+    *stored.mutable_settings()->mutable_policy() = policy_;
+    Bequeath(catalog().data(), next, bequests, stored);
+    policy_ = stored.settings().policy();
+    desk_.SetCatalog(Catalog(next));
     Pass(kMinute);
+  }
+  void Choose(const std::string& name, uint32_t ppm) {
+    (*policy_.mutable_budget_ppm())[name] = ppm;
+    Pass(kSecond);
+  }
+  void RunOnA(const std::string& programs) {
+    says_["a"] = R"(settled: true addresses: "10.0.0.1")" + programs;
+    Pass(kMinute);
+  }
+  uint32_t Budget(const std::string& name) const {
+    return ripplemap::BudgetOf(policy_, catalog(), catalog().FindService(name));
+  }
+  bool SparesA() const {
+    const Catalog now = catalog();
+    pb::HostPlan plan;
+    plan.set_host(1);
+    PlanLimits(now, policy_, {}).Apply(plan);
+    return std::ranges::count(UnpackAddresses(plan.spared_clients()), Address::FromV4(0x0a000001)) > 0;
   }
   Catalog catalog() const { return *desk_.catalog(); }
   std::set<std::string> On(HostId host) const {
@@ -96,7 +130,9 @@ TEST_F(Adopting, AnExemptionThatFitsNothingIsFound) {
   const auto file =
       FromText<pb::Catalog>(R"(adopt { unit: "db" holds: EXEMPT } adopt { unit: "bd" holds: ALLOW }
                                              adopt { host: "b" port: 5432 holds: EXEMPT })");
-  EXPECT_THAT(AdoptionRules(file).IdleExemptions(desk_.Since(0).value_or(pb::Leases())),
+  pb::Catalog published = catalog().data();
+  *published.mutable_leases() = desk_.Since(0).value_or(pb::Leases());
+  EXPECT_THAT(AdoptionRules(file).IdleExemptions(published),
               ElementsAre(testing::Property(&AdoptionRules::Rule::port, 5432U)));
 }
 
@@ -180,6 +216,162 @@ TEST_F(Adopting, WhatIsGoneIsRetiredAfterEightDaysThoughLeadersChangeAndCanComeB
   Pass(kMinute);
   EXPECT_THAT(On(0), ElementsAre("db", "web"));
 }
+
+TEST_F(Adopting, ListingALimitedServiceNeedsAnHeirUnlessItKeepsItsName) {
+  const std::string file =
+      R"(adopt { unit: "db" holds: EXEMPT } hosts { name: "a" site: "s" addresses: "10.0.0.1" })";
+  Apply(file);
+  Choose("web", 100);
+  EXPECT_THAT([&] { Apply(file + R"(services { name: "books" port: 5432 hosts: "a" })"); },
+              FailsWith("--heir db=NAME"));
+  const std::string listing =
+      R"(services { name: "db" port: 5432 hosts: "a" } services { name: "shop" port: 80 hosts: "a" })";
+  EXPECT_THAT([&] { Apply(file + listing); }, FailsWith("--heir web=NAME"));
+  Apply(file + listing, {{"web", "shop"}});
+  EXPECT_EQ(Budget("shop"), 100U);
+  EXPECT_EQ(Budget("db"), 0U);
+  Apply(file + listing + kAllow);
+  EXPECT_EQ(Budget("web"), 100U);
+}
+
+TEST_F(Adopting, ANamesakesBudgetDoesNotEndAWatch) {
+  Apply(
+      R"(hosts { name: "c" site: "s" addresses: "10.0.0.3" } services { name: "web" port: 80 hosts: "c" })");
+  Choose("web", 100);
+  EXPECT_EQ(Budget("web-adopted"), 0U);
+  Choose("web-adopted", 50);
+  EXPECT_EQ(Budget("web-adopted"), 50U);
+}
+
+TEST_F(Adopting, OneHostsShortLongestRequestDoesNotReplaceAnothersDefault) {
+  Apply(R"(adopt { host: "a" longest_request_ms: 2 })");
+  EXPECT_EQ(Service("web").longest_request_ms(), 0U);
+  EXPECT_EQ(Service("db").longest_request_ms(), 2U);
+}
+
+TEST_F(Adopting, AnExemptionNeedsNoAgentAndEndsOnlyByAnOrder) {
+  Apply(R"(adopt { host: "*" port: 5432 name: "web" })" + kAllow);
+  Apply(R"(adopt { port: 5432 holds: EXEMPT name: "web" })" + kAllow);
+  says_.erase("a");
+  for (int day = 0; day < 10; ++day) {
+    FailOver();
+    Pass(kDay);
+    EXPECT_TRUE(SparesA());
+    EXPECT_EQ(Budget("web"), 0U);
+  }
+  Apply(kAllow);
+  EXPECT_FALSE(SparesA());
+  EXPECT_EQ(Budget("web"), kFullBudgetPpm);
+}
+
+TEST_F(Adopting, WhatTakesAnExemptProgramsPortIsExemptUntilItGetsABudgetOfItsOwn) {
+  Apply(kAllow);
+  Choose("db", 0);
+  RunOnA(Unit("web", 80) + Unit("shop", 5432));
+  EXPECT_EQ(Budget("web"), kFullBudgetPpm);
+  EXPECT_EQ(Budget("shop"), 0U);
+  EXPECT_EQ(Service("shop").labels().at("budget_of"), "db");
+  Choose("shop", kFullBudgetPpm);
+  EXPECT_EQ(Budget("shop"), kFullBudgetPpm);
+}
+
+TEST_F(Adopting, AListedServiceKeepsItsExemptionOnAnUnlistedPort) {
+  Apply(
+      kAllow +
+      R"(hosts { name: "a" site: "s" addresses: "10.0.0.1" } services { name: "books" port: 70 hosts: "a" })");
+  Choose("books", 0);
+  RunOnA(Unit("ledger", 70));
+  RunOnA(Unit("ledger", 71));
+  EXPECT_EQ(Budget("ledger"), 0U);
+}
+
+TEST_F(Adopting, CallsToOnePortAreNamedByTheirAddress) {
+  RunOnA(R"(addresses: "10.0.0.5" programs { id: "x" name: "x" ports { port: 90 address: "::" } }
+            programs { id: "y" name: "y" ports { port: 90 address: "10.0.0.5" } })");
+  EXPECT_EQ(catalog().FindService(0, {Address::FromV4(0x0a000001), 90}), catalog().FindService("x"));
+  EXPECT_EQ(catalog().FindService(0, {Address::FromV4(0x0a000005), 90}), catalog().FindService("y"));
+  EXPECT_THAT(On(0), ElementsAre("x", "y"));
+}
+
+// Its callees see only a call from its host.
+TEST_F(Adopting, KnownIssueAnExemptionWithNoHostSparesNoProgramThatIsYetToBeSeen) {
+  Apply(R"(adopt { unit: "vault" holds: EXEMPT })");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(SparesA()), "SparesA");
+}
+
+// One program on host a is exempted, and then all that can happen to it does, but for an order that lifts
+// that.
+class Drifting : public Adopting, public testing::WithParamInterface<int> {
+ protected:
+  std::string Program() const {
+    return fmt::format(
+        R"(programs {{ id: "{0}" name: "{0}" command: "{1}" ports {{ port: {2} }} {3} }})",
+        unit_.empty() ? fmt::format("{}-{}", command_, port_) : unit_, command_, port_,
+        unit_.empty() ? "" : fmt::format(R"(unit: "{0}.service" program {{ unit: "{0}.service" }})", unit_));
+  }
+  ServiceId Current() const { return catalog().FindService(0, {Address::FromV4(0x0a000001), port_}); }
+  void Run() { RunOnA(Unit("web", 80) + Program()); }
+  void Drift(int step) {
+    switch (random_() % 9) {
+      case 0:
+        unit_ = fmt::format("pay{}", step);
+        return Run();
+      case 1:
+        unit_.clear();
+        return Run();
+      case 2:
+        ++port_;
+        return Run();
+      case 3:
+        command_ = fmt::format("pay-v{}", step);
+        return Run();
+      case 4:
+        return Apply(fmt::format(R"(adopt {{ port: {} name: "named{}" }})", port_, random_() % 3) + rules_);
+      case 5:
+        says_.erase("a");
+        return Pass(random_() % 2 == 0 ? kHour : 20 * kDay);
+      case 6:
+        says_["a"] = R"(addresses: "10.0.0.1")";
+        return Pass(kMinute);  // its agent has restarted
+      case 7:
+        RunOnA(Unit("web", 80));
+        return Pass(random_() % 2 == 0 ? kHour : 20 * kDay);  // it is idle
+      default:
+        FailOver();
+        return Pass(kSecond);
+    }
+  }
+
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+  std::string rules_ = kAllow;
+  std::string unit_ = "pay";
+  std::string command_ = "payd";
+  uint16_t port_ = 9000;
+};
+
+TEST_P(Drifting, OnlyAnOperatorWidensWhatMayBeHeld) {
+  Run();
+  const std::array subjects = {"", R"(unit: "pay")", "port: 9000", R"(command: "payd")"};
+  if (const std::string subject = subjects[GetParam() % subjects.size()]; subject.empty()) {
+    Choose("pay", 0);
+  } else {
+    rules_ += "adopt { holds: EXEMPT " + subject + " }";
+  }
+  Apply(rules_);
+  for (int step = 0; step < 30; ++step) {
+    Drift(step);
+    ASSERT_TRUE(SparesA()) << step;
+    ASSERT_TRUE(Current() == kNoService || ripplemap::BudgetOf(policy_, catalog(), Current()) == 0) << step;
+    ASSERT_EQ(Budget("web"), kFullBudgetPpm) << step;
+  }
+  Run();
+  EXPECT_EQ(ripplemap::BudgetOf(policy_, catalog(), Current()), 0U);
+  policy_.Clear();
+  Apply(kAllow);
+  EXPECT_EQ(ripplemap::BudgetOf(policy_, catalog(), Current()), kFullBudgetPpm);
+  EXPECT_FALSE(SparesA());
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, Drifting, testing::Range(0, 40));
 
 }  // namespace
 }  // namespace ripplemap::controller

@@ -59,6 +59,17 @@ LeaseSource AgentsSource(std::map<std::string, std::shared_ptr<WatchedChannel>> 
         LogWarning("can't note which hosts are silent", {{"cause", error.what()}});
       }
     });
+    helpers.emplace_back(kSecond, [&](const std::stop_token&) {
+      std::unique_lock lock(mutex);
+      const Footprints unsaved = adopter.unsaved();
+      lock.unlock();
+      try {
+        if (!unsaved.empty())
+          amend([&](pb::Catalog& catalog) { SaveFootprints(unsaved, policy(), catalog); });
+      } catch (const std::exception& error) {
+        LogWarning("can't note where the adopted services run", {{"cause", error.what()}});
+      }
+    });
 
     for (bool has_spoken = false; SleepFor(kPause, stop);) {
       const pb::Policy budgets = policy();

@@ -1,3 +1,3 @@
 ripple_library(controller_registry
-  DEPS collector_client controller_archive catalog engine_stats etcd PkgConfig::xxhash
+  DEPS collector_client controller_archive controller_limits catalog engine_stats etcd PkgConfig::xxhash
   TEST_DEPS controller_testing)

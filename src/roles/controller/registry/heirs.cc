@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "roles/controller/limits/listing.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -84,7 +85,11 @@ bool Matches(const std::string& pattern, const std::string& name) {
 std::vector<std::string> ServicesThatLose(const pb::Catalog& before, const pb::Catalog& after,
                                           const pb::StoredSettings& stored) {
   const auto& budgets = stored.settings().policy().budget_ppm();
-  if (budgets.empty()) return {};
+  std::set<std::string> losers;
+  for (const Takeover& takeover : TakeoversBy(before, after, stored.settings().policy())) {
+    if (takeover.budget_ppm < BudgetOf(stored.settings().policy(), takeover.to)) losers.insert(takeover.from);
+  }
+  if (budgets.empty()) return {losers.begin(), losers.end()};
   auto had = HoldingsIn(before);
   auto has = HoldingsIn(after);
   absl::flat_hash_map<std::string, std::vector<std::string>> gainers;  // by port number
@@ -97,7 +102,6 @@ std::vector<std::string> ServicesThatLose(const pb::Catalog& before, const pb::C
   absl::flat_hash_set<uint64_t> owing;
   for (const pb::StoredSettings::Vacancy& vacancy : stored.vacancies()) owing.insert(vacancy.service());
 
-  std::vector<std::string> losers;
   for (const auto& budget : budgets) {
     const std::string& service = budget.first;
     const auto is_contested = [&](const std::string& number) {
@@ -106,20 +110,26 @@ std::vector<std::string> ServicesThatLose(const pb::Catalog& before, const pb::C
     if (!HasAll(has[service].places, had[service].places) ||
         std::ranges::any_of(had[service].port_numbers, is_contested) ||
         (any_gains && owing.contains(HashOf(service))))
-      losers.push_back(service);
+      losers.insert(service);
   }
-  std::ranges::sort(losers);
-  return losers;
+  return {losers.begin(), losers.end()};
 }
 
 void Bequeath(const pb::Catalog& before, const pb::Catalog& after, std::span<const Bequest> bequests,
               pb::StoredSettings& stored) {
-  std::vector<std::string> unanswered = ServicesThatLose(before, after, stored);
   pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
   const pb::Policy old_policy = policy;
+  std::map<std::string, uint32_t> budgets(policy.budget_ppm().begin(), policy.budget_ppm().end());
+  // Rules and former names don't reach a listed service, so what they gave it becomes a budget of its own.
+  for (const auto& [from, to, ppm] : TakeoversBy(before, after, policy)) {
+    uint32_t& lowest = budgets.try_emplace(from, ppm).first->second;
+    lowest = std::min(lowest, ppm);
+    if (from == to) (*policy.mutable_budget_ppm())[to] = lowest;
+  }
+  std::vector<std::string> unanswered = ServicesThatLose(before, after, stored);
   for (const Bequest& bequest : bequests) {
     uint32_t lowest = kFullBudgetPpm;
-    for (const auto& budget : old_policy.budget_ppm()) {
+    for (const auto& budget : budgets) {
       if (!Matches(bequest.from, budget.first)) continue;
       lowest = std::min(lowest, budget.second);
       std::erase(unanswered, budget.first);

@@ -17,7 +17,11 @@ constexpr size_t kMaxPolicyBytes = 256 << 10;
 // A detector gets the catalog in one message with its briefings.
 constexpr size_t kMaxCatalogBytes = kMaxMessageBytes - (16 << 20);
 
-void Replace(const pb::Catalog::Service& wanted, pb::Catalog::Service& service) { service = wanted; }
+void Replace(const pb::Catalog::Service& wanted, pb::Catalog::Service& service) {
+  auto footprints = std::move(*service.mutable_footprints());
+  service = wanted;
+  *service.mutable_footprints() = std::move(footprints);
+}
 
 void Replace(const pb::Catalog::Host& wanted, pb::Catalog::Host& host) {
   const pb::Catalog::Host joined = std::exchange(host, wanted);

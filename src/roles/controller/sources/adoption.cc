@@ -65,16 +65,21 @@ void Adopt(const google::protobuf::RepeatedPtrField<Entry>& wanted,
 
 }  // namespace
 
+pb::Catalog::Service LeasedEntry(const std::string& name, const std::string& source) {
+  pb::Catalog::Service service;
+  service.set_name(name);
+  service.set_source(source);
+  service.set_leased(true);
+  return service;
+}
+
 pb::Catalog EntriesToAdopt(const LeaseBook& book, const std::set<std::string>& vouching, Micros now) {
   const Catalog& catalog = *book.catalog();
   pb::Catalog entries;
   AddHosts(book, now, entries);
   for (const auto& [name, entry] : book.workloads().entries) {
-    if (catalog.FindService(name) != kNoService) continue;
-    pb::Catalog::Service& service = *entries.add_services();
-    service.set_name(name);
-    service.set_source(entry.data->source());
-    service.set_leased(true);
+    if (catalog.FindService(name) == kNoService)
+      *entries.add_services() = LeasedEntry(name, entry.data->source());
   }
   for (const pb::Catalog::Service& service : catalog.data().services()) {
     if (service.leased() && !service.retired() && vouching.contains(service.source()) &&
@@ -86,8 +91,10 @@ pb::Catalog EntriesToAdopt(const LeaseBook& book, const std::set<std::string>& v
 
 void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog) {
   using Host = pb::Catalog::Host;
-  Adopt(entries.services(), *catalog.mutable_services(),
-        [](auto& service, const auto& next) { service = next; });
+  Adopt(entries.services(), *catalog.mutable_services(), [](auto& service, auto next) {
+    next.mutable_footprints()->Swap(service.mutable_footprints());
+    service = std::move(next);
+  });
   Adopt(entries.hosts(), *catalog.mutable_hosts(), [](Host& host, const Host& next) {
     host.set_name(next.name());
     host.set_site(next.site());

@@ -9,6 +9,8 @@
 
 namespace ripplemap::controller {
 
+pb::Catalog::Service LeasedEntry(const std::string& name, const std::string& source);
+
 // The entries to add, replace or retire, by name. A workload needs only an ID, so a rollout needs nothing.
 // Only the sources in `vouching` have anything retired.
 pb::Catalog EntriesToAdopt(const LeaseBook& book, const std::set<std::string>& vouching, Micros now);

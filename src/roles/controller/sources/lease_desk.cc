@@ -32,10 +32,12 @@ void LeaseDesk::Report(pb::SourceReport report) {
   source.state.set_name(report.source());
   source.heard_at = now;
   // A list shows what there is, and not what came and went since the last.
-  if (report.whole() && (!std::exchange(source.whole, true) || source.claimed_until < now - kPatience)) {
+  Micros last_seen = now;
+  if (report.whole() ? !std::exchange(source.whole, true) || source.claimed_until < now - kPatience
+                     : report.has_gap()) {
     auto& gaps = *source.state.mutable_gaps();
-    const Micros since = std::max(source.state.vouched_until_us(), source.claimed_until);
-    if (gaps.empty() || gaps.rbegin()->end_us() < since) gaps.Add()->set_start_us(since);
+    last_seen = std::max(source.state.vouched_until_us(), source.claimed_until);
+    if (gaps.empty() || gaps.rbegin()->end_us() < last_seen) gaps.Add()->set_start_us(last_seen);
     gaps.rbegin()->set_end_us(now);
   }
   if (const Micros until = std::min(report.vouched_until_us(), now); source.whole && until > 0) {
@@ -44,7 +46,7 @@ void LeaseDesk::Report(pb::SourceReport report) {
   if (!report.problem().empty()) source.problem = report.problem();
   source.warnings.assign(report.warnings().begin(), report.warnings().end());
   pb::Leases changes;
-  AddChanges(std::move(report), book_, now, changes, source.flaws);
+  AddChanges(std::move(report), book_, {now, last_seen}, changes, source.flaws);
   for (const pb::SourceHost& host : changes.hosts()) source.unlisted_hosts.insert(host.name());
   for (const pb::Workload& workload : changes.workloads()) source.unlisted_workloads.insert(workload.name());
   if (!changes.hosts().empty()) next_adoption_ = 0;
@@ -60,7 +62,7 @@ void LeaseDesk::Step() {
     pb::SourceReport nothing;
     nothing.set_source(name);
     nothing.set_whole(true);
-    AddChanges(nothing, book_, now, changes, source.flaws);
+    AddChanges(nothing, book_, {now, now}, changes, source.flaws);
     source.whole = false;
     source.claimed_until = LeaseTerm::kOpen;
   }

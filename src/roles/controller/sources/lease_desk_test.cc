@@ -194,5 +194,26 @@ TEST_F(Leasing, ThroughHoursOfChurnAndFailoversEveryCopyHasTheNamesOfEachTime) {
   EXPECT_LT(catalog()->InstancesOn(0).size(), 150U);
 }
 
+TEST_F(Leasing, AnOutageStaysInDoubtAfterANewListAndWhatVanishedEndsAtItsLastSighting) {
+  Pass(kMinute);
+  now_ += 2 * kMinute;
+  Tell(R"(has_gap: true gone_instances: "1")");
+  EXPECT_FALSE(IsVouchedAt(now_ - kMinute));
+  EXPECT_EQ(NameAt(now_ - kMinute, 5), "");
+  EXPECT_TRUE(IsVouchedAt(now_ - 150 * kSecond));
+  EXPECT_EQ(NameAt(now_ - 150 * kSecond, 5), "a");
+  Pass(kMinute);
+  EXPECT_TRUE(IsVouchedAt(now_));
+}
+
+TEST_F(Leasing, APodThatWaitedDoesNotHaveItsAddressForTheWait) {
+  const std::string pod = R"(instances { id: "2" pod_uid: "2" workload: "b" host: "n1" start_us: )";
+  Tell(pod + std::to_string(now_) + "}");
+  Pass(2 * kMinute);
+  Tell(pod + std::to_string(now_) + R"( addresses: "10.244.0.5" } gone_instances: "1")");
+  EXPECT_EQ(NameAt(now_ - kMinute, 5), "a");
+  EXPECT_EQ(NameAt(now_, 5), "b");
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

@@ -64,9 +64,14 @@ bool Outranks(const google::protobuf::Message& /*entry*/, const google::protobuf
 
 class Changes {
  public:
-  Changes(const pb::SourceReport& report, const LeaseBook& book, Micros now, pb::Leases& changes,
+  Changes(const pb::SourceReport& report, const LeaseBook& book, ReportTimes times, pb::Leases& changes,
           std::map<std::string, std::string>& flaws)
-      : report_(report), book_(book), now_(now), changes_(changes), flaws_(flaws) {}
+      : report_(report),
+        book_(book),
+        now_(times.now),
+        last_seen_(std::min(times.last_seen, times.now)),
+        changes_(changes),
+        flaws_(flaws) {}
 
   // `gone` has their keys.
   template <typename Message>
@@ -87,7 +92,7 @@ class Changes {
       const Message* before = shelf.Find(key);
       if (before == nullptr || before->end_us() != 0 || before->source() != report_.source()) continue;
       Message ended = *before;
-      ended.set_end_us(now_);
+      ended.set_end_us(EndOf(ended));
       Date(ended, before);
       *changed.Add() = std::move(ended);
     }
@@ -109,6 +114,12 @@ class Changes {
     flaws_[SubjectOf(entry)] = flaw;
     return false;
   }
+
+  // Any other may have had an instance's place since it was last seen.
+  Micros EndOf(const pb::WorkloadInstance& gone) const {
+    return std::min(std::max(last_seen_, gone.start_us() + 1), now_);
+  }
+  Micros EndOf(const google::protobuf::Message& /*gone*/) const { return now_; }
 
   static void Date(pb::SourceHost& /*host*/, const pb::SourceHost* /*before*/) {}
 
@@ -136,12 +147,18 @@ class Changes {
 
   // An instance that gives up a place leaves a lease of its own behind, for the records from before.
   void Date(pb::WorkloadInstance& instance, const pb::WorkloadInstance* before) {
-    if (instance.start_us() == 0) instance.set_start_us(now_);
+    const Micros told_start = instance.start_us();
+    if (told_start == 0) instance.set_start_us(now_);
     if (before == nullptr) return;
     if (instance.end_us() != 0 && instance.addresses().empty())
       *instance.mutable_addresses() = before->addresses();
     if (instance.end_us() != 0 && before->end_us() != 0) instance.set_end_us(before->end_us());
-    if (GoesOn(*before, instance)) return instance.set_start_us(before->start_us());
+    if (GoesOn(*before, instance)) {
+      // A pod may wait for any time, while others have the address or the port that it then gets.
+      const bool may_have_waited = !before->pod_uid().empty() && before->addresses().empty();
+      return instance.set_start_us(may_have_waited ? std::max(told_start, before->start_us())
+                                                   : before->start_us());
+    }
     pb::WorkloadInstance& past = *changes_.add_instances() = *before;
     past.set_id(fmt::format("{}@{}", before->id(), before->start_us()));
     if (past.end_us() == 0) past.set_end_us(now_);
@@ -164,13 +181,14 @@ class Changes {
   const pb::SourceReport& report_;
   const LeaseBook& book_;
   const Micros now_;
+  const Micros last_seen_;
   pb::Leases& changes_;
   std::map<std::string, std::string>& flaws_;
 };
 
 }  // namespace
 
-void AddChanges(pb::SourceReport report, const LeaseBook& book, Micros now, pb::Leases& changes,
+void AddChanges(pb::SourceReport report, const LeaseBook& book, ReportTimes times, pb::Leases& changes,
                 std::map<std::string, std::string>& flaws) {
   if (report.whole()) flaws.clear();
   std::set<std::string> gone_instances;
@@ -181,7 +199,7 @@ void AddChanges(pb::SourceReport report, const LeaseBook& book, Micros now, pb::
     gone_instances.insert(LeaseBook::KeyOf(gone));
     flaws.erase(SubjectOf(gone));
   }
-  Changes adder(report, book, now, changes, flaws);
+  Changes adder(report, book, times, changes, flaws);
   adder.Add(*report.mutable_hosts(), {report.gone_hosts().begin(), report.gone_hosts().end()}, book.hosts(),
             *changes.mutable_hosts());
   adder.Add(*report.mutable_workloads(), {report.gone_workloads().begin(), report.gone_workloads().end()},

@@ -22,6 +22,8 @@ struct Acquaintance {
 };
 DEFINE_MAP(acquaintances, BPF_MAP_TYPE_LRU_HASH, 0, kMaxCredits, struct WireAddress, struct Acquaintance);
 DEFINE_HASH(pod_networks, kMaxPodNetworks, struct WireAddress, bool);
+// As HostPlan.told_pods. The empty address has HostPlan.untold_since_us, by the monotonic clock.
+DEFINE_HASH(told_pods, kMaxPodNetworks, struct WireAddress, uint64_t);
 // When an exempt pod last called each instance.
 DEFINE_MAP(exempt_calls, BPF_MAP_TYPE_LRU_HASH, 0, kMaxInstances, uint32_t, uint64_t);
 
@@ -58,6 +60,13 @@ RIPPLE_INLINE bool ExpectsExemptPod(const struct Visit* visit, const struct Flow
          bpf_map_lookup_elem(&spared_clients, &untold);
 }
 
+// A kubelet tells a pod's address only once it has started it, which a hook can put off for any time.
+RIPPLE_INLINE bool MayBeUntoldPod(const struct WireAddress* client, uint64_t known_since_us) {
+  const struct WireAddress untold = {};
+  const uint64_t* untold_since_us = bpf_map_lookup_elem(&told_pods, &untold);
+  return untold_since_us && known_since_us >= *untold_since_us && !bpf_map_lookup_elem(&told_pods, client);
+}
+
 // Moves the start of an acquaintance back to that of a connection, since none outlasts its pod.
 RIPPLE_INLINE uint64_t KnownSince(const struct Visit* visit, const struct Flow* flow, uint64_t since_us) {
   return !visit->udp && flow->since_us != 0 && flow->since_us < since_us ? flow->since_us : since_us;
@@ -82,6 +91,7 @@ __noinline int IsFromNewPod(const struct Visit* visit, struct Flow* flow) {
     bpf_map_update_elem(&acquaintances, &client, &met, BPF_ANY);
   }
   if (flow->from_old_pod) return false;
+  if (MayBeUntoldPod(&client, met.surely_since_us)) return true;
   if (Since(visit, met.surely_since_us) < kNewPodUs)
     return Since(visit, met.since_us) < kNewPodUs || ExpectsExemptPod(visit, flow);
   flow->from_old_pod = !visit->udp;

@@ -1,4 +1,4 @@
-#include "roles/controller/members/rules.h"
+#include "roles/controller/limits/rules.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
@@ -47,15 +47,16 @@ std::set<uint32_t> PortsOf(const pb::Sighted& program) {
   return ports;
 }
 
-bool Fits(const Rule& rule, const std::string& host, const pb::Sighted& program) {
+bool Fits(const Rule& rule, const std::string& host, const std::set<uint32_t>& ports,
+          const std::function<bool(const pb::Catalog::Program&)>& has_name) {
   std::array<pb::Catalog::Program, 3> names;
   names[0].set_unit(rule.unit());
   names[1].set_container(rule.container());
   names[2].set_command(rule.command());
   return (rule.host().empty() || FitsHost(rule.host(), host)) &&
-         (rule.port() == 0 || PortsOf(program).contains(rule.port())) &&
-         std::ranges::all_of(
-             names, [&](const auto& name) { return name.ByteSizeLong() == 0 || Names(name, program); });
+         (rule.port() == 0 || ports.contains(rule.port())) &&
+         std::ranges::all_of(names,
+                             [&](const auto& name) { return name.ByteSizeLong() == 0 || has_name(name); });
 }
 
 }  // namespace
@@ -68,8 +69,39 @@ std::string SubjectOf(const Rule& rule) {
 }
 
 bool Names(const pb::Catalog::Program& listed, const pb::Sighted& program) {
-  return IsProgram(listed,
-                   {.unit = program.unit(), .container = program.container(), .command = program.command()});
+  return IsProgram(
+             listed,
+             {.unit = program.unit(), .container = program.container(), .command = program.command()}) ||
+         (!listed.container().empty() && listed.container() == program.program().container());
+}
+
+bool MayName(const pb::Catalog::Program& listed, const Traces& traces) {
+  return std::ranges::any_of(traces.units,
+                             [&](const auto& name) { return IsProgram(listed, {.unit = name}); }) ||
+         std::ranges::any_of(traces.containers,
+                             [&](const auto& name) { return IsProgram(listed, {.container = name}); }) ||
+         std::ranges::any_of(traces.commands,
+                             [&](const auto& name) { return IsProgram(listed, {.command = name}); });
+}
+
+Traces TracesOf(const pb::Sighted& program) {
+  Traces traces = Traces::Of(program.traces());
+  traces.Add({.units = {program.unit()},
+              .containers = {program.container(), program.program().container()},
+              .commands = {program.command()},
+              .ports = PortsOf(program)});
+  return traces;
+}
+
+pb::Sighted ProgramOf(const pb::WorkloadInstance& instance) {
+  pb::Sighted program;
+  program.set_unit(instance.unit());
+  program.set_container(instance.container());
+  program.set_command(instance.command());
+  program.mutable_program()->set_unit(instance.unit());
+  program.mutable_program()->set_container(instance.container());
+  *program.mutable_ports() = instance.host_ports();
+  return program;
 }
 
 AdoptionRules::AdoptionRules(const pb::Catalog& catalog) : catalog_(catalog) {
@@ -80,27 +112,32 @@ AdoptionRules::AdoptionRules(const pb::Catalog& catalog) : catalog_(catalog) {
   }
 }
 
-std::set<int, std::greater<>> AdoptionRules::Fitting(const std::string& host,
-                                                     const pb::Sighted& program) const {
-  std::vector<std::string> keys = {"", HostKey(host), UnitKey(program.unit())};
-  for (const uint32_t port : PortsOf(program)) keys.push_back(PortKey(port));
+std::set<int, std::greater<>> AdoptionRules::Candidates(const std::string& host, const Traces& traces) const {
+  std::vector<std::string> keys = {"", HostKey(host)};
+  std::ranges::transform(traces.units, std::back_inserter(keys), UnitKey);
+  std::ranges::transform(traces.ports, std::back_inserter(keys), PortKey);
   std::set<int, std::greater<>> last_first;
   for (const std::string& key : keys) {
     if (const auto found = by_key_.find(key); found != by_key_.end())
       last_first.insert(found->second.begin(), found->second.end());
   }
-  std::erase_if(last_first, [&](int position) { return !Fits(catalog_.adopt(position), host, program); });
   return last_first;
 }
 
-std::vector<Rule> AdoptionRules::IdleExemptions(const pb::Leases& leases) const {
+std::vector<Rule> AdoptionRules::IdleExemptions(const pb::Catalog& published) const {
   std::set<int, std::greater<>> used;
-  for (const pb::WorkloadInstance& instance : leases.instances()) {
-    pb::Sighted program;
-    program.set_unit(instance.unit());
-    program.set_container(instance.container());
-    *program.mutable_ports() = instance.host_ports();
-    if (instance.pod_uid().empty()) used.merge(Fitting(instance.host(), program));
+  std::set<std::string> adopted;
+  for (const pb::WorkloadInstance& instance : published.leases().instances()) {
+    if (!instance.pod_uid().empty()) continue;
+    adopted.insert(instance.workload());
+    for (const int position : ExemptionsOf(instance.host(), TracesOf(ProgramOf(instance))))
+      used.insert(position);
+  }
+  for (const auto& [host, footprints] : FootprintsIn(published)) {
+    for (const auto& [key, footprint] : footprints) {
+      if (!adopted.contains(key.service)) continue;
+      for (const int position : ExemptionsOf(host, footprint.traces)) used.insert(position);
+    }
   }
   std::vector<Rule> idle;
   for (int position = 0; position < catalog_.adopt_size(); ++position) {
@@ -123,17 +160,22 @@ bool AdoptionRules::ExemptsOn(const std::string& host) const {
   return !ExemptionsOf(host, {}).empty();
 }
 
-std::vector<int> AdoptionRules::ExemptionsOf(const std::string& host, const pb::Sighted& program) const {
+std::vector<int> AdoptionRules::ExemptionsOf(const std::string& host, const Traces& traces) const {
   std::vector<int> positions;
-  std::ranges::copy_if(Fitting(host, program), std::back_inserter(positions),
-                       [&](int position) { return catalog_.adopt(position).holds() == Rule::EXEMPT; });
+  std::ranges::copy_if(Candidates(host, traces), std::back_inserter(positions), [&](int position) {
+    return at(position).holds() == Rule::EXEMPT &&
+           Fits(at(position), host, traces.ports, [&](const auto& name) { return MayName(name, traces); });
+  });
   return positions;
 }
 
 std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sighted& program) const {
+  const Traces traces = TracesOf(program);
   std::optional<Rule> verdict;
-  for (const int position : Fitting(host, program)) {
-    const Rule& rule = catalog_.adopt(position);
+  if (!ExemptionsOf(host, traces).empty()) verdict.emplace().set_holds(Rule::EXEMPT);
+  for (const int position : Candidates(host, traces)) {
+    const Rule& rule = at(position);
+    if (!Fits(rule, host, PortsOf(program), [&](const auto& name) { return Names(name, program); })) continue;
     Rule& sum = verdict ? *verdict : verdict.emplace();
     const bool exempt = sum.holds() == Rule::EXEMPT;
     sum.MergeFrom(rule);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/catalog/footprints.h"
 #include "proto/membership.pb.h"
 
 namespace ripplemap::controller {
@@ -22,16 +23,18 @@ class AdoptionRules {
   // What the rules that fit say together, or nothing if none does. For each field and label the first to set
   // it counts, but an exemption counts wherever it stands. Its name has {host} and {name} filled in.
   std::optional<Rule> Judge(const std::string& host, const pb::Sighted& program) const;
-  // The exemptions that fit none of these instances, as a misspelt one doesn't. A lease seldom has its
+  // The exemptions that fit none of a map's programs, as a misspelt one doesn't. A lease seldom has its
   // program's command, so a rule that names one is left out.
-  std::vector<Rule> IdleExemptions(const pb::Leases& leases) const;
+  std::vector<Rule> IdleExemptions(const pb::Catalog& published) const;
   // Whether an exemption is meant for this very host, whatever runs there so far.
   bool ExemptsOn(const std::string& host) const;
-  // The positions of the exemptions that fit.
-  std::vector<int> ExemptionsOf(const std::string& host, const pb::Sighted& program) const;
+  // The positions of the exemptions that fit. Unlike other rules, they go by all of a program's traces.
+  std::vector<int> ExemptionsOf(const std::string& host, const Traces& traces) const;
+  const Rule& at(int position) const { return catalog_.adopt(position); }
 
  private:
-  std::set<int, std::greater<>> Fitting(const std::string& host, const pb::Sighted& program) const;
+  // The positions of the rules that may fit, last first.
+  std::set<int, std::greater<>> Candidates(const std::string& host, const Traces& traces) const;
 
   const pb::Catalog& catalog_;
   // Positions, by the one thing that a program must have for the rule to fit; "" if there is none.
@@ -43,5 +46,11 @@ std::string SubjectOf(const AdoptionRules::Rule& rule);
 
 // Whether a catalog's unit, container or command names the program.
 bool Names(const pb::Catalog::Program& listed, const pb::Sighted& program);
+// Whether it fits any of the traces.
+bool MayName(const pb::Catalog::Program& listed, const Traces& traces);
+
+Traces TracesOf(const pb::Sighted& program);
+// As much as a lease tells of its program.
+pb::Sighted ProgramOf(const pb::WorkloadInstance& instance);
 
 }  // namespace ripplemap::controller

@@ -1,0 +1,1 @@
+ripple_library(controller_limits DEPS catalog membership_proto records)

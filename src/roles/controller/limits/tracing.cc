@@ -1,0 +1,114 @@
+#include "roles/controller/limits/tracing.h"
+
+#include <algorithm>
+
+#include "formats/records/program.h"
+#include "plumbing/base/port.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// Each new trace makes a version of the catalog, and some programs have new ones at every start.
+constexpr size_t kMostTraces = 32;
+constexpr size_t kMostPorts = 256;
+constexpr const char* kUnnamedContainer = "?";
+
+template <typename Item>
+bool Meet(const std::set<Item>& a, const std::set<Item>& b) {
+  return std::ranges::any_of(a, [&](const Item& item) { return b.contains(item); });
+}
+
+// Those that may also fit its next run, with only the ports that it has on its host's addresses.
+Traces LastingTraces(const pb::Sighted& program) {
+  Traces traces;
+  traces.Add({.containers = {program.program().container()}, .commands = {program.command()}});
+  if (IsLastingUnit(program.unit())) traces.units.insert(program.unit());
+  if (!program.container().empty() && traces.containers.empty()) traces.containers.insert(kUnnamedContainer);
+  for (const pb::WorkloadPort& port : program.ports()) traces.ports.insert(port.port());
+  if (program.container().empty())
+    traces.ports.insert(program.traces().ports().begin(), program.traces().ports().end());
+  return traces;
+}
+
+void AddWithinBounds(Traces more, Traces& traces) {
+  if (traces.commands.size() >= kMostTraces) more.commands.clear();
+  if (traces.units.size() >= kMostTraces) more.units.clear();
+  std::erase_if(more.ports, [&](uint32_t port) {
+    return traces.ports.size() >= (IsEphemeralPort(port) ? kMostTraces : kMostPorts);
+  });
+  traces.Add(std::move(more));
+}
+
+// Makes each exemption that fits the program fit its footprint too.
+void KeepExemptions(const std::string& host, const pb::Sighted& program, const AdoptionRules& rules,
+                    Traces& traces) {
+  Traces all = TracesOf(program);
+  for (const int position : rules.ExemptionsOf(host, all)) {
+    if (std::ranges::count(rules.ExemptionsOf(host, traces), position) > 0) continue;
+    all.ports = {rules.at(position).port()};
+    all.ports.erase(0);
+    traces.Add(all);
+  }
+}
+
+// How much a program has in common with an earlier one of its host.
+struct Likeness {
+  bool place = false;   // its unit or its container
+  bool within = false;  // it runs in the unit that was all of the other
+  bool port = false;
+  bool command = false;
+  bool telling_command = false;
+};
+
+Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprint::Key& earlier_key,
+                 const Traces& earlier) {
+  const bool command = Meet(traces.commands, earlier.commands);
+  return {.place = !(key.unit + key.container).empty() && key.unit == earlier_key.unit &&
+                   key.container == earlier_key.container,
+          .within = traces.units.contains(earlier_key.unit),
+          .port = Meet(traces.ports, earlier.ports),
+          .command = command,
+          .telling_command = command && std::ranges::none_of(traces.commands, IsInterpreter)};
+}
+
+}  // namespace
+
+HostFootprints TracePrograms(const std::string& host, std::span<const Naming> namings,
+                             const HostFootprints& known, const Orders& orders) {
+  const auto key_of = [](const Naming& naming) {
+    return Footprint::Key{naming.service, naming.program.program().unit(),
+                          naming.program.program().container()};
+  };
+  std::set<Footprint::Key> running;
+  for (const Naming& naming : namings) {
+    if (!naming.program.lingers()) running.insert(key_of(naming));
+  }
+  const std::map<std::string, Limit> limits = LimitsOn(host, known, orders);
+  HostFootprints found;
+  for (const Naming& naming : namings) {
+    const Footprint::Key key = key_of(naming);
+    const bool is_first = !known.contains(key);
+    const Traces traces = LastingTraces(naming.program);
+    Footprint& footprint = found.try_emplace(key, is_first ? Footprint() : known.at(key)).first->second;
+    AddWithinBounds(traces, footprint.traces);
+    KeepExemptions(host, naming.program, orders.rules, footprint.traces);
+    footprint.Add({.possible_names = naming.other_names});
+    footprint.possible_names.erase(naming.service);
+    if (!naming.is_new) continue;
+    for (const auto& [other, earlier] : known) {
+      if (other.service == naming.service) continue;
+      const Likeness like = Compare(key, traces, other, earlier.traces);
+      const bool follows = !running.contains(other);
+      const bool is_alike = traces.units == earlier.traces.units ? like.command : like.telling_command;
+      if (like.place || (follows && like.port && is_alike)) {
+        footprint.former_names.insert(other.service);
+      } else if (limits.contains(other.service) && follows &&
+                 (like.port || (is_first && (like.within || like.telling_command)))) {
+        footprint.possible_names.insert(other.service);
+      }
+    }
+  }
+  return found;
+}
+
+}  // namespace ripplemap::controller
