@@ -49,7 +49,8 @@ void AddPodNetwork(const Json& node, pb::SourceHost& host) {
     calico = true;
     if (key.ends_with("Addr") && Address::Parse(value)) host.add_gateways(value);
   }
-  if (calico) return;
+  // Canal is flannel's network with Calico's policies.
+  if (calico && !node["metadata"]["annotations"]["flannel.alpha.coreos.com/backend-type"].Exists()) return;
   for (const Json& range : node["spec"]["podCIDRs"].Items()) {
     std::optional<Address> address = Address::Parse(range.Text().substr(0, range.Text().find('/')));
     if (!address) continue;

@@ -1,6 +1,7 @@
 #include "clients/kubernetes/estate.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "clients/kubernetes/testing/samples.h"
 
@@ -298,6 +299,9 @@ TEST_F(EstateTest, ANodesGatewaysDependOnItsNetworkPlugin) {
   const pb::SourceHost host = Take().hosts().at(0);
   EXPECT_THAT(host.gateways(), ElementsAre("10.1.77.64"));
   EXPECT_THAT(host.pod_ranges(), IsEmpty());
+  Put("Node", Annotated(Annotated(node, "10.0.0.1/24", "projectcalico.org/IPv4Address"), "vxlan",
+                        "flannel.alpha.coreos.com/backend-type"));
+  EXPECT_THAT(Take().hosts().at(0).pod_ranges(), ElementsAre("10.1.5.0/24"));
 }
 
 TEST_F(EstateTest, ANamedClusterPrefixesItsNamesAndASilentNodeIsInDoubt) {
@@ -404,6 +408,19 @@ TEST(StartOf, IsWhenAPodThatWaitedFirstRan) {
   EXPECT_EQ(start(), 300);
   container["restartCount"] = 2;
   EXPECT_EQ(start(), 100) << "its first run is not on record";
+}
+
+TEST(EndOf, AnEvictedPodIsWhenItsSandboxWent) {
+  Object pod = SamplePod("db");
+  pod["status"]["phase"] = "Failed";
+  pod["status"]["conditions"][0] = {{"type", "PodReadyToStartContainers"},
+                                    {"status", "False"},
+                                    {"lastTransitionTime", "1970-01-01T00:10:00Z"}};
+  EXPECT_EQ(EndOf(JsonParser().Parse(pod.dump()), kDay), 601 * kSecond);
+}
+
+TEST(LastingName, KnownIssueADrawnSuffixWithNoDigitStays) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(LastingName({"Workflow", "etl-xkqzt"}), "etl"), "xkqzt");
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ namespace {
 
 constexpr const char* kBudget = "ripplemap.io/budget";
 constexpr const char* kLongestRequest = "ripplemap.io/longest-request";
+constexpr const char* kHasSandbox = "PodReadyToStartContainers";
 
 constexpr std::array kRevisionHashes = {"pod-template-hash", "rollouts-pod-template-hash"};
 constexpr std::array kLastingKinds = {"Deployment", "StatefulSet", "DaemonSet",
@@ -201,7 +202,7 @@ Micros StartOf(const Json& pod) {
     const Micros started = is_first ? run["startedAt"].Time() : 0;
     first = std::min(started, first.value_or(started));
   }
-  const Json sandbox = ConditionOf(pod, "PodReadyToStartContainers");
+  const Json sandbox = ConditionOf(pod, kHasSandbox);
   if (!first && sandbox["status"].Text() == "True") first = sandbox["lastTransitionTime"].Time();
   return std::max(accepted, first.value_or(0));
 }
@@ -209,13 +210,17 @@ Micros StartOf(const Json& pod) {
 Micros EndOf(const Json& pod, Micros now) {
   const std::string_view phase = pod["status"]["phase"].Text();
   if (phase != "Succeeded" && phase != "Failed") return 0;
+  // An evicted pod may stay for days with no times for its containers. Its address went with its sandbox.
+  const Json sandbox = ConditionOf(pod, kHasSandbox);
+  const Micros torn_down = sandbox["status"].Text() == "False" ? sandbox["lastTransitionTime"].Time() : 0;
+  const Micros latest = torn_down > 0 ? std::min(torn_down + kSecond, now) : now;
   Micros end = 0;
   for (const Json& container : StatusesOf(pod)) {
     const Micros finished = container["state"]["terminated"]["finishedAt"].Time();
-    if (finished <= 0) return now;
+    if (finished <= 0) return latest;
     end = std::max(end, finished + kSecond);  // the API drops the fraction
   }
-  return end != 0 ? end : now;
+  return end != 0 ? end : latest;
 }
 
 }  // namespace ripplemap::kubernetes

@@ -208,6 +208,23 @@ TEST_F(Adopted, ByItsPortItIsOnlySuspectedOfThoseThatItDoesNotRepeat) {
   EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
 }
 
+TEST_F(Adopted, ItsServersRowFromBeforeItHadANameIsNoSecondCall) {
+  const auto bytes = [&](HostId host) {
+    const Address address = Address::Parse(catalog_->host(host).addresses(0)).value_or(Address());
+    return std::string(address.bytes.begin(), address.bytes.end());
+  };
+  auto unnamed = FromText<pb::HostSummary::Flow>("inbound: true requests: 60");
+  unnamed.set_service(kNoService);
+  unnamed.set_address(bytes(kData));
+  unnamed.set_port(catalog_->PortsOf(kStore).at(0));
+  unnamed.set_client_address(bytes(kApp));
+  const auto named = std::exchange(flows_[kData], {unnamed});
+  Pass(kMinute);
+  flows_[kData] = named;
+  Adopt(R"(container: "web")");
+  EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
+}
+
 TEST_F(Adopted, AnotherProgramOfThatNameStaysListed) {
   Adopt("host_ports { port: 80 }");
   EXPECT_THAT(CallersAfter({flows_[kApp][0], CallsBy({kFront}, kStore)}),

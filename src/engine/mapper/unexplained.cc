@@ -181,6 +181,8 @@ class Lister {
   // hosts add up, and so it is enough for those that the host is reporting.
   bool IsListedByClientsAddress(const Seen& seen, const Flow& flow, ServiceId listed) {
     if (seen.host == kNoHost || !HasRecords(seen.host)) return false;
+    // Its row of that time goes once it has one for the service.
+    if (listed != kNoService && IsListedByClient(seen, listed)) return true;
     const HostTraffic& client = inventory_.host(seen.host);
     const bool idle = listed == kNoService && flow.open_connections > 0 && flow.lately == 0;
     if (idle && client.heard >= flow.last_seen - kLongestUnsummarized) return true;

@@ -12,11 +12,13 @@ std::string Canonical(const std::string& address) {
   return Address::Parse(address).value_or(Address()).ToString();
 }
 
-// Whether a host that goes on has it.
+// Whether a host that goes on has it, or a listed container.
 bool IsTaken(const std::string& address, const pb::SourceHost& taker, const LeaseBook& book) {
   const ListedCatalog& listed = book.catalog()->listed();
-  const HostId owner = listed.FindHost(Address::Parse(address).value_or(Address()));
-  if (owner == kNoHost || listed.host(owner).name() == taker.name()) return false;
+  const Address parsed = Address::Parse(address).value_or(Address());
+  const HostId owner = listed.FindHost(parsed);
+  if (owner == kNoHost) return listed.IsContainers(parsed);
+  if (listed.host(owner).name() == taker.name()) return false;
   const pb::SourceHost* told = book.hosts().Find(listed.host(owner).name());
   return told == nullptr || told->end_us() == 0 || told->source() != listed.host(owner).source();
 }

@@ -215,5 +215,15 @@ TEST_F(Leasing, APodThatWaitedDoesNotHaveItsAddressForTheWait) {
   EXPECT_EQ(NameAt(now_, 5), "b");
 }
 
+TEST_F(Leasing, ANodeAtTheAddressOfListedContainersStopsNoOtherName) {
+  desk_->SetCatalog(Catalog(MergeCatalog(catalog()->data(), FromText<pb::Catalog>(R"(
+      hosts { name: "x" addresses: "10.1.0.1" } hosts { name: "y" addresses: "10.1.0.2" }
+      services { name: "p" hosts: "x" listeners { port: 80 address: "172.18.0.2" } }
+      services { name: "q" hosts: "y" listeners { port: 80 address: "172.18.0.2" } })"))));
+  Tell(R"(hosts { name: "n2" addresses: "172.18.0.2" } workloads { name: "c" })");
+  EXPECT_NE(catalog()->FindService("c"), kNoService);
+  EXPECT_NE(catalog()->FindHost("n2"), kNoHost);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller
