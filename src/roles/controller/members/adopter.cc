@@ -285,11 +285,9 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
   }
   std::set<std::string> budget_names;
   uint32_t budget_ppm = kFullBudgetPpm;
-  bool may_run_unseen = false;  // and exempt, so that it must stay for its host to be spared
   for (const auto& [host, limit] : limits_[name]) {
     budget_ppm = std::min(budget_ppm, limit.imposed_ppm);
     budget_names.insert(limit.inherited_from.begin(), limit.inherited_from.end());
-    may_run_unseen |= limit.imposed_ppm == 0 && (hosts_.at(host).silent || !hosts_.at(host).report);
   }
   workload.clear_budget_ppm();
   if (budget_ppm < kFullBudgetPpm) workload.set_budget_ppm(budget_ppm);
@@ -301,7 +299,11 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
     absl::ParseTime(absl::RFC3339_sec, LabelOf(workload, kGoneSince), &since, nullptr);
     labels[kGoneSince] = absl::FormatTime(absl::RFC3339_sec, since, absl::UTCTimeZone());
     const ServiceId id = catalog_.FindService(name);
-    if ((now - absl::ToUnixMicros(since) > kRetireAfter && !may_run_unseen) ||
+    // An exempt one stays, since it may run unseen and its hosts must be spared. Its last report must not
+    // be of an exemption either, as the leases keep that for an hour.
+    const bool is_exempt =
+        budget_ppm == 0 || (service.told.has_budget_ppm() && service.told.budget_ppm() == 0);
+    if ((now - absl::ToUnixMicros(since) > kRetireAfter && !is_exempt) ||
         (id != kNoService && catalog_.service(id).source().empty())) {
       report.add_gone_workloads(name);
       services_.erase(name);
