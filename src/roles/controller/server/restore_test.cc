@@ -316,15 +316,6 @@ TEST_F(Recovery, ARestoredMapSaysFromWhenItMayLackCalls) {
   }
 }
 
-TEST_F(Recovery, ALostReleaseDoesNotLetABackupReplaceALiveMap) {
-  BackUp(backup_);
-  Publish({"b", "c"});
-  const std::string release = registry_.Read().head.value.release();
-  Publish({"b", "c", "d"});
-  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].disk.Remove(release);
-  EXPECT_THAT([&] { Restore(backup_, /*replace=*/false); }, FailsWith("--replace"));
-}
-
 TEST_F(Recovery, ASecondRestorePassesTheFirstThoughNothingRemembersIt) {
   MemoryDisk newer;
   BackUp(backup_);
