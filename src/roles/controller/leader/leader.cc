@@ -187,6 +187,10 @@ void Leader::GatherClocks(ClockVote& clocks) const {
 std::string Leader::WhyAllPaused() const {
   if (const pb::StoredSettings stored = settings(); stored.settings().policy().paused())
     return ReasonForPause(stored);
+  if (settings().in_doubt()) {
+    return "a controller has lost its disk, and one that is out of reach may have a later pause or budget; "
+           "start that one, or check the settings and run `ripplemap resume`";
+  }
   if (ready_ && !rounds_->dispatcher().HasDetectors()) return "no detector is running";
   return {};
 }
@@ -282,7 +286,8 @@ pb::ExperimentList Leader::GetExperiments() const {
     const std::span<const HostId> hosts = catalog->HostsOf(service);
     if (IsOnlyWatched(policy, *catalog, service)) {
       entry.set_state("paused");
-      entry.set_reason("it was adopted, and is only watched until it is given a budget");
+      entry.set_reason(
+          fmt::format("{} until it is given a budget", WhyOnlyWatched(*catalog->WorkloadOf(service))));
     } else if (entry.budget_ppm() == 0) {
       entry.set_state("exempt");
     } else if (const std::string_view doubt = catalog->WhyUnvouched(service); !doubt.empty()) {

@@ -97,7 +97,11 @@ bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Arch
     return later.lineage() == earlier.lineage() && earlier.version() < later.horizon().version();
   };
   if (has_outlived(own, backup) || has_outlived(backup, own)) return !backup_is_later;
-  if (!backup_is_later && chains.own.Follow(own).Reaches(backup.release())) return true;
+  if (!backup_is_later) {
+    const Chain& chain = chains.own.Follow(own);
+    const bool cut_short = backup.lineage() == own.lineage() && !chain.lost().empty();
+    if (cut_short || chain.Reaches(backup.release())) return true;
+  }
   const std::string findings = DescribeFindings(ReadNewestMap(archive, own));
   if (!findings.empty() && !request.replace() && !chains.backup.Follow(backup).Reaches(own.release()))
     throw Error("the cluster has a map of its own, with {}; add --replace to discard it", findings);
@@ -156,7 +160,7 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.term), parts));
   *draft.head.mutable_written() = AgreedTime(parts);
   RecoverSettings(remains.AllSettings(), archive, ReadCatalog(archive, saved.settings().catalog()), draft,
-                  reply);
+                  reply, parts.founding);
   // Written again, so that no replica takes them for unused before the head has moved.
   for (const std::string& id : WorkingBlobsOf(saved)) draft.blobs.push_back(archive.Read(id));
   AppendRelease(pb::VersionSummary(), {}, draft);
@@ -194,8 +198,9 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     Remains remains = Survey(parts);
     const bool keeps_map = KeepsOwnMap(request, remains, parts.archive, chains);
-    if (keeps_map && backup.settings().origin() == remains.settings.origin() &&
-        !Includes(remains.settings, backup.settings())) {
+    const bool settings_went_back = keeps_map && backup.settings().origin() == remains.settings.origin() &&
+                                    !Includes(remains.AllSettings()[0], backup.settings());
+    if (settings_went_back) {
       remains.strays.push_back(backup.settings());
       remains.sound = false;
     }
@@ -210,6 +215,7 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
     RestoreParts told = parts;
     told.known.version = std::max(parts.known.version, request.after_version());
     Draft draft = DraftRestored(saved, chain, remains, told, reply);
+    if (settings_went_back) PauseForLostSettings(draft, reply);
     if (PutInForce(draft, remains, parts)) return reply;
   }
   throw Unavailable("the cluster kept changing during the restore");
