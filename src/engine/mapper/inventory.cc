@@ -1,6 +1,7 @@
 #include "engine/mapper/inventory.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "engine/mapper/late_leases.h"
 
@@ -40,14 +41,13 @@ bool Inventory::HasOnlyDoubts(HostId client, ServiceId service) const {
   return doubters_.contains({service, client}) && !RecordsCalls(client, service);
 }
 
-bool Inventory::IsRecording(HostId client, ServiceId service, Micros at) const {
+Micros Inventory::RecordedUntil(HostId client, ServiceId service) const {
   const HostTraffic& host = hosts_[client];
-  if (host.heard < at - (host.sensor == Sensor::kConnections ? kExporterBehind : kAgentBehind)) return false;
-  bool found = false;
+  Micros until = std::numeric_limits<Micros>::min();
   host.ForEachFlow(Side::kCalls, service, [&](const FlowKey&, const Flow& flow) {
-    found |= flow.confirmed() && flow.last_seen >= at - kLongestUntold;
+    if (flow.confirmed()) until = std::max(until, flow.last_seen + kLongestUntold);
   });
-  return found;
+  return std::min(until, host.heard + (host.sensor == Sensor::kConnections ? kExporterBehind : kAgentBehind));
 }
 
 std::vector<HostId> Inventory::HostsUnder(const HostIndex& index, uint64_t key) {
@@ -87,27 +87,32 @@ Flow& Inventory::AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighti
 
 // Both ends record a call, in either order. The server's record confirms the client's datagrams, and has a
 // row only while the client's are missing.
-void Inventory::AddWitness(HostId client, const FlowKey& key, Doubt doubt, const Arrival& arrival) {
-  if (key.socket.udp && doubt == Doubt::kConfirmed)
-    hosts_[client].Confirm(key.service, [&](const FlowKey& calls) { Note(calls.SectionOn(client)); });
-  if (!IsRecording(client, key.service, arrival.at))
+void Inventory::AddWitnesses(HostId client, ServiceId service, const Witnesses& witnesses,
+                             const Arrival& arrival) {
+  const auto is_delivery = [](const auto& seen) {
+    return seen.first.socket.udp && seen.second == Doubt::kConfirmed;
+  };
+  if (std::ranges::any_of(witnesses, is_delivery))
+    hosts_[client].Confirm(service, [&](const FlowKey& calls) { Note(calls.SectionOn(client)); });
+  if (arrival.at <= RecordedUntil(client, service)) return;
+  for (const auto& [key, doubt] : witnesses)
     AddRow(client, key, {.doubt = doubt, .at = arrival.at, .arrived = arrival.arrived, .late = arrival.late});
 }
 
-void Inventory::JoinWitnesses(HostId client, const FlowKey& calls, Micros at) {
+void Inventory::JoinWitnesses(HostId client, ServiceId service, Micros at) {
   HostTraffic& host = hosts_[client];
   const auto note = [&](const FlowKey& key) { Note(key.SectionOn(client)); };
   bool witnessed = false;
   bool delivered = false;
-  host.ForEachFlow(Side::kWitness, calls.service, [&](const FlowKey& key, const Flow& witness) {
+  host.ForEachFlow(Side::kWitness, service, [&](const FlowKey& key, const Flow& witness) {
     witnessed = true;
     delivered |= key.socket.udp && witness.confirmed() && witness.last_seen >= at - kLongestUntold;
   });
   if (!witnessed) return;
-  if (delivered) host.Confirm(calls.service, note);
+  if (delivered) host.Confirm(service, note);
+  const Micros until = RecordedUntil(client, service);
   host.EraseWitnesses(
-      calls.service,
-      [&](const Flow& witness) { return IsRecording(client, calls.service, witness.last_seen); }, note);
+      service, [&](const Flow& witness) { return witness.last_seen <= until; }, note);
 }
 
 void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSummary& traffic,
@@ -117,6 +122,10 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
         unlisted_sources_.Add(source.service(), id, AddressIn(source.address()), arrival.arrived))
       Note(SectionOfService(source.service()));
   }
+  // A host may have any number of rows for one service, so those are gone through once, and not for each
+  // flow.
+  absl::btree_set<ServiceId> called;
+  std::map<std::pair<HostId, ServiceId>, Witnesses> witnessed;
   for (const pb::HostSummary::Flow& flow : traffic.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
     FlowKey key = KeyIn(flow);
@@ -140,11 +149,13 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
         row.new_connections += flow.open_connections();
       }
     }
-    if (key.side == Side::kCalls) JoinWitnesses(id, key, arrival.at);
+    if (key.side == Side::kCalls) called.insert(key.service);
     key.side = Side::kWitness;
     for (const HostId client : flow.clients())
-      AddWitness(client, key, static_cast<Doubt>(flow.doubt()), arrival);
+      witnessed[{client, key.service}].emplace_back(key, static_cast<Doubt>(flow.doubt()));
   }
+  for (const auto& [of, witnesses] : witnessed) AddWitnesses(of.first, of.second, witnesses, arrival);
+  for (const ServiceId service : called) JoinWitnesses(id, service, arrival.at);
 }
 
 // A program's row from before its lease goes once its service has made the same call.

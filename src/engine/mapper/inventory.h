@@ -77,10 +77,11 @@ class Inventory {
                   bool counted);
   HostTraffic::Flow& AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting);
   void DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary);
-  void AddWitness(HostId client, const FlowKey& key, Doubt doubt, const Arrival& arrival);
-  void JoinWitnesses(HostId client, const FlowKey& calls, Micros at);
-  // Whether the client's own rows can be trusted to have the calls that a server saw at that time.
-  bool IsRecording(HostId client, ServiceId service, Micros at) const;
+  using Witnesses = std::vector<std::pair<FlowKey, Doubt>>;
+  void AddWitnesses(HostId client, ServiceId service, const Witnesses& witnesses, const Arrival& arrival);
+  void JoinWitnesses(HostId client, ServiceId service, Micros at);
+  // The client's own rows can be trusted to have the calls that a server saw up to this time.
+  Micros RecordedUntil(HostId client, ServiceId service) const;
 
   Shard shard_;
   std::vector<HostTraffic> hosts_;

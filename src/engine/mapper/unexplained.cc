@@ -84,8 +84,24 @@ class Lister {
     const Micros arrived = inventory_.host(host).arrived;
     return arrived != 0 && arrived >= sources_.now - kSilenceToRemove;
   }
-  bool ListsItsCalls(HostId host, ServiceId service) const {
-    return HasRecords(host) && inventory_.RecordsCalls(host, service);
+
+  // What all of a host's rows of calls to one service say.
+  struct Calls {
+    bool confirmed = false;
+    std::set<Doubt> of_datagrams;
+  };
+  const Calls& CallsOf(HostId host, ServiceId service) {
+    const auto [entry, added] = calls_.try_emplace({host, service});
+    Calls& calls = entry->second;
+    if (!added) return calls;
+    inventory_.host(host).ForEachFlow(Side::kCalls, service, [&](const FlowKey& key, const Flow& flow) {
+      calls.confirmed |= flow.confirmed();
+      if (key.socket.udp) calls.of_datagrams.insert(flow.doubt);
+    });
+    return calls;
+  }
+  bool ListsItsCalls(HostId host, ServiceId service) {
+    return HasRecords(host) && CallsOf(host, service).confirmed;
   }
 
   // An edge admits its caller's hosts to a perimeter, so calls from a host that the caller has left stay
@@ -125,8 +141,7 @@ class Lister {
             return inventory_.host(id).watched_since <= flow.last_seen;
           });
       // The server's agent lists the connections that it accepts.
-      if (!key.socket.udp && key.owner_unknown() &&
-          (watched || inventory_.RecordsCalls(recorder, key.service)))
+      if (!key.socket.udp && key.owner_unknown() && (watched || CallsOf(recorder, key.service).confirmed))
         return;
       if (doubt == Doubt::kNoMessage) doubt = Doubt::kConfirmed;
       if (doubt == Doubt::kOneWay && watched)
@@ -168,13 +183,10 @@ class Lister {
   }
 
   // Whether the client's host lists the calls itself, with their owner, and knows as much of them.
-  bool IsListedByClient(const Seen& seen, ServiceId service) const {
+  bool IsListedByClient(const Seen& seen, ServiceId service) {
     if (seen.host == kNoHost || !HasRecords(seen.host)) return false;
-    bool found = false;
-    inventory_.host(seen.host).ForEachFlow(Side::kCalls, service, [&](const FlowKey& key, const Flow& flow) {
-      found |= flow.confirmed() || (key.socket.udp && flow.doubt == seen.doubt);
-    });
-    return found;
+    const Calls& calls = CallsOf(seen.host, service);
+    return calls.confirmed || calls.of_datagrams.contains(seen.doubt);
   }
 
   // The same for a socket that was no service's. Tunnels keep an idle connection to every peer, which their
@@ -201,6 +213,7 @@ class Lister {
   const Catalog& catalog_;
   const Inventory& inventory_;
   SeenEntries entries_;
+  std::map<std::pair<HostId, ServiceId>, Calls> calls_;
   std::map<Destination, ServiceId> possible_listeners_;
   std::map<HostId, std::map<Destination, bool>> called_by_;  // whether confirmed
 };

@@ -16,10 +16,10 @@ namespace {
 constexpr uint32_t kPort = 8000;
 
 // Service i runs on host i. It calls the next by TCP, sends datagrams to the one after, and has a client
-// outside the catalog.
+// outside the catalog. A program on each host may also call its service at many addresses.
 class Ring {
  public:
-  explicit Ring(uint32_t size) : size_(size) {
+  explicit Ring(uint32_t size, uint32_t scanned = 0) : size_(size), scanned_(scanned) {
     for (uint32_t id = 0; id < size; ++id) Add(id, "first");
   }
 
@@ -75,6 +75,13 @@ class Ring {
     (*summary.add_flows() = RequestsTo(id)).add_clients(after(size_ - 1));
     (*summary.add_flows() = VisitTo(id)).set_udp(true);
     *summary.add_flows() = Datagrams(CallsBy({id}, after(2)), Doubt::kOneWay);
+    for (uint32_t i = 0; i < scanned_; ++i) {
+      const std::string address = fmt::format("127.1.{}.{}", i / 256, i % 256);
+      (*summary.add_flows() = Datagrams(At(address, kPort, RequestsTo(id)))).add_clients(id);
+      *summary.add_flows() = At(address, kPort, VisitTo(id, AddressOf(id)));
+      pb::HostSummary::Flow& calls = *summary.add_flows() = At(address, kPort, CallsBy({}, id));
+      calls.set_doubt(static_cast<uint32_t>(Doubt::kNoMessage));
+    }
     return report;
   }
 
@@ -94,6 +101,7 @@ class Ring {
   }
 
   uint32_t size_;
+  uint32_t scanned_;
   pb::Catalog catalog_;
   std::unique_ptr<Mapper> mapper_;
   SpanId span_ = kFirstSpan;
@@ -109,6 +117,11 @@ TEST(Growth, SixteenTimesTheEstateTakesTheSameWorkForEachService) {
                large);
     EXPECT_LE(large, 1.6 * small.at(step)) << step;
   }
+}
+
+TEST(Growth, EightTimesAHostsRowsTakeTheSameWorkForEachRow) {
+  const std::map<std::string, double> few = Ring(4, 100).Work();
+  for (const auto& [step, many] : Ring(4, 800).Work()) EXPECT_LE(many / 8, 1.6 * few.at(step)) << step;
 }
 
 }  // namespace
