@@ -259,14 +259,14 @@ TEST_F(EtcdMembers, ShrinkToOneAndGrowAgain) {
 }
 
 // To its supervisor, a frozen etcd looks like one that its leader floods in vain.
-TEST_F(EtcdMembers, OneThatCannotCatchUpHasItFoundedAnew) {
+TEST_F(EtcdMembers, OneThatCannotCatchUpJoinsAgainAndTheOthersKeepTheirData) {
   Put("head", "before");
+  const uint64_t id = IdOf(3);
   const pid_t supervisor = nodes_.process(File(3)).pid();
   kill(std::stoi(ReadFile(fmt::format("/proc/{0}/task/{0}/children", supervisor))), SIGSTOP);
-  Await("an empty etcd", [&] { return Head().empty(); });
-  Put("head", "after");
+  Await("a new seat", [&] { return IdOf(3) != id; });
   AwaitHealth(3);
-  ExpectOnEveryMember("head", "after");
+  ExpectOnEveryMember("head", "before");
 }
 
 TEST_F(EtcdMembers, OldValuesAreSoonForgotten) {

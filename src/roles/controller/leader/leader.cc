@@ -17,6 +17,8 @@ constexpr Micros kLongestStep = kMinute;
 // never had any they are more likely all down, and each change of leader costs a version.
 constexpr Micros kLongestIsolation = 10 * kSecond;
 constexpr Micros kLongestWaitForContact = kMinute;
+// Without either of them the map stands still too, though the cut may be of one direction only.
+constexpr Micros kLongestStandstill = 30 * kSecond;
 constexpr double kLongLagSeconds = 30;
 
 auto MakeRelays(std::map<std::string, SiteClient>& sites, PlanBoard& board, const Clock& clock,
@@ -118,11 +120,19 @@ void Leader::Work() {
 }
 
 void Leader::Vouch(const Snapshot& snapshot, Micros asked_at, bool backed) {
-  if (HasContact()) contact_due_ = asked_at + kLongestIsolation;
+  const bool hears_detector = ready_ && !rounds_->dispatcher().Detectors().empty();
+  const bool reaches_collector = ReachesCollector();
+  if (hears_detector || reaches_collector) contact_due_ = asked_at + kLongestIsolation;
+  const bool another_may_do_better = !(hears_detector && reaches_collector) && !parts_.detectors.empty() &&
+                                     parts_.archive.members().size() > 1;
+  const Micros watched = std::min(asked_at - std::exchange(vouched_at_, asked_at), kSecond);
+  stood_still_for_ = another_may_do_better ? stood_still_for_ + watched : 0;
   std::unique_lock lock(mutex_);
   if (!failure_.empty()) throw Error("{}", failure_);
   if (asked_at - worked_at_ > kLongestStep) throw Error("stuck for a minute, perhaps on its disk");
   if (asked_at > contact_due_) throw Error("it reaches no detector and no collector");
+  if (stood_still_for_ > kLongestStandstill)
+    throw Error("{}", hears_detector ? "it reaches no collector" : "no detector reaches it");
   if (!ready_ || !backed) return;
   const Rounds::Progress progress = rounds_->progress();
   const bool may_predate_head = asked_at <= progress.head_moved_at;
@@ -145,8 +155,7 @@ Rounds& Leader::Ready() const {
   return *rounds_;
 }
 
-bool Leader::HasContact() const {
-  if (ready_ && !rounds_->dispatcher().Detectors().empty()) return true;
+bool Leader::ReachesCollector() const {
   return std::ranges::any_of(relays_, [](const auto& site) {
     return std::ranges::count(site.second->health().collectors, "", &CollectorStatus::error) > 0;
   });

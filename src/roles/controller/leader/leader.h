@@ -59,7 +59,7 @@ class Leader {
   void Work();
   void WakeWorker();
   Rounds& Ready() const;
-  bool HasContact() const;
+  bool ReachesCollector() const;
   void PushPlansNow();
   pb::StoredSettings settings() const;
   SiteRelay::Limits LimitsOf(const std::string& site) const;
@@ -85,6 +85,8 @@ class Leader {
   std::atomic<uint64_t> term_ = 0;
   std::atomic<Micros> worked_at_;
   Micros contact_due_;  // Vouch's alone
+  Micros vouched_at_ = 0;
+  Micros stood_still_for_ = 0;  // as far as it was awake to see
   std::map<std::string, std::unique_ptr<SiteRelay>> relays_;
   std::list<Repeater> sources_;  // the worker's alone
   Repeater worker_;

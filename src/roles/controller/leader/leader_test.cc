@@ -180,6 +180,19 @@ TEST_F(Term, EndsWhenItLosesEveryDetectorAndCollector) {
   EXPECT_THAT(WhyItEnds(), testing::HasSubstr("no detector and no collector"));
 }
 
+TEST_F(Term, EndsWhenNoDetectorReachesItThoughItReachesTheCollectors) {
+  ASSERT_TRUE(ComesToSay("detector d1"));
+  const auto pass_20_seconds = [&] {
+    for (int second = 0; second < 20; ++second) {
+      clock_.Advance(kSecond);
+      Vouch();
+    }
+  };
+  EXPECT_NO_THROW(pass_20_seconds());
+  EXPECT_THROW(pass_20_seconds(), Error);
+  EXPECT_EQ(WhyItEnds(), "no detector reaches it");
+}
+
 TEST_F(Term, EndsWhenItsWorkStalls) {
   EXPECT_THAT([&] { leader_->Vouch(registry_.Read(), clock_.Steady() + kHour, /*backed=*/true); },
               FailsWith("stuck"));

@@ -48,7 +48,7 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       // Each command stores all the settings anew, and nothing reads the past.
       "--auto-compaction-retention=30s",
       "--quota-backend-bytes=-1",  // a full quota would refuse every write, even a pause
-      "--snapshot-count=1000",     // it keeps all entries since the last in memory, and each may have 256 KiB
+      "--snapshot-count=100",      // a member that joins gets the entries since the last, perhaps many times
       "--max-wals=2",
       "--logger=zap",
       "--log-outputs=stderr",

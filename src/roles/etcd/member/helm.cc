@@ -12,7 +12,7 @@ constexpr Micros kTurn = kSecond;                    // for each earlier name to
 constexpr Micros kLongestWait = 20 * kSecond;
 constexpr Micros kJoinPause = kSecond;
 constexpr Micros kLongestJoinPause = 8 * kSecond;
-constexpr Micros kLongestCatchUp = kDay;
+constexpr Micros kLongestCatchUp = Helm::kLongestPatience;
 constexpr Micros kSettled = 10 * kMinute;
 constexpr int kServiceForPatience = 10;  // seconds of service that take one off the patience
 // Two round trips of this length take a good part of the controllers' lease.
@@ -90,7 +90,8 @@ Helm::Order Helm::WhileServing(const Sightings& sightings, Micros step) {
   patience_ = std::max(kElection, patience_ - step / kServiceForPatience);
   joins_in_vain_ = foundings_in_vain_ = 0;
   served_for_ += step;
-  if (served_for_ > kSettled) foundings_to_catch_up_ = 0;
+  if (served_for_ > kElection) patience_ = std::min(patience_, kLongestPatience);
+  if (served_for_ > kSettled) joins_to_catch_up_ = 0;
 
   const pb::SupervisorState& own = sightings.at(self_).state.value();
   std::string nearest;
@@ -108,8 +109,8 @@ Helm::Order Helm::WhileServing(const Sightings& sightings, Micros step) {
   return {Order::kHandOver, nearest};
 }
 
-// etcd sends a lagging member the same entries again and again, and so can fill a narrow link for good. An
-// empty log mends that, but not a cut from the leader.
+// etcd sends a lagging member the same entries again and again, and so can fill a narrow link for good. One
+// that joins again gets a snapshot instead. That is no cure for a cut from the leader.
 Helm::Order Helm::BesideQuorum(const Sightings& sightings, const std::string& serving, Micros step) {
   EndOutage();
   const pb::Generation& theirs = GenerationOf(sightings.at(serving));
@@ -121,10 +122,9 @@ Helm::Order Helm::BesideQuorum(const Sightings& sightings, const std::string& se
   const auto leads = [](const auto& member) { return member.second.state && member.second.state->leads(); };
   if (!Most(sightings, Answers) || std::ranges::none_of(sightings, leads)) return {};
   lagged_for_ += step;
-  if (lagged_for_ < std::max(patience_, Doubled(kCatchUp, 2 * foundings_to_catch_up_, kLongestCatchUp)))
-    return {};
-  ++foundings_to_catch_up_;
-  return Found(sightings);
+  if (lagged_for_ < std::max(patience_, Doubled(kCatchUp, joins_to_catch_up_, kLongestCatchUp))) return {};
+  ++joins_to_catch_up_;
+  return Join(serving, theirs);
 }
 
 Helm::Order Helm::WithoutQuorum(const Sightings& sightings, Micros step) {
@@ -136,6 +136,12 @@ Helm::Order Helm::WithoutQuorum(const Sightings& sightings, Micros step) {
   const bool can_found = Most(sightings, Answers);
   without_quorum_for_ = can_found ? without_quorum_for_ + step : 0;
   too_few_for_ = can_found && !enough_run ? too_few_for_ + step : 0;
+  const pb::SupervisorState& own = sightings.at(self_).state.value();
+  const auto is_successor = [&](const Sighting& seen) {
+    return TakesPart(seen, newest) && seen.state->run() != run_;
+  };
+  if (own.leads() && own.stalled() && without_quorum_for_ > patience_ / 4 && Most(sightings, is_successor))
+    return {Order::kLeave};
   const Micros turn = kTurn * std::count_if(sightings.begin(), sightings.find(self_),
                                             [](const auto& member) { return Answers(member.second); });
   const Micros roll_call = Doubled(enough_may_run ? kElection : kRollCall, foundings_in_vain_, kLongestWait);
@@ -144,7 +150,7 @@ Helm::Order Helm::WithoutQuorum(const Sightings& sightings, Micros step) {
 }
 
 // Nothing tells a slow etcd from a stuck one, and a founding undoes all that a slow one has done. So the
-// patience has no limit, and a moment of service doesn't restore it.
+// patience grows while foundings are in vain, and a moment of service doesn't restore it.
 void Helm::EndOutage() {
   patience_ = std::max(patience_, 2 * without_quorum_for_);
   without_quorum_for_ = too_few_for_ = 0;

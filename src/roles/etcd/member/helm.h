@@ -19,7 +19,7 @@ bool IsLater(const pb::Generation& a, const pb::Generation& b);
 // What a supervisor last found of a member, which may be its own.
 struct Sighting {
   std::optional<pb::SupervisorState> state;  // nothing if its supervisor doesn't answer
-  bool serves = false;                       // its etcd answers a read that needs a quorum
+  bool serves = false;                       // its etcd has a quorum, and is not stalled
 };
 using Sightings = std::map<std::string, Sighting>;  // by name, for all members
 
@@ -28,8 +28,9 @@ class Helm {
  public:
   // How long an etcd that has enough members may take to elect a leader, unless it has lately needed longer.
   static constexpr Micros kElection = 5 * kSecond;
-  // How long a member may lag before it has etcd founded anew, with an empty log. It grows fourfold each
-  // time.
+  // The most that it waits for one that was serving.
+  static constexpr Micros kLongestPatience = 50 * kSecond;
+  // How long a member may lag before it joins again, empty. It doubles each time.
   static constexpr Micros kCatchUp = 15 * kSecond;
 
   struct Order {
@@ -37,6 +38,7 @@ class Helm {
       kCarryOn,
       kFound,     // start an empty etcd in this member's seat of generation()
       kJoin,      // have `member` replace this one's seat, and start an empty etcd in the new one
+      kLeave,     // end its etcd, so that the others elect another leader
       kHandOver,  // make `member` etcd's leader
     };
     Kind kind = kCarryOn;
@@ -78,7 +80,7 @@ class Helm {
   Micros until_next_join_ = 0;
   int joins_in_vain_ = 0;
   int foundings_in_vain_ = 0;
-  int foundings_to_catch_up_ = 0;
+  int joins_to_catch_up_ = 0;
 };
 
 }  // namespace ripplemap

@@ -70,6 +70,8 @@ TEST_F(Steering, EachFoundingInVainGetsTwiceTheTimeUntilEtcdHasServedForLong) {
     ASSERT_GT(found_anew(), 2 * last);
     helm_.Decide(sightings_, now_ += kStep);
   }
+  for (Micros served = 0; served <= Helm::kElection; served += kStep) helm_.Decide(sightings_, now_ += kStep);
+  EXPECT_LT(found_anew(), kMinute);
   for (int i = 0; i < 4; ++i) ASSERT_EQ(Next().kind, Order::kCarryOn);
   EXPECT_EQ(found_anew(), Helm::kElection + kSecond);  // after a's turn
 }
@@ -96,13 +98,22 @@ TEST_F(Steering, TakesASeatThatItIsInvitedToOnlyOnce) {
   EXPECT_EQ(Next().kind, Order::kJoin);
 }
 
-TEST_F(Steering, AMemberThatLagsHasEtcdFoundedAnewLessAndLessOften) {
+TEST_F(Steering, AMemberThatLagsJoinsAgainAndNeverFoundsEtcdAnew) {
   sightings_["b"].serves = false;
-  for (const Micros patience : {Helm::kCatchUp, 4 * Helm::kCatchUp, 16 * Helm::kCatchUp}) {
-    ASSERT_EQ(Next().kind, Order::kFound);
+  for (const Micros patience :
+       {Helm::kCatchUp, 2 * Helm::kCatchUp, Helm::kLongestPatience, Helm::kLongestPatience}) {
+    ASSERT_EQ(Next().kind, Order::kJoin);
     EXPECT_EQ(took_ + kStep, patience);
-    for (const char* name : {"a", "c"}) *state(name).mutable_generation() = helm_.generation();
   }
+}
+
+TEST_F(Steering, ALeaderThatCommitsNothingLeavesOnlyIfTheOthersCanElectAnother) {
+  LoseQuorum();
+  state("b").set_leads(true);
+  state("b").set_stalled(true);
+  EXPECT_EQ(Next().kind, Order::kLeave);
+  sightings_["a"] = {};
+  EXPECT_EQ(Next().kind, Order::kFound);
 }
 
 TEST_F(Steering, AMemberThatIsCutFromTheLeaderDisturbsNobody) {

@@ -12,11 +12,15 @@ namespace {
 constexpr Micros kPollPause = 200 * kMillisecond;
 constexpr Micros kCallTimeout = 2 * kSecond;
 constexpr size_t kRoundTripsKept = 4;
+constexpr Micros kWritePause = kSecond;
+// Reads need only heartbeats, which also cross a link that loses full packets.
+constexpr size_t kWriteBytes = 2000;
 
 }  // namespace
 
 Lookout::Lookout(const pb::Peer& member, const Node& node)
-    : etcd_({&member, &member + 1}, node.credentials, kCallTimeout),
+    : is_own_(member.name() == node.config.name()),
+      etcd_({&member, &member + 1}, node.credentials, kCallTimeout),
       supervisor_(Dial(member.supervisor_address(), {Role::kEtcd, member.name()}, node.credentials)),
       supervisor_thread_(kPollPause, [this](const std::stop_token&) { AskSupervisor(); }),
       etcd_thread_(kPollPause, [this](const std::stop_token&) { AskEtcd(); }) {}
@@ -29,7 +33,7 @@ Lookout::Report Lookout::report() const {
 void Lookout::Forget() {
   const absl::MutexLock lock(&mutex_);
   forgotten_at_ = SystemClock().Steady();
-  report_.sighting.serves = report_.leads = false;
+  report_.sighting.serves = report_.leads = report_.stalled = false;
   report_.problem = "starting";
 }
 
@@ -48,9 +52,15 @@ void Lookout::AskEtcd() {
   const Micros asked_at = SystemClock().Steady();
   std::string problem;
   bool leads = false;
+  bool reads = false;
   try {
     etcd_.Get("/");
     leads = etcd_.Leads();
+    reads = true;
+    if (is_own_ && asked_at >= next_write_) {
+      etcd_.ListThroughLog("/supervisor/", Transaction().IfAbsent(std::string(kWriteBytes, '/')));
+      next_write_ = asked_at + kWritePause;
+    }
   } catch (const Error& error) {
     problem = error.what();
   }
@@ -58,6 +68,7 @@ void Lookout::AskEtcd() {
   if (asked_at < forgotten_at_) return;
   report_.sighting.serves = problem.empty();
   report_.leads = leads;
+  report_.stalled = reads && !problem.empty();
   report_.problem = std::move(problem);
 }
 

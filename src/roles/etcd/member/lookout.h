@@ -21,6 +21,7 @@ class Lookout {
   struct Report {
     Sighting sighting;
     bool leads = false;
+    bool stalled = false;              // as in pb::SupervisorState. Only the own member is tried
     std::string problem = "starting";  // why its etcd doesn't serve
     Micros round_trip = 0;  // the least of the last few to its supervisor; 0 if that doesn't answer
   };
@@ -36,6 +37,8 @@ class Lookout {
   void AskSupervisor();
   void AskEtcd();
 
+  const bool is_own_;
+  Micros next_write_ = 0;  // AskEtcd's alone
   EtcdClient etcd_;
   pb::EtcdSupervisor::Stub supervisor_;
   std::deque<Micros> round_trips_;  // AskSupervisor's alone

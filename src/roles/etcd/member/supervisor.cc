@@ -64,13 +64,17 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       EndEtcd();
     }
     Sightings sightings;
-    for (const auto& [name, lookout] : lookouts_) sightings[name] = lookout.report().sighting;
+    for (const auto& [name, lookout] : lookouts_) {
+      Sighting& seen = sightings[name] = lookout.report().sighting;
+      if (seen.state && seen.state->stalled()) seen.serves = false;
+    }
     sightings[self_.name()] = {.state = Publish(), .serves = etcd_ && sightings[self_.name()].serves};
     Report(sightings);
 
     const Helm::Order order = helm_.Decide(sightings, SystemClock().Steady());
     if (order.kind == Helm::Order::kFound) Found();
     if (order.kind == Helm::Order::kJoin) Join(lookouts_.at(order.member).etcd());
+    if (order.kind == Helm::Order::kLeave) Leave();
     if (order.kind == Helm::Order::kHandOver) HandOver(order.member);
   }
 
@@ -83,13 +87,14 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     }
     std::ranges::sort(round_trips);
     const size_t last_of_majority = lookouts_.size() / 2;
-    const bool leads = own().report().leads;
+    const Lookout::Report report = own().report();
 
     const absl::MutexLock lock(&mutex_);
     state_.set_run(run_);
     *state_.mutable_generation() = helm_.generation();
     state_.set_running(etcd_.has_value());
-    state_.set_leads(leads);
+    state_.set_leads(report.leads);
+    state_.set_stalled(report.stalled);
     state_.set_quorum_round_trip_us(last_of_majority < round_trips.size() ? round_trips[last_of_majority]
                                                                           : 0);
     generation_.Set(static_cast<double>(helm_.generation().number()));
@@ -142,6 +147,11 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     }
     replacements_.Increment();
     StartEtcd(std::move(start));
+  }
+
+  void Leave() {
+    LogWarning("ending etcd, since it leads and commits nothing");
+    EndEtcd();
   }
 
   void HandOver(const std::string& member) {
