@@ -35,17 +35,17 @@ std::vector<Volume> OwnVolumes(Release& release) {
 // Each server's folder, in order. It gives each of the cluster's nodes its machine.
 std::vector<Folder> PlaceFolders(const std::map<size_t, Volume>& volumes, const std::vector<Candidate>& nodes,
                                  const std::string& node_folder, pb::Cluster& cluster) {
-  const Size size = LayoutOf(cluster);
+  const Layout layout = LayoutOf(cluster);
   std::vector<std::string> before;
-  for (size_t server = 1; server <= size.servers; ++server)
+  for (size_t server = 1; server <= layout.servers; ++server)
     before.push_back(volumes.contains(server) ? volumes.at(server).node : "");
-  const std::vector<Seat> seats = PlaceServers(nodes, before, size.controllers);
+  const std::vector<Seat> seats = PlaceServers(nodes, before, layout.controllers);
   std::map<std::string, size_t> seat_at;  // by address
   for (pb::Cluster::Node& node : *cluster.mutable_nodes())
     node.set_machine(seats.at(seat_at.emplace(node.address(), seat_at.size()).first->second).machine);
 
   std::vector<Folder> folders;
-  for (size_t server = 1; server <= size.servers; ++server) {
+  for (size_t server = 1; server <= layout.servers; ++server) {
     Folder folder = {server, seats[server - 1].node, node_folder + "/" + ServerName(server)};
     if (folder.node == before[server - 1] && folder.path != volumes.at(server).path) {
       folder.path = volumes.at(server).path;
@@ -100,7 +100,8 @@ void UpdateAgents(Release& release, const pb::Cluster& cluster) {
   release.WriteSecret(kAgentSettings, AgentSettings(cluster));
 }
 
-// All are marked first, so that no install takes what is left of them for the whole.
+// The first server's volume is marked first and deleted last, so that no install takes what is left for the
+// whole.
 void EraseServers(Release& release, const std::string& eraser) {
   const std::vector<Volume> volumes = OwnVolumes(release);
   if (const ServerPods pods = ListServers(release); !pods.empty()) {
@@ -120,7 +121,7 @@ void EraseServers(Release& release, const std::string& eraser) {
   }
   DeletePacks(release);
   RunErrands(release, eraser, "delete", folders);
-  for (const Volume& volume : volumes) DeleteVolume(release, volume);
+  for (auto volume = volumes.rbegin(); volume != volumes.rend(); ++volume) DeleteVolume(release, *volume);
 }
 
 }  // namespace
@@ -153,10 +154,10 @@ void Prepare(Release& release, const Values& values) {
 }
 
 void Roll(Release& release, const Values& values) {
-  const Size size = LayoutOf(values.cluster);
-  RestartServers(release, size);
+  const Layout layout = LayoutOf(values.cluster);
+  RestartServers(release, layout);
   // Only now is it known that the others have copied what a removed server held.
-  for (const Volume& volume : OwnVolumes(release)) Keep(release, volume, HoldingOf(volume.server, size));
+  for (const Volume& volume : OwnVolumes(release)) Keep(release, volume, HoldingOf(volume.server, layout));
   UpdateAgents(release, values.cluster);
 }
 
