@@ -9,20 +9,6 @@
 namespace ripplemap {
 namespace {
 
-// Programs choose their own names, which need not be UTF-8.
-std::string Printable(std::string_view name) {
-  std::string text;
-  while (!name.empty()) {
-    utf8proc_int32_t letter = 0;
-    const auto size =
-        utf8proc_iterate(reinterpret_cast<const uint8_t*>(name.data()), std::ssize(name), &letter);
-    const bool printable = size > 0 && utf8proc_category(letter) != UTF8PROC_CATEGORY_CC;
-    text += printable ? name.substr(0, size) : "?";
-    name.remove_prefix(printable ? size : 1);
-  }
-  return text;
-}
-
 bool IsContainer(const std::string& listed, const OwnerRecord& owner) {
   const std::string& running = owner.container;
   if (IsContainerId(listed) && IsContainerId(running))
@@ -43,10 +29,23 @@ bool IsCommand(const std::string& listed, const std::string& running) {
 
 }  // namespace
 
+std::string PrintableName(std::string_view name) {
+  std::string text;
+  while (!name.empty()) {
+    utf8proc_int32_t letter = 0;
+    const auto size =
+        utf8proc_iterate(reinterpret_cast<const uint8_t*>(name.data()), std::ssize(name), &letter);
+    const bool printable = size > 0 && utf8proc_category(letter) != UTF8PROC_CATEGORY_CC;
+    text += printable ? name.substr(0, size) : "?";
+    name.remove_prefix(printable ? size : 1);
+  }
+  return text;
+}
+
 // A scope's name changes with each login or run, so the command is the better name there.
 std::string NameOf(const OwnerRecord& owner) {
-  if (!owner.container.empty()) return Printable(owner.container);
-  return Printable(IsLastingUnit(owner.unit) || owner.command.empty() ? owner.unit : owner.command);
+  if (!owner.container.empty()) return PrintableName(owner.container);
+  return PrintableName(IsLastingUnit(owner.unit) || owner.command.empty() ? owner.unit : owner.command);
 }
 
 bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {

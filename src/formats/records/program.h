@@ -5,6 +5,9 @@
 
 namespace ripplemap {
 
+// Programs choose their own names, which need not be UTF-8. What can't be printed becomes '?'.
+std::string PrintableName(std::string_view name);
+
 // That under which its calls are listed while it is no service.
 std::string NameOf(const OwnerRecord& owner);
 

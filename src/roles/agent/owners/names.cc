@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "formats/records/program.h"
+
 namespace ripplemap {
 namespace {
 
@@ -67,9 +69,7 @@ std::string PodOf(std::span<const std::string> cgroups) {
 }
 
 std::string ReadName(std::span<const char> bytes) {
-  std::string name(bytes.begin(), std::ranges::find(bytes, '\0'));
-  std::ranges::replace_if(name, std::not_fn(absl::ascii_isprint), '?');
-  return name;
+  return PrintableName(std::string_view(bytes.begin(), std::ranges::find(bytes, '\0')));
 }
 
 }  // namespace ripplemap

@@ -23,8 +23,8 @@ Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname, b
 // The UID in the name of a pod's cgroup, if one of these is that; or "".
 std::string PodOf(std::span<const std::string> cgroups);
 
-// A name from the kernel, up to its first NUL. The kernel cuts names anywhere, so all but printable ASCII
-// becomes '?'.
+// A name from the kernel, up to its first NUL. The kernel cuts names anywhere, and each byte of a broken
+// letter becomes '?'.
 std::string ReadName(std::span<const char> bytes);
 
 }  // namespace ripplemap

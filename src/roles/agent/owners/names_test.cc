@@ -40,5 +40,7 @@ TEST(PlaceOf, FindsTheUnitsAroundAContainer) {
   EXPECT_EQ(PlaceOf(nested, "safe", true).outer_units, std::vector<std::string>{"vault.service"});
 }
 
+TEST(ReadName, KeepsLettersOutsideAscii) { EXPECT_EQ(ReadName(std::string_view("büro-sync")), "büro-sync"); }
+
 }  // namespace
 }  // namespace ripplemap

@@ -57,6 +57,15 @@ bool IsScript(const std::string& word, const std::string& before) {
   return !may_be_value || word.find_first_of("./") != std::string::npos;
 }
 
+// A '?' may be a byte of a letter that the kernel has cut, or of any outside ASCII in a tenant that 0.4.0
+// saved.
+bool MayStartWith(const std::string& name, const std::string& start) {
+  const auto may_be = [](char a, char b) {
+    return a == b || (a == '?' && !absl::ascii_isascii(b)) || (b == '?' && !absl::ascii_isascii(a));
+  };
+  return name.size() >= start.size() && std::equal(start.begin(), start.end(), name.begin(), may_be);
+}
+
 bool ArgumentsDiffer(const Launch& one, const Launch& other) {
   return one.arguments != other.arguments && one.arguments != 0 && other.arguments != 0;
 }
@@ -65,7 +74,8 @@ bool ArgumentsDiffer(const Launch& one, const Launch& other) {
 
 std::string Invocation::Complete(const std::string& command) const {
   if (command.size() != kCommandBytes) return command;
-  const auto whole = std::ranges::find_if(files, [&](const auto& file) { return file.starts_with(command); });
+  const auto whole =
+      std::ranges::find_if(files, [&](const auto& file) { return MayStartWith(file, command); });
   return whole == files.end() ? command : *whole;
 }
 
@@ -108,7 +118,7 @@ bool Launch::SidesWith(const Launch& one, const Launch& rival) const {
 
 bool Workload::MayBe(const Workload& other) const {
   const auto extends = [](const std::string& longer, const std::string& start) {
-    return start.empty() || (longer + " ").starts_with(start + " ");
+    return start.empty() || MayStartWith(longer + " ", start + " ");
   };
   return place == other.place && (extends(program, other.program) || extends(other.program, program));
 }

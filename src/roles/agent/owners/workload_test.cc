@@ -78,5 +78,11 @@ TEST(Invocation, CompletesANameThatTheKernelCut) {
   EXPECT_EQ(Invoked("/opt/kestrel-worker-mail|").Complete("kestrel"), "kestrel");
 }
 
+TEST(Workload, ATenantThatWasSavedWithoutItsAccentsIsStillKnown) {
+  const Workload running = {.program = "büro"};
+  EXPECT_TRUE(running.MayBe({.program = "b??ro"}));
+  EXPECT_FALSE(running.MayBe({.program = "bäro"}));
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <set>
 
+#include "engine/catalog/footprints.h"
 #include "plumbing/base/error.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/joined_rules.h"
@@ -94,6 +95,13 @@ void TakeLaterKeys(const pb::Catalog& saved, const pb::Catalog& present, pb::Cat
   if (changed) catalog = NextVersion(saved, std::move(catalog));
 }
 
+// A limit may rest on those of either.
+void JoinFootprints(const pb::Catalog& saved, const pb::Catalog& present, pb::Catalog& catalog) {
+  const Footprints before = FootprintsIn(catalog);
+  AddFootprints(present, catalog);
+  if (FootprintsIn(catalog) != before) catalog = NextVersion(saved, std::move(catalog));
+}
+
 // Without what the cluster writes there by itself.
 pb::Catalog::Host AsOrdered(pb::Catalog::Host host) {
   host.clear_key();
@@ -102,7 +110,10 @@ pb::Catalog::Host AsOrdered(pb::Catalog::Host host) {
   return host;
 }
 
-pb::Catalog::Service AsOrdered(pb::Catalog::Service service) { return service; }
+pb::Catalog::Service AsOrdered(pb::Catalog::Service service) {
+  service.clear_footprints();
+  return service;
+}
 
 // Drops the later catalog's entries that nobody has changed since the first, where the earlier one's differ.
 // One that both have changed stays, and is named.
@@ -159,6 +170,7 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
   joined.catalog = MergeCatalog(saved, joined.catalog);
   AddSourcesHosts(saved, present, joined.catalog);
   TakeLaterKeys(saved, present, joined.catalog);
+  JoinFootprints(saved, present, joined.catalog);
   if (later.has_applied()) *joined.catalog.mutable_applied() = later.applied();
   if (present.recovered() > saved.recovered()) *joined.catalog.mutable_recovered() = present.recovered();
   return joined;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/catalog/footprints.h"
 #include "engine/catalog/test_leases.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/testing/fakes.h"
@@ -126,6 +127,18 @@ TEST(JoinCatalogs, ARuleThatBothHaveChangedIsNamed) {
       WithRules(kNever, 1), WithRules(R"(never { name: "rule" to: "s1" })", 2), WithRules("", 0));
   EXPECT_THAT(joined.catalog.never(0).to(), ElementsAre("s1"));
   EXPECT_THAT(joined.left_out, ElementsAre("the backup's rule"));
+}
+
+TEST(JoinCatalogs, KeepsTheFootprintsOfBoth) {
+  const auto with = [](const std::string& service, const std::string& host) {
+    return FromText<pb::Catalog>(fmt::format(
+        R"(version: 1 services {{ name: "{}" source: "agents" leased: true footprints {{ hosts: "{}" }} }})",
+        service, host));
+  };
+  for (const char* service : {"pay", "ledger"}) {
+    EXPECT_THAT(FootprintsIn(JoinCatalogs(with("pay", "a"), with(service, "b")).catalog),
+                ElementsAre(testing::Key("a"), testing::Key("b")));
+  }
 }
 
 }  // namespace
