@@ -137,7 +137,13 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   for (auto& [name, host] : hosts_) {
     host.heard_at = std::min(host.heard_at, now);  // the time may have stepped back
     const bool silent = now - host.heard_at > kDoubtAfter || (host.doubted_before && !host.report);
-    hosts_are_due_ |= std::exchange(host.silent, silent) != silent;
+    if (std::exchange(host.silent, silent) != silent) {
+      hosts_are_due_ = true;
+      changed_hosts_.insert(name);
+      for (auto& [id, placed] : host.placed) {
+        if (silent && placed.unseen_since == 0) placed.unseen_since = host.heard_at;
+      }
+    }
     if (all || changed_hosts_.contains(name) || (now - host.heard_at > kEndAfter && !host.placed.empty())) {
       ReviewInstances(name, host, now, report);
       ReviewLimits(name, host);
@@ -189,7 +195,7 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
   const HostId id = catalog_.FindHost(name);
   if (id == kNoHost || !MayAdoptOn(catalog_.host(id), catalog_.data()) || now - host.heard_at > kEndAfter)
     return SetInstances(host, {}, report);
-  if (!host.report) return SetInstances(host, host.placed, report);
+  if (!host.report || host.silent) return SetInstances(host, host.placed, report);
   std::map<std::string, Placed> wanted;
   if (!host.report->settled()) wanted = host.placed;
   std::vector<Naming> namings;
@@ -259,7 +265,12 @@ void Adopter::SetInstances(Host& host, std::map<std::string, Placed> wanted, pb:
   for (const auto& [id, placed] : before) {
     services_[placed.wish.name()].wishes.erase(id);
     changed_services_.insert(placed.wish.name());
-    if (!host.placed.contains(id)) report.add_gone_instances(id);
+    if (host.placed.contains(id)) continue;
+    if (placed.unseen_since == 0) {
+      report.add_gone_instances(id);
+    } else {
+      (*report.add_instances() = placed.instance).set_end_us(placed.unseen_since);
+    }
   }
   for (const auto& [id, placed] : host.placed) {
     services_[placed.wish.name()].wishes[id] = &placed.wish;

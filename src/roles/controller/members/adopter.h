@@ -49,6 +49,7 @@ class Adopter {
     pb::WorkloadInstance instance;
     pb::Workload wish;
     std::string wanted_name;
+    Micros unseen_since = 0;  // set when its host falls silent, until its agent reports it again
   };
   struct Host {
     std::optional<pb::HostSurvey> report;

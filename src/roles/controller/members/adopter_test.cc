@@ -373,5 +373,34 @@ TEST_P(Drifting, OnlyAnOperatorWidensWhatMayBeHeld) {
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, Drifting, testing::Range(0, 40));
 
+class Unheard : public Adopting {
+ protected:
+  Unheard() {
+    says_.erase("a");
+    Pass(5 * kMinute);
+  }
+  bool IsVouchedAsDb(Micros ago) const {
+    const Catalog then = catalog().During(now_ - ago, now_ - ago + kSecond);
+    const ServiceId id = then.FindService(0, {Address::FromV4(0x0a000001), 5432});
+    return id == then.FindService("db") && then.WhyUnvouched(id).empty();
+  }
+};
+
+TEST_F(Unheard, AProgramThatWasReplacedEndsAtItsLastSighting) {
+  RunOnA(Unit("shop", 5432));
+  EXPECT_FALSE(IsVouchedAsDb(3 * kMinute));
+  EXPECT_TRUE(IsVouchedAsDb(6 * kMinute + 10 * kSecond));
+}
+
+TEST_F(Unheard, AProgramThatIsStillThereGoesOn) {
+  RunOnA(Unit("db", 5432));
+  RunOnA("");
+  EXPECT_TRUE(IsVouchedAsDb(4 * kMinute));
+}
+
+TEST_F(Unheard, KnownIssueCallsKeepTheirNameMeanwhile) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsVouchedAsDb(kMinute)), "IsVouchedAsDb");
+}
+
 }  // namespace
 }  // namespace ripplemap::controller
