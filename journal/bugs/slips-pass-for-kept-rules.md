@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** independent testers of the reports and the answers (models).
 
-**How it showed.** A service labelled `PCI` escaped a rule on `zone=pci`. By reading, a `new_since` in the future was always kept, `except: a*` excepted every "address ...", and a shared process of forbidden services was only in doubt. We also found that clients at a NodePort broke no rule, and that a service's retired name still fitted one.
+**How it showed.** A service labelled `PCI` escaped a rule on `zone=pci`. By reading, a `new_since` in the future was always kept, `except: a*` excepted every "address ...", and a shared process of forbidden services was only in doubt. Another tester (a model) renamed a service, and its old name still fitted the rule, since an edge had it. We found that clients at a NodePort broke no rule.
 
 **Cause.** Each was a comparison of text, or a filter, that erred towards "kept".
 
@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** Two labels that differ only in case can't be told apart in `from` or `calls`.
 
-**Test.** `Rules.RestrictALabelInAnyCaseAndExceptOnlyWhatIsWritten`, `DoNotExceptAClientByAPatternForServices`, `AreBrokenByASharedProcessOnlyIfAllInItAreForbidden`, and `tests/operator/check_test.py`.
+**Test.** `Rules.RestrictALabelInAnyCaseAndExceptOnlyWhatIsWritten`, `AreUncheckedOnceTheirServiceIsRenamed`, `DoNotExceptAClientByAPatternForServices`, `AreBrokenByASharedProcessOnlyIfAllInItAreForbidden`, and `tests/operator/check_test.py`.

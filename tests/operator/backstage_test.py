@@ -36,7 +36,8 @@ class BackstageTest(CommandCase):
         catalog = {"hosts": [{"name": "h", "addresses": ["10.0.0.1"]}], "services": services}
         entities = self.export("--map", self.save("map.json", {"edges": [], "catalog": catalog}))
         owners = [entity["spec"]["owner"] for entity in entities.values()]
-        self.assertEqual(owners[:4], [labels[0], "user:default/anna", "group:shop/carts", "group:default/R-D"])
+        kept = [labels[0], "user:default/anna", "group:shop/carts", "group:default/R-D"]
+        self.assertEqual(owners[:4], kept)
         self.assertEqual(len(set(owners)), len(labels))
 
     def test_any_name_gets_a_valid_reference_of_its_own(self) -> None:

@@ -129,7 +129,8 @@ class ChainsTest(SavedMapCase):
         with tempfile.NamedTemporaryFile("w") as file:
             Path(file.name).write_text(json.dumps(shop_versions(self.gains)[1]))
             command = [RIPPLEMAP, "blast-radius", "auth", "--slow=50ms", f"--map={file.name}"]
-            lines = [" ".join(line.split()) for line in subprocess.check_output(command, text=True).splitlines()]
+            printed = subprocess.check_output(command, text=True)
+        lines = [" ".join(line.split()) for line in printed.splitlines()]
         self.page.open("/blast-radius?name=auth&slow=50ms")
         rows = [row.find_elements("css selector", "td") for row in self.page.find_all("tbody tr")]
         shown = [" ".join(cell.text for cell in cells[1:6]) for cells in rows if "→" in cells[-1].text]
@@ -390,7 +391,7 @@ class ClusterTest(unittest.TestCase):
             page.driver.execute_script("document.querySelector('button.primary').click()")
             page.wait_for("Running")
 
-            page.driver.execute_script("performance.now = () => 0")  # so that any two clicks are a double click
+            page.driver.execute_script("performance.now = () => 0")  # any two clicks are a double click
             page.wait(pause, "the cluster never agreed to pause")
             page.wait_for("Paused")
             self.assertFalse(page.driver.execute_script(CLICK_RESUME))

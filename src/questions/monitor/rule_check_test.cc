@@ -124,6 +124,12 @@ TEST_F(Rules, RestrictALabelInAnyCaseAndExceptOnlyWhatIsWritten) {
   EXPECT_EQ(Verdict("to: 'auth' except: 'team=PAY'"), kKept);
 }
 
+TEST_F(Rules, AreUncheckedOnceTheirServiceIsRenamed) {
+  AddEdge(map_, "orders", "ledger");
+  Service("orders").set_retired(true);
+  EXPECT_EQ(Verdict("to: 'orders'"), kUnchecked);
+}
+
 TEST_F(Rules, DoNotExceptAClientByAPatternForServices) {
   pb::Unexplained& client = AddSeen(map_, "", "ledger");
   client.set_client_address("192.0.2.9");

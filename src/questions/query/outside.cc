@@ -8,7 +8,7 @@
 #include <map>
 #include <set>
 
-#include "engine/catalog/prefix.h"
+#include "engine/catalog/ambiguous_prefix.h"
 #include "plumbing/base/endpoint.h"
 
 namespace ripplemap::query {
@@ -146,6 +146,7 @@ std::vector<NamedCall> NameServers(const Graph& graph, std::span<const Channel* 
 }
 
 std::vector<const Channel*> CallsTo(std::span<const NamedCall> calls, const std::string& name) {
+  RefuseAmbiguousPrefix(name);
   const std::optional<Endpoint> socket = Prefix::Parse(name) ? std::nullopt : Endpoint::Parse(name);
   const std::optional<Prefix> prefix = Prefix::Parse(socket ? socket->host : name);
   const std::string in_dns = absl::AsciiStrToLower(name);

@@ -69,6 +69,8 @@ TEST(Outside, HasABlastRadiusByEachOfItsNames) {
   EXPECT_EQ(FindBlastRadius(graph, "bank").affected(0).estimated_share(), 0.5);
   EXPECT_EQ(FindBlastRadius(graph, "unused").affected_size(), 0);
   EXPECT_THROW(FindBlastRadius(graph, "198.51.100.9:636"), UnknownName);
+  EXPECT_THAT([&] { FindBlastRadius(graph, "198.51.100.9/24"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("ambiguous")));
 }
 
 TEST(Outside, IsAmongTheDependencies) {

@@ -1,11 +1,13 @@
 #include "roles/controller/archive/expiry.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
 #include <array>
 
 #include "plumbing/base/log.h"
+#include "plumbing/base/moment.h"
 #include "questions/source/tests_behind.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/chain.h"
@@ -60,6 +62,31 @@ class Remnant {
   pb::Release release_;
 };
 
+// The oldest of the versions with which the newest map's rules compare it, or else the head's own.
+uint32_t OldestCompared(Archive& archive, const pb::Head& head, const std::stop_token& stop) {
+  uint32_t oldest = head.version();
+  std::optional<std::vector<Moment>> left;
+  WalkChain(archive, head, head.release(), "", [&](const std::string&, const pb::Release& release) {
+    if (stop.stop_requested()) throw Error("the term has ended");
+    if (!release.has_map()) return;
+    const uint32_t version = release.summary().version();
+    const Micros published =
+        google::protobuf::util::TimeUtil::TimestampToMicroseconds(release.summary().published());
+    if (!left) {
+      left.emplace();
+      const pb::Map newest = ReadMap(archive, release.map());
+      for (const pb::Catalog::NeverRule& rule : newest.catalog().never()) {
+        if (!rule.new_since().empty()) left->push_back(Moment::Parse(rule.new_since(), published));
+      }
+    }
+    const auto names_it = [&](const Moment& since) {
+      return since.time ? published <= *since.time : version == since.version;
+    };
+    if (std::erase_if(*left, names_it) > 0) oldest = version;
+  });
+  return oldest;
+}
+
 }  // namespace
 
 pb::Horizon PlanHorizon(Archive& archive, const pb::Head& head, Micros retention,
@@ -67,12 +94,14 @@ pb::Horizon PlanHorizon(Archive& archive, const pb::Head& head, Micros retention
   pb::Horizon unmoved = head.horizon();
   unmoved.set_reviewed_at_us(head.ran_us());
   pb::Horizon horizon = unmoved;
+  const uint32_t compared = OldestCompared(archive, head, stop);
   std::optional<Remnant> remnant;
   pb::VersionSummary first;  // of those that expire
   WalkChain(archive, head, head.release(), "", [&](const std::string&, const pb::Release& release) {
     if (stop.stop_requested()) throw Error("the term has ended");
     if (!remnant) {
       if (!release.has_map() || release.ran_us() > head.ran_us() - retention) return;
+      if (release.summary().version() > compared) return;
       horizon.set_version(release.summary().version());
       horizon.set_expired(release.previous());
       remnant.emplace(archive, ReadMap(archive, release.map()));

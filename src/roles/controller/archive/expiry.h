@@ -12,8 +12,9 @@ namespace ripplemap::controller {
 
 inline constexpr uint32_t kDefaultHistoryDays = 90;
 
-// The horizon that keeps every version which was in force in the last `retention` of the head's running time.
-// It makes the remnant safe, and deletes nothing. Throws Error if it can't, or is stopped.
+// The horizon that keeps every version which was in force in the last `retention` of the head's running time,
+// and all from the oldest that a rule's `new_since` names. It makes the remnant safe, and deletes nothing.
+// Throws Error if it can't, or is stopped.
 pb::Horizon PlanHorizon(Archive& archive, const pb::Head& head, Micros retention,
                         const std::stop_token& stop = {});
 

@@ -35,7 +35,8 @@ class Chain : public testing::Test {
       changes = writer_.Commit(draft.blobs);
       draft.head.clear_map();
       *draft.head.mutable_map()->add_parts() = writer_.part();
-      draft.head.mutable_map()->set_catalog(draft.blobs.emplace_back(MakeBlob(kMapBlob, "")).id());
+      draft.head.mutable_map()->set_catalog(
+          draft.blobs.emplace_back(MakeBlob(kMapBlob, catalog_.SerializeAsString())).id());
     }
     AppendRelease(changes, AddTests(std::move(tests), draft.blobs), draft);
     // As formats 1 and 2 had it.
@@ -76,6 +77,7 @@ class Chain : public testing::Test {
   MemoryDisk index_;
   History history_{archive_, &index_, kPerVolume};
   MapWriter writer_;
+  pb::Catalog catalog_;
   pb::Head head_;
 };
 
@@ -371,6 +373,17 @@ class Retention : public Chain {
   ManualClock clock_;
   Reaper reaper_{*machines_[0].replica(), history_, clock_};
 };
+
+TEST_F(Retention, KeepsTheVersionThatARuleComparesWith) {
+  catalog_.add_never()->set_new_since("5");
+  Run(3 * kDays);
+  Expire();
+  EXPECT_EQ(head_.horizon().version(), 5);
+  catalog_.mutable_never(0)->set_new_since("4");  // which has gone
+  Run(1);
+  Expire();
+  ExpectAllThatIsKept(archive_, history_);
+}
 
 TEST_F(Retention, TheArchiveLevelsOffAndEveryKeptEdgeKeepsItsProof) {
   std::vector<size_t> files;
