@@ -19,17 +19,19 @@ namespace ripplemap::netflow {
 class Ingest {
  public:
   // `sink` gets encoded batches on the sealing thread, which waits for `all_stored` before it gives more.
-  // Throws Error, naming the field, if it can't start.
+  // Throws Unreadable, or Error that names the field, if it can't start.
   Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
          Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored,
          std::set<uint16_t> own_ports);
   ~Ingest();
 
-  // Any thread may call these three. `catalog` was the newest at `time`, and is null if it has not changed.
+  // Any thread may call these five. `catalog` was the newest at `time`, and is null if it has not changed.
   void ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time);
   // As in Assembler.
   std::vector<std::string> ExportedHosts();
   size_t unstored_pieces() const { return sealer_.unstored(); }
+  uint64_t waiting_records() const { return log_.records(); }
+  Account& account() { return assembler_.account(); }
 
   // Takes no more, and has all that waits sealed, in incomplete spans.
   void Close();
@@ -39,6 +41,7 @@ class Ingest {
   void Seal(const std::stop_token& stop);
 
   const Clock& clock_;
+  Metrics& metrics_;
   PieceWriter::Sink sink_;
   std::function<bool()> all_stored_;
   absl::Mutex mutex_;
@@ -52,7 +55,7 @@ class Ingest {
   std::optional<Receiver> receiver_;
   Arrivals arrivals_;
   Repeater syncing_;
-  Repeater saving_;
+  std::optional<Repeater> saving_;
   std::optional<Repeater> sealing_;
   std::optional<Repeater> placing_;
 };

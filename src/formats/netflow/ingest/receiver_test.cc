@@ -44,7 +44,7 @@ class Receiving : public testing::Test {
       receiver_.Take(arrivals);
       for (const Arrivals::Entry& entry : arrivals.entries) {
         opened_ += entry.opens_session;
-        messages.emplace_back(entry.message);
+        if (!entry.ends_session) messages.emplace_back(entry.message);
       }
     }
     return messages;
@@ -96,6 +96,20 @@ TEST_F(Receiving, KeepsManyMegabytesWholeUntilTheyAreTaken) {
     Send(stream, messages.back());
   }
   EXPECT_TRUE(Await(messages.size()) == messages);
+}
+
+TEST_F(Receiving, AnIdleConnectionGivesWayAndIsCounted) {
+  const std::string message = BuildMessage({.protocol = kIpfix}, "");
+  const Descriptor busy = Connect(SOCK_STREAM, kAllowed);
+  std::vector<Descriptor> idle;
+  while (idle.size() < 18) {
+    Send(idle.emplace_back(Connect(SOCK_STREAM, kAllowed)), message);
+    Await(1);
+    Send(busy, message);
+    ASSERT_THAT(Await(1), testing::ElementsAre(message)) << idle.size();
+  }
+  drops_.Publish(0);
+  EXPECT_EQ(metrics_.OutsideProblems()["dropped exports"], "3 messages (connection closed)");
 }
 
 TEST_F(Receiving, CutsAStreamIntoMessagesAndClosesOthersConnections) {
