@@ -5,6 +5,7 @@
 #include "engine/analyzer/clock_tick.h"
 #include "engine/analyzer/own_calls.h"
 #include "engine/analyzer/pulse_reporter.h"
+#include "engine/analyzer/shown_answers.h"
 #include "engine/analyzer/sightings.h"
 #include "engine/analyzer/step_tests.h"
 #include "engine/analyzer/traffic_summary.h"
@@ -29,6 +30,7 @@ struct HostAnalyzer::State {
   HealthMeter health;
   Sightings sightings;
   PulseReporter pulses;
+  ShownAnswers answers;
   StepTests steps;
   RecordingPlanner recording;
   // Of the owners that a service has to itself, and of those that it is the first to share.
@@ -46,6 +48,7 @@ struct HostAnalyzer::State {
     const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
+    answers.Mark(span);
     const StreamMaker maker(span, tick.us());
     steps.Analyze(catalog, briefing, span, maker, tick.us(), report);
     for (const ServiceId service : here) services.try_emplace(service, service);
@@ -91,6 +94,7 @@ struct HostAnalyzer::State {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);
     }
+    answers.AddWishes(wishes);
     WishForRecording(catalog.ServicesOn(report.host()), briefing, wishes);
     std::string bytes = wishes.SerializeAsString();
     if (bytes != sent_wishes || report.has_summary()) *report.mutable_wishes() = std::move(wishes);

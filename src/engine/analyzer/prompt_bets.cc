@@ -6,6 +6,7 @@
 
 #include "engine/core/equal_range.h"
 #include "engine/core/evidence.h"
+#include "engine/pairing/pairing.h"
 #include "engine/span/due_span.h"
 #include "engine/span/scatter.h"
 
@@ -167,7 +168,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
               .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
               .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
               .sequel = sequels[i]};
-    if (flip != nullptr) {
+    if (flip != nullptr && call.answer != kNameOfUnshown) {
       HeldAnswer held = TrialOn(call.callee, flip->coin);
       if (records.of_connections) {
         callee.ends[exchange.peer].Begin(exchange.end - exchange.start - static_cast<float>(flip->after),
@@ -184,7 +185,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
   for (const auto& [call, held] : calls) {
     Callee& callee = callees_[call.callee];
     Learn(call, held, callee);
-    if (callee.last_relay) kept.calls.push_back(call);
+    if (callee.last_relay && call.answer != kNameOfUnshown) kept.calls.push_back(call);
   }
   std::ranges::sort(kept.calls, {}, &Call::reply);
   if (!kept.calls.empty()) kept_.push_back(std::move(kept));

@@ -53,7 +53,7 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
                          pb::Reading reading) const {
   const Offset hold = flip.coin.hold_us;
   if (reading == pb::DURING_HOLD) {
-    if (!HoldWindow::Fits(hold)) return 0;
+    if (!HoldWindow::Fits(hold) || output.FollowsUnshown(flip)) return 0;
     const auto [first, end] = HoldWindow::Of(input, flip);
     return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, first, end));
   }

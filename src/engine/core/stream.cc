@@ -13,6 +13,7 @@
 #include "engine/core/lag_bins.h"
 #include "engine/core/scratch.h"
 #include "engine/core/times.h"
+#include "engine/pairing/pairing.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
@@ -101,10 +102,15 @@ std::vector<Asked> WhenAsked(const Channel& channel) {
 
 }  // namespace
 
+bool Stream::FollowsUnshown(const Flip& flip) const {
+  const auto next = std::ranges::upper_bound(channel->requests, flip.called, {}, &Message::at);
+  return next != channel->requests.begin() && std::ranges::binary_search(unshown, next[-1].at);
+}
+
 size_t Stream::CountWaiting(const Flip& flip, Offset first, Offset end) const {
   size_t count = 0;
   for (size_t i = CountBefore(outputs, first); i < outputs.size() && outputs[i] < end; ++i)
-    count += Counts(flip, i) ? 1 : 0;
+    count += Counts(flip, i) && (asked.empty() || channel->replies[i].name != kNameOfUnshown) ? 1 : 0;
   return count;
 }
 
@@ -151,6 +157,10 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   std::ranges::transform(going, stream.outputs.begin(), &Message::at);
   const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
   if (channel.inbound) stream.asked = WhenAsked(channel);
+  for (size_t i = 0; i < stream.asked.size(); ++i) {
+    if (going[i].name == kNameOfUnshown) stream.unshown.push_back(stream.asked[i].last);
+  }
+  std::ranges::sort(stream.unshown);
 
   constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());

@@ -42,6 +42,7 @@ struct Stream {
   std::vector<Offset> inputs;   // requests to the owner, or replies to its calls; none that this host held
   std::vector<Offset> outputs;  // its answers, or its calls: one for each of the channel's messages
   std::vector<Asked> asked;     // for each answer
+  std::vector<Offset> unshown;  // the requests after which came a message that is not shown to be an answer
   std::vector<Flip> flips;
   Offset lead = 0;  // by which a coarse clock moves `inputs` and `flips` back
 
@@ -57,7 +58,9 @@ struct Stream {
     return MayWaitFor(flip, output) ||
            (flip.coin.marked && asked[output].first <= flip.called && asked[output].last >= flip.at);
   }
-  // How many outputs that it Counts() come from `first` up to, but not including, `end`.
+  // Whether the last request before the flip's call is one of `unshown`.
+  bool FollowsUnshown(const Flip& flip) const;
+  // How many shown answers that it Counts() come from `first` up to, but not including, `end`.
   size_t CountWaiting(const Flip& flip, Offset first, Offset end) const;
 };
 

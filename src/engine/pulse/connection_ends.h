@@ -1,7 +1,7 @@
 #pragma once
 
 #include "engine/pulse/held_answer.h"
-#include "engine/pulse/latest.h"
+#include "engine/span/latest.h"
 
 namespace ripplemap {
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/pairing/held_requests.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
@@ -41,12 +42,7 @@ void Follow(const Exchange& last, Exchange& next) {
 }  // namespace
 
 std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset tick) {
-  absl::flat_hash_map<std::pair<Offset, uint32_t>, uint16_t> holds;
-  for (const std::vector<Trial>* trials : {&channel.trials, &channel.pulsed}) {
-    for (const Trial& trial : *trials) {
-      if (trial.coin.marked) holds[{trial.at, trial.name}] = trial.coin.held_us;
-    }
-  }
+  const Holds holds = HoldsOn(channel);
   std::vector<Exchange> exchanges;
   std::vector<int> open_before;  // for each, the one that was open on its connection when it came
   exchanges.reserve(channel.requests.size());

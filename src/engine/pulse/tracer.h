@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "engine/pulse/exchanges.h"
-#include "engine/pulse/latest.h"
+#include "engine/span/latest.h"
 
 namespace ripplemap {
 

@@ -9,7 +9,6 @@
 #include "roles/agent/kernel/bpf/translation.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
-enum { kClientFin = 1, kServerFin = 2 };
 enum { kMaxOwnerTries = 8 };
 
 const struct Flow blank_flow;

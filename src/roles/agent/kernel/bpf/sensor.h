@@ -21,6 +21,7 @@ enum {
 // gRPC exchanges HTTP/2 pings around each call, with window updates. They would look like requests.
 enum { kPing = 17, kWindowUpdate = 13, kTls13Record = 22, kTls12Record = 29 };
 enum { kTlsAlert = 2 };
+enum { kClientFin = 1, kServerFin = 2 };
 
 RIPPLE_INLINE bool IsInTls(uint32_t bytes, uint32_t content) {
   return bytes == content + kTls13Record || bytes == content + kTls12Record;
@@ -148,10 +149,12 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
 }
 
 // For the start of a server's message. Only the first after a request is surely needed by the client. Any
-// other may be a goodbye, whatever its length, and so may an alert that follows the client's own.
+// other may be a goodbye, whatever its length, and so may an alert that follows the client's own. A client that
+// has closed the connection may be waiting for nothing at all.
 RIPPLE_INLINE bool MayBeServersGoodbye(const struct Visit* visit, const struct Flow* flow) {
+  if (flow->fins & kClientFin) return true;
   if (visit->first) return false;
-  // The client's FIN makes it a turn, but asks for nothing.
+  // A FIN makes it a turn, even if this hook didn't see it.
   if (visit->payload != kPayloadTurn || Since(visit, flow->requests.last_us) > visit->silence_us) return true;
   return !visit->udp && IsInTls(visit->bytes, kTlsAlert) && visit->previous_bytes != visit->bytes &&
          IsInTls(flow->requests.bytes, kTlsAlert);

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <vector>
+
+#include "engine/pairing/held_requests.h"
+#include "engine/span/host_span.h"
+
+namespace ripplemap {
+
+// What is known of one of a server's messages.
+enum class Standing : uint8_t {
+  kUnshown,  // it follows a message of the client's, but may not have waited for that
+  kAnswer,   // to a request
+  kUnasked,  // the client has sent nothing since the server's last
+};
+
+// A detector gives its services' unshown messages this name, so that no test takes them for answers.
+inline constexpr uint32_t kNameOfUnshown = kNameOfGoodbye - 1;
+
+// Finds which of the server's messages on one channel are answers. That one follows a message of the client's
+// doesn't show it, since a push follows the acknowledgement of the last push too. It takes one of these:
+//
+// - The client's message opened the connection.
+// - It came after a pause, on a connection whose server has kept silent whenever the client paused for long.
+// - Holds on such messages have moved the server's. Only a server's own records have those holds.
+//
+// docs/internals/pairing.md gives the argument.
+class Pairing {
+ public:
+  // Give it the spans in order, with or without gaps. The result has one entry for each of the replies.
+  std::vector<Standing> Add(const Channel& channel, SpanId span);
+
+ private:
+  // Times are by a clock that runs only while messages are recorded.
+  struct Connection {
+    Micros asked = 0;    // when the client's first message since `replied` came
+    Micros replied = 0;  // or when the watch began
+    float latency = 0;   // of the last exchange
+    float cycle = 0;     // from the server's message before that exchange to its end
+    float usual = 0;     // the mean log of its latest latencies
+    // The evidence that its server waits for its client, in nats.
+    float by_pauses = 0;
+    float by_holds = 0;
+    uint32_t unanswered = 0;  // the client's messages less the server's, since the last long pause
+    uint32_t stretch = 0;     // as of its last message
+    uint16_t held_us = 0;     // the open request
+    uint8_t borrowed = 0;     // answers that only other connections' holds have shown
+    uint8_t in_row = 0;       // messages of the client's, each of which followed the server's at once
+    bool open = false;        // the client spoke last
+    bool opening = false;     // and first
+    bool timed = false;       // no gap in the records has come since `asked`
+  };
+
+  Connection& Find(const Channel& channel, const Message& message, bool is_request);
+  static bool IsOver(const Connection& connection, Micros now);
+  static void Ask(Connection& connection, Micros now, uint16_t held_us);
+  Standing Reply(Connection& connection, Micros now);
+  bool IsShownByHolds(Connection& connection, Micros now);
+  void ForgetOld();
+
+  absl::flat_hash_map<uint64_t, Connection> connections_;  // by the peer's host and the client's port
+  std::map<std::pair<int, int>, HeldRequests> kinds_;      // by place in a row, and usual latency
+  Micros clock_ = 0;                                       // at the start of the span
+  uint32_t stretch_ = 0;                                   // it counts the gaps in the records
+  SpanId goes_on_in_ = -1;
+};
+
+}  // namespace ripplemap
