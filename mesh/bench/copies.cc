@@ -76,6 +76,7 @@ class Renumbering {
     evidence.set_claim(MovedClaim(evidence.claim()));
     evidence.set_input(MovedKey(evidence.input()));
     evidence.set_output(MovedKey(evidence.output()));
+    for (pb::Evidence::Step& step : *evidence.mutable_steps()) step.set_service(Moved(step.service(), false));
   }
 
   void Apply(pb::HostSummary::Flow& flow) const {
@@ -95,7 +96,6 @@ class Renumbering {
       for (HostId& host : *clients.mutable_hosts()) host = HostIn(CopyCalling(clients.service()), host);
       clients.set_service(Moved(clients.service(), true));
     }
-    for (ClaimKey& claim : *pulses.mutable_vouched()) claim = MovedClaim(claim);
     for (pb::HostPulses::Instance& instance : *pulses.mutable_instances()) {
       instance.set_service(Moved(instance.service(), true));
       pb::PackedSums sums;

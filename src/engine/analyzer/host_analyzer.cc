@@ -94,7 +94,6 @@ struct HostAnalyzer::State {
       tests.alone.AddWishes(wishes);
       tests.shared.AddWishes(wishes);
     }
-    answers.AddWishes(wishes);
     WishForRecording(catalog.ServicesOn(report.host()), briefing, wishes);
     std::string bytes = wishes.SerializeAsString();
     if (bytes != sent_wishes || report.has_summary()) *report.mutable_wishes() = std::move(wishes);
@@ -134,7 +133,6 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   }
   state.recording.Add(span);
   *report.mutable_pulses() = state.pulses.Report(catalog, span, state.recording.busy(), agents);
-  if (report.pulses().calls_size() > 0) *report.mutable_pulses()->mutable_vouched() = briefing.vouched();
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(catalog, briefing, calls_itself, report);
   return report;

@@ -25,9 +25,8 @@ constexpr uint16_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
 // A hold is timed only to some tens of microseconds, so a kind must not depend on so little.
 constexpr uint64_t kBlurUs = 512;
 // After this many trials of one callee in a span, shams are relayed only as far as it takes for these odds.
-constexpr int kRelayedInFull = 64;
+constexpr int kRelayedInFull = 192;
 constexpr uint16_t kRelayedOdds = kTrialChanceScale / 16;
-constexpr float kHalfOfHasteUs = 500;
 constexpr SpanId kMostHops = HeldAnswer::kMostSteps;
 constexpr SpanId kTimeToBeTried = 5 * kMinute / kSpanLength;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
@@ -72,13 +71,19 @@ bool MayHaveGrown(const HeldAnswer& trial, const Sequel& sequel) {
 
 void PromptBets::Results::Report(pb::HostReport& report) && {
   for (const auto& [key, bets] : bets_) {
-    const auto [claim, via] = key;
+    const auto& [claim, through] = key;
+    const ServiceId via = through.empty() ? ToOf(claim) : through.back();
     pb::Evidence& evidence =
         *AddEvidence(claim, KeyOf(via, false), KeyOf(FromOf(claim), true), bets.tally, report);
     evidence.set_reading(pb::DURING_HOLD);
     evidence.set_calls_per_request(bets.critical_share);
     evidence.set_requests(bets.calls);
-    evidence.set_traces(bets.traces.Packed());
+    if (!through.empty()) *evidence.mutable_traces() = bets.traces;
+    for (size_t i = 0; i < through.size(); ++i) {
+      pb::Evidence::Step& step = *evidence.add_steps();
+      step.set_service(through[i]);
+      bets.steps.at(i).Store(*step.mutable_tally());
+    }
   }
   for (auto& [key, answers] : answers_) {
     const auto [service, client, span] = key;
@@ -89,6 +94,27 @@ void PromptBets::Results::Report(pb::HostReport& report) && {
     relay.set_answered_in(span);
     relay.set_answers(std::move(answers));
   }
+}
+
+// A step's bet counts if the trial was prompt at all the other steps, however it went at that one.
+void PromptBets::Results::AddRelayed(ServiceId caller, const HeldAnswer& trial) {
+  std::vector<ServiceId> through(trial.step_count());
+  for (size_t i = 0; i < through.size(); ++i) through[i] = trial.steps.at(i).service;
+  if (std::ranges::max(through) >= catalog_.service_count()) return;
+  Bets& bets = bets_[{ClaimOf(caller, ClaimKind::kDepends, trial.origin), std::move(through)}];
+  bets.calls += trial.calls;
+  bets.tally.Add(trial.coin(), trial.lost == 0 ? LevelOf(trial.Score()) : 0);
+  for (uint32_t i = 0; i < trial.step_count(); ++i) {
+    const HeldAnswer::Step& step = trial.steps.at(i);
+    if (step.odds != 0 && (trial.lost & ~(1U << i)) == 0)
+      bets.steps.at(i).Add({.odds = step.odds, .marked = step.marked != 0}, step.level);
+  }
+  if (trial.marked != 0 || trial.repeated() || trial.lost != 0) return;
+  const int clear = trial.mistakable() ? 0 : 1;
+  bets.traces.set_clear(bets.traces.clear() + clear);
+  if (trial.prompt == 0) return;
+  bets.traces.set_prompt(bets.traces.prompt() + 1);
+  bets.traces.set_clear_and_prompt(bets.traces.clear_and_prompt() + clear);
 }
 
 bool PromptBets::Count(SpanId span, std::span<const Channel* const> channels) {
@@ -203,7 +229,7 @@ HeldAnswer PromptBets::Through(HeldAnswer trial, const Link& link, const Kind& k
   return trial;
 }
 
-void PromptBets::Begin(const Call& call, HeldAnswer held, Callee& callee, Results& results) {
+void PromptBets::Begin(Call& call, HeldAnswer held, Callee& callee, Results& results) {
   const Coin coin = held.coin();
   callee.tried = true;
   callee.hold_us = coin.hold_us;
@@ -214,8 +240,9 @@ void PromptBets::Begin(const Call& call, HeldAnswer held, Callee& callee, Result
   held.calls = callee.since_bet;
   std::optional<HeldAnswer> trial = Bet(held, call, callee, results);
   if (!trial) return;
+  call.bet = {.odds = coin.odds, .level = static_cast<int8_t>(LevelOf(trial->Score())), .marked = held.marked};
   Tally tally;
-  tally.Add(coin, LevelOf(trial->Score()));
+  tally.Add(coin, call.bet.level);
   callee.links[call.caller].belief.Add(tally);
   callee.since_bet = 0;
   if (++callee.begun > kRelayedInFull && coin.odds < kRelayedOdds) {
@@ -250,49 +277,38 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     held.name = call.answer;
     held.passed += own_bit + HeldAnswer::kOneStep;
     held.calls *= PassedShare(call.sequel) * callee.calls / std::max(callee.traced, 1.F);
-    Check(held, call, callee);
-    const HeldAnswer::Steps& steps = held.steps;
-    const bool tells = std::has_single_bit(steps.lost) && (steps.lost & (steps.lagging | steps.went_on)) != 0;
-    if (steps.lost != 0 && !tells && held.calls == 0) continue;
-    callee.links[call.caller].checked |= steps.lost == 0;
-    Results::Bets& bets =
-        results.bets_[{ClaimOf(call.caller, ClaimKind::kDepends, held.origin), call.callee}];
-    bets.tally.Add(held.coin(), steps.lost == 0 ? LevelOf(held.Score()) : 0);
-    bets.traces.Add(held);
-    bets.calls += held.calls;
+    Check(held, call);
+    const bool tells = std::has_single_bit(held.lost) && held.steps.at(std::countr_zero(held.lost)).odds != 0;
+    if (held.lost != 0 && !tells && held.calls == 0) continue;
+    callee.links[call.caller].checked |= held.lost == 0;
+    results.AddRelayed(call.caller, held);
     PassOn(held, call, kept->span, results);
   }
 }
 
 // Gives a relayed trial what its next step showed.
-void PromptBets::Check(HeldAnswer& trial, Call& call, const Callee& callee) const {
+void PromptBets::Check(HeldAnswer& trial, Call& call) const {
   const Sequel& sequel = call.sequel;
+  const uint32_t place = trial.step_count() - 1;
   if (shared_ && sequel.contested && trial.swallowable()) trial.passed |= HeldAnswer::kMistakable;
   if (of_connections_ && call.held_us > 0) {
     // The hold also moved the connection's end at the callee, whose answer so looked slow. No bet is made.
     trial.prompt |= trial.marked == 0 && trial.step_count() == 1 ? 1 : 0;
-    trial.steps.lost &= ~1U;
+    trial.lost &= ~(1U << place >> 1);
     trial.prompt_share = 1 - trial.kept_share;
   }
-  const bool tells = trial.marked == 0 && trial.prompt != 0 && !trial.repeated() && trial.steps.lost == 0;
-  if (const uint64_t bit = uint64_t{1} << Scatter(uint64_t{call.reply} << 32 | trial.origin) % 64; tells) {
-    trial.passed |= (call.origins & bit) != 0 ? HeldAnswer::kRepeated : 0;
-    call.origins |= bit;
+  HeldAnswer::Step& step = trial.steps.at(place);
+  if (trial.marked == 0 && trial.prompt != 0 && trial.lost == 0) {
+    // Several shams can lead to one reply, whose coin must count once.
+    const uint64_t bit = uint64_t{1} << Scatter(uint64_t{call.reply} << 32 | trial.origin) % 64;
+    if ((std::exchange(call.origins, call.origins | bit) & bit) == 0) {
+      step = call.bet;
+    } else {
+      trial.passed |= HeldAnswer::kRepeated;
+    }
   }
-  const bool held = tells && call.held_us + kHoldError >= kShortestHoldUs;
-  const bool quiet = sequel.quiet_for >= static_cast<float>(call.held_us + kHoldError);
-  const bool lost = sequel.unproved || sequel.rivalled || sequel.hold_needed > int{kLongestHoldUs};
-  const auto hold_us = static_cast<float>(callee.hold_us);
-  // Timers are hastened by only half as much on average as a prompt step allows for.
-  const bool lagging =
-      lost ? sequel.next_after > hold_us - kHalfOfHasteUs && sequel.next_after < hold_us + int{kLongestHoldUs}
-           : sequel.hold_needed > hold_us + kHalfOfHasteUs;
-  const auto push = [](uint8_t bits, bool bit) { return static_cast<uint8_t>(bits << 1 | (bit ? 1 : 0)); };
-  trial.steps = {.lost = push(trial.steps.lost, lost),
-                 .lagging = push(trial.steps.lagging, tells && !held && lagging),
-                 .stopped = push(trial.steps.stopped, held && quiet && !sequel.overtaken),
-                 .went_on = push(trial.steps.went_on,
-                                 held && (quiet ? sequel.overtaken && sequel.sets_off : !sequel.disturbed))};
+  step.service = call.callee;
+  if (sequel.unproved || sequel.rivalled || sequel.hold_needed > int{kLongestHoldUs}) trial.lost |= 1U << place;
 }
 
 // Returns the trial as it goes on from the call's answer, if it was bet on. A mark counts as prompt wherever
@@ -318,7 +334,7 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
   }
   if (!next.HasMargin()) return std::nullopt;
   const ClaimKey claim = ClaimOf(call.caller, ClaimKind::kDepends, trial.origin);
-  Results::Bets& bets = results.bets_[{claim, call.callee}];
+  Results::Bets& bets = results.bets_[{claim, {}}];
   bets.tally.Add(next.coin(), LevelOf(next.Score()));
   bets.calls += next.calls;
   bets.critical_share = link->second.CriticalShare();

@@ -9,7 +9,6 @@
 #include "engine/budget/trial.h"
 #include "engine/pulse/connection_ends.h"
 #include "engine/pulse/held_answer.h"
-#include "engine/pulse/trace_counts.h"
 #include "engine/pulse/tracer.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/bets.h"
@@ -32,12 +31,16 @@ class PromptBets {
     friend PromptBets;
     struct Bets {
       Tally tally;
-      TraceCounts traces;
+      std::array<Tally, HeldAnswer::kMostSteps> steps;
+      pb::ChainTraces traces;
       float calls = 0;
       float critical_share = 0;
     };
+
+    void AddRelayed(ServiceId caller, const HeldAnswer& trial);
+
     const Catalog& catalog_;
-    std::map<std::pair<ClaimKey, ServiceId>, Bets> bets_;  // with the callee that the trials came by
+    std::map<std::pair<ClaimKey, std::vector<ServiceId>>, Bets> bets_;  // with the services on the way
     std::map<std::tuple<ServiceId, HostId, SpanId>, std::string> answers_;
   };
   struct Records {
@@ -58,8 +61,6 @@ class PromptBets {
   void Follow(const pb::Relay& relay, Results& results);
 
   Prospect ProspectOf(ServiceId caller, ServiceId callee) const;
-  // Whether holds on its replies stop the work, or can't be made.
-  bool MayBeAwaited(ServiceId callee) const { return HeedOf(callees_.at(callee)) <= Heed::kNeverHeld; }
 
  private:
   // Calls that are alike until their replies come.
@@ -108,6 +109,7 @@ class PromptBets {
     float crowded_after = 0;
     uint16_t held_us = 0;  // by the callee itself, if the records show that
     uint64_t origins = 0;  // of the prompt shams that have passed it, by a hash
+    HeldAnswer::Step bet;  // on its own reply
     Sequel sequel;
   };
   struct Kept {
@@ -117,10 +119,10 @@ class PromptBets {
 
   Heed HeedOf(const Callee& callee) const;
   static HeldAnswer Through(HeldAnswer trial, const Link& link, const Kind& kind);
-  void Begin(const Call& call, HeldAnswer held, Callee& callee, Results& results);
+  void Begin(Call& call, HeldAnswer held, Callee& callee, Results& results);
   std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, const Callee& callee,
                                 Results& results) const;
-  void Check(HeldAnswer& trial, Call& call, const Callee& callee) const;
+  void Check(HeldAnswer& trial, Call& call) const;
   void PassOn(HeldAnswer trial, const Call& call, SpanId span, Results& results) const;
   static void Learn(const Call& call, bool held, Callee& callee);
   static void Fade(Callee& callee);

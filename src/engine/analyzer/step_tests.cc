@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "engine/analyzer/host_summer.h"
 #include "engine/core/market.h"
 #include "engine/core/settled.h"
 #include "engine/core/split_work.h"
@@ -14,7 +13,6 @@ namespace {
 // Without trials, a process is traced only to learn, and for about this many messages in each span.
 constexpr size_t kMessagesToLearn = 200;
 constexpr size_t kSpansToSaveUp = 32;
-constexpr SpanId kLifeOfUntimed = 2 * kMinute / kSpanLength;
 constexpr Offset kCoarsestTick = 1000;
 
 // A settled link is still held, for the sake of the chains through it. A quiet one gets all that its budget
@@ -55,7 +53,7 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
   for (auto& [services, process] : processes_) {
     const std::vector<const Channel*>& channels = by_process[services];
     process.history.Add(span_, channels);
-    const Wanted wanted = Ask(briefing, span, process);
+    Ask(briefing, process);
     bool has_trials = process.prompt.Count(span_, channels);
     size_t messages = 0;
     for (const Channel* channel : channels) {
@@ -69,51 +67,34 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
     const bool traces = tick <= kCoarsestTick && !process.questions.empty() &&
                         (process.traced < kMessagesToLearn * kSpansToSaveUp ||
                          (has_trials && std::ranges::any_of(process.questions, has_prospect)));
-    std::vector<TimedChannel> timed;
-    for (size_t i = 0; i < channels.size() && (traces || !wanted.empty()); ++i)
-      timed.emplace_back(*channels[i], span, maker, records.tick);
     if (traces) {
+      std::vector<TimedChannel> timed;
+      for (const Channel* channel : channels) timed.emplace_back(*channel, span, maker, records.tick);
       process.prompt.Analyze(timed, records, results);
       process.traced += messages;
     }
-    for (const auto& [caller, callees] : wanted)
-      process.tails[caller].Analyze(caller, callees, timed, !services.empty(), records.of_connections,
-                                    process.prompt, report);
     for (const auto& [bytes, relay] : relays) process.prompt.Follow(*relay, results);
   }
   std::move(results).Report(report);
   std::erase_if(processes_, [](const auto& entry) { return entry.second.history.entries().empty(); });
 }
 
-// Returns the calls whose tails the mapper wants tested.
-StepTests::Wanted StepTests::Ask(const pb::Briefing& briefing, const HostSpan& span, Process& process) const {
+void StepTests::Ask(const pb::Briefing& briefing, Process& process) const {
   const auto& channels = process.history.entries();
   std::erase_if(process.questions, [&](const auto& entry) {
     return !channels.contains(KeyOf(FromOf(entry.first), true)) ||
            !channels.contains(KeyOf(ToOf(entry.first), false));
   });
-  // A neighbour's reply sets off work that can get ahead of a request in a queue, just as if it had waited.
-  const bool alone =
-      std::ranges::count_if(channels, [](const auto& entry) { return IsInbound(entry.first); }) == 1;
-  Wanted wanted;
   for (const auto& [in, served] : channels) {
     if (!IsInbound(in)) continue;
-    // Work that a reply sets off could get ahead of a request in a queue, and no record would show it.
-    if (HasUntimedCalls(ServiceOf(in), span)) process.last_untimed = span_;
-    const bool shows_queues =
-        !process.last_untimed || std::abs(span_ - *process.last_untimed) > kLifeOfUntimed;
     for (const auto& [out, called] : channels) {
       if (IsInbound(out) || ServiceOf(out) == ServiceOf(in)) continue;
       const ClaimKey claim = ClaimOf(ServiceOf(in), ClaimKind::kDepends, ServiceOf(out));
       const Question fresh{.opened = span_, .settled = IsSettled(briefing, claim)};
       Question& question = process.questions.try_emplace(claim, fresh).first->second;
       if (question.settled != fresh.settled) question = fresh;
-      if (alone && shows_queues && std::ranges::count(briefing.steps_wanted(), claim) > 0)
-        wanted[ServiceOf(in)].push_back(ServiceOf(out));
     }
   }
-  std::erase_if(process.tails, [&](const auto& entry) { return !wanted.contains(entry.first); });
-  return wanted;
 }
 
 void StepTests::AddWishes(pb::Wishes& wishes) const {
@@ -121,11 +102,9 @@ void StepTests::AddWishes(pb::Wishes& wishes) const {
     for (const auto& [claim, question] : process.questions) {
       const auto& [input, channel] = *process.history.entries().find(KeyOf(ToOf(claim), false));
       const PromptBets::Prospect prospect = process.prompt.ProspectOf(FromOf(claim), ToOf(claim));
-      Need need{.claim = claim,
+      const Need need{.claim = claim,
                 .long_information = question.settled ? 0 : prospect.information,
                 .age = SpanStart(span_ - question.opened)};
-      if (const auto tails = process.tails.find(FromOf(claim)); tails != process.tails.end())
-        need.long_information = std::max(need.long_information, tails->second.Information(ToOf(claim)));
       Demand demand{.input = input, .per_s = channel.per_s, .servers = channel.servers};
       demand.recorded = process.history.all_recorded();
       if (need.long_information > 0) demand.needs.push_back(need);

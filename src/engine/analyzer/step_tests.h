@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "engine/analyzer/prompt_bets.h"
-#include "engine/analyzer/tail_bets.h"
 #include "engine/core/channel_history.h"
 
 namespace ripplemap {
@@ -27,16 +26,13 @@ class StepTests {
   // An owner, or all of the host's programs whose owner is unknown.
   struct Process {
     SpanId first_seen = 0;
-    std::optional<SpanId> last_untimed;  // call
     ChannelHistory history;
     std::map<ClaimKey, Question> questions;
     PromptBets prompt;
-    std::map<ServiceId, TailBets> tails;  // by caller, while the mapper wants any
     size_t traced = 0;                    // messages, which fade
   };
-  using Wanted = std::map<ServiceId, std::vector<ServiceId>>;  // callees, by caller
 
-  Wanted Ask(const pb::Briefing& briefing, const HostSpan& span, Process& process) const;
+  void Ask(const pb::Briefing& briefing, Process& process) const;
 
   std::map<std::vector<ServiceId>, Process> processes_;  // by their services
   SpanId span_ = 0;

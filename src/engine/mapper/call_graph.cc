@@ -12,7 +12,6 @@ namespace {
 
 // A host's new analyzer knows only of the calls that it has seen itself, so the rare ones are kept here.
 constexpr Micros kLongestUntold = 6 * kHour;
-constexpr Micros kLongestUnvouched = 2 * kMinute;
 constexpr float kFade = 0.95;  // each minute
 constexpr uint64_t kFadesForVersion = 4;
 constexpr Micros kLifeOfUncounted = kHour;
@@ -63,7 +62,6 @@ std::map<ServiceId, float> CallGraph::FavoursOfHoldable(HostId host, const pb::H
 }
 
 void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
-  for (const ClaimKey claim : pulses.vouched()) vouched_[claim] = now;
   favours_.Add(pulses);
   std::map<ServiceId, float> favours = FavoursOfHoldable(host, pulses);
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
@@ -110,7 +108,6 @@ void CallGraph::ForgetOld(Micros now) {
   forget(called_by_others_);
   fade(into_);
   favours_.PassMinute();
-  absl::erase_if(vouched_, [&](const auto& told) { return std::abs(now - told.second) > kLongestUnvouched; });
 }
 
 bool CallGraph::Link::IsUncounted(Micros now) const {
@@ -194,14 +191,14 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
   }
 }
 
-CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Direct direct, Micros since,
+CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Micros since,
                                        absl::FunctionRef<bool(ServiceId)> is_recorded) const {
   std::vector<ServiceId> reached = {from};
   absl::flat_hash_set<ServiceId> met = {from};
   for (size_t next = 0; next < reached.size(); ++next) {
     if (next == kMostCandidates) return Chain::kUnknown;
     for (const auto& [callee, link] : CalleesOf(reached[next])) {
-      if (link.made <= since || (direct == Direct::kIgnored && next == 0 && callee == to)) continue;
+      if (link.made <= since) continue;
       if (callee == to) return Chain::kMade;
       if (met.insert(callee).second) reached.push_back(callee);
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -14,7 +13,7 @@
 namespace ripplemap {
 
 // Which services may call which, in the whole estate, as the hosts have lately told. It chooses the pairs
-// that pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
+// whose gains are measured, and proves nothing. It isn't saved, since the hosts tell it again and again.
 class CallGraph {
  public:
   static constexpr size_t kMostCandidates = 1024;
@@ -26,19 +25,14 @@ class CallGraph {
   uint64_t version() const { return version_; }
   // One that calls nothing can wait for nothing.
   bool MayCall(ServiceId service) const { return service < callees_.size() && !callees_[service].empty(); }
-  // Whether `callee` has an edge to `service` on which its callers may build.
-  bool Vouches(ServiceId callee, ServiceId service) const {
-    return vouched_.contains(ClaimOf(callee, ClaimKind::kDepends, service));
-  }
   // The nearest first. A server outside the catalog, such as a balancer, may pass a call on to any service
   // that has a client which is no service.
   std::vector<Dependent::Candidate> Reach(ServiceId from) const;
 
   enum class Chain { kMade, kNone, kUnknown };
-  enum class Direct { kCounts, kIgnored };  // a call from the first to the second
   // Whether calls that were made after `since` lead from one service to the other. Without them, that is
   // unknown if they lead to one whose own calls aren't all recorded.
-  Chain ChainSince(ServiceId from, ServiceId to, Direct direct, Micros since,
+  Chain ChainSince(ServiceId from, ServiceId to, Micros since,
                    absl::FunctionRef<bool(ServiceId)> is_recorded) const;
 
  private:
@@ -69,7 +63,6 @@ class CallGraph {
   Callees called_by_others_;
   std::map<ServiceId, Counts> into_;  // by callee
   ClientFavours favours_;
-  absl::flat_hash_map<ClaimKey, Micros> vouched_;
   uint64_t version_ = 0;
   uint64_t fades_ = 0;
   Micros faded_ = 0;

@@ -1,5 +1,7 @@
 #include "engine/mapper/dependencies.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -10,7 +12,6 @@
 #include "engine/mapper/timestamps.h"
 #include "engine/pulse/wire.h"
 #include "engine/span/believed_span.h"
-#include "engine/span/channel_key.h"
 #include "engine/stats/recompute.h"
 
 namespace ripplemap {
@@ -36,8 +37,22 @@ constexpr Micros kWaitForSums = 3 * kSecond;
 constexpr Micros kOverdue = kWaitForSums + kSpanLength;
 constexpr SpanId kOverdueSpansForEachBet = 4;
 
+constexpr const char* kHeldReplies = "answers that are due don't leave while a reply is held";
+
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
+
+void NameSteps(ClaimKey key, const Steps::Through& through, const Catalog& catalog, pb::TestRecord& record) {
+  record.mutable_parts(0)->set_name(kHeldReplies);
+  for (size_t i = 0; i < through.size(); ++i) {
+    const std::string& callee = catalog.service(through[i]).name();
+    const ServiceId caller = i + 1 < through.size() ? through[i + 1] : FromOf(key);
+    record.add_through(callee);
+    record.mutable_parts(static_cast<int>(i + 1))
+        ->set_name(fmt::format("in those requests, {} doesn't go on while the reply of {} is held",
+                               catalog.service(caller).name(), callee));
+  }
+}
 
 }  // namespace
 
@@ -59,25 +74,14 @@ void Dependencies::Add(const pb::HostReport& report, Micros now) {
   demands_.Add(report.pulses());
 }
 
-void Dependencies::Add(const pb::Evidence& evidence) {
-  Steps& steps = ServiceAt(FromOf(evidence.claim())).dependent.steps();
-  steps.Add({.origin = ToOf(evidence.claim()),
-             .via = ServiceOf(evidence.input()),
-             .on_tails = evidence.reading() != pb::DURING_HOLD,
-             .critical_share = evidence.calls_per_request(),
-             .calls = evidence.requests(),
-             .traces = TraceCounts::Unpack(evidence.traces())},
-            evidence.tally());
+void Dependencies::Add(const pb::Evidence& evidence, SpanId span) {
+  ServiceAt(FromOf(evidence.claim())).dependent.steps().Add(evidence, span);
 }
 
 void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
   const auto service = services_.find(id);
-  if (service == services_.end() || !service->second.brief) return;
-  const Dependent::Brief& brief = *service->second.brief;
-  for (const ServiceId to : brief.settled) briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
-  for (const ServiceId to : brief.steps_wanted)
-    briefing.add_steps_wanted(ClaimOf(id, ClaimKind::kDepends, to));
-  for (const ServiceId to : brief.vouched) briefing.add_vouched(ClaimOf(id, ClaimKind::kDepends, to));
+  if (service == services_.end() || !service->second.settled) return;
+  for (const ServiceId to : *service->second.settled) briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -103,7 +107,7 @@ void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros
   claims_lack_tests_ = true;
 }
 
-void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& calls,
+void Dependencies::Decide(const Sources& sources, Planner& planner,
                           std::vector<pb::TestRecord>& records) {
   if (spans_.last_taken() > LastBelievedSpan(sources.now)) {
     // The clocks were set back. Spans may now come a second time, and no test may count one twice.
@@ -119,7 +123,6 @@ void Dependencies::Decide(const Sources& sources, Planner& planner, Claims& call
     next_review_ = rounds_ + std::min(rounds_ / kAgeForEachRoundBetween, kMostRoundsBetweenReviews);
     ReviewTests(sources, records);
     ReviewClaims(sources, records);
-    if (rounds_ >= kRoundsToTellCalls) RaiseWaits(sources, calls, records);
     calls_.ForgetOld(sources.now);
   }
   Schedule(sources, planner);
@@ -167,13 +170,15 @@ void Dependencies::Bet(PulseSpans::Joined span) {
     SlotSums sums;
     for (const std::string& packed : *jobs[i].second) {
       std::optional<SlotSums> instance = UnpackSums(packed);
-      if (instance && &packed == &jobs[i].second->front()) {
+      // The others' sums would be set against all of the service's requests.
+      if (!instance) return;
+      if (&packed == &jobs[i].second->front()) {
         sums = *std::move(instance);
-      } else if (instance) {
+      } else {
         sums += *instance;
       }
     }
-    jobs[i].first->Add(sums, board);
+    jobs[i].first->Add(span.span, sums, board);
   });
 }
 
@@ -234,11 +239,10 @@ void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecor
         .to_prove =
             ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count),
         .to_remove = LowestThreshold(false_rate_),
-        .retest_after = TimeToRetest(id),
-        .vouches = [&](ServiceId callee, ServiceId to) { return calls_.Vouches(callee, to); }};
+        .retest_after = TimeToRetest(id)};
     Dependent::Findings findings = service.dependent.Review(sources.now, rules);
-    if (Dependent::Brief brief = service.dependent.Briefed(); brief != service.brief) {
-      service.brief = std::move(brief);
+    if (std::vector<ServiceId> settled = service.dependent.Settled(); settled != service.settled) {
+      service.settled = std::move(settled);
       newly_briefed_.insert(id);
     }
     opened_ += findings.opened;
@@ -257,6 +261,7 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   for (const ServiceId id : {from, finding.dependency})
     hosts.insert(sources.catalog.HostsOf(id).begin(), sources.catalog.HostsOf(id).end());
   for (const HostId host : hosts) record.add_hosts(sources.catalog.host(host).name());
+  if (finding.gain) NameSteps(key, finding.through, sources.catalog, record);
   Conclude(record, key, finding.gain ? "confirmed" : "removed", sources.catalog, sources.now);
   if (!finding.gain) return claims_.Remove(key, record);
 
@@ -278,7 +283,7 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   *edge.mutable_last_confirmed() = StampOf(finding.proved);
 }
 
-CallGraph::Chain Dependencies::ChainOf(ClaimKey key, CallGraph::Direct direct, Micros since,
+CallGraph::Chain Dependencies::ChainOf(ClaimKey key, Micros since,
                                        const Sources& sources) const {
   const auto is_recorded = [&](ServiceId id) {
     const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
@@ -286,42 +291,14 @@ CallGraph::Chain Dependencies::ChainOf(ClaimKey key, CallGraph::Direct direct, M
            sources.identities.DoubtOf(id, sources.now) == nullptr &&
            std::ranges::all_of(hosts, [&](HostId host) { return spans_.IsRecorded(host, sources.now); });
   };
-  return calls_.ChainSince(FromOf(key), ToOf(key), direct, since, is_recorded);
-}
-
-// The test of the wait itself goes on, since only that tells the share of the requests that make the call.
-void Dependencies::RaiseWaits(const Sources& sources, Claims& calls, std::vector<pb::TestRecord>& records) {
-  for (const auto& [key, depends] : claims_.all()) {
-    const ClaimKey wait = WithKind(key, ClaimKind::kWaits);
-    const Claim* call = calls.Published(WithKind(key, ClaimKind::kCalls));
-    if (depends.has_removal() || depends.edge().stale() || call == nullptr || call->edge().stale()) continue;
-    const Micros proved = InstantOf(depends.edge().last_confirmed());
-    if (const auto old = calls.all().find(wait); old != calls.all().end()) {
-      const Claim& waits = old->second;
-      if (proved <= std::max({InstantOf(waits.edge().last_confirmed()), InstantOf(waits.removal().at()),
-                              waits.doubted_at()}) ||
-          calls.Settled(wait))
-        continue;
-    }
-    const pb::TestRecord* proof = ServiceAt(FromOf(key)).dependent.ProofOf(ToOf(key));
-    if (proof == nullptr || ChainOf(key, CallGraph::Direct::kIgnored, proved - depends.proof_took() - kHour,
-                                    sources) != CallGraph::Chain::kNone)
-      continue;
-    pb::TestRecord& record = records.emplace_back(*proof);
-    *record.mutable_opened() = StampOf(proved - depends.proof_took());
-    record.add_rests_on(depends.edge().experiment());
-    Conclude(record, wait, "confirmed", sources.catalog, sources.now);
-    Claim& claim = calls.Confirm(wait, record);
-    *claim.mutable_edge()->mutable_last_confirmed() = StampOf(proved);
-    claim.set_retest_due(true);
-  }
+  return calls_.ChainSince(FromOf(key), ToOf(key), since, is_recorded);
 }
 
 // Returns for how long complete records have had no chain of calls behind the claim.
 Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
   const Claim& claim = claims_.all().at(key);
   const CallGraph::Chain chain =
-      ChainOf(key, CallGraph::Direct::kCounts, claim.last_seen() - kLongestChain, sources);
+      ChainOf(key, claim.last_seen() - kLongestChain, sources);
   const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
   const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > kHour;
   claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
@@ -348,7 +325,14 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     }
     const bool gone = retired && sources.now - claim.last_seen() >= kDay;
     if (!gone && !(claim.doubted() && claim.retested_for() >= RetestTime(claim))) continue;
+    std::optional<pb::TestRecord::Part> retest = ServiceAt(FromOf(key)).dependent.steps().Nearest(ToOf(key));
+    if (!gone && retest && retest->statistic() > 0 && claim.retested_for() < kDay) continue;
     pb::TestRecord& record = records.emplace_back();
+    if (retest) {
+      retest->set_name(kHeldReplies);
+      retest->set_weight(1);
+      *record.add_parts() = *std::move(retest);
+    }
     *record.mutable_opened() = StampOf(gone ? claim.last_seen() : claim.doubted_at());
     record.set_threshold(LowestThreshold(false_rate_));
     record.set_grounds(std::string(gone ? kRetired : kUnconfirmed));

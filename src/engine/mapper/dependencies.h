@@ -33,13 +33,12 @@ class Dependencies {
   // For each report that counts.
   void Add(const pb::HostReport& report, Micros now);
   // For each piece of evidence on a `depends` that counts.
-  void Add(const pb::Evidence& evidence);
+  void Add(const pb::Evidence& evidence, SpanId span);
   void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
   // What has been learned of these services since then may have been of other workloads, until `until`.
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
-  // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders. It
-  // adds a wait to `calls` where a direct call is the only way to a dependency.
-  void Decide(const Sources& sources, Planner& planner, Claims& calls, std::vector<pb::TestRecord>& records);
+  // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.
+  void Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records);
   // As in Mapper.
   void BetBetweenRounds(const Catalog& catalog, const Identities& identities, Micros last_round);
   uint32_t TakeShedSpans() { return std::exchange(shed_spans_, 0); }
@@ -70,7 +69,7 @@ class Dependencies {
     Dependent dependent;
     std::optional<uint64_t> calls_version;  // that its candidates are from
     bool loaded = false;
-    std::optional<Dependent::Brief> brief;
+    std::optional<std::vector<ServiceId>> settled;  // as its hosts were last told
   };
 
   Service& ServiceAt(ServiceId id);
@@ -84,9 +83,7 @@ class Dependencies {
   void ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records);
   void Publish(ServiceId from, Dependent::Finding finding, const Sources& sources,
                std::vector<pb::TestRecord>& records);
-  CallGraph::Chain ChainOf(ClaimKey key, CallGraph::Direct direct, Micros since,
-                           const Sources& sources) const;
-  void RaiseWaits(const Sources& sources, Claims& calls, std::vector<pb::TestRecord>& records);
+  CallGraph::Chain ChainOf(ClaimKey key, Micros since, const Sources& sources) const;
   Micros FollowSilence(ClaimKey key, const Sources& sources);
   void ReviewClaims(const Sources& sources, std::vector<pb::TestRecord>& records);
 

@@ -176,7 +176,7 @@ struct Mapper::State {
       if (IsTested(KindOf(evidence.claim()))) {
         ledger.Add(evidence, host, at, claims);
       } else {
-        dependencies.Add(evidence);
+        dependencies.Add(evidence, report.span());
       }
     }
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
@@ -335,7 +335,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.ReviewIfDue(now, result.tests);
   state.dependencies.Decide(
       {.catalog = *state.catalog, .policy = state.policy, .identities = state.identities, .now = now},
-      state.planner, state.claims, result.tests);
+      state.planner, result.tests);
   result.shed_spans = state.dependencies.TakeShedSpans();
   result.trials = state.dependencies.TakeTrials();
   result.shares = state.planner.TakeShares(*state.catalog, now);

@@ -40,7 +40,7 @@ void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) 
     const bool its_hour = (now / kHour + dependency) % kHoursForEachSearch == 0;
     if (need == Dependent::Need::kSearch && now - asker.since > kLongestFullSearch && !its_hour) continue;
     const auto level = need == Dependent::Need::kVerdict ? pb::PulseDemand::URGENT : pb::PulseDemand::SPARE;
-    // Its own pulses are the tests' control.
+    // Its own pulses show which of its messages are answers.
     for (const ServiceId pulsed : {dependency, id})
       demands[pulsed].level = std::max(demands[pulsed].level, level);
   }

@@ -36,6 +36,10 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     if (!pb::Reading_IsValid(evidence.reading())) throw Error("a report has an unknown kind of test");
     Tally::Check(evidence.tally());
     Tally::Check(evidence.timing());
+    for (const pb::Evidence::Step& step : evidence.steps()) {
+      service(step.service());
+      Tally::Check(step.tally());
+    }
   }
   for (const pb::HostSummary* summary : {&report.summary(), &report.sightings()}) {
     const auto& beats = summary->spans_by_beat();

@@ -15,6 +15,7 @@ namespace ripplemap {
 namespace {
 
 constexpr uint32_t kStateFormat = 4;
+constexpr uint32_t kWaitRules = 1;
 
 std::string ChecksumOf(std::string_view bytes) {
   XXH64_canonical_t sum;
@@ -109,6 +110,24 @@ void DoubtCallers(pb::MapperState& state) {
   }
 }
 
+// Up to release 0.4.0, any message could pass for an answer, and a chain's upper steps had no test of their own.
+void DoubtWaits(pb::MapperState& state) {
+  auto& questions = *state.mutable_questions();
+  const auto is_of_wait = [](const auto& question) { return KindOf(question.claim()) == ClaimKind::kWaits; };
+  questions.erase(std::remove_if(questions.begin(), questions.end(), is_of_wait), questions.end());
+  const auto doubt = [](pb::MapperState::Claim& claim) {
+    if (claim.has_removal()) return;
+    claim.set_retest_due(true);
+    claim.set_doubted(true);
+    claim.set_doubted_at(std::max(claim.doubted_at(), claim.last_seen()));
+    claim.mutable_edge()->set_stale(true);
+  };
+  for (pb::MapperState::Claim& claim : *state.mutable_claims()) {
+    if (KindOf(claim.key()) == ClaimKind::kWaits) doubt(claim);
+  }
+  if (state.has_depends()) std::ranges::for_each(*state.mutable_depends()->mutable_claims(), doubt);
+}
+
 void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState& state) {
   const std::string_view checksum =
       saved.substr(saved.size() - std::min(saved.size(), sizeof(XXH64_canonical_t)));
@@ -133,12 +152,14 @@ void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState
   if (state.format() <= 3) ConvertOldTraffic(catalog, state);
   if (state.format() <= 2) DoubtClaims(state);
   if (state.format() <= 3) DoubtCallers(state);
+  if (state.wait_rules() < kWaitRules) DoubtWaits(state);
 }
 
 }  // namespace
 
 std::string EncodeState(pb::MapperState& state, const Catalog& catalog) {
   state.set_format(kStateFormat);
+  state.set_wait_rules(kWaitRules);
   state.set_services(static_cast<uint32_t>(catalog.service_count()));
   std::string bytes = state.SerializeAsString();
   return bytes += ChecksumOf(bytes);

@@ -32,7 +32,6 @@ pb::HostPulses ShareOf(const pb::HostPulses& whole, Shard shard) {
   pb::HostPulses share;
   if (whole.has_clock_ahead_us()) share.set_clock_ahead_us(whole.clock_ahead_us());
   *share.mutable_calls() = whole.calls();
-  *share.mutable_vouched() = whole.vouched();
   *share.mutable_clients() = whole.clients();
   for (const pb::HostPulses::Instance& instance : whole.instances()) {
     if (shard.Has(instance.service())) *share.add_instances() = instance;

@@ -1,9 +1,11 @@
 #include "engine/pulse/held_answer.h"
 
+#include <algorithm>
 #include <cmath>
-#include <cstring>
+#include <cstddef>
 
 #include "engine/budget/trial.h"
+#include "engine/stats/tally.h"
 
 namespace ripplemap {
 namespace {
@@ -11,7 +13,10 @@ namespace {
 constexpr double kLeastMargin = 0.15;
 constexpr double kMostMistakes = 0.4;  // of marks, for each prompt sham
 
-static_assert(sizeof(HeldAnswer) == 36, "it has no padding");
+constexpr size_t kHeadBytes = offsetof(HeldAnswer, steps);
+static_assert(kHeadBytes == 36 && sizeof(HeldAnswer::Step) == 8, "they have no padding");
+
+size_t BytesOf(const HeldAnswer& answer) { return kHeadBytes + answer.step_count() * sizeof(HeldAnswer::Step); }
 
 }  // namespace
 
@@ -31,15 +36,21 @@ double HeldAnswer::Information() const {
 }
 
 void Append(const HeldAnswer& answer, std::string& bytes) {
-  bytes.append(reinterpret_cast<const char*>(&answer), sizeof answer);
+  bytes.append(reinterpret_cast<const char*>(&answer), BytesOf(answer));
 }
 
 std::vector<HeldAnswer> UnpackAnswers(std::string_view bytes) {
   std::vector<HeldAnswer> answers;
   const auto is_chance = [](float share) { return share > 0 && share < 1; };
-  for (HeldAnswer answer; bytes.size() >= sizeof answer; bytes.remove_prefix(sizeof answer)) {
-    std::memcpy(&answer, bytes.data(), sizeof answer);
-    if (is_chance(answer.prompt_share) && is_chance(answer.kept_share) && std::isfinite(answer.calls) &&
+  const auto is_bet = [](const HeldAnswer::Step& step) {
+    return step.odds <= kTrialMaxOdds && std::abs(step.level) <= kTopLevel;
+  };
+  while (bytes.size() >= kHeadBytes) {
+    HeldAnswer answer;
+    bytes.copy(reinterpret_cast<char*>(&answer), kHeadBytes);
+    if (answer.step_count() > HeldAnswer::kMostSteps || bytes.size() < BytesOf(answer)) break;
+    bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(&answer), BytesOf(answer)));
+    if (std::ranges::all_of(answer.steps, is_bet) && is_chance(answer.prompt_share) && is_chance(answer.kept_share) && std::isfinite(answer.calls) &&
         answer.odds != 0 && answer.odds <= kTrialMaxOdds && answer.hold_us >= kShortestHoldUs)
       answers.push_back(answer);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -18,17 +19,18 @@ struct HeldAnswer {
   // They may also hide that two requests were taken for each other, which gives the trial to the wrong
   // client.
   static constexpr uint32_t kMistakable = 2U << kServiceBits;
-  // Another sham from its origin has shared one of its replies, and tells of the holds on those.
+  // Another sham from its origin has shared one of its replies.
   static constexpr uint32_t kRepeated = 4U << kServiceBits;
   static constexpr uint32_t kOneStep = 8U << kServiceBits;
   static constexpr uint32_t kMostSteps = 5;  // above the first
 
-  // Each has a bit for each step above the first, and the latest is the lowest.
-  struct Steps {
-    uint8_t lost = 0;     // it was not prompt there, and is no longer bet on
-    uint8_t lagging = 0;  // the next output came so late that a hold would have seemed to stop it
-    uint8_t stopped = 0;  // that step's own reply was held, and the work waited
-    uint8_t went_on = 0;  // or it didn't
+  // A step above the first, with the bet on the coin of that step's own reply. A commit or a queue can swallow
+  // the first hold, so only such bets test the step.
+  struct Step {
+    ServiceId service = kNoService;  // that sent the reply
+    uint16_t odds = 0;               // 0 if there is no bet
+    int8_t level = 0;                // of its score
+    uint8_t marked = 0;
   };
 
   uint32_t name = 0;  // of the last such answer
@@ -43,7 +45,8 @@ struct HeldAnswer {
   uint8_t marked = 0;
   // Of a sham: the first answer followed promptly. Of a mark: it may not have waited.
   uint8_t prompt = 0;
-  Steps steps;
+  uint32_t lost = 0;  // a bit for each of `steps` at which it was not prompt
+  std::array<Step, kMostSteps> steps;  // from the bottom
 
   bool swallowable() const { return (passed & kSwallowable) != 0; }
   bool mistakable() const { return (passed & kMistakable) != 0; }

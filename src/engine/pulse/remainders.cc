@@ -37,7 +37,6 @@ class RemainderFinder::Sweep {
   Sweep(RemainderFinder& finder, std::span<const CallsTo> lists, std::vector<Remainder>& out) : out_(out) {
     for (const CallsTo& list : lists) {
       Habits& habits = finder.habits_[list.callee];
-      habits.awaited &= list.may_be_awaited;
       std::vector<float> ends;
       for (const Exchange& exchange : list.exchanges) ends.push_back(exchange.end);
       std::ranges::sort(ends);

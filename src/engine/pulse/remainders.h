@@ -39,7 +39,6 @@ struct CallsTo {
   ServiceId callee = kNoService;
   bool owned = false;  // the calls are known to come from the instance's own process
   std::vector<Exchange> exchanges;
-  bool may_be_awaited = true;  // or else their time is never taken off
 };
 
 // Finds one instance's remainders, span after span. Nothing is traced: a call is shared among the requests

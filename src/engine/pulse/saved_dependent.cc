@@ -1,5 +1,4 @@
 // A Dependent as bytes. They can be computed again by testing anew, so no release reads another's.
-#include <algorithm>
 #include <bit>
 #include <cereal/archives/binary.hpp>
 #include <cereal/types/array.hpp>
@@ -7,6 +6,7 @@
 #include <cereal/types/memory.hpp>
 #include <cereal/types/optional.hpp>
 #include <cereal/types/string.hpp>
+#include <cereal/types/vector.hpp>
 #include <sstream>
 
 #include "engine/pulse/dependent.h"
@@ -22,14 +22,20 @@ void serialize(Archive& archive, Proto& proto) {
     throw ripplemap::Error("a part is malformed");
 }
 
+template <typename Archive>
+void serialize(Archive& archive, boost::container::flat_set<ripplemap::ServiceId>& set) {
+  std::vector<ripplemap::ServiceId> list(set.begin(), set.end());
+  archive(list);
+  if (Archive::is_loading::value) set.insert(list.begin(), list.end());
+}
+
 }  // namespace cereal
 
 namespace ripplemap {
 namespace {
 
 // It rises with each change of what is saved, or of what that means.
-constexpr uint32_t kLayout = 16;
-constexpr float kFaintestSaved = 1;  // strength of a lead
+constexpr uint32_t kLayout = 17;
 
 template <typename Proto, typename Archive, typename Sums>
 void AsProto(Archive& archive, Sums& sums) {
@@ -59,10 +65,9 @@ void serialize(auto& archive, GainCeiling::Counts& counts) {
 std::string Dependent::Save() const {
   std::ostringstream bytes;
   cereal::BinaryOutputArchive archive(bytes);
-  archive(kLayout, streams_, steps_, faded_);
-  const auto has_lead = [](const auto& route) { return route.second.lead.strength() >= kFaintestSaved; };
+  archive(kLayout, streams_, steps_);
   for (const auto& [service, pair] : pairs_) {
-    if (pair.study || pair.bound.high() || std::ranges::any_of(pair.routes, has_lead)) archive(service, pair);
+    if (pair.study || pair.bound.high()) archive(service, pair);
   }
   archive(kNoService);
   return std::move(bytes).str();
@@ -76,7 +81,7 @@ bool Dependent::Load(std::string_view bytes) try {
   if (layout != kLayout) return false;
   Dependent loaded(id_);
   ServiceId service = kNoService;
-  archive(loaded.streams_, loaded.steps_, loaded.faded_, service);
+  archive(loaded.streams_, loaded.steps_, service);
   for (; service != kNoService; archive(service)) archive(loaded.pairs_[service]);
   *this = std::move(loaded);
   return true;

@@ -11,9 +11,11 @@ constexpr float kFirstEdgeMs = -5.25;
 }  // namespace
 
 void SlotTimes::Add(const CallStream& stream, const PulseTrials& trials) {
-  lead_.Add(stream, &SlotSum::score, trials);
+  const auto chance = static_cast<float>(trials.chance());
   for (const auto& [slot, sum] : stream.slots) {
     if (!trials.tried[slot] || !(sum.weight > 0)) continue;
+    score_ += ((trials.marked[slot] ? 1.F : 0.F) - chance) * sum.score;
+    variance_ += chance * sum.score * sum.score;
     const float place = std::clamp<float>((sum.excess / sum.weight - kFirstEdgeMs) / kBinMs, 0, kBins - 1);
     ++(trials.marked[slot] ? marked_ : unmarked_)[static_cast<size_t>(place)];
   }

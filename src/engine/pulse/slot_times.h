@@ -1,8 +1,9 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 
-#include "engine/pulse/screen.h"
+#include "engine/pulse/slots.h"
 #include "proto/evidence.pb.h"
 
 namespace ripplemap {
@@ -13,17 +14,18 @@ class SlotTimes {
   void Add(const CallStream& stream, const PulseTrials& trials);
 
   // How far the two differ, in standard errors.
-  float clarity() const { return lead_.strength(); }
+  float clarity() const { return score_ / std::sqrt(variance_ + 1e-6F); }
   pb::TestRecord::SlotTimes Stored() const;
 
-  void serialize(auto& archive) { archive(marked_, unmarked_, lead_); }
+  void serialize(auto& archive) { archive(marked_, unmarked_, score_, variance_); }
 
  private:
   static constexpr int kBins = 27;
 
   std::array<uint32_t, kBins> marked_{};
   std::array<uint32_t, kBins> unmarked_{};
-  Lead lead_;
+  float score_ = 0;  // of the marks, over what chance would give them
+  float variance_ = 0;
 };
 
 }  // namespace ripplemap

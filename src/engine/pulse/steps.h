@@ -1,81 +1,82 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 #include <optional>
+#include <vector>
 
-#include "engine/pulse/trace_counts.h"
 #include "engine/stats/tally.h"
+#include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
 // What holds on single replies have shown, at all of one service's instances, of the services that its
-// answers wait for. engine/analyzer/step_tests.h makes the bets.
+// answers wait for. Each chain of calls is a test of its own, which is won once every one of its steps is.
+// engine/analyzer/step_tests.h makes the bets.
 class Steps {
  public:
-  // One instance's bets of one span.
-  struct Bets {
-    ServiceId origin = kNoService;  // whose replies were held
-    ServiceId via = kNoService;     // the callee that brought them
-    bool on_tails = false;          // or else on prompt answers
-    float critical_share = 0;       // of the calls to `via`
-    float calls = 0;                // as in HeldAnswer
-    TraceCounts traces;
+  // The services between the one whose replies were held first, the origin, and this one, from the bottom.
+  using Through = std::vector<ServiceId>;
+  struct Proof {
+    Through through;
+    pb::TestRecord record;  // with only its threshold, its traces, and a part without a name for each step
+
+    void serialize(auto& archive) { archive(through, record); }
   };
 
-  void Add(const Bets& bets, const pb::Tally& tally);
-  void CountRequests(double requests) { requests_ += requests; }
+  // One instance's bets of one span.
+  void Add(const pb::Evidence& evidence, SpanId span);
+  // Give it the spans in order, each after its evidence. Only those count towards Gain().
+  void CountRequests(SpanId span, double requests);
   // Starts again where a test is lost, or has looked won for over `life`. Returns how many have been opened
   // since the last call.
   uint32_t Review(Micros now, Micros life);
-  void Restart(ServiceId origin) { steps_.erase(origin); }
+  void Restart(ServiceId origin) { origins_.erase(origin); }
 
-  // The log of the e-value that proves an edge with no pulse.
-  double Statistic(ServiceId origin) const;
-  // `is_way` says whether edges are known to lead through a callee to the origin.
-  bool Proves(ServiceId origin, double threshold, absl::FunctionRef<bool(ServiceId)> is_way) const;
-  // Whether either bet on the callee's own replies has reached the threshold.
-  bool IsShown(ServiceId callee, double threshold) const;
+  // Whether the first step of any chain from there has won more than it has lost.
+  bool IsAhead(ServiceId origin) const;
+  std::optional<Proof> Prove(ServiceId origin, double threshold) const;
+  // The weakest step of the chain that is nearest to a proof, if any bets were made.
+  std::optional<pb::TestRecord::Part> Nearest(ServiceId origin) const;
+
   // These two are guesses from traces, and have no bounds. The first is the share of a hold on a direct call
   // that reaches the answer.
   std::optional<double> CriticalShare(ServiceId callee) const;
   std::optional<double> Gain(ServiceId origin) const;
 
-  // Each gives `record` a part: the one that Proves() the edge, or the one for which the step IsShown().
-  void StoreProof(ServiceId origin, double threshold, pb::TestRecord& record) const;
-  void StoreShown(ServiceId callee, double threshold, pb::TestRecord& record) const;
-
-  void serialize(auto& archive) { archive(steps_, requests_); }
+  void serialize(auto& archive) { archive(origins_, opened_); }
 
  private:
-  struct Test {
+  struct Step {
     Tally tally;
     double statistic = 0;
 
     void Add(const pb::Tally& more);
+    pb::TestRecord::Part Stored() const;
     void serialize(auto& archive) { archive(tally, statistic); }
   };
-  struct Step {
-    Test prompt;
-    Test direct;  // those of its trials that were not relayed
-    Test tails;
-    std::map<ServiceId, TraceCounts> traces;  // of the relayed trials, by callee
-    float shares = 0;
-    float reports = 0;
-    double calls = 0;
-    double requests_before = 0;
-    bool counted = false;
+  struct Chain {
+    std::vector<Step> steps;  // from the bottom
+    pb::ChainTraces traces;
     std::optional<Micros> promising_since;
 
-    void serialize(auto& archive) {
-      archive(prompt, direct, tails, traces, shares, reports, calls, requests_before, counted,
-              promising_since);
-    }
+    const Step& Weakest() const;
+    void serialize(auto& archive) { archive(steps, traces, promising_since); }
+  };
+  struct Origin {
+    std::map<Through, Chain> chains;
+    float shares = 0;
+    float reports = 0;
+    double calls = 0;  // as in HeldAnswer
+    double requests = 0;
+    std::map<SpanId, double> uncounted;  // the calls of spans whose requests are still to come
+
+    void serialize(auto& archive) { archive(chains, shares, reports, calls, requests); }
   };
 
-  std::map<ServiceId, Step> steps_;  // by origin
-  double requests_ = 0;
+  const Origin& Find(ServiceId origin) const;
+
+  std::map<ServiceId, Origin> origins_;
+  uint32_t opened_ = 0;
 };
 
 }  // namespace ripplemap

@@ -5,9 +5,30 @@
 #include <vector>
 
 #include "engine/stats/bets.h"
+#include "engine/stats/held_replies.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
+namespace {
+
+constexpr uint32_t kFirstFormatWithSteps = 4;
+
+void CheckSteps(const pb::TestRecord& record) {
+  if (record.parts_size() != record.through_size() + 1) {
+    throw Error("experiment {} has {} steps, and the evidence of {}", record.experiment(),
+                record.through_size() + 1, record.parts_size());
+  }
+  for (const pb::TestRecord::Part& part : record.parts()) {
+    if (part.bet() != pb::TestRecord::RIPPLE || part.weight() != 0 || !(part.threshold() >= record.threshold()))
+      throw Error("experiment {}: \"{}\" was not tested at the full threshold", record.experiment(), part.name());
+    if (!MarksAgree(Tally(part.tally())))
+      throw Error("experiment {}: too few marks bear out \"{}\"", record.experiment(), part.name());
+  }
+  if (record.through_size() > 0 && !RequestsAreKnown(record.traces()))
+    throw Error("experiment {}: too few requests were traced through the whole chain", record.experiment());
+}
+
+}  // namespace
 
 double RecomputeStatistic(const pb::TestRecord& record) {
   if (record.format() > kTestRecordFormat) {
@@ -16,6 +37,8 @@ double RecomputeStatistic(const pb::TestRecord& record) {
   }
   if (record.parts().empty() && !record.grounds().empty()) return 0;
   if (record.parts().empty()) throw Error("experiment {} has no evidence", record.experiment());
+  if (record.format() >= kFirstFormatWithSteps && record.kind() == "depends" && record.outcome() == "confirmed")
+    CheckSteps(record);
   constexpr double kRounding = 1e-6;
   std::vector<WeightedStatistic> weighted;
   std::map<uint32_t, double> weights;

@@ -8,7 +8,7 @@
 
 namespace ripplemap {
 
-inline constexpr uint32_t kTestRecordFormat = 3;
+inline constexpr uint32_t kTestRecordFormat = 4;
 
 // The values of TestRecord::grounds.
 inline constexpr std::string_view kUnconfirmed = "unconfirmed";
@@ -30,7 +30,8 @@ inline double ThresholdAfter(uint64_t opened, uint64_t published, double false_r
 }
 
 // Computes a finished test's statistic again, from its tallies alone.
-// Throws Error if the record is malformed or in a newer format, or if a part misses its threshold.
+// Throws Error if the record is malformed or in a newer format, if a part misses its threshold, or if a
+// `depends` lacks one of its steps or guards.
 double RecomputeStatistic(const pb::TestRecord& record);
 
 }  // namespace ripplemap
