@@ -170,6 +170,20 @@ TEST_F(PacketTest, AnyMessageAfterTheAnswerMayBeAGoodbye) {
   EXPECT_TRUE(goodbye(after_fin));
 }
 
+TEST_F(PacketTest, AMessageToAClientThatHasClosedIsNoAnswer) {
+  const Frame request = NewRequest();
+  path_.Receive(request);
+  const Frame answer = request.Answer(kData, 48);
+  path_.Send(answer);
+  EXPECT_FALSE(path_.Events().back().extra_turn);
+  const Frame quit = answer.Answer(kData | TH_FIN, 6);
+  path_.Receive(quit);
+  SleepFor(kMillisecond);
+  path_.Send(quit.Answer(kData, 9));
+  const Event goodbye = path_.Events().back();
+  EXPECT_TRUE(goodbye.kind == kEventReply && goodbye.extra_turn);
+}
+
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);

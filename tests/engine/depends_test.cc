@@ -183,14 +183,18 @@ TEST(Depends, StaysWhileOnlySlowRequestsWait) {
   EXPECT_THAT(Pulse(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
 }
 
-// The answer comes too long after the reply for the test of waits itself.
-TEST(Depends, RaisesAWaitWhereADirectCallIsTheOnlyWay) {
+TEST(Depends, LendsItsProofToNoWaitAndStoresEachStep) {
   const Outcome outcome =
       Pulse(OnlyScenes("meshes/pulse-traps-intervals.json", {"long-chain"}), 30 * kMinute);
-  const pb::Edge* call = Find(outcome, "long-chain-x calls long-chain-d");
-  ASSERT_TRUE(call != nullptr && call->has_waits());
-  EXPECT_EQ(outcome.tests.at(outcome.tests.at(call->waits().experiment()).rests_on().at(0)).kind(),
-            "depends");
+  EXPECT_THAT(outcome.Edges("depends"), Contains("long-chain-a depends long-chain-x"));
+  for (const auto& [experiment, test] : outcome.tests) EXPECT_THAT(test.rests_on(), IsEmpty());
+
+  const Outcome chain = Pulse(Load("tests/engine/chain.json"), 30 * kMinute);
+  ASSERT_NE(Find(chain, "front depends disk"), nullptr);
+  const pb::TestRecord& test = chain.tests.at(Find(chain, "front depends disk")->experiment());
+  EXPECT_EQ(test.through_size(), 2);
+  ASSERT_EQ(test.parts_size(), 3);
+  for (const pb::TestRecord::Part& step : test.parts()) EXPECT_GE(step.statistic(), test.threshold());
 }
 
 TEST(Depends, GoesADayAfterItsCallsHaveEnded) {

@@ -193,6 +193,28 @@ TEST_F(Analyzing, AMessageThatFollowsTheAnswerUnaskedIsNoAnswer) {
   EXPECT_LT(Run(20)[kWait], kNoProof);
 }
 
+// Each call polls for an update, which is pushed to a subscriber that acknowledged the last.
+TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
+  const ClaimKey depends = WithKind(kCall, ClaimKind::kDepends);
+  traffic_ = {.requests_per_s = 100, .least_gap = 5000, .server_flips = true, .hold = kLongHold};
+  EXPECT_GT(Run(20)[depends], kProof);
+
+  analyzer_ = {};
+  traffic_.calls_follow_requests = false;
+  change_ = [](HostSpan span) {
+    Channel& in = span.channels[0];
+    for (Message& push : in.replies) push.connection = 1;
+    in.trials.clear();
+    in.requests = in.replies;
+    for (Message& acknowledgement : in.requests) acknowledgement.at += 100;
+    return span;
+  };
+  auto highest = Run(20);
+  EXPECT_GT(highest[kCall], kProof);
+  EXPECT_LT(highest[kWait], kNoProof);
+  EXPECT_LT(highest[depends], kNoProof);
+}
+
 // Another request comes on the connection while a timer's answer oversleeps.
 TEST_F(Analyzing, AnAnswerThatALaterRequestOvertakesIsNotMissing) {
   traffic_ = {.server_flips = true, .hold = kLongHold, .oversleep = 900};

@@ -240,7 +240,8 @@ void PromptBets::Begin(Call& call, HeldAnswer held, Callee& callee, Results& res
   held.calls = callee.since_bet;
   std::optional<HeldAnswer> trial = Bet(held, call, callee, results);
   if (!trial) return;
-  call.bet = {.odds = coin.odds, .level = static_cast<int8_t>(LevelOf(trial->Score())), .marked = held.marked};
+  call.bet = {
+      .odds = coin.odds, .level = static_cast<int8_t>(LevelOf(trial->Score())), .marked = held.marked};
   Tally tally;
   tally.Add(coin, call.bet.level);
   callee.links[call.caller].belief.Add(tally);
@@ -308,7 +309,8 @@ void PromptBets::Check(HeldAnswer& trial, Call& call) const {
     }
   }
   step.service = call.callee;
-  if (sequel.unproved || sequel.rivalled || sequel.hold_needed > int{kLongestHoldUs}) trial.lost |= 1U << place;
+  if (sequel.unproved || sequel.rivalled || sequel.hold_needed > int{kLongestHoldUs})
+    trial.lost |= 1U << place;
 }
 
 // Returns the trial as it goes on from the call's answer, if it was bet on. A mark counts as prompt wherever

@@ -103,8 +103,8 @@ void StepTests::AddWishes(pb::Wishes& wishes) const {
       const auto& [input, channel] = *process.history.entries().find(KeyOf(ToOf(claim), false));
       const PromptBets::Prospect prospect = process.prompt.ProspectOf(FromOf(claim), ToOf(claim));
       const Need need{.claim = claim,
-                .long_information = question.settled ? 0 : prospect.information,
-                .age = SpanStart(span_ - question.opened)};
+                      .long_information = question.settled ? 0 : prospect.information,
+                      .age = SpanStart(span_ - question.opened)};
       Demand demand{.input = input, .per_s = channel.per_s, .servers = channel.servers};
       demand.recorded = process.history.all_recorded();
       if (need.long_information > 0) demand.needs.push_back(need);

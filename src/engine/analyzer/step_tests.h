@@ -29,7 +29,7 @@ class StepTests {
     ChannelHistory history;
     std::map<ClaimKey, Question> questions;
     PromptBets prompt;
-    size_t traced = 0;                    // messages, which fade
+    size_t traced = 0;  // messages, which fade
   };
 
   void Ask(const pb::Briefing& briefing, Process& process) const;

@@ -69,6 +69,7 @@ void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
       for (const ServiceId caller : calls.callers()) {
         const auto [entry, added] = CalleesOf(caller).try_emplace(calls.callees(i));
         version_ += added ? 1 : 0;
+        if (added) callers_[calls.callees(i)].insert(caller);
         Link& link = entry->second;
         link.told = now;
         link.made = std::max(link.made,
@@ -106,6 +107,8 @@ void CallGraph::ForgetOld(Micros now) {
   };
   std::ranges::for_each(callees_, forget);
   forget(called_by_others_);
+  for (auto& [callee, callers] : callers_)
+    std::erase_if(callers, [&, to = callee](ServiceId caller) { return !CalleesOf(caller).contains(to); });
   fade(into_);
   favours_.PassMinute();
 }
@@ -131,6 +134,29 @@ struct CallGraph::LastHops : Counts {
              std::min(worst.favour, in_rows * link.favoured / link.calls)};
   }
 };
+
+// A worker fetches its jobs, so it is its broker's client. No record tells it from any other client, so a
+// request may wait for all that share a callee with it, and for all that those call.
+CallGraph::Brokers CallGraph::WorkersBehind(ServiceId from,
+                                            const absl::flat_hash_set<ServiceId>& reached) const {
+  Brokers workers;
+  std::vector<std::pair<ServiceId, ServiceId>> due;
+  const auto add = [&](ServiceId worker, ServiceId broker) {
+    if (worker != from && workers.size() < kMostCandidates && workers[worker].size() < 2 &&
+        workers[worker].insert(broker).second)
+      due.emplace_back(worker, broker);
+  };
+  for (const ServiceId broker : std::set(reached.begin(), reached.end())) {
+    if (broker == kNoService || !callers_.contains(broker)) continue;
+    for (const ServiceId client : callers_.at(broker)) add(client, broker);
+  }
+  while (!due.empty()) {
+    const auto [worker, broker] = due.back();
+    due.pop_back();
+    for (const auto& [callee, link] : CalleesOf(worker)) add(callee, broker);
+  }
+  return workers;
+}
 
 void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const {
   absl::flat_hash_map<ServiceId, LastHops> into;
@@ -159,7 +185,16 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
         is_used(back->first, back->second))
       reentered.insert(caller.via);
   }
-  const bool cut_short = reached.size() == kMostCandidates ||
+  const Brokers workers = WorkersBehind(from, met);
+  absl::flat_hash_set<ServiceId> brokered;
+  for (const auto& [worker, brokers] : workers) {
+    for (const auto& [callee, link] : CalleesOf(worker)) {
+      if (!is_used(callee, link) || brokers.size() == brokers.count(callee)) continue;
+      brokered.insert(callee);
+      if (!met.contains(worker)) into[callee].Add(link, faded_);
+    }
+  }
+  const bool cut_short = reached.size() == kMostCandidates || workers.size() == kMostCandidates ||
                          !std::ranges::all_of(callers, [&](ServiceId id) { return favours_.Knows(id); });
   const bool leaves_catalog = met.contains(kNoService);
   const bool calls_outside =
@@ -178,16 +213,17 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
     const bool counted =
         fades_ > kFadesForVersion && !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
     const float most = through.lately + 2 * std::sqrt(through.lately) + std::min(through.calls, 1.F);
-    candidate.ways = {.share = counted ? std::min(most / all.lately, 1.F) : 1,
-                      .for_each_call = std::min(through.calls, all.calls) / std::max(own.calls, 1.F),
-                      .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
-                      .through = through.worst,
-                      .any = any.worst,
-                      .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
-                      .untimed = own.uncounted || (calls_outside && from_outside != called_by_others_.end()),
-                      .reenters = reentered.contains(to),
-                      .nests = nests,
-                      .uncounted = any.uncounted};
+    candidate.ways = {
+        .share = counted ? std::min(most / all.lately, 1.F) : 1,
+        .for_each_call = std::min(through.calls, all.calls) / std::max(own.calls, 1.F),
+        .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
+        .through = through.worst,
+        .any = any.worst,
+        .unlisted = cut_short || brokered.contains(to) || nests || from_outside != called_by_others_.end(),
+        .untimed = own.uncounted || (calls_outside && from_outside != called_by_others_.end()),
+        .reenters = reentered.contains(to),
+        .nests = nests,
+        .uncounted = any.uncounted};
   }
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "engine/mapper/client_favours.h"
@@ -53,15 +55,19 @@ class CallGraph {
   };
   using Callees = std::map<ServiceId, Link>;
   struct LastHops;
+  // By worker: one or two of the services at which its work may be waited for.
+  using Brokers = std::map<ServiceId, std::set<ServiceId>>;
 
   Callees& CalleesOf(ServiceId caller);
   const Callees& CalleesOf(ServiceId caller) const;
   std::map<ServiceId, float> FavoursOfHoldable(HostId host, const pb::HostPulses& pulses);
+  Brokers WorkersBehind(ServiceId from, const absl::flat_hash_set<ServiceId>& reached) const;
   void AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const;
 
   std::vector<Callees> callees_;  // by caller
   Callees called_by_others_;
-  std::map<ServiceId, Counts> into_;  // by callee
+  std::map<ServiceId, std::set<ServiceId>> callers_;  // by callee
+  std::map<ServiceId, Counts> into_;                  // by callee
   ClientFavours favours_;
   uint64_t version_ = 0;
   uint64_t fades_ = 0;

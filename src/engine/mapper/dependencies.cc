@@ -81,7 +81,8 @@ void Dependencies::Add(const pb::Evidence& evidence, SpanId span) {
 void Dependencies::Brief(ServiceId id, pb::Briefing& briefing) const {
   const auto service = services_.find(id);
   if (service == services_.end() || !service->second.settled) return;
-  for (const ServiceId to : *service->second.settled) briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
+  for (const ServiceId to : *service->second.settled)
+    briefing.add_settled(ClaimOf(id, ClaimKind::kDepends, to));
 }
 
 void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
@@ -107,8 +108,7 @@ void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros
   claims_lack_tests_ = true;
 }
 
-void Dependencies::Decide(const Sources& sources, Planner& planner,
-                          std::vector<pb::TestRecord>& records) {
+void Dependencies::Decide(const Sources& sources, Planner& planner, std::vector<pb::TestRecord>& records) {
   if (spans_.last_taken() > LastBelievedSpan(sources.now)) {
     // The clocks were set back. Spans may now come a second time, and no test may count one twice.
     spans_.RestartAfter(-1);
@@ -185,7 +185,8 @@ void Dependencies::Bet(PulseSpans::Joined span) {
 // Only a span in which an edge could have been borne out counts against it.
 void Dependencies::CountRetestTime(const PulseSpans::Joined& span) {
   for (const auto& [key, claim] : claims_.all()) {
-    if (claim.doubted() && span.sums.contains(FromOf(key)) && span.trials[ToOf(key)].odds != 0)
+    if (!claim.doubted() || !span.sums.contains(FromOf(key)) || span.trials[ToOf(key)].odds == 0) continue;
+    if (std::ranges::all_of(span.sums.at(FromOf(key)), AreSumsOfThisRelease))
       claims_.AddRetestTime(key, kSpanLength);
   }
 }
@@ -235,11 +236,10 @@ void Dependencies::FollowCalls(const Sources& sources) {
 
 void Dependencies::ReviewTests(const Sources& sources, std::vector<pb::TestRecord>& records) {
   for (auto& [id, service] : services_) {
-    const Dependent::Rules rules{
-        .to_prove =
-            ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends), false_rate_, shard_.count),
-        .to_remove = LowestThreshold(false_rate_),
-        .retest_after = TimeToRetest(id)};
+    const Dependent::Rules rules{.to_prove = ThresholdAfter(opened_, claims_.published(ClaimKind::kDepends),
+                                                            false_rate_, shard_.count),
+                                 .to_remove = LowestThreshold(false_rate_),
+                                 .retest_after = TimeToRetest(id)};
     Dependent::Findings findings = service.dependent.Review(sources.now, rules);
     if (std::vector<ServiceId> settled = service.dependent.Settled(); settled != service.settled) {
       service.settled = std::move(settled);
@@ -283,8 +283,7 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   *edge.mutable_last_confirmed() = StampOf(finding.proved);
 }
 
-CallGraph::Chain Dependencies::ChainOf(ClaimKey key, Micros since,
-                                       const Sources& sources) const {
+CallGraph::Chain Dependencies::ChainOf(ClaimKey key, Micros since, const Sources& sources) const {
   const auto is_recorded = [&](ServiceId id) {
     const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
     return !hosts.empty() && sources.catalog.WhyUnvouched(id).empty() &&
@@ -297,10 +296,11 @@ CallGraph::Chain Dependencies::ChainOf(ClaimKey key, Micros since,
 // Returns for how long complete records have had no chain of calls behind the claim.
 Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
   const Claim& claim = claims_.all().at(key);
-  const CallGraph::Chain chain =
-      ChainOf(key, claim.last_seen() - kLongestChain, sources);
+  const CallGraph::Chain chain = ChainOf(key, claim.last_seen() - kLongestChain, sources);
   const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
-  const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > kHour;
+  // Its proof took hundreds of calls, so no chance explains as long a silence.
+  const bool stopped = chain != CallGraph::Chain::kMade &&
+                       claim.silent_for() > std::clamp(claim.proof_took(), kLongestChain, kHour);
   claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
   const bool recorded = chain == CallGraph::Chain::kNone && !sources.identities.HasStranger(ToOf(key)) &&
                         sources.catalog.WhyUnvouched(ToOf(key)).empty();
@@ -319,8 +319,8 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     if (retired) {
       claims_.Review(key, claim.last_seen(), true, sources.now);
     } else if (FollowSilence(key, sources) >= kSilenceToRemove) {
-      remove(key,
-             records.emplace_back(SilenceRecord(key, catalog, LowestThreshold(false_rate_), sources.now)));
+      remove(key, records.emplace_back(SilenceRecord(key, claim.silent_for(), catalog,
+                                                     LowestThreshold(false_rate_), sources.now)));
       continue;
     }
     const bool gone = retired && sources.now - claim.last_seen() >= kDay;

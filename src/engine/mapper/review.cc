@@ -21,11 +21,12 @@ constexpr Micros kLongestUnseen = 15 * kMinute;
 struct Sighting {
   Micros last_seen = 0;  // 0 if no host has any in its last day of records
   bool stopped = true;
-  bool complete = true;   // each host has a day of records since the service came there
-  bool doubted = false;   // some traffic may or may not be such a call
-  bool going_on = false;  // on a host that is reporting
-  bool reporting = true;  // each host is
-  Micros last_own = 0;    // the last call whose owner was that service alone, or 0
+  bool complete = true;              // each host has a day of records since the service came there
+  bool doubted = false;              // some traffic may or may not be such a call
+  bool going_on = false;             // on a host that is reporting
+  bool reporting = true;             // each host is
+  std::optional<Micros> silent_for;  // the least that any of them has recorded since such a call
+  Micros last_own = 0;               // the last call whose owner was that service alone, or 0
 };
 
 class Review {
@@ -48,8 +49,14 @@ class Review {
       sighting.complete &= left || HasDayOfRecords(from, id);
       const bool reporting = host.summarized >= sources_.now - kLongestUnsummarized;
       sighting.reporting &= left || reporting;
+      const auto note_silence = [&](Micros recorded) {
+        if (!left) sighting.silent_for = std::min(recorded, sighting.silent_for.value_or(recorded));
+      };
+      if (!left) note_silence(sources_.stays.RecordedFor(from, id, sources_.inventory));
       host.ForEachFlow(Side::kCalls, to, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
-        if (!key.CouldBeFrom(from) || IsGone(host, flow)) return;
+        if (!key.CouldBeFrom(from)) return;
+        note_silence(host.Silence(flow));
+        if (IsGone(host, flow)) return;
         // What is in doubt neither renews a claim nor lets it go.
         if (!flow.confirmed()) {
           sighting.complete = false;
@@ -161,9 +168,10 @@ Micros RetestTime(const Claim& claim) {
 
 // A bet that each span would have such a call. Its margin is the lowest chance that a day of silence rules
 // out.
-pb::TestRecord SilenceRecord(ClaimKey key, const Catalog& catalog, double threshold, Micros now) {
+pb::TestRecord SilenceRecord(ClaimKey key, Micros silent_for, const Catalog& catalog, double threshold,
+                             Micros now) {
   pb::TestRecord record;
-  *record.mutable_opened() = StampOf(now - kSilenceToRemove);
+  *record.mutable_opened() = StampOf(now - silent_for);
   record.set_threshold(threshold);
   pb::TestRecord::Part& part = *record.add_parts();
   part.set_name(KindOf(key) == ClaimKind::kCalls
@@ -173,7 +181,7 @@ pb::TestRecord SilenceRecord(ClaimKey key, const Catalog& catalog, double thresh
   part.set_margin(-std::expm1(-(threshold + 1) / kSilentSpans));
   part.set_threshold(threshold);
   Tally tally;
-  tally.Add(Coin{}, 0, kSilentSpans);
+  tally.Add(Coin{}, 0, silent_for / kSpanLength);
   tally.Store(*part.mutable_tally());
   part.set_statistic(StatisticOf(part));
   for (const HostId host : catalog.HostsOf(FromOf(key))) record.add_hosts(catalog.host(host).name());
@@ -239,7 +247,10 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
     } else if (claim.silent_for() >= kSilenceToRemove ||
                (kind == ClaimKind::kReaches ? !review.MayReach(FromOf(key), ToOf(key))
                                             : sighting.complete && sighting.last_seen == 0)) {
-      claims.Remove(key, records.emplace_back(SilenceRecord(key, catalog, threshold, now)));
+      const Micros silent_for =
+          std::max(claim.silent_for(), std::min(sighting.silent_for.value_or(0), now - last_seen));
+      if (silent_for >= kSilenceToRemove)
+        claims.Remove(key, records.emplace_back(SilenceRecord(key, silent_for, catalog, threshold, now)));
     }
   }
 }

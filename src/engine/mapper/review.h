@@ -21,8 +21,9 @@ struct ReviewSources {
   Micros elapsed;  // since the last review
 };
 
-// The test that removes a claim after a day of complete records without its calls.
-pb::TestRecord SilenceRecord(ClaimKey key, const Catalog& catalog, double threshold, Micros now);
+// The test that removes a claim after complete records without its calls. They must cover a day or more.
+pb::TestRecord SilenceRecord(ClaimKey key, Micros silent_for, const Catalog& catalog, double threshold,
+                             Micros now);
 
 // Goes over all that is published, and marks claims as stale or due for another test. It removes those that a
 // day of complete records has shown to be gone, and those for which TestRecord::grounds has a name.

@@ -32,6 +32,8 @@ TEST_F(Removing, AVanishedCallIsStaleSoonAndGoesAfterADay) {
   ASSERT_EQ(map_.removed_size(), 2);
   EXPECT_EQ(tests_.at(1).experiment(), map_.removed(0).experiment());
   EXPECT_GT(RecomputeStatistic(tests_.at(1)), tests_.at(1).threshold());
+  const Micros counted = static_cast<Micros>(tests_.at(1).parts(0).tally().counts(0)) * kSpanLength;
+  EXPECT_TRUE(counted > kDay && counted < kDay + 20 * kMinute) << counted;
 }
 
 TEST_F(Removing, OneCallADayKeepsTheEdge) {

@@ -68,6 +68,27 @@ TEST_F(SavedStateTest, KeepsItsOpenEvidenceWhenSplitAndJoinedAgain) {
                                    "side reaches names"));
 }
 
+TEST_F(SavedStateTest, WaitsAndDependenciesUnderOlderRulesAreStale) {
+  pb::MapperState state;
+  ASSERT_TRUE(state.ParseFromString(saved_.substr(0, saved_.size() - sizeof(XXH64_canonical_t))));
+  for (const ClaimKind kind : {ClaimKind::kWaits, ClaimKind::kDepends}) {
+    auto& claim = kind == ClaimKind::kWaits ? *state.add_claims() : *state.mutable_depends()->add_claims();
+    claim = state.claims(0);
+    claim.set_key(WithKind(claim.key(), kind));
+    claim.mutable_edge()->set_kind(std::string(NameOf(kind)));
+  }
+  for (const bool older : {false, true}) {
+    if (older) state.clear_wait_rules();
+    mapper_->Restore(WithChecksum(state));
+    const pb::Map map = mapper_->Round(SpanStart(span_ + 1)).map.value();
+    ASSERT_EQ(map.edges_size(), 3);
+    for (const pb::Edge& edge : map.edges()) {
+      EXPECT_EQ(edge.stale(), older && edge.kind() == "depends");
+      EXPECT_EQ(edge.waits().stale(), older && edge.kind() == "calls");
+    }
+  }
+}
+
 TEST_F(SavedStateTest, IsRefusedUnderAnOlderCatalog) {
   pb::Catalog older = TestCatalog();
   older.mutable_services()->RemoveLast();

@@ -104,7 +104,8 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
   const bool shown = opening ? static_cast<float>(connection.asked) > kFarLonger * connection.latency
                              : connection.in_row == 0 && connection.by_pauses >= kShownByPauses;
   const Standing standing = shown || IsShownByHolds(connection, now) ? Standing::kAnswer : Standing::kUnshown;
-  connection.usual = std::lerp(std::log1p(connection.latency), connection.usual, is_first ? 0 : kMemoryOfUsual);
+  connection.usual =
+      std::lerp(std::log1p(connection.latency), connection.usual, is_first ? 0 : kMemoryOfUsual);
   if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
   return standing;
 }
@@ -117,8 +118,8 @@ bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
     shown = connection.by_holds > 0 || connection.borrowed < kMostBorrowed;
     connection.borrowed += connection.borrowed < kMostBorrowed ? 1 : 0;
   }
-  connection.by_holds =
-      std::clamp(connection.by_holds + kind.Add(connection.asked, now, connection.held_us), -kMostNats, kMostNats);
+  connection.by_holds = std::clamp(connection.by_holds + kind.Add(connection.asked, now, connection.held_us),
+                                   -kMostNats, kMostNats);
   return shown;
 }
 

@@ -56,22 +56,23 @@ void Dependent::Add(SpanId span, const SlotSums& sums, const PulseBoard& board) 
     views.try_emplace(stream.callee, stream, streams_[stream.callee]);
   for (auto& [service, pair] : pairs_) {
     const PulseTrials& trials = board.TrialsOf(service);
-    if (trials.odds == 0) continue;
+    if (trials.odds == 0 && !pair.study) continue;
     const auto is_route = [&routes = pair.routes](ServiceId via) { return routes.contains(via); };
     const PairSpan of_pair{.dependency = service,
-                        .at_d = trials,
-                        .at_a = sums,
-                        .logged_at_a = board.TrialsOf(id_).requests,
-                        .views = views,
-                        .is_route = is_route,
-                        .ways = pair.ways};
+                           .at_d = trials,
+                           .at_a = sums,
+                           .logged_at_a = board.TrialsOf(id_).requests,
+                           .views = views,
+                           .is_route = is_route,
+                           .ways = pair.ways};
     if (pair.study) pair.study->meter.Add(of_pair);
-    pair.bound.Add(of_pair);
+    if (trials.odds != 0) pair.bound.Add(of_pair);
   }
 }
 
 std::optional<Dependent::Finding> Dependent::Measure(Study& study, const Steps::Proof& proof) {
-  Finding finding{.through = proof.through, .record = proof.record, .opened = study.opened, .proved = study.proved};
+  Finding finding{
+      .through = proof.through, .record = proof.record, .opened = study.opened, .proved = study.proved};
   finding.gain = study.meter.Measure(study.published.value_or(Gain()).estimate, finding.record);
   return finding.gain ? std::optional(std::move(finding)) : std::nullopt;
 }
@@ -94,7 +95,8 @@ std::optional<Dependent::Finding> Dependent::Conclude(ServiceId service, Pair& p
     Finding removal{.opened = study.retested};
     removal.record.set_threshold(rules.to_remove);
     const double bar = std::min(kLargestRemovedGain, kLargestRemovedShare * study.proved_gain);
-    const bool gone = study.published && !steps_.IsAhead(service) && now - study.retested >= kShortestRemoval &&
+    const bool gone = study.published && !steps_.IsAhead(service) &&
+                      now - study.retested >= kShortestRemoval &&
                       study.meter.StoreGainBelow(bar, rules.to_remove, removal.record);
     return gone ? std::optional(std::move(removal)) : FollowGain(study, now);
   }
@@ -184,8 +186,7 @@ std::vector<std::pair<ServiceId, Dependent::Need>> Dependent::Needs() const {
 std::vector<std::pair<ServiceId, double>> Dependent::Bounds() const {
   std::vector<std::pair<ServiceId, double>> bounds;
   for (const auto& [service, pair] : pairs_) {
-    if (pair.bound.high())
-      bounds.emplace_back(service, *pair.bound.high());
+    if (pair.bound.high()) bounds.emplace_back(service, *pair.bound.high());
   }
   return bounds;
 }

@@ -76,10 +76,10 @@ class Dependent {
     GainMeter meter;
     std::optional<Steps::Proof> proof;  // once it has this, only the gain is measured
     Micros proved = 0;
-    std::optional<Gain> published;            // by this study or an earlier one
+    std::optional<Gain> published;          // by this study or an earlier one
     std::optional<Steps::Proof> old_proof;  // during a retest
-    double proved_gain = 0;                   // the highest since the last proof
-    Micros retested = 0;                      // when that began
+    double proved_gain = 0;                 // the highest since the last proof
+    Micros retested = 0;                    // when that began
 
     void Publish(const Gain& gain);
     void BeginRetest(Micros now);

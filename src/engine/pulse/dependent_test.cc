@@ -6,6 +6,7 @@
 
 #include "engine/pulse/slot_summer.h"
 #include "engine/pulse/wire.h"
+#include "engine/span/claim_key.h"
 
 namespace ripplemap {
 namespace {
@@ -23,10 +24,11 @@ class Scene {
   // Returns the span's sums as they are shipped.
   std::string Run(Dependent& dependent) {
     Channel out{.service = kCallee, .owner = 1, .peers = {{.host = 2, .requests = kSlotsPerSpan}}};
+    const uint32_t requests = (1 + sharers) * uint32_t{kSlotsPerSpan};
     Served served{.span = span_++,
                   .sensor = sensor_,
-                  .channel = {.peers = {{.host = 3, .requests = kSlotsPerSpan}}},
-                  .log = {.requests = kSlotsPerSpan},
+                  .channel = {.peers = {{.host = 3, .requests = requests}}},
+                  .log = {.requests = requests},
                   .calls = {&out}};
     PulseLog log{.odds = kOdds, .requests = kSlotsPerSpan};
     log.took_part.set();
@@ -42,12 +44,23 @@ class Scene {
       out.requests.push_back({.at = now + 200});
       out.replies.push_back({.at = now + 900 + held});
       served.channel.replies.push_back({.at = now + 1000 + Below(800) + (waits_ ? held : 0)});
+      for (uint16_t i = 0; i < sharers; ++i) {
+        served.channel.requests.push_back({.at = now + 300, .connection = ++port_});
+        served.channel.replies.push_back({.at = served.channel.replies.back().at, .connection = port_});
+      }
+    }
+    if (cached) {
+      served.calls.clear();
+      log = {};
     }
     std::string packed = Pack(summer_.Sum(served));
-    dependent.Add(UnpackSums(packed).value(),
+    dependent.Add(served.span, UnpackSums(packed).value(),
                   PulseBoard({{}, TrialsOf(std::array<const PulseLog*, 1>{&log})}));
     return packed;
   }
+
+  uint16_t sharers = 0;  // more requests that wait for each call
+  bool cached = false;   // it makes no calls, so the callee has no log
 
  private:
   Offset Below(uint32_t limit) { return static_cast<Offset>(random_() % limit); }
@@ -56,24 +69,28 @@ class Scene {
   bool waits_;
   Sensor sensor_;
   SpanId span_ = 0;
+  uint16_t port_ = 0;
   std::mt19937 random_{1};
   SlotSummer summer_;
 };
 
-void ShowStep(Dependent& dependent) {
+void HoldReplies(Dependent& dependent) {
   Tally tally;
   tally.Add({.odds = kOdds, .marked = true}, LevelOf(3), 4);
-  pb::Tally stored;
-  tally.Store(stored);
-  dependent.steps().Add({.origin = kCallee, .via = kCallee, .on_tails = true}, stored);
+  pb::Evidence evidence;
+  evidence.set_claim(ClaimOf(kCaller, ClaimKind::kDepends, kCallee));
+  evidence.set_calls_per_request(1);
+  tally.Store(*evidence.mutable_tally());
+  dependent.steps().Add(evidence, 0);
 }
 
 std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts, Sensor sensor) {
   Scene scene(waits, sensor);
   Dependent dependent(kCaller);
-  ShowStep(dependent);
+  HoldReplies(dependent);
   for (SpanId span = 0; span < 100; ++span) {
     dependent.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}});
+    if (waits) HoldReplies(dependent);
     scene.Run(dependent);
     const auto findings =
         dependent.Review(SpanStart(span), {.to_prove = 200, .to_remove = 12, .retest_after = kDay});
@@ -99,26 +116,49 @@ TEST_P(EachSensor, ClaimsNothingOfACallThatIsNotWaitedFor) {
   EXPECT_FALSE(FirstFinding(false, false, GetParam()));
 }
 
-// Whether the callee's pulses prove the edge, within a few minutes.
-bool Proves(Scene& scene, Dependent& dependent, const Dependent::Rules& rules) {
-  for (SpanId span = 0; span < 60; ++span) {
-    scene.Run(dependent);
-    if (!dependent.Review(SpanStart(span), rules).list.empty()) return true;
+class Following : public testing::Test {
+ protected:
+  Following() { dependent_.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}}); }
+
+  // Returns the last gain that was published.
+  std::optional<Gain> Pass(Micros time) {
+    for (const Micros end = now_ + time; now_ < end; now_ += kSpanLength) {
+      scene_.Run(dependent_);
+      for (const auto& finding : dependent_.Review(now_, {.to_prove = 9, .retest_after = kDay}).list)
+        gain_ = finding.gain;
+    }
+    return gain_;
   }
-  return false;
+
+  Scene scene_{true};
+  Dependent dependent_{kCaller};
+  Micros now_ = 0;
+  std::optional<Gain> gain_;
+};
+
+TEST_F(Following, OnlyHeldRepliesProveAnEdge) {
+  EXPECT_FALSE(Pass(5 * kMinute));
+  HoldReplies(dependent_);
+  EXPECT_TRUE(Pass(kMinute));
+  EXPECT_EQ(dependent_.Settled(), std::vector{kCallee});
 }
 
-TEST(Dependent, NeedsHoldsOnRepliesEvenUnderFlowRecords) {
-  Scene scene(true, Sensor::kConnections);
-  Dependent dependent(kCaller);
-  dependent.SetCandidates({{.service = kCallee, .via = kCallee, .steps = 1}});
-  const Dependent::Rules rules{.to_prove = 30, .to_remove = 12, .retest_after = kDay};
-  EXPECT_FALSE(Proves(scene, dependent, rules));
-  EXPECT_EQ(dependent.Briefed(), Dependent::Brief{.steps_wanted = {kCallee}});
+TEST_F(Following, TheGainFallsWhenTheLastCallsEndAndRisesWhenTheyReturn) {
+  HoldReplies(dependent_);
+  EXPECT_NEAR(Pass(2 * kMinute).value().estimate, 1, 0.2);
+  scene_.cached = true;
+  EXPECT_LT(Pass(2 * kMinute).value().estimate, 0.05);
+  scene_.cached = false;
+  EXPECT_NEAR(Pass(2 * kMinute).value().estimate, 1, 0.2);
+}
 
-  ShowStep(dependent);
-  EXPECT_TRUE(Proves(scene, dependent, rules));
-  EXPECT_EQ(dependent.Briefed(), (Dependent::Brief{.settled = {kCallee}, .vouched = {kCallee}}));
+TEST_F(Following, TheIntervalHoldsWhenRequestsShareACall) {
+  scene_.sharers = 3;
+  HoldReplies(dependent_);
+  EXPECT_GT(Pass(30 * kSecond).value().high, 1);
+  const Gain gain = Pass(5 * kMinute).value();
+  EXPECT_TRUE(gain.high > 1 && gain.high < 1.5) << gain.high;
+  EXPECT_NEAR(gain.estimate, 1, 0.25);
 }
 
 TEST_P(EachSensor, LosesNothingBySavingAndLoading) {

@@ -24,9 +24,6 @@ struct Exchange {
   bool moved = false;         // it was held on this host, or so was the handshake before it
   bool continues = false;     // it follows the last reply on its connection at once
   bool overlaps = false;      // another on its connection
-
-  // Whether holds elsewhere could put the latest of those requests behind the reply.
-  bool IsNearlySure() const { return end - sure_from <= 2 * kPulseHoldUs; }
 };
 
 // Pairs each reply with the latest request on its connection that has none. The result is by rising start.

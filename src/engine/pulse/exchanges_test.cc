@@ -39,7 +39,6 @@ TEST(Exchanges, ThatOverlapAreSureOnlyFromTheLatestRequest) {
   const auto exchanges = Paired({{.at = 10}, {.at = 511}}, {{.at = 900}, {.at = 19'000}});
   ASSERT_EQ(exchanges.size(), 2);
   for (const Exchange& exchange : exchanges) EXPECT_EQ(exchange.sure_from, 511);
-  EXPECT_FALSE(exchanges[0].IsNearlySure());
 }
 
 }  // namespace

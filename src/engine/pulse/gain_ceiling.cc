@@ -82,10 +82,12 @@ void GainCeiling::Add(const PairSpan& span) {
   StreamView::BySlot through{};
   float by_holds = 0;
   double all_calls = 0;
+  double most_waits = 0;
   for (const auto& [callee, view] : span.views) {
     const StreamTotals& totals = view.totals();
     if (callee == kNoService) {
       counts.seen = totals.turns - totals.extra_turns;
+      counts.shown = totals.shown_requests;
       counts.whole_timed = totals.timed_turns;
       counts.whole_overdue = totals.overdue_turns;
       whole_.Limit(view.around_by_holds(), 1);
@@ -98,11 +100,12 @@ void GainCeiling::Add(const PairSpan& span) {
     if (callee == span.dependency) {
       counts.direct_awaitable = awaitable;
       counts.direct = totals.turns - totals.extra_turns;
-      direct_ += totals;
+      most_waits = totals.most_waits;
       AddPassed(view, at_d, passed_);
       if (!span.ways.reenters) continue;
     }
     counts.through += totals.turns;
+    counts.through_waits += totals.most_waits;
     counts.through_awaitable += awaitable;
     counts.through_timed += totals.timed_turns;
     counts.through_overdue += totals.overdue_turns;
@@ -114,6 +117,7 @@ void GainCeiling::Add(const PairSpan& span) {
   AddAround(through, at_d, through_);
   counts_ = Added<double>(counts_, counts, at_d.chance());
   direct_calls_.Add(counts.direct, counts.seen);
+  direct_waits_.Add(most_waits, counts.seen);
   through_calls_.Add(counts.through, counts.seen);
   for (const PulseTrials::Slot& trial : at_d.slots) {
     counts_.marked += trial.requests;
@@ -127,7 +131,7 @@ GainCeiling& GainCeiling::operator+=(const GainCeiling& other) {
   whole_ += other.whole_;
   through_ += other.through_;
   passed_ += other.passed_;
-  direct_ += other.direct_;
+  direct_waits_ += other.direct_waits_;
   direct_calls_ += other.direct_calls_;
   through_calls_ += other.through_calls_;
   return *this;
@@ -162,33 +166,45 @@ GainTerms GainCeiling::MakeUpForUnheld(GainTerm added, Holdable worst) const {
 }
 
 GainTerm GainCeiling::DirectTerm(double error) const {
-  const double calls = kDriftOfMix * direct_calls_.ratio() + kSpreadsOfCount * SpreadOf(direct_calls_);
+  const double calls = kDriftOfMix * direct_waits_.ratio() + kSpreadsOfCount * SpreadOf(direct_waits_);
   // A hold costs more than its length if it makes the request miss a tick that it was in step with.
   if (counts_.through > 0 || passed().exposure() <= 0 || passed().Exceeds(1 + kGainSlack) < kSpreadsOfCount)
-    return Count("direct calls", calls);
+    return Count("direct calls that ended while it was open", calls);
   return TermOf("what a direct call's delay grows to", calls, passed(), error);
 }
 
 GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
   GainTerms counted;
   if (!ways.nests) {
-    const double calls =
-        std::max(counts_.from_last_hops, ways.share * counts_.at_d) / counts_.seen / (1 - kGainSlack);
-    counted = ListOf({Count("calls from the services that it reaches", calls)});
+    const double calls = std::max(counts_.from_last_hops, ways.share * counts_.at_d);
+    // Requests may share a call here, or further down. However few the last calls are, each may wait for one.
+    const double waits = std::max(calls * std::max(counts_.through_waits / counts_.through, 1.0),
+                                  calls > 0 ? std::min(counts_.through_waits, counts_.seen) : 0);
+    counted =
+        ListOf({Count("calls from the services that it reaches", waits / counts_.seen / (1 - kGainSlack))});
   }
   if (counts_.through_overdue >= kMostOverdue * counts_.through_timed) return counted;
   return Lower(counted,
                MakeUpForUnheld(TermOf("time added to other calls", Scale(), through(), error), ways.through));
 }
 
+// What passes for a request may be an acknowledgement, and all of the waiting may fall on the others.
 GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
-  if (counts_.seen == 0 || ways.uncounted) return {};
+  if (counts_.shown == 0 || ways.uncounted) return {};
+  GainTerms terms = TermsForEachSeen(what, ways, error);
+  const double for_each_shown = std::max((1 - kGainSlack) * counts_.seen / counts_.shown, 1.0);
+  for (GainTerm& term : terms) term.set_factor(term.factor() * for_each_shown);
+  return terms;
+}
+
+GainTerms GainCeiling::TermsForEachSeen(Of what, const Ways& ways, double error) const {
   GainTerms terms;
   if (!HasUntimedCalls()) {
     if (counts_.through > 0) terms = ThroughTerms(ways, error);
     if (counts_.through == 0 || !terms.empty()) terms.Add(DirectTerm(error));
   } else if (!ways.nests) {
-    terms = ListOf({Count("all requests to the dependency", counts_.at_d / counts_.seen / (1 - kGainSlack))});
+    terms = ListOf({Count("all requests to the dependency",
+                          std::max(counts_.at_d / counts_.seen, 1.0) / (1 - kGainSlack))});
   }
   if ((what == Of::kAllHolds && !HasUntimedCalls()) || counts_.uncounted > 0 ||
       counts_.whole_overdue >= kMostOverdue * counts_.whole_timed ||
@@ -220,6 +236,10 @@ bool GainCeiling::CallsDiffer(const GainCeiling& other) const {
     return more - fewer > kGainSlack * more + kSpreadsOfCount * (SpreadOf(one) + SpreadOf(two));
   };
   return differ(direct_calls_, other.direct_calls_) || differ(through_calls_, other.through_calls_);
+}
+
+bool GainCeiling::IsIdle() const {
+  return direct_calls_.exposure() > 0 && direct_calls_.ratio() == 0 && through_calls_.ratio() == 0;
 }
 
 bool GainCeiling::HintsAtEffect() const {

@@ -11,7 +11,7 @@
 
 namespace ripplemap {
 
-// One span of a pair, in which D had odds.
+// One span of a pair.
 struct PairSpan {
   ServiceId dependency;
   const PulseTrials& at_d;
@@ -34,6 +34,7 @@ class GainCeiling {
   // What is bounded. The two differ where a slower call beside them hides one hold, but not several.
   enum class Of { kAllHolds, kSingleHolds };
 
+  // If D had no odds, it only counts the calls.
   void Add(const PairSpan& span);
   GainCeiling& operator+=(const GainCeiling& other);
 
@@ -49,17 +50,22 @@ class GainCeiling {
   // Whether A's requests clearly make more or fewer calls that may lead to D than in the other.
   bool CallsDiffer(const GainCeiling& other) const;
 
+  // Whether A has had requests, and has made no call that may lead to D.
+  bool IsIdle() const;
+
   // Each span counts by its chance of a mark.
   struct Counts {
     double requests = 0;          // all of A's
     double seen = 0;              // those that its records show
-    double timed = 0;             // and that have remainders
+    double shown = 0;             // with an answer that is shown to be one
+    double timed = 0;             // or with remainders
     double uncounted = 0;         // spans in which it may have had any number more
     double untimed = 0;           // requests of spans in which calls that may lead to D went untimed
     double direct = 0;            // its calls to D
     double through = 0;           // and to callees that may lead there
     double direct_awaitable = 0;  // those that a request may have waited for
     double through_awaitable = 0;
+    double through_waits = 0;  // as StreamTotals::most_waits
     double through_timed = 0;
     double through_overdue = 0;
     double whole_timed = 0;
@@ -88,12 +94,13 @@ class GainCeiling {
   EffectSums passed() const { return passed_.Sums(); }
 
   void serialize(auto& archive) {
-    archive(counts_, whole_, through_, passed_, direct_, direct_calls_, through_calls_);
+    archive(counts_, whole_, through_, passed_, direct_calls_, direct_waits_, through_calls_);
   }
 
  private:
   double Paid() const;
   GainTerms MakeUpForUnheld(GainTerm added, Holdable worst) const;
+  GainTerms TermsForEachSeen(Of what, const Ways& ways, double error) const;
   GainTerm DirectTerm(double error) const;
   GainTerms ThroughTerms(const Ways& ways, double error) const;
 
@@ -101,8 +108,8 @@ class GainCeiling {
   CoinSums whole_;
   CoinSums through_;
   CoinSums passed_;
-  StreamTotals direct_;
   EffectSums direct_calls_;  // for each request, span by span
+  EffectSums direct_waits_;
   EffectSums through_calls_;
 };
 

@@ -30,6 +30,16 @@ Gain GainOf(const pb::TestRecord::Gain& stored) {
 
 void GainMeter::Add(const PairSpan& span) {
   ways_ = span.ways;
+  if (idle_) {
+    // A service without requests has no trials. Without calls there is nothing to hold, so any odds will do.
+    const PulseTrials none{.odds = 1};
+    GainSums sums;
+    sums.Add({span.dependency, none, span.at_a, span.logged_at_a, span.views, span.is_route, span.ways});
+    recent_ += sums;
+    idle_ = sums.ceiling().IsIdle();
+    if (idle_) return;
+    earlier_ = settled_ = recent_ = {};
+  }
   recent_.Add(span);
   for (const auto& [callee, view] : span.views) {
     if (span.is_route(callee)) times_[callee].Add(view.stream(), span.at_d);
@@ -45,19 +55,23 @@ bool GainMeter::Advance(Micros now) {
   if (!recent_since_ || now < *recent_since_) recent_since_ = steady_since_ = now;
   const Micros length =
       std::clamp((now - steady_since_) / kStretchesInAge, kShortestStretch, kLongestStretch);
-  if (now - *recent_since_ < length || recent_.empty()) return false;
+  const bool idle = recent_.ceiling().IsIdle() && !ways_.untimed;
+  if (now - *recent_since_ < length || (recent_.empty() && !idle)) return false;
   GainSums before = earlier_;
   before += settled_;
   const auto read = [&](const GainSums& sums) { return GainOf(sums.Measure(ways_, usual_share_)); };
   const bool changed =
       !before.empty() &&
-      (recent_.ceiling().CallsDiffer(before.ceiling()) || Refutes(read(recent_), read(before)) ||
-       HighEnd(recent_.ceiling().Terms(GainCeiling::Of::kSingleHolds, ways_)) < read(before).low);
+      (recent_.ceiling().CallsDiffer(before.ceiling()) ||
+       (!recent_.empty() &&
+        (Refutes(read(recent_), read(before)) ||
+         HighEnd(recent_.ceiling().Terms(GainCeiling::Of::kSingleHolds, ways_)) < read(before).low)));
   settled_ += std::exchange(recent_, {});
   recent_since_ = now;
   if (!changed) return true;
   earlier_ = settled_ = {};
   steady_since_ = now;
+  idle_ = idle;
   return false;
 }
 

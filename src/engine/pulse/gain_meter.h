@@ -42,7 +42,7 @@ class GainMeter {
 
   void serialize(auto& archive) {
     archive(earlier_, settled_, recent_, times_, ways_, usual_share_, traced_gain_, steady_since_,
-            recent_since_);
+            recent_since_, idle_);
   }
 
  private:
@@ -55,6 +55,7 @@ class GainMeter {
   double traced_gain_ = 0;
   Micros steady_since_ = 0;
   std::optional<Micros> recent_since_;
+  bool idle_ = false;  // the calls have ended, and the sums are of the time since
 };
 
 }  // namespace ripplemap

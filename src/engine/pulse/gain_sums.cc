@@ -14,6 +14,7 @@ constexpr double kSpreadThrough = 0.5;
 constexpr double kSpreadOfDirect = 0.15;         // around the share that traces suggest
 constexpr double kLeastHeldShare = 0.05;         // that an estimate makes up for
 constexpr double kLargestVarianceOfShare = 0.1;  // beyond it, a ratio of two noisy sums says nothing
+constexpr double kClearlyMore = 2;               // standard errors
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 }  // namespace
@@ -38,6 +39,7 @@ struct GainSums::Estimate {
 
 void GainSums::Add(const PairSpan& span) {
   ceiling_.Add(span);
+  if (span.at_d.odds == 0) return;
   for (const auto& [callee, view] : span.views) {
     if (view.totals().weight == 0 || !span.is_route(callee)) continue;
     Part& part = parts_[callee];
@@ -153,6 +155,8 @@ double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
   if (ceiling_.HasUntimedCalls()) streams.variance += kSpreadThrough * kSpreadThrough;
   const double held = std::clamp(ceiling_.HeldShare() * ways.usual_favour, kLeastHeldShare, 1.0);
   const Estimate whole = Estimate::Of(ceiling_.whole(), ceiling_.Scale() / held, kGainSlack + (1 - held) / 2);
+  // Streams miss the waits for a shared call, and those on ways that no call shows.
+  if (whole.value - streams.value > kClearlyMore * std::sqrt(whole.variance)) return whole.value;
   return std::max(whole.With(streams).value, 0.0);
 }
 
@@ -167,6 +171,8 @@ pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) con
     gain.set_why_no_high(
         ways.uncounted
             ? "no record counts some calls on the way, as over a Unix socket, or a pool in flow records"
+        : ceiling_.counts().shown == 0
+            ? "none of its messages has lately been shown to answer a request"
             : "its requests wait for each other, and too few calls have been held and timed");
   } else if (high < gain.low()) {
     gain.set_why_no_high(

@@ -16,7 +16,9 @@ constexpr double kMostMistakes = 0.4;  // of marks, for each prompt sham
 constexpr size_t kHeadBytes = offsetof(HeldAnswer, steps);
 static_assert(kHeadBytes == 36 && sizeof(HeldAnswer::Step) == 8, "they have no padding");
 
-size_t BytesOf(const HeldAnswer& answer) { return kHeadBytes + answer.step_count() * sizeof(HeldAnswer::Step); }
+size_t BytesOf(const HeldAnswer& answer) {
+  return kHeadBytes + answer.step_count() * sizeof(HeldAnswer::Step);
+}
 
 }  // namespace
 
@@ -50,8 +52,9 @@ std::vector<HeldAnswer> UnpackAnswers(std::string_view bytes) {
     bytes.copy(reinterpret_cast<char*>(&answer), kHeadBytes);
     if (answer.step_count() > HeldAnswer::kMostSteps || bytes.size() < BytesOf(answer)) break;
     bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(&answer), BytesOf(answer)));
-    if (std::ranges::all_of(answer.steps, is_bet) && is_chance(answer.prompt_share) && is_chance(answer.kept_share) && std::isfinite(answer.calls) &&
-        answer.odds != 0 && answer.odds <= kTrialMaxOdds && answer.hold_us >= kShortestHoldUs)
+    if (std::ranges::all_of(answer.steps, is_bet) && is_chance(answer.prompt_share) &&
+        is_chance(answer.kept_share) && std::isfinite(answer.calls) && answer.odds != 0 &&
+        answer.odds <= kTrialMaxOdds && answer.hold_us >= kShortestHoldUs)
       answers.push_back(answer);
   }
   return answers;

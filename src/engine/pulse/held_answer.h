@@ -24,8 +24,8 @@ struct HeldAnswer {
   static constexpr uint32_t kOneStep = 8U << kServiceBits;
   static constexpr uint32_t kMostSteps = 5;  // above the first
 
-  // A step above the first, with the bet on the coin of that step's own reply. A commit or a queue can swallow
-  // the first hold, so only such bets test the step.
+  // A step above the first, with the bet on the coin of that step's own reply. A commit or a queue can
+  // swallow the first hold, so only such bets test the step.
   struct Step {
     ServiceId service = kNoService;  // that sent the reply
     uint16_t odds = 0;               // 0 if there is no bet
@@ -45,7 +45,7 @@ struct HeldAnswer {
   uint8_t marked = 0;
   // Of a sham: the first answer followed promptly. Of a mark: it may not have waited.
   uint8_t prompt = 0;
-  uint32_t lost = 0;  // a bit for each of `steps` at which it was not prompt
+  uint32_t lost = 0;                   // a bit for each of `steps` at which it was not prompt
   std::array<Step, kMostSteps> steps;  // from the bottom
 
   bool swallowable() const { return (passed & kSwallowable) != 0; }

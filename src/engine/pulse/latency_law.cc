@@ -20,7 +20,6 @@ constexpr float kShareHeld = 0.5;
 constexpr float kLargestRatio = 30;
 constexpr double kGrowthBetweenFits = 1.8;
 constexpr double kMostCounted = 50'000;  // then the counts are halved, so that the law follows a change
-constexpr float kCommon = 0.5;           // of the usual density. Times with less are more or less rare
 constexpr double kSlowest = 0.03;        // the share whose excess is cut short
 
 // A finer curve must beat a smoother one by about this many standard errors.
@@ -79,10 +78,10 @@ class Mover {
   std::array<Tap, kBins> taps_;
 };
 
-// One for each of kShifts. `sign` is -1 for times that are shorter than usual.
-std::vector<Mover> MoversBack(float sign) {
+// One for each of kShifts.
+std::vector<Mover> MoversBack() {
   std::vector<Mover> movers;
-  for (const Shift& shift : kShifts) movers.emplace_back(-sign * shift.holds * kHoldMs);
+  for (const Shift& shift : kShifts) movers.emplace_back(-shift.holds * kHoldMs);
   return movers;
 }
 
@@ -103,10 +102,8 @@ Curve Density(Curve counts, int reach, int used) {
   return counts;
 }
 
-Curve LogRatio(const Curve& counts, int reach, bool later) {
-  static const std::vector<Mover> if_later = MoversBack(1);
-  static const std::vector<Mover> if_earlier = MoversBack(-1);
-  const std::vector<Mover>& movers = later ? if_later : if_earlier;
+Curve LogRatio(const Curve& counts, int reach) {
+  static const std::vector<Mover> movers = MoversBack();
   int used = kBins;
   while (used > 0 && counts[used - 1] == 0) --used;
   used = std::min(kBins, used + 3 * reach);
@@ -146,38 +143,11 @@ float MeanAfterHold(const Curve& score, const Curve& counts) {
   return MeanOver(counts, [&](int bin) { return by_a_hold(score, bin); });
 }
 
-// The share of the times that lie within half a hold of each bin.
-Curve Nearby(const Curve& counts) {
-  static const Mover back(-kHoldMs / 2);
-  static const Mover ahead(kHoldMs / 2);
-  Curve below;
-  std::partial_sum(counts.begin(), counts.end(), below.begin());
-  Curve shares;
-  for (int bin = 0; bin < kBins; ++bin) shares[bin] = (ahead(below, bin) - back(below, bin)) / below.back();
-  return shares;
-}
-
-// About the share of the times that are shorter. It is flat over a sharp peak, rises behind it, and falls a
-// little before it.
-Curve Ranks(const Curve& counts) {
-  static const Mover back(-kHoldMs / 2);
-  static const Mover ahead(kHoldMs / 2);
-  constexpr float kShareAhead = 0.25;
-  Curve below;
-  std::partial_sum(counts.begin(), counts.end(), below.begin());
-  Curve ranks;
-  for (int bin = 0; bin < kBins; ++bin)
-    ranks[bin] = std::lerp(back(below, bin), ahead(below, bin), kShareAhead) / below.back();
-  return Centred(ranks, counts);
-}
-
 }  // namespace
 
 void LatencyLaw::Learn(const Remainder& remainder) {
   halves_[learned_++ % 2][BinOf(remainder.time / kMillisecond)] += remainder.weight;
   calls_ms_ += remainder.weight * std::min(remainder.call_time / kMillisecond, longest_ms_);
-  calls_[BinOf(remainder.call_time / kMillisecond)] += remainder.weight;
-  ages_[BinOf(remainder.age() / kMillisecond)] += remainder.weight;
   taken_off_ms_ += remainder.weight * remainder.taken_off() / kMillisecond;
   counted_ += remainder.weight;
 }
@@ -192,7 +162,7 @@ int LatencyLaw::ChooseSmoothing() const {
     double squares = 1e-9;
     for (const int half : {0, 1}) {
       const Curve& other = halves_[1 - half];
-      const Curve score = Centred(LogRatio(halves_[half], reach, true), other);
+      const Curve score = Centred(LogRatio(halves_[half], reach), other);
       gained += MeanAfterHold(score, other);
       squares += MeanOver(other, [&](int bin) { return score[bin] * score[bin]; });
     }
@@ -209,19 +179,8 @@ void LatencyLaw::Refit(double fewest) {
   Curve all;
   for (int bin = 0; bin < kBins; ++bin) all[bin] = halves_[0][bin] + halves_[1][bin];
   reach_ = ChooseSmoothing();
-  later_ = Centred(LogRatio(all, reach_, true), all);
+  later_ = Centred(LogRatio(all, reach_), all);
   full_shift_ = std::max(0.F, MeanAfterHold(later_, all));
-  // A rare time, as after a long tick was missed, counts as fully changed.
-  earlier_ = Centred(LogRatio(all, reach_, false), all);
-  const Curve nearby = Nearby(all);
-  const float common = kCommon * MeanOver(all, [&](int each) { return nearby[each]; });
-  for (int each = 0; each < kBins; ++each) {
-    if (nearby[each] < common)
-      earlier_[each] +=
-          (1 - nearby[each] / common) * std::clamp(full_shift_ - earlier_[each], 0.F, full_shift_);
-  }
-  earlier_ = Centred(earlier_, all);
-  range_ = std::ranges::max(later_) - std::ranges::min(later_);
 
   int bin = kBins - 1;
   for (double slower = all[bin]; bin > 0 && slower <= kSlowest * counted_; slower += all[bin]) --bin;
@@ -229,16 +188,9 @@ void LatencyLaw::Refit(double fewest) {
   mean_ms_ = MeanOver(all, [&](int each) { return std::min(MiddleOf(each), longest_ms_); });
   call_ms_ = static_cast<float>(calls_ms_ / counted_);
   usually_taken_off_ms_ = static_cast<float>(taken_off_ms_ / counted_);
-  ranks_ = Ranks(all);
-  call_later_ = Centred(LogRatio(calls_, std::max(reach_, 1), true), calls_);
-  rank_shift_ = MeanAfterHold(ranks_, all);
-  call_shift_ = MeanAfterHold(call_later_, calls_);
-  static const Mover back_by_a_hold(-kHoldMs);
-  younger_ = Centred(LogRatio(ages_, std::max(reach_, 1), false), ages_);
-  younger_shift_ = MeanOver(ages_, [&](int each) { return back_by_a_hold(younger_, each); });
 
   for (; counted_ > kMostCounted; counted_ /= 2, calls_ms_ /= 2, taken_off_ms_ /= 2) {
-    for (Curve* counts : {&halves_.front(), &halves_.back(), &calls_, &ages_})
+    for (Curve* counts : {&halves_.front(), &halves_.back()})
       std::ranges::transform(*counts, counts->begin(), [](float n) { return n / 2; });
   }
   fitted_ = counted_;
@@ -248,21 +200,10 @@ LatencyLaw::Reading LatencyLaw::Read(const Remainder& remainder) const {
   const float ms = remainder.time / kMillisecond;
   const float score = ValueAt(later_, ms);
   return {.score = score,
-          .late = std::max(score, 0.F),
           .excess = std::min(ms, longest_ms_) - mean_ms_,
           .slower = std::min(remainder.call_time / kMillisecond, longest_ms_) - call_ms_,
           .later = std::min(remainder.taken_off() / kMillisecond - usually_taken_off_ms_,
-                            usually_taken_off_ms_ + kShifts.back().holds * kHoldMs),
-          .rank = ValueAt(ranks_, ms),
-          .call_score = ValueAt(call_later_, remainder.call_time / kMillisecond),
-          .younger = ValueAt(younger_, remainder.age() / kMillisecond)};
+                            usually_taken_off_ms_ + kShifts.back().holds * kHoldMs)};
 }
-
-float LatencyLaw::RiseAt(float time_us) const {
-  const float ms = time_us / kMillisecond;
-  return ValueAt(later_, ms + kHoldMs) - ValueAt(later_, ms);
-}
-
-float LatencyLaw::EarlyScore(float time_us) const { return ValueAt(earlier_, time_us / kMillisecond); }
 
 }  // namespace ripplemap

@@ -16,13 +16,9 @@ class LatencyLaw {
 
   struct Reading {
     float score = 0;   // the log likelihood ratio of "some requests are held" to "none is", less its mean
-    float late = 0;    // the same, where that is positive
     float excess = 0;  // milliseconds over the mean. The slowest few are cut short
     float slower = 0;  // the same for the call
     float later = 0;   // and for what was taken off
-    float rank = 0;    // as in SlotSum
-    float call_score = 0;
-    float younger = 0;
   };
 
   // Takes effect with a later Refit().
@@ -33,17 +29,8 @@ class LatencyLaw {
   // How many times the present fit rests on; 0 before the first.
   double fitted() const { return fitted_; }
   Reading Read(const Remainder& remainder) const;
-  // Like Reading::score, but for being a hold shorter, or among times that are rare.
-  float EarlyScore(float time_us) const;
-  // What the score of this time would gain by a hold.
-  float RiseAt(float time_us) const;
   // The mean score of remainders that all take a hold longer.
   float full_shift() const { return full_shift_; }
-  float rank_shift() const { return rank_shift_; }
-  float call_shift() const { return call_shift_; }
-  float younger_shift() const { return younger_shift_; }
-  // From the lowest score to the highest.
-  float range() const { return range_; }
   float call_ms() const { return call_ms_; }
 
  private:
@@ -51,12 +38,6 @@ class LatencyLaw {
 
   std::array<Curve, 2> halves_{};  // counts of alternate times
   Curve later_{};                  // scores
-  Curve earlier_{};
-  Curve younger_{};
-  Curve calls_{};  // counts
-  Curve ages_{};
-  Curve ranks_{};
-  Curve call_later_{};
   uint64_t learned_ = 0;
   double counted_ = 0;  // less what has faded
   double calls_ms_ = 0;
@@ -64,13 +45,9 @@ class LatencyLaw {
   double fitted_ = 0;
   int reach_ = 0;  // of the smoothing, in bins
   float full_shift_ = 0;
-  float range_ = 0;
   float mean_ms_ = 0;
   float call_ms_ = 0;
   float usually_taken_off_ms_ = 0;
-  float rank_shift_ = 0;
-  float call_shift_ = 0;
-  float younger_shift_ = 0;
   float longest_ms_ = 2000;
 };
 

@@ -163,9 +163,8 @@ class RemainderFinder::Sweep {
       const size_t age = AgeOf(call.start - request->start);
       const float weight = rate_of(request) / total;
       habits.calls[age] += weight;
-      const bool overlapped = call.start < request->sure_from;
       if (rate_of(request) < kLeastWeight * most || request->end == Exchange::kNever ||
-          (overlapped && !request->IsNearlySure())) {
+          call.start < request->sure_from) {
         continue;
       }
       out_.push_back({.callee = call.callee,
@@ -173,13 +172,11 @@ class RemainderFinder::Sweep {
                       .start = call.start,
                       .time = request->end - call.start,
                       .call_time = std::min(call.end, request->end + kOverrunUs) - call.start,
-                      .reply = call.reply,
                       .weight = weight,
                       .kind = step.callees,
                       .together = step.count,
                       .repeated = std::exchange(uncounted.repeated, 0),
-                      .continued = std::exchange(uncounted.continued, 0),
-                      .overlapped = overlapped});
+                      .continued = std::exchange(uncounted.continued, 0)});
     }
   }
 

@@ -18,21 +18,16 @@ struct Remainder {
   float start = 0;  // of the call. Times are in microseconds
   float time = 0;
   float call_time = 0;
-  uint32_t reply = Exchange::kNoReply;  // to the call
-  float weight = 1;                     // the chance that the call is this request's
-  uint32_t family = 0;                  // those of one callee and family are somewhat alike,
-  uint64_t kind = 0;                    // and those of one kind more so
-  uint16_t together = 1;                // callees that were called at once
-  uint16_t repeated = 0;                // as in StreamTotals
+  float weight = 1;       // the chance that the call is this request's
+  uint32_t family = 0;    // those of one callee and family are somewhat alike,
+  uint64_t kind = 0;      // and those of one kind more so
+  uint16_t together = 1;  // callees that were called at once
+  uint16_t repeated = 0;  // as in StreamTotals
   uint16_t continued = 0;
-  // Another request came on its connection just before the answer. It doesn't count, but would if a hold had
-  // moved that one.
-  bool overlapped = false;
-  // A hold may have upset what is taken off. Then `time` is only a lower bound, and only its rank counts.
+  // A hold may have upset what is taken off. Then it doesn't count.
   bool dropped = false;
 
   float taken_off() const { return request->end - start - time; }
-  float age() const { return start - request->start; }
 };
 
 struct CallsTo {

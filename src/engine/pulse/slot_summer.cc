@@ -20,9 +20,6 @@ constexpr size_t kMostLaws = 256;
 constexpr size_t kMostKinds = 4096;
 constexpr float kFade = 0.998;  // for each span
 constexpr float kForgottenAt = 0.01;
-constexpr float kFewestMoved = 0.001;  // of the requests
-// Rhythms at different phases partly cancel, and those whose periods are nearly in proportion count as one.
-constexpr double kLinesUnderstate = 2.5;
 
 // The times are in slots.
 float ShareIn(int slot, double start, double end) {
@@ -34,21 +31,15 @@ float ShareIn(int slot, double start, double end) {
 struct OpenStream {
   StreamTotals totals;
   const Exchange* last_request = nullptr;
-  float range = 0;  // of the scores, over all remainders
   std::array<SlotSum, kSlotsPerSpan> slots{};
 
-  void Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise, Offset first_slot_at);
+  void Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at);
   CallStream Close(ServiceId callee) const;
 };
 
-void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float whole_rise,
-                     Offset first_slot_at) {
+void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, Offset first_slot_at) {
   const LatencyLaw::Reading reading = law.Read(remainder);
   const float weight = remainder.weight;
-  if (remainder.overlapped) {
-    totals.explicable += weight * reading.late;
-    return;
-  }
   const bool whole = remainder.callee == kNoService;
   const double start = (remainder.start - static_cast<float>(first_slot_at)) / kSlotUs;
   const double length = std::max(whole ? remainder.time : law.call_ms() * kMillisecond, 1.F) / kSlotUs;
@@ -56,50 +47,28 @@ void OpenStream::Add(const Remainder& remainder, const LatencyLaw& law, float wh
   for (int slot = std::max(first, 0); slot < kSlotsPerSpan && slot < start + length; ++slot) {
     const float share = ShareIn(slot, start, start + length);
     const float part = weight * share;
-    if (!whole) {
-      slots[slot] += {.rank = part * reading.rank,
-                      .call_score = part * reading.call_score,
-                      .younger = part * reading.younger};
-    }
-    if (remainder.dropped) continue;
     slots[slot] += {.weight = part,
                     .score = part * reading.score,
-                    .late = part * reading.late,
                     .excess = part * reading.excess,
                     .slower = whole ? 0 : part * reading.slower,
                     .later = part * reading.later};
-    if (remainder.request->moved) {
-      slots[slot] += {.moved_shift = part * law.full_shift(),
-                      .moved_late = part * reading.score,
-                      .moved_early = part * law.EarlyScore(remainder.time),
-                      .moved_rank = part * reading.rank};
-    }
     totals.focused += part * share;
   }
-  if (remainder.dropped) return;
-  const auto slot_of = [&](float time) { return (time - static_cast<float>(first_slot_at)) / kSlotUs; };
-  const float whole_share =
-      ShareIn(first, slot_of(remainder.request->start), slot_of(remainder.request->end + 1));
   const bool repeats = std::exchange(last_request, remainder.request) == remainder.request;
   totals +=
       {.weight = weight,
        .full_shift = weight * law.full_shift(),
-       .whole_shift = weight * whole_rise * whole_share,
-       .rank_shift = weight * law.rank_shift(),
-       .call_shift = weight * law.call_shift(),
-       .younger_shift = weight * law.younger_shift(),
        .sure = weight * weight,
        .in_time = !repeats && remainder.call_time <= remainder.request->end - remainder.start ? weight : 0,
        .unshared = weight / static_cast<float>(remainder.together),
        .repeated = static_cast<float>(remainder.repeated),
        .continued = static_cast<float>(remainder.continued)};
-  range += weight * law.range();
 }
 
 CallStream OpenStream::Close(ServiceId callee) const {
   CallStream stream{.callee = callee, .totals = totals};
   for (size_t slot = 0; slot < slots.size(); ++slot) {
-    if (slots[slot].weight > 0 || slots[slot].begun != 0 || slots[slot].carried != 0 || slots[slot].rank != 0)
+    if (slots[slot].weight > 0 || slots[slot].begun != 0 || slots[slot].carried != 0)
       stream.slots.emplace_back(slot, slots[slot]);
   }
   return stream;
@@ -107,33 +76,21 @@ CallStream OpenStream::Close(ServiceId callee) const {
 
 // Adds the whole latency of each request, even without a call, since a hold can move a call into it. Returns
 // how many requests were timed.
-double AddLatencies(std::span<const Exchange> requests, float until, std::vector<Remainder>& remainders) {
+double AddLatencies(std::span<const Exchange> requests, float until, const auto& is_shown,
+                    std::vector<Remainder>& remainders) {
   double timed = 0;
   for (const Exchange& request : requests) {
-    if (request.start >= until || request.end == Exchange::kNever) continue;
-    const bool overlapped = request.sure_from > request.start;
-    timed += overlapped ? 0 : 1;
-    if (overlapped && !request.IsNearlySure()) continue;
+    if (request.start >= until || !is_shown(request)) continue;
+    if (request.sure_from > request.start) continue;
+    ++timed;
     const float latency = request.end - request.start;
     remainders.push_back({.request = &request,
                           .start = request.start,
                           .time = latency,
                           .call_time = latency,
-                          .kind = request.peer,
-                          .overlapped = overlapped});
+                          .kind = request.peer});
   }
   return timed;
-}
-
-// Leaves out requests that made no call, such as health checks, whose rhythm can't be in any route.
-std::vector<float> ArrivalsThatMatter(std::span<const Remainder> remainders, bool untimed_calls) {
-  std::vector<float> arrivals;
-  for (const Remainder& remainder : remainders) {
-    if (untimed_calls || remainder.callee != kNoService) arrivals.push_back(remainder.request->start);
-  }
-  std::ranges::sort(arrivals);
-  arrivals.erase(std::unique(arrivals.begin(), arrivals.end()), arrivals.end());
-  return arrivals;
 }
 
 }  // namespace
@@ -142,7 +99,6 @@ SlotSums SlotSummer::Sum(const Served& served) {
   const Channel& channel = served.channel;
   SlotSums sums{.requests = static_cast<double>(served.log.requests),
                 .untimed_calls = served.untimed_calls,
-                .untimed_pools = served.untimed_calls && served.sensor == Sensor::kConnections,
                 .uncounted_requests = served.uncounted_requests};
   for (size_t i = 0; i < channel.requests.size() && tick_ != 1; ++i)
     tick_ = std::gcd(tick_, channel.requests[i].at - channel.requests[0].at);
@@ -156,7 +112,14 @@ SlotSums SlotSummer::Sum(const Served& served) {
   }
   std::vector<Remainder> remainders;
   const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
-  sums.timed = sums.requests * AddLatencies(requests, until, remainders) /
+  const std::vector<Standing> standings = served.sensor == Sensor::kConnections
+                                              ? std::vector(channel.replies.size(), Standing::kAnswer)
+                                              : pairing_.Add(channel, served.span);
+  const auto is_shown = [&](const Exchange& request) {
+    return request.reply != Exchange::kNoReply && standings[request.reply] == Standing::kAnswer;
+  };
+  std::erase_if(remainders, [&](const Remainder& remainder) { return !is_shown(*remainder.request); });
+  sums.timed = sums.requests * AddLatencies(requests, until, is_shown, remainders) /
                static_cast<double>(requests.size()) * channel.recorded_until / kWholeSpan;
 
   std::map<ServiceId, OpenStream> streams;
@@ -164,36 +127,28 @@ SlotSums SlotSummer::Sum(const Served& served) {
     times_[callee].Add(of, exchanges, served.first_slot_at, streams[callee].slots, streams[callee].totals);
   };
   add_times(kNoService, channel, requests);
+  StreamTotals& whole = streams[kNoService].totals;
+  const auto answered =
+      std::ssize(requests) - std::ranges::count(requests, Exchange::kNoReply, &Exchange::reply);
+  whole.shown_requests =
+      std::min(whole.turns - whole.extra_turns,
+               whole.turns * static_cast<float>(std::ranges::count_if(requests, is_shown)) /
+                   std::max(static_cast<float>(answered), 1.F));
   for (size_t i = 0; i < calls.size(); ++i) {
     StreamTotals& totals = streams[calls[i].callee].totals;
-    const float turns_before = totals.turns;
+    const StreamTotals before = totals;
     add_times(calls[i].callee, *served.calls[i], calls[i].exchanges);
-    totals.unawaited_turns +=
-        (totals.turns - turns_before) * UnawaitedShare(requests, calls[i].exchanges, until, tick_);
+    const float turns = totals.turns - before.turns;
+    totals.unawaited_turns += turns * UnawaitedShare(requests, calls[i].exchanges, until, tick_);
+    totals.most_waits +=
+        (turns - totals.extra_turns + before.extra_turns) * MostWaiters(requests, calls[i].exchanges, until);
   }
-  std::vector<float> rises(requests.size());  // of each one's score, if it took a hold longer
-  // The whole latencies come first.
-  for (size_t i = remainders.size(); i-- > 0;) {
-    const Remainder& remainder = remainders[i];
-    const LatencyLaw* law = Learn(remainder);
-    if (law == nullptr) continue;
-    float& rise = rises[remainder.request - requests.data()];
-    if (remainder.callee == kNoService) rise = law->RiseAt(remainder.time);
-    streams[remainder.callee].Add(remainder, *law, rise, served.first_slot_at);
+  for (const Remainder& remainder : remainders) {
+    const LatencyLaw* law = remainder.dropped ? nullptr : Learn(remainder);
+    if (law != nullptr) streams[remainder.callee].Add(remainder, *law, served.first_slot_at);
   }
-  const std::vector<float> arrivals =
-      rhythm_ ? ArrivalsThatMatter(remainders, served.untimed_calls) : std::vector<float>();
-  FollowRhythm(served.span, requests, arrivals);
-  const auto count = static_cast<double>(arrivals.size());
-  const double in_step = rhythm_ ? rhythm_->seen() + rhythm_->TakeArrears() / std::max(count, 1.0) : 0;
   for (auto& [callee, stream] : streams) {
     StreamTotals& totals = stream.totals;
-    if (rhythm_) {
-      totals.explicable += static_cast<float>(
-          std::max(kLinesUnderstate * in_step * stream.range, rhythm_->hidden() * totals.full_shift));
-    } else {
-      totals.controlled_shift = totals.full_shift;
-    }
     if (served.sensor == Sensor::kConnections) totals.from_flows = totals.weight;
     times_[callee].EndSpan();
     sums.streams.push_back(stream.Close(callee));
@@ -202,24 +157,13 @@ SlotSums SlotSummer::Sum(const Served& served) {
   return sums;
 }
 
-void SlotSummer::FollowRhythm(SpanId span, std::span<const Exchange> requests,
-                              std::span<const float> arrivals) {
-  requests_ = kFade * requests_ + static_cast<float>(requests.size());
-  moved_ = kFade * moved_ + static_cast<float>(std::ranges::count(requests, true, &Exchange::moved));
-  if (moved_ > 2 * kFewestMoved * requests_) rhythm_.reset();
-  if (moved_ < kFewestMoved * requests_ && !rhythm_) rhythm_.emplace();
-  if (!rhythm_) return;
-  rhythm_->Add(span, arrivals);
-}
-
 // Returns the law that earlier spans gave for such remainders, if there is one.
 const LatencyLaw* SlotSummer::Learn(const Remainder& remainder) {
   const uint64_t key = Scatter(uint64_t{remainder.callee} << 32 | remainder.family);
   LatencyLaw* of_family = LawOf(key, remainder.weight, 0);
   LatencyLaw* of_kind = LawOf(Scatter(key + remainder.kind), remainder.weight, kFewestToLearnKind);
   for (LatencyLaw* law : {of_family, of_kind}) {
-    if (law != nullptr && !remainder.request->moved && !remainder.overlapped && !remainder.dropped)
-      law->Learn(remainder);
+    if (law != nullptr && !remainder.request->moved) law->Learn(remainder);
   }
   if (of_kind != nullptr && of_kind->fitted() >= kFewestForKind) return of_kind;
   return of_family != nullptr && of_family->fitted() > 0 ? of_family : nullptr;

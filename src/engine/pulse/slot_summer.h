@@ -3,11 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <optional>
 
+#include "engine/pairing/pairing.h"
 #include "engine/pulse/latency_law.h"
 #include "engine/pulse/remainders.h"
-#include "engine/pulse/rhythm.h"
 #include "engine/pulse/slots.h"
 #include "engine/pulse/time_summer.h"
 
@@ -28,17 +27,13 @@ class SlotSummer {
 
   const LatencyLaw* Learn(const Remainder& remainder);
   LatencyLaw* LawOf(uint64_t key, float weight, float fewest);
-  void FollowRhythm(SpanId span, std::span<const Exchange> requests, std::span<const float> arrivals);
   void EndSpan();
 
+  Pairing pairing_;
   RemainderFinder finder_;
   absl::flat_hash_map<ServiceId, TimeSummer> times_;  // by callee
   absl::flat_hash_map<uint64_t, Kind> kinds_;         // and families
   size_t laws_ = 0;
-  // Only an instance that holds too few of its own requests for a control needs this.
-  std::optional<Rhythm> rhythm_ = Rhythm();
-  float requests_ = 0;  // these fade
-  float moved_ = 0;
   Offset tick_ = 0;  // of the records' clock
 };
 

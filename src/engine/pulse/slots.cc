@@ -43,7 +43,6 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
   timed += other.timed;
   untimed_calls |= other.untimed_calls;
   uncounted_requests |= other.uncounted_requests;
-  untimed_pools |= other.untimed_pools;
   Merge(streams, other.streams, &CallStream::callee, [](CallStream& stream, const CallStream& more) {
     stream.totals += more.totals;
     Merge(stream.slots, more.slots, &Slot::first,

@@ -72,22 +72,12 @@ struct Served {
 struct SlotSum {
   float weight = 0;
   float score = 0;   // which is 0 on average
-  float late = 0;    // the scores of those that look late, which are never negative
   float excess = 0;  // milliseconds over the usual remainder
   float slower = 0;  // and over the usual time of the call itself
   float later = 0;   // and of the later calls that were taken off
   // Milliseconds over the usual time of all calls, each in full, whether or not they have remainders.
   float begun = 0;    // those that began in the slot
   float carried = 0;  // and those that were under way when it began
-  // Unlike a score, a rank among the usual times can only fall if a time gets shorter.
-  float rank = 0;
-  float call_score = 0;  // as `score`, for the call alone
-  float younger = 0;     // the score for a request that came a hold closer to the call than usual
-  // The control: those whose request's arrival the service's own holds moved.
-  float moved_shift = 0;  // what their scores would gain if each took a hold longer
-  float moved_late = 0;   // their scores for being late
-  float moved_early = 0;  // and for being early
-  float moved_rank = 0;
 
   SlotSum& operator+=(const SlotSum& other);
 };
@@ -95,14 +85,8 @@ struct SlotSum {
 // Sums over the same remainders, whatever their slots.
 struct StreamTotals {
   float weight = 0;
-  float full_shift = 0;   // what the scores would gain if each remainder took a hold longer
-  float whole_shift = 0;  // and what those of their whole latencies would, in the slots of the calls
-  float rank_shift = 0;   // and their ranks
-  float call_shift = 0;
-  float younger_shift = 0;
+  float full_shift = 0;  // what the scores would gain if each remainder took a hold longer
   float from_flows = 0;  // the part of `weight` that flow records timed
-  float explicable = 0;  // the most that they could gain by overlaps, and by ticks where there is no control
-  float controlled_shift = 0;  // the part of `full_shift` at instances that have a control
   // For the gain. Each of these is at most `weight`, and less where the remainders...
   float sure = 0;      // may belong to other requests,
   float focused = 0;   // are spread over slots,
@@ -111,13 +95,15 @@ struct StreamTotals {
   // Calls that came right after a reply from the same callee, and have no remainder of their own.
   float repeated = 0;   // on another connection
   float continued = 0;  // on the same one, as after a handshake
-  // All of the span's calls, as in Channel::Peer, and those of them that are in `begun` or long went without
-  // a reply.
+  // All of the span's calls, as in Channel::Peer, and those of them that are in `begun` or whose end is
+  // unknown, as they long went without a reply or had more than one.
   float turns = 0;
   float extra_turns = 0;
   float timed_turns = 0;
   float overdue_turns = 0;
   float unawaited_turns = 0;  // as in unawaited.h
+  float most_waits = 0;       // the calls, each times the requests that may have waited for it
+  float shown_requests = 0;   // of whole latencies: those whose answers are shown to be such
 
   StreamTotals& operator+=(const StreamTotals& other);
 };
@@ -135,7 +121,6 @@ struct SlotSums {
   double requests = 0;              // without the turns of handshakes
   double timed = 0;                 // those of them that are in the sums
   bool untimed_calls = false;       // as in Served
-  bool untimed_pools = false;       // even some of those to a callee that has a stream
   bool uncounted_requests = false;  // as in Served
   std::vector<CallStream> streams;  // by rising callee
 

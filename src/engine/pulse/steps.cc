@@ -96,7 +96,8 @@ bool Steps::IsAhead(ServiceId origin) const {
 
 std::optional<Steps::Proof> Steps::Prove(ServiceId origin, double threshold) const {
   for (const auto& [through, chain] : Find(origin).chains) {
-    if (chain.Weakest().statistic < threshold || !(through.empty() || RequestsAreKnown(chain.traces))) continue;
+    if (chain.Weakest().statistic < threshold || !(through.empty() || RequestsAreKnown(chain.traces)))
+      continue;
     Proof proof{.through = through};
     proof.record.set_threshold(threshold);
     if (!through.empty()) *proof.record.mutable_traces() = chain.traces;
@@ -108,8 +109,8 @@ std::optional<Steps::Proof> Steps::Prove(ServiceId origin, double threshold) con
 
 std::optional<pb::TestRecord::Part> Steps::Nearest(ServiceId origin) const {
   const auto& chains = Find(origin).chains;
-  const auto best =
-      std::ranges::max_element(chains, {}, [](const auto& entry) { return entry.second.Weakest().statistic; });
+  const auto best = std::ranges::max_element(
+      chains, {}, [](const auto& entry) { return entry.second.Weakest().statistic; });
   return best == chains.end() ? std::nullopt : std::optional(best->second.Weakest().Stored());
 }
 

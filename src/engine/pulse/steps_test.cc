@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "engine/pulse/held_answer.h"
+#include "engine/span/claim_key.h"
 
 namespace ripplemap {
 namespace {
@@ -23,73 +24,76 @@ pb::Tally TallyOf(int high_marks, int low_marks, int low_shams) {
   return stored;
 }
 
-double StatisticOf(const pb::Tally& tally) {
-  Steps steps;
-  steps.Add({.origin = kCallee, .via = kCallee}, tally);
-  return steps.Statistic(kCallee);
+pb::Evidence BetsOn(const pb::Tally& first, const std::vector<pb::Tally>& above = {},
+                    ServiceId via = kCallee) {
+  pb::Evidence evidence;
+  evidence.set_claim(ClaimOf(0, ClaimKind::kDepends, kBelow));
+  *evidence.mutable_tally() = first;
+  for (const pb::Tally& tally : above) {
+    pb::Evidence::Step& step = *evidence.add_steps();
+    step.set_service(via);
+    *step.mutable_tally() = tally;
+  }
+  evidence.mutable_traces()->set_clear_and_prompt(100);
+  return evidence;
 }
 
-TEST(Steps, AFewClearMarksWin) { EXPECT_GT(StatisticOf(TallyOf(6, 0, 90)), 14); }
+bool Prove(const std::vector<pb::Evidence>& all) {
+  Steps steps;
+  for (const pb::Evidence& evidence : all) steps.Add(evidence, 0);
+  return steps.Prove(kBelow, 14).has_value();
+}
+
+TEST(Steps, AFewClearMarksWin) { EXPECT_TRUE(Prove({BetsOn(TallyOf(6, 0, 90))})); }
 
 TEST(Steps, ShamsCannotWinWhereMarksGoMissing) {
-  EXPECT_LT(StatisticOf(TallyOf(0, 0, 1500)), 2);
-  EXPECT_LT(StatisticOf(TallyOf(40, 2, 1500)), 2);
+  EXPECT_FALSE(Prove({BetsOn(TallyOf(0, 0, 1500))}));
+  EXPECT_FALSE(Prove({BetsOn(TallyOf(40, 2, 1500))}));
 }
 
-TEST(Steps, AMinorityOfMarksCannotWin) { EXPECT_LT(StatisticOf(TallyOf(400, 600, 15'000)), 2); }
+TEST(Steps, AMinorityOfMarksCannotWin) { EXPECT_FALSE(Prove({BetsOn(TallyOf(400, 600, 15'000))})); }
 
-TEST(Steps, RelayedTrialsShowNoDirectStep) {
+TEST(Steps, AChainNeedsTheFullThresholdAtEachStep) {
+  const pb::Tally won = TallyOf(6, 0, 90);
+  const pb::Tally weak = TallyOf(3, 0, 45);
+  EXPECT_TRUE(Prove({BetsOn(won, {won, won})}));
+  EXPECT_FALSE(Prove({BetsOn(won, {won, {}})}));
+  EXPECT_FALSE(Prove({BetsOn(won, {weak, won})}));
+  EXPECT_FALSE(Prove({BetsOn(weak, {won, won})}));
+
+  pb::Evidence mistakable = BetsOn(won, {won});
+  mistakable.clear_traces();
+  EXPECT_FALSE(Prove({mistakable}));
+}
+
+TEST(Steps, TwoChainsLendEachOtherNoStep) {
+  const pb::Tally won = TallyOf(6, 0, 90);
+  EXPECT_TRUE(Prove({BetsOn(won, {{}}, 5), BetsOn({}, {won}, 5)}));
+  EXPECT_FALSE(Prove({BetsOn(won, {{}}, 5), BetsOn({}, {won}, 6)}));
+}
+
+TEST(Steps, EachChainAndEachFreshStartCountsAsATest) {
   Steps steps;
-  steps.Add({.origin = kBelow, .via = kCallee}, TallyOf(6, 0, 90));
-  EXPECT_GT(steps.Statistic(kBelow), 14);
-  EXPECT_FALSE(steps.IsShown(kBelow, 6) || steps.IsShown(kCallee, 6));
-}
-
-// Whether a won bet proves the edge, after 100 prompt shams and these others have come by two more steps.
-bool ProvesChain(std::vector<HeldAnswer::Steps> steps, uint32_t flags = 0, bool is_way = true) {
-  steps.resize(steps.size() + 100);
-  TraceCounts traces;
-  for (const HeldAnswer::Steps one : steps)
-    traces.Add({.passed = 2 * HeldAnswer::kOneStep | flags, .prompt = 1, .steps = one});
-  Steps all;
-  all.Add({.origin = kBelow, .via = kCallee, .traces = TraceCounts::Unpack(traces.Packed())},
-          TallyOf(6, 0, 90));
-  return all.Proves(kBelow, 13, [&](ServiceId) { return is_way; });
-}
-
-TEST(Steps, AChainNeedsRealHoldsAtEachStep) {
-  const HeldAnswer::Steps both{.stopped = 3};
-  const HeldAnswer::Steps top{.stopped = 1};
-  EXPECT_TRUE(ProvesChain({both, both}));
-  EXPECT_FALSE(ProvesChain({}));
-  EXPECT_FALSE(ProvesChain({top, top, top, top}));
-  EXPECT_FALSE(ProvesChain({both, both, {.lost = 2, .went_on = 2}}));
-  EXPECT_FALSE(ProvesChain({both, both}, 0, false));
-  EXPECT_FALSE(ProvesChain({both, both}, HeldAnswer::kMistakable));
-
-  std::vector<HeldAnswer::Steps> by_chance(100, {.lost = 1, .lagging = 1});
-  by_chance.insert(by_chance.end(), 4, both);
-  EXPECT_FALSE(ProvesChain(by_chance));
-}
-
-TEST(Steps, TailsShowAStepForAWhileAndProveNothing) {
-  Steps steps;
-  steps.Add({.origin = kCallee, .via = kCallee, .on_tails = true}, TallyOf(6, 0, 90));
-  EXPECT_EQ(steps.Statistic(kCallee), 0);
-  steps.Review(0, kDay);
-  EXPECT_TRUE(steps.IsShown(kCallee, 10));
-  steps.Review(kDay + 1, kDay);
-  EXPECT_FALSE(steps.IsShown(kCallee, 10));
-}
-
-TEST(Steps, EachFreshStartCountsAsATest) {
-  Steps steps;
-  steps.Add({.origin = kCallee, .via = kCallee}, TallyOf(1, 0, 15));
-  EXPECT_EQ(steps.Review(0, kDay), 1);
+  steps.Add(BetsOn(TallyOf(1, 0, 15)), 0);
+  steps.Add(BetsOn({}, {TallyOf(1, 0, 15)}), 0);
+  EXPECT_EQ(steps.Review(0, kDay), 2);
+  steps.Add(BetsOn(TallyOf(0, 100, 1500)), 1);
   EXPECT_EQ(steps.Review(1, kDay), 0);
-  steps.Add({.origin = kCallee, .via = kCallee}, TallyOf(0, 100, 1500));
+  steps.Add(BetsOn(TallyOf(6, 0, 90)), 2);
   EXPECT_EQ(steps.Review(2, kDay), 1);
-  EXPECT_EQ(steps.Statistic(kCallee), 0);
+  EXPECT_TRUE(steps.Prove(kBelow, 14));
+}
+
+// A silent host holds up the count of the requests, but not the evidence.
+TEST(Steps, AGainCountsCallsAndRequestsOfTheSameSpans) {
+  Steps steps;
+  pb::Evidence evidence = BetsOn(TallyOf(6, 0, 90));
+  evidence.set_requests(50);
+  for (SpanId span = 0; span < 40; ++span) steps.Add(evidence, span);
+  for (const SpanId span : {1, 2, 30}) {
+    steps.CountRequests(span, 100);
+    EXPECT_EQ(steps.Gain(kBelow), 0.5);
+  }
 }
 
 TEST(HeldAnswers, MalformedOnesAreLeftOut) {

@@ -7,23 +7,15 @@
 namespace ripplemap {
 namespace {
 
-constexpr float kLateMemory = 0.8;  // for each slot
-constexpr float kFade = 0.998;      // for each span
+constexpr float kFade = 0.998;  // for each span
 constexpr float kLongestHoldMs = 3;
 constexpr float kHoldsOfCall = 2;
 
 }  // namespace
 
 StreamView::StreamView(const CallStream& stream, StreamPast& past)
-    : stream_(stream),
-      past_(past),
-      fullest_(1 + 2 * past.totals.weight / std::max(past.spans, 1.F) / int{kSlotsPerSpan}) {
-  for (const auto& [slot, sum] : stream.slots) {
-    slots_[slot] = sum;
-    busy_[slot] = true;
-    scores_ += sum.score;
-    squared_scores_ += double{sum.score} * sum.score;
-  }
+    : stream_(stream), fullest_(1 + 2 * past.totals.weight / std::max(past.spans, 1.F) / int{kSlotsPerSpan}) {
+  for (const auto& [slot, sum] : stream.slots) slots_[slot] = sum;
   const StreamTotals lately = Added(past.totals, stream.totals);
   const float for_untimed = stream.totals.timed_turns > 0 ? lately.turns / lately.timed_turns : 1;
   around_by_holds_ = kHoldsOfCall * for_untimed * most_by_holds();
@@ -33,8 +25,6 @@ StreamView::StreamView(const CallStream& stream, StreamPast& past)
   past.totals += stream.totals;
   ++past.spans;
   for (size_t slot = 2; slot + 1 < slots_.size(); ++slot) {
-    past.usual_late += (1 - kLateMemory) * (slots_[slot - 2].late + 1e-9F - past.usual_late);
-    usual_late_[slot] = past.usual_late;
     around_[slot] = for_untimed * (slots_[slot - 1].carried + slots_[slot - 1].begun + slots_[slot].begun +
                                    slots_[slot + 1].begun);
   }

@@ -10,7 +10,6 @@ namespace ripplemap {
 struct StreamPast {
   StreamTotals totals;
   float spans = 0;
-  float usual_late = 0;
 };
 
 // One span of a stream, as all tests of it read it.
@@ -18,19 +17,12 @@ class StreamView {
  public:
   using BySlot = std::array<float, kSlotsPerSpan>;
 
-  // Adds the span to `past`, of which the view copies the earlier state. Keeps `stream`.
+  // Adds the span to `past`. Keeps `stream`.
   StreamView(const CallStream& stream, StreamPast& past);
 
   const CallStream& stream() const { return stream_; }
   const StreamTotals& totals() const { return stream_.totals; }
-  const StreamPast& past() const { return past_; }
   const SlotSum& operator[](size_t slot) const { return slots_[slot]; }
-  // The slots that have any sums, and their scores added up.
-  const std::bitset<kSlotsPerSpan>& busy() const { return busy_; }
-  double scores() const { return scores_; }
-  double squared_scores() const { return squared_scores_; }
-  // The recent level of SlotSum::late, from slots that no pulse in this one can have reached.
-  float UsualLate(size_t slot) const { return usual_late_[slot]; }
 
   // In estimates of the gain, a slot counts for no more than this weight, so that a rush can't widen them.
   float Damping(size_t slot) const { return fullest_ / std::max(fullest_, slots_[slot].weight); }
@@ -44,13 +36,8 @@ class StreamView {
 
  private:
   const CallStream& stream_;
-  StreamPast past_;
   float fullest_;
   std::array<SlotSum, kSlotsPerSpan> slots_{};
-  std::bitset<kSlotsPerSpan> busy_;
-  double scores_ = 0;
-  double squared_scores_ = 0;
-  BySlot usual_late_{};
   BySlot around_{};
   float around_by_holds_ = 0;
 };

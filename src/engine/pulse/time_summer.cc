@@ -1,5 +1,7 @@
 #include "engine/pulse/time_summer.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace ripplemap {
@@ -22,6 +24,20 @@ void TimeSummer::Add(const Channel& channel, std::span<const Exchange> exchanges
     return std::clamp(static_cast<int>((time - static_cast<float>(first_slot_at)) / kSlotUs), 0,
                       kSlotsPerSpan - 1);
   };
+  // Headers or TLS tickets can come ahead of the message that the client waits for.
+  std::vector<bool> ends_exchange(channel.replies.size());
+  for (const Exchange& exchange : exchanges) {
+    if (exchange.reply != Exchange::kNoReply) ends_exchange[exchange.reply] = true;
+  }
+  absl::flat_hash_set<std::pair<uint16_t, uint16_t>> answered;
+  for (size_t i = 0; i < channel.replies.size(); ++i) {
+    const std::pair connection(channel.replies[i].peer, channel.replies[i].connection);
+    if (ends_exchange[i]) {
+      answered.insert(connection);
+    } else if (answered.contains(connection)) {
+      ++totals.overdue_turns;
+    }
+  }
   for (const Exchange& exchange : exchanges) {
     if (exchange.end == Exchange::kNever) {
       totals.overdue_turns +=

@@ -13,7 +13,7 @@ namespace {
 
 // Each rises when a release changes what a slot, or such a message, means.
 constexpr uint32_t kLogMethod = 2;
-constexpr uint32_t kSumsMethod = 9;
+constexpr uint32_t kSumsMethod = 10;
 constexpr int kNumbersPerMark = 4;
 
 using SlotSet = std::bitset<kSlotsPerSpan>;
@@ -147,7 +147,6 @@ std::string Pack(const SlotSums& sums) {
   packed.set_requests(static_cast<float>(sums.requests));
   packed.set_timed(static_cast<float>(sums.timed));
   packed.set_untimed_calls(sums.untimed_calls);
-  packed.set_untimed_pools(sums.untimed_pools);
   packed.set_uncounted_requests(sums.uncounted_requests);
   for (const CallStream& stream : sums.streams) Pack(stream, *packed.add_streams());
   return packed.SerializeAsString();
@@ -159,6 +158,11 @@ void NoteUntimedCalls(std::string& packed) {
   more.AppendToString(&packed);
 }
 
+bool AreSumsOfThisRelease(std::string_view bytes) {
+  pb::PackedSums packed;
+  return Parse(bytes, kSumsMethod, packed);
+}
+
 std::optional<SlotSums> UnpackSums(std::string_view bytes) {
   pb::PackedSums packed;
   if (!Parse(bytes, kSumsMethod, packed) || !AreFinite(std::array{packed.requests(), packed.timed()}))
@@ -166,7 +170,6 @@ std::optional<SlotSums> UnpackSums(std::string_view bytes) {
   SlotSums sums{.requests = packed.requests(),
                 .timed = packed.timed(),
                 .untimed_calls = packed.untimed_calls(),
-                .untimed_pools = packed.untimed_pools(),
                 .uncounted_requests = packed.uncounted_requests()};
   for (const pb::PackedSums::Stream& one : packed.streams()) {
     std::optional<CallStream> stream = Unpack(one);

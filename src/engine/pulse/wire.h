@@ -19,4 +19,7 @@ void NoteUntimedCalls(std::string& packed);
 std::optional<PulseLog> UnpackLog(std::string_view bytes);
 std::optional<SlotSums> UnpackSums(std::string_view bytes);
 
+// Those of others can't be unpacked.
+bool AreSumsOfThisRelease(std::string_view bytes);
+
 }  // namespace ripplemap

@@ -19,8 +19,10 @@ void CheckSteps(const pb::TestRecord& record) {
                 record.through_size() + 1, record.parts_size());
   }
   for (const pb::TestRecord::Part& part : record.parts()) {
-    if (part.bet() != pb::TestRecord::RIPPLE || part.weight() != 0 || !(part.threshold() >= record.threshold()))
-      throw Error("experiment {}: \"{}\" was not tested at the full threshold", record.experiment(), part.name());
+    if (part.bet() != pb::TestRecord::RIPPLE || part.weight() != 0 ||
+        !(part.threshold() >= record.threshold()))
+      throw Error("experiment {}: \"{}\" was not tested at the full threshold", record.experiment(),
+                  part.name());
     if (!MarksAgree(Tally(part.tally())))
       throw Error("experiment {}: too few marks bear out \"{}\"", record.experiment(), part.name());
   }
@@ -37,7 +39,8 @@ double RecomputeStatistic(const pb::TestRecord& record) {
   }
   if (record.parts().empty() && !record.grounds().empty()) return 0;
   if (record.parts().empty()) throw Error("experiment {} has no evidence", record.experiment());
-  if (record.format() >= kFirstFormatWithSteps && record.kind() == "depends" && record.outcome() == "confirmed")
+  if (record.format() >= kFirstFormatWithSteps && record.kind() == "depends" &&
+      record.outcome() == "confirmed")
     CheckSteps(record);
   constexpr double kRounding = 1e-6;
   std::vector<WeightedStatistic> weighted;

@@ -92,6 +92,25 @@ TEST_F(Verifying, AGainsIntervalIsComputedAgain) {
   EXPECT_EQ(Failure(), "an end of its gain errs with a chance of 0.5");
 }
 
+TEST_F(Verifying, AChainNeedsEachStepAtTheFullThresholdAndItsTraces) {
+  edge_.set_kind("depends");
+  test_.set_kind("depends");
+  test_.set_format(kTestRecordFormat);
+  test_.mutable_parts(0)->set_threshold(test_.threshold());
+  EXPECT_EQ(Failure(), "");
+  test_.add_through("x");
+  EXPECT_THAT(Failure(), HasSubstr("has 2 steps, and the evidence of 1"));
+  pb::TestRecord::Part& step = *test_.add_parts();
+  step = test_.parts(0);
+  EXPECT_THAT(Failure(), HasSubstr("too few requests were traced"));
+  test_.mutable_traces()->set_clear_and_prompt(10);
+  EXPECT_EQ(Failure(), "");
+  step.mutable_tally()->set_counts(0, 4);
+  EXPECT_THAT(Failure(), HasSubstr("below its threshold"));
+  step.set_threshold(5);
+  EXPECT_THAT(Failure(), HasSubstr("not tested at the full threshold"));
+}
+
 TEST_F(Verifying, WaitsNeedsATestOfItsOwn) {
   edge_.mutable_waits()->set_experiment("e-1");
   EXPECT_EQ(Run().claims(1).failure(), "its test confirmed a calls b");

@@ -149,8 +149,8 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
 }
 
 // For the start of a server's message. Only the first after a request is surely needed by the client. Any
-// other may be a goodbye, whatever its length, and so may an alert that follows the client's own. A client that
-// has closed the connection may be waiting for nothing at all.
+// other may be a goodbye, whatever its length, and so may an alert that follows the client's own. A client
+// that has closed the connection may be waiting for nothing at all.
 RIPPLE_INLINE bool MayBeServersGoodbye(const struct Visit* visit, const struct Flow* flow) {
   if (flow->fins & kClientFin) return true;
   if (visit->first) return false;

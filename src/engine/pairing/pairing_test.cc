@@ -1,0 +1,131 @@
+#include "engine/pairing/pairing.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace ripplemap {
+namespace {
+
+// A client and a server take turns on one connection.
+class Talk : public testing::Test {
+ protected:
+  Micros Between(Micros least, Micros most) { return std::uniform_int_distribution(least, most)(random_); }
+
+  // Returns when the server gets the message.
+  Micros Client(Micros at) {
+    Channel& channel = ChannelAt(at);
+    channel.requests.push_back(MessageAt(at));
+    if (!holds_ || random_() % 50 != 0) return at;
+    channel.pulsed.push_back({.at = MessageAt(at).at, .coin = {.marked = true, .held_us = 2500}});
+    return at + 2500;
+  }
+  Micros Server(Micros at, bool watched = true) {
+    ChannelAt(at).replies.push_back(MessageAt(at));
+    ChannelAt(at).replies.back().name = watched ? 1 : 0;
+    return at;
+  }
+
+  // `turn` is given the time at which the last one ended, and returns that of its own end.
+  void Repeat(const auto& turn) {
+    for (Micros now = 1; now < kMinute;) now = turn(now);
+  }
+
+  // Of the watched messages.
+  double ShareShown() {
+    Pairing pairing;
+    double watched = 0;
+    double shown = 0;
+    for (auto& [span, channel] : spans_) {
+      std::ranges::stable_sort(channel.requests, {}, &Message::at);
+      std::ranges::stable_sort(channel.replies, {}, &Message::at);
+      const std::vector<Standing> standings = pairing.Add(channel, span);
+      for (size_t i = 0; i < standings.size(); ++i) {
+        watched += channel.replies[i].name;
+        shown += standings[i] == Standing::kAnswer ? channel.replies[i].name : 0;
+      }
+    }
+    spans_.clear();
+    return shown / watched;
+  }
+
+  bool holds_ = true;
+  uint16_t port_ = 1;
+
+ private:
+  Channel& ChannelAt(Micros at) {
+    return spans_.try_emplace(SpanOf(at), Channel{.peers = {{}}}).first->second;
+  }
+  Message MessageAt(Micros at) const {
+    return {.at = static_cast<Offset>(at % kSpanLength), .connection = port_};
+  }
+
+  std::mt19937 random_{1};
+  std::map<SpanId, Channel> spans_;
+};
+
+TEST_F(Talk, ANewConnectionsAnswerNeedsNoHolds) {
+  holds_ = false;
+  Repeat([&](Micros now) {
+    ++port_;
+    return Server(Client(now + 100) + Between(1000, 50'000));
+  });
+  EXPECT_GT(ShareShown(), 0.99);
+}
+
+TEST_F(Talk, APooledConnectionIsShownByItsPauses) {
+  holds_ = false;
+  Repeat([&](Micros now) { return Server(Client(now + Between(2000, 100'000)) + Between(1000, 20'000)); });
+  EXPECT_GT(ShareShown(), 0.95);
+}
+
+TEST_F(Talk, AClosedLoopIsShownOnlyByHolds) {
+  for (const bool holds : {false, true}) {
+    holds_ = holds;
+    Repeat([&](Micros now) { return Server(Client(now + 100) + Between(10'000, 12'000)); });
+    EXPECT_NEAR(ShareShown(), holds ? 1 : 0, 0.1);
+  }
+}
+
+TEST_F(Talk, APushIsNoAnswerToAnAcknowledgement) {
+  for (const auto& [least, most] : {std::pair{100, 200}, {500, 9000}, {8000, 8500}}) {
+    for (const Micros longest_period : {10'200, 200'000}) {
+      Server(0);
+      Repeat([&, from = least, to = most](Micros now) {
+        Client(now + Between(from, to));
+        return Server(now + Between(10'000, longest_period));
+      });
+      EXPECT_EQ(ShareShown(), 0) << least << " " << longest_period;
+    }
+  }
+}
+
+TEST_F(Talk, APushIsNoAnswerToAHeartbeat) {
+  for (const Micros beat : {3000, 30'000, 300'000}) {
+    Repeat([&](Micros now) { return Client(now + Between(1, 2 * beat)); });
+    Repeat([&](Micros now) { return Server(now + Between(1, 60'000)); });
+    EXPECT_LT(ShareShown(), 0.002) << beat;
+  }
+}
+
+TEST_F(Talk, ANoticeAfterAnAcknowledgedAnswerIsNoAnswer) {
+  Repeat([&](Micros now) {
+    const Micros answered = Server(Client(now + Between(2000, 100'000)) + 500, false);
+    Client(answered + 200);
+    return Server(answered + Between(4000, 4500));
+  });
+  EXPECT_EQ(ShareShown(), 0);
+}
+
+TEST_F(Talk, ASubscriberDoesNotPassForALoopThatLooksLikeIt) {
+  for (; port_ < 10; ++port_)
+    Repeat([&](Micros now) { return Server(Client(now + 100) + Between(10'000, 11'000), false); });
+  Repeat([&](Micros now) {
+    Client(now + 100);
+    return Server(now + Between(10'100, 11'100));
+  });
+  EXPECT_LT(ShareShown(), 0.02);
+}
+
+}  // namespace
+}  // namespace ripplemap
