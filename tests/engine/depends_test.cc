@@ -179,7 +179,10 @@ TEST(Depends, BoundsNoPairOfLoopsInStepWithACommit) {
 }
 
 TEST(Depends, StaysWhileOnlySlowRequestsWait) {
-  const Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"only-reports-wait"});
+  Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"only-reports-wait"});
+  // Held replies prove the first hour's wait only if the answer follows promptly.
+  auto& caller = *std::ranges::find(mesh.services, "only-reports-wait-a", &Service::name);
+  caller.endpoints.at(0).steps.back() = WorkStep{0.3, 0.3};
   EXPECT_THAT(Pulse(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
 }
 

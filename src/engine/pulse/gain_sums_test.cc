@@ -22,7 +22,8 @@ struct Scene {
 
   CallStream StreamOf(ServiceId callee, const PulseTrials& trials) const {
     // No time is known to be whole, so only counts bound the ways through others.
-    CallStream stream{.callee = callee, .totals = {.turns = kRequests}};
+    CallStream stream{.callee = callee,
+                      .totals = {.turns = kRequests, .most_waits = kRequests, .shown_requests = kRequests}};
     if (callee == kNoService) return stream;
     StreamTotals& totals = stream.totals;
     totals.weight = totals.full_shift = totals.sure = totals.focused = totals.unshared = kRequests;

@@ -24,6 +24,7 @@ float UnawaitedShare(std::span<const Exchange> requests, std::span<const Exchang
 
 float MostWaiters(std::span<const Exchange> requests, std::span<const Exchange> calls, float until) {
   constexpr float kNearlyAll = 0.9;
+  constexpr float kNoise = 2.8;  // two standard errors, as each overlap counts for both of its requests
   std::vector<float> starts;
   std::vector<float> ends;
   float usually_open = 0;
@@ -51,7 +52,7 @@ float MostWaiters(std::span<const Exchange> requests, std::span<const Exchange> 
   if (replies == 0) return 1;
   if (replies < kNearlyAll * static_cast<float>(starts.size())) return 1 + at_replies / replies;
   // Some join a call that is under way. Others fill a batch, of which half is usually open.
-  const auto beyond = [&](float usual) { return at_replies - usual - std::sqrt(usual); };
+  const auto beyond = [&](float usual) { return at_replies - usual - kNoise * std::sqrt(usual); };
   const float beyond_chance = std::max(beyond(at_starts), 2 * beyond(replies * usually_open));
   return 1 + std::clamp(beyond_chance, 0.F, at_replies) / replies;
 }

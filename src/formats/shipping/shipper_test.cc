@@ -54,6 +54,8 @@ ChannelRecord Exchanges(bool inbound, int other_host, int count, bool awaited = 
                                                : 250) +
                                     i % 7,
                               .name = static_cast<uint32_t>(i)});
+    // Nothing is held here, so only a new connection shows that a message is a request.
+    if (inbound) record.requests.back().connection = record.replies.back().connection = i;
   }
   return record;
 }
