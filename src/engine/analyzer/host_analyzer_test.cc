@@ -1,6 +1,7 @@
 #include "engine/analyzer/host_analyzer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <tbb/task_arena.h>
 
 #include <functional>
@@ -15,6 +16,7 @@ namespace {
 
 constexpr ClaimKey kCall = ClaimOf(kFront, ClaimKind::kCalls, kStore);
 constexpr ClaimKey kWait = ClaimOf(kFront, ClaimKind::kWaits, kStore);
+constexpr ClaimKey kDependency = ClaimOf(kFront, ClaimKind::kDepends, kStore);
 constexpr double kProof = 20;
 constexpr double kNoProof = 5;
 
@@ -195,9 +197,8 @@ TEST_F(Analyzing, AMessageThatFollowsTheAnswerUnaskedIsNoAnswer) {
 
 // Each call polls for an update, which is pushed to a subscriber that acknowledged the last.
 TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
-  const ClaimKey depends = WithKind(kCall, ClaimKind::kDepends);
   traffic_ = {.requests_per_s = 100, .least_gap = 5000, .server_flips = true, .hold = kLongHold};
-  EXPECT_GT(Run(20)[depends], kProof);
+  EXPECT_GT(Run(20)[kDependency], kProof);
 
   analyzer_ = {};
   traffic_.calls_follow_requests = false;
@@ -212,7 +213,49 @@ TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
   auto highest = Run(20);
   EXPECT_GT(highest[kCall], kProof);
   EXPECT_LT(highest[kWait], kNoProof);
-  EXPECT_LT(highest[depends], kNoProof);
+  EXPECT_LT(highest[kDependency], kNoProof);
+}
+
+// The client asks both services at once, and closes both connections when the neighbour has answered.
+TEST_F(Analyzing, FlowRecordsProveNoWaitWhileANeighbourHasAConnectionOpen) {
+  for (const bool has_neighbour : {false, true}) {
+    analyzer_ = {};
+    traffic_ = {.requests_per_s = 100, .least_gap = 10'000, .server_flips = true, .hold = kLongHold};
+    change_ = [&](HostSpan span) {
+      span.sensor = Sensor::kConnections;
+      for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
+      for (ReplyTrial& trial : span.reply_trials) trial.after = 800;
+      if (!has_neighbour) return span;
+      span.channels.push_back(span.channels[0]);
+      span.channels.back().service = kSide;
+      for (Message& request : span.channels.back().requests) request.at -= 50;
+      return span;
+    };
+    EXPECT_EQ(Run(20)[kDependency] > kNoProof, !has_neighbour);
+  }
+}
+
+using KnownIssue = Analyzing;
+
+// A timer sends the answer. The reply sets off a background write, which is never held, and ends at that
+// tick.
+TEST_F(KnownIssue, AWriteThatEndsOnTheAnswersTickIsNoWait) {
+  traffic_ = {.requests_per_s = 100, .least_gap = 20'000, .server_flips = true, .hold = kLongHold};
+  change_ = [](HostSpan span) {
+    const auto later = [](std::vector<Message> messages, Offset by) {
+      for (Message& message : messages) message.at += by;
+      return messages;
+    };
+    Channel writes = span.channels[1];
+    writes.service = kNames;
+    writes.requests = later(span.channels[1].replies, 100);
+    writes.replies = later(span.channels[1].requests, 10'000);
+    span.channels[0].replies = later(writes.replies, 50);
+    span.channels.push_back(writes);
+    return span;
+  };
+  const double statistic = Run(100)[kDependency];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(statistic, kProof), "statistic");
 }
 
 // Another request comes on the connection while a timer's answer oversleeps.

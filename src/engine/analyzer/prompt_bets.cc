@@ -187,8 +187,10 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
     const Exchange& exchange = *traced[i].exchange;
     const TimedChannel::Tried* flip = sources[i]->FlipOn(exchange.reply);
+    // A client may keep the connection open until the neighbour has answered, so its end shows no answer.
+    const bool unshown = of_connections_ && shared_ && sequels[i].beside_neighbour;
     Call call{.reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
-              .answer = answer.name,
+              .answer = unshown ? kNameOfUnshown : answer.name,
               .caller = request.service,
               .callee = traced[i].service,
               .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,

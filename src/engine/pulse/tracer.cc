@@ -186,6 +186,10 @@ class Tracer::Sweep {
     sequel.contested = sequels_[cause.node].contested ||
                        (open_.size() > 1 && traced_[call.node].exchange->overlaps) ||
                        open_.size() > kMostOpenToSearch || std::ranges::any_of(open_, may_call);
+    const auto is_neighbours = [&](int request) {
+      return traced_[request].service != traced_[node.thread].service;
+    };
+    sequel.beside_neighbour = open_.size() > kMostOpenToSearch || std::ranges::any_of(open_, is_neighbours);
     if (node.parent == kNone) return;
     Node& parent = nodes_[node.parent];
     ++parent.pending;

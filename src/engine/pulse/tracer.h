@@ -44,6 +44,7 @@ struct Sequel {
   bool unproved = false;                    // by way of a callee that is not known to stop the work
   bool passed = false;                      // the request may have taken a later step while the call was out
   bool contested = false;                   // another request could have made the call
+  bool beside_neighbour = false;            // a request to another service was open when it began
   bool has_later = false;                   // later calls lie between the reply and the answer
   bool mistakable = false;  // and they may be another request's, which ends together with this one
   bool overtaken = false;   // the answer may have left before all that it set off had ended
