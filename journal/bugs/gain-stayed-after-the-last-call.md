@@ -10,8 +10,8 @@ State: fixed
 
 **Fix.** Calls are counted in every span. Once they have ended, spans without trials count in full, since there is nothing to hold. An edge whose chain has fallen silent is stale after as long as its proof took.
 
-**What failed.** Counting every span that has no calls would lower the gain of a rare call whenever its callee rests.
+**What failed.** Counting every span that has no calls would lower the gain of a rare call whenever its callee rests. The first fix passed its test and failed on real processes: the calls ended in the middle of a stretch, whose count then looked too noisy to differ from 0.
 
 **Cost.** None.
 
-**Test.** `Following.TheGainFallsWhenTheLastCallsEndAndRisesWhenTheyReturn`.
+**Test.** `Following.TheGainFallsWhenTheLastCallsEndAndRisesWhenTheyReturn` and `TheGainFallsWhereverInAStretchTheCallsEnd`.

@@ -152,6 +152,17 @@ TEST_F(Following, TheGainFallsWhenTheLastCallsEndAndRisesWhenTheyReturn) {
   EXPECT_NEAR(Pass(2 * kMinute).value().estimate, 1, 0.2);
 }
 
+TEST_F(Following, TheGainFallsWhereverInAStretchTheCallsEnd) {
+  for (int spans = 3; spans < 16; ++spans) {
+    dependent_.Forget(kCallee);
+    HoldReplies(dependent_);
+    scene_.cached = false;
+    Pass(spans * kSpanLength);
+    scene_.cached = true;
+    EXPECT_LT(Pass(2 * kMinute).value().estimate, 0.05) << spans;
+  }
+}
+
 TEST_F(Following, TheIntervalHoldsWhenRequestsShareACall) {
   scene_.sharers = 3;
   HoldReplies(dependent_);

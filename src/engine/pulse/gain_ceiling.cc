@@ -11,7 +11,8 @@ constexpr double kMostOverdue = 0.001;
 constexpr double kFewestSeen = 0.7;    // of A's requests
 constexpr double kSignOfEffect = 2.5;  // standard errors
 constexpr double kSpreadsOfCount = 3.5;
-constexpr double kDriftOfMix = 1.02;  // the kinds of requests come in waves that outlast a span
+constexpr double kFewestMissed = 100;  // calls, for them to have ended
+constexpr double kDriftOfMix = 1.02;   // the kinds of requests come in waves that outlast a span
 
 // The standard error of some calls for each request. Few requests may all have happened to make the same
 // number.
@@ -235,6 +236,10 @@ bool GainCeiling::CallsDiffer(const GainCeiling& other) const {
     const auto [fewer, more] = std::minmax({one.ratio(), two.ratio()});
     return more - fewer > kGainSlack * more + kSpreadsOfCount * (SpreadOf(one) + SpreadOf(two));
   };
+  // The spans in which the calls ended make the other's count look noisy.
+  const Counts& before = other.counts_;
+  if (IsIdle() && (before.direct + before.through) * direct_calls_.exposure() > kFewestMissed * before.seen)
+    return true;
   return differ(direct_calls_, other.direct_calls_) || differ(through_calls_, other.through_calls_);
 }
 

@@ -68,7 +68,7 @@ bool GainMeter::Advance(Micros now) {
          HighEnd(recent_.ceiling().Terms(GainCeiling::Of::kSingleHolds, ways_)) < read(before).low)));
   settled_ += std::exchange(recent_, {});
   recent_since_ = now;
-  if (!changed) return true;
+  if (!changed && !(idle && before.empty() && !idle_)) return true;
   earlier_ = settled_ = {};
   steady_since_ = now;
   idle_ = idle;
