@@ -89,9 +89,9 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
   }
   if (reply.settings_lost()) {
     fmt::print(
-        "No server remembered the lost cluster's newest settings: look at `ripplemap status`, and set again "
-        "any "
-        "budget or pause that is missing.\n");
+        "No server remembered the lost cluster's newest settings, so experiments are paused. Look at "
+        "`ripplemap "
+        "status`, set again any budget or exemption that is missing, and run `ripplemap resume`.\n");
   }
   if (!reply.catalog_lost()) return;
   fmt::print(
@@ -120,7 +120,10 @@ void RunRestore(const BackupOptions& options) {
   } else if (options.without_backup) {
     fmt::print("The cluster has nothing to mend, and stays at version {}.\n", reply.version());
   } else {
-    fmt::print("The cluster has all that the backup holds, and stays at version {}.\n", reply.version());
+    fmt::print(
+        "The cluster has all that the backup holds, and stays at version {}. Expired versions come back only "
+        "in a new cluster.\n",
+        reply.version());
   }
   WarnOfLosses(reply);
 }

@@ -1,6 +1,7 @@
 #include "clients/kubernetes/estate.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "clients/kubernetes/testing/samples.h"
 
@@ -298,6 +299,9 @@ TEST_F(EstateTest, ANodesGatewaysDependOnItsNetworkPlugin) {
   const pb::SourceHost host = Take().hosts().at(0);
   EXPECT_THAT(host.gateways(), ElementsAre("10.1.77.64"));
   EXPECT_THAT(host.pod_ranges(), IsEmpty());
+  Put("Node", Annotated(Annotated(node, "10.0.0.1/24", "projectcalico.org/IPv4Address"), "vxlan",
+                        "flannel.alpha.coreos.com/backend-type"));
+  EXPECT_THAT(Take().hosts().at(0).pod_ranges(), ElementsAre("10.1.5.0/24"));
 }
 
 TEST_F(EstateTest, ANamedClusterPrefixesItsNamesAndASilentNodeIsInDoubt) {
@@ -316,6 +320,107 @@ TEST_F(EstateTest, ANamedClusterPrefixesItsNamesAndASilentNodeIsInDoubt) {
   EXPECT_NE(Take().hosts().at(0).doubt(), "");
   Remove("Node", "node1");
   EXPECT_THAT(Take().gone_hosts(), ElementsAre("west/node1"));
+}
+
+class FailingOver : public EstateTest {
+ protected:
+  void FailOver() {
+    Take(0);
+    pb::Leases known;
+    for (const auto& [name, workload] : std::exchange(workloads_, {})) *known.add_workloads() = workload;
+    for (const auto& [id, instance] : instances_) *known.add_instances() = instance;
+    estate_.emplace(Cluster(), known);
+    Put("Namespace", Named("shop", ""));
+  }
+  static Object Released() {
+    Object pod = PodOf("orders", "sick");
+    pod["metadata"]["labels"]["app"] = "debug";
+    pod["metadata"].erase("ownerReferences");
+    pod["metadata"]["generateName"] = "orders-7d9f8-";
+    return pod;
+  }
+
+  const Object exempt_ = Annotated(SampleDeployment("orders"), "exempt");
+};
+
+TEST_F(FailingOver, APodThatWasReleasedUnseenHasItsOriginsLimits) {
+  Put("Pod", Released());
+  EXPECT_EQ(BudgetOf("shop/orders-released"), -1);
+  EXPECT_THAT(workloads_["shop/orders-released"].origins(), ElementsAre("shop/orders"));
+  Put("Deployment", exempt_);
+  EXPECT_EQ(BudgetOf("shop/orders-released"), 0);
+}
+
+TEST_F(FailingOver, APodKeepsTheExemptionOfAMakerThatIsGone) {
+  for (const Object& pod : {PodOf("orders", "sick"), Released()}) {
+    Put("Deployment", exempt_);
+    Put("Pod", PodOf("orders", "sick"));
+    for (int term = 0; term < 3; ++term) {
+      FailOver();
+      Put("Pod", pod);
+      Take(0);
+      EXPECT_EQ(BudgetOf(instances_["sick"].workload()), 0);
+    }
+  }
+}
+
+TEST_F(FailingOver, AnExemptionThatWasLiftedBetweenTwoLeadersIsLifted) {
+  Put("Deployment", exempt_);
+  Put("Pod", PodOf("orders", "a"));
+  FailOver();
+  Put("Deployment", SampleDeployment("orders"));
+  Put("Pod", PodOf("orders", "a"));
+  EXPECT_EQ(BudgetOf("shop/orders"), -1);
+}
+
+TEST_F(EstateTest, WhatACustomResourceOwnsIsOnlyWatchedUntilItHasABudgetOfItsOwn) {
+  Object owned = MadeBy(SampleDeployment("queue"), "Kafka", "main");
+  owned["metadata"]["ownerReferences"][0]["apiVersion"] = "kafka.example.io/v1";
+  Object pod = PodOf("orders", "a");
+  pod["metadata"]["ownerReferences"][0]["apiVersion"] = "apps/v1";
+  Put("Deployment", owned);
+  Put("Pod", pod);
+  Take(0);
+  EXPECT_TRUE(workloads_["shop/queue"].watched_only());
+  EXPECT_FALSE(workloads_.at("shop/orders").watched_only());
+  Put("Deployment", Annotated(owned, "full"));
+  Take(0);
+  EXPECT_FALSE(workloads_["shop/queue"].watched_only());
+}
+
+TEST_F(EstateTest, OnePodsShortLongestRequestDoesNotReplaceAnothersDefault) {
+  Put("Pod", Annotated(PodOf("orders", "a"), "2ms", "ripplemap.io/longest-request"));
+  Take(0);
+  EXPECT_EQ(workloads_["shop/orders"].longest_request_ms(), 2);
+  Put("Pod", PodOf("orders", "b"));
+  Take(0);
+  EXPECT_EQ(workloads_["shop/orders"].longest_request_ms(), 0);
+}
+
+TEST(StartOf, IsWhenAPodThatWaitedFirstRan) {
+  Object pod = SamplePod("db");
+  const auto start = [&] { return StartOf(JsonParser().Parse(pod.dump())) / kSecond; };
+  Object& container = pod["status"]["containerStatuses"][0];
+  container["state"]["running"]["startedAt"] = "1970-01-01T00:10:00Z";
+  EXPECT_EQ(start(), 600);
+  container["restartCount"] = 1;
+  container["lastState"]["terminated"]["startedAt"] = "1970-01-01T00:05:00Z";
+  EXPECT_EQ(start(), 300);
+  container["restartCount"] = 2;
+  EXPECT_EQ(start(), 100) << "its first run is not on record";
+}
+
+TEST(EndOf, AnEvictedPodIsWhenItsSandboxWent) {
+  Object pod = SamplePod("db");
+  pod["status"]["phase"] = "Failed";
+  pod["status"]["conditions"][0] = {{"type", "PodReadyToStartContainers"},
+                                    {"status", "False"},
+                                    {"lastTransitionTime", "1970-01-01T00:10:00Z"}};
+  EXPECT_EQ(EndOf(JsonParser().Parse(pod.dump()), kDay), 601 * kSecond);
+}
+
+TEST(LastingName, KnownIssueADrawnSuffixWithNoDigitStays) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(LastingName({"Workflow", "etl-xkqzt"}), "etl"), "xkqzt");
 }
 
 }  // namespace
