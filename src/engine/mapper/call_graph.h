@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "engine/mapper/client_favours.h"
@@ -14,7 +15,7 @@
 namespace ripplemap {
 
 // Which services may call which, in the whole estate, as the hosts have lately told. It chooses the pairs
-// that pulses test, and proves nothing. It isn't saved, since the hosts tell it again and again.
+// whose gains are measured, and proves nothing. It isn't saved, since the hosts tell it again and again.
 class CallGraph {
  public:
   static constexpr size_t kMostCandidates = 1024;
@@ -26,19 +27,14 @@ class CallGraph {
   uint64_t version() const { return version_; }
   // One that calls nothing can wait for nothing.
   bool MayCall(ServiceId service) const { return service < callees_.size() && !callees_[service].empty(); }
-  // Whether `callee` has an edge to `service` on which its callers may build.
-  bool Vouches(ServiceId callee, ServiceId service) const {
-    return vouched_.contains(ClaimOf(callee, ClaimKind::kDepends, service));
-  }
   // The nearest first. A server outside the catalog, such as a balancer, may pass a call on to any service
   // that has a client which is no service.
   std::vector<Dependent::Candidate> Reach(ServiceId from) const;
 
   enum class Chain { kMade, kNone, kUnknown };
-  enum class Direct { kCounts, kIgnored };  // a call from the first to the second
   // Whether calls that were made after `since` lead from one service to the other. Without them, that is
   // unknown if they lead to one whose own calls aren't all recorded.
-  Chain ChainSince(ServiceId from, ServiceId to, Direct direct, Micros since,
+  Chain ChainSince(ServiceId from, ServiceId to, Micros since,
                    absl::FunctionRef<bool(ServiceId)> is_recorded) const;
 
  private:
@@ -59,17 +55,20 @@ class CallGraph {
   };
   using Callees = std::map<ServiceId, Link>;
   struct LastHops;
+  // By worker: one or two of the services at which its work may be waited for.
+  using Brokers = std::map<ServiceId, std::set<ServiceId>>;
 
   Callees& CalleesOf(ServiceId caller);
   const Callees& CalleesOf(ServiceId caller) const;
   std::map<ServiceId, float> FavoursOfHoldable(HostId host, const pb::HostPulses& pulses);
+  Brokers WorkersBehind(ServiceId from, const absl::flat_hash_set<ServiceId>& reached) const;
   void AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const;
 
   std::vector<Callees> callees_;  // by caller
   Callees called_by_others_;
-  std::map<ServiceId, Counts> into_;  // by callee
+  std::map<ServiceId, std::set<ServiceId>> callers_;  // by callee
+  std::map<ServiceId, Counts> into_;                  // by callee
   ClientFavours favours_;
-  absl::flat_hash_map<ClaimKey, Micros> vouched_;
   uint64_t version_ = 0;
   uint64_t fades_ = 0;
   Micros faded_ = 0;
