@@ -125,7 +125,8 @@ struct HostSpan {
   std::vector<ReplyTrial> reply_trials;
   std::vector<OtherTraffic> other;
   std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open
-  std::set<ServiceId> unvouched;           // of those and of its own services, as by Catalog::WhyUnvouched
+  std::vector<ServiceId> services;         // that the catalog has on the host
+  std::set<ServiceId> unvouched;           // of the services in these two, as by Catalog::WhyUnvouched
   std::set<IdentityDoubt> doubts;
   bool sees_unix = false;  // `other` has the calls over Unix sockets
   std::set<UnlistedListener> unlisted_listeners;
