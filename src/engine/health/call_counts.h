@@ -19,8 +19,12 @@ double BucketStartInSeconds(uint32_t bucket);
 void AddCounts(const pb::CallCounts& part, pb::CallCounts& sum, double scale = 1);
 
 uint64_t TimedRequests(const pb::CallCounts& counts);
-// The latency that this share of the requests stay under. Requests that can't be timed tend to be the slow
-// ones, so there is none unless nearly all could be.
+// Whether so little more may belong to a count that it can be given.
+bool IsSure(uint64_t count, uint64_t unsure);
+// Whether the timed requests can stand for all, as in a mean. The others tend to be the slowest.
+bool AreAllTimed(const pb::CallCounts& counts);
+// The latency that this share of the requests stay under. There is none if the requests that could not be
+// timed might move it by a fifth.
 std::optional<double> LatencyInSeconds(const pb::CallCounts& counts, double share);
 
 }  // namespace ripplemap

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "engine/health/call_counts.h"
 
@@ -11,6 +12,20 @@ namespace {
 // A connection has no open request once it has been idle after a reply for this many times as long as it was
 // busy.
 constexpr int kDrainedAfter = 2;
+// A further message of the server's is part of its reply if it adds no more than this share, or this time.
+constexpr int kLatencyForEachMore = 5;
+constexpr Micros kSameReply = 5 * kMillisecond;
+// A client that pauses for less than both of these may only acknowledge.
+constexpr Micros kAtOnce = kMillisecond;
+constexpr int kLatencyForEachPause = 4;
+constexpr Micros kLongestLatency = 16 * kSecond;  // that the buckets hold
+constexpr size_t kTimedForEachSlow = 100;
+
+// Over TCP a name is a sequence number, which leaps when the port goes to a new connection.
+bool IsOfNewConnection(const Channel& channel, const Message& message, uint32_t last_name) {
+  constexpr uint32_t kLongestMessage = 4 << 20;
+  return !channel.udp && last_name != 0 && message.name - last_name > kLongestMessage;
+}
 
 // Without the `dropped` shortest.
 pb::CallCounts Histogram(std::vector<Micros>& latencies, size_t dropped) {
@@ -37,53 +52,121 @@ pb::CallCounts Histogram(std::vector<Micros>& latencies, size_t dropped) {
 
 }  // namespace
 
-pb::CallCounts CallTimer::Count(const Channel& channel, SpanId span) {
-  const Micros start = SpanStart(span);
-  if (span != goes_on_in_) open_.clear();
-  const auto connection = [&](const Message& message) {
+// An opening exchange in a place where none has ever been answered is taken for the client's goodbye.
+void CallTimer::GiveUp(Connection& connection, Outcomes& outcomes) const {
+  if (connection.open_requests == 0 || connection.answered != 0 || connection.overdue) return;
+  connection.overdue =
+      connection.place == 0 || !outcomes.has_extra_turns || answered_places_[connection.place];
+  outcomes.unanswered += connection.overdue ? 1 : 0;
+}
+
+void CallTimer::Ask(Connection& connection, Micros now) {
+  const Micros pause = now - connection.answered;
+  const Micros busy = connection.answered - connection.asked;
+  if (std::exchange(connection.answered, 0) != 0) {
+    if (pause > kDrainedAfter * busy) connection.open_requests = 0;
+    const bool at_once = pause < std::min(kAtOnce, busy / kLatencyForEachPause);
+    connection.in_row = at_once ? std::min<uint8_t>(connection.in_row + 1, kLongestRow) : 0;
+    connection.place = std::min<uint8_t>(connection.place + 1, kOpeningExchanges);
+  }
+  connection.latency = 0;
+  connection.overlapped = ++connection.open_requests > 1;
+  if (!connection.overlapped) connection.asked = now;
+}
+
+void CallTimer::Reply(Connection& connection, Micros now, Outcomes& outcomes) {
+  const Micros latency = std::max<Micros>(now - connection.asked, 1);
+  connection.answered = now;
+  if (connection.open_requests == 0) {
+    // TLS tickets come in the second exchange, however soon the true reply follows.
+    const Micros slack = std::max(connection.latency / kLatencyForEachMore,
+                                  connection.place == 1 && outcomes.has_extra_turns ? 0 : kSameReply);
+    if (connection.latency == 0 || latency <= connection.latency + slack) return;
+    connection.latency = 0;
+    ++outcomes.unpaired;
+    return;
+  }
+  --connection.open_requests;
+  answered_places_[connection.place] = true;
+  outcomes.unanswered -= std::exchange(connection.overdue, false) ? 1 : 0;
+  if (connection.overlapped || connection.in_row == kLongestRow || latency > kLongestLatency) {
+    ++outcomes.unpaired;
+  } else {
+    connection.latency = outcomes.latencies.emplace_back(latency);
+  }
+}
+
+void CallTimer::Follow(const Channel& channel, Micros start, Outcomes& outcomes) {
+  const auto key_of = [&](const Message& message) {
     return uint64_t{channel.peers[message.peer].host} << 16 | message.connection;
   };
-  const auto begin = [&](const Message& request) {
-    Open& open = open_[connection(request)];
-    // One request in two messages would otherwise leave its connection untimed for ever.
-    if (open.answered != 0 &&
-        start + request.at - open.answered > kDrainedAfter * (open.answered - open.since))
-      open = {};
-    open.answered = 0;
-    if (open.requests == 0) open.since = start + request.at;
-    open.overlapped |= ++open.requests > 1;
+  const auto ask = [&](const Message& request) {
+    Connection& connection = connections_[key_of(request)];
+    if (IsOfNewConnection(channel, request, connection.request_name)) {
+      GiveUp(connection, outcomes);
+      connection = {};
+    }
+    connection.request_name = request.name;
+    Ask(connection, start + request.at);
   };
-  std::vector<Micros> latencies;
-  latencies.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
-    for (; request != channel.requests.end() && request->at <= reply.at; ++request) begin(*request);
-    const auto found = open_.find(connection(reply));
-    if (found == open_.end()) continue;
-    found->second.answered = start + reply.at;
-    if (--found->second.requests > 0) continue;
-    if (!found->second.overlapped) latencies.push_back(start + reply.at - found->second.since);
-    open_.erase(found);
+    for (; request != channel.requests.end() && request->at <= reply.at; ++request) ask(*request);
+    const auto found = connections_.find(key_of(reply));
+    if (found == connections_.end()) continue;
+    Connection& connection = found->second;
+    if (connection.open_requests == 0 && IsOfNewConnection(channel, reply, connection.reply_name)) {
+      connections_.erase(found);
+      continue;
+    }
+    connection.reply_name = reply.name;
+    Reply(connection, start + reply.at, outcomes);
   }
-  std::for_each(request, channel.requests.end(), begin);
-  // By the time that an older one is answered, its port may be another connection's.
-  absl::erase_if(open_, [&](const auto& entry) { return entry.second.since < start; });
-  goes_on_in_ = channel.recorded_until < kWholeSpan ? -1 : span + 1;
+  std::for_each(request, channel.requests.end(), ask);
+}
 
+void CallTimer::EndSpan(const Channel& channel, Micros start, Outcomes& outcomes) {
+  Micros overdue_before = start;
+  if (std::vector<Micros>& timed = outcomes.latencies;
+      channel.recorded_until < kWholeSpan && !timed.empty()) {
+    // No more replies will be seen. That hides the slow ones, so those that are slow already must count.
+    const auto slow = timed.end() - 1 - static_cast<ptrdiff_t>(timed.size() / kTimedForEachSlow);
+    std::ranges::nth_element(timed, slow);
+    overdue_before += channel.recorded_until - *slow;
+  }
+  for (auto& [key, connection] : connections_) {
+    if (connection.asked < overdue_before) GiveUp(connection, outcomes);
+  }
+  absl::erase_if(connections_, [&](const auto& entry) {
+    return std::max(entry.second.asked, entry.second.answered) < start + kSpanLength - kLongestLatency;
+  });
+}
+
+pb::CallCounts CallTimer::Count(const Channel& channel, SpanId span) {
   uint64_t turns = 0;
   uint64_t requests = 0;
   for (const Channel::Peer& peer : channel.peers) {
     turns += peer.requests;
     requests += peer.requests - peer.extra_turns;
   }
+  if (span != goes_on_in_) connections_.clear();
+  goes_on_in_ = channel.recorded_until < kWholeSpan ? -1 : span + 1;
+  Outcomes outcomes = {.has_extra_turns = turns != requests || turns == 0};
+  std::vector<Micros>& latencies = outcomes.latencies;
+  latencies.reserve(channel.replies.size());
+  Follow(channel, SpanStart(span), outcomes);
+  EndSpan(channel, SpanStart(span), outcomes);
+
   const double scale = channel.requests.empty()
                            ? 1
                            : static_cast<double>(turns) / static_cast<double>(channel.requests.size());
   // A handshake's turns are counted, but not marked. They are taken to be the quickest exchanges.
   const size_t wanted =
       turns == requests ? latencies.size() : std::lround(static_cast<double>(requests) / scale);
+  pb::CallCounts sample = Histogram(latencies, latencies.size() - std::min(wanted, latencies.size()));
+  sample.set_untimed(outcomes.unpaired + std::max<int64_t>(outcomes.unanswered, 0));
   pb::CallCounts counts;
-  AddCounts(Histogram(latencies, latencies.size() - std::min(wanted, latencies.size())), counts, scale);
+  AddCounts(sample, counts, scale);
   counts.set_requests(requests);
   return counts;
 }

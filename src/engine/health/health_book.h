@@ -2,10 +2,14 @@
 
 #include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/synchronization/mutex.h>
 
 #include <map>
+#include <memory>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "engine/catalog/catalog.h"
 #include "plumbing/base/time.h"
@@ -21,6 +25,9 @@ void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts);
 
 // One shard's counts of calls: each host's latest, and the sums of the last day. The day moves on in blocks,
 // so it has from 20 to 24 hours. Thread-safe.
+//
+// An edge is covered while all hosts that may make its calls go on reporting. Only then has it a rate of now,
+// and only that time is in its day.
 class HealthBook {
  public:
   static constexpr Micros kBlock = 4 * kHour;
@@ -28,10 +35,11 @@ class HealthBook {
   HealthBook(uint32_t shard, uint32_t shards) : shard_(shard), shards_(shards) {}
 
   uint32_t shards() const { return shards_; }
-  // Call it once a span. Longer gaps don't count as covered.
-  void Advance(Micros now);
+  // Call it once a span. `last_span` gives a host's newest that was ever read, by any shard before this too.
+  void Advance(Micros now, std::shared_ptr<const Catalog> catalog,
+               absl::FunctionRef<SpanId(HostId)> last_span);
   // Takes this shard's edges.
-  void Add(HostId host, const pb::HealthPeriod& period);
+  void Add(HostId id, const pb::HealthPeriod& period);
   pb::HealthCounts Read(const pb::HealthRequest& request) const;
 
   // The day's sums.
@@ -41,21 +49,46 @@ class HealthBook {
 
  private:
   using Pair = std::pair<ServiceId, ServiceId>;
+  // Counts, with the time that they are of.
+  struct Sum {
+    pb::CallCounts counts;
+    Micros covered = 0;
+  };
   struct Edge {
-    pb::CallCounts block;
-    pb::CallCounts day;
+    Sum block;
+    Sum day;
     pb::CallCounts total;
+    std::map<HostId, Micros> callers;  // each with its Host::until as of its last call
+    // These counts join the day once every host has reported again, which shows that none is missing.
+    pb::CallCounts pending;
+    Micros pending_from = 0;     // by the hosts' clocks; 0 while the edge is not covered
+    uint64_t pending_after = 0;  // a Host::report
   };
   // Serialized, a period takes a tenth of the memory.
   struct Block {
-    Micros covered = 0;
-    std::string period;  // with the edges that are not in Edge::block
+    std::map<HostId, Micros> covered;
+    std::string period;  // with what is not in Edge::block
   };
-  struct Latest {
+  struct Host {
     Micros heard = 0;
+    Micros until = 0;      // the end of `period`
+    uint64_t report = 0;   // the number of its last, among all hosts'
+    uint64_t resumed = 0;  // and of its first after a silence
     std::string period;
   };
+  // How far all of an edge's hosts have reported.
+  struct Cover {
+    std::vector<HostId> silent;
+    Micros until = 0;
+    uint64_t report = UINT64_MAX;
+    uint64_t resumed = 0;
+  };
 
+  bool IsCurrent(const Host& host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsListed(HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Cover CoverOf(Pair pair, const Edge& edge) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Settle(Pair pair, Edge& edge) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Edge& NewEdge(Pair pair, HostId host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::string OpenBlock() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Forget(const Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -66,7 +99,12 @@ class HealthBook {
   Micros opened_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::flat_hash_map<Pair, Edge> edges_ ABSL_GUARDED_BY(mutex_);
   std::map<Micros, Block> blocks_ ABSL_GUARDED_BY(mutex_);  // by start
-  absl::flat_hash_map<HostId, Latest> hosts_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<HostId, Host> hosts_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_);
+  uint64_t reports_ ABSL_GUARDED_BY(mutex_) = 0;
+  Micros saved_at_ ABSL_GUARDED_BY(mutex_) = 0;
+  // They have reported since then, but not to this book, so nothing tells whom their programs call.
+  std::set<HostId> unheard_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace ripplemap

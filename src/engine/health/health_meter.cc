@@ -7,10 +7,17 @@
 namespace ripplemap {
 namespace {
 
+// Flow records don't show how many requests an open connection carries in a span, so it is taken to be busy.
+constexpr uint64_t kUnsureOfConnection = kChannelLimit;
+
+bool IsCall(Doubt doubt) { return doubt == Doubt::kConfirmed || doubt == Doubt::kOneWay; }
+
 bool IsInDoubt(const Channel& channel) {
-  return !channel.uses.empty() && std::ranges::none_of(channel.uses, [](const Channel::Use& use) {
-    return use.doubt == Doubt::kConfirmed || use.doubt == Doubt::kOneWay;
-  });
+  return !channel.uses.empty() && std::ranges::none_of(channel.uses, IsCall, &Channel::Use::doubt);
+}
+
+ServiceId ServiceOf(const Owner& owner) {
+  return owner.services.size() == 1 ? owner.services[0] : kNoService;
 }
 
 }  // namespace
@@ -21,37 +28,103 @@ ServiceId HealthMeter::OnlyCallerOf(ServiceId callee) const {
   return one ? std::get<1>(first->first) : kNoService;
 }
 
+std::set<ServiceId> HealthMeter::SuspectsOf(const HostSpan& span, ServiceId callee) const {
+  std::set<ServiceId> suspects;
+  const auto end = callers_.lower_bound({callee + 1, 0, ""});
+  for (auto caller = callers_.lower_bound({callee, 0, ""}); caller != end; ++caller)
+    suspects.insert(std::get<1>(caller->first));
+  suspects.erase(kNoService);
+  if (suspects.empty()) suspects.insert(span.services.begin(), span.services.end());
+  return suspects;
+}
+
+void HealthMeter::AddTo(ServiceId caller, ServiceId callee, const pb::CallCounts& counts, bool suspected) {
+  const auto [entry, added] = edges_.try_emplace(std::pair(caller, callee));
+  pb::EdgeCounts& edge = entry->second;
+  edge.set_caller(caller);
+  edge.set_callee(callee);
+  edge.set_suspected(suspected && (added || edge.suspected()));
+  AddCounts(counts, *edge.mutable_counts());
+}
+
+void HealthMeter::AddCalls(const HostSpan& span, uint32_t owner, ServiceId callee,
+                           const pb::CallCounts& counts, bool suspected) {
+  const ServiceId caller = ServiceOf(span.owners[owner]);
+  AddTo(caller, callee, counts, suspected);
+  pb::CallCounts unsure;
+  unsure.set_unsure_requests(counts.requests() + counts.unsure_requests());
+  if (caller != kNoService || unsure.unsure_requests() == 0) return;
+  const std::vector<ServiceId>& sharers = span.owners[owner].services;
+  std::set<ServiceId> suspects(sharers.begin(), sharers.end());
+  if (owner == kUnknownOwner) suspects = SuspectsOf(span, callee);
+  for (const ServiceId service : span.services) {
+    const bool unnamed = span.unvouched.contains(service) ||
+                         std::ranges::count(span.doubts, service, &IdentityDoubt::service) > 0;
+    if (unnamed && std::ranges::count(span.owners, service, ServiceOf) == 0) suspects.insert(service);
+  }
+  for (const ServiceId suspect : suspects) AddTo(suspect, callee, unsure, /*suspected=*/true);
+}
+
+void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const AgentsTimes& agents_times) {
+  uint64_t requests = 0;
+  for (const Channel::Peer& peer : channel.peers) requests += peer.requests - peer.extra_turns;
+  pb::CallCounts counts;
+  if (IsInDoubt(channel)) {
+    counts.set_unsure_requests(requests);
+    return AddCalls(span, channel.owner, channel.service, counts, channel.uses[0].doubt != Doubt::kName);
+  }
+  const Owner& owner = span.owners[channel.owner];
+  const ServiceId service = ServiceOf(owner);
+  const std::tuple key(channel.service, service, service == kNoService ? owner.name : "");
+  // A server's greeting comes before its connection has an owner.
+  if (std::ranges::none_of(channel.peers, &Channel::Peer::requests) && !callers_.contains(key)) return;
+  Caller& caller = callers_[key];
+  caller.called = span.span;
+  // A connection's length is no latency, and a resting channel's sample may end before its slower replies.
+  const bool is_sample = channel.recorded_until < kWholeSpan && channel.requests.size() < kChannelLimit / 10;
+  if (span.sensor != Sensor::kConnections) {
+    if (const pb::CallCounts* whole = agents_times ? agents_times(channel) : nullptr) {
+      counts = *whole;
+    } else if (!is_sample || span.routes.empty()) {
+      counts = caller.timer.Count(channel, span.span);
+    }
+  }
+  counts.set_requests(requests);
+  AddCalls(span, channel.owner, channel.service, counts, /*suspected=*/false);
+}
+
+void HealthMeter::AddUncounted(const HostSpan& span, const OtherTraffic& other) {
+  if (other.inbound || other.service == kNoService || other.kind == OtherTraffic::Kind::kUnix) return;
+  // These are single attempts, which may have been refused.
+  const bool attempts = other.doubt == Doubt::kHandshake;
+  pb::CallCounts counts;
+  counts.set_unsure_requests(other.count * (attempts ? 1 : kUnsureOfConnection));
+  counts.set_unsure_refusals(attempts ? other.count : 0);
+  AddCalls(span, other.owner, other.service, counts, !IsCall(other.doubt));
+}
+
+void HealthMeter::AddRefusals(const HostSpan& span, ServiceId callee, uint32_t refusals) {
+  pb::CallCounts sure;
+  sure.set_refusals(refusals);
+  pb::CallCounts unsure;
+  unsure.set_unsure_refusals(refusals);
+  const ServiceId caller = OnlyCallerOf(callee);
+  AddTo(caller, callee, span.unvouched.contains(callee) ? unsure : sure, /*suspected=*/false);
+  if (caller != kNoService) {
+    callers_[{callee, caller, ""}].called = span.span;
+    return;
+  }
+  for (const ServiceId suspect : SuspectsOf(span, callee)) AddTo(suspect, callee, unsure, /*suspected=*/true);
+}
+
 std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const AgentsTimes& agents_times) {
   for (const Channel& channel : span.channels) {
-    if (channel.inbound || IsInDoubt(channel)) continue;
-    const Owner& owner = span.owners[channel.owner];
-    const ServiceId service = owner.services.size() == 1 ? owner.services[0] : kNoService;
-    const std::tuple key(channel.service, service, service == kNoService ? owner.name : "");
-    // A server's greeting comes before its connection has an owner.
-    const bool calls = std::ranges::any_of(channel.peers, &Channel::Peer::requests);
-    if (!calls && !callers_.contains(key)) continue;
-    Caller& caller = callers_[key];
-    caller.called = span.span;
-    const pb::CallCounts* whole = agents_times ? agents_times(channel) : nullptr;
-    pb::CallCounts counts = whole != nullptr ? *whole : caller.timer.Count(channel, span.span);
-    counts.clear_requests();
-    for (const Channel::Peer& peer : channel.peers)
-      counts.set_requests(counts.requests() + peer.requests - peer.extra_turns);
-    // A connection's length is no latency, and a resting channel's sample may end before its slower replies.
-    const bool is_sample =
-        channel.recorded_until < kWholeSpan && channel.requests.size() < kChannelLimit / 10;
-    if (span.sensor == Sensor::kConnections || (whole == nullptr && is_sample && !span.routes.empty())) {
-      counts.clear_buckets();
-      counts.clear_latency_s();
-    }
-    AddCounts(counts, counts_[{service, channel.service}]);
+    if (!channel.inbound) AddChannel(span, channel, agents_times);
   }
-  for (const auto& [callee, refusals] : span.refusals) {
-    const ServiceId caller = OnlyCallerOf(callee);
-    if (caller != kNoService) callers_[{callee, caller, ""}].called = span.span;
-    pb::CallCounts& counts = counts_[{caller, callee}];
-    counts.set_refusals(counts.refusals() + refusals);
+  if (span.sensor == Sensor::kConnections) {
+    for (const OtherTraffic& other : span.other) AddUncounted(span, other);
   }
+  for (const auto& [callee, refusals] : span.refusals) AddRefusals(span, callee, refusals);
   covered_ += kSpanLength;
   if (covered_ < kHealthPeriod) return std::nullopt;
 
@@ -60,12 +133,7 @@ std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const Age
   pb::HealthPeriod period;
   period.set_covered_us(std::exchange(covered_, 0));
   period.set_start_us(SpanStart(span.span + 1) - period.covered_us());
-  for (auto& [pair, counts] : std::exchange(counts_, {})) {
-    pb::EdgeCounts& edge = *period.add_edges();
-    edge.set_caller(pair.first);
-    edge.set_callee(pair.second);
-    *edge.mutable_counts() = std::move(counts);
-  }
+  for (auto& [pair, edge] : std::exchange(edges_, {})) *period.add_edges() = std::move(edge);
   return period;
 }
 

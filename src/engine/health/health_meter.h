@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 
@@ -17,6 +18,9 @@ inline constexpr Micros kHealthPeriod = 30 * kSecond;
 //
 // The kernel names no owner for a connection that failed. So a refusal counts for a service only if nothing
 // else on the host has called that callee in the last hour.
+//
+// Nothing that was seen is left out. What can't be named or counted is unsure for each edge that it may be
+// of.
 class HealthMeter {
  public:
   // Null unless the agent has timed the channel itself.
@@ -31,11 +35,20 @@ class HealthMeter {
     SpanId called = 0;
   };
 
+  void AddChannel(const HostSpan& span, const Channel& channel, const AgentsTimes& agents_times);
+  void AddUncounted(const HostSpan& span, const OtherTraffic& other);
+  void AddRefusals(const HostSpan& span, ServiceId callee, uint32_t refusals);
+  // Adds to the owner's edge, and as unsure to those of the other services that may have made the calls.
+  void AddCalls(const HostSpan& span, uint32_t owner, ServiceId callee, const pb::CallCounts& counts,
+                bool suspected);
+  void AddTo(ServiceId caller, ServiceId callee, const pb::CallCounts& counts, bool suspected);
   ServiceId OnlyCallerOf(ServiceId callee) const;
+  // The services that a call with no owner is likely to be from.
+  std::set<ServiceId> SuspectsOf(const HostSpan& span, ServiceId callee) const;
 
   // By callee, caller, and the owner's name if it is no service.
   absl::btree_map<std::tuple<ServiceId, ServiceId, std::string>, Caller> callers_;
-  absl::btree_map<std::pair<ServiceId, ServiceId>, pb::CallCounts> counts_;  // by caller and callee
+  absl::btree_map<std::pair<ServiceId, ServiceId>, pb::EdgeCounts> edges_;  // by caller and callee
   Micros covered_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "engine/catalog/test_leases.h"
 #include "engine/health/call_counts.h"
 #include "engine/health/health_book.h"
 #include "engine/health/health_meter.h"
@@ -85,6 +86,100 @@ TEST(CallTimer, ASampleStandsForAllRequestsAndHandshakesAreLeftOut) {
   EXPECT_DOUBLE_EQ(counts.latency_s(), 2.5);
 }
 
+// Of `first`, and of the spans after it, of which the third has `later`.
+pb::CallCounts CountOn(const Channel& first, const Channel& later = Calls()) {
+  CallTimer timer;
+  pb::CallCounts counts;
+  SpanId span = 1;
+  for (const Channel& channel : {first, Calls(), later}) AddCounts(timer.Count(channel, span++), counts);
+  return counts;
+}
+
+TEST(CallTimer, AbandonedRequestsLeaveOnlyThePercentilesThatTheyCannotMove) {
+  Channel channel = Calls();
+  for (uint16_t i = 0; i < 80; ++i)
+    AddCall(channel, i * 10'000, i % 8 == 0 ? std::nullopt : std::optional(2000), i);
+  const pb::CallCounts counts = CountOn(channel);
+  EXPECT_NEAR(LatencyUs(counts, 0.5), 2000, 400);
+  EXPECT_FALSE(LatencyInSeconds(counts, 0.9));
+  EXPECT_FALSE(AreAllTimed(counts));
+}
+
+TEST(CallTimer, AReplyAfterTwelveSecondsIsTimed) {
+  Channel first = Calls();
+  AddCall(first, 0, std::nullopt, 7);
+  Channel third = Calls();
+  third.replies = {{.at = 2'000'000, .connection = 7}};
+  EXPECT_DOUBLE_EQ(CountOn(first, third).latency_s(), 12);
+}
+
+TEST(CallTimer, TlsTicketsAreNoReplyAndAGoodbyeIsNoRequest) {
+  for (const bool tickets : {false, true}) {
+    Channel channel = Calls();
+    for (uint16_t i = 0; i < 20; ++i) {
+      AddCall(channel, i * 200'000, 3000, i);
+      if (tickets) channel.replies.push_back({.at = i * 200'000 + 4000, .connection = i});
+      AddCall(channel, i * 200'000 + 3500, 100'000, i);
+      AddCall(channel, i * 200'000 + 104'000, std::nullopt, i);
+    }
+    channel.peers[0].extra_turns = 40;
+    for (const double share : {0.5, 0.99})
+      EXPECT_NEAR(LatencyInSeconds(CountOn(channel), share).value_or(-1), tickets ? -1 : 0.1, 0.02);
+  }
+}
+
+TEST(CallTimer, APushAfterAnAcknowledgementIsNoReply) {
+  for (const Offset pause : {100, 5000}) {
+    Channel channel = Calls();
+    for (int i = 0; i < 200; ++i) AddCall(channel, i * 20'000, 20'000 - pause, 7);
+    EXPECT_EQ(LatencyInSeconds(CountOn(channel), 0.5).has_value(), pause == 5000);
+  }
+}
+
+// What a period of such spans has for kCaller.
+pb::CallCounts Metered(HostSpan span) {
+  HealthMeter meter;
+  std::optional<pb::HealthPeriod> period;
+  for (span.span = 1; !period; ++span.span) period = meter.Add(span);
+  const auto found = std::ranges::find(period->edges(), kCaller, &pb::EdgeCounts::caller);
+  return found == period->edges().end() ? pb::CallCounts() : found->counts();
+}
+
+HostSpan SpanWithCall() {
+  HostSpan span{.sensor = Sensor::kOwners,
+                .owners = {{}, {.services = {kCaller}}, {.services = {5}}},
+                .services = {kCaller, 5}};
+  AddCall(span.channels.emplace_back(Calls()), 0, 100, 1);
+  return span;
+}
+
+TEST(HealthMeter, CallsAndRefusalsToANameInDoubtAreUnsure) {
+  HostSpan span = SpanWithCall();
+  span.refusals[kCallee] = 2;
+  EXPECT_EQ(Metered(span).requests(), 6);
+  EXPECT_EQ(Metered(span).unsure_requests() + Metered(span).unsure_refusals(), 0);
+  span.channels[0].uses = {{.doubt = Doubt::kName}};
+  span.unvouched = {kCallee};
+  EXPECT_EQ(Metered(span).unsure_requests(), 6);
+  EXPECT_EQ(Metered(span).unsure_refusals(), 12);
+}
+
+TEST(HealthMeter, OpenConnectionsHideRequestsOnlyInFlowRecords) {
+  HostSpan span = SpanWithCall();
+  span.other = {{.service = kCallee, .count = 1}};
+  EXPECT_EQ(Metered(span).unsure_requests(), 0);
+  span.sensor = Sensor::kConnections;
+  EXPECT_FALSE(IsSure(1000, Metered(span).unsure_requests()));
+}
+
+TEST(HealthMeter, RefusalsOfNoOneCallerAreUnsureForEach) {
+  HostSpan span = SpanWithCall();
+  AddCall(span.channels.emplace_back(Calls(2)), 0, 100, 2);
+  span.refusals[kCallee] = 2;
+  EXPECT_EQ(Metered(span).refusals(), 0);
+  EXPECT_EQ(Metered(span).unsure_refusals(), 12);
+}
+
 // Who is given the refusals, after these owners have called.
 ServiceId Refused(const std::vector<uint32_t>& owners) {
   HostSpan span{
@@ -115,8 +210,9 @@ class HealthBookTest : public testing::Test {
   // Each of the hosts makes `per_s` calls a second.
   void Pass(Micros time, uint64_t per_s, HostId hosts = 2) {
     for (const Micros end = now_ + time; now_ < end;) {
-      book_.Advance(now_);
-      book_.Advance(now_ += kHealthPeriod);
+      Advance(book_);
+      now_ += kHealthPeriod;
+      Advance(book_);
       pb::HealthPeriod period;
       period.set_start_us(now_ - kHealthPeriod);
       period.set_covered_us(kHealthPeriod);
@@ -128,7 +224,22 @@ class HealthBookTest : public testing::Test {
         edge.mutable_counts()->add_buckets(edge.counts().requests());
       }
       for (HostId host = 0; host < hosts; ++host) book_.Add(host, period);
+      last_ = period;
     }
+    Advance(book_);
+  }
+
+  void Advance(HealthBook& book) const {
+    book.Advance(now_, catalog_, [this](HostId) { return SpanOf(now_); });
+  }
+
+  // Services 2 and 3 run on these hosts.
+  static std::shared_ptr<const Catalog> CatalogWith(const std::string& hosts) {
+    std::string text =
+        R"(hosts { name: "a" addresses: "10.0.0.1" } hosts { name: "b" addresses: "10.0.0.2" })";
+    for (const int port : {1, 2, 3, 4})
+      text += fmt::format(R"(services {{ name: "s{0}" port: {0} hosts: [{1}] }})", port, hosts);
+    return std::make_shared<Catalog>(FromText<pb::Catalog>(text));
   }
 
   static pb::HealthCounts Read(const HealthBook& book, uint32_t limit = 10) {
@@ -139,9 +250,12 @@ class HealthBookTest : public testing::Test {
 
   Micros now_ = 100 * kDay;
   HealthBook book_{0, 1};
+  pb::HealthPeriod last_;
+  std::shared_ptr<const Catalog> catalog_ = CatalogWith("'a', 'b'");
 };
 
 TEST_F(HealthBookTest, NowFollowsAChangeAtOnceAndTheDayForgetsItAfterADay) {
+  Pass(kHealthPeriod, 0);
   Pass(10 * kHour, 10);
   Pass(10 * kHour, 30);
   pb::HealthCounts::Edge edge = Read(book_).edges(0);
@@ -158,7 +272,7 @@ TEST_F(HealthBookTest, NowFollowsAChangeAtOnceAndTheDayForgetsItAfterADay) {
 }
 
 TEST_F(HealthBookTest, ARateIsUnknownAtFirstAndWhileAHostIsSilent) {
-  Pass(kHealthPeriod, 10);
+  Pass(kHealthPeriod, 10, 1);
   EXPECT_FALSE(Read(book_).edges(0).has_now());
   Pass(kMinute, 10);
   EXPECT_TRUE(Read(book_).edges(0).has_now());
@@ -166,7 +280,54 @@ TEST_F(HealthBookTest, ARateIsUnknownAtFirstAndWhileAHostIsSilent) {
   Pass(2 * kMinute, 10, 1);
   EXPECT_FALSE(Read(book_).edges(0).has_now());
   Pass(10 * kMinute, 10, 1);
+  EXPECT_FALSE(Read(book_).edges(0).has_now());
+  EXPECT_EQ(Read(book_).edges(0).silent_hosts().at(0), 1);
+  catalog_ = CatalogWith("'a'");
+  Advance(book_);
   EXPECT_EQ(Read(book_).edges(0).now().requests(), 10 * kSecondsInDay);
+}
+
+TEST_F(HealthBookTest, TheDayLeavesOutTheTimeInWhichAHostWasSilent) {
+  for (const HostId reporting : {0, 1}) {
+    Pass(4 * kMinute, 10);
+    Pass(30 * kMinute, 10, reporting);
+  }
+  Pass(kMinute, 10);
+  EXPECT_EQ(Read(book_).edges(0).day().requests(), 20 * kSecondsInDay);
+}
+
+TEST_F(HealthBookTest, ANewEdgesDayHasTheTimeBeforeItsFirstCall) {
+  Pass(kHour - kHealthPeriod, 12);
+  last_.set_start_us(std::exchange(now_, now_ + kHealthPeriod));
+  last_.mutable_edges(0)->set_callee(1);
+  for (const HostId host : {0, 1}) book_.Add(host, last_);
+  Pass(kHour, 12);
+  EXPECT_EQ(Read(book_).edges(2).day().requests(), kSecondsInDay / 10);
+}
+
+TEST_F(HealthBookTest, AfterAFailoverARateWaitsForEveryHost) {
+  Pass(kMinute, 10);
+  last_.mutable_edges(0)->set_caller(kNoService);
+  HealthBook next(0, 1);
+  for (int i = 0; i < 30; ++i) {
+    last_.set_start_us(std::exchange(now_, now_ + kHealthPeriod));
+    Advance(next);
+    next.Add(0, last_);
+    for (const int edge : {0, 1}) EXPECT_FALSE(Read(next).edges(edge).has_now());
+  }
+  next.Add(1, last_);
+  Advance(next);
+  for (const int edge : {0, 1}) EXPECT_EQ(Read(next).edges(edge).now().requests(), 20 * kSecondsInDay);
+}
+
+TEST_F(HealthBookTest, OpensTheFirstFormat) {
+  pb::SavedHealth saved;
+  saved.set_format(1);
+  for (const char* text : {"covered_us: 600000000 edges { counts { requests: 3600 } }",
+                           "start_us: 14400000000 covered_us: 600000000"})
+    saved.add_periods(FromText<pb::HealthPeriod>(text).SerializeAsString());
+  book_.Load(saved.SerializeAsString());
+  EXPECT_EQ(Read(book_).edges(0).day().requests(), 3 * kSecondsInDay);
 }
 
 TEST_F(HealthBookTest, TheDaySurvivesASplitAndAJoinButCountersBeginAgain) {
@@ -175,7 +336,7 @@ TEST_F(HealthBookTest, TheDaySurvivesASplitAndAJoinButCountersBeginAgain) {
   for (const uint32_t shard : {0, 1}) {
     HealthBook half(shard, 2);
     half.Load(book_.Save());
-    half.Advance(now_ + kHour);
+    half.Advance(now_ + kHour, catalog_, [](HostId) { return -1; });
     EXPECT_EQ(Read(half).edge_count(), 1);
     joined.Load(half.Save());
   }
@@ -184,7 +345,7 @@ TEST_F(HealthBookTest, TheDaySurvivesASplitAndAJoinButCountersBeginAgain) {
   ASSERT_EQ(counts.edges_size(), 1);
   EXPECT_EQ(counts.edges(0).day().requests(), 20 * kSecondsInDay);
   EXPECT_EQ(counts.edges(0).total().requests(), 0);
-  EXPECT_THROW(joined.Load("\x08\x02"), Error);
+  EXPECT_THROW(joined.Load("\x08\x03"), Error);
 }
 
 }  // namespace

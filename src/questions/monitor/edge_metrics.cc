@@ -53,7 +53,7 @@ void AddEdges(const query::Graph& graph, const pb::HealthCounts& counts,
     AddSeries(requests, labels).counter.value = static_cast<double>(total.requests() + total.refusals());
     AddSeries(failed, labels).counter.value = static_cast<double>(total.refusals());
     // Otherwise those that were timed would pass for all.
-    if (LatencyInSeconds(total, 1)) AddSeries(seconds, labels).histogram = HistogramOf(total);
+    if (AreAllTimed(total)) AddSeries(seconds, labels).histogram = HistogramOf(total);
   }
   MetricFamily left_out{"ripplemap_edges_left_out", "Edges that are too quiet for this scrape's limit",
                         Gauge};

@@ -3,8 +3,10 @@
 #include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
+#include <set>
 
 #include "engine/health/call_counts.h"
+#include "questions/query/headlines.h"
 #include "questions/query/moment.h"
 #include "questions/query/unknowns.h"
 
@@ -16,8 +18,10 @@ using Figures = pb::Health::Figures;
 Figures FiguresOf(const pb::CallCounts& daily) {
   constexpr double kSecondsInDay = 86'400;
   Figures figures;
-  figures.set_requests_per_s(static_cast<double>(daily.requests()) / kSecondsInDay);
-  figures.set_refusals_per_s(static_cast<double>(daily.refusals()) / kSecondsInDay);
+  if (IsSure(daily.requests(), daily.unsure_requests()))
+    figures.set_requests_per_s(static_cast<double>(daily.requests()) / kSecondsInDay);
+  if (IsSure(daily.refusals(), daily.unsure_refusals()))
+    figures.set_refusals_per_s(static_cast<double>(daily.refusals()) / kSecondsInDay);
   for (const auto& [share, set] : {std::pair(0.5, &Figures::set_p50_ms), std::pair(0.9, &Figures::set_p90_ms),
                                    std::pair(0.99, &Figures::set_p99_ms)}) {
     if (const auto seconds = LatencyInSeconds(daily, share)) (figures.*set)(*seconds * 1000);
@@ -44,6 +48,30 @@ size_t CountBusyCalls(const query::Graph& graph, const pb::HealthRequest& reques
   size_t count = 0;
   for (const ServiceId id : graph.services()) count += busy(graph.Callees(id));
   return count;
+}
+
+// What lies behind the rates that are unknown.
+void NoteUnknownRates(const query::Graph& graph, const pb::HealthCounts& counts, pb::Health& health) {
+  std::set<std::string> failing;
+  std::set<std::string> silent;
+  std::set<std::string> unsure;
+  for (const pb::HealthCounts::Edge& edge : counts.edges()) {
+    const pb::CallCounts& now = edge.now();
+    if (edge.failing() && !(edge.has_now() && IsSure(now.refusals(), now.unsure_refusals())))
+      failing.insert(graph.name(edge.callee()));
+    if (!IsSure(now.requests(), now.unsure_requests())) unsure.insert(graph.name(edge.callee()));
+    for (const HostId host : edge.silent_hosts())
+      silent.insert(host < graph.catalog().host_count() ? graph.catalog().host(host).name() : "a new host");
+  }
+  const auto note = [&](const char* before, const std::set<std::string>& names, const char* after) {
+    if (names.empty()) return;
+    const std::vector<std::string> list(names.begin(), names.end());
+    health.add_notes(before + query::FirstOf(list, list.size(), 5) + after);
+  };
+  note("Connections to ", failing, " seem to be failing, but the records don't tell whose, or how many.");
+  note("Calls from ", silent, " are not being counted: no complete records have come lately.");
+  note("Some calls to ", unsure,
+       " can't be counted: an end's name is in doubt, or flow records show only an open connection.");
 }
 
 }  // namespace
@@ -87,14 +115,18 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
         "If counting has only just begun, as after a change of leader, some edges are missing. Calls over "
         "Unix sockets are never counted.");
   }
+  NoteUnknownRates(graph, counts, health);
   note_if_any(
-      [](const auto& edge) { return !edge.has_now() || !edge.has_day(); },
-      "A rate is unknown while counting has only just begun, or if a calling host has fallen silent.");
-  note_if_any([](const auto& edge) { return edge.now().requests_per_s() > 0 && !edge.now().has_p50_ms(); },
-              "A latency is unknown if requests get no reply, overlap on a connection, or are in flow "
+      [](const auto& edge) { return !edge.day().has_requests_per_s() || !edge.day().has_refusals_per_s(); },
+      "A rate for the day needs five minutes in which all calling hosts were counted, and few calls in "
+      "doubt.");
+  note_if_any([](const auto& edge) { return edge.now().requests_per_s() > 0 && !edge.now().has_p99_ms(); },
+              "A latency is unknown if requests get no reply, as when they time out, can't be paired with "
+              "their replies, or are in flow "
               "records alone.");
-  note_if_any([](const auto& edge) { return edge.from().empty(); },
-              "A row without a caller has all calls that are not known to be one service's.");
+  note_if_any(
+      [](const auto& edge) { return edge.from().empty(); },
+      "A row without a caller has the calls of watched hosts that are not known to be one service's.");
   health.add_notes(
       "A refusal is a connection that failed to open. No payload is read, so errors in replies are not "
       "seen.");

@@ -29,5 +29,19 @@ TEST(FindHealth, SaysSoIfItHasFewerEdgesThanTheMapHasBusyCalls) {
   }
 }
 
+TEST(FindHealth, RefusalsThatMayBeACallersAreUnknownAndNoted) {
+  CountingMaps cluster;
+  const query::Graph graph(cluster.GetMap(kNewestVersion));
+  pb::HealthCounts::Edge& edge = *cluster.counts.add_edges();
+  edge.mutable_now()->set_requests(1000);
+  EXPECT_TRUE(FindHealth(cluster, graph, "", 10).edges(0).now().has_refusals_per_s());
+  edge.mutable_now()->set_unsure_refusals(1000);
+  edge.set_failing(true);
+  const pb::Health health = FindHealth(cluster, graph, "", 10);
+  EXPECT_TRUE(health.edges(0).now().has_requests_per_s());
+  EXPECT_FALSE(health.edges(0).now().has_refusals_per_s());
+  EXPECT_THAT(health.notes(), testing::Contains(testing::HasSubstr("failing")));
+}
+
 }  // namespace
 }  // namespace ripplemap::monitor

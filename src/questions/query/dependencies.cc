@@ -12,6 +12,8 @@ namespace {
 
 // A mean time needs this share of the requests.
 constexpr double kLeastTimed = 0.8;
+// Those that got no reply may have taken far longer than the rest.
+constexpr double kMostUntimed = 0.01;
 
 // The calls to one group of outside servers, for each request of the service that is asked about.
 struct OutsideUse {
@@ -70,13 +72,17 @@ struct MeanTime {
   void Add(const pb::CallCounts& counts) {
     seconds += counts.latency_s();
     calls += std::reduce(counts.buckets().begin(), counts.buckets().end(), 0.0);
+    untimed += static_cast<double>(counts.untimed());
   }
   // Whether it is the mean of nearly all of so many calls. Those that aren't timed may be of another kind.
-  bool Covers(Interval calls_per_s) const { return calls * kSecond / kDay >= kLeastTimed * calls_per_s.high; }
+  bool Covers(Interval calls_per_s) const {
+    return untimed <= kMostUntimed * calls && calls * kSecond / kDay >= kLeastTimed * calls_per_s.high;
+  }
   double ms() const { return seconds * kSecond / kMillisecond / calls; }
 
   double seconds = 0;
   double calls = 0;  // in a day
+  double untimed = 0;
 };
 
 }  // namespace

@@ -137,7 +137,7 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   metrics_.Counter("shed_pulse_spans_total", "Spans whose pulses a shard had no time to test")
       .Increment(result.shed_spans);
   for (std::string& trials : result.trials) reply.add_trials(std::move(trials));
-  health_->Advance(now);
+  health_->Advance(now, leases_.catalog(), [this](HostId host) { return mapper_->LastAbsorbed(host); });
   version_due_ |= result.version_due;
   rates_due_ |= result.rates_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
