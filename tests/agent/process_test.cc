@@ -144,6 +144,19 @@ TEST(AgentProcessTest, TellsRefusedConnectionsFromCompletedOnes) {
                          {81, true}, {81, true}, {82, true}, {82, true}, {8000, false}, {8000, false}}));
 }
 
+TEST(AgentProcessTest, RecordsAFailedConnectionWhoseSynNeverLeft) {
+  Rig rig;
+  rig.StartAgent();
+  ShellIn(kServer, "timeout 0.3 bash -c ': </dev/tcp/10.9.0.77/83' || true");
+  rig.AwaitSeal();
+  int failures = 0;
+  for (const Batch& batch : rig.collector().batches()) {
+    for (const FlowRecord& flow : batch.flows)
+      failures += flow.ends.server_port == 83 && flow.refused && flow.duration_us == 0 ? 1 : 0;
+  }
+  EXPECT_EQ(failures, 1);
+}
+
 TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
   Rig rig(TestNetwork::Wire::kEthernet, ConnectionsOnly());
   Descriptor resolver;

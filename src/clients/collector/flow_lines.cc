@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "formats/records/refusals.h"
 #include "formats/records/resolve.h"
 #include "formats/records/unanswered.h"
 
@@ -107,8 +108,9 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
     out.Add(NameOf(flow.kind, kKinds), flow.ends, flow.direction, false, [&](Json& line) {
       AddStart(flow.ends, flow.start, flow.coin, line);
       line["duration_us"] = flow.duration_us == FlowRecord::kStillOpen ? Json() : Json(flow.duration_us);
-      if (flow.refused) line["refused"] = true;
-      if (unanswered.Has(flow)) line["doubt"] = "HANDSHAKE";
+      const bool opening = batch.header.source == Source::kAgent && IsOpening(flow);
+      if (flow.refused && !opening) line["refused"] = true;
+      if (opening || unanswered.Has(flow)) line["doubt"] = "HANDSHAKE";
     });
   }
   if (!options.everything) return std::move(out).Finish();

@@ -6,14 +6,19 @@ void AddRefusals(const Catalog& catalog, std::span<const Batch> batches, HostSpa
   const auto add = [&](const auto& ends, Direction direction, uint32_t count) {
     if (direction == Direction::kInbound) return;
     const ServiceId service = catalog.FindServer(span.host, {ends.server, ends.server_port}).service;
-    if (service != kNoService && catalog.WhyUnvouched(service).empty()) span.refusals[service] += count;
+    if (service != kNoService) span.refusals[service] += count;
   };
   for (const Batch& batch : batches) {
     for (const CensusRecord& entry : batch.counted_refusals) add(entry, entry.direction, entry.count);
     for (const FlowRecord& flow : batch.flows) {
-      if (flow.refused && flow.kind == StartKind::kConnection) add(flow.ends, flow.direction, 1);
+      if (HasFailed(flow, batch.header.source)) add(flow.ends, flow.direction, 1);
     }
   }
+  const auto check = [&](ServiceId service) {
+    if (!catalog.WhyUnvouched(service).empty()) span.unvouched.insert(service);
+  };
+  for (const auto& [service, count] : span.refusals) check(service);
+  for (const ServiceId service : catalog.ServicesOn(span.host)) check(span.services.emplace_back(service));
 }
 
 }  // namespace ripplemap

@@ -1,6 +1,7 @@
 #include "formats/records/rows.h"
 
 #include "formats/records/outline.h"
+#include "formats/records/refusals.h"
 #include "formats/records/table.h"
 #include "plumbing/base/error.h"
 
@@ -121,11 +122,18 @@ std::vector<FlowRecord> DecodeFlows(const StoredRows& table) {
 }
 
 void CountFlows(const StoredRows& table, Batch& batch) {
+  bool any_refused = false;
   for (const Table::Group& group : DecodeGroups(table.bytes, table.count)) {
     const Tag tag = FlowTag(group.route);
     if (StartKind{tag.kind} != StartKind::kConnection) continue;
-    (tag.refused ? batch.counted_refusals : batch.counted_flows)
-        .push_back(CensusOf(group.route, tag.direction, group.size));
+    any_refused |= tag.refused;
+    if (!tag.refused) batch.counted_flows.push_back(CensusOf(group.route, tag.direction, group.size));
+  }
+  if (!any_refused) return;
+  // Only its own row tells a failure from a handshake that is still going on.
+  for (const FlowRecord& flow : DecodeFlows(table)) {
+    if (HasFailed(flow, batch.header.source))
+      batch.counted_refusals.push_back(CensusOf(RouteOf(flow.ends, {}), flow.direction, 1));
   }
 }
 

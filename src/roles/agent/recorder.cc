@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "engine/pulse/wire.h"
+#include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
 #include "formats/records/seal_time.h"
 #include "proto/analysis.pb.h"
@@ -96,6 +97,8 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
       return;
     case kEventEnd:
       return AddEnd(event, clocks);
+    case kEventFailure:
+      return AddFailure(event, clocks);
     case kEventFirstReply:
       return AddFirstReply(event, clocks);
     case kEventUdp:
@@ -136,7 +139,10 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
     if (flows_.size() >= kMaxOpenConnections) return Drop(flow.span, 1);
     flows_.emplace(flow.record.ends, flow);
   } else if (known->second.sequence != flow.sequence) {
-    WriteFlow(known->second);  // it ended in silence
+    // It ended in silence.
+    if (known->second.record.refused)
+      Fail(known->second, flow.span, flow.record.start - known->second.record.start);
+    Retire(known->second, flow.span);
     known->second = flow;
   } else if (FlowRecord& first = known->second.record; first.direction != flow.record.direction) {
     first.direction = Direction::kLocal;  // one end is in a container, and the other is here too
@@ -154,11 +160,51 @@ void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {
     found = flows_.find({sent.server, sent.client, sent.server_port, sent.client_port});
   if (found == flows_.end()) return;
   OpenFlow& flow = found->second;
-  flow.record.duration_us = std::min(flow.record.duration_us, Elapsed(flow.start_ns, event.time_ns, clocks));
+  const SpanId span = clocks.SpanAt(event.time_ns);
+  const uint32_t duration = Elapsed(flow.start_ns, event.time_ns, clocks);
+  if (flow.record.refused) Fail(flow, span, duration);
+  flow.record.duration_us = std::min(flow.record.duration_us, duration);
   // A client resets what is left of an earlier connection at the server, and then sends the same SYN again.
   if (flow.record.refused && flows_.size() < kMaxOpenConnections / 2) return;
-  WriteFlow(flow);
+  Retire(flow, span);
   flows_.erase(found);
+}
+
+void Recorder::AddFailure(const Event& event, const ClockReading& clocks) {
+  const SpanId span = clocks.SpanAt(event.time_ns);
+  if (span < next_seal_.span) return;
+  auto& failures = SpanFor(span).failures;
+  if (failures.size() >= kMaxOpenConnections) return Drop(span, 1);
+  OriginOf(span, clocks);
+  failures.emplace(
+      event.name,
+      FlowRecord{.ends = FromWire(event.tuple), .start = clocks.RecordTime(event.time_ns), .refused = true});
+}
+
+void Recorder::Fail(OpenFlow& flow, SpanId span, Micros duration) const {
+  if (!IsOpening(flow.record)) return;
+  flow.record.duration_us = std::clamp<Micros>(duration, 0, FlowRecord::kStillOpen - 1);
+  if (flow.span >= next_seal_.span) return;
+  flow.span = span;
+  flow.record.start += std::exchange(flow.record.duration_us, 0);
+  flow.record.coin = {};
+  flow.repeated = true;
+}
+
+void Recorder::TakeFailure(OpenFlow& flow) {
+  if (flow.record.direction == Direction::kInbound) return;
+  for (auto& [span, open] : spans_) {
+    const auto failure = open.failures.extract(flow.sequence);
+    if (!failure) continue;
+    flow.record.refused = true;
+    return Fail(flow, span, failure.mapped().start - flow.record.start);
+  }
+}
+
+void Recorder::Retire(const OpenFlow& flow, SpanId span) {
+  WriteFlow(flow);
+  if (flow.record.refused && flow.record.direction != Direction::kInbound)
+    retired_refusals_[flow.sequence] = span;
 }
 
 void Recorder::AddFirstReply(const Event& event, const ClockReading& clocks) {
@@ -243,6 +289,7 @@ void Recorder::Count(SpanId span, CensusRecord record, bool undone) {
 }
 
 void Recorder::WriteFlow(const OpenFlow& flow) {
+  if (flow.repeated && !flow.record.refused) return;
   if (flow.record.direction != Direction::kOutbound && !flow.record.refused && flow.span >= next_seal_.span)
     SpanFor(flow.span).called.insert(flow.record.ends.server);
   if (!flow.record.coin.marked || flow.span < next_seal_.span) return Write(flow.span, flow.record);
@@ -391,10 +438,19 @@ void Recorder::SealNext() {
   const SpanId forgotten = flows_.size() > kMaxOpenConnections / 2 ? span : span - kSynMemorySpans;
   for (auto flow = flows_.begin(); flow != flows_.end();) {
     const auto current = flow++;
+    TakeFailure(current->second);
+    // The host's kernel doesn't know when a virtual machine gives up.
+    if (current->second.span <= span - kSynMemorySpans &&
+        current->second.record.direction != Direction::kInbound)
+      Fail(current->second, span, kSynMemorySpans * kSpanLength);
     if (current->second.span == span) WriteFlow(current->second);
     if (current->second.span <= forgotten) flows_.erase(current);
   }
   OpenSpan& open = SpanFor(span);
+  for (const auto& [sequence, failure] : open.failures) {
+    if (!retired_refusals_.contains(sequence)) Write(span, failure);
+  }
+  absl::erase_if(retired_refusals_, [&](const auto& entry) { return entry.second < span; });
   const auto write_marks = [&](auto& marks) {
     for (auto& [record, time_ns] : marks) {
       record.coin.held_us = HeldUs(time_ns);

@@ -91,6 +91,8 @@ class Recorder {
     std::map<CensusRecord, uint32_t> census;  // keys have a count of 0, and the kernel's owner IDs
     ChannelLog channels;
     absl::flat_hash_set<Address> called;  // the servers of its inbound flows
+    // By the SYN's sequence number, which no translation changes. They wait for their flows until the seal.
+    std::multimap<uint32_t, FlowRecord> failures;
     // Marks wait here until it is known how long they lasted.
     std::vector<Marked<FlowRecord>> marked_flows;
     std::vector<Marked<ReplyRecord>> marked_replies;
@@ -106,6 +108,7 @@ class Recorder {
     uint64_t start_ns = 0;
     SpanId span = 0;
     uint32_t sequence = 0;
+    bool repeated = false;  // an earlier span has it as opening
   };
   struct EndsHash {
     size_t operator()(const Endpoints& ends) const;
@@ -113,6 +116,12 @@ class Recorder {
 
   void AddStart(const Event& event, const ClockReading& clocks);
   void AddEnd(const Event& event, const ClockReading& clocks);
+  void AddFailure(const Event& event, const ClockReading& clocks);
+  // For a handshake that has failed in `span`. If its record is sealed already, it gets another there.
+  void Fail(OpenFlow& flow, SpanId span, Micros duration) const;
+  void TakeFailure(OpenFlow& flow);
+  // Writes a flow that is about to be forgotten.
+  void Retire(const OpenFlow& flow, SpanId span);
   void AddFirstReply(const Event& event, const ClockReading& clocks);
   void AddMessage(const Event& event, const ClockReading& clocks);
   ChannelLog::Placement Place(const ChannelRecord& record, SpanId span) const;
@@ -143,6 +152,7 @@ class Recorder {
   PulseLogs pulses_;
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
+  absl::flat_hash_map<uint32_t, SpanId> retired_refusals_;  // by sequence number
   struct Release {
     uint16_t held_us = 0;
     SpanId span = 0;

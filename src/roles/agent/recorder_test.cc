@@ -4,6 +4,7 @@
 
 #include "engine/pulse/wire.h"
 #include "formats/records/codec.h"
+#include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
 #include "formats/records/seal_time.h"
 #include "roles/agent/kernel/wire_address.h"
@@ -89,6 +90,52 @@ TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
   const Batch batch = Sealed();
   ASSERT_EQ(batch.flows.size(), 2U);
   for (const FlowRecord& flow : batch.flows) EXPECT_EQ(flow.refused, flow.start == kStart + 100);
+}
+
+class ConnectingTest : public RecorderTest {
+ protected:
+  void Note(EventKind kind, Micros at, uint32_t sequence = 7, const Tuple& tuple = kTuple) {
+    recorder_.Add(
+        {.time_ns = Stamp(at), .tuple = tuple, .name = sequence, .kind = static_cast<uint8_t>(kind)},
+        clocks_);
+  }
+  size_t Failures(SpanId span) {
+    const Batch batch = Sealed(span);
+    size_t failures = 0;
+    for (const FlowRecord& flow : batch.flows) failures += HasFailed(flow, Source::kAgent) ? 1 : 0;
+    return failures;
+  }
+};
+
+TEST_F(ConnectingTest, ASlowHandshakeIsNoFailure) {
+  Note(kEventStart, 100);
+  EXPECT_EQ(Failures(kSpan), 0);
+  EXPECT_EQ(batches_.back().flows.size(), 1);
+  Note(kEventEstablished, 7 * kSecond);
+  EXPECT_TRUE(Sealed(kSpan + 1).flows.empty());
+}
+
+TEST_F(ConnectingTest, AFailureCountsInTheSpanInWhichItsClientGivesUp) {
+  Note(kEventStart, 100);
+  EXPECT_EQ(Failures(kSpan), 0);
+  Note(kEventFailure, 7 * kSecond);
+  EXPECT_EQ(Failures(kSpan + 1), 1);
+  for (SpanId span = kSpan + 2; span < kSpan + 40; ++span) EXPECT_EQ(Failures(span), 0);
+}
+
+TEST_F(ConnectingTest, AConnectionWhoseSynNeverLeftHasFailed) {
+  Note(kEventFailure, 100);
+  Note(kEventFailure, 200, 8);
+  EXPECT_EQ(Failures(kSpan), 2);
+}
+
+TEST_F(ConnectingTest, AFailureThatPacketsShowTooCountsOnceWhateverItsSocketsAddresses) {
+  for (const uint32_t sequence : {1000, 2000}) {
+    Note(kEventFailure, sequence + 30, sequence, {.client_port = 1});
+    Note(kEventStart, sequence + 10, sequence);
+    Note(kEventEnd, sequence + 20, 0, kBackwards);
+  }
+  EXPECT_EQ(Failures(kSpan), 2);
 }
 
 TEST_F(RecorderTest, ListsTheCalledAddressesThatAreNotTheHosts) {

@@ -66,6 +66,7 @@ class Datapath {
   OverrunCount overruns_;
   Descriptor deliveries_;
   Descriptor drops_;
+  Descriptor failures_;
   Interfaces interfaces_;
   Micros not_before_ = 0;
 };

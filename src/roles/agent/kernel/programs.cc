@@ -196,6 +196,12 @@ Descriptor Programs::WatchDrops() const {
                                 "attaching to the tracepoint kfree_skb"));
 }
 
+Descriptor Programs::WatchFailures() const {
+  return Descriptor(
+      CheckSystem(bpf_raw_tracepoint_open(nullptr, bpf_program__fd(skeleton_->progs.on_socket_state)),
+                  "attaching to the tracepoint inet_sock_set_state"));
+}
+
 std::optional<Descriptor> Programs::WatchUnixCalls() const {
   if (!bpf_program__autoload(skeleton_->progs.on_send)) return std::nullopt;
   const int link = bpf_raw_tracepoint_open(nullptr, bpf_program__fd(skeleton_->progs.on_send));

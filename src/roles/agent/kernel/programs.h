@@ -73,6 +73,8 @@ class Programs {
   Descriptor WatchDeliveries() const;
   // The same for the datagrams that the firewall drops.
   Descriptor WatchDrops() const;
+  // And for the connections that fail to open.
+  Descriptor WatchFailures() const;
 
   // Has the kernel count the calls over Unix sockets, until the result is closed. Nothing if it can't.
   std::optional<Descriptor> WatchUnixCalls() const;

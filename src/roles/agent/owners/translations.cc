@@ -79,7 +79,7 @@ std::optional<Translation> Translations::FindFor(const Event& event, uint64_t at
 }
 
 void Translations::Add(Event event) {
-  if (event.side == kSideLocal || !HasTuple(event.kind)) return sink_(event);
+  if (event.side == kSideLocal || event.kind == kEventFailure || !HasTuple(event.kind)) return sink_(event);
   if (event.kind == kEventEnd) return AddEnd(event);
   const Key key = KeyOf(event.tuple, event.udp);
   RecentFlow& flow = flows_[key];

@@ -1,5 +1,6 @@
 // The agent's traffic-control programs: which hook does what.
 #include "roles/agent/kernel/bpf/capture.h"
+#include "roles/agent/kernel/bpf/failed_connects.h"
 #include "roles/agent/kernel/bpf/fast_open.h"
 #include "roles/agent/kernel/bpf/firewall_drops.h"
 #include "roles/agent/kernel/bpf/flows.h"

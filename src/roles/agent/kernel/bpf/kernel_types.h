@@ -25,6 +25,7 @@ struct net_device {
 };
 
 struct sock_common {
+  uint32_t skc_daddr;
   uint32_t skc_rcv_saddr;
   uint16_t skc_dport;
   uint16_t skc_num;
@@ -32,6 +33,7 @@ struct sock_common {
   uint8_t skc_state;
   unsigned long skc_flags;
   possible_net_t skc_net;
+  struct in6_addr skc_v6_daddr;
   struct in6_addr skc_v6_rcv_saddr;
 };
 
@@ -51,6 +53,14 @@ struct sock {
   uint16_t sk_protocol;
   uint16_t sk_type;
   uint8_t sk_userlocks;
+};
+
+struct inet_sock {
+  uint16_t inet_sport;
+};
+
+struct tcp_sock {
+  uint32_t snd_una;
 };
 
 struct socket {

@@ -76,8 +76,9 @@ enum EventKind {
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
   kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
-  kEventSlot,   // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
-  kEventPulse,  // a request in a marked slot. detail: a PulseFate
+  kEventSlot,     // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
+  kEventPulse,    // a request in a marked slot. detail: a PulseFate
+  kEventFailure,  // a client has given up connecting. It has the tuple of its socket. name: as for its SYN
 };
 
 RIPPLE_INLINE bool HasTuple(uint32_t kind) {

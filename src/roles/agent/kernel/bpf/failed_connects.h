@@ -1,0 +1,34 @@
+// Reports each connection that a socket gives up before it has opened. No packet need show that: its SYN may
+// have got no answer, or may never have left for want of the server's link address.
+#pragma once
+
+#include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/owner.h"
+
+RIPPLE_INLINE void ReadEnds(const struct sock* sk, struct Tuple* ends) {
+  ends->client_port = bpf_ntohs(BPF_CORE_READ((const struct inet_sock*)sk, inet_sport));
+  ends->server_port = bpf_ntohs(BPF_CORE_READ(sk, __sk_common.skc_dport));
+  if (BPF_CORE_READ(sk, __sk_common.skc_family) == kFamilyV4) {
+    ends->client = MapV4(BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr));
+    ends->server = MapV4(BPF_CORE_READ(sk, __sk_common.skc_daddr));
+  } else if (bpf_core_field_exists(sk->__sk_common.skc_v6_daddr)) {
+    BPF_CORE_READ_INTO(&ends->client, sk, __sk_common.skc_v6_rcv_saddr);
+    BPF_CORE_READ_INTO(&ends->server, sk, __sk_common.skc_v6_daddr);
+  }
+}
+
+// It skips every socket that is not of this host or its watched containers.
+SEC("tp_btf/inet_sock_set_state") int on_socket_state(const uint64_t* arguments) {
+  if ((int)arguments[1] != BPF_TCP_SYN_SENT || (int)arguments[2] != BPF_TCP_CLOSE) return 0;
+  const struct sock* sk = (const struct sock*)arguments[0];
+  const uint64_t network = NetworkOf(sk);
+  if (network != own_network && !bpf_map_lookup_elem(&container_networks, &network)) return 0;
+  if (BPF_CORE_READ(sk, sk_protocol) != IPPROTO_TCP) return 0;
+  struct Event event = {0};
+  event.time_ns = bpf_ktime_get_ns();
+  event.kind = kEventFailure;
+  event.name = BPF_CORE_READ((const struct tcp_sock*)sk, snd_una);
+  ReadEnds(sk, &event.tuple);
+  Emit(&event);
+  return 0;
+}
