@@ -131,8 +131,12 @@ const Identities::Doubt* Identities::DoubtOf(ServiceId service, Micros now) cons
   return gravest;
 }
 
-void Identities::Store(const Catalog& catalog, pb::MapperState& state) const {
+void Identities::StoreDoubts(pb::MapperState& state) const {
   for (const auto& [instance, doubt] : doubts_) *state.add_doubts() = doubt;
+}
+
+void Identities::Store(const Catalog& catalog, pb::MapperState& state) const {
+  StoreDoubts(state);
   for (const pb::Catalog::Service& service : catalog.data().services())
     state.add_entries(HashOfEntry(service));
   for (const auto& [service, until] : misnamed_until_) (*state.mutable_misnamed_until())[service] = until;

@@ -37,6 +37,7 @@ class Identities {
   // The gravest on any of its hosts, or null. A process is given a while to be found.
   const Doubt* DoubtOf(ServiceId service, Micros now) const;
 
+  void StoreDoubts(pb::MapperState& state) const;
   void Store(const Catalog& catalog, pb::MapperState& state) const;
   // Returns the services whose entries have changed since the state was stored, in a way that is not known.
   std::vector<ServiceId> Load(const pb::MapperState& state, const Catalog& catalog, Micros now);

@@ -76,6 +76,7 @@ Flow& Inventory::AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighti
   auto& [placed, flow] = hosts_[id].Add(key, sighting, [&](const FlowKey&) { changed = true; });
   if (!changed) return flow;
   Index(id, placed, flow);
+  KeepForSaving(id, placed, sighting);
   Note(placed.SectionOn(id));
   // The server's own rows of these calls are listed only for want of this one.
   if (key.side == Side::kCalls && key.service == kNoService && flow.peer != kNoHost)
@@ -85,6 +86,13 @@ Flow& Inventory::AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighti
   return flow;
 }
 
+void Inventory::Confirm(HostId client, ServiceId service) {
+  hosts_[client].Confirm(service, [&](const FlowKey& calls) {
+    Note(calls.SectionOn(client));
+    KeepForSaving(client, calls, {.arrived = std::max(hosts_[client].arrived, hosts_[client].heard)});
+  });
+}
+
 // Both ends record a call, in either order. The server's record confirms the client's datagrams, and has a
 // row only while the client's are missing.
 void Inventory::AddWitnesses(HostId client, ServiceId service, const Witnesses& witnesses,
@@ -92,8 +100,7 @@ void Inventory::AddWitnesses(HostId client, ServiceId service, const Witnesses& 
   const auto is_delivery = [](const auto& seen) {
     return seen.first.socket.udp && seen.second == Doubt::kConfirmed;
   };
-  if (std::ranges::any_of(witnesses, is_delivery))
-    hosts_[client].Confirm(service, [&](const FlowKey& calls) { Note(calls.SectionOn(client)); });
+  if (std::ranges::any_of(witnesses, is_delivery)) Confirm(client, service);
   if (arrival.at <= RecordedUntil(client, service)) return;
   for (const auto& [key, doubt] : witnesses)
     AddRow(client, key, {.doubt = doubt, .at = arrival.at, .arrived = arrival.arrived, .late = arrival.late});
@@ -109,7 +116,7 @@ void Inventory::JoinWitnesses(HostId client, ServiceId service, Micros at) {
     delivered |= key.socket.udp && witness.confirmed() && witness.last_seen >= at - kLongestUntold;
   });
   if (!witnessed) return;
-  if (delivered) host.Confirm(service, note);
+  if (delivered) Confirm(client, service);
   const Micros until = RecordedUntil(client, service);
   host.EraseWitnesses(
       service, [&](const Flow& witness) { return witness.last_seen <= until; }, note);
@@ -119,8 +126,14 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
                            const Arrival& arrival, bool counted) {
   for (const pb::HostSummary::Source& source : traffic.sources()) {
     if (shard_.Has(source.service()) &&
-        unlisted_sources_.Add(source.service(), id, AddressIn(source.address()), arrival.arrived))
+        unlisted_sources_.Add(source.service(), id, AddressIn(source.address()), arrival.arrived)) {
       Note(SectionOfService(source.service()));
+      pb::MapperState::Source& unsaved = *unsaved_.add_sources();
+      unsaved.set_service(source.service());
+      unsaved.set_host(id);
+      unsaved.set_address(source.address());
+      unsaved.set_last_seen(arrival.arrived);
+    }
   }
   // A host may have any number of rows for one service, so those are gone through once, and not for each
   // flow.

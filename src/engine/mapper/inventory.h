@@ -63,6 +63,8 @@ class Inventory {
 
   // The state must have an entry for each host.
   void Store(pb::MapperState& state) const;
+  // What a map may list by now, and did not at the last call.
+  void StoreChanges(pb::MapperState& state);
   // Keeps what belongs to this shard. Several states may be loaded.
   void Load(const pb::MapperState& state);
 
@@ -76,6 +78,8 @@ class Inventory {
   void AddTraffic(const Catalog& catalog, HostId id, const pb::HostSummary& traffic, const Arrival& arrival,
                   bool counted);
   HostTraffic::Flow& AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting);
+  void KeepForSaving(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting);
+  void Confirm(HostId client, ServiceId service);
   void DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary);
   using Witnesses = std::vector<std::pair<FlowKey, Doubt>>;
   void AddWitnesses(HostId client, ServiceId service, const Witnesses& witnesses, const Arrival& arrival);
@@ -89,7 +93,8 @@ class Inventory {
   UnlistedSources unlisted_sources_;
   // These two may also have hosts whose rows have gone since ForgetOld() last ran.
   HostIndex section_hosts_;
-  HostIndex doubters_;  // by the service to which their calls are in doubt
+  HostIndex doubters_;       // by the service to which their calls are in doubt
+  pb::MapperState unsaved_;  // sightings and sources
   absl::btree_set<SectionKey> news_;
   absl::btree_map<SectionKey, Rate::Change> moves_;
   std::vector<std::pair<bool, bool>> followed_;  // by host: whether it was watched, and current

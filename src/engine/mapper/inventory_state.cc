@@ -32,6 +32,13 @@ void StoreRow(const FlowKey& key, const Flow& flow, pb::MapperState::Row& row) {
   row.mutable_holds()->set_seconds(flow.holds.seconds);
 }
 
+FlowKey KeyOf(const pb::MapperState::Row& row) {
+  FlowKey key = KeyIn(row.what());
+  key.client.free_bits = static_cast<uint8_t>(row.free_bits());
+  if (row.witness()) key.side = Side::kWitness;
+  return key;
+}
+
 // `shift` is added to its ticks.
 Flow FlowIn(const pb::MapperState::Row& row, int64_t shift) {
   const auto tick = [&](int64_t before) {
@@ -96,6 +103,22 @@ void Inventory::Store(pb::MapperState& state) const {
   }
 }
 
+void Inventory::KeepForSaving(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting) {
+  if (key.side == Side::kWitness && !shard_.Has(key.service)) return;
+  pb::MapperState::Sighting& kept = *unsaved_.add_sightings();
+  kept.set_host(id);
+  kept.set_called(sighting.called);
+  kept.set_arrived(sighting.arrived);
+  StoreRow(key,
+           {.doubt = sighting.doubt,
+            .unlisted = sighting.unlisted,
+            .peer = sighting.peer,
+            .last_seen = sighting.at},
+           *kept.mutable_row());
+}
+
+void Inventory::StoreChanges(pb::MapperState& state) { state.MergeFrom(std::exchange(unsaved_, {})); }
+
 void Inventory::Load(const pb::MapperState& state) {
   former_nodes_.Load(state);
   for (const pb::MapperState::Source& source : state.sources()) {
@@ -108,15 +131,28 @@ void Inventory::Load(const pb::MapperState& state) {
     LoadTimes(stored, host);
     for (const pb::MapperState::Row& row : stored.rows()) {
       if (!Concerns(row.what(), id, shard_)) continue;
-      FlowKey key = KeyIn(row.what());
-      key.client.free_bits = static_cast<uint8_t>(row.free_bits());
-      if (row.witness()) key.side = Side::kWitness;
+      const FlowKey key = KeyOf(row);
       const Flow flow =
           FlowIn(row, key.side == Side::kCalls ? static_cast<int64_t>(host.spans - stored.spans()) : 0);
       host.Load(key, flow);
       Index(id, key, flow);
     }
   }
+  for (const pb::MapperState::Sighting& sighting : state.sightings()) {
+    if (!Concerns(sighting.row().what(), sighting.host(), shard_)) continue;
+    HostTraffic& host = hosts_.at(sighting.host());
+    host.arrived = std::max(host.arrived, sighting.arrived());
+    const Flow flow = FlowIn(sighting.row(), 0);
+    AddRow(sighting.host(), KeyOf(sighting.row()),
+           {.doubt = flow.doubt,
+            .called = sighting.called(),
+            .unlisted = flow.unlisted,
+            .peer = flow.peer,
+            .at = flow.last_seen,
+            .arrived = sighting.arrived(),
+            .late = true});
+  }
+  for (HostTraffic& host : hosts_) host.BoundClients();
 }
 
 }  // namespace ripplemap

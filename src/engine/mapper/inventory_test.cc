@@ -196,5 +196,17 @@ TEST_F(Rates, OfAnOutsideClientAddUpOverTheInstances) {
   EXPECT_EQ(map_.unexplained().at(0).requests_per_s(), 20);
 }
 
+TEST_F(Clients, OneThatWasListedSinceTheCheckpointOutlivesAFailover) {
+  Pass(kMinute);
+  mapper_->SaveChanges();
+  const std::string checkpoint = mapper_->Save();
+  SeeOnce(VisitTo(kStore));
+  const std::string changes = mapper_->SaveChanges();
+  mapper_ = std::make_unique<Mapper>(catalog_, MapperOptions());
+  mapper_->Restore(std::vector<std::string_view>{checkpoint, changes});
+  Apply();
+  EXPECT_THAT(Seen(), testing::Contains("11.0.0.1 > store"));
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -426,6 +426,8 @@ std::string Mapper::SaveChanges() {
   pb::MapperState stored;
   stored.set_only_changes(true);
   state_->StoreCommon(stored);
+  state_->inventory.StoreChanges(stored);
+  state_->identities.StoreDoubts(stored);
   state_->dependencies.StoreChanges(*stored.mutable_depends());
   for (const ClaimKey key : std::exchange(state_->unsaved, {}))
     *stored.add_claims() = state_->claims.all().at(key);

@@ -182,6 +182,9 @@ std::vector<pb::MapperState*> DecodeStates(std::span<const std::string_view> sav
     *state.mutable_tests_opened() = next->tests_opened();
     state.mutable_depends()->MergeFrom(next->depends());
     *state.mutable_policy() = next->policy();
+    state.mutable_sightings()->MergeFrom(next->sightings());
+    state.mutable_sources()->MergeFrom(next->sources());
+    state.mutable_doubts()->MergeFrom(next->doubts());
   }
   return states;
 }

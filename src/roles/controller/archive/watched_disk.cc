@@ -8,6 +8,7 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr Micros kReportPause = 250 * kMillisecond;
+constexpr const char* kWritesPart = "writes";
 
 }  // namespace
 
@@ -18,9 +19,11 @@ void RequireWorkingDisk(const Metrics& metrics) {
 }
 
 WatchedDisk::WatchedDisk(Disk& disk, const Clock& clock, Metrics& metrics)
-    : disk_(disk), clock_(clock), reporter_(kReportPause, [this, &metrics](const std::stop_token&) {
-        metrics.SetProblem(kDiskPart, Problem());
-      }) {}
+    : disk_(disk),
+      clock_(clock),
+      metrics_(metrics),
+      reporter_(kReportPause,
+                [this, &metrics](const std::stop_token&) { metrics.SetProblem(kDiskPart, Problem()); }) {}
 
 std::string WatchedDisk::Problem() {
   const std::scoped_lock lock(mutex_);
@@ -49,8 +52,14 @@ bool WatchedDisk::Has(const std::string& name) {
   return Watch([&] { return disk_.Has(name); });
 }
 
-void WatchedDisk::Write(const std::string& name, std::string_view content) {
+void WatchedDisk::Write(const std::string& name, std::string_view content) try {
   Watch([&] { disk_.Write(name, content); });
+  metrics_.SetProblem(kWritesPart, "");
+} catch (const Unavailable&) {
+  throw;
+} catch (const Error& error) {
+  metrics_.SetProblem(kWritesPart, fmt::format("its disk refuses writes: {}", error.what()));
+  throw;
 }
 
 void WatchedDisk::Remove(const std::string& name) {

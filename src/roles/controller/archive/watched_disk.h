@@ -17,6 +17,7 @@ inline constexpr const char* kDiskPart = "disk";
 void RequireWorkingDisk(const Metrics& metrics);
 
 // While one call to a disk hangs, this reports a problem, and makes further calls throw Unavailable at once.
+// It also reports one for as long as the last write has failed.
 class WatchedDisk final : public Disk {
  public:
   static constexpr Micros kLongestCall = 10 * kSecond;
@@ -37,6 +38,7 @@ class WatchedDisk final : public Disk {
 
   Disk& disk_;
   const Clock& clock_;
+  Metrics& metrics_;
   std::mutex mutex_;
   std::multiset<Micros> begun_;  // when each call that has not returned began
   Repeater reporter_;

@@ -42,5 +42,17 @@ TEST(WatchedDisk, WhileOneCallHangsOthersFailAtOnceAndTheControllerIsUnhealthy) 
   while (!metrics.Problems().empty()) SleepFor(kMillisecond);
 }
 
+TEST(WatchedDisk, AFullDiskIsAProblemUntilAWriteSucceeds) {
+  MemoryDisk memory;
+  Metrics metrics;
+  WatchedDisk disk(memory, SystemClock(), metrics);
+  memory.full = true;
+  EXPECT_THROW(disk.Write("head", ""), Error);
+  EXPECT_THAT(metrics.Problems().at("writes"), testing::HasSubstr("No space left"));
+  memory.full = false;
+  disk.Write("head", "");
+  EXPECT_THAT(metrics.Problems(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace ripplemap::controller
