@@ -63,8 +63,8 @@ std::optional<Diagnosis> DiagnoseLeases(const MapSources& sources, ServiceId ser
   if (catalog.HostsOf(service).empty())
     return Diagnosis{"it has no instance now", "It is tested while it runs."};
   if (!IsOnlyWatched(sources.policy, catalog, service)) return std::nullopt;
-  return Diagnosis{"it was adopted, and is only watched",
-                   "Allow holds with `ripplemap budget NAME full`, or by a rule."};
+  return Diagnosis{WhyOnlyWatched(*workload),
+                   "Allow holds with `ripplemap budget NAME full`, or by a rule or an annotation."};
 }
 
 std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId service) {

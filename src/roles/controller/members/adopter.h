@@ -41,7 +41,7 @@ class Adopter {
   // By host, each `silent_since_us` that the catalog should have and doesn't, as of the last step.
   std::map<std::string, Micros> silences() const { return silences_; }
   // Likewise, all the footprints of each host of which the catalog lacks some.
-  const Footprints& unsaved() const { return unsaved_; }
+  Footprints unsaved() const { return unsaved_; }
 
  private:
   // An instance, and what it asks of its service.
