@@ -45,7 +45,7 @@ struct Dependents {
   Dependents(const Estate& estate, const ServiceSet& services)
       : shares(services.begin(), services.end()),
         spread(estate.graph, {.shares = shares}),
-        suspects(estate.gaps.FindSuspects(spread, query::Undirected::kMayCall).services) {}
+        suspects(estate.gaps.FindWhoElseMayDepend(spread)) {}
 
   std::vector<double> shares;
   query::Spread spread;

@@ -47,11 +47,11 @@ void Add(ServiceId id, Interval calls_per_s, DoubtfulCalls& calls) {
 
 class Gaps::SuspectFinder {
  public:
-  SuspectFinder(const Gaps& gaps, const Spread& spread, Undirected undirected)
+  SuspectFinder(const Gaps& gaps, const Spread& spread, bool for_rule)
       : gaps_(gaps),
         graph_(gaps.graph_),
         spread_(spread),
-        undirected_(undirected),
+        for_rule_(for_rule),
         named_(graph_.size()),
         passed_(gaps.calls_into_.size()) {}
 
@@ -67,6 +67,7 @@ class Gaps::SuspectFinder {
       named_[id] = spread_.MayWait(id);
       if (named_[id] && lost[id] == 0) hit.push_back(id);
     }
+    unnamed_ = std::ranges::count_if(graph_.services(), [this](ServiceId id) { return !named_[id]; });
     for (const Channel* call : spread_.origins().calls) {
       if (call->from == kNoService) Trace(*call);
     }
@@ -88,12 +89,15 @@ class Gaps::SuspectFinder {
 
  private:
   void Suspect(ServiceId id, Interval calls_per_s) {
-    if (spread_.Reached(id)) Add(id, calls_per_s, found_.calls);
-    if (!named_[id]) found_.services.push_back(id);
+    if (!for_rule_ && spread_.Reached(id)) Add(id, calls_per_s, found_.calls);
+    if (named_[id]) return;
+    found_.services.push_back(id);
+    --unnamed_;
     named_[id] = true;
   }
 
   void TraceDoubtsInto(ServiceId id) {
+    if (for_rule_ && unnamed_ == 0) return;
     for (const Channel* channel : graph_.UnexplainedInto(id)) {
       if (!channel->IsKnownCall()) Trace(*channel);
     }
@@ -107,9 +111,7 @@ class Gaps::SuspectFinder {
     for (absl::InlinedVector<const Channel*, 8> left = {&last}; !left.empty();) {
       const Channel& channel = *left.back();
       left.pop_back();
-      if ((channel.doubt == pb::DIRECTION && undirected_ == Undirected::kIgnored) ||
-          gaps_.IsLeftOver(channel))
-        continue;
+      if ((channel.doubt == pb::DIRECTION && !for_rule_) || gaps_.IsLeftOver(channel)) continue;
       for (const ServiceId id : gaps_.SendersOf(channel)) Suspect(id, channel.rate.per_s());
       for (const Machine relay : gaps_.RelaysOf(channel)) {
         if (!passed_[relay]) std::ranges::copy(gaps_.calls_into_[relay], std::back_inserter(left));
@@ -121,7 +123,8 @@ class Gaps::SuspectFinder {
   const Gaps& gaps_;
   const Graph& graph_;
   const Spread& spread_;
-  Undirected undirected_;
+  bool for_rule_;
+  size_t unnamed_ = 0;
   ServiceSet named_;
   std::vector<bool> passed_;  // by machine
   Suspects found_;
@@ -170,7 +173,7 @@ absl::InlinedVector<ServiceId, 4> Gaps::SendersOf(const Channel& channel) const 
 
 bool Gaps::IsLeftOver(const Channel& channel) const {
   const pb::Unexplained& traffic = *channel.traffic;
-  if (channel.from != kNoService || !traffic.owner().empty() || !channel.rate.stopped() ||
+  if (channel.from != kNoService || !channel.rate.stopped() || !traffic.owner().empty() ||
       traffic.transport() == "pooled")
     return false;
   return std::ranges::any_of(channel.clients, [&](ServiceId id) {
@@ -178,8 +181,12 @@ bool Gaps::IsLeftOver(const Channel& channel) const {
   });
 }
 
-Suspects Gaps::FindSuspects(const Spread& spread, Undirected undirected) const {
-  return SuspectFinder(*this, spread, undirected).Find();
+Suspects Gaps::FindSuspects(const Spread& spread) const {
+  return SuspectFinder(*this, spread, /*for_rule=*/false).Find();
+}
+
+std::vector<ServiceId> Gaps::FindWhoElseMayDepend(const Spread& spread) const {
+  return SuspectFinder(*this, spread, /*for_rule=*/true).Find().services;
 }
 
 DoubtfulCalls Gaps::FindDoubtfulCalls(const Spread& spread) const {

@@ -19,9 +19,6 @@ struct Suspects {
   DoubtfulCalls calls;
 };
 
-// Whether a flow of unknown direction makes a suspect.
-enum class Undirected : bool { kIgnored, kMayCall };
-
 // Immutable, so any thread may read it. The graph must outlive it.
 class Gaps {
  public:
@@ -34,7 +31,9 @@ class Gaps {
   bool IsLeftOver(const Channel& channel) const;
 
   // For a spread towards callers.
-  Suspects FindSuspects(const Spread& spread, Undirected undirected = Undirected::kIgnored) const;
+  Suspects FindSuspects(const Spread& spread) const;
+  // The same without the rates, and with the other ends of flows of unknown direction.
+  std::vector<ServiceId> FindWhoElseMayDepend(const Spread& spread) const;
   // For one towards callees.
   DoubtfulCalls FindDoubtfulCalls(const Spread& spread) const;
 
