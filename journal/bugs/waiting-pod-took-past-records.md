@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A lease began at `startTime`, which comes before the pod's volumes and its address.
 
-**Fix.** It begins when the first container started, or else when the sandbox was ready.
+**Fix.** It begins 5 s before the first container started, or else before the sandbox was ready.
 
 **Rejected.** Starting it when the address shows would lose the calls of a `postStart` hook.
 

@@ -402,10 +402,10 @@ TEST(StartOf, IsWhenAPodThatWaitedFirstRan) {
   const auto start = [&] { return StartOf(JsonParser().Parse(pod.dump())) / kSecond; };
   Object& container = pod["status"]["containerStatuses"][0];
   container["state"]["running"]["startedAt"] = "1970-01-01T00:10:00Z";
-  EXPECT_EQ(start(), 600);
+  EXPECT_EQ(start(), 595);
   container["restartCount"] = 1;
   container["lastState"]["terminated"]["startedAt"] = "1970-01-01T00:05:00Z";
-  EXPECT_EQ(start(), 300);
+  EXPECT_EQ(start(), 295);
   container["restartCount"] = 2;
   EXPECT_EQ(start(), 100) << "its first run is not on record";
 }

@@ -14,6 +14,8 @@ namespace {
 constexpr const char* kBudget = "ripplemap.io/budget";
 constexpr const char* kLongestRequest = "ripplemap.io/longest-request";
 constexpr const char* kHasSandbox = "PodReadyToStartContainers";
+// A runtime may note a container's start only once that is running.
+constexpr Micros kLongestStart = 5 * kSecond;
 
 constexpr std::array kRevisionHashes = {"pod-template-hash", "rollouts-pod-template-hash"};
 constexpr std::array kLastingKinds = {"Deployment", "StatefulSet", "DaemonSet",
@@ -204,7 +206,7 @@ Micros StartOf(const Json& pod) {
   }
   const Json sandbox = ConditionOf(pod, kHasSandbox);
   if (!first && sandbox["status"].Text() == "True") first = sandbox["lastTransitionTime"].Time();
-  return std::max(accepted, first.value_or(0));
+  return std::max(accepted, first.value_or(0) - kLongestStart);
 }
 
 Micros EndOf(const Json& pod, Micros now) {

@@ -88,6 +88,13 @@ class Ends {
         {address, port, catalog_.FindHost(address), kNoService, cluster_.IsPods(AddressRange::Of(address))}};
   }
 
+  // Whether it first showed after the map's leases were taken. Not every node tells the range of its pods.
+  bool MayBeNewPod(const End& end, const LeaseTerm& time) const {
+    const auto source = catalog_.leases()->sources.find(cluster_.name);
+    return end.host == kNoHost && source != catalog_.leases()->sources.end() &&
+           time.start + kSpanLength > source->second.vouched_until_us();
+  }
+
   // The pods to which a Service's socket led.
   std::vector<End> Behind(Destination to, const LeaseTerm& time) const {
     if (cluster_.nodes.Covers(AddressRange::Of(to.address))) to.address = Address();
@@ -157,7 +164,8 @@ void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& tr
           client.host = server.host;
         checked |= enforcer.Checks(client, server);
         const bool passes = enforcer.Passes(client, server, channel.udp);
-        certain &= !passes && !client.nameless_pod && !server.nameless_pod;
+        certain &= !passes && !client.nameless_pod && !server.nameless_pod &&
+                   !ends.MayBeNewPod(client, time) && !ends.MayBeNewPod(server, time);
         if (!passes) cut = {channel, count, client.host, server.pod, false, client.pod};
       }
     }

@@ -175,6 +175,11 @@ TEST_F(WatchedPodsTest, ARecordIsJudgedByTheLeaseOfItsTime) {
   EXPECT_EQ(Try("10.244.1.99", "10.244.2.5"), "unknown");
 }
 
+TEST_F(WatchedPodsTest, AClientThatIsNewerThanTheLeasesMayBeAPod) {
+  EXPECT_EQ(Try("10.9.0.8", "10.244.2.5"), "cut");
+  EXPECT_EQ(Try("10.9.0.8", "10.244.2.5", 8080, SpanOf(kDay)), "unknown");
+}
+
 TEST_F(WatchedPodsTest, APodsAddressIsNeverAdmitted) {
   Merge(R"(unexplained { client_address: "10.244.1.99" to: "shop/api" transport: "tcp" })");
   EXPECT_THROW(Rules(), Undecided);
