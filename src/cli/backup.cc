@@ -9,6 +9,7 @@
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
 #include "proto/archive.grpc.pb.h"
+#include "questions/client/command_credentials.h"
 #include "questions/client/control_client.h"
 #include "questions/client/failover.h"
 #include "roles/controller/archive/remote_replica.h"
@@ -31,7 +32,7 @@ struct BackupOptions {
 struct Ends {
   explicit Ends(const BackupOptions& options)
       : config(LoadClientConfig(options.config)),
-        credentials(LoadCredentials(config.tls())),
+        credentials(CommandCredentials(config)),
         controllers(config.controllers(), credentials, kPatience),
         disk(options.folder) {}
 

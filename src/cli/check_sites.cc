@@ -4,6 +4,7 @@
 
 #include "plumbing/base/error.h"
 #include "plumbing/config/config.h"
+#include "questions/client/command_credentials.h"
 #include "questions/client/control_client.h"
 
 namespace ripplemap {
@@ -12,7 +13,7 @@ std::vector<std::string> CheckSites(const pb::Config& config, bool partial) {
   if (config.controllers().empty()) return {};
   pb::ClusterStatus status;
   try {
-    status = ConnectToControllers(config, LoadCredentials(config.tls()))->GetStatus();
+    status = ConnectToControllers(config, CommandCredentials(config))->GetStatus();
   } catch (const Error&) {
     return {"No controller tells which sites there are, so those in this config were read."};
   }

@@ -12,6 +12,7 @@
 #include "plumbing/base/error.h"
 #include "plumbing/base/moment.h"
 #include "plumbing/config/config.h"
+#include "questions/client/command_credentials.h"
 #include "questions/client/control_client.h"
 #include "questions/traffic/catalog_history.h"
 #include "questions/traffic/named_flows.h"
@@ -63,7 +64,7 @@ void Query(const QueryOptions& options) {
   if (named) query.sockets = named->Sieve(query.from - kSpanLength);
   const std::vector<std::string> site_notes = CheckSites(config, options.partial);
   const FlowQueryReport report = QueryFlows(
-      DialCollectors(config, LoadCredentials(config.tls())), query, [&](const Batch& batch, bool complete) {
+      DialCollectors(config, CommandCredentials(config)), query, [&](const Batch& batch, bool complete) {
         fmt::print("{}", named ? named->Lines(batch, complete) : FlowLines(batch, complete, lines));
       });
   std::fflush(stdout);

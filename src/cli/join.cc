@@ -14,6 +14,7 @@
 #include "plumbing/pki/certificate.h"
 #include "plumbing/pki/revocations.h"
 #include "proto/membership.grpc.pb.h"
+#include "questions/client/command_credentials.h"
 #include "questions/client/failover.h"
 
 namespace ripplemap {
@@ -43,7 +44,7 @@ Reply Ask(const Options& options, grpc::Status (Stub::*method)(grpc::ClientConte
           const Request& request) {
   const pb::Config config = LoadClientConfig(options.config);
   Reply reply;
-  Failover(config.controllers(), LoadCredentials(config.tls()), kPatience)
+  Failover(config.controllers(), CommandCredentials(config), kPatience)
       .Call([&](const auto& channel, auto* context) {
         return (Stub(channel).*method)(context, request, &reply);
       });
@@ -94,8 +95,10 @@ void Join(Options options) {
 void ListRevocations(const Options& options) {
   const pb::CheckInReply reply = Ask(options, &Stub::CheckIn, pb::CheckInRequest());
   if (reply.bulletin().revocations().empty()) fmt::print("Nothing is revoked.\n");
-  for (const pb::Revocation& one : reply.bulletin().revocations())
+  for (const pb::Revocation& one : reply.bulletin().revocations()) {
+    if (one.role() == "tokens" && !one.name().empty()) continue;  // it goes with that agent's
     fmt::print("{}  {} {}\n", DateOf(one.through_us()), one.role(), one.name());
+  }
 }
 
 void Revoke(const Options& options) {

@@ -12,6 +12,7 @@
 #include "plumbing/base/printable.h"
 #include "plumbing/config/config.h"
 #include "questions/api/questions.h"
+#include "questions/client/command_credentials.h"
 #include "questions/client/control_client.h"
 #include "questions/query/saved_maps.h"
 #include "questions/traffic/sources.h"
@@ -26,7 +27,7 @@ traffic::Traffic ReadCollectors(const pb::Config& config, Micros last, bool need
   }
   const Micros now = SystemClock().Now();
   traffic::Traffic traffic =
-      traffic::ReadCollectors(DialCollectors(config, LoadCredentials(config.tls())), now - last, now);
+      traffic::ReadCollectors(DialCollectors(config, CommandCredentials(config)), now - last, now);
   traffic.gaps.insert(traffic.gaps.end(), notes.begin(), notes.end());
   return traffic;
 }

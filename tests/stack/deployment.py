@@ -8,7 +8,7 @@ from typing import Any
 
 import yaml  # type: ignore[import]
 
-from network import Network
+from network import Network, Process
 from sandbox import as_user, retry, run
 
 MACHINES = ["ripple1", "ripple2", "ripple3"]
@@ -46,11 +46,17 @@ class Deployment:
     """A cluster that starts paused. Nodes get the users and folders that their systemd units give them."""
 
     def __init__(
-        self, network: Network, catalog: dict[str, Any], settings: object = None, exports: bool = False
+        self,
+        network: Network,
+        catalog: dict[str, Any],
+        settings: object = None,
+        exports: bool = False,
+        joining: bool = True,
     ) -> None:
         """With `exports`, softflowd records each host, and the agents only inject."""
         self.hosts: list[str] = [host["name"] for host in catalog["hosts"]]
         self._network = network
+        self.nodes: dict[tuple[str, str], Process] = {}  # by host and name
         self._folder = Path("/run/ripplemap-cluster")
         catalog_file = Path("/run/catalog.json")
         catalog_file.write_text(json.dumps(catalog))
@@ -59,7 +65,7 @@ class Deployment:
         init = ["init", "--catalog", catalog_file, "--out", self._folder, "--metrics-address=0.0.0.0"]
         description = Path("/run/cluster.json")
         description.write_text(json.dumps(settings or {}))
-        run("ripplemap", *init, *roles, "--cluster", description)
+        run("ripplemap", *init, *roles, "--cluster", description, *([] if joining else ["--no-joining"]))
         if exports:
             self._export_flows()
         for role, count in NODE_COUNTS.items():
@@ -75,6 +81,16 @@ class Deployment:
         """Asks again while the controllers refuse, as they do at the start and when etcd is stalled."""
         config = f"RIPPLEMAP_CONFIG={self._folder}/clients/operator/config.yaml"
         return retry(lambda: self._network.run(MACHINES[0], "env", config, "ripplemap", *arguments))
+
+    def lose_disks(self, *roles: str) -> None:
+        """Kills all nodes of those roles, and starts them again with empty data folders."""
+        lost = [(host, name) for host, name in self.nodes if name.startswith(roles)]
+        for host, name in lost:
+            self.nodes[host, name].kill()
+            self.nodes[host, name].wait()
+        for host, name in lost:
+            run("rm", "-r", f"/var/lib/ripplemap/{host}/{name}", f"/etc/netns/{host}/ripplemap/{name}")
+            self._serve(host, name, self._folder / "nodes" / name, "ripplemap")
 
     def ask(self, *arguments: str) -> Any:
         return json.loads(self.command(*arguments, "--format=json"))
@@ -109,4 +125,5 @@ class Deployment:
         folders = ["sh", "-c", 'mount --mkdir --bind "$0" /run/ripplemap && exec "$@"', runtime]
         config = f"/etc/ripplemap/{name}/config.yaml"
         serve = ["env", f"STATE_DIRECTORY={state}", "ripplemap", "serve", config]
-        self._network.start(host, name, *folders, *as_user(user), *privileges, *serve)
+        command = [*folders, *as_user(user), *privileges, *serve]
+        self.nodes[host, name] = self._network.start(host, name, *command)

@@ -3,6 +3,7 @@
 import functools
 import json
 import os
+import shutil
 import ssl
 import sys
 import tempfile
@@ -11,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from deployment import MACHINES, Deployment, install
+from deployment import MACHINES, SITE, Deployment, install
 from lab import BIN_DIR
 from network import Network, Process
 from sandbox import enter_sandbox, run
@@ -23,11 +24,14 @@ PATIENCE_S = 120
 
 
 class Estate:
-    def __init__(self, hosts: list[str], settings: dict[str, Any] | None = None) -> None:
+    def __init__(self, hosts: list[str], settings: object = None, joining: bool = True) -> None:
+        """Without `joining`, the catalog lists the hosts, and their agents start."""
         install(Path(os.environ.get("BIN_DIR", BIN_DIR)) / "ripplemap")
         self.logs = Path(tempfile.mkdtemp(dir="/run"))
         self.network = Network([*MACHINES, *hosts], self.logs)
-        self.cluster = Deployment(self.network, {"hosts": []}, settings)
+        listed = [{"name": host, "site": SITE, "addresses": [self.network.addresses[host]]} for host in hosts]
+        catalog = {"hosts": [] if joining else listed}
+        self.cluster = Deployment(self.network, catalog, settings, joining=joining)
         self.cluster.command("resume")
 
     def token(self, *options: str) -> str:
@@ -47,6 +51,16 @@ class Estate:
 
     def refuse(self, host: str, words: str, *arguments: str) -> None:
         self.expect_end(host, self.join(host, *arguments), words)
+
+    def attempt(self, folder: Path, command: str) -> str:
+        """All that a command says, with a client's folder."""
+        line = f"ripplemap {command} --config {folder}/config.yaml 2>&1 || true"
+        # With no home it keeps no revocations, and so can't be what brings them back.
+        return self.network.run(MACHINES[0], "env", "-u", "HOME", "-u", "XDG_STATE_HOME", "sh", "-c", line)
+
+    def revoke(self, role: str, name: str, node: tuple[str, str]) -> None:
+        self.cluster.command("revoke", role, name)
+        self.wait_for(f"{name} has stopped", lambda: self.cluster.nodes[node].poll() == 1)
 
     def map(self) -> Any:
         return json.loads(self.cluster.command("map"))
@@ -105,6 +119,41 @@ def keys() -> None:
     answer = functools.partial(estate.network.run, "web", "sh", "-c", ask)
     estate.wait_for("a reader is refused", lambda: "reader is revoked" in answer())
     estate.wait_for("the others go on", lambda: estate.reporting() == 1)
+
+
+def without_joining() -> None:
+    estate = Estate(["web", "other"], joining=False)
+    estate.wait_for("both report", lambda: estate.reporting() == 2)
+    estate.revoke("agent", "web", ("web", "agent"))
+    estate.revoke("etcd", "etcd-2", (MACHINES[1], "etcd-2"))
+    estate.wait_for("the other goes on", lambda: estate.reporting() == 1)
+
+
+def lost_disks() -> None:
+    estate = Estate([])
+    old, new = Path("/run/old-operator"), CLUSTER / "clients/operator"
+    estate.cluster.command("backup", "/run/backup")
+    shutil.copytree(new, old)
+    run("ripplemap", "init", "--out", CLUSTER, "--new-key", "operator")
+    assert "Revoked" in estate.attempt(new, f"revoke --certificate {old}/certificate.pem")
+    detector = Path("/var/lib/ripplemap", MACHINES[0], "detector-1")
+    estate.wait_for("a detector has heard", lambda: list(detector.glob("bulletin-*")))
+    for roles in (["controller", "etcd"], ["controller", "etcd", "collector"]):
+        estate.cluster.lose_disks(*roles)
+        said = estate.attempt(old, "pause")
+        assert "operator is revoked" in said, said
+    estate.cluster.command("restore", "/run/backup")
+    estate.wait_for("the restored cluster lists it", lambda: "operator" in estate.cluster.command("revoke"))
+
+
+def etcd_port() -> None:
+    """Prints whether etcd's own port takes a revoked key."""
+    estate = Estate([])
+    estate.revoke("etcd", "etcd-2", (MACHINES[1], "etcd-2"))
+    files = CLUSTER / "nodes/etcd-2/etcd-"
+    keys = f"--cacert {files}authority.pem --cert {files}certificate.pem --key {files}key.pem"
+    ask = f"curl -s --noproxy '*' {keys} https://{estate.network.addresses[MACHINES[0]]}:7410/version || true"
+    print("taken" if "etcdserver" in estate.network.run(MACHINES[1], "sh", "-c", ask) else "refused")
 
 
 def renewal() -> None:

@@ -1,6 +1,8 @@
 #include "clients/kubernetes/node_tokens.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -35,6 +37,29 @@ TokenHolder HolderIn(const Json& verdict, const pb::KubernetesCluster& cluster) 
   return {MapName(cluster, nodes[0].Text()), cluster.site()};
 }
 
+// By the token's own claims, which nobody has checked yet. The cluster is not told the pod's UID, so it can't
+// pretend to have it.
+bool RunsPodOf(const std::string& token, const pb::KubernetesCluster& cluster, ApiClient& client) {
+  const std::vector<std::string> parts = absl::StrSplit(token, '.');
+  std::string claims;
+  std::string name;
+  std::string uid;
+  JsonParser parser;
+  if (parts.size() == 3 && absl::WebSafeBase64Unescape(parts[1], &claims)) try {
+      const Json pod = parser.Parse(claims)["kubernetes.io"]["pod"];
+      name = pod["name"].String();
+      uid = pod["uid"].String();
+    } catch (const Error&) {
+      throw TokenRefused("that is not a service account's token");
+    }
+  if (name.empty() || uid.empty()) throw TokenRefused("the token is bound to no pod");
+  const std::string path = fmt::format("/api/v1/namespaces/{}/pods?fieldSelector={}", cluster.own_namespace(),
+                                       Escaped("metadata.name=" + name));
+  return std::ranges::any_of(
+      parser.Parse(client.Call({.path = path, .patience = kPatience}))["items"].Items(),
+      [&](const Json& pod) { return pod["metadata"]["uid"].Text() == uid; });
+}
+
 }  // namespace
 
 TokenHolder ReviewNodeToken(const std::vector<pb::KubernetesCluster>& clusters, const std::string& token) {
@@ -44,8 +69,10 @@ TokenHolder ReviewNodeToken(const std::vector<pb::KubernetesCluster>& clusters, 
   std::string silence;
   for (const pb::KubernetesCluster& cluster : clusters) {
     try {
+      ApiClient client(AccessTo(cluster));
+      if (clusters.size() > 1 && !RunsPodOf(token, cluster, client)) continue;
       JsonParser parser;
-      const Json verdict = parser.Parse(ApiClient(AccessTo(cluster)).Call(ReviewOf(token)))["status"];
+      const Json verdict = parser.Parse(client.Call(ReviewOf(token)))["status"];
       if (verdict["authenticated"].IsTrue()) return HolderIn(verdict, cluster);
     } catch (const TokenRefused&) {
       throw;

@@ -19,9 +19,9 @@ class TokenRefused : public Error {
   using Error::Error;
 };
 
-// Has each cluster review the token, until one knows it. Throws TokenRefused unless it was made for
-// Ripplemap, for the agents' account and for a pod on a node. Throws another Error if a cluster that may know
-// it doesn't answer. Any thread may call it.
+// Has the cluster that runs the token's pod review it, and shows it to no other. Throws TokenRefused unless
+// it was made for Ripplemap, for the agents' account and for a pod on a node. Throws another Error if a
+// cluster that may know it doesn't answer. Any thread may call it.
 TokenHolder ReviewNodeToken(const std::vector<pb::KubernetesCluster>& clusters, const std::string& token);
 
 }  // namespace ripplemap::kubernetes

@@ -1,5 +1,7 @@
 #include "clients/kubernetes/node_tokens.h"
 
+#include <absl/strings/escaping.h>
+
 #include "clients/kubernetes/testing/mock_api.h"
 #include "clients/kubernetes/testing/samples.h"
 #include "plumbing/base/testing.h"
@@ -27,14 +29,45 @@ TEST(NodeTokens, OnlyAnAgentsTokenNamesANode) {
     EXPECT_THROW(ReviewNodeToken({server.cluster()}, token), TokenRefused) << token;
 }
 
+std::string TokenOfPod(const std::string& uid) {
+  Object claims;
+  claims["kubernetes.io"]["pod"] = {{"name", "agent"}, {"uid", uid}};
+  return "header." + absl::WebSafeBase64Escape(claims.dump()) + ".signature";
+}
+
+// A cluster with one pod, which must see no other's token.
+httplib::Server::Handler WithPod(const std::string& uid) {
+  return [uid](const httplib::Request& request, httplib::Response& response) {
+    if (request.method == "POST") {
+      EXPECT_THAT(request.body, testing::HasSubstr(TokenOfPod(uid)));
+      return Review(request, response);
+    }
+    EXPECT_EQ(request.get_param_value("fieldSelector"), "metadata.name=agent");
+    Object pods;
+    pods["items"][0]["metadata"]["uid"] = uid;
+    response.body = pods.dump();
+  };
+}
+
+TEST(NodeTokens, OnlyItsOwnClusterSeesAToken) {
+  const MockApi east(WithPod("1"));
+  const MockApi west(WithPod("2"));
+  std::vector clusters = {east.cluster(), west.cluster()};
+  clusters[1].set_name("west");
+  EXPECT_EQ(ReviewNodeToken(clusters, TokenOfPod("1")).name, "node1");
+  EXPECT_EQ(ReviewNodeToken(clusters, TokenOfPod("2")).name, "west/node1");
+  for (const std::string& token : {TokenOfPod("3"), std::string("a.bbbb.c"), std::string("good")})
+    EXPECT_THROW(ReviewNodeToken(clusters, token), TokenRefused) << token;
+}
+
 TEST(NodeTokens, AClusterThatIsDownRefusesNothingAndKeepsNoOthersNodeOut) {
   const MockApi down(
       [](const httplib::Request&, httplib::Response& response) { Refuse(response, 503, "down"); });
-  const MockApi server(Review);
+  const MockApi server(WithPod("1"));
   std::vector clusters = {down.cluster(), server.cluster()};
   clusters[1].set_name("west");
-  EXPECT_EQ(ReviewNodeToken(clusters, "good").name, "west/node1");
-  EXPECT_THAT([&] { ReviewNodeToken(clusters, "unknown"); }, FailsWith("503: down"));
+  EXPECT_EQ(ReviewNodeToken(clusters, TokenOfPod("1")).name, "west/node1");
+  EXPECT_THAT([&] { ReviewNodeToken(clusters, TokenOfPod("2")); }, FailsWith("503: down"));
 }
 
 }  // namespace

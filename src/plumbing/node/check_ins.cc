@@ -2,19 +2,24 @@
 
 #include <absl/random/random.h>
 
+#include <algorithm>
+
 #include "plumbing/base/clock.h"
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
-#include "plumbing/config/config.h"
-#include "plumbing/pki/revocations.h"
-#include "plumbing/rpc/rpc.h"
+#include "plumbing/pki/notices.h"
+#include "plumbing/rpc/notice_board.h"
 #include "proto/membership.grpc.pb.h"
 
 namespace ripplemap {
 namespace {
 namespace fs = std::filesystem;
 
-constexpr Micros kServersCheckInPeriod = 2 * kSecond;
+// A revoked controller might go on answering, and keep that from its callers.
+constexpr int kStepsPerSecondOpinion = 30;
+constexpr int kStepsPerDeposit = 300;  // since a controller may have lost its copies
+constexpr int kMissesBeforeWarning = 15;
 constexpr Micros kTimeout = 5 * kSecond;
 constexpr uint32_t kBulletinFormat = 1;
 
@@ -30,20 +35,50 @@ pb::TlsFiles FilesFor(const pb::Config& config) {
   return files;
 }
 
+grpc::Status Cancellable(Micros timeout, const std::stop_token& stop,
+                         const std::function<grpc::Status(grpc::ClientContext*)>& call) {
+  const auto context = Within(timeout);
+  const std::stop_callback cancel(stop, [&] { context->TryCancel(); });
+  return call(context.get());
+}
+
+// The process then knows its revocations. Throws Unreadable.
+pb::Bulletin ReadBulletin(const pb::Config& config, const std::string& authority) {
+  const std::optional<std::string> content = ReadIfPresent(BulletinFile(config));
+  pb::Bulletin bulletin;
+  if (content && (!bulletin.ParseFromString(*content) || bulletin.format() != kBulletinFormat)) {
+    LogWarning("the saved revocations are damaged, or of a later release",
+               {{"file", BulletinFile(config).native()}});
+    return {};
+  }
+  KnownRevocations().Add(bulletin.revocations());
+  for (const pb::Notice& notice : bulletin.notices()) HeldNotices().Take(notice, authority);
+  return bulletin;
+}
+
+pb::Bulletin NodesIn(const pb::Config& config) {
+  pb::Bulletin nodes;
+  *nodes.mutable_controllers() = config.controllers();
+  for (const pb::Peer& collector : config.collectors()) {
+    if (collector.site() == config.site()) *nodes.add_collectors() = collector;
+  }
+  return nodes;
+}
+
 }  // namespace
 
-void RecallBulletin(pb::Config& config) try {
-  const fs::path file = BulletinFile(config);
-  if (!fs::exists(file)) return;
-  pb::Bulletin bulletin;
-  if (!bulletin.ParseFromString(ReadFile(file)) || bulletin.format() != kBulletinFormat)
-    throw Error("{} is damaged, or of a later release", file.native());
-  KnownRevocations().Add(bulletin.revocations());
+void RecallBulletin(pb::Config& config, const Keyring& keyring) try {
+  const Credentials credentials = keyring.Follow(FilesFor(config));
+  const pb::Bulletin bulletin = ReadBulletin(config, credentials.authority);
   if (!config.agent().joined() || bulletin.collectors().empty() || bulletin.controllers().empty()) return;
+  // A join since then has written newer lists. Release 0.4.0 saved no key.
+  if (bulletin.key().empty() ? bulletin.collectors(0).site() != config.site()
+                             : bulletin.key() != KeyDigest(credentials.certificate))
+    return;
   *config.mutable_collectors() = bulletin.collectors();
   *config.mutable_controllers() = bulletin.controllers();
 } catch (const std::exception& error) {
-  LogWarning("revocations are unknown until a controller answers", {{"cause", error.what()}});
+  LogWarning("revocations are unknown until another node answers", {{"cause", error.what()}});
 }
 
 CheckIns::CheckIns(const pb::Config& config, Keyring& keyring, std::stop_source revoked)
@@ -51,6 +86,7 @@ CheckIns::CheckIns(const pb::Config& config, Keyring& keyring, std::stop_source 
       keyring_(keyring),
       credentials_(keyring.Follow(FilesFor(config))),
       revoked_(std::move(revoked)),
+      nodes_(NodesIn(config)),
       controller_(absl::Uniform<uint32_t>(absl::BitGen())),
       adopts_(config.agent().joined()),
       thread_(config.has_agent() ? kAgentsCheckInPeriod : kServersCheckInPeriod,
@@ -68,27 +104,50 @@ void CheckIns::ForgetHost() {
   host_.reset();
 }
 
-// A channel that has failed is dropped, since thousands of agents would else dial four times a second.
 void CheckIns::Step(const std::stop_token& stop) {
-  for (int tried = 0; tried < config_.controllers_size() && !stop.stop_requested(); ++tried, ++controller_) {
-    const pb::Peer& controller =
-        config_.controllers(static_cast<int>(controller_ % config_.controllers_size()));
+  const bool answered = CallAny(stop);
+  if (!answered || ++steps_ % kStepsPerSecondOpinion == 0) AskCollectors(stop);
+  if (answered) collectors_.clear();
+  if (KnownRevocations().Covers(HolderOf(credentials_.certificate).value_or(Holder())))
+    revoked_.request_stop();
+  Save();
+  if (answered) DepositRenewals(stop);
+}
+
+// A channel that has failed is dropped, since thousands of agents would else dial four times a second.
+bool CheckIns::CallAny(const std::stop_token& stop) {
+  const Peers controllers = nodes_.controllers();
+  std::string failure;
+  for (int tried = 0; tried < controllers.size() && !stop.stop_requested(); ++tried, ++controller_) {
+    const pb::Peer& controller = controllers[static_cast<int>(controller_ % controllers.size())];
     try {
-      return Call(controller, stop);
+      Call(controller, stop);
+      misses_ = 0;
+      return true;
     } catch (const std::exception& error) {
-      LogDebug("can't check in", {{"controller", controller.name()}, {"cause", error.what()}});
+      failure = fmt::format("{}: {}", controller.name(), error.what());
+      LogDebug("can't check in", {{"cause", failure}});
       channel_.reset();
     }
   }
+  if (!failure.empty() && ++misses_ == kMissesBeforeWarning)
+    LogWarning("no controller takes this node's check-ins, which renewal and adoption need",
+               {{"cause", failure}});
+  return false;
+}
+
+std::shared_ptr<grpc::Channel> CheckIns::DialController(const pb::Peer& controller) const {
+  const bool is_outside = config_.has_agent() || config_.has_etcd();
+  const std::string& address = is_outside ? controller.join_address() : controller.address();
+  if (address.empty()) throw Error("it has no join_address");
+  return Dial(address, {Role::kController, controller.name()}, credentials_);
 }
 
 void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
-  if (!channel_) {
-    const bool is_outside = config_.has_agent() || config_.has_etcd();
-    const std::string& address = is_outside ? controller.join_address() : controller.address();
-    if (address.empty()) throw Error("it has no join_address");
-    channel_ = Dial(address, {Role::kController, controller.name()}, credentials_);
-  }
+  if (!channel_) channel_ = DialController(controller);
+  // First, since a controller that has lost its settings takes no check-in. One of 0.4.0 has no notices.
+  const grpc::Status swapped = SwapNotices(channel_, credentials_.authority, kTimeout, stop);
+  if (swapped.error_code() != grpc::UNIMPLEMENTED) CheckRpc(swapped, "its revocations");
   pb::CheckInRequest request;
   request.set_bulletin(bulletin_);
   request.set_site(config_.site());
@@ -97,58 +156,81 @@ void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
     const absl::MutexLock lock(&mutex_);
     if (host_) *request.mutable_host() = *host_;
   }
-  const auto context = Within(kTimeout);
-  const std::stop_callback cancel(stop, [&] { context->TryCancel(); });
   pb::CheckInReply reply;
-  CheckRpc(pb::Membership::Stub(channel_).CheckIn(context.get(), request, &reply), "its answer");
+  CheckRpc(Cancellable(kTimeout, stop,
+                       [&](auto* context) {
+                         return pb::Membership::Stub(channel_).CheckIn(context, request, &reply);
+                       }),
+           "its answer");
 
   adopts_ = reply.adopts();
   bulletin_ = reply.bulletin_digest();
-  const auto save = [](const auto& step) {
-    try {
-      step();
+  KnownRevocations().Add(reply.bulletin().revocations());
+  if (config_.agent().joined() && !reply.bulletin().controllers().empty()) {
+    *nodes_.mutable_controllers() = reply.bulletin().controllers();
+    *nodes_.mutable_collectors() = reply.bulletin().collectors();
+  }
+  for (const std::string& renewed : reply.renewed()) try {
+      if (!renewed.empty()) keyring_.Take(renewed);
     } catch (const std::exception& error) {
-      LogWarning("news from the controllers will not outlast a restart", {{"cause", error.what()}});
+      LogWarning("a renewal can't be saved", {{"cause", error.what()}});
     }
-  };
-  if (reply.has_bulletin()) save([&] { Heed(reply.bulletin()); });
-  for (const std::string& renewed : reply.renewed()) {
-    if (!renewed.empty()) save([&] { keyring_.Take(renewed); });
+}
+
+// A wrong address for a controller does no harm, since only a controller can answer there.
+void CheckIns::AskCollectors(const std::stop_token& stop) {
+  if (collectors_.empty()) collectors_ = DialAll(nodes_.collectors(), Role::kCollector, credentials_);
+  const SwapRound round =
+      SwapWithAll(collectors_, collectors_.size(), credentials_.authority, kServersCheckInPeriod, stop);
+  if (round.answered < collectors_.size()) collectors_.clear();
+  if (!config_.agent().joined() || misses_ == 0) return;
+  for (const pb::Peer& posted : round.controllers) {
+    const auto is_it = [&](const pb::Peer& known) {
+      return known.name() == posted.name() && known.join_address() == posted.join_address();
+    };
+    if (std::ranges::any_of(nodes_.controllers(), is_it)) continue;
+    *nodes_.add_controllers() = posted;
+    bulletin_ = 0;  // so that the next answer replaces the list
+    thread_.Wake();
   }
 }
 
-void CheckIns::Heed(pb::Bulletin bulletin) {
-  KnownRevocations().Add(bulletin.revocations());
-  *bulletin.mutable_revocations() = KnownRevocations().List();
+// Any disk may be lost, and the certificate beside the config may have expired by then. It tries one
+// controller in each step, so that a silent one holds up few check-ins.
+void CheckIns::DepositRenewals(const std::stop_token& stop) try {
+  const pb::Peer& controller = nodes_.controllers(static_cast<int>(steps_ % nodes_.controllers_size()));
+  const std::vector<std::string> renewals = keyring_.Renewals();
+  if (steps_ % kStepsPerDeposit == 0) deposited_.clear();
+  if (deposited_[controller.name()] == renewals) return;
+  pb::Certificates request;
+  request.mutable_pems()->Add(renewals.begin(), renewals.end());
+  google::protobuf::Empty reply;
+  pb::Membership::Stub stub(DialController(controller));
+  CheckRpc(
+      Cancellable(kSecond, stop, [&](auto* context) { return stub.KeepRenewals(context, request, &reply); }),
+      controller.name());
+  deposited_[controller.name()] = renewals;
+} catch (const Error& error) {
+  LogDebug("a controller has no copy of the renewals yet", {{"cause", error.what()}});
+}
+
+void CheckIns::Save() try {
+  const uint64_t version = KnownRevocations().version();
+  if (version == 0 && !config_.agent().joined()) return;
+  const std::string state = std::to_string(version) + HeldNotices().Digest() + nodes_.SerializeAsString();
+  if (state == saved_) return;
+  if (saved_.empty()) ReadBulletin(config_, credentials_.authority);  // that may have failed at the start
+  pb::Bulletin bulletin = nodes_;
   bulletin.set_format(kBulletinFormat);
-  if (!bulletin.revocations().empty()) channel_.reset();  // its controller may be among them
-  if (KnownRevocations().Covers(HolderOf(credentials_.certificate).value_or(Holder())))
-    revoked_.request_stop();
-  if (bulletin.revocations().empty() && !config_.agent().joined()) return;
+  bulletin.set_key(KeyDigest(credentials_.certificate));
+  *bulletin.mutable_revocations() = KnownRevocations().List();
+  *bulletin.mutable_notices() = HeldNotices().List();
   WriteFileDurably(BulletinFile(config_), bulletin.SerializeAsString());
-}
-
-void RenewInPlace(const pb::Config& config) {
-  for (const std::string& file : {config.tls().authority(), config.tls().certificate()}) {
-    const std::string certificate = ReadFile(file);
-    if (SystemClock().Now() < ValidityOf(certificate).half_spent() || access(file.c_str(), W_OK) != 0)
-      continue;
-    pb::CheckInRequest request;
-    request.add_renew(certificate);
-    for (const pb::Peer& controller : config.controllers()) {
-      if (controller.join_address().empty()) continue;
-      try {
-        pb::CheckInReply reply;
-        pb::Membership::Stub stub(Dial(controller, Role::kController, LoadCredentials(config.tls())));
-        CheckRpc(stub.CheckIn(Within(kSecond).get(), request, &reply), controller.name());
-        if (reply.renewed().empty() || !IsRenewalOf(reply.renewed(0), certificate)) continue;
-        WriteFileDurably(file, reply.renewed(0));
-        break;
-      } catch (const Error& error) {
-        LogDebug("a later command will renew the certificate", {{"cause", error.what()}});
-      }
-    }
-  }
+  saved_ = state;
+  save_failure_.clear();
+} catch (const std::exception& error) {
+  if (std::exchange(save_failure_, error.what()) != error.what())
+    LogWarning("news from the controllers will not outlast a restart", {{"cause", error.what()}});
 }
 
 }  // namespace ripplemap

@@ -3,8 +3,11 @@
 #include <absl/synchronization/mutex.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "plumbing/node/keyring.h"
 #include "plumbing/tasks/repeater.h"
@@ -16,14 +19,16 @@ class Channel;
 
 namespace ripplemap {
 
+inline constexpr Micros kServersCheckInPeriod = 2 * kSecond;
 inline constexpr Micros kAgentsCheckInPeriod = 10 * kSecond;
 
 // Reads what the controllers last told the node. The process then knows those revocations, and the config of
-// an agent that has joined has the newest lists of nodes.
-void RecallBulletin(pb::Config& config);
+// an agent that has joined has the newest lists of nodes that were given to its present key.
+void RecallBulletin(pb::Config& config, const Keyring& keyring);
 
-// Calls a controller every few seconds, to hear of revocations, to have the node's certificates renewed, and
-// to pass on what an agent says of its host. Nothing waits for it. Thread-safe.
+// Calls a controller every few seconds, to swap revocations, to have the node's certificates renewed, and to
+// pass on what an agent says of its host. If none answers, it swaps revocations with its site's collectors.
+// Nothing waits for it. Thread-safe.
 class CheckIns {
  public:
   // The config and the keyring must outlive this. It requests `revoked` once its own certificate is.
@@ -38,13 +43,24 @@ class CheckIns {
 
  private:
   void Step(const std::stop_token& stop);
+  bool CallAny(const std::stop_token& stop);
   void Call(const pb::Peer& controller, const std::stop_token& stop);
-  void Heed(pb::Bulletin bulletin);
+  std::shared_ptr<grpc::Channel> DialController(const pb::Peer& controller) const;
+  void AskCollectors(const std::stop_token& stop);
+  void DepositRenewals(const std::stop_token& stop);
+  void Save();
 
   const pb::Config& config_;
   Keyring& keyring_;
   const Credentials credentials_;
   std::stop_source revoked_;
+  pb::Bulletin nodes_;  // only its lists of nodes count
+  std::string saved_;   // stands for what the file has
+  std::string save_failure_;
+  std::map<std::string, std::vector<std::string>> deposited_;  // renewals, by controller
+  std::vector<std::shared_ptr<grpc::Channel>> collectors_;
+  uint64_t steps_ = 0;
+  int misses_ = 0;     // steps since a controller has answered
   size_t controller_;  // the one that it calls, modulo their number
   std::shared_ptr<grpc::Channel> channel_;
   uint64_t bulletin_ = 0;
@@ -53,8 +69,5 @@ class CheckIns {
   std::optional<pb::HostSurvey> host_ ABSL_GUARDED_BY(mutex_);
   Repeater thread_;
 };
-
-// For a command, which has no data folder: replaces its own files once they are half spent, if it can.
-void RenewInPlace(const pb::Config& config);
 
 }  // namespace ripplemap

@@ -1,8 +1,9 @@
 #include "plumbing/node/keyring.h"
 
-#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+
+#include <algorithm>
 
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
@@ -42,8 +43,10 @@ Keyring::Keyring(const pb::Config& config)
   for (auto& [path, file] : files_) {
     file.content = ReadFile(path, 4 * kMebibyte);
     try {
-      const fs::path saved = file.is_certificate ? SavedRenewal(file.content) : "";
-      if (fs::exists(saved) && IsRenewalOf(ReadFile(saved), file.content)) file.content = ReadFile(saved);
+      if (const auto saved = file.is_certificate ? renewals_.Find(file.content) : std::nullopt) {
+        file.content = *saved;
+        file.is_renewed = true;
+      }
     } catch (const std::exception& error) {
       LogWarning("can't look for a renewal", {{"of", path.native()}, {"cause", error.what()}});
     }
@@ -58,10 +61,6 @@ std::string Keyring::AllAuthorities() const {
     if (!path.empty()) all += files_.at(path).content + "\n";
   }
   return all;
-}
-
-fs::path Keyring::SavedRenewal(const std::string& certificate) const {
-  return renewals_ / (absl::BytesToHexString(KeyDigest(certificate)) + ".pem");
 }
 
 Credentials Keyring::Follow(const pb::TlsFiles& files) const {
@@ -109,22 +108,37 @@ std::vector<std::string> Keyring::Due(Micros now) const {
   return due;
 }
 
+std::vector<std::string> Keyring::Renewals() const {
+  const absl::MutexLock lock(&mutex_);
+  std::vector<std::string> renewals;
+  for (const auto& [path, file] : files_) {
+    if (file.is_renewed) renewals.push_back(file.content);
+  }
+  return renewals;
+}
+
+bool Keyring::Trusts(const std::string& certificate) const {
+  return std::ranges::any_of(authority_paths_, [&](const std::string& path) {
+    const absl::MutexLock lock(&mutex_);
+    return !path.empty() && IsSignedBy(certificate, files_.at(path).content);
+  });
+}
+
 void Keyring::Take(const std::string& renewed) {
   bool taken = false;
   {
     const absl::MutexLock lock(&mutex_);
     for (auto& [path, file] : files_) {
-      if (!file.is_certificate || !IsRenewalOf(renewed, file.content)) continue;
+      if (!file.is_certificate || !IsUsableRenewal(renewed, file.content)) continue;
       Replace(file.copy, renewed);
       file.content = renewed;
+      file.is_renewed = true;
       Replace(all_authorities_, AllAuthorities());
       taken = true;
       LogInfo("certificate renewed", {{"file", path.filename().native()}});
     }
   }
-  if (!taken) return;
-  CreateFolderDurably(renewals_);
-  WriteFileDurably(SavedRenewal(renewed), renewed);
+  if (taken) renewals_.Save(renewed);
 }
 
 }  // namespace ripplemap

@@ -9,6 +9,7 @@
 
 #include "plumbing/base/descriptor.h"
 #include "plumbing/node/certificates.h"
+#include "plumbing/node/renewals.h"
 #include "proto/config.pb.h"
 
 namespace ripplemap {
@@ -33,20 +34,24 @@ class Keyring {
   Expiries expiries() const;
   // The certificates that are half spent, the authorities' too.
   std::vector<std::string> Due(Micros now) const;
-  // Ignores what renews none of them. Throws Error if it can't be saved, but uses it all the same.
+  // Those in use that the config's files don't have.
+  std::vector<std::string> Renewals() const;
+  // Whether one of the config's authorities has signed it.
+  bool Trusts(const std::string& certificate) const;
+  // Ignores what is no usable renewal. Throws Error if it can't be saved, but uses it all the same.
   void Take(const std::string& renewed);
 
  private:
   struct File {
     std::string content;
     bool is_certificate = false;
+    bool is_renewed = false;
     Descriptor copy;
   };
 
-  std::filesystem::path SavedRenewal(const std::string& certificate) const;
   std::string AllAuthorities() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const std::filesystem::path renewals_;
+  const RenewalFolder renewals_;
   const std::vector<std::string> authority_paths_;
   mutable absl::Mutex mutex_;
   std::map<std::filesystem::path, File> files_ ABSL_GUARDED_BY(mutex_);

@@ -13,6 +13,7 @@
 #include "plumbing/node/check_ins.h"
 #include "plumbing/node/overdue_waits.h"
 #include "plumbing/pki/revocations.h"
+#include "plumbing/rpc/notice_board.h"
 #include "plumbing/tasks/repeater.h"
 
 namespace ripplemap {
@@ -82,6 +83,7 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   pb::Config config = LoadConfig(config_file);
   if (config.has_client()) throw Error("{}: client: a client's config starts no node", config_file.native());
   Keyring keyring(config);
+  RecallRenewals(config, keyring);
   const Credentials credentials = OwnCredentials(config_file, config, keyring);
   // From the authority's certificate as it was given, and not from a renewal of it.
   const pb::TlsFiles& given = config.has_etcd() ? config.etcd_tls() : config.tls();
@@ -89,8 +91,9 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   const Descriptor lock = LockFolder(config.data_dir());
   AllowManyOpenFiles();
   SetUpLog(config.name(), config.log_level().empty() ? "info" : config.log_level());
-  RecallBulletin(config);
+  RecallBulletin(config, keyring);
   RequireUnrevoked(credentials);
+  PostControllers(config.controllers());
 
   Metrics metrics;
   metrics

@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-ripple_library(pki DEPS base revocation_proto absl::flat_hash_map absl::strings absl::synchronization OpenSSL::Crypto)
+ripple_library(pki DEPS base notices_proto revocation_proto absl::flat_hash_map absl::strings absl::synchronization OpenSSL::Crypto)

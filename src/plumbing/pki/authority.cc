@@ -45,11 +45,10 @@ void NameIssuer(X509* certificate, X509* issuer) {
 }
 
 // Gives it a serial number and its dates too.
-std::string Sign(X509* certificate, EVP_PKEY* issuer_key, Micros lifetime) {
+std::string Sign(X509* certificate, EVP_PKEY* issuer_key, Micros lifetime, Micros now) {
   const auto serial = Own(BN_new(), BN_free);
   Check(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY), "no randomness");
   BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate));
-  const Micros now = SystemClock().Now();
   ASN1_TIME_set(X509_getm_notBefore(certificate), (now - openssl::kBackdating) / kSecond);
   ASN1_TIME_set(X509_getm_notAfter(certificate), (now + lifetime) / kSecond);
   Check(X509_sign(certificate, issuer_key, EVP_sha256()), "can't sign");
@@ -72,7 +71,7 @@ Authority::Authority(const std::string& name, Micros lifetime)
   AddExtension(own, own, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   AddExtension(own, own, NID_key_usage, "critical,keyCertSign");
   NameIssuer(own, own);
-  certificate_pem_ = Sign(own, key_.get(), lifetime);
+  certificate_pem_ = Sign(own, key_.get(), lifetime, SystemClock().Now());
 }
 
 Authority::Authority(const std::string& certificate, const std::string& key)
@@ -83,7 +82,7 @@ Authority::Authority(const std::string& certificate, const std::string& key)
 }
 
 std::string Authority::CertifyKey(const Holder& holder, EVP_PKEY* key, const std::vector<std::string>& hosts,
-                                  Micros lifetime) const {
+                                  Micros lifetime, Micros now) const {
   const Identity& identity = holder.identity;
   const auto certificate = NewCertificate(key, identity.name);
   const auto add = [&](int id, const std::string& value) {
@@ -96,40 +95,41 @@ std::string Authority::CertifyKey(const Holder& holder, EVP_PKEY* key, const std
   add(NID_ext_key_usage, Serves(identity.role) ? "clientAuth,serverAuth" : "clientAuth");
   if (Serves(identity.role)) add(NID_subject_alt_name, AlternativeNames(identity, hosts));
   NameIssuer(certificate.get(), certificate_.get());
-  return Sign(certificate.get(), key_.get(), lifetime);
+  return Sign(certificate.get(), key_.get(), lifetime, now);
 }
 
-Credentials Authority::Issue(const Identity& identity, const std::vector<std::string>& hosts,
-                             Micros lifetime) const {
+Credentials Authority::Issue(const Identity& identity, const std::vector<std::string>& hosts, Micros lifetime,
+                             Micros after) const {
   const auto key = openssl::GenerateKey();
+  const Micros now = SystemClock().Now();
   return {.authority = certificate_pem_,
-          .certificate = CertifyKey({identity, SystemClock().Now()}, key.get(), hosts, lifetime),
+          .certificate = CertifyKey({identity, std::max(now, after + 1)}, key.get(), hosts, lifetime, now),
           .key = openssl::KeyPem(key.get())};
 }
 
-std::string Authority::Certify(const Holder& holder, std::string_view key_request, Micros lifetime) const {
+std::string Authority::Certify(const Holder& holder, std::string_view key_request, Micros lifetime,
+                               Micros now) const {
   const auto request =
       Own(PEM_read_bio_X509_REQ(openssl::Reader(key_request).get(), nullptr, openssl::NoPassword, nullptr),
           X509_REQ_free, "not a PEM certificate request");
   EVP_PKEY* key = Check(X509_REQ_get0_pubkey(request.get()), "the request has no key");
   Check(EVP_PKEY_parameters_eq(key, key_.get()) == 1, "the request's key is not on P-256");
   Check(X509_REQ_verify(request.get(), key) == 1, "the request is not signed by its key");
-  return CertifyKey(holder, key, {}, lifetime);
+  return CertifyKey(holder, key, {}, lifetime, now);
 }
 
 bool Authority::HasSigned(std::string_view certificate) const {
-  const bool has_signed = X509_verify(ParseCertificate(certificate).get(), key_.get()) == 1;
-  ERR_clear_error();
-  return has_signed;
+  return IsSignedBy(certificate, certificate_pem_);
 }
 
-std::string Authority::Renew(std::string_view certificate) const {
+std::string Authority::Renew(std::string_view certificate, Micros now) const {
   if (!HasSigned(certificate)) throw Error("the certificate is another authority's");
   const auto renewed = ParseCertificate(certificate);
   const std::optional<Holder> holder = HolderOf(certificate);
   if (holder && openssl::SubjectField(*renewed, openssl::kSinceField).empty())
     AddToSubject(renewed.get(), openssl::kSinceField, std::to_string(holder->since));
-  return Sign(renewed.get(), key_.get(), holder ? ValidityOf(certificate).lifetime() : kCertificateLifetime);
+  return Sign(renewed.get(), key_.get(), holder ? ValidityOf(certificate).lifetime() : kCertificateLifetime,
+              now);
 }
 
 std::string Authority::Seal(std::string_view text) const {

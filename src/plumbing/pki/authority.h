@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "plumbing/base/clock.h"
 #include "plumbing/pki/certificate.h"
 
 namespace ripplemap {
@@ -23,16 +24,18 @@ class Authority {
   Authority(const std::string& certificate, const std::string& key);
 
   // Makes a key and a certificate. Only collectors, detectors, controllers and etcd members can serve with
-  // theirs, under Identity::ServerName() and each of `hosts` (IP addresses or DNS names).
+  // theirs, under Identity::ServerName() and each of `hosts` (IP addresses or DNS names). The key counts as
+  // later than one whose Holder::since is `after`, whatever the clock says.
   Credentials Issue(const Identity& identity, const std::vector<std::string>& hosts = {},
-                    Micros lifetime = kCertificateLifetime) const;
+                    Micros lifetime = kCertificateLifetime, Micros after = 0) const;
   // Makes a certificate for the key in a KeyRequest(). Nothing else that the request asks for is heeded.
-  std::string Certify(const Holder& holder, std::string_view key_request, Micros lifetime) const;
+  std::string Certify(const Holder& holder, std::string_view key_request, Micros lifetime,
+                      Micros now = SystemClock().Now()) const;
 
   bool HasSigned(std::string_view certificate) const;
   // The same certificate, with its lifetime begun afresh. It must be one that this authority signed. If it is
   // the authority's own, the old and the new each vouch for all that it has issued or will issue.
-  std::string Renew(std::string_view certificate) const;
+  std::string Renew(std::string_view certificate, Micros now = SystemClock().Now()) const;
 
   // A digest of the text that only holders of this authority's key can make.
   std::string Seal(std::string_view text) const;
@@ -43,7 +46,7 @@ class Authority {
 
  private:
   std::string CertifyKey(const Holder& holder, EVP_PKEY* key, const std::vector<std::string>& hosts,
-                         Micros lifetime) const;
+                         Micros lifetime, Micros now) const;
 
   std::shared_ptr<EVP_PKEY> key_;
   std::shared_ptr<X509> certificate_;

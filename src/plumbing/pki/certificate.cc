@@ -25,6 +25,10 @@ Validity ValidityIn(const X509& certificate) {
           .expires = InstantOf(X509_get0_notAfter(&certificate))};
 }
 
+const unsigned char* BytesOf(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
 }  // namespace
 
 std::optional<Holder> HolderOf(std::string_view certificate) {
@@ -43,6 +47,8 @@ std::optional<Identity> IdentityIn(std::string_view certificate) {
   return holder ? std::optional(holder->identity) : std::nullopt;
 }
 
+Micros Validity::begins() const { return issued - openssl::kBackdating; }
+
 Micros Validity::nearly_spent() const { return expires - std::min(kLongestNotice, lifetime() / 4); }
 
 Validity ValidityOf(std::string_view certificate) { return ValidityIn(*ParseCertificate(certificate)); }
@@ -53,6 +59,41 @@ std::string KeyDigest(std::string_view certificate) {
                            reinterpret_cast<unsigned char*>(digest.data()), nullptr),
         "the certificate has no key");
   return digest;
+}
+
+std::string FirstCertificate(std::string_view text) {
+  return openssl::ToPem([&](BIO* out) { return PEM_write_bio_X509(out, ParseCertificate(text).get()); });
+}
+
+bool IsSignedBy(std::string_view certificate, std::string_view authority) {
+  const bool is_signed = X509_verify(ParseCertificate(certificate).get(),
+                                     X509_get0_pubkey(ParseCertificate(authority).get())) == 1;
+  ERR_clear_error();
+  return is_signed;
+}
+
+std::string SignText(std::string_view text, std::string_view key) {
+  const auto parsed = openssl::ParseKey(key);
+  const auto context = Own(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  size_t size = EVP_PKEY_get_size(parsed.get());
+  std::string signature(size, '\0');
+  Check(EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, parsed.get()) == 1 &&
+            EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(signature.data()), &size,
+                           BytesOf(text), text.size()) == 1,
+        "can't sign");
+  signature.resize(size);
+  return signature;
+}
+
+bool IsSignatureOf(std::string_view signature, std::string_view text, std::string_view certificate) {
+  const auto parsed = ParseCertificate(certificate);
+  const auto context = Own(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const bool fits =
+      EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, X509_get0_pubkey(parsed.get())) ==
+          1 &&
+      EVP_DigestVerify(context.get(), BytesOf(signature), signature.size(), BytesOf(text), text.size()) == 1;
+  ERR_clear_error();
+  return fits;
 }
 
 bool IsRenewalOf(std::string_view later, std::string_view certificate) {

@@ -20,6 +20,8 @@ struct Validity {
   Micros expires = 0;  // the last instant at which it is valid
 
   Micros lifetime() const { return expires - issued; }
+  // The first instant at which it is valid.
+  Micros begins() const;
   // From then on its node asks the controllers to renew it.
   Micros half_spent() const { return issued + lifetime() / 2; }
   // From then on its node warns, and `init` replaces it.
@@ -29,6 +31,15 @@ Validity ValidityOf(std::string_view certificate);
 
 // The SHA-256 of its public key.
 std::string KeyDigest(std::string_view certificate);
+
+// Only the first of the text's certificates. TLS would trust them all.
+std::string FirstCertificate(std::string_view text);
+
+// Whether the key in the certificate `authority` has signed it, whatever their dates.
+bool IsSignedBy(std::string_view certificate, std::string_view authority);
+
+std::string SignText(std::string_view text, std::string_view key);
+bool IsSignatureOf(std::string_view signature, std::string_view text, std::string_view certificate);
 
 // Whether `later` has the other's key, subject and signing key, and lasts longer.
 bool IsRenewalOf(std::string_view later, std::string_view certificate);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "plumbing/base/clock.h"
+
 namespace ripplemap {
 
 pb::Revocation RevocationOf(const Holder& holder) {
@@ -24,7 +26,10 @@ void Revocations::Add(const RevocationList& list) {
   const absl::MutexLock lock(&mutex_);
   for (const pb::Revocation& revocation : list) {
     Micros& through = through_[{revocation.role(), revocation.name()}];
-    through = std::max(through, revocation.through_us());
+    if (revocation.through_us() <= through) continue;
+    through = revocation.through_us();
+    latest_ = std::max(latest_, through);
+    ++version_;
   }
 }
 
@@ -49,6 +54,40 @@ RevocationList Revocations::List() const {
     revocation.set_through_us(through);
   }
   return list;
+}
+
+RevocationList Revocations::Lacking(const RevocationList& others) const {
+  RevocationList lacking;
+  for (const pb::Revocation& other : others) {
+    if (Through(other.role(), other.name()) < other.through_us()) *lacking.Add() = other;
+  }
+  return lacking;
+}
+
+Micros Revocations::Latest() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return latest_;
+}
+
+uint64_t Revocations::version() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  return version_;
+}
+
+void Revocations::ExpectNews(Micros patience) {
+  const absl::MutexLock lock(&mutex_);
+  current_ = false;
+  news_due_ = SystemClock().Steady() + patience;
+}
+
+void Revocations::NoteCurrent() {
+  const absl::MutexLock lock(&mutex_);
+  current_ = true;
+}
+
+void Revocations::AwaitNews() const {
+  const absl::ReaderMutexLock lock(&mutex_);
+  mutex_.AwaitWithTimeout(absl::Condition(&current_), absl::Microseconds(news_due_ - SystemClock().Steady()));
 }
 
 Revocations& KnownRevocations() {

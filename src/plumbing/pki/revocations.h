@@ -28,10 +28,26 @@ class Revocations {
   bool Covers(const Holder& holder) const;
   // Sorted.
   RevocationList List() const;
+  // Those of `others` that would add to this.
+  RevocationList Lacking(const RevocationList& others) const;
+  // The highest `through_us` of all, or 0.
+  Micros Latest() const;
+  // It rises with each change.
+  uint64_t version() const;
+
+  // A process that has just started may lack some. AwaitNews then waits for NoteCurrent, but not beyond
+  // `patience` from now.
+  void ExpectNews(Micros patience);
+  void NoteCurrent();
+  void AwaitNews() const;
 
  private:
   mutable absl::Mutex mutex_;
   absl::flat_hash_map<std::pair<std::string, std::string>, Micros> through_ ABSL_GUARDED_BY(mutex_);
+  Micros latest_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t version_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool current_ ABSL_GUARDED_BY(mutex_) = true;
+  Micros news_due_ ABSL_GUARDED_BY(mutex_) = 0;  // by the steady clock
 };
 
 // Those that this process has heard of. Every server and channel of plumbing/rpc goes by them.

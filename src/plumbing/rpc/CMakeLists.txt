@@ -1,1 +1,1 @@
-ripple_library(rpc DEPS base pki config_proto absl::synchronization PkgConfig::grpc TEST_DEPS etcd_proto)
+ripple_library(rpc DEPS base pki config_proto notices_proto absl::synchronization PkgConfig::grpc TEST_DEPS etcd_proto)

@@ -3,6 +3,7 @@
 #include <absl/synchronization/mutex.h>
 #include <grpc/support/log.h>
 #include <grpcpp/create_channel.h>
+#include <grpcpp/impl/service_type.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -13,6 +14,8 @@
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
+#include "plumbing/pki/revocations.h"
+#include "plumbing/rpc/notice_board.h"
 #include "plumbing/rpc/tls.h"
 
 namespace ripplemap {
@@ -40,16 +43,6 @@ void PrepareGrpc() {
   gpr_set_log_function([](gpr_log_func_args* entry) { LogDebug("grpc", {{"detail", entry->message}}); });
 }
 
-// It lasts as long as the call.
-std::string_view CertificateOf(const grpc::ServerContextBase& context) {
-  const std::shared_ptr<const grpc::AuthContext> auth = context.auth_context();
-  if (!auth) return {};
-  const std::vector<grpc::string_ref> certificates =
-      auth->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  if (certificates.empty()) return {};
-  return {certificates.front().data(), certificates.front().size()};
-}
-
 std::chrono::system_clock::time_point After(Micros duration) {
   return std::chrono::system_clock::now() + std::chrono::microseconds(duration);
 }
@@ -69,7 +62,8 @@ void WatchClient(int socket) {
 
 RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
                      const std::vector<grpc::Service*>& services,
-                     const std::function<void(grpc::ServerBuilder&)>& customize, Callers callers) {
+                     const std::function<void(grpc::ServerBuilder&)>& customize, Callers callers)
+    : notice_board_(NewNoticeBoard(credentials.authority)) {
   PrepareGrpc();
   std::optional<Endpoint> endpoint = Endpoint::Parse(listen);
   if (!endpoint) throw Error("can't listen on \"{}\": expected ADDRESS:PORT", listen);
@@ -86,6 +80,7 @@ RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
   for (grpc::Service* service : services) builder.RegisterService(service);
+  builder.RegisterService(notice_board_.get());
   if (customize) customize(builder);
   server_ = builder.BuildAndStart();
   if (!server_) throw Error("can't serve on {}", listen);
@@ -106,12 +101,26 @@ void RpcServer::Shutdown() {
   server_->Shutdown(After(0));
 }
 
+std::string_view CertificateOf(const grpc::ServerContextBase& context) {
+  const std::shared_ptr<const grpc::AuthContext> auth = context.auth_context();
+  if (!auth) return {};
+  const std::vector<grpc::string_ref> certificates =
+      auth->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  if (certificates.empty()) return {};
+  return {certificates.front().data(), certificates.front().size()};
+}
+
 grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
                        Identity* caller) {
   const std::string_view certificate = CertificateOf(context);
   if (certificate.empty()) return {grpc::PERMISSION_DENIED, "this call needs a certificate"};
   Identity identity;
   if (grpc::Status status = CheckStanding(certificate, identity); !status.ok()) return status;
+  // Nodes don't wait, since they bring the news.
+  if (identity.role == Role::kOperator || identity.role == Role::kReader) {
+    KnownRevocations().AwaitNews();
+    if (grpc::Status status = CheckStanding(certificate, identity); !status.ok()) return status;
+  }
   if (std::ranges::find(roles, identity.role) == roles.end()) {
     return {grpc::PERMISSION_DENIED,
             fmt::format("the {} role may not make this call", RoleName(identity.role))};
@@ -154,7 +163,11 @@ std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& 
   PrepareGrpc();
   grpc::ChannelArguments arguments = ArgumentsFor(patience);
   if (!server.name.empty()) arguments.SetSslTargetNameOverride(server.ServerName());
-  return grpc::CreateCustomChannel("dns:///" + address, ClientTls(credentials, server), arguments);
+  const auto standing = std::make_shared<ServerStanding>();
+  std::vector<std::unique_ptr<grpc::experimental::ClientInterceptorFactoryInterface>> guards;
+  guards.push_back(CallGuard(standing));
+  return grpc::experimental::CreateCustomChannelWithInterceptors(
+      "dns:///" + address, ClientTls(credentials, server, standing), arguments, std::move(guards));
 }
 
 std::shared_ptr<grpc::Channel> DialStranger(const std::string& address) {

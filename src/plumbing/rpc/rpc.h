@@ -54,6 +54,7 @@ class RpcServer {
 
  private:
   std::string address_;
+  std::unique_ptr<grpc::Service> notice_board_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<Acceptor> acceptor_;
 };
@@ -62,6 +63,8 @@ class RpcServer {
 // `caller` if given. A stream that lasts should ask again for each message.
 grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
                        Identity* caller = nullptr);
+// Empty if the caller has shown none. It lasts as long as the call.
+std::string_view CertificateOf(const grpc::ServerContextBase& context);
 // Whom the caller's certificate names, even if it is revoked.
 std::optional<Holder> CallerOf(const grpc::ServerContextBase& context);
 

@@ -2,7 +2,9 @@
 
 #include <sys/resource.h>
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
+#include <thread>
 
 #include "plumbing/base/acceptor.h"
 #include "plumbing/base/clock.h"
@@ -19,10 +21,14 @@ using boost::asio::ip::tcp;
 
 // Tells agents their own name.
 class Mirror final : public wire::KV::Service {
+ public:
+  std::atomic<int> calls = 0;
+
   grpc::Status Range(grpc::ServerContext* context, const wire::RangeRequest* /*request*/,
                      wire::RangeResponse* response) override {
+    ++calls;
     Identity caller;
-    grpc::Status status = Authorize(*context, {Role::kAgent}, &caller);
+    grpc::Status status = Authorize(*context, {Role::kAgent, Role::kOperator}, &caller);
     response->add_kvs()->set_key(caller.name);
     return status;
   }
@@ -84,9 +90,25 @@ TEST_F(Rpc, ARevokedServerCannotAnswer) {
   const Credentials credentials = authority_.Issue(leaked);
   Mirror mirror;
   const RpcServer server("127.0.0.1:0", credentials, {&mirror});
-  ASSERT_EQ(Call(Dial(server.address(), leaked, agent_)), grpc::OK);
+  const auto open = Dial(server.address(), leaked, agent_);
+  ASSERT_EQ(Call(open), grpc::OK);
   Revoke(credentials);
+  EXPECT_EQ(Call(open), grpc::UNAVAILABLE);
+  EXPECT_EQ(mirror.calls, 1);
   EXPECT_EQ(Call(Dial(server.address(), leaked, agent_)), grpc::UNAVAILABLE);
+}
+
+TEST_F(Rpc, AServerThatExpectsRevocationsObeysNoOperatorBeforeThem) {
+  const Credentials leaked = authority_.Issue({Role::kOperator, "h1"});
+  KnownRevocations().ExpectNews(kMinute);
+  EXPECT_EQ(Call(Dial(server_.address(), collector_, agent_)), grpc::OK);
+  const std::jthread news([&] {
+    while (mirror_.calls < 2) SleepFor(10 * kMillisecond);
+    Revoke(leaked);
+    KnownRevocations().NoteCurrent();
+  });
+  EXPECT_EQ(Call(Dial(server_.address(), collector_, leaked)), grpc::PERMISSION_DENIED);
+  EXPECT_EQ(Call(Dial(server_.address(), collector_, authority_.Issue({Role::kOperator, "h1"}))), grpc::OK);
 }
 
 TEST_F(Rpc, AServerNeedsACertificateFromTheSameAuthority) {

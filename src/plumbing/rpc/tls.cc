@@ -5,10 +5,8 @@
 
 #include <map>
 #include <mutex>
-#include <shared_mutex>
 
 #include "plumbing/pki/authority.h"
-#include "plumbing/pki/revocations.h"
 
 namespace ripplemap {
 namespace {
@@ -47,46 +45,66 @@ void Provide(const Credentials& credentials, tls::TlsCredentialsOptions& options
 // Runs once OpenSSL has found that the authority vouches for the certificate as a server's.
 class ServerCheck final : public tls::ExternalCertificateVerifier {
  public:
-  explicit ServerCheck(Identity wanted) : wanted_(std::move(wanted)) {}
+  ServerCheck(Identity wanted, std::shared_ptr<ServerStanding> standing)
+      : wanted_(std::move(wanted)), standing_(std::move(standing)) {}
 
   bool Verify(tls::TlsCustomVerificationCheckRequest* request, std::function<void(grpc::Status)> /*later*/,
               grpc::Status* status) override {
     Identity found;
-    *status = CheckStanding({request->peer_cert().data(), request->peer_cert().size()}, found);
+    const std::string_view certificate(request->peer_cert().data(), request->peer_cert().size());
+    *status = CheckStanding(certificate, found);
     if (status->ok() && (found.role != wanted_.role || (!wanted_.name.empty() && found != wanted_))) {
       *status = {grpc::UNAUTHENTICATED, fmt::format("{} {} answers there", RoleName(found.role), found.name)};
     }
+    if (status->ok()) standing_->NoteConnected(CachedHolderOf(certificate));
     return true;
   }
   void Cancel(tls::TlsCustomVerificationCheckRequest* /*request*/) override {}
 
  private:
   const Identity wanted_;
+  const std::shared_ptr<ServerStanding> standing_;
 };
+
+struct Seen {
+  absl::Mutex mutex;
+  std::map<std::string, std::optional<Holder>, std::less<>> holders ABSL_GUARDED_BY(mutex);  // by certificate
+};
+
+Seen& TheSeen() {
+  static auto& seen = *new Seen;
+  return seen;
+}
 
 }  // namespace
 
 std::optional<Holder> CachedHolderOf(std::string_view certificate) {
-  static std::shared_mutex mutex;
-  static auto& known = *new std::map<std::string, std::optional<Holder>, std::less<>>;
+  Seen& seen = TheSeen();
   {
-    const std::shared_lock lock(mutex);
-    if (const auto found = known.find(certificate); found != known.end()) return found->second;
+    const absl::ReaderMutexLock lock(&seen.mutex);
+    if (const auto found = seen.holders.find(certificate); found != seen.holders.end()) return found->second;
   }
   std::optional<Holder> holder = HolderOf(certificate);
-  const std::scoped_lock lock(mutex);
-  if (known.size() == kMostCached) known.clear();
-  known.emplace(certificate, holder);
+  const absl::MutexLock lock(&seen.mutex);
+  if (seen.holders.size() == kMostCached) seen.holders.clear();
+  seen.holders.emplace(certificate, holder);
   return holder;
+}
+
+Micros LatestKeySeen(const Identity& identity) {
+  Seen& seen = TheSeen();
+  const absl::ReaderMutexLock lock(&seen.mutex);
+  Micros latest = 0;
+  for (const auto& [certificate, holder] : seen.holders) {
+    if (holder && holder->identity == identity) latest = std::max(latest, holder->since);
+  }
+  return latest;
 }
 
 grpc::Status CheckStanding(std::string_view certificate, Identity& identity) {
   std::optional<Holder> holder = CachedHolderOf(certificate);
   if (!holder) return {grpc::PERMISSION_DENIED, "the certificate names no role"};
-  if (KnownRevocations().Covers(*holder)) {
-    return {grpc::PERMISSION_DENIED, fmt::format("the certificate of {} {} is revoked",
-                                                 RoleName(holder->identity.role), holder->identity.name)};
-  }
+  if (grpc::Status status = CheckUnrevoked(*holder); !status.ok()) return status;
   identity = std::move(holder->identity);
   return grpc::Status::OK;
 }
@@ -99,10 +117,12 @@ std::shared_ptr<grpc::ServerCredentials> ServerTls(const Credentials& credential
   return tls::TlsServerCredentials(options);
 }
 
-std::shared_ptr<grpc::ChannelCredentials> ClientTls(const Credentials& credentials, const Identity& server) {
+std::shared_ptr<grpc::ChannelCredentials> ClientTls(const Credentials& credentials, const Identity& server,
+                                                    std::shared_ptr<ServerStanding> standing) {
   tls::TlsChannelCredentialsOptions options;
   Provide(credentials, options);
-  options.set_certificate_verifier(tls::ExternalCertificateVerifier::Create<ServerCheck>(server));
+  options.set_certificate_verifier(
+      tls::ExternalCertificateVerifier::Create<ServerCheck>(server, std::move(standing)));
   options.set_check_call_host(false);
   return tls::TlsCredentials(options);
 }

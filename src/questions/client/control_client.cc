@@ -9,9 +9,9 @@
 
 #include "plumbing/base/clock.h"
 #include "plumbing/config/config.h"
-#include "plumbing/node/check_ins.h"
 #include "proto/controller.grpc.pb.h"
 #include "proto/questions.grpc.pb.h"
+#include "questions/client/command_credentials.h"
 #include "questions/client/failover.h"
 #include "questions/client/highest_version.h"
 #include "questions/client/map_files.h"
@@ -237,13 +237,6 @@ class ControlClient final : public ClusterClient {
   MapFiles files_;
 };
 
-std::filesystem::path HighestVersionFile(const pb::Config& config, const Credentials& credentials) {
-  const std::string name = fmt::format("ripplemap/{}.version", ClusterId(config, credentials));
-  if (const char* state = secure_getenv("XDG_STATE_HOME")) return std::filesystem::path(state) / name;
-  if (const char* home = secure_getenv("HOME")) return std::filesystem::path(home) / ".local/state" / name;
-  return {};
-}
-
 }  // namespace
 
 std::unique_ptr<ClusterClient> ConnectToControllers(const pb::Config& config, const Credentials& credentials,
@@ -252,16 +245,15 @@ std::unique_ptr<ClusterClient> ConnectToControllers(const pb::Config& config, co
 }
 
 uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credentials) {
-  return HighestVersion(HighestVersionFile(config, credentials)).Get();
+  return HighestVersion(StateFile(config, credentials, "version")).Get();
 }
 
 std::unique_ptr<ClusterClient> ConnectToCluster(const std::string& config_file) {
   const pb::Config config = LoadClientConfig(config_file);
-  RenewInPlace(config);
-  const Credentials credentials = LoadCredentials(config.tls());
+  const Credentials credentials = CommandCredentials(config);
   return ConnectToControllers(
       config, credentials,
-      {.patience = kCommandPatience, .highest_version_file = HighestVersionFile(config, credentials)});
+      {.patience = kCommandPatience, .highest_version_file = StateFile(config, credentials, "version")});
 }
 
 }  // namespace ripplemap

@@ -21,6 +21,13 @@ constexpr size_t kDigestBytes = 32;
 constexpr Micros kCallTimeout = 20 * kSecond;
 constexpr Micros kRetryPause = 500 * kMillisecond;
 
+// The certificate with the pinned key, and nothing else that came with it.
+std::optional<std::string> Pinned(const std::string& offered, const std::string& pin) try {
+  return KeyDigest(offered) == pin ? std::optional(FirstCertificate(offered)) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 // One try at one controller. It says nothing secret until the controller has shown the authority's signature.
 grpc::Status Ask(const std::string& address, const std::string& pin, const pb::JoinRequest& request,
                  pb::JoinReply& reply) {
@@ -28,9 +35,12 @@ grpc::Status Ask(const std::string& address, const std::string& pin, const pb::J
   grpc::Status status =
       pb::Membership::Stub(DialStranger(address)).GetAuthority(Within(kDialPatience).get(), {}, &authority);
   if (!status.ok()) return status;
-  if (KeyDigest(authority.pem()) != pin) return {grpc::UNAVAILABLE, "it has another cluster's authority"};
-  return pb::Membership::Stub(Dial(address, {Role::kController, ""}, {.authority = authority.pem()}))
-      .Join(Within(kCallTimeout).get(), request, &reply);
+  const std::optional<std::string> pinned = Pinned(authority.pem(), pin);
+  if (!pinned) return {grpc::UNAVAILABLE, "it has another cluster's authority"};
+  status = pb::Membership::Stub(Dial(address, {Role::kController, ""}, {.authority = *pinned}))
+               .Join(Within(kCallTimeout).get(), request, &reply);
+  if (status.ok()) reply.set_authority(Pinned(reply.authority(), pin).value_or(*pinned));
+  return status;
 }
 
 pb::JoinReply AskAny(const std::vector<std::string>& controllers, const std::string& pin,

@@ -27,6 +27,16 @@ constexpr const char* kAuthorityKeyName = "authority.key";
 constexpr const char* kEtcdAuthorityKeyName = "etcd-authority.key";
 constexpr const char* kUnlistedName = "unlisted";
 
+// Where a certificate waits between DiscardKeys and its replacement.
+fs::path Discarded(const fs::path& certificate) { return certificate.native() + ".discarded"; }
+
+// The Holder::since of the key that a new certificate in this file replaces, or 0.
+Micros ReplacedKey(const fs::path& file) try {
+  return HolderOf(ReadFile(fs::exists(file) ? file : Discarded(file))).value_or(Holder()).since;
+} catch (const Error&) {
+  return 0;
+}
+
 bool IsDue(const std::string& certificate) {
   return SystemClock().Now() >= ValidityOf(certificate).nearly_spent();
 }
@@ -319,10 +329,12 @@ class ClusterWriter {
     const fs::path trusted = current_ / files.authority();
     if (moved_ || !fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
         ReadFile(trusted) != authority.certificate() || IsDue(ReadFile(current_ / files.certificate()))) {
-      const Credentials credentials = authority.Issue(identity, hosts, lifetime);
+      const Credentials credentials =
+          authority.Issue(identity, hosts, lifetime, ReplacedKey(current_ / files.certificate()));
       Put(files.key(), credentials.key, kSecretFile);
       Put(files.certificate(), credentials.certificate);
       Put(files.authority(), credentials.authority);
+      fs::remove(Discarded(current_ / files.certificate()));
     }
     return files;
   }
@@ -376,7 +388,10 @@ void DiscardKeys(const fs::path& folder, const std::string& name) {
   }
   if (found.empty()) throw Error("--new-key: {} has no node, agent or client {:?}", folder.native(), name);
   if (found.size() > 1) throw Error("--new-key: {0} has several folders, so name one, as in nodes/{0}", name);
-  for (const std::string prefix : {"", "etcd-", "page-"}) fs::remove(found[0] / (prefix + "certificate.pem"));
+  for (const std::string prefix : {"", "etcd-", "page-"}) {
+    const fs::path file = found[0] / (prefix + "certificate.pem");
+    if (fs::exists(file)) fs::rename(file, Discarded(file));
+  }
 }
 
 pb::Cluster LoadCluster(const fs::path& file) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plumbing/pki/revocations.h"
 #include "questions/source/control.h"
 
 namespace ripplemap::controller {
@@ -110,6 +111,12 @@ void Witnesses::Exchange(const std::string& site, SiteClient& collectors) {
     clocks_.NoteCollectors(answers, asked_at);
     const absl::MutexLock lock(&mutex_);
     again = testimony_.Hear(site, answers, request.watermark());
+    // Here, so that nothing which waits for the collectors' word is done for a key that they know is revoked.
+    if (const std::optional<Precedent> known = testimony_.Find()) {
+      KnownRevocations().Add(known->settings->revocations());
+      if (known->stray) KnownRevocations().Add(known->stray->revocations());
+      if (known->settings->has_settings()) KnownRevocations().NoteCurrent();
+    }
   }
 }
 

@@ -1,22 +1,21 @@
 #include "roles/controller/members/doorkeeper.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 
 #include <algorithm>
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
-#include "plumbing/pki/revocations.h"
-#include "roles/controller/members/adopter.h"
 
 namespace ripplemap::controller {
 namespace {
 
 constexpr Micros kJoinedLifetime = 365 * kDay;
 constexpr Micros kLongestToken = 90 * kDay;
+constexpr size_t kKeyDigestBytes = 32;
 constexpr size_t kLongestName = 253;
-constexpr const char* kTokens = "tokens";
+// etcd's requests are limited to 8 MiB, and a takeover's holds these and the policy four times.
+constexpr size_t kMaxRevocationBytes = 1 << 20;
 
 void CheckName(const std::string& name) {
   const auto is_plain = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_'; };
@@ -27,65 +26,30 @@ void CheckName(const std::string& name) {
               name.substr(0, kLongestName), kLongestName);
 }
 
-Micros RevokedThrough(const std::string& host) {
-  return KnownRevocations().Through(RoleName(Role::kAgent), host);
+Micros JoinedLifetime(const pb::Config& config) {
+  const Micros seconds = config.controller().joining().certificate_seconds();
+  return seconds != 0 ? seconds * kSecond : kJoinedLifetime;
 }
 
-// Whether no key that the name ever had is still good.
-bool IsRevoked(const pb::Catalog::Host& host) {
-  return RevokedThrough(host.name()) >= std::max<Micros>(host.certified_us(), 1);
-}
+// In a record, it stands for a key from a join that the catalog doesn't know of, which may be a pod's.
+std::string UnknownJoin() { return std::string(kKeyDigestBytes, '\0'); }
 
-Error NameIsTaken(const std::string& name) {
-  return Error(
-      "the cluster already has a host {0}; join under another --name, or have an operator run "
-      "`ripplemap revoke agent {0}` and then make a new token",
-      name);
-}
-
-void RequireVacant(const pb::Catalog::Host& host, const pb::Invitation& invitation) {
-  // Whoever stole the key may have the token with which it joined.
-  if (IsRevoked(host) && invitation.made_us() <= RevokedThrough(host.name()))
-    throw Error("{} was revoked after this token was made; make a new token", host.name());
-  if (IsRevoked(host)) return;
-  if (!host.key().empty() || !host.source().empty()) throw NameIsTaken(host.name());
-  if (std::ranges::count(invitation.hosts(), host.name()) == 0)
-    throw Error("the catalog lists {0}, so it needs a token from `ripplemap token --host {0}`", host.name());
-}
-
-void Admit(const pb::Invitation& invitation, const Holder& holder, const std::string& key,
-           pb::Catalog& catalog) {
-  const std::string& name = holder.identity.name;
-  const auto found = std::ranges::find_if(*catalog.mutable_hosts(), [&](const pb::Catalog::Host& host) {
-    return absl::EqualsIgnoreCase(host.name(), name);
-  });
-  const bool is_new = found == catalog.mutable_hosts()->end();
-  const bool is_listed = !is_new && !found->retired() && found->source().empty();
-  if (!is_new) {
-    if (found->name() != name) throw NameIsTaken(found->name());
-    if (found->key() == key && IsRevoked(*found)) throw Error("this key of {} is revoked", name);
-    if (found->key() != key) RequireVacant(*found, invitation);  // or else its answer was lost
-  }
-  if (is_listed && found->site() != invitation.site())
-    throw Error("the catalog has {} in site {:?}, but the token is for {:?}", name, found->site(),
-                invitation.site());
-
-  pb::Catalog::Host& host = is_new ? *catalog.add_hosts() : *found;
-  host.set_name(name);
-  host.set_site(invitation.site());
-  if (!is_listed) host.set_source(kAgentsSource);
-  if (host.retired()) host.clear_addresses();  // others may have them by now
-  host.set_retired(false);
-  host.set_key(key);
-  host.set_certified_us(std::max(host.certified_us(), holder.since));
-  host.clear_silent_since_us();
+void RequireRoom(const Revocations& revoked) {
+  pb::Bulletin all;
+  *all.mutable_revocations() = revoked.List();
+  if (all.ByteSizeLong() > kMaxRevocationBytes)
+    throw Error("the names of revoked hosts may take at most {} KiB", kMaxRevocationBytes >> 10);
 }
 
 }  // namespace
 
-Doorkeeper::Doorkeeper(const pb::Config& config, std::vector<Authority> authorities, const Clock& clock,
+Doorkeeper::Doorkeeper(const pb::Config& config, std::vector<Authority> authorities, Revocations& revoked,
                        Hooks hooks)
-    : config_(config), authorities_(std::move(authorities)), clock_(clock), hooks_(std::move(hooks)) {}
+    : config_(config),
+      authorities_(std::move(authorities)),
+      authority_digest_(authorities_.empty() ? "" : KeyDigest(authorities_.front().certificate())),
+      revoked_(revoked),
+      hooks_(std::move(hooks)) {}
 
 const Authority& Doorkeeper::authority() const {
   if (authorities_.empty())
@@ -94,10 +58,20 @@ const Authority& Doorkeeper::authority() const {
   return authorities_.front();
 }
 
-Micros Doorkeeper::Now() const {
-  Micros now = clock_.Now();
-  for (const pb::Revocation& known : KnownRevocations().List()) now = std::max(now, known.through_us() + 1);
-  return now;
+// The collectors remember an agent for a while after its key has ended.
+void Doorkeeper::RequireNoAgent(const std::vector<std::string>& hosts) const {
+  const std::shared_ptr<const Catalog> catalog = hooks_.catalog();
+  std::optional<std::set<std::string>> reporting;
+  for (const std::string& host : hosts) {
+    const HostId id = catalog->FindHost(host);
+    const bool has_ended = id == kNoHost || catalog->host(id).key().empty()
+                               ? revoked_.Through(RoleName(Role::kAgent), host) > 0
+                               : !keys().IsHeld(catalog->host(id));
+    if (has_ended) continue;
+    if (!reporting) reporting = hooks_.reporting();
+    if (reporting->contains(host))
+      throw Error("{0} has an agent; to replace it, first run `ripplemap revoke agent {0}`", host);
+  }
 }
 
 pb::JoinToken Doorkeeper::Invite(const pb::InviteRequest& request) {
@@ -111,18 +85,12 @@ pb::JoinToken Doorkeeper::Invite(const pb::InviteRequest& request) {
   if (!sites.contains(site)) throw Error("--site: expected one of {}", fmt::join(sites, ", "));
 
   hooks_.refresh();
-  const std::set<std::string> reporting =
-      request.hosts().empty() ? std::set<std::string>() : hooks_.reporting();
-  for (const std::string& host : request.hosts()) {
-    CheckName(host);
-    // The catalog doesn't know which of its hosts were given keys by `init`.
-    if (reporting.contains(host) && RevokedThrough(host) == 0)
-      throw Error("{0} has an agent; to replace it, first run `ripplemap revoke agent {0}`", host);
-  }
+  for (const std::string& host : request.hosts()) CheckName(host);
+  RequireNoAgent({request.hosts().begin(), request.hosts().end()});
   pb::Invitation invitation;
   invitation.set_site(site);
-  invitation.set_made_us(Now());
-  invitation.set_expires_us(clock_.Now() + request.lifetime_us());
+  invitation.set_made_us(revoked_.Latest() + 1);
+  invitation.set_expires_us(hooks_.now() + request.lifetime_us());
   *invitation.mutable_hosts() = request.hosts();
   for (const pb::Peer& controller : config_.controllers()) token.add_controllers(controller.join_address());
   token.set_invitation(invitation.SerializeAsString());
@@ -135,10 +103,10 @@ pb::Invitation Doorkeeper::Open(const pb::JoinToken& token) const {
   if (!authority().HasSealed(token.invitation(), token.seal()) ||
       !invitation.ParseFromString(token.invitation()))
     throw Error("the token is not one of this cluster's");
-  if (clock_.Now() >= invitation.expires_us())
+  if (hooks_.now() >= invitation.expires_us())
     throw Error("the token has expired; make a new one with `ripplemap token`");
   hooks_.refresh();
-  if (invitation.made_us() <= KnownRevocations().Through(kTokens, ""))
+  if (invitation.made_us() <= revoked_.Through(kTokens, ""))
     throw Error("the token is revoked; make a new one with `ripplemap token`");
   return invitation;
 }
@@ -151,7 +119,8 @@ VouchedHost Doorkeeper::Vouch(const std::string& service_account_token) const {
   const HostId id = catalog->FindHost(node.name);
   if (id == kNoHost) return node;
   const pb::Catalog::Host& host = catalog->host(id);
-  if ((host.source().empty() || !host.key().empty()) && !IsRevoked(host)) {
+  if ((keys().IsHeld(host) && !HostKeys::IsRecorded(host, UnknownJoin())) ||
+      (host.source().empty() && revoked_.Through(RoleName(Role::kAgent), host.name()) == 0)) {
     throw Error(
         "the node {0} has the name of a plain host; if they are one machine, run "
         "`ripplemap revoke agent {0}`, and else give the Kubernetes cluster a name",
@@ -189,18 +158,59 @@ pb::JoinReply Doorkeeper::Join(const pb::JoinRequest& request) {
   }
   const VouchedHost host =
       invitation ? VouchedHost{request.name(), invitation->site()} : Vouch(request.service_account_token());
-  const Holder holder{{Role::kAgent, host.name}, Now()};
-  const Micros lifetime = config_.controller().joining().certificate_seconds() * kSecond;
   pb::JoinReply reply;
   *reply.mutable_config() = ConfigFor(host);
-  reply.set_certificate(
-      authority().Certify(holder, request.key_request(), lifetime != 0 ? lifetime : kJoinedLifetime));
+  const Micros now = hooks_.now();
+  const auto certify = [&](const Holder& holder) {
+    return authority().Certify(holder, request.key_request(), JoinedLifetime(config_), now);
+  };
+  const std::shared_ptr<const Catalog> catalog = hooks_.catalog();
+  const HostId id = catalog->FindHost(host.name);
+  const pb::Catalog::Host known = id == kNoHost ? pb::Catalog::Host() : catalog->host(id);
+  Holder holder{
+      {Role::kAgent, host.name},
+      std::max({now, revoked_.Through(RoleName(Role::kAgent), host.name) + 1, known.certified_us() + 1})};
+  reply.set_certificate(certify(holder));
   if (invitation) {
-    Claim claim{.invitation = *invitation, .holder = holder, .key = KeyDigest(reply.certificate())};
+    const std::string key = KeyDigest(reply.certificate());
+    if (HostKeys::IsRecorded(known, key)) {
+      holder.since = known.certified_us();
+      reply.set_certificate(certify(holder));
+    }
+    if (!invitation->hosts().empty() && id != kNoHost && known.key().empty()) RequireNoAgent({host.name});
+    Claim claim{.apply = [&](pb::Catalog& amended, RevocationList& displaced) {
+      // The folder that `init` wrote for it would make a second holder.
+      if (keys().Admit(*invitation, holder, key, amended))
+        *displaced.Add() = RevocationOf({holder.identity, holder.since - 1});
+    }};
     Enter(claim);
   }
   LogInfo("a host has joined", {{"host", host.name}, {"site", host.site}});
   return reply;
+}
+
+void Doorkeeper::NoteKey(const pb::Catalog::Host& host, const Holder& caller,
+                         std::string_view certificate) try {
+  const Micros now = hooks_.now();
+  if (authorities_.empty() || !keys().IsNews(host, caller, now)) return;
+  std::string key = KeyDigest(certificate);
+  if (!HostKeys::IsRecorded(host, key) && ValidityOf(certificate).lifetime() == JoinedLifetime(config_))
+    key = UnknownJoin();
+  Claim claim{.apply = [&](pb::Catalog& catalog, RevocationList& /*displaced*/) {
+    for (pb::Catalog::Host& entry : *catalog.mutable_hosts()) {
+      if (entry.name() == caller.identity.name && keys().IsNews(entry, caller, now))
+        keys().Record(caller, key, entry);
+    }
+  }};
+  Enter(claim);
+} catch (const Error& error) {
+  LogWarning("can't record an agent's key yet", {{"host", caller.identity.name}, {"cause", error.what()}});
+}
+
+void Doorkeeper::Save(const RevocationList& revocations) {
+  if (revocations.empty()) return;
+  hooks_.save(revocations);
+  revoked_.Add(revocations);
 }
 
 // Each version of the catalog costs every controller and detector some work, so a crowd shares one.
@@ -217,14 +227,17 @@ void Doorkeeper::Enter(Claim& claim) {
       claims.swap(waiting_);
     }
     try {
+      RevocationList displaced;
       hooks_.amend([&](pb::Catalog& catalog) {
+        displaced.Clear();
         for (Claim* one : claims) try {
             one->failure = nullptr;
-            Admit(one->invitation, one->holder, one->key, catalog);
+            one->apply(catalog, displaced);
           } catch (const Error&) {
             one->failure = std::current_exception();
           }
       });
+      Save(displaced);
     } catch (const std::exception&) {
       for (Claim* one : claims) one->failure = std::current_exception();
     }
@@ -233,14 +246,18 @@ void Doorkeeper::Enter(Claim& claim) {
   if (claim.failure) std::rethrow_exception(claim.failure);
 }
 
-std::string Doorkeeper::Renew(const Identity& caller, const std::string& certificate) const {
+const Authority* Doorkeeper::SignerOfOwn(const Identity& caller, const std::string& certificate) const {
   for (const Authority& signer : authorities_) {
     if (!signer.HasSigned(certificate)) continue;
     const std::optional<Holder> holder = HolderOf(certificate);
-    if (!holder || (holder->identity == caller && !KnownRevocations().Covers(*holder)))
-      return signer.Renew(certificate);
+    if (!holder || (holder->identity == caller && !revoked_.Covers(*holder))) return &signer;
   }
-  return "";
+  return nullptr;
+}
+
+std::string Doorkeeper::Renew(const Identity& caller, const std::string& certificate) const {
+  const Authority* signer = SignerOfOwn(caller, certificate);
+  return signer != nullptr ? signer->Renew(certificate, hooks_.now()) : "";
 }
 
 pb::Revocation Doorkeeper::Revoke(pb::Revocation revocation) {
@@ -249,11 +266,14 @@ pb::Revocation Doorkeeper::Revoke(pb::Revocation revocation) {
   const std::optional<Role> role = ParseRole(revocation.role());
   if (!role && (revocation.role() != kTokens || !name.empty()))
     throw Error("expected `tokens`, or a role and a name, such as `agent web7`");
-  if (revocation.through_us() < 0 || revocation.through_us() > clock_.Now() + kDay)
+  if (revocation.through_us() < 0 || revocation.through_us() > hooks_.now() + kDay)
     throw Error("the certificate is dated in the future; check the clocks");
 
   if (revocation.through_us() == 0) {
-    revocation.set_through_us(Now());
+    // The clock only reaches keys that `init` has made and that nobody has used yet.
+    const Micros latest = role ? hooks_.latest_key_seen({*role, name}) : revoked_.Latest() + 1;
+    revocation.set_through_us(
+        std::max({hooks_.now(), latest, revoked_.Through(revocation.role(), name) + 1}));
     // A misspelt name would leave the key good, and the operator content.
     bool known = !role || ((role == Role::kReader || role == Role::kOperator) && name == revocation.role());
     for (const auto& [its_role, peers] : {std::pair{Role::kCollector, &config_.collectors()},
@@ -271,10 +291,18 @@ pb::Revocation Doorkeeper::Revoke(pb::Revocation revocation) {
       throw Error("the cluster has no {} {:?}; for one that it once had, give --certificate",
                   revocation.role(), name);
   }
-  hooks_.save(revocation);
   RevocationList list;
   *list.Add() = revocation;
-  KnownRevocations().Add(list);
+  if (role == Role::kAgent) {
+    if (revoked_.Through(revocation.role(), name) == 0) RequireRoom(revoked_);
+    // No token so far may take the name. Reaching further with the keys would revoke the next one too.
+    if (const Micros last_token = revoked_.Latest() + 1; last_token > revocation.through_us()) {
+      pb::Revocation& tokens = *list.Add() = revocation;
+      tokens.set_role(kTokens);
+      tokens.set_through_us(last_token);
+    }
+  }
+  Save(list);
   LogInfo("revoked", {{"role", revocation.role()}, {"name", name}});
   return revocation;
 }

@@ -8,9 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "plumbing/base/clock.h"
 #include "plumbing/pki/authority.h"
+#include "plumbing/pki/revocations.h"
 #include "proto/membership.pb.h"
+#include "roles/controller/members/host_keys.h"
 #include "roles/controller/sources/source.h"
 
 namespace ripplemap::controller {
@@ -25,33 +26,38 @@ struct VouchedHost {
 class Doorkeeper {
  public:
   struct Hooks {
+    std::function<Micros()> now;  // the time of day that most machines agree on
     std::function<std::shared_ptr<const Catalog>()> catalog;
     AmendCatalog amend;
-    std::function<void(const pb::Revocation&)> save;  // returns once it is confirmed
-    // Brings KnownRevocations() up to date with every confirmed one.
+    std::function<void(const RevocationList&)> save;  // returns once they are confirmed
+    // Brings the known revocations up to date with every confirmed one.
     std::function<void()> refresh;
-    std::function<std::set<std::string>()> reporting;  // the hosts whose agents the collectors know
+    std::function<std::set<std::string>()> reporting;        // the hosts whose agents the collectors know
+    std::function<Micros(const Identity&)> latest_key_seen;  // its Holder::since, or 0
     // The node of a Kubernetes agent, by its service account's token. Empty if no cluster is watched.
     std::function<VouchedHost(const std::string& token)> review;
   };
 
-  // `authorities` are the cluster's and then etcd's, or none if joining is off. The config and the clock must
+  // `authorities` are the cluster's and then etcd's, or none if joining is off. The config and `revoked` must
   // outlive this.
-  Doorkeeper(const pb::Config& config, std::vector<Authority> authorities, const Clock& clock, Hooks hooks);
+  Doorkeeper(const pb::Config& config, std::vector<Authority> authorities, Revocations& revoked, Hooks hooks);
 
   pb::JoinToken Invite(const pb::InviteRequest& request);
   // It leaves the reply's authority empty.
   pb::JoinReply Join(const pb::JoinRequest& request);
+  // Records the key with which the agent of `host` has called, if the catalog should have it and doesn't.
+  void NoteKey(const pb::Catalog::Host& host, const Holder& caller, std::string_view certificate);
+  // The authority that has signed it, if it is a good one of the caller's or the authority's own. Or else
+  // null.
+  const Authority* SignerOfOwn(const Identity& caller, const std::string& certificate) const;
   // A renewal of one of the caller's certificates or of an authority's, or "" for any other.
   std::string Renew(const Identity& caller, const std::string& certificate) const;
   pb::Revocation Revoke(pb::Revocation revocation);
 
  private:
-  // One host's wish for a name, which waits to go into the catalog with the others that have come meanwhile.
+  // A change of one host, which waits to go into the catalog with the others that have come meanwhile.
   struct Claim {
-    const pb::Invitation& invitation;
-    Holder holder;
-    std::string key;
+    std::function<void(pb::Catalog&, RevocationList& displaced)> apply;
     bool done = false;
     std::exception_ptr failure;
   };
@@ -60,13 +66,16 @@ class Doorkeeper {
   pb::Invitation Open(const pb::JoinToken& token) const;
   VouchedHost Vouch(const std::string& service_account_token) const;
   pb::Config ConfigFor(const VouchedHost& host) const;
-  // Later than every known revocation, whatever the clocks say.
-  Micros Now() const;
+  HostKeys keys() const { return {authority_digest_, revoked_}; }
+  // Throws Error if the collectors know an agent for one of them, whose key may still be good.
+  void RequireNoAgent(const std::vector<std::string>& hosts) const;
+  void Save(const RevocationList& revocations);
   void Enter(Claim& claim);
 
   const pb::Config& config_;
   const std::vector<Authority> authorities_;
-  const Clock& clock_;
+  const std::string authority_digest_;
+  Revocations& revoked_;
   const Hooks hooks_;
   absl::Mutex entering_;
   absl::Mutex mutex_;

@@ -1,5 +1,8 @@
 #include "roles/controller/members/doorkeeper.h"
 
+#include <algorithm>
+#include <map>
+#include <random>
 #include <thread>
 
 #include "plumbing/base/testing.h"
@@ -8,7 +11,6 @@
 namespace ripplemap::controller {
 namespace {
 
-// Revocations last as long as the process, so each test revokes names of its own.
 class Door : public testing::Test {
  protected:
   static pb::Config OneSite() {
@@ -21,25 +23,43 @@ class Door : public testing::Test {
     pb::InviteRequest request;
     request.set_lifetime_us(kHour);
     if (!host.empty()) request.add_hosts(host);
-    return door_.Invite(request);
+    return door_->Invite(request);
   }
   std::string Join(const pb::JoinToken& token, const std::string& name, const std::string& key = NewKey()) {
     pb::JoinRequest request;
     *request.mutable_token() = token;
     request.set_name(name);
     request.set_key_request(KeyRequest(key));
-    return door_.Join(request).certificate();
+    return door_->Join(request).certificate();
   }
   std::string JoinAsNode(const std::string& node) {
     pb::JoinRequest request;
     request.set_service_account_token(node);
     request.set_name("wished");
     request.set_key_request(KeyRequest(NewKey()));
-    return door_.Join(request).certificate();
+    return door_->Join(request).certificate();
   }
-  void Revoke(const std::string& host) { door_.Revoke(RevocationOf({{Role::kAgent, host}})); }
-  static bool IsRevoked(const std::string& certificate) {
-    return KnownRevocations().Covers(HolderOf(certificate).value_or(Holder()));
+  void Revoke(const std::string& host) { door_->Revoke(RevocationOf({{Role::kAgent, host}})); }
+  void RevokeTokens() {
+    pb::Revocation tokens;
+    tokens.set_role("tokens");
+    door_->Revoke(tokens);
+  }
+  // As `init` makes it.
+  std::string Issue(const std::string& host, Micros since) const {
+    return authority_.Certify({{Role::kAgent, host}, since}, KeyRequest(NewKey()), kCertificateLifetime);
+  }
+  void CheckIn(const std::string& certificate) {
+    const Holder holder = HolderOf(certificate).value_or(Holder());
+    const Catalog catalog(catalog_);
+    door_->NoteKey(catalog.host(catalog.FindHost(holder.identity.name)), holder, certificate);
+  }
+  void ReplaceAuthority() {
+    authority_ = Authority();
+    door_ = NewDoor();
+  }
+  bool IsRevoked(const std::string& certificate) const {
+    return revoked_.Covers(HolderOf(certificate).value_or(Holder()));
   }
   void List(const std::string& name) {
     pb::Catalog::Host& host = *catalog_.add_hosts();
@@ -47,22 +67,39 @@ class Door : public testing::Test {
     host.set_site("east");
   }
 
+  std::unique_ptr<Doorkeeper> NewDoor() {
+    return std::make_unique<Doorkeeper>(
+        config_, std::vector{authority_}, revoked_,
+        Doorkeeper::Hooks{.now = [this] { return clock_.Now(); },
+                          .catalog =
+                              [this] {
+                                const absl::MutexLock lock(&mutex_);
+                                return std::make_shared<Catalog>(catalog_);
+                              },
+                          .amend =
+                              [this](const auto& edit) {
+                                const absl::MutexLock lock(&mutex_);
+                                edit(catalog_);
+                              },
+                          .save = [](const RevocationList&) {},
+                          .refresh = [] {},
+                          .reporting = [this] { return reporting_; },
+                          .latest_key_seen = [this](const Identity&) { return latest_key_; },
+                          .review =
+                              [](const std::string& token) {
+                                return VouchedHost{token, "east"};
+                              }});
+  }
+
   const pb::Config config_ = OneSite();
-  const Authority authority_;
+  Authority authority_;
   ManualClock clock_{SystemClock().Now()};
+  absl::Mutex mutex_;  // for the catalog, in a crowd
   pb::Catalog catalog_;
-  Doorkeeper door_{config_,
-                   {authority_},
-                   clock_,
-                   {.catalog = [this] { return std::make_shared<Catalog>(catalog_); },
-                    .amend = [this](const auto& edit) { edit(catalog_); },
-                    .save = [](const pb::Revocation&) {},
-                    .refresh = [] {},
-                    .reporting = [] { return std::set<std::string>{"running"}; },
-                    .review =
-                        [](const std::string& token) {
-                          return VouchedHost{token, "east"};
-                        }}};
+  Revocations revoked_;
+  std::set<std::string> reporting_{"running"};
+  Micros latest_key_ = 0;
+  std::unique_ptr<Doorkeeper> door_ = NewDoor();
 };
 
 TEST_F(Door, ATokenMakesOnlyAgents) {
@@ -126,7 +163,7 @@ TEST_F(Door, ARevocationFreesTheNameForLaterTokensEvenIfTheClockHasGoneBack) {
   EXPECT_THAT([&] { Revoke("leeky"); }, FailsWith("has no agent"));
   Revoke("leaky");
   EXPECT_TRUE(IsRevoked(leaked));
-  EXPECT_EQ(door_.Renew({Role::kAgent, "leaky"}, leaked), "");
+  EXPECT_EQ(door_->Renew({Role::kAgent, "leaky"}, leaked), "");
   EXPECT_THAT([&] { Join(token, "leaky"); }, FailsWith("make a new token"));
   EXPECT_THAT([&] { Join(Invite(), "leaky", key); }, FailsWith("is revoked"));
   EXPECT_FALSE(IsRevoked(Join(Invite(), "leaky")));
@@ -143,13 +180,188 @@ TEST_F(Door, KubernetesNamesItsNodesButNoPlainHost) {
 TEST_F(Door, RenewsOnlyTheCallersOwnAndTheAuthoritys) {
   const Identity caller{Role::kDetector, "d"};
   Credentials own = authority_.Issue(caller, {}, kHour);
-  own.certificate = door_.Renew(caller, own.certificate);
-  own.authority = door_.Renew(caller, own.authority);
+  own.certificate = door_->Renew(caller, own.certificate);
+  own.authority = door_->Renew(caller, own.authority);
   EXPECT_NO_THROW(CheckCredentials(own));
   EXPECT_EQ(ValidityOf(own.certificate).lifetime(), kHour);
-  EXPECT_EQ(door_.Renew({Role::kAgent, "d"}, own.certificate), "");
-  EXPECT_EQ(door_.Renew(caller, Authority().Issue(caller).certificate), "");
+  EXPECT_EQ(door_->Renew({Role::kAgent, "d"}, own.certificate), "");
+  EXPECT_EQ(door_->Renew(caller, Authority().Issue(caller).certificate), "");
 }
+
+TEST_F(Door, NoTokenTakesANameThatInitHasGivenANewKey) {
+  List("running");
+  Revoke("running");
+  const pb::JoinToken named = Invite("running");
+  EXPECT_THAT([&] { Join(Invite(), "running"); }, FailsWith("--host running"));
+  CheckIn(Issue("running", clock_.Now() + 1));
+  EXPECT_THAT([&] { Invite("running"); }, FailsWith("has an agent"));
+  EXPECT_THAT([&] { Join(named, "running"); }, FailsWith("already has a host"));
+  EXPECT_THAT([&] { JoinAsNode("running"); }, FailsWith("a plain host"));
+  Revoke("running");
+  EXPECT_FALSE(IsRevoked(Join(Invite("running"), "running")));
+}
+
+TEST_F(Door, EachPodOfANodeThatWasAPlainHostJoins) {
+  Join(Invite(), "web");
+  Revoke("web");
+  for (int pod = 0; pod < 3; ++pod) CheckIn(JoinAsNode("web"));
+  EXPECT_THAT([&] { Join(Invite(), "web"); }, FailsWith("already has a host"));
+}
+
+TEST_F(Door, RevokingTokensEndsJustTheEarlierOnesWhateverTheClock) {
+  for (const Micros step : {-5 * kMinute, 5 * kMinute, Micros{0}}) {
+    const pb::JoinToken earlier = Invite();
+    clock_.Advance(step);
+    RevokeTokens();
+    clock_.Advance(-step);
+    EXPECT_THAT([&] { Join(earlier, "web"); }, FailsWith("the token is revoked"));
+    Join(Invite(), fmt::format("web{}", step));
+  }
+}
+
+TEST_F(Door, ARevocationReachesAKeyThatIsDatedAheadAndSparesOthersNextKeys) {
+  List("ahead");
+  List("db");
+  const std::string ahead = Issue("ahead", clock_.Now() + kHour);
+  CheckIn(ahead);
+  Revoke("ahead");
+  EXPECT_TRUE(IsRevoked(ahead));
+  const pb::JoinToken earlier = Invite("db");
+  Revoke("db");
+  EXPECT_FALSE(IsRevoked(Issue("db", clock_.Now() + kSecond)));
+  EXPECT_THAT([&] { Join(earlier, "db"); }, FailsWith("make a new token"));
+
+  latest_key_ = clock_.Now() + kHour;
+  const Identity collector{Role::kCollector, "collector-1"};
+  door_->Revoke(RevocationOf({collector}));
+  EXPECT_TRUE(revoked_.Covers({collector, latest_key_}));
+}
+
+TEST_F(Door, ANewAuthorityFreesEachNameOnce) {
+  Join(Invite(), "web");
+  ReplaceAuthority();
+  Join(Invite(), "web");
+  EXPECT_THAT([&] { Join(Invite(), "web"); }, FailsWith("already has a host"));
+}
+
+TEST_F(Door, ARecordWithNoAuthorityHoldsItsNameAndACheckInCompletesIt) {
+  const std::string certificate = Join(Invite(), "web");
+  catalog_.mutable_hosts(0)->set_key(KeyDigest(certificate));
+  EXPECT_THAT([&] { Join(Invite(), "web"); }, FailsWith("already has a host"));
+  CheckIn(certificate);
+  ReplaceAuthority();
+  Join(Invite(), "web");
+}
+
+TEST_F(Door, TenLargeEstatesCanBeRebuiltAndAFullListStillTakesServers) {
+  const auto fill = [&](int names) {
+    RevocationList list;
+    for (int i = 0; i < names; ++i)
+      *list.Add() =
+          RevocationOf({{Role::kAgent, fmt::format("web{}.east.prod.example.com", i)}, clock_.Now()});
+    revoked_.Add(list);
+  };
+  List("db");
+  List("late");
+  fill(15'000);
+  Revoke("db");
+  fill(30'000);
+  EXPECT_THAT([&] { Revoke("late"); }, FailsWith("at most"));
+  Revoke("db");
+  RevokeTokens();
+  door_->Revoke(RevocationOf({{Role::kCollector, "collector-1"}}));
+}
+
+TEST_F(Door, ARenewalIsDatedByTheAgreedTime) {
+  const Identity caller{Role::kDetector, "d"};
+  clock_.Advance(-3 * kDay);
+  EXPECT_LE(ValidityOf(door_->Renew(caller, authority_.Issue(caller).certificate)).issued, clock_.Now());
+}
+
+// The documented procedures in a random order, while a stranger tries every token that there has been.
+class Procedures : public Door, public testing::WithParamInterface<int> {
+ protected:
+  static bool IsListed(const std::string& host) { return host.starts_with("listed"); }
+  bool IsGood(const std::string& certificate) const {
+    return !IsRevoked(certificate) && authority_.HasSigned(certificate);
+  }
+
+  pb::JoinToken InviteWithWrongClock(const std::string& host) {
+    const Micros error = (static_cast<Micros>(random_() % 21) - 10) * kMinute;
+    clock_.Advance(error);
+    tokens_.push_back(Invite(host));
+    clock_.Advance(-error);
+    return tokens_.back();
+  }
+  void Serve(const std::string& host, const std::string& certificate) {
+    if (serving_.contains(host)) ended_.push_back(serving_[host]);
+    CheckIn(serving_[host] = certificate);
+    reporting_.insert(host);
+  }
+  void JoinAgain(const std::string& host) {
+    Serve(host, Join(InviteWithWrongClock(IsListed(host) ? host : ""), host));
+  }
+  void Equip(const std::string& host) {
+    clock_.Advance(kSecond);
+    IsListed(host) ? Serve(host, Issue(host, clock_.Now())) : JoinAgain(host);
+  }
+  void Step() {
+    clock_.Advance(kSecond);
+    const std::string& host = hosts_[random_() % hosts_.size()];
+    switch (random_() % 6) {
+      case 0:
+        Revoke(host);
+        return Equip(host);
+      case 1:
+        Revoke(host);
+        return JoinAgain(host);
+      case 2:
+        RevokeTokens();
+        dead_tokens_ = tokens_.size();
+        return;
+      case 3:
+        backup_ = catalog_;
+        return;
+      case 4:
+        catalog_ = backup_;
+        for (const auto& [name, certificate] : serving_) CheckIn(certificate);
+        return;
+      default:
+        ReplaceAuthority();
+        dead_tokens_ = tokens_.size();
+        for (const std::string& each : hosts_) Equip(each);
+    }
+  }
+
+  const std::vector<std::string> hosts_ = {"listed1", "listed2", "joined1", "joined2"};
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+  std::map<std::string, std::string> serving_;
+  std::vector<std::string> ended_;
+  std::vector<pb::JoinToken> tokens_;
+  size_t dead_tokens_ = 0;
+  pb::Catalog backup_;
+};
+
+TEST_P(Procedures, LeaveEachHostInServiceAndAloneWithItsName) {
+  for (const std::string& host : hosts_) {
+    if (IsListed(host)) List(host);
+    Equip(host);
+  }
+  backup_ = catalog_;
+  for (int step = 0; step < 16; ++step) {
+    SCOPED_TRACE(step);
+    Step();
+    for (const pb::JoinToken& token : tokens_) {
+      for (const std::string& host : hosts_) ASSERT_THROW(Join(token, host), Error) << host;
+    }
+    for (size_t i = 0; i < dead_tokens_; ++i) ASSERT_THROW(Join(tokens_[i], "stranger"), Error);
+    for (const std::string& host : hosts_) ASSERT_THROW(Join(Invite(), host), Error) << host;
+    for (const auto& [host, certificate] : serving_) ASSERT_TRUE(IsGood(certificate)) << host;
+    for (const std::string& certificate : ended_) ASSERT_FALSE(IsGood(certificate));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Procedures, testing::Range(1, 9));
 
 }  // namespace
 }  // namespace ripplemap::controller

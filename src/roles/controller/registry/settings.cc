@@ -12,7 +12,7 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr int kEarlierCatalogs = 16;
-// etcd's requests are limited to 1.5 MiB, and a takeover's holds the policy four times.
+// etcd's requests are limited, and a takeover's holds the policy four times.
 constexpr size_t kMaxPolicyBytes = 256 << 10;
 // A detector gets the catalog in one message with its briefings.
 constexpr size_t kMaxCatalogBytes = kMaxMessageBytes - (16 << 20);

@@ -64,8 +64,9 @@ class Controller final : public Control {
   std::shared_ptr<Leader> leader() const { return elector_.leader(); }
   std::shared_ptr<Leader> LeaderWithLease() const { return elector_.LeaderWithLease(); }
   SettingsEditor& editor() { return editor_; }
-  // Confirmed settings that turned up after the cluster had gone on without them, or null.
-  std::shared_ptr<const pb::StoredSettings> stray() { return elector_.witnesses().Require().stray; }
+  Witnesses& witnesses() { return elector_.witnesses(); }
+  // Those on this controller's own disk, which may be old.
+  pb::StoredSettings SavedSettings() const { return NewestSettings(parts_.replica.Describe()); }
   LocalShards& shards() { return *shards_; }
 
  private:

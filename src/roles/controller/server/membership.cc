@@ -4,8 +4,11 @@
 
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
+#include "plumbing/node/check_ins.h"
 #include "plumbing/node/keyring.h"
-#include "plumbing/pki/revocations.h"
+#include "plumbing/pki/notices.h"
+#include "plumbing/rpc/notice_board.h"
+#include "plumbing/rpc/tls.h"
 #include "proto/membership.grpc.pb.h"
 #include "roles/controller/members/adopter.h"
 #include "roles/controller/server/serve.h"
@@ -29,6 +32,10 @@ std::vector<Authority> AuthoritiesOf(const Node& node) try {
           Authority(ReadFile(node.config.etcd_tls().authority()), ReadFile(joining.etcd_authority_key()))};
 } catch (const Error& error) {
   throw Error("controller.joining: {}", error.what());
+}
+
+void RequireFew(int renewals) {
+  if (renewals > kMostRenewals) throw Error("ask for at most {} renewals", kMostRenewals);
 }
 
 std::set<std::string> ReportingHosts(std::map<std::string, SiteClient>& sites) {
@@ -61,7 +68,20 @@ class Membership::Service final : public pb::Membership::Service {
                  pb::CheckInReply* reply) override {
     const std::optional<Holder> caller = CallerOf(*context);
     if (!caller) return {grpc::PERMISSION_DENIED, "this call needs a certificate"};
-    return Answer(reply, [&] { return owner_.CheckIn(*caller, *request); });
+    return Answer(reply, [&] { return owner_.CheckIn(*caller, CertificateOf(*context), *request); });
+  }
+  Status KeepRenewals(ServerContext* context, const pb::Certificates* request, Empty* reply) override {
+    Identity caller;
+    const auto keep = [&] {
+      owner_.KeepRenewals(caller, *request);
+      return Empty();
+    };
+    return Serve(context, {Role::kAgent, Role::kCollector, Role::kDetector, Role::kController, Role::kEtcd},
+                 reply, keep, &caller);
+  }
+  Status RecallRenewals(ServerContext* /*context*/, const pb::Certificates* request,
+                        pb::Certificates* reply) override {
+    return Answer(reply, [&] { return owner_.RecallRenewals(*request); });
   }
   Status Invite(ServerContext* context, const pb::InviteRequest* request, pb::JoinToken* reply) override {
     return Serve(context, {Role::kOperator}, reply, [&] { return owner_.doorkeeper_.Invite(*request); });
@@ -85,12 +105,15 @@ class Membership::Service final : public pb::Membership::Service {
 Membership::Membership(Parts parts)
     : parts_(std::move(parts)),
       config_(parts_.node.config),
-      doorkeeper_(config_, AuthoritiesOf(parts_.node), SystemClock(),
-                  {.catalog = [this] { return catalog(); },
+      renewals_(std::filesystem::path(config_.data_dir()) / "kept-certificates"),
+      doorkeeper_(config_, AuthoritiesOf(parts_.node), KnownRevocations(),
+                  {.now = [this] { return parts_.controller.witnesses().clocks().Now(); },
+                   .catalog = [this] { return catalog(); },
                    .amend = [this](const auto& edit) { parts_.controller.editor().Amend(edit); },
-                   .save = [this](const pb::Revocation& one) { parts_.controller.editor().Revoke(one); },
+                   .save = [this](const RevocationList& list) { parts_.controller.editor().Revoke(list); },
                    .refresh = [this] { Refresh(); },
                    .reporting = [this] { return ReportingHosts(parts_.sites); },
+                   .latest_key_seen = LatestKeySeen,
                    .review = parts_.review}),
       inner_(std::make_unique<Service>(*this)),
       outer_(std::make_unique<Service>(*this)),
@@ -101,7 +124,13 @@ Membership::Membership(Parts parts)
           LogDebug("can't read the revocations", {{"cause", error.what()}});
         }
       }) {
-  if (!config_.controller().has_joining()) return;
+  KnownRevocations().Add(parts_.controller.SavedSettings().revocations());
+  HeldNotices().SignWith(parts_.node.credentials);
+  if (!config_.controller().has_joining()) {
+    etcd_teller_.emplace(kServersCheckInPeriod,
+                         [this](const std::stop_token& stop) { TellEtcdMembers(stop); });
+    return;
+  }
   join_port_.emplace(
       config_.controller().joining().listen(), parts_.node.keyring.FollowWithAllAuthorities(config_.tls()),
       std::vector{outer_.get()},
@@ -117,15 +146,14 @@ void Membership::Refresh() {
   const absl::MutexLock turn(&refreshing_);
   if (const absl::MutexLock lock(&mutex_); refreshed_at_ > asked_at) return;
   const Micros began_at = SystemClock().Steady();
-  if (const auto stray = parts_.controller.stray()) KnownRevocations().Add(stray->revocations());
   const RevocationList known = KnownRevocations().List();
   const pb::StoredSettings settings = parts_.controller.GetHead().settings();
   KnownRevocations().Add(settings.revocations());
+  KnownRevocations().NoteCurrent();
   Revocations stored;
   stored.Add(settings.revocations());
-  for (const pb::Revocation& one : known) {
-    if (stored.Through(one.role(), one.name()) < one.through_us()) parts_.controller.editor().Revoke(one);
-  }
+  if (const RevocationList lost = stored.Lacking(known); !lost.empty())
+    parts_.controller.editor().Revoke(lost);
   pb::Bulletin all;
   *all.mutable_revocations() = KnownRevocations().List();
   *all.mutable_collectors() = config_.collectors();
@@ -149,16 +177,46 @@ std::shared_ptr<const Catalog> Membership::catalog() const {
   return catalog_;
 }
 
-pb::CheckInReply Membership::CheckIn(const Holder& caller, const pb::CheckInRequest& request) {
+// With no join port they can't call.
+void Membership::TellEtcdMembers(const std::stop_token& stop) const {
+  if (KnownRevocations().version() == 0) return;
+  const Credentials credentials = parts_.node.keyring.Follow(config_.etcd_tls());
+  Channels members;
+  for (const pb::Peer& member : config_.etcd_members())
+    members.push_back(Dial(member.supervisor_address(), {Role::kEtcd, member.name()}, credentials));
+  SwapWithAll(members, members.size(), parts_.node.credentials.authority, kSecond, stop);
+}
+
+void Membership::KeepRenewals(const Identity& caller, const pb::Certificates& renewals) {
+  RequireFew(renewals.pems_size());
+  const absl::MutexLock turn(&keeping_);
+  for (const std::string& renewal : renewals.pems()) {
+    if (doorkeeper_.SignerOfOwn(caller, renewal) != nullptr && !renewals_.Find(renewal))
+      renewals_.Save(FirstCertificate(renewal));
+  }
+}
+
+pb::Certificates Membership::RecallRenewals(const pb::Certificates& expired) const {
+  RequireFew(expired.pems_size());
+  pb::Certificates kept;
+  for (const std::string& certificate : expired.pems()) {
+    if (const std::optional<std::string> renewal = renewals_.Find(certificate)) kept.add_pems(*renewal);
+  }
+  return kept;
+}
+
+pb::CheckInReply Membership::CheckIn(const Holder& caller, std::string_view certificate,
+                                     const pb::CheckInRequest& request) {
   pb::CheckInReply reply;
   if (KnownRevocations().Covers(caller)) {
     *reply.mutable_bulletin()->add_revocations() = RevocationOf(caller);
     return reply;
   }
-  if (request.renew_size() > kMostRenewals) throw Error("ask for at most {} renewals", kMostRenewals);
+  RequireFew(request.renew_size());
   const std::shared_ptr<const Catalog> current = catalog();
   const HostId host =
       caller.identity.role == Role::kAgent ? current->FindHost(caller.identity.name) : kNoHost;
+  if (host != kNoHost) doorkeeper_.NoteKey(current->host(host), caller, certificate);
   reply.set_bulletin_digest(digest_);
   if (request.bulletin() != reply.bulletin_digest()) {
     pb::Bulletin& bulletin = *reply.mutable_bulletin();

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "plumbing/node/node.h"
+#include "plumbing/node/renewals.h"
 #include "plumbing/rpc/rpc.h"
 #include "roles/controller/members/doorkeeper.h"
 #include "roles/controller/members/host_reports.h"
@@ -40,7 +41,11 @@ class Membership {
   void Refresh();
   // Throws Unavailable unless the settings have lately been read.
   std::shared_ptr<const Catalog> catalog() const;
-  pb::CheckInReply CheckIn(const Holder& caller, const pb::CheckInRequest& request);
+  pb::CheckInReply CheckIn(const Holder& caller, std::string_view certificate,
+                           const pb::CheckInRequest& request);
+  void KeepRenewals(const Identity& caller, const pb::Certificates& renewals);
+  pb::Certificates RecallRenewals(const pb::Certificates& expired) const;
+  void TellEtcdMembers(const std::stop_token& stop) const;
 
   const Parts parts_;
   const pb::Config& config_;
@@ -50,12 +55,15 @@ class Membership {
   std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_);
   Micros refreshed_at_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<uint64_t> digest_ = 0;  // of what bulletins are made from
+  absl::Mutex keeping_;
+  const RenewalFolder renewals_;  // copies of other nodes'
   Doorkeeper doorkeeper_;
   HostReports reports_{SystemClock()};
   const std::unique_ptr<grpc::Service> inner_;
   const std::unique_ptr<grpc::Service> outer_;
   std::optional<RpcServer> join_port_;
   Repeater refresher_;
+  std::optional<Repeater> etcd_teller_;
 };
 
 }  // namespace ripplemap::controller

@@ -8,7 +8,9 @@
 #include "plumbing/base/acceptor.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
+#include "plumbing/node/check_ins.h"
 #include "plumbing/node/keyring.h"
+#include "plumbing/pki/revocations.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/api/server.h"
 #include "roles/controller/archive/remote_replica.h"
@@ -101,6 +103,8 @@ void Run(const Node& node) {
       [&](const auto& edit) {
         if (editor != nullptr) editor.load()->Amend(edit);
       }));
+  // If the collectors have lost the settings too, every other server has called by then.
+  KnownRevocations().ExpectNews(kServersCheckInPeriod + kSecond);
   Controller controller(std::move(parts));
   editor = &controller.editor();
   const ControllerServices services(controller, *replica);

@@ -15,8 +15,6 @@
 namespace ripplemap::controller {
 namespace {
 
-// etcd's requests are limited to 1.5 MiB, and a takeover's holds these and the policy four times.
-constexpr size_t kMaxRevocationBytes = 64 << 10;
 constexpr int kAttempts = 50;
 constexpr Micros kBackoffStep = 10 * kMillisecond;
 constexpr Micros kWaitForCollectors = 2 * kSecond;
@@ -164,16 +162,9 @@ pb::Catalog SettingsEditor::Amend(const std::function<void(pb::Catalog&)>& edit)
   return amended;
 }
 
-void SettingsEditor::Revoke(const pb::Revocation& revocation) {
-  Edit({}, Command(), [&](pb::StoredSettings& stored) {
-    pb::StoredSettings joined;
-    *joined.add_revocations() = revocation;
-    JoinRevocations(stored.revocations(), *joined.mutable_revocations());
-    if (joined.ByteSizeLong() > kMaxRevocationBytes && joined.revocations_size() > stored.revocations_size())
-      throw Error("the revoked names may take at most {} KiB; replace the authority instead",
-                  kMaxRevocationBytes >> 10);
-    *stored.mutable_revocations() = joined.revocations();
-  });
+void SettingsEditor::Revoke(const RevocationList& revocations) {
+  Edit({}, Command(),
+       [&](pb::StoredSettings& stored) { JoinRevocations(revocations, *stored.mutable_revocations()); });
 }
 
 pb::Catalog SettingsEditor::Apply(const Basis& basis, const pb::Catalog& wanted) {

@@ -30,7 +30,7 @@ class SettingsEditor {
 
   pb::Settings Change(const Basis& basis, const pb::SettingsChange& change);
   pb::Catalog Apply(const Basis& basis, const pb::Catalog& wanted);
-  void Revoke(const pb::Revocation& revocation);
+  void Revoke(const google::protobuf::RepeatedPtrField<pb::Revocation>& revocations);
 
   // Makes a version of what `edit` changes in the catalog in force, and returns the one that is then in
   // force. It may call `edit` several times. It outdates no operator's command.

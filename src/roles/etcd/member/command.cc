@@ -50,6 +50,7 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--quota-backend-bytes=-1",  // a full quota would refuse every write, even a pause
       "--snapshot-count=1000",     // it keeps all entries since the last in memory, and each may have 256 KiB
       "--max-wals=2",
+      "--max-request-bytes=8388608",  // a takeover's holds the policy and the revocations four times
       "--logger=zap",
       "--log-outputs=stderr",
       std::string("--log-level=") + (config.log_level() == "debug" ? "info" : "error"),

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "plumbing/pki/revocations.h"
+#include "proto/membership.pb.h"
+
+namespace ripplemap::controller {
+
+// The role in a revocation of join tokens: of all, or with a name, of their use for that host.
+inline constexpr const char* kTokens = "tokens";
+
+// The catalog's record of which key holds each host's name. A host's `key` is the digest of that key,
+// followed by the digest of its authority's. `init` makes keys without telling anybody, so a listed host may
+// always have one more, and only a token that names it can take its name.
+class HostKeys {
+ public:
+  // `authority` is the digest of the present one's key. Both must outlive this.
+  HostKeys(const std::string& authority, const Revocations& revoked)
+      : authority_(authority), revoked_(revoked) {}
+
+  // Whether the recorded key is neither revoked nor of a replaced authority.
+  bool IsHeld(const pb::Catalog::Host& host) const;
+  static bool IsRecorded(const pb::Catalog::Host& host, const std::string& key) {
+    return host.key().starts_with(key);
+  }
+  // Whether the record is wrong, given that this good key of the host's is in use.
+  bool IsNews(const pb::Catalog::Host& host, const Holder& holder, Micros now) const;
+  void Record(const Holder& holder, const std::string& key, pb::Catalog::Host& host) const;
+
+  // Gives the name to that key, or throws Error. Returns whether the catalog lists the host.
+  bool Admit(const pb::Invitation& invitation, const Holder& holder, const std::string& key,
+             pb::Catalog& catalog) const;
+
+ private:
+  bool IsOfReplacedAuthority(const pb::Catalog::Host& host) const;
+  Micros RevokedThrough(const std::string& host) const;
+  void RequireVacant(const pb::Catalog::Host& host, const pb::Invitation& invitation) const;
+
+  const std::string& authority_;
+  const Revocations& revoked_;
+};
+
+}  // namespace ripplemap::controller
