@@ -28,10 +28,10 @@ fs::path BulletinFile(const pb::Config& config) {
   return fs::path(config.data_dir()) / ("bulletin-" + config.cluster_id());
 }
 
-// An etcd member's own authority is not the controllers'.
+// An etcd member's own authority is not the controllers'. With joining off it calls none of them.
 pb::TlsFiles FilesFor(const pb::Config& config) {
   pb::TlsFiles files = config.has_etcd() ? config.etcd_tls() : config.tls();
-  files.set_authority(config.tls().authority());
+  if (!config.controllers().empty()) files.set_authority(config.tls().authority());
   return files;
 }
 
@@ -106,8 +106,8 @@ void CheckIns::ForgetHost() {
 
 void CheckIns::Step(const std::stop_token& stop) {
   const bool answered = CallAny(stop);
-  if (!answered || ++steps_ % kStepsPerSecondOpinion == 0) AskCollectors(stop);
-  if (answered) collectors_.clear();
+  if (!answered || ++steps_ % kStepsPerSecondOpinion == 0) AskNeighbours(stop);
+  if (answered) neighbours_.clear();
   if (KnownRevocations().Covers(HolderOf(credentials_.certificate).value_or(Holder())))
     revoked_.request_stop();
   Save();
@@ -146,7 +146,7 @@ std::shared_ptr<grpc::Channel> CheckIns::DialController(const pb::Peer& controll
 void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
   if (!channel_) channel_ = DialController(controller);
   // First, since a controller that has lost its settings takes no check-in. One of 0.4.0 has no notices.
-  const grpc::Status swapped = SwapNotices(channel_, credentials_.authority, kTimeout, stop);
+  const grpc::Status swapped = SwapNotices(HeldNotices(), channel_, credentials_.authority, kTimeout, stop);
   if (swapped.error_code() != grpc::UNIMPLEMENTED) CheckRpc(swapped, "its revocations");
   pb::CheckInRequest request;
   request.set_bulletin(bulletin_);
@@ -177,12 +177,17 @@ void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
     }
 }
 
+Channels CheckIns::DialNeighbours() const {
+  if (!config_.has_etcd()) return DialAll(nodes_.collectors(), Role::kCollector, credentials_);
+  return config_.controllers().empty() ? DialSupervisors(config_, credentials_) : Channels();
+}
+
 // A wrong address for a controller does no harm, since only a controller can answer there.
-void CheckIns::AskCollectors(const std::stop_token& stop) {
-  if (collectors_.empty()) collectors_ = DialAll(nodes_.collectors(), Role::kCollector, credentials_);
+void CheckIns::AskNeighbours(const std::stop_token& stop) {
+  if (neighbours_.empty()) neighbours_ = DialNeighbours();
   const SwapRound round =
-      SwapWithAll(collectors_, collectors_.size(), credentials_.authority, kServersCheckInPeriod, stop);
-  if (round.answered < collectors_.size()) collectors_.clear();
+      SwapWithAll(HeldNotices(), neighbours_, neighbours_.size(), credentials_.authority, kServersCheckInPeriod, stop);
+  if (round.answered < neighbours_.size()) neighbours_.clear();
   if (!config_.agent().joined() || misses_ == 0) return;
   for (const pb::Peer& posted : round.controllers) {
     const auto is_it = [&](const pb::Peer& known) {

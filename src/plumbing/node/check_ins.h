@@ -27,8 +27,7 @@ inline constexpr Micros kAgentsCheckInPeriod = 10 * kSecond;
 void RecallBulletin(pb::Config& config, const Keyring& keyring);
 
 // Calls a controller every few seconds, to swap revocations, to have the node's certificates renewed, and to
-// pass on what an agent says of its host. If none answers, it swaps revocations with its site's collectors.
-// Nothing waits for it. Thread-safe.
+// pass on what an agent says of its host. If none answers, it swaps revocations with its site's collectors, or an etcd member with the other members. Nothing waits for it. Thread-safe.
 class CheckIns {
  public:
   // The config and the keyring must outlive this. It requests `revoked` once its own certificate is.
@@ -46,7 +45,8 @@ class CheckIns {
   bool CallAny(const std::stop_token& stop);
   void Call(const pb::Peer& controller, const std::stop_token& stop);
   std::shared_ptr<grpc::Channel> DialController(const pb::Peer& controller) const;
-  void AskCollectors(const std::stop_token& stop);
+  std::vector<std::shared_ptr<grpc::Channel>> DialNeighbours() const;
+  void AskNeighbours(const std::stop_token& stop);
   void DepositRenewals(const std::stop_token& stop);
   void Save();
 
@@ -58,7 +58,7 @@ class CheckIns {
   std::string saved_;   // stands for what the file has
   std::string save_failure_;
   std::map<std::string, std::vector<std::string>> deposited_;  // renewals, by controller
-  std::vector<std::shared_ptr<grpc::Channel>> collectors_;
+  std::vector<std::shared_ptr<grpc::Channel>> neighbours_;
   uint64_t steps_ = 0;
   int misses_ = 0;     // steps since a controller has answered
   size_t controller_;  // the one that it calls, modulo their number

@@ -29,16 +29,10 @@ void Notices::SignWith(const Credentials& credentials) {
 }
 
 bool Notices::Take(const pb::Notice& notice, std::string_view authority) try {
-  return IsSignedBy(notice.signer(), authority) && TakeFromController(notice);
-} catch (const Error&) {
-  return false;
-}
-
-bool Notices::TakeFromController(const pb::Notice& notice) try {
   const std::optional<Holder> signer = HolderOf(notice.signer());
   pb::Notice::Text text;
   if (!signer || signer->identity.role != Role::kController || known_.Covers(*signer) ||
-      !IsSignatureOf(notice.signature(), WithPurpose(notice.text()), notice.signer()) ||
+      !IsSignedBy(notice.signer(), authority) || !IsSignatureOf(notice.signature(), WithPurpose(notice.text()), notice.signer()) ||
       !text.ParseFromString(notice.text()) || text.format() != kFormat)
     return false;
   known_.Add(text.revocations());

@@ -24,8 +24,6 @@ class Notices {
   void SignWith(const Credentials& credentials);
   // Ignores it, and returns false, unless a controller of that authority has signed it and is not revoked.
   bool Take(const pb::Notice& notice, std::string_view authority);
-  // The same for one that a controller hands over itself, whichever authority certified its signer.
-  bool TakeFromController(const pb::Notice& notice);
 
   NoticeList List();
   // The same for any two whose notices revoke the same keys.

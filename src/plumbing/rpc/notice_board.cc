@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "plumbing/pki/notices.h"
 #include "proto/notices.grpc.pb.h"
 
 namespace ripplemap {
@@ -26,15 +25,7 @@ class NoticeBoard final : public pb::NoticeBoard::Service {
   grpc::Status Swap(grpc::ServerContext* context, const pb::NoticeOffer* offer,
                     pb::NoticeOffer* reply) override {
     if (!CallerOf(*context)) return {grpc::PERMISSION_DENIED, "this call needs a certificate"};
-    // An etcd member may not know the authority of the keys with which controllers sign.
-    const bool from_controller = Authorize(*context, {Role::kController}).ok();
-    for (const pb::Notice& notice : offer->notices()) {
-      if (from_controller) {
-        HeldNotices().TakeFromController(notice);
-      } else {
-        HeldNotices().Take(notice, authority_);
-      }
-    }
+    for (const pb::Notice& notice : offer->notices()) HeldNotices().Take(notice, authority_);
     reply->set_digest(HeldNotices().Digest());
     if (reply->digest() != offer->digest()) *reply->mutable_notices() = HeldNotices().List();
     Posted& posted = ThePosted();
@@ -59,25 +50,25 @@ void PostControllers(const Peers& controllers) {
   posted.controllers = controllers;
 }
 
-grpc::Status SwapNotices(const std::shared_ptr<grpc::Channel>& channel, std::string_view authority,
+grpc::Status SwapNotices(Notices& held, const std::shared_ptr<grpc::Channel>& channel, std::string_view authority,
                          Micros timeout, const std::stop_token& stop, Peers* controllers) {
   pb::NoticeOffer offer;
   pb::NoticeOffer reply;
   const auto swap = [&] {
     const auto context = Within(timeout);
     const std::stop_callback cancel(stop, [&] { context->TryCancel(); });
-    offer.set_digest(HeldNotices().Digest());
+    offer.set_digest(held.Digest());
     return pb::NoticeBoard::Stub(channel).Swap(context.get(), offer, &reply);
   };
   if (grpc::Status status = swap(); !status.ok()) return status;
-  for (const pb::Notice& notice : reply.notices()) HeldNotices().Take(notice, authority);
+  for (const pb::Notice& notice : reply.notices()) held.Take(notice, authority);
   if (controllers != nullptr) *controllers = reply.controllers();
-  if (reply.digest() == HeldNotices().Digest()) return grpc::Status::OK;
-  *offer.mutable_notices() = HeldNotices().List();
+  if (reply.digest() == held.Digest()) return grpc::Status::OK;
+  *offer.mutable_notices() = held.List();
   return swap();
 }
 
-SwapRound SwapWithAll(const Channels& channels, size_t enough, std::string_view authority, Micros timeout,
+SwapRound SwapWithAll(Notices& held, const Channels& channels, size_t enough, std::string_view authority, Micros timeout,
                       const std::stop_token& stop) {
   std::stop_source done;
   const std::stop_callback on_stop(stop, [&] { done.request_stop(); });
@@ -87,7 +78,7 @@ SwapRound SwapWithAll(const Channels& channels, size_t enough, std::string_view 
   for (const std::shared_ptr<grpc::Channel>& channel : channels) {
     threads.emplace_back([&] {
       Peers controllers;
-      const grpc::Status status = SwapNotices(channel, authority, timeout, done.get_token(), &controllers);
+      const grpc::Status status = SwapNotices(held, channel, authority, timeout, done.get_token(), &controllers);
       if (!status.ok() && status.error_code() != grpc::UNIMPLEMENTED) return;  // as by release 0.4.0
       const absl::MutexLock lock(&mutex);
       round.controllers.MergeFrom(controllers);
@@ -101,6 +92,13 @@ SwapRound SwapWithAll(const Channels& channels, size_t enough, std::string_view 
 Channels DialAll(const Peers& peers, Role role, const Credentials& credentials) {
   Channels channels;
   for (const pb::Peer& peer : peers) channels.push_back(Dial(peer, role, credentials));
+  return channels;
+}
+
+Channels DialSupervisors(const pb::Config& config, const Credentials& credentials) {
+  Channels channels;
+  for (const pb::Peer& member : config.etcd_members())
+    channels.push_back(Dial(member.supervisor_address(), {Role::kEtcd, member.name()}, credentials));
   return channels;
 }
 

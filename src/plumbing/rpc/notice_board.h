@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "plumbing/pki/notices.h"
 #include "plumbing/rpc/rpc.h"
 
 namespace ripplemap {
@@ -18,7 +19,7 @@ std::unique_ptr<grpc::Service> NewNoticeBoard(std::string authority);
 void PostControllers(const Peers& controllers);
 
 // Leaves both ends with the notices of either. It fills `controllers`, if given, with those that are posted.
-grpc::Status SwapNotices(const std::shared_ptr<grpc::Channel>& channel, std::string_view authority,
+grpc::Status SwapNotices(Notices& held, const std::shared_ptr<grpc::Channel>& channel, std::string_view authority,
                          Micros timeout, const std::stop_token& stop, Peers* controllers = nullptr);
 
 struct SwapRound {
@@ -27,9 +28,11 @@ struct SwapRound {
 };
 
 // Swaps with all at once, and gives up on the rest when `enough` have answered.
-SwapRound SwapWithAll(const Channels& channels, size_t enough, std::string_view authority, Micros timeout,
+SwapRound SwapWithAll(Notices& held, const Channels& channels, size_t enough, std::string_view authority, Micros timeout,
                       const std::stop_token& stop = {});
 
 Channels DialAll(const Peers& peers, Role role, const Credentials& credentials);
+// Those of the config's etcd members.
+Channels DialSupervisors(const pb::Config& config, const Credentials& credentials);
 
 }  // namespace ripplemap

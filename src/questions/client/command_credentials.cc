@@ -43,7 +43,7 @@ Credentials CommandCredentials(const pb::Config& config) {
   const DurableFile file(StateFile(config, credentials, "revocations"));
   RecallNotices(file, credentials.authority);
   const std::string recalled = HeldNotices().Digest();
-  SwapWithAll(DialAll(config.controllers(), Role::kController, credentials),
+  SwapWithAll(HeldNotices(), DialAll(config.controllers(), Role::kController, credentials),
               config.controllers_size() / 2 + 1, credentials.authority, kSecond);
   if (HeldNotices().Digest() != recalled) SaveNotices(file);
   return credentials;

@@ -127,6 +127,7 @@ Membership::Membership(Parts parts)
   KnownRevocations().Add(parts_.controller.SavedSettings().revocations());
   HeldNotices().SignWith(parts_.node.credentials);
   if (!config_.controller().has_joining()) {
+    etcd_notices_.SignWith(parts_.node.keyring.Follow(config_.etcd_tls()));
     etcd_teller_.emplace(kServersCheckInPeriod,
                          [this](const std::stop_token& stop) { TellEtcdMembers(stop); });
     return;
@@ -178,13 +179,11 @@ std::shared_ptr<const Catalog> Membership::catalog() const {
 }
 
 // With no join port they can't call.
-void Membership::TellEtcdMembers(const std::stop_token& stop) const {
+void Membership::TellEtcdMembers(const std::stop_token& stop) {
   if (KnownRevocations().version() == 0) return;
   const Credentials credentials = parts_.node.keyring.Follow(config_.etcd_tls());
-  Channels members;
-  for (const pb::Peer& member : config_.etcd_members())
-    members.push_back(Dial(member.supervisor_address(), {Role::kEtcd, member.name()}, credentials));
-  SwapWithAll(members, members.size(), parts_.node.credentials.authority, kSecond, stop);
+  const Channels members = DialSupervisors(config_, credentials);
+  SwapWithAll(etcd_notices_, members, members.size(), credentials.authority, kSecond, stop);
 }
 
 void Membership::KeepRenewals(const Identity& caller, const pb::Certificates& renewals) {

@@ -7,6 +7,7 @@
 
 #include "plumbing/node/node.h"
 #include "plumbing/node/renewals.h"
+#include "plumbing/pki/notices.h"
 #include "plumbing/rpc/rpc.h"
 #include "roles/controller/members/doorkeeper.h"
 #include "roles/controller/members/host_reports.h"
@@ -45,7 +46,7 @@ class Membership {
                            const pb::CheckInRequest& request);
   void KeepRenewals(const Identity& caller, const pb::Certificates& renewals);
   pb::Certificates RecallRenewals(const pb::Certificates& expired) const;
-  void TellEtcdMembers(const std::stop_token& stop) const;
+  void TellEtcdMembers(const std::stop_token& stop);
 
   const Parts parts_;
   const pb::Config& config_;
@@ -57,6 +58,7 @@ class Membership {
   std::atomic<uint64_t> digest_ = 0;  // of what bulletins are made from
   absl::Mutex keeping_;
   const RenewalFolder renewals_;  // copies of other nodes'
+  Notices etcd_notices_{KnownRevocations()};  // signed under etcd's authority
   Doorkeeper doorkeeper_;
   HostReports reports_{SystemClock()};
   const std::unique_ptr<grpc::Service> inner_;
