@@ -169,6 +169,7 @@ void CheckIns::Call(const pb::Peer& controller, const std::stop_token& stop) {
   if (config_.agent().joined() && !reply.bulletin().controllers().empty()) {
     *nodes_.mutable_controllers() = reply.bulletin().controllers();
     *nodes_.mutable_collectors() = reply.bulletin().collectors();
+    channel_.reset();  // its controller may no longer be listed there
   }
   for (const std::string& renewed : reply.renewed()) try {
       if (!renewed.empty()) keyring_.Take(renewed);
@@ -185,8 +186,8 @@ Channels CheckIns::DialNeighbours() const {
 // A wrong address for a controller does no harm, since only a controller can answer there.
 void CheckIns::AskNeighbours(const std::stop_token& stop) {
   if (neighbours_.empty()) neighbours_ = DialNeighbours();
-  const SwapRound round =
-      SwapWithAll(HeldNotices(), neighbours_, neighbours_.size(), credentials_.authority, kServersCheckInPeriod, stop);
+  const SwapRound round = SwapWithAll(HeldNotices(), neighbours_, neighbours_.size(), credentials_.authority,
+                                      kServersCheckInPeriod, stop);
   if (round.answered < neighbours_.size()) neighbours_.clear();
   if (!config_.agent().joined() || misses_ == 0) return;
   for (const pb::Peer& posted : round.controllers) {

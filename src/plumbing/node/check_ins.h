@@ -27,7 +27,8 @@ inline constexpr Micros kAgentsCheckInPeriod = 10 * kSecond;
 void RecallBulletin(pb::Config& config, const Keyring& keyring);
 
 // Calls a controller every few seconds, to swap revocations, to have the node's certificates renewed, and to
-// pass on what an agent says of its host. If none answers, it swaps revocations with its site's collectors, or an etcd member with the other members. Nothing waits for it. Thread-safe.
+// pass on what an agent says of its host. If none answers, it swaps revocations with its site's collectors,
+// or an etcd member with the other members. Nothing waits for it. Thread-safe.
 class CheckIns {
  public:
   // The config and the keyring must outlive this. It requests `revoked` once its own certificate is.

@@ -32,7 +32,8 @@ bool Notices::Take(const pb::Notice& notice, std::string_view authority) try {
   const std::optional<Holder> signer = HolderOf(notice.signer());
   pb::Notice::Text text;
   if (!signer || signer->identity.role != Role::kController || known_.Covers(*signer) ||
-      !IsSignedBy(notice.signer(), authority) || !IsSignatureOf(notice.signature(), WithPurpose(notice.text()), notice.signer()) ||
+      !IsSignedBy(notice.signer(), authority) ||
+      !IsSignatureOf(notice.signature(), WithPurpose(notice.text()), notice.signer()) ||
       !text.ParseFromString(notice.text()) || text.format() != kFormat)
     return false;
   known_.Add(text.revocations());

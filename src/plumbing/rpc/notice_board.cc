@@ -50,8 +50,9 @@ void PostControllers(const Peers& controllers) {
   posted.controllers = controllers;
 }
 
-grpc::Status SwapNotices(Notices& held, const std::shared_ptr<grpc::Channel>& channel, std::string_view authority,
-                         Micros timeout, const std::stop_token& stop, Peers* controllers) {
+grpc::Status SwapNotices(Notices& held, const std::shared_ptr<grpc::Channel>& channel,
+                         std::string_view authority, Micros timeout, const std::stop_token& stop,
+                         Peers* controllers) {
   pb::NoticeOffer offer;
   pb::NoticeOffer reply;
   const auto swap = [&] {
@@ -68,8 +69,8 @@ grpc::Status SwapNotices(Notices& held, const std::shared_ptr<grpc::Channel>& ch
   return swap();
 }
 
-SwapRound SwapWithAll(Notices& held, const Channels& channels, size_t enough, std::string_view authority, Micros timeout,
-                      const std::stop_token& stop) {
+SwapRound SwapWithAll(Notices& held, const Channels& channels, size_t enough, std::string_view authority,
+                      Micros timeout, const std::stop_token& stop) {
   std::stop_source done;
   const std::stop_callback on_stop(stop, [&] { done.request_stop(); });
   absl::Mutex mutex;
@@ -78,7 +79,8 @@ SwapRound SwapWithAll(Notices& held, const Channels& channels, size_t enough, st
   for (const std::shared_ptr<grpc::Channel>& channel : channels) {
     threads.emplace_back([&] {
       Peers controllers;
-      const grpc::Status status = SwapNotices(held, channel, authority, timeout, done.get_token(), &controllers);
+      const grpc::Status status =
+          SwapNotices(held, channel, authority, timeout, done.get_token(), &controllers);
       if (!status.ok() && status.error_code() != grpc::UNIMPLEMENTED) return;  // as by release 0.4.0
       const absl::MutexLock lock(&mutex);
       round.controllers.MergeFrom(controllers);

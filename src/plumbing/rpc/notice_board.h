@@ -19,8 +19,9 @@ std::unique_ptr<grpc::Service> NewNoticeBoard(std::string authority);
 void PostControllers(const Peers& controllers);
 
 // Leaves both ends with the notices of either. It fills `controllers`, if given, with those that are posted.
-grpc::Status SwapNotices(Notices& held, const std::shared_ptr<grpc::Channel>& channel, std::string_view authority,
-                         Micros timeout, const std::stop_token& stop, Peers* controllers = nullptr);
+grpc::Status SwapNotices(Notices& held, const std::shared_ptr<grpc::Channel>& channel,
+                         std::string_view authority, Micros timeout, const std::stop_token& stop,
+                         Peers* controllers = nullptr);
 
 struct SwapRound {
   size_t answered = 0;
@@ -28,8 +29,8 @@ struct SwapRound {
 };
 
 // Swaps with all at once, and gives up on the rest when `enough` have answered.
-SwapRound SwapWithAll(Notices& held, const Channels& channels, size_t enough, std::string_view authority, Micros timeout,
-                      const std::stop_token& stop = {});
+SwapRound SwapWithAll(Notices& held, const Channels& channels, size_t enough, std::string_view authority,
+                      Micros timeout, const std::stop_token& stop = {});
 
 Channels DialAll(const Peers& peers, Role role, const Credentials& credentials);
 // Those of the config's etcd members.

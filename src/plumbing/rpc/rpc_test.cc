@@ -98,6 +98,22 @@ TEST_F(Rpc, ARevokedServerCannotAnswer) {
   EXPECT_EQ(Call(Dial(server.address(), leaked, agent_)), grpc::UNAVAILABLE);
 }
 
+TEST_F(Rpc, AChannelToARevokedServerReachesItsReplacement) {
+  const Identity rekeyed{Role::kCollector, "rekeyed"};
+  const Credentials first = authority_.Issue(rekeyed);
+  Mirror before;
+  Mirror after;
+  auto server = std::make_unique<RpcServer>("127.0.0.1:0", first, std::vector<grpc::Service*>{&before});
+  const std::string address = server->address();
+  const auto channel = Dial(address, rekeyed, agent_);
+  ASSERT_EQ(Call(channel), grpc::OK);
+  Revoke(first);
+  server.reset();
+  const RpcServer replacement(address, authority_.Issue(rekeyed), {&after});
+  for (int i = 0; i < 200 && Call(channel) != grpc::OK; ++i) SleepFor(50 * kMillisecond);
+  EXPECT_EQ(Call(channel), grpc::OK);
+}
+
 TEST_F(Rpc, AServerThatExpectsRevocationsObeysNoOperatorBeforeThem) {
   const Credentials leaked = authority_.Issue({Role::kOperator, "h1"});
   KnownRevocations().ExpectNews(kMinute);

@@ -1,6 +1,7 @@
 #include "plumbing/rpc/server_standing.h"
 
 #include <fmt/format.h>
+#include <grpcpp/channel.h>
 #include <grpcpp/client_context.h>
 
 #include "plumbing/pki/revocations.h"
@@ -37,6 +38,8 @@ class GuardFactory final : public hooks::ClientInterceptorFactoryInterface {
   explicit GuardFactory(std::shared_ptr<const ServerStanding> standing) : standing_(std::move(standing)) {}
 
   hooks::Interceptor* CreateClientInterceptor(hooks::ClientRpcInfo* call) override {
+    // A call that is cancelled at once would never have the channel connect to the server's replacement.
+    if (!standing_->Check().ok()) call->channel()->GetState(/*try_to_connect=*/true);
     return new Guard(standing_, *call->client_context());
   }
 

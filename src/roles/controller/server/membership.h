@@ -57,7 +57,7 @@ class Membership {
   Micros refreshed_at_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<uint64_t> digest_ = 0;  // of what bulletins are made from
   absl::Mutex keeping_;
-  const RenewalFolder renewals_;  // copies of other nodes'
+  const RenewalFolder renewals_;              // copies of other nodes'
   Notices etcd_notices_{KnownRevocations()};  // signed under etcd's authority
   Doorkeeper doorkeeper_;
   HostReports reports_{SystemClock()};
