@@ -12,7 +12,6 @@ namespace {
 
 // A host's new analyzer knows only of the calls that it has seen itself, so the rare ones are kept here.
 constexpr Micros kLongestUntold = 6 * kHour;
-constexpr Micros kLongestUnvouched = 2 * kMinute;
 constexpr float kFade = 0.95;  // each minute
 constexpr uint64_t kFadesForVersion = 4;
 constexpr Micros kLifeOfUncounted = kHour;
@@ -63,7 +62,6 @@ std::map<ServiceId, float> CallGraph::FavoursOfHoldable(HostId host, const pb::H
 }
 
 void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
-  for (const ClaimKey claim : pulses.vouched()) vouched_[claim] = now;
   favours_.Add(pulses);
   std::map<ServiceId, float> favours = FavoursOfHoldable(host, pulses);
   for (const pb::HostPulses::Calls& calls : pulses.calls()) {
@@ -71,6 +69,7 @@ void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
       for (const ServiceId caller : calls.callers()) {
         const auto [entry, added] = CalleesOf(caller).try_emplace(calls.callees(i));
         version_ += added ? 1 : 0;
+        if (added) callers_[calls.callees(i)].insert(caller);
         Link& link = entry->second;
         link.told = now;
         link.made = std::max(link.made,
@@ -108,9 +107,10 @@ void CallGraph::ForgetOld(Micros now) {
   };
   std::ranges::for_each(callees_, forget);
   forget(called_by_others_);
+  for (auto& [callee, callers] : callers_)
+    std::erase_if(callers, [&, to = callee](ServiceId caller) { return !CalleesOf(caller).contains(to); });
   fade(into_);
   favours_.PassMinute();
-  absl::erase_if(vouched_, [&](const auto& told) { return std::abs(now - told.second) > kLongestUnvouched; });
 }
 
 bool CallGraph::Link::IsUncounted(Micros now) const {
@@ -134,6 +134,29 @@ struct CallGraph::LastHops : Counts {
              std::min(worst.favour, in_rows * link.favoured / link.calls)};
   }
 };
+
+// A worker fetches its jobs, so it is its broker's client. No record tells it from any other client, so a
+// request may wait for all that share a callee with it, and for all that those call.
+CallGraph::Brokers CallGraph::WorkersBehind(ServiceId from,
+                                            const absl::flat_hash_set<ServiceId>& reached) const {
+  Brokers workers;
+  std::vector<std::pair<ServiceId, ServiceId>> due;
+  const auto add = [&](ServiceId worker, ServiceId broker) {
+    if (worker != from && workers.size() < kMostCandidates && workers[worker].size() < 2 &&
+        workers[worker].insert(broker).second)
+      due.emplace_back(worker, broker);
+  };
+  for (const ServiceId broker : std::set(reached.begin(), reached.end())) {
+    if (broker == kNoService || !callers_.contains(broker)) continue;
+    for (const ServiceId client : callers_.at(broker)) add(client, broker);
+  }
+  while (!due.empty()) {
+    const auto [worker, broker] = due.back();
+    due.pop_back();
+    for (const auto& [callee, link] : CalleesOf(worker)) add(callee, broker);
+  }
+  return workers;
+}
 
 void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reached) const {
   absl::flat_hash_map<ServiceId, LastHops> into;
@@ -162,7 +185,16 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
         is_used(back->first, back->second))
       reentered.insert(caller.via);
   }
-  const bool cut_short = reached.size() == kMostCandidates ||
+  const Brokers workers = WorkersBehind(from, met);
+  absl::flat_hash_set<ServiceId> brokered;
+  for (const auto& [worker, brokers] : workers) {
+    for (const auto& [callee, link] : CalleesOf(worker)) {
+      if (!is_used(callee, link) || brokers.size() == brokers.count(callee)) continue;
+      brokered.insert(callee);
+      if (!met.contains(worker)) into[callee].Add(link, faded_);
+    }
+  }
+  const bool cut_short = reached.size() == kMostCandidates || workers.size() == kMostCandidates ||
                          !std::ranges::all_of(callers, [&](ServiceId id) { return favours_.Knows(id); });
   const bool leaves_catalog = met.contains(kNoService);
   const bool calls_outside =
@@ -181,27 +213,28 @@ void CallGraph::AddWays(ServiceId from, std::vector<Dependent::Candidate>& reach
     const bool counted =
         fades_ > kFadesForVersion && !cut_short && from_outside == called_by_others_.end() && all.lately > 0;
     const float most = through.lately + 2 * std::sqrt(through.lately) + std::min(through.calls, 1.F);
-    candidate.ways = {.share = counted ? std::min(most / all.lately, 1.F) : 1,
-                      .for_each_call = std::min(through.calls, all.calls) / std::max(own.calls, 1.F),
-                      .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
-                      .through = through.worst,
-                      .any = any.worst,
-                      .unlisted = cut_short || nests || from_outside != called_by_others_.end(),
-                      .untimed = own.uncounted || (calls_outside && from_outside != called_by_others_.end()),
-                      .reenters = reentered.contains(to),
-                      .nests = nests,
-                      .uncounted = any.uncounted};
+    candidate.ways = {
+        .share = counted ? std::min(most / all.lately, 1.F) : 1,
+        .for_each_call = std::min(through.calls, all.calls) / std::max(own.calls, 1.F),
+        .usual_favour = through.favoured > 0 ? through.favoured / through.calls : 1,
+        .through = through.worst,
+        .any = any.worst,
+        .unlisted = cut_short || brokered.contains(to) || nests || from_outside != called_by_others_.end(),
+        .untimed = own.uncounted || (calls_outside && from_outside != called_by_others_.end()),
+        .reenters = reentered.contains(to),
+        .nests = nests,
+        .uncounted = any.uncounted};
   }
 }
 
-CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Direct direct, Micros since,
+CallGraph::Chain CallGraph::ChainSince(ServiceId from, ServiceId to, Micros since,
                                        absl::FunctionRef<bool(ServiceId)> is_recorded) const {
   std::vector<ServiceId> reached = {from};
   absl::flat_hash_set<ServiceId> met = {from};
   for (size_t next = 0; next < reached.size(); ++next) {
     if (next == kMostCandidates) return Chain::kUnknown;
     for (const auto& [callee, link] : CalleesOf(reached[next])) {
-      if (link.made <= since || (direct == Direct::kIgnored && next == 0 && callee == to)) continue;
+      if (link.made <= since) continue;
       if (callee == to) return Chain::kMade;
       if (met.insert(callee).second) reached.push_back(callee);
     }
