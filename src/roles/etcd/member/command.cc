@@ -50,6 +50,7 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--quota-backend-bytes=-1",  // a full quota would refuse every write, even a pause
       "--snapshot-count=100",      // a member that joins gets the entries since the last, perhaps many times
       "--max-wals=2",
+      "--max-request-bytes=8388608",  // a takeover's holds the policy and the revocations four times
       "--logger=zap",
       "--log-outputs=stderr",
       std::string("--log-level=") + (config.log_level() == "debug" ? "info" : "error"),
