@@ -1,9 +1,17 @@
 # `health` gave low rates after restarts
 
-State: open
+State: fixed
 
-**Found by** [the outside check](../outside-check-of-0.4.0.md), on a38ef502: 13 of 3,311 rates were wrong, such as 17 a second for a true 43 to 56. Those that were read were on a joined host, after its agent or the collectors had restarted.
+**Found by** [the outside check](../outside-check-of-0.4.0.md), and traced by an independent tester who checked a record of requests (a model).
 
-**Cause.** It has not been traced. One guess is that calls go unnamed while the host's leases are in doubt, and that the period still counts in full. The map's rates are unknown in that case.
+**How it showed.** 13 of 3,311 rates were wrong, such as 17 a second for a true 50. The callee had been adopted.
 
-**Test.** Only `tests/outside/check.py` shows it. It has no quick test yet.
+**Cause.** A new leader can't vouch for leases in the time that it missed. Calls and refusals to those services were left out, but their spans still counted in full.
+
+**Fix.** Nothing that was seen is left out. What has no sure name counts as unsure for each edge that it may be of, and a rate is unknown if that could add a twentieth.
+
+**What failed.** We first blamed restarts of agents and collectors. It was the leader each time. The first fix left out only the unknown rate from the JSON, which a program written for 0.4.0 read as 0. Now all of that period's figures go together.
+
+**Cost.** The rate of the day stays unknown until the sure calls outnumber the unsure ones twenty times.
+
+**Test.** `HealthMeter.CallsAndRefusalsToANameInDoubtAreUnsure`.

@@ -150,11 +150,15 @@ TEST(AgentProcessTest, RecordsAFailedConnectionWhoseSynNeverLeft) {
   ShellIn(kServer, "timeout 0.3 bash -c ': </dev/tcp/10.9.0.77/83' || true");
   rig.AwaitSeal();
   int failures = 0;
+  int owned = 0;
   for (const Batch& batch : rig.collector().batches()) {
     for (const FlowRecord& flow : batch.flows)
       failures += flow.ends.server_port == 83 && flow.refused && flow.duration_us == 0 ? 1 : 0;
+    for (const CensusRecord& entry : batch.census)
+      owned += entry.server_port == 83 && entry.owner != 0 ? 1 : 0;
   }
   EXPECT_EQ(failures, 1);
+  EXPECT_EQ(owned, 1);
 }
 
 TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {

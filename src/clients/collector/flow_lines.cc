@@ -135,7 +135,7 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
     });
   }
   for (const CensusRecord& entry : batch.census) {
-    if (Unanswered::IsMark(entry)) continue;
+    if (Unanswered::IsMark(entry) || CountsFailures(entry, batch.header.source)) continue;
     out.Add(entry.udp ? "udp" : "open", {entry.client, entry.server, 0, entry.server_port}, entry.direction,
             entry.udp, [&](Json& line) {
               line["count"] = entry.count;

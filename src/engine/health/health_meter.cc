@@ -22,12 +22,6 @@ ServiceId ServiceOf(const Owner& owner) {
 
 }  // namespace
 
-ServiceId HealthMeter::OnlyCallerOf(ServiceId callee) const {
-  const auto first = callers_.lower_bound({callee, 0, ""});
-  const bool one = std::distance(first, callers_.lower_bound({callee + 1, 0, ""})) == 1;
-  return one ? std::get<1>(first->first) : kNoService;
-}
-
 std::set<ServiceId> HealthMeter::SuspectsOf(const HostSpan& span, ServiceId callee) const {
   std::set<ServiceId> suspects;
   const auto end = callers_.lower_bound({callee + 1, 0, ""});
@@ -53,7 +47,8 @@ void HealthMeter::AddCalls(const HostSpan& span, uint32_t owner, ServiceId calle
   AddTo(caller, callee, counts, suspected);
   pb::CallCounts unsure;
   unsure.set_unsure_requests(counts.requests() + counts.unsure_requests());
-  if (caller != kNoService || unsure.unsure_requests() == 0) return;
+  unsure.set_unsure_refusals(counts.refusals() + counts.unsure_refusals());
+  if (caller != kNoService || unsure.unsure_requests() + unsure.unsure_refusals() == 0) return;
   const std::vector<ServiceId>& sharers = span.owners[owner].services;
   std::set<ServiceId> suspects(sharers.begin(), sharers.end());
   if (owner == kUnknownOwner) suspects = SuspectsOf(span, callee);
@@ -104,17 +99,17 @@ void HealthMeter::AddUncounted(const HostSpan& span, const OtherTraffic& other) 
 }
 
 void HealthMeter::AddRefusals(const HostSpan& span, ServiceId callee, uint32_t refusals) {
-  pb::CallCounts sure;
-  sure.set_refusals(refusals);
-  pb::CallCounts unsure;
-  unsure.set_unsure_refusals(refusals);
-  const ServiceId caller = OnlyCallerOf(callee);
-  AddTo(caller, callee, span.unvouched.contains(callee) ? unsure : sure, /*suspected=*/false);
-  if (caller != kNoService) {
-    callers_[{callee, caller, ""}].called = span.span;
-    return;
-  }
-  for (const ServiceId suspect : SuspectsOf(span, callee)) AddTo(suspect, callee, unsure, /*suspected=*/true);
+  const auto add = [&](uint32_t owner, uint32_t count) {
+    if (count == 0) return;
+    refusals -= count;
+    pb::CallCounts counts;
+    span.unvouched.contains(callee) ? counts.set_unsure_refusals(count) : counts.set_refusals(count);
+    AddCalls(span, owner, callee, counts, /*suspected=*/false);
+  };
+  const auto end = span.owned_refusals.lower_bound({callee + 1, 0});
+  for (auto owned = span.owned_refusals.lower_bound({callee, 0}); owned != end; ++owned)
+    add(owned->first.second, std::min(owned->second, refusals));
+  add(kUnknownOwner, refusals);
 }
 
 std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const AgentsTimes& agents_times) {

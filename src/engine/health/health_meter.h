@@ -16,9 +16,6 @@ inline constexpr Micros kHealthPeriod = 30 * kSecond;
 
 // Counts one host's calls to services, by caller and callee.
 //
-// The kernel names no owner for a connection that failed. So a refusal counts for a service only if nothing
-// else on the host has called that callee in the last hour.
-//
 // Nothing that was seen is left out. What can't be named or counted is unsure for each edge that it may be
 // of.
 class HealthMeter {
@@ -42,7 +39,6 @@ class HealthMeter {
   void AddCalls(const HostSpan& span, uint32_t owner, ServiceId callee, const pb::CallCounts& counts,
                 bool suspected);
   void AddTo(ServiceId caller, ServiceId callee, const pb::CallCounts& counts, bool suspected);
-  ServiceId OnlyCallerOf(ServiceId callee) const;
   // The services that a call with no owner is likely to be from.
   std::set<ServiceId> SuspectsOf(const HostSpan& span, ServiceId callee) const;
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -136,12 +137,19 @@ TEST(CallTimer, APushAfterAnAcknowledgementIsNoReply) {
   }
 }
 
-// What a period of such spans has for kCaller.
-pb::CallCounts Metered(HostSpan span) {
+TEST(KnownIssue, ASlowSubscribersPushPassesForAReply) {
+  Channel channel = Calls();
+  // A push comes every 20 ms, and is acknowledged after 2 to 5 ms.
+  for (int i = 0; i < 200; ++i) AddCall(channel, i * 20'000 + (2 + i % 4) * 1000, (18 - i % 4) * 1000, 7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(LatencyInSeconds(CountOn(channel), 0.5)), "");
+}
+
+// What a period of such spans has for one caller.
+pb::CallCounts Metered(HostSpan span, ServiceId caller = kCaller) {
   HealthMeter meter;
   std::optional<pb::HealthPeriod> period;
   for (span.span = 1; !period; ++span.span) period = meter.Add(span);
-  const auto found = std::ranges::find(period->edges(), kCaller, &pb::EdgeCounts::caller);
+  const auto found = std::ranges::find(period->edges(), caller, &pb::EdgeCounts::caller);
   return found == period->edges().end() ? pb::CallCounts() : found->counts();
 }
 
@@ -156,6 +164,7 @@ HostSpan SpanWithCall() {
 TEST(HealthMeter, CallsAndRefusalsToANameInDoubtAreUnsure) {
   HostSpan span = SpanWithCall();
   span.refusals[kCallee] = 2;
+  span.owned_refusals[{kCallee, 1}] = 2;
   EXPECT_EQ(Metered(span).requests(), 6);
   EXPECT_EQ(Metered(span).unsure_requests() + Metered(span).unsure_refusals(), 0);
   span.channels[0].uses = {{.doubt = Doubt::kName}};
@@ -180,29 +189,17 @@ TEST(HealthMeter, RefusalsOfNoOneCallerAreUnsureForEach) {
   EXPECT_EQ(Metered(span).unsure_refusals(), 12);
 }
 
-// Who is given the refusals, after these owners have called.
-ServiceId Refused(const std::vector<uint32_t>& owners) {
-  HostSpan span{
-      .span = 1, .sensor = Sensor::kOwners, .owners = {{}, {.services = {kCaller}}, {.name = "cron"}}};
-  for (const uint32_t owner : owners) AddCall(span.channels.emplace_back(Calls(owner)), 0, 100, 1);
-  HealthMeter meter;
-  std::optional<pb::HealthPeriod> period = meter.Add(span);
-  span.channels.clear();
-  span.refusals[kCallee] = 2;
-  while (!period) {
-    ++span.span;
-    period = meter.Add(span);
-  }
-  const auto refusals = [](const pb::EdgeCounts& edge) { return edge.counts().refusals(); };
-  const pb::EdgeCounts refused = std::ranges::max(period->edges(), {}, refusals);
-  EXPECT_EQ(refusals(refused), 10);
-  return refused.caller();
-}
-
-TEST(HealthMeter, ARefusalIsAServicesOnlyIfNothingElseOnItsHostMakesThatCall) {
-  EXPECT_EQ(Refused({1}), kCaller);
-  EXPECT_EQ(Refused({1, 2}), kNoService);
-  EXPECT_EQ(Refused({}), kNoService);
+TEST(HealthMeter, ARefusalIsAServicesOnlyIfItsOwnProcessWasRefused) {
+  HostSpan span = SpanWithCall();
+  span.owners.push_back({.name = "cron"});
+  span.refusals[kCallee] = 3;
+  span.owned_refusals = {{{kCallee, 1}, 1}, {{kCallee, 3}, 2}};
+  EXPECT_EQ(Metered(span).refusals(), 6);
+  EXPECT_EQ(Metered(span).unsure_refusals(), 0);
+  EXPECT_EQ(Metered(span, kNoService).refusals(), 12);
+  span.owned_refusals.clear();
+  EXPECT_EQ(Metered(span).refusals(), 0);
+  EXPECT_EQ(Metered(span, kNoService).refusals(), 18);
 }
 
 class HealthBookTest : public testing::Test {

@@ -125,8 +125,10 @@ struct HostSpan {
   std::vector<ReplyTrial> reply_trials;
   std::vector<OtherTraffic> other;
   std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open
-  std::vector<ServiceId> services;         // that the catalog has on the host
-  std::set<ServiceId> unvouched;           // of the services in these two, as by Catalog::WhyUnvouched
+  // Those whose owners are known, by service and place in `owners`.
+  std::map<std::pair<ServiceId, uint32_t>, uint32_t> owned_refusals;
+  std::vector<ServiceId> services;  // that the catalog has on the host
+  std::set<ServiceId> unvouched;    // of those and of the services that refused, as by Catalog::WhyUnvouched
   std::set<IdentityDoubt> doubts;
   bool sees_unix = false;  // `other` has the calls over Unix sockets
   std::set<UnlistedListener> unlisted_listeners;

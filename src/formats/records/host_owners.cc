@@ -8,6 +8,7 @@
 #include "engine/catalog/pods.h"
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
+#include "formats/records/refusals.h"
 
 namespace ripplemap {
 namespace {
@@ -78,7 +79,8 @@ void HostOwners::CollectOwnEnds(const Batch& batch) {
     add(channel, channel.inbound ? Direction::kInbound : Direction::kOutbound, channel.udp);
   for (const FlowRecord& flow : batch.flows) add(flow.ends, flow.direction, false);
   for (const CensusRecord& entry : batch.census) {
-    if (!entry.IsGroupRequest()) add(entry, entry.direction, entry.udp);
+    if (!entry.IsGroupRequest() && !CountsFailures(entry, Source::kAgent))
+      add(entry, entry.direction, entry.udp);
   }
   for (const CensusRecord& entry : batch.counted_flows) add(entry, entry.direction, false);
 }

@@ -1,8 +1,11 @@
 #include "formats/records/refusals.h"
 
+#include "formats/records/host_owners.h"
+
 namespace ripplemap {
 
-void AddRefusals(const Catalog& catalog, std::span<const Batch> batches, HostSpan& span) {
+void AddRefusals(const Catalog& catalog, const HostOwners& owners, std::span<const Batch> batches,
+                 HostSpan& span) {
   const auto add = [&](const auto& ends, Direction direction, uint32_t count) {
     if (direction == Direction::kInbound) return;
     const ServiceId service = catalog.FindServer(span.host, {ends.server, ends.server_port}).service;
@@ -12,6 +15,13 @@ void AddRefusals(const Catalog& catalog, std::span<const Batch> batches, HostSpa
     for (const CensusRecord& entry : batch.counted_refusals) add(entry, entry.direction, entry.count);
     for (const FlowRecord& flow : batch.flows) {
       if (HasFailed(flow, batch.header.source)) add(flow.ends, flow.direction, 1);
+    }
+  }
+  for (size_t batch = 0; batch < batches.size(); ++batch) {
+    for (const CensusRecord& entry : batches[batch].census) {
+      if (!CountsFailures(entry, batches[batch].header.source)) continue;
+      const ServiceId service = catalog.FindServer(span.host, {entry.server, entry.server_port}).service;
+      span.owned_refusals[{service, owners.Find(batch, entry.owner)}] += entry.count;
     }
   }
   const auto check = [&](ServiceId service) {

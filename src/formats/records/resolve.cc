@@ -65,7 +65,7 @@ class SpanBuilder {
     for (const Batch& batch : batches_) result_.pulses += batch.pulses;
     AddCensus();
     AddUncountedPools();
-    AddRefusals(catalog_, batches_, result_);
+    AddRefusals(catalog_, owners_, batches_, result_);
     AddUnixCalls(owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
     return std::move(result_);
@@ -346,6 +346,7 @@ class SpanBuilder {
   void AddCensus() {
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
       for (const CensusRecord& entry : batches_[batch].census) {
+        if (CountsFailures(entry, batches_[batch].header.source)) continue;
         if (entry.IsGroupRequest() && batches_[batch].header.source == Source::kAgent) {
           AddGroupRequest(entry);
           continue;

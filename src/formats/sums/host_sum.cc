@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "formats/records/port_proxy.h"
+#include "formats/records/refusals.h"
 #include "formats/records/unanswered.h"
 
 namespace ripplemap {
@@ -107,7 +108,9 @@ void HostSum::Add(const Batch& batch, std::span<const FlowCount> flows) {
   spans.Add({1, batch.header.piece.span, batch.header.piece.span});
   Adder adder(batch, *this);
   for (const FlowCount& counted : flows) adder.Add(counted);
-  for (const CensusRecord& census : batch.census) adder.Add(census);
+  for (const CensusRecord& census : batch.census) {
+    if (!CountsFailures(census, batch.header.source)) adder.Add(census);
+  }
   for (const ChannelRecord& channel : batch.channels) adder.Add(channel);
   for (const auto& [proxy, socket] : ProxiedSockets(batch)) {
     const std::vector<ListenerRecord>& published = batch.owners[proxy].listeners;

@@ -15,11 +15,16 @@ namespace {
 
 using Figures = pb::Health::Figures;
 
+// Otherwise the latencies too are those of only some of the calls.
+bool HasFigures(const pb::CallCounts& counts) {
+  return IsSure(counts.requests(), counts.unsure_requests()) &&
+         IsSure(counts.requests() + counts.refusals(), counts.unsure_refusals());
+}
+
 Figures FiguresOf(const pb::CallCounts& daily) {
   constexpr double kSecondsInDay = 86'400;
   Figures figures;
-  if (IsSure(daily.requests(), daily.unsure_requests()))
-    figures.set_requests_per_s(static_cast<double>(daily.requests()) / kSecondsInDay);
+  figures.set_requests_per_s(static_cast<double>(daily.requests()) / kSecondsInDay);
   if (IsSure(daily.refusals(), daily.unsure_refusals()))
     figures.set_refusals_per_s(static_cast<double>(daily.refusals()) / kSecondsInDay);
   for (const auto& [share, set] : {std::pair(0.5, &Figures::set_p50_ms), std::pair(0.9, &Figures::set_p90_ms),
@@ -57,7 +62,8 @@ void NoteUnknownRates(const query::Graph& graph, const pb::HealthCounts& counts,
   std::set<std::string> unsure;
   for (const pb::HealthCounts::Edge& edge : counts.edges()) {
     const pb::CallCounts& now = edge.now();
-    if (edge.failing() && !(edge.has_now() && IsSure(now.refusals(), now.unsure_refusals())))
+    if (edge.failing() &&
+        !(edge.has_now() && HasFigures(now) && IsSure(now.refusals(), now.unsure_refusals())))
       failing.insert(graph.name(edge.callee()));
     if (!IsSure(now.requests(), now.unsure_requests())) unsure.insert(graph.name(edge.callee()));
     for (const HostId host : edge.silent_hosts())
@@ -102,8 +108,8 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
     pb::Health::Edge& edge = *health.add_edges();
     if (counted.caller() != kNoService) edge.set_from(graph.name(counted.caller()));
     edge.set_to(graph.name(counted.callee()));
-    if (counted.has_now()) *edge.mutable_now() = FiguresOf(counted.now());
-    if (counted.has_day()) *edge.mutable_day() = FiguresOf(counted.day());
+    if (counted.has_now() && HasFigures(counted.now())) *edge.mutable_now() = FiguresOf(counted.now());
+    if (counted.has_day() && HasFigures(counted.day())) *edge.mutable_day() = FiguresOf(counted.day());
   }
   const auto note_if_any = [&](auto applies, const char* note) {
     if (std::ranges::any_of(health.edges(), applies)) health.add_notes(note);

@@ -35,12 +35,14 @@ TEST(FindHealth, RefusalsThatMayBeACallersAreUnknownAndNoted) {
   pb::HealthCounts::Edge& edge = *cluster.counts.add_edges();
   edge.mutable_now()->set_requests(1000);
   EXPECT_TRUE(FindHealth(cluster, graph, "", 10).edges(0).now().has_refusals_per_s());
-  edge.mutable_now()->set_unsure_refusals(1000);
+  edge.mutable_now()->set_unsure_refusals(10);
   edge.set_failing(true);
   const pb::Health health = FindHealth(cluster, graph, "", 10);
   EXPECT_TRUE(health.edges(0).now().has_requests_per_s());
   EXPECT_FALSE(health.edges(0).now().has_refusals_per_s());
   EXPECT_THAT(health.notes(), testing::Contains(testing::HasSubstr("failing")));
+  edge.mutable_now()->set_unsure_requests(100);
+  EXPECT_FALSE(FindHealth(cluster, graph, "", 10).edges(0).has_now());
 }
 
 }  // namespace

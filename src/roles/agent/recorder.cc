@@ -10,6 +10,7 @@
 #include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
 #include "formats/records/seal_time.h"
+#include "formats/records/unanswered.h"
 #include "proto/analysis.pb.h"
 #include "roles/agent/kernel/wire_address.h"
 
@@ -175,6 +176,11 @@ void Recorder::AddFailure(const Event& event, const ClockReading& clocks) {
   if (span < next_seal_.span) return;
   auto& failures = SpanFor(span).failures;
   if (failures.size() >= kMaxOpenConnections) return Drop(span, 1);
+  if (event.detail != 0 && !options_.is_agent(event.detail)) {
+    CensusRecord owned = Unanswered::MarkOf(FromWire(event.tuple), Direction::kOutbound);
+    owned.owner = event.detail;
+    Count(span, owned);
+  }
   OriginOf(span, clocks);
   failures.emplace(
       event.name,
@@ -184,7 +190,7 @@ void Recorder::AddFailure(const Event& event, const ClockReading& clocks) {
 void Recorder::Fail(OpenFlow& flow, SpanId span, Micros duration) const {
   if (!IsOpening(flow.record)) return;
   flow.record.duration_us = std::clamp<Micros>(duration, 0, FlowRecord::kStillOpen - 1);
-  if (flow.span >= next_seal_.span) return;
+  if (flow.span >= next_seal_.span || flow.record.direction == Direction::kInbound) return;
   flow.span = span;
   flow.record.start += std::exchange(flow.record.duration_us, 0);
   flow.record.coin = {};
@@ -440,8 +446,7 @@ void Recorder::SealNext() {
     const auto current = flow++;
     TakeFailure(current->second);
     // The host's kernel doesn't know when a virtual machine gives up.
-    if (current->second.span <= span - kSynMemorySpans &&
-        current->second.record.direction != Direction::kInbound)
+    if (current->second.span <= span - kSynMemorySpans)
       Fail(current->second, span, kSynMemorySpans * kSpanLength);
     if (current->second.span == span) WriteFlow(current->second);
     if (current->second.span <= forgotten) flows_.erase(current);

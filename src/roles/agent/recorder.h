@@ -117,7 +117,8 @@ class Recorder {
   void AddStart(const Event& event, const ClockReading& clocks);
   void AddEnd(const Event& event, const ClockReading& clocks);
   void AddFailure(const Event& event, const ClockReading& clocks);
-  // For a handshake that has failed in `span`. If its record is sealed already, it gets another there.
+  // For a handshake that has failed in `span`. If its client's record is sealed already, it gets another
+  // there.
   void Fail(OpenFlow& flow, SpanId span, Micros duration) const;
   void TakeFailure(OpenFlow& flow);
   // Writes a flow that is about to be forgotten.

@@ -5,6 +5,11 @@
 #include "roles/agent/kernel/bpf/events.h"
 #include "roles/agent/kernel/bpf/owner.h"
 
+enum { kMaxConnecting = 16384 };
+
+// The owner of each socket that is connecting. One that is pushed out fails with none.
+DEFINE_MAP(connecting, BPF_MAP_TYPE_LRU_HASH, 0, kMaxConnecting, uint64_t, uint32_t);
+
 RIPPLE_INLINE void ReadEnds(const struct sock* sk, struct Tuple* ends) {
   ends->client_port = bpf_ntohs(BPF_CORE_READ((const struct inet_sock*)sk, inet_sport));
   ends->server_port = bpf_ntohs(BPF_CORE_READ(sk, __sk_common.skc_dport));
@@ -17,18 +22,43 @@ RIPPLE_INLINE void ReadEnds(const struct sock* sk, struct Tuple* ends) {
   }
 }
 
-// It skips every socket that is not of this host or its watched containers.
-SEC("tp_btf/inet_sock_set_state") int on_socket_state(const uint64_t* arguments) {
-  if ((int)arguments[1] != BPF_TCP_SYN_SENT || (int)arguments[2] != BPF_TCP_CLOSE) return 0;
-  const struct sock* sk = (const struct sock*)arguments[0];
-  const uint64_t network = NetworkOf(sk);
-  if (network != own_network && !bpf_map_lookup_elem(&container_networks, &network)) return 0;
-  if (BPF_CORE_READ(sk, sk_protocol) != IPPROTO_TCP) return 0;
+// Only as it begins does the socket's own process run.
+__noinline int NoteConnecting(uint64_t socket, uint64_t network) {
+  const uint32_t owner = OwnerOfCurrentProcess(network);
+  bpf_map_update_elem(&connecting, &socket, &owner, BPF_ANY);
+  return 0;
+}
+
+__noinline int ReportFailure(uint64_t socket) {
+  const struct sock* sk = (const struct sock*)socket;
+  const uint32_t* owner = bpf_map_lookup_elem(&connecting, &socket);
   struct Event event = {0};
   event.time_ns = bpf_ktime_get_ns();
   event.kind = kEventFailure;
   event.name = BPF_CORE_READ((const struct tcp_sock*)sk, snd_una);
+  event.detail = owner ? *owner : 0;
   ReadEnds(sk, &event.tuple);
   Emit(&event);
+  return 0;
+}
+
+// It skips every socket that is not of this host or its watched containers.
+SEC("tp_btf/inet_sock_set_state") int on_socket_state(const uint64_t* arguments) {
+  const bool begins = (int)arguments[2] == BPF_TCP_SYN_SENT;
+  if (!begins && (int)arguments[1] != BPF_TCP_SYN_SENT) return 0;
+  // Read from memory, it is a plain number to the verifier.
+  const uint64_t pointer = arguments[0];
+  uint64_t socket = 0;
+  bpf_probe_read_kernel(&socket, sizeof socket, &pointer);
+  const struct sock* sk = (const struct sock*)socket;
+  const uint64_t network = NetworkOf(sk);
+  if (network != own_network && !bpf_map_lookup_elem(&container_networks, &network)) return 0;
+  if (BPF_CORE_READ(sk, sk_protocol) != IPPROTO_TCP) return 0;
+  if (begins) {
+    if (record_messages) NoteConnecting(socket, network);
+    return 0;
+  }
+  if ((int)arguments[2] == BPF_TCP_CLOSE) ReportFailure(socket);
+  bpf_map_delete_elem(&connecting, &socket);
   return 0;
 }

@@ -164,6 +164,18 @@ __noinline uint32_t OwnerOfSender(struct __sk_buff* skb, const struct Tuple* sen
   return due ? ReportSender(sender, owner, Seconds()) : owner;
 }
 
+// The same where there is no packet, as over a Unix socket.
+RIPPLE_INLINE uint32_t OwnerOfCurrentProcess(uint64_t network) {
+  struct Sender sender;
+  __builtin_memset(&sender, 0, sizeof sender);
+  Identify(CurrentProcess(), &sender.process);
+  sender.network = network;
+  sender.in_container = network != own_network;
+  sender.over_unix = true;
+  const struct KnownSender* known = bpf_map_lookup_elem(&senders, &sender);
+  return known ? known->owner : ReportSender(&sender, 0, 0);
+}
+
 RIPPLE_INLINE struct Inspection* GetInspection(void) {
   const uint32_t only = 0;
   return bpf_map_lookup_elem(&inspection, &only);

@@ -78,7 +78,7 @@ enum EventKind {
   kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
   kEventSlot,     // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
   kEventPulse,    // a request in a marked slot. detail: a PulseFate
-  kEventFailure,  // a client has given up connecting. It has the tuple of its socket. name: as for its SYN
+  kEventFailure,  // a socket has given up connecting. name: as for its SYN; detail: its owner ID
 };
 
 RIPPLE_INLINE bool HasTuple(uint32_t kind) {

@@ -8,17 +8,6 @@ DEFINE_MAP(unix_ends, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUnixEnds, struct UnixKey, st
 // The listeners that have answered. Writing to any other, as to a log, is no call.
 DEFINE_MAP(unix_servers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUnixEnds, uint64_t, bool);
 
-RIPPLE_INLINE uint32_t OwnerOfUnixSender(uint64_t network) {
-  struct Sender sender;
-  __builtin_memset(&sender, 0, sizeof sender);
-  Identify(CurrentProcess(), &sender.process);
-  sender.network = network;
-  sender.in_container = network != own_network;
-  sender.over_unix = true;
-  const struct KnownSender* known = bpf_map_lookup_elem(&senders, &sender);
-  return known ? known->owner : ReportSender(&sender, 0, 0);
-}
-
 RIPPLE_INLINE void CountUnixMessage(const struct UnixKey* key, const struct unix_address* name) {
   struct UnixCount* count = bpf_map_lookup_elem(&unix_ends, key);
   if (count) {
@@ -56,7 +45,7 @@ SEC("tp_btf/sock_send_length") int on_send(const uint64_t* arguments) {
     if (!key.serves) return 0;
     bpf_map_update_elem(&unix_servers, &key.socket, &yes, BPF_ANY);
   }
-  key.owner = OwnerOfUnixSender(network);
+  key.owner = OwnerOfCurrentProcess(network);
   if (key.owner != 0) CountUnixMessage(&key, name);
   return 0;
 }
