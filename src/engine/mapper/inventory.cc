@@ -211,7 +211,8 @@ void Inventory::FollowHosts(const Catalog& catalog, Micros now) {
   absl::btree_set<ServiceId> servers;
   for (HostId id = 0; id < catalog.host_count(); ++id) {
     const std::pair state(IsWatched({&id, 1}, now), hosts_[id].IsCurrent(now));
-    if (id == followed_.size()) followed_.push_back(state);
+    // A map that an earlier leader drew may have any host that was ever heard as current.
+    if (id == followed_.size()) followed_.emplace_back(state.first, hosts_[id].summarized != 0);
     if (followed_[id] == state) continue;
     if (std::exchange(followed_[id], state).first != state.first)
       servers.insert(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());

@@ -98,6 +98,13 @@ TEST_F(Sections, WhatFadesAwayGoesInItsTurn) {
   ExpectTheSameAsWhole();
 }
 
+TEST_F(Sections, AHostThatFellSilentBetweenLeadersIsDrawnAtOnce) {
+  mapper_->Restore(mapper_->Save());
+  mapper_->KeepDrawnMap();
+  flows_.erase(kApp);
+  EXPECT_THAT(Step(2 * kMinute), testing::IsSupersetOf({SectionOfService(kFront), SectionOfHost(kApp)}));
+}
+
 TEST_F(Sections, AStateAndItsChangesKeepEveryEdgeAndCountNoReportTwice) {
   constexpr ClaimKey kHalfProved = ClaimOf(kSide, ClaimKind::kCalls, kNames);
   evidence_ = {MarksFor(kFrontCallsStore, 3)};

@@ -39,12 +39,14 @@ class PausableMaps : public query::SavedMaps {
     Set(change.paused());
     return Settings();
   }
+  pb::ClusterStatus GetStatus() override { return status ? *status : SavedMaps::GetStatus(); }
   void Set(bool pause) {
     paused = pause;
     ++revision_;
     if (!pause) resumed_revision_ = revision_.load();
   }
 
+  std::optional<pb::ClusterStatus> status;
   std::atomic<bool> paused = false;
   std::atomic<int> peeks = 0;
   // It is run once, as the server's thread gets that far.
@@ -175,6 +177,14 @@ TEST_F(ServerTest, APauseThatWaitedInTheNetworkUndoesNoLaterResume) {
 }
 
 using KnownIssue = ServerTest;
+
+TEST_F(KnownIssue, AnAnswerSaysThatTheMapHasStopped) {
+  pb::ClusterStatus::Problem& problem = *control_.status.emplace().add_problems();
+  problem.set_subject("the map");
+  problem.set_reason("no new version is published until half of some site's collectors can save its number");
+  const std::string answer = Ask("/api/v1/coverage").body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, HasSubstr("no new version")), "answer");
+}
 
 // A proxy that ends TLS passes an old request on over a new connection.
 TEST_F(KnownIssue, APauseThatWaitedInAProxyUndoesNoLaterResume) {
