@@ -121,7 +121,7 @@ void EraseServers(Release& release, const std::string& eraser) {
   }
   DeletePacks(release);
   RunErrands(release, eraser, "delete", folders);
-  for (auto volume = volumes.rbegin(); volume != volumes.rend(); ++volume) DeleteVolume(release, *volume);
+  for (size_t left = volumes.size(); left > 0; --left) DeleteVolume(release, volumes[left - 1]);
 }
 
 }  // namespace
