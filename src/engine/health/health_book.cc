@@ -75,10 +75,10 @@ bool HealthBook::IsListed(HostId host) const {
 HealthBook::Cover HealthBook::CoverOf(Pair pair, const Edge& edge) const {
   Cover cover;
   const Host unheard = {.heard = opened_};
-  const auto& hosts = hosts_;
   const auto find = [&](HostId id) -> const Host& {
-    const auto found = hosts.find(id);
-    return found == hosts.end() ? unheard : found->second;
+    mutex_.AssertHeld();
+    const auto found = hosts_.find(id);
+    return found == hosts_.end() ? unheard : found->second;
   };
   const auto await = [&](HostId id, const Host& host, bool current) {
     if (current) {
