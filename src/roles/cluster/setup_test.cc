@@ -325,5 +325,17 @@ TEST_F(ClusterFolder, ABadDescriptionWritesNothing) {
   EXPECT_TRUE(fs::is_empty(folder_.path()));
 }
 
+TEST(NewKey, ComesAfterTheOneThatItReplacesWhateverTheClock) {
+  const TemporaryFolder folder;
+  const pb::Cluster cluster = LocalCluster({});
+  WriteCluster(cluster, {}, folder.path());
+  const auto file = folder.path() / "clients/operator/certificate.pem";
+  const Holder ahead{{Role::kOperator, "operator"}, SystemClock().Now() + kHour};
+  WriteFile(file, Authority().Certify(ahead, KeyRequest(NewKey()), kDay));
+  DiscardKeys(folder.path(), "operator");
+  WriteCluster(cluster, {}, folder.path());
+  EXPECT_GT(HolderOf(ReadFile(file)).value_or(Holder()).since, ahead.since);
+}
+
 }  // namespace
 }  // namespace ripplemap
