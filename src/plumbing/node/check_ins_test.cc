@@ -15,7 +15,8 @@ constexpr const char* kNowhere = "127.0.0.1:1";
 
 class FakeController final : public pb::Membership::Service {
  public:
-  FakeController(const Authority& authority, pb::Bulletin bulletin = {}, std::vector<std::string> kept = {})
+  explicit FakeController(const Authority& authority, pb::Bulletin bulletin = {},
+                          std::vector<std::string> kept = {})
       : bulletin_(std::move(bulletin)),
         kept_(std::move(kept)),
         server_("127.0.0.1:0", authority.Issue({Role::kController, "c"}), {this}, {},
