@@ -6,7 +6,27 @@
 
 namespace ripplemap {
 
-// Fills `span.refusals`.
-void AddRefusals(const Catalog& catalog, std::span<const Batch> batches, HostSpan& span);
+class HostOwners;
+
+// In an agent's record: its handshake had neither ended nor failed when the span was sealed. If it fails
+// later, that span has another record of it at its client.
+inline bool IsOpening(const FlowRecord& flow) {
+  return flow.refused && flow.duration_us == FlowRecord::kStillOpen;
+}
+
+inline bool HasFailed(const FlowRecord& flow, Source source) {
+  return flow.refused && flow.kind == StartKind::kConnection &&
+         !(source == Source::kAgent && IsOpening(flow));
+}
+
+// A flow has no owner. So an agent also counts each owner's failures in its census, with this doubt.
+inline bool CountsFailures(const CensusRecord& record, Source source) {
+  return source == Source::kAgent && record.doubt == Doubt::kHandshake &&
+         record.direction == Direction::kOutbound && record.count > 0;
+}
+
+// Fills `span.refusals`, `span.owned_refusals`, `span.services` and `span.unvouched`.
+void AddRefusals(const Catalog& catalog, const HostOwners& owners, std::span<const Batch> batches,
+                 HostSpan& span);
 
 }  // namespace ripplemap
