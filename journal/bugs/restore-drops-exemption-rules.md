@@ -10,6 +10,8 @@ State: fixed
 
 **What lost.** A second time, set only by operators, would not help with the catalogs that 0.4.0 has stored, and one small change by an operator would still have replaced whole lists.
 
+**What failed.** An independent tester of the fix (a model) found two new bugs in it. A new cluster may be founded with a catalog that is newer than the backup, and its new exemption then passed for one that the backup had removed. Now a rule counts as removed only if one of the backup's kept catalogs had it. The fix also sorted merged rules by strictness, which moved a catch-all ahead of a rule with a longer `longest_request`. Now each side's order stays.
+
 **Cost.** After a total loss, experiments wait for `ripplemap resume`.
 
 **Test.** `JoinCatalogs.AnAdoptionInANewClusterUndoesNothingOfTheBackup` and its neighbours, `RecoverSettings.ManyAdoptionsInANewClusterUndoNoChangeEither` and `RecoverSettings.PausesOnlyIfNothingRemembersTheLastSettings`.

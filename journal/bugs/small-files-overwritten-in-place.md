@@ -8,6 +8,8 @@ State: fixed
 
 **Fix.** They are replaced by rename, in the frame that `plumbing/base/durable_file.h` now has for all roles. A failed read stops the start until it succeeds. The bytes on disk are the same as before.
 
-**Cost.** Each save needs a free block, so a disk that another program has filled past the collector's reserve can't note a new version.
+**What failed.** The first fix wrote a new file each time, and its author took the need for a free block for a small cost. An independent tester of the fix (a model) filled the collectors' disks: no version could be noted, so no controller could lead, and `map` failed. Now the old file becomes the spare that the next save writes and renames.
+
+**Cost.** Each small file takes its room twice, and the file system must have hard links.
 
 **Test.** `DurableFileTest.*` and `BatchStoreTest.NothingConfirmedIsLostWhicheverCallsToTheDiskFail`.

@@ -225,5 +225,22 @@ TEST(SiteRetention, SilentPeersDoNotShortenItAfterARestart) {
   EXPECT_GT(after_restart({}), kDay) << "an empty disk can't know";
 }
 
+TEST(LostExports, AreThoseOfTheLastDiskAlone) {
+  MemoryDisk disk;
+  PeerView view({.name = "own"}, Machines({"a", "1"}, {{.machine = "b"}}, disk), kSecond, 0);
+  const auto lost_after = [&](uint64_t log, uint64_t waiting) {
+    std::vector<CollectorStatus> peers = {{.name = "b"}};
+    peers[0].state.mutable_waiting_exports()->set_log(log);
+    peers[0].state.mutable_waiting_exports()->set_records(waiting);
+    view.Update(peers, 1, 0);
+    pb::CollectorState state;
+    view.Describe(state);
+    return (*state.mutable_lost_exports())["b"].records();
+  };
+  EXPECT_EQ(lost_after(1, 300), 0);
+  EXPECT_EQ(lost_after(2, 0), 300);
+  EXPECT_EQ(lost_after(3, 0), 0);
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -60,7 +60,7 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
     peer.state = status.state;
     if (const pb::WaitingExports& exports = peer.state.waiting_exports(); exports.log() != 0) {
-      if (exports.log() != peer.exports.log() && peer.exports.records() > 0) peer.lost_exports = peer.exports;
+      if (exports.log() != peer.exports.log()) peer.lost_exports = peer.exports;
       peer.exports = exports;
     }
     peer.answered_at = now;

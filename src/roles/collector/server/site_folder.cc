@@ -52,8 +52,7 @@ std::unique_ptr<Disk> OpenSiteFolder(const std::filesystem::path& folder, const 
   }
   try {
     SaveDurably(*disk, kSiteFile, now.SerializeAsString());
-  } catch (const Error& error) {
-    if (disk->HasRoom()) throw;
+  } catch (const Exhausted& error) {
     LogWarning("the folder's site can't be saved", {{"cause", error.what()}});
   }
   return disk;

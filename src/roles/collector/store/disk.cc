@@ -80,9 +80,6 @@ class PosixDisk final : public Disk {
   explicit PosixDisk(fs::path folder) : folder_(std::move(folder)) {
     CreateFolderDurably(folder_);
     handle_ = OpenFile(folder_, O_RDONLY | O_DIRECTORY);
-    for (const Entry& file : List()) {
-      if (file.name.find(".tmp-") != std::string::npos) Remove(file.name);  // a crash in Replace left it
-    }
   }
 
   std::vector<Entry> List() const override {
@@ -106,8 +103,21 @@ class PosixDisk final : public Disk {
     return std::make_unique<PosixFile>(folder_ / name);
   }
 
+  // The old file becomes the spare for the next time, so that a full disk can still note a term or a version.
   void Replace(const std::string& name, std::string_view bytes) override {
-    WriteFileDurably(folder_ / name, bytes, kSecretFile);
+    const fs::path file = folder_ / name;
+    const fs::path spare = folder_ / (name + ".spare");
+    const fs::path old = folder_ / (name + ".old");
+    PosixFile fresh(spare);
+    fresh.Write(0, {&bytes, 1});
+    Checked<Error>(truncate(spare.c_str(), static_cast<off_t>(bytes.size())), spare);
+    fresh.Sync();
+    Open(name);
+    Remove(old.filename());
+    Checked<Error>(link(file.c_str(), old.c_str()), old);
+    Checked<Error>(rename(spare.c_str(), file.c_str()), file);
+    Checked<Error>(rename(old.c_str(), spare.c_str()), spare);
+    SyncNames();
   }
 
   void Remove(const std::string& name) override {

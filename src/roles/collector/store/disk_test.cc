@@ -17,5 +17,18 @@ TEST(Disk, AListingThatFailsHalfWayIsAnErrorLikeAnyOther) {
   EXPECT_EQ(disk->List().size(), 3);
 }
 
+TEST(Replacing, TakesTurnsBetweenTwoFilesAndSoNeedsNoRoom) {
+  const TemporaryFolder folder;
+  const std::unique_ptr<Disk> disk = OpenDisk(folder.path());
+  disk->Replace("version", "first");
+  const std::unique_ptr<DiskFile> first = disk->Open("version");
+  disk->Replace("version", "second");
+  EXPECT_EQ(first->Read(0, 100), "first") << "the file in force was overwritten";
+  EXPECT_EQ(ReadFile(folder.path() / "version"), "second");
+  disk->Replace("version", "3");
+  EXPECT_EQ(first->Read(0, 100), "3");
+  EXPECT_EQ(ReadFile(folder.path() / "version"), "3");
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -141,5 +141,17 @@ TEST(JoinCatalogs, KeepsTheFootprintsOfBoth) {
   }
 }
 
+TEST(JoinCatalogs, EachSidesRulesKeepTheirOrder) {
+  const std::string rest = R"(adopt { host: "*" holds: WATCH longest_request_ms: 200 })";
+  const pb::Catalog joined =
+      JoinCatalogs(WithRules("adopt { port: 1 longest_request_ms: 5000 }" + rest, 1),
+                   WithRules("adopt { port: 2 holds: ALLOW }" + rest + "adopt { port: 3 holds: WATCH }", 2),
+                   WithRules(rest, 0))
+          .catalog;
+  std::vector<uint32_t> ports;
+  for (const auto& rule : joined.adopt()) ports.push_back(rule.port());
+  EXPECT_THAT(ports, ElementsAre(1, 2, 0, 3));
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

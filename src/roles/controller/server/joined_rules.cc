@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace ripplemap::controller {
 namespace {
@@ -22,6 +23,23 @@ std::string NameOf(AdoptionRule rule) {
   rule.clear_ignore();
   rule.clear_longest_request_ms();
   return "rule for {" + rule.ShortDebugString() + "}";
+}
+
+bool Allows(const auto& /*rule*/) { return false; }
+bool Allows(const AdoptionRule& rule) { return rule.holds() == AdoptionRule::ALLOW; }
+
+// What a catalog must have had, for the absence of this rule to be a removal.
+std::string TraceOf(const auto& rule) { return NameOf(rule); }
+std::string TraceOf(const AdoptionRule& rule) {
+  return NameOf(rule) + AdoptionRule::Holds_Name(rule.holds());
+}
+
+template <typename Rule>
+void KeepKnown(const RepeatedPtrField<Rule>& known, RepeatedPtrField<Rule>& rules) {
+  std::set<std::string> traces;
+  for (const Rule& rule : known) traces.insert(TraceOf(rule));
+  const auto is_new = [&](const Rule& rule) { return !Allows(rule) && !traces.contains(TraceOf(rule)); };
+  rules.erase(std::remove_if(rules.begin(), rules.end(), is_new), rules.end());
 }
 
 template <typename Rule>
@@ -56,8 +74,19 @@ RepeatedPtrField<Rule> Join(const RepeatedPtrField<Rule>& first, const RepeatedP
       overrule(name);
     }
   }
+  // Each side's rules keep their order. Where that leaves a choice, a rule that allows holds comes last.
+  int place = 0;
   for (const Rule& rule : later) {
-    if (later_changed(NameOf(rule))) *joined.Add() = rule;
+    const std::string name = NameOf(rule);
+    if (!later_changed(name)) {
+      const auto same = std::find_if(joined.begin() + place, joined.end(),
+                                     [&](const Rule& other) { return NameOf(other) == name; });
+      if (same != joined.end()) place = static_cast<int>(same - joined.begin()) + 1;
+      continue;
+    }
+    while (Allows(rule) && place < joined.size() && in_later[NameOf(joined[place])].empty()) ++place;
+    *joined.Add() = rule;
+    std::rotate(joined.pointer_begin() + place++, joined.pointer_end() - 1, joined.pointer_end());
   }
   return joined;
 }
@@ -68,12 +97,19 @@ void JoinRules(const PartedCatalogs& catalogs, const Overrule& overrule, pb::Cat
   const auto& [first, earlier, later] = catalogs;
   *joined.mutable_never() = Join(first.never(), earlier.never(), later.never(), overrule);
   *joined.mutable_outside() = Join(first.outside(), earlier.outside(), later.outside(), overrule);
-  auto& adopt = *joined.mutable_adopt() = Join(first.adopt(), earlier.adopt(), later.adopt(), overrule);
-  if (AreSame(adopt, earlier.adopt()) || AreSame(adopt, later.adopt())) return;
-  // No operator has put these in order, so no rule may hide a stricter one.
-  for (const AdoptionRule::Holds holds : {AdoptionRule::WATCH, AdoptionRule::EXEMPT})
-    std::stable_partition(adopt.begin(), adopt.end(),
-                          [&](const auto& rule) { return rule.holds() == holds; });
+  *joined.mutable_adopt() = Join(first.adopt(), earlier.adopt(), later.adopt(), overrule);
+}
+
+void AddRules(const pb::Catalog& catalog, pb::Catalog& all) {
+  all.mutable_never()->MergeFrom(catalog.never());
+  all.mutable_outside()->MergeFrom(catalog.outside());
+  all.mutable_adopt()->MergeFrom(catalog.adopt());
+}
+
+void KeepKnownRules(const pb::Catalog& known, pb::Catalog& first) {
+  KeepKnown(known.never(), *first.mutable_never());
+  KeepKnown(known.outside(), *first.mutable_outside());
+  KeepKnown(known.adopt(), *first.mutable_adopt());
 }
 
 }  // namespace ripplemap::controller

@@ -21,4 +21,10 @@ using Overrule = std::function<void(const std::string& what)>;
 // removed since the first.
 void JoinRules(const PartedCatalogs& catalogs, const Overrule& overrule, pb::Catalog& joined);
 
+void AddRules(const pb::Catalog& catalog, pb::Catalog& all);
+
+// A new cluster's first catalog may be newer than a backup. This takes out of it each rule that the backup's
+// cluster is not `known` to have had, which then counts as added since, unless it allows holds.
+void KeepKnownRules(const pb::Catalog& known, pb::Catalog& first);
+
 }  // namespace ripplemap::controller

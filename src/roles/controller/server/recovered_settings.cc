@@ -13,6 +13,7 @@
 #include "roles/controller/registry/heirs.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/joined_catalog.h"
+#include "roles/controller/server/joined_rules.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -48,6 +49,19 @@ pb::Catalog FirstCatalog(const pb::StoredSettings& saved, const pb::StoredSettin
     // Nothing repairs earlier catalogs.
   }
   return same_cluster ? pb::Catalog() : MergeCatalog({}, founding);
+}
+
+pb::Catalog RulesEverHad(const pb::StoredSettings& saved, const pb::Catalog& last, Archive& archive) {
+  pb::Catalog all;
+  AddRules(last, all);
+  for (const std::string& id : saved.earlier_catalogs()) {
+    try {
+      AddRules(ReadCatalog(archive, id), all);
+    } catch (const BlobLost&) {
+      continue;
+    }
+  }
+  return all;
 }
 
 // No operator is there to name the heirs.
@@ -107,6 +121,7 @@ void AddSettings(const pb::StoredSettings& present, const pb::Catalog& founding,
       const pb::Catalog in_force = ReadCatalog(archive, present.catalog());
       std::optional<pb::Catalog> first;
       if (!same_cluster || forked) first = FirstCatalog(restored, present, founding, archive);
+      if (first && !same_cluster) KeepKnownRules(RulesEverHad(restored, before, archive), *first);
       JoinedCatalog joined = JoinCatalogs(before, in_force, first);
       saved = std::move(joined.catalog);
       reply.mutable_left_out()->Add(joined.left_out.begin(), joined.left_out.end());

@@ -127,5 +127,26 @@ TEST(RecoverSettings, ManyAdoptionsInANewClusterUndoNoChangeEither) {
   EXPECT_EQ(ReadCatalog(archive, draft.head.settings().catalog()).services(0).port(), 9998);
 }
 
+TEST(RecoverSettings, ANewClustersFirstExemptionStaysUnlessTheBackupHadRemovedIt) {
+  const FakeMachines machines;
+  Archive archive(machines.members, nullptr);
+  Founding exempting = First();
+  exempting.catalog.add_adopt()->set_port(5432);
+  exempting.catalog.mutable_adopt(0)->set_holds(pb::Catalog::AdoptionRule::EXEMPT);
+  const Draft anew = DraftFounding(exempting);
+  archive.Write(anew.blobs);
+  for (const bool removed : {false, true}) {
+    Draft draft = DraftFounding(removed ? exempting : First());
+    archive.Write(draft.blobs);
+    pb::Catalog saved = MergeCatalog({}, SmallCatalog(2));
+    saved.mutable_applied()->set_seconds(1);
+    SetCatalog(saved, *draft.head.mutable_settings());
+    pb::RestoreReply reply;
+    RecoverSettings({anew.head.settings()}, archive, saved, draft, reply);
+    archive.Write(draft.blobs);
+    EXPECT_EQ(ReadCatalog(archive, draft.head.settings().catalog()).adopt_size(), removed ? 0 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

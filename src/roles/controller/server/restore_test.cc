@@ -216,6 +216,17 @@ TEST_F(Recovery, ANewClusterGetsExactlyWhatTheLastWholeBackupHad) {
   }
 }
 
+TEST_F(Recovery, ABackupsPauseComesBackThoughNoSettingWasLost) {
+  Edit([](pb::Settings& settings) { settings.mutable_policy()->set_paused(true); });
+  BackUp(backup_);
+  known_.settings = std::make_shared<pb::StoredSettings>(Stored());
+  etcd_.Restore({});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+  EXPECT_FALSE(Restore(backup_).settings_lost());
+  EXPECT_TRUE(Stored().settings().policy().paused());
+  EXPECT_TRUE(LocalReplica(backup_).Describe().newest().settings().settings().policy().paused());
+}
+
 TEST_F(Recovery, LaterSettingsThatEtcdStillHasAreKeptWhole) {
   std::mt19937 random(1);
   Edit([&](pb::Settings& settings) { Scramble(settings, random); });

@@ -1,0 +1,13 @@
+# A second lost disk counted the first one's exports again
+
+State: fixed
+
+**Found by** an independent tester of the new account of exports (a model), before its release. 300 records were lost once and counted twice.
+
+**Cause.** Peers kept the last disk that had any waiting records, and only the disk that was lost next knew that those were counted.
+
+**Fix.** Peers keep only the last disk's.
+
+**What remains.** The tester once saw a damaged `account` file count as a lost disk. That was not followed up.
+
+**Test.** `LostExports.AreThoseOfTheLastDiskAlone`.
