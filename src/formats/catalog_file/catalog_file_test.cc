@@ -141,6 +141,15 @@ TEST(CatalogFile, AFailedFormulaIsNoComment) {
     EXPECT_EQ(Read(rows + comment + ",2,h\n", kCsv), Read(rows, kCsv));
 }
 
+TEST(CatalogFile, AFailedFormulaIsNoProgramAndNoLabel) {
+  const auto read = [](const std::string& title) {
+    return Read("service,port,host,address," + title + "\na,1,h,10.0.0.1,#N/A\n", kCsv);
+  };
+  for (const char* title : {"command", "program:command", "team", "labels"})
+    EXPECT_THROW(read(title), Error) << title;
+  for (const char* title : {"notes", "#team"}) EXPECT_NO_THROW(read(title)) << title;
+}
+
 TEST(CatalogFile, ConvertingChangesNothingOrIsRefused) {
   const std::vector<std::string> words = {"pci", "команда", "s",  "#1",  "'=x", "a;b",  "a=b", "null",
                                           "~",   "<<",      "-1", "\"q", "a,b", "unit", "ip",  "1 000"};

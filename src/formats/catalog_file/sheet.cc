@@ -65,6 +65,10 @@ void TakeProgramFromLabels(pb::Catalog::Service& service) {
   }
 }
 
+void RefuseFailedFormula(const std::string& title, const std::string& cell) {
+  if (IsFormulaError(cell)) throw Error("{}: its formula failed with {}", title, cell);
+}
+
 class SheetReader {
  public:
   explicit SheetReader(CsvRow header) : header_(std::move(header)) {
@@ -91,10 +95,8 @@ class SheetReader {
     for (size_t i = 0; i < row_.size(); ++i) {
       if (i != place_[kPort]) row_[i] = WithoutNoBreaks(row_[i]);
     }
-    for (const Column column : {kService, kHost, kSite}) {
-      if (IsFormulaError(Cell(column)))
-        throw Error("{}: its formula failed with {}", kTitles[column][0], Cell(column));
-    }
+    for (const Column column : {kService, kHost, kSite, kLabels})
+      RefuseFailedFormula(kTitles[column][0], Cell(column));
     const std::vector<std::string> hosts = SplitList(Cell(kHost));
     if (hosts.empty()) throw Error("host: is empty");
     if (hosts.size() > 1 && !Cell(kAddress).empty()) {
@@ -160,6 +162,7 @@ class SheetReader {
   void ReadLabel(size_t column, pb::Catalog::Service& service) const {
     const std::string& title = header_[column];
     if (title.starts_with('#')) return;
+    if (!kRemarkTitles.contains(FoldTitle(title))) RefuseFailedFormula(title, row_[column]);
     for (const char* field : kProgramFields) {
       if (title != std::string(kProgramPrefix) + field) continue;
       return Within(title, [&] { SetProgramField(field, row_[column], service); });
