@@ -127,8 +127,13 @@ void AddServices(const Traffic& traffic, pb::Catalog& draft) {
   for (const auto& [name, host] : traffic.hosts) {
     const HostId id = known.FindHost(name);
     if (id == kNoHost) continue;
-    for (const Instance& instance : FindInstances(known, id, host, routed))
-      found[IdentityOf(instance)].emplace_back(name, instance);
+    for (const Instance& instance : FindInstances(known, id, host, routed)) {
+      if (instance.listed_as == kNoService) {
+        found[IdentityOf(instance)].emplace_back(name, instance);
+      } else {
+        AddListeners(instance, name, *draft.mutable_services(static_cast<int>(instance.listed_as)));
+      }
+    }
   }
   std::set<std::string> names;
   for (const pb::Catalog::Service& service : draft.services())

@@ -76,14 +76,18 @@ class Finder {
         host_.served, [&](const Destination& to) { return to.port == socket.port && to.udp == socket.udp; });
   }
 
-  bool IsListed(const Destination& socket) const {
-    if (socket.address == kEveryAddress) {
-      const auto listed = [&](const Address& address) {
-        return known_.FindService(id_, {address, socket.port, socket.udp}) != kNoService;
-      };
-      return std::ranges::any_of(known_.OwnAddresses(id_), listed);
+  ServiceId ServiceAt(const Destination& socket) const {
+    if (socket.address != kEveryAddress) return known_.FindService(id_, socket);
+    for (const Address& address : known_.OwnAddresses(id_)) {
+      const ServiceId service = known_.FindService(id_, {address, socket.port, socket.udp});
+      if (service != kNoService) return service;
     }
-    return known_.FindService(id_, socket) != kNoService || IsPodAddress(known_, socket.address, id_);
+    return kNoService;
+  }
+
+  bool IsListed(const Destination& socket) const {
+    return ServiceAt(socket) != kNoService ||
+           (socket.address != kEveryAddress && IsPodAddress(known_, socket.address, id_));
   }
 
   // The catalog lacks some of the host's addresses, such as its bridge's.
@@ -141,6 +145,19 @@ class Finder {
     }
   }
 
+  // The listed services that the process fits, by its sockets or its program.
+  std::set<ServiceId> ServicesOf(const OwnerRecord& owner) const {
+    std::set<ServiceId> services;
+    for (const ListenerRecord& socket : owner.listeners) {
+      if (std::ranges::count(owner.taken, socket) == 0) services.insert(ServiceAt(socket));
+    }
+    for (const ServiceId service : known_.ServicesOn(id_)) {
+      if (IsProgram(known_.service(service).program(), owner)) services.insert(service);
+    }
+    services.erase(kNoService);
+    return services;
+  }
+
   void AddServer(const OwnerRecord& owner) {
     Instance instance = {.name = NameOf(ProgramOf(owner)),
                          .command = owner.command,
@@ -156,20 +173,30 @@ class Finder {
           !transfer_ports_.contains(socket.port) && taken_.insert(socket).second)
         instance.sockets.insert(socket);
     }
-    if (serves || listed) programs_.insert(instance.name);
+    if (serves || listed) {
+      programs_.insert(instance.name);
+      servers_.push_back(&owner);
+    }
     if (instance.sockets.empty() || owner.command == kOwnCommand) return;
     // A container that is listed by its published port also listens at its own address.
     if (listed && !owner.container.empty()) return;
+    // A process that fits two services has its calls proved for neither.
+    if (const std::set<ServiceId> services = ServicesOf(owner); services.size() == 1 && !IsPortProxy(owner)) {
+      instance.listed_as = *services.begin();
+      std::erase_if(instance.sockets, [this](const Destination& socket) { return !WasCalled(socket); });
+      if (instance.sockets.empty() || !known_.service(instance.listed_as).source().empty()) return;
+    }
     if (IsInterpreter(instance.name) || IsPortProxy(owner)) instance.name.clear();
     instances_.push_back(std::move(instance));
   }
 
   void AddWorker(const OwnerRecord& owner) {
     const pb::Catalog::Program program = ProgramOf(owner);
-    const auto runs = [&](ServiceId service) { return IsProgram(known_.service(service).program(), owner); };
+    const auto fits = [&](const OwnerRecord* server) { return IsProgram(program, *server); };
     const std::string name = NameOf(program);
-    if (name.empty() || owner.command == kOwnCommand || std::ranges::any_of(known_.ServicesOn(id_), runs))
-      return;
+    if (name.empty() || owner.command == kOwnCommand || !ServicesOf(owner).empty()) return;
+    // Its entry must not fit another service's process too.
+    if (IsInterpreter(program.command()) || std::ranges::any_of(servers_, fits)) return;
     if (programs_.insert(name).second)
       instances_.push_back({.name = name,
                             .command = owner.command,
@@ -211,6 +238,7 @@ class Finder {
   const Host& host_;
   const std::set<Address>& routed_;
   std::vector<Instance> instances_;
+  std::vector<const OwnerRecord*> servers_;  // those that are drafted or listed
   std::set<Destination> taken_;
   std::set<Destination> passing_;
   std::set<uint16_t> transfer_ports_;

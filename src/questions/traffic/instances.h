@@ -17,6 +17,7 @@ struct Instance {
   pb::Catalog::Program program;   // set if it has no sockets
   std::string unit;               // as in OwnerRecord
   std::string container;
+  ServiceId listed_as = kNoService;  // set if the sockets are further ones of a listed service's process
 };
 
 // A service's name, from that of its unit, container or command.

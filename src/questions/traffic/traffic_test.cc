@@ -261,6 +261,32 @@ std::vector<std::string> DraftedServices(const Traffic& traffic) {
   return services;
 }
 
+TEST(Discover, AListedProcessKeepsItsOtherPorts) {
+  Batch batch =
+      BatchOf("db", At("10.0.0.2"), {{.command = "back", .listeners = {{.port = 50051}, {.port = 443}}}});
+  batch.owners[0].listeners.push_back({.port = 9100});
+  batch.channels.push_back(
+      {.client = At("10.0.0.2"), .server = At("192.0.2.1"), .server_port = 1, .owner = 1});
+  Traffic traffic;
+  AddBatch("east", batch, traffic);
+  const Catalog draft(DiscoverCatalog(traffic, OneServer("db")));
+  EXPECT_EQ(draft.service_count(), 1);
+  EXPECT_THAT(draft.PortsOf(0), ElementsAre(50051, 443));
+  EXPECT_EQ(DiscoverCatalog(traffic, draft.data()).DebugString(), draft.data().DebugString());
+}
+
+TEST(Discover, NoWorkerIsDraftedByACommandThatFitsOthers) {
+  Traffic traffic;
+  AddBatch("east",
+           BatchOf("db", At("10.0.0.2"),
+                   {{.unit = "back.service", .command = "beam", .listeners = {{.port = 50051}}},
+                    {.command = "beam"},
+                    {.command = "python3"},
+                    {.command = "report"}}),
+           traffic);
+  EXPECT_THAT(DraftedServices(traffic), ElementsAre("report "));
+}
+
 TEST(Discover, AUdpServiceThatNeverRepliesIsDraftedUnlessItsDirectionIsInDoubt) {
   Batch batch = {.header = {.piece = {.host = "db"}},
                  .channels = {RequestAt(8125, true), RequestAt(5060, true)}};
