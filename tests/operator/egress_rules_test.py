@@ -1,5 +1,6 @@
 """Tries what --egress limits on a host that has containers, or routes for other machines. Needs root."""
 
+import json
 import unittest
 
 from rules_case import BOX, HOSTS, OUTSIDERS, PORTS, UNLISTED, RulesCase
@@ -59,6 +60,28 @@ class EgressRulesTest(RulesCase):
         self.masquerade()
         self.assertFalse(self.reaches_vault(BOX))
         self.assertTrue(self.lab.passes(Call(BOX, VAULT, PORTS[0], False)))
+
+    def test_a_hosts_own_container_is_not_taken_for_another_hosts(self) -> None:
+        own, on_link, routed = HOSTS["h1"][0], UNLISTED["h2"][0], "172.19.0.2"
+        self.save({"port": PORTS[0]})
+        found = json.loads((self.folder / "map.json").read_text())
+        found["catalog"]["services"][1]["listeners"] = [
+            {"address": address, "port": PORTS[1]} for address in (BOX, on_link, routed)]
+        (self.folder / "map.json").write_text(json.dumps(found))
+        self.lab.run("h1", f"ip route add {routed} via {VAULT}")
+        for host, hook, dialed, target in (("h1", "output", own, BOX), ("h2", "prerouting", routed, VAULT)):
+            self.lab.run(host, "nft -f -", f"""table ip nat {{ chain c {{ type nat hook {hook} priority -100
+                ip daddr {dialed} dnat to {target}; }}; }}""")
+
+        def arrivals() -> list[bool]:
+            ways = (own, BOX), (BOX, BOX), (on_link, on_link), (routed, VAULT)
+            return [self.lab.arrives(Call(own, dialed, PORTS[1], False), at) for dialed, at in ways]
+
+        self.assertEqual(arrivals(), [True] * 4)
+        self.apply(["s", "--egress"])
+        self.assertEqual(arrivals(), [True, True, False, False])
+        compared = self.answer("s", "--egress", f"--against={self.list_rules()}")
+        self.assertEqual(compared["comparison"]["changes"], [])
 
     def test_named_links_are_covered_and_no_others(self) -> None:
         desk, _ = self.wire()

@@ -158,6 +158,23 @@ class RulesTest(RulesCase):
             listed = json.loads(self.lab.run("h1", f"nft -j list set {asked}"))["nftables"][1]["set"]["elem"]
             self.assertEqual([flow["elem"]["expires"] > 30 for flow in listed], [True])
 
+    def test_an_answer_that_was_pending_does_not_pass_for_a_request(self) -> None:
+        server, client = HOSTS["h1"][0], STRANGERS[0]
+        call = {"client_address": client, "to": "s", "transport": "udp"}
+        self.save({"port": PORTS[0], "protocol": "UDP"}, unexplained=[call])
+        self.apply(["s", "--strict"])
+        self.assertTrue(self.lab.was_sent(self.lab.receivers[server, PORTS[0]], client, PORTS[1]))
+        self.assertFalse(self.lab.was_sent(self.lab.receivers[client, PORTS[1]], server, PORTS[0]))
+
+    def test_a_trial_takes_no_answer_to_an_unrecorded_client_for_a_request(self) -> None:
+        self.save({"port": PORTS[0], "protocol": "UDP"})
+        self.apply(["s", "--trial"])
+        for port in (123, 40000):
+            self.lab.receivers[HOSTS["h1"][0], PORTS[0]].sendto(b"x", (STRANGERS[0], port))
+        asked = self.lab.run("h1", "nft list set inet ripplemap_perimeter_trial asked_ip")
+        self.assertIn(" . 123 . ", asked)
+        self.assertNotIn(" . 40000 . ", asked)
+
     def test_a_subscription_outlasts_the_loading_of_the_rules(self) -> None:
         server, feed = HOSTS["h1"][0], HOSTS["h2"][0]
         call = {"from": "s", "host": "h1", "to": "vault", "port": PORTS[1], "transport": "udp"}

@@ -32,6 +32,17 @@ void KeepCommon(std::optional<Labels>& common, const Labels& labels) {
   });
 }
 
+Labels LabelsFixedBy(const Json& selector) {
+  Labels labels = selector["matchLabels"].Pairs();
+  for (const Json& expression : selector["matchExpressions"].Items()) {
+    std::set<std::string> values;
+    for (const Json& value : expression["values"].Items()) values.insert(value.String());
+    if (expression["operator"].Text() == "In" && values.size() == 1)
+      labels.emplace(expression["key"].String(), *values.begin());
+  }
+  return labels;
+}
+
 void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrField<pb::WorkloadPort>& list) {
   for (const Port& port : ports) {
     pb::WorkloadPort& entry = *list.Add();
@@ -180,7 +191,7 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
   if (is_new) workload.heritage.limits = {};
   blueprint.labels = metadata["labels"].Pairs();
   blueprint.selector =
-      (kind == "ReplicationController" ? spec["selector"] : spec["selector"]["matchLabels"]).Pairs();
+      kind == "ReplicationController" ? spec["selector"].Pairs() : LabelsFixedBy(spec["selector"]);
 }
 
 void Estate::RemoveMaker(const std::string& uid) {

@@ -89,6 +89,17 @@ TEST_F(EstateTest, ARolloutKeepsTheWorkload) {
   EXPECT_EQ(Take().ByteSizeLong(), 0);
 }
 
+TEST_F(EstateTest, AnExpressionWithOneValueFixesItsLabel) {
+  Object deployment = SampleDeployment("orders");
+  deployment["spec"]["selector"] = Object::parse(R"({"matchExpressions": [
+      {"key": "app", "operator": "In", "values": ["orders"]},
+      {"key": "tier", "operator": "In", "values": ["a", "b"]},
+      {"key": "track", "operator": "NotIn", "values": ["canary"]}]})");
+  Put("Deployment", deployment);
+  Take();
+  EXPECT_THAT(workloads_["shop/orders"].kubernetes().selector(), ElementsAre(Pair("app", "orders")));
+}
+
 TEST(LastingName, IsTheSameForEachRun) {
   for (const char* name : {"db-migrate-17", "db-migrate-2027-01-08", "db-migrate-v1.4.2",
                            "db-migrate-3fa9c1e", "db-migrate-x2k4z"})

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "engine/catalog/catalog.h"
 
@@ -32,13 +34,26 @@ inline bool IsNode(const Catalog& catalog, HostId host) {
   return catalog.NodeOf(host) != nullptr && catalog.NodeOf(host)->kubernetes();
 }
 
-// Whether a NodePort leads to that port of the service's pods.
-inline bool HasNodePort(const Catalog& catalog, ServiceId service, uint16_t port, bool udp) {
+// Whether its pods have a network of their own, and a port on their nodes' addresses too.
+inline bool HasHostPort(const Catalog& catalog, ServiceId service) {
+  return RunsInPods(catalog, service) && !catalog.WorkloadOf(service)->kubernetes().host_network() &&
+         std::ranges::any_of(catalog.InstancesOf(service),
+                             [](const auto& lease) { return !lease->data.host_ports().empty(); });
+}
+
+// Whether a node may put its own address on a call to that port of the service's pods, as it does at a
+// NodePort, a hostPort or an external address. The leases don't mark an external address, but its Service
+// always has a cluster IP with the same port.
+inline bool IsReachedThroughNodes(const Catalog& catalog, ServiceId service, uint16_t port, bool udp) {
   const pb::Workload* workload = catalog.WorkloadOf(service);
-  return workload != nullptr &&
-         std::ranges::any_of(workload->shared(), [&](const pb::Workload::Shared& shared) {
-           return shared.address().empty() && shared.target_port() == port && shared.udp() == udp;
-         });
+  if (workload == nullptr) return false;
+  std::set<std::pair<uint32_t, bool>> fronts;  // by port and family
+  for (const pb::Workload::Shared& shared : workload->shared()) {
+    if (shared.target_port() != port || shared.udp() != udp) continue;
+    const bool v4 = shared.address().find(':') == std::string::npos;
+    if (shared.address().empty() || !fronts.emplace(shared.port(), v4).second) return true;
+  }
+  return HasHostPort(catalog, service);
 }
 
 // Those on which it runs, and those on which its leases have lately ended.

@@ -38,7 +38,7 @@ bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen, bool
 
 bool CameByNodePort(const Catalog& catalog, const SeenEntries::Seen& seen) {
   const FlowKey& key = seen.key;
-  if (!HasNodePort(catalog, key.service, key.socket.port, key.socket.udp)) return false;
+  if (!IsReachedThroughNodes(catalog, key.service, key.socket.port, key.socket.udp)) return false;
   if (!IsNode(catalog, seen.host)) return seen.host == kNoHost;
   return std::ranges::count(catalog.OwnAddresses(seen.host), key.client.first) > 0 ||
          std::ranges::count(catalog.NodeOf(seen.host)->gateways(), key.client.first.ToString()) > 0;

@@ -57,6 +57,16 @@ TEST(Resolve, ACallFromAnUnlistedAddressNamesThatAddress) {
   EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(span.channels.at(0).service, call.client)));
 }
 
+TEST(Resolve, AListedSourceIsKeptIfItsHostCanLoseIt) {
+  pb::Catalog data = SampleCatalog().data();
+  data.mutable_hosts(0)->add_addresses("10.9.9.1");
+  ChannelRecord call = Call("10.0.0.2", 8000, 0);
+  call.client = At("10.9.9.1");
+  const Batch batch = WithOwners({}, {call});
+  const HostSpan span = ResolveHostSpan(Catalog(data), 0, kSpan, {&batch, 1});
+  EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(span.channels.at(0).service, call.client)));
+}
+
 TEST(Resolve, AContainerThatCallsItsOwnHostNamesItsAddress) {
   ChannelRecord call = Call("10.0.0.1", 8000, 0);
   call.client = At("172.17.0.2");

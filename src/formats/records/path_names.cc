@@ -78,9 +78,9 @@ bool PathNames::IsProbe(const Path& path, const Parties& parties) const {
 
 // A node puts its own address on whatever comes in at a NodePort, so such a client may be anyone.
 bool PathNames::MayBeMasqueraded(const Path& path, const Parties& parties) const {
-  return HasNodePort(catalog_, parties.service, path.server_port, path.udp) &&
-         IsNode(catalog_, parties.client) && !IsPodAddress(catalog_, path.client, host_) &&
-         !IsProbe(path, parties);
+  return IsNode(catalog_, parties.client) && !IsPodAddress(catalog_, path.client, host_) &&
+         !IsProbe(path, parties) &&
+         IsReachedThroughNodes(catalog_, parties.service, path.server_port, path.udp);
 }
 
 std::optional<Owner> PathNames::HolderOfSource(const Path& path) const {

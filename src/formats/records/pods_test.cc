@@ -124,6 +124,24 @@ TEST(Pods, ACallFromAnotherNodeToANodePortsPodMayBeAnyones) {
   EXPECT_EQ(outsiders("10.0.0.1"), 1U);
   EXPECT_EQ(outsiders("10.244.1.1"), 1U);
   EXPECT_EQ(outsiders("10.244.1.5"), 0U);
+
+  pb::Workload& billing = *data.mutable_leases()->mutable_workloads()->rbegin();
+  billing.clear_shared();
+  const auto expose = [&](const char* address) {
+    pb::Workload::Shared& shared = *billing.add_shared();
+    shared.set_address(address);
+    shared.set_port(80);
+    shared.set_target_port(8080);
+    return outsiders("10.0.0.1");
+  };
+  EXPECT_EQ(expose("10.96.0.77"), 0U);
+  EXPECT_EQ(expose("fd00::77"), 0U);
+  EXPECT_EQ(expose("192.0.2.20"), 1U) << "an external address";
+  billing.clear_shared();
+  for (pb::WorkloadInstance& pod : *data.mutable_leases()->mutable_instances()) {
+    if (pod.workload() == billing.name()) pod.add_host_ports()->set_port(9090);
+  }
+  EXPECT_EQ(outsiders("10.0.0.1"), 1U) << "a hostPort";
 }
 
 TEST(Pods, OneThatEndedBeforeItShowedAnAddressIsNamed) {

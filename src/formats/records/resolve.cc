@@ -76,10 +76,12 @@ class SpanBuilder {
     return parties.service == kNoService || parties.client == kNoHost;
   }
 
-  // `parties` names the host, but a firewall sees the address.
+  // `parties` names the host, but a firewall sees the address. A listed one is kept too if the catalog may
+  // drop it and keep the host. The map shows it only while it is unlisted.
   void AddIfUnlistedSource(const Path& path, const Parties& parties) {
     if (parties.service != kNoService && parties.client == result_.host && !path.client.IsLoopback() &&
-        catalog_.IsUnlistedSource(path.client, result_.host))
+        (catalog_.host(result_.host).addresses_size() > 1 ||
+         catalog_.IsUnlistedSource(path.client, result_.host) || catalog_.IsContainers(path.client)))
       result_.unlisted_sources.emplace(parties.service, path.client);
   }
 

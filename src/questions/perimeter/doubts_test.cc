@@ -125,5 +125,29 @@ TEST_F(PerimeterTest, ALineDeniesASeenCallButNoProvedOne) {
   EXPECT_THAT(RulesOf(Perimeter(graph_, request)), HasSubstr("NOT DENIED: the call orders -> ledger"));
 }
 
+TEST_F(PerimeterTest, ADeniedAddressIsCutThoughItsHostHasOthers) {
+  Merge(R"(catalog { hosts { name: "kiosk" addresses: ["10.0.2.1", "10.0.2.2"] } }
+           unexplained { host: "kiosk" to: "ledger" transport: "tcp" }
+           unlisted_sources { host: "kiosk" address: "10.0.2.3" to: "ledger" })");
+  const Names addresses = {"10.0.2.1", "10.0.2.2", "10.0.2.3"};
+  for (const std::string& denied : addresses) {
+    const Request request = {.services = {"ledger"}, .reviewed = {"deny address " + denied + " -> ledger"}};
+    for (const std::string& client : addresses)
+      EXPECT_EQ(Blocks(request, client.c_str(), "10.0.1.1", 5432), client == denied) << client;
+    EXPECT_THAT(RulesOf(Perimeter(graph_, request)), HasSubstr("PARTLY DENIED: the call kiosk -> ledger"));
+  }
+}
+
+TEST_F(PerimeterTest, EveryDenialWithNoEffectIsWarnedOf) {
+  const auto rules = [&](const std::string& client) {
+    return RulesOf(
+        Perimeter(graph_, {.services = {"ledger"}, .reviewed = {"deny " + client + " -> ledger"}}));
+  };
+  for (const char* client : {"host app1", "address 10.0.1.2", "address fd00::/64", "host db1"})
+    EXPECT_THAT(rules(client), HasSubstr("NOT DENIED")) << client;
+  for (const char* client : {"host cron1", "address 192.0.2.9"})
+    EXPECT_THAT(rules(client), testing::Not(HasSubstr("DENIED"))) << client;
+}
+
 }  // namespace
 }  // namespace ripplemap::perimeter

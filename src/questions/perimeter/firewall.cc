@@ -80,7 +80,8 @@ std::string Firewall::ToNftables(const Target& target) const {
 
 AddressSet Firewall::Passed(const Call& call, AddressSet sources) const {
   sources = sources.Within(AddressSet::FamilyOf(call.to.address));
-  if (call.client != kNoHost)
+  const bool to_own_container = call.client == call.server && catalog_.IsContainers(call.to.address);
+  if (call.client != kNoHost && !to_own_container)
     sources = rules_.Passed(marks_[call.client], {call.leaving, call.to}, std::move(sources));
   if (call.server == kNoHost) return sources;
   return rules_.Passed(marks_[call.server], {call.arriving, call.to}, std::move(sources));

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "engine/catalog/transport.h"
+#include "plumbing/base/port.h"
+
 namespace ripplemap::perimeter::nft {
 namespace {
 
@@ -48,17 +51,34 @@ std::set<std::string> AskedAtFirst(const Guards& guards, const Family& family) {
   return flows;
 }
 
-// Answers to admitted clients are not remembered, or a busy server would fill the set.
+// The service's recorded UDP clients that are cut, but for those that it also calls.
+AddressSet CutClients(const Guards& guards, ServiceId id) {
+  AddressSet clients, servers;
+  for (const Unproven& one : guards.perimeter.unproven()) {
+    if (one.cut && one.passage.to == id && one.traffic != nullptr && IsUdp(one.traffic->transport()) &&
+        !one.passage.IsOfPrefix() && !one.in_doubt)
+      clients.Add(SourcesOf(guards.perimeter.graph(), one.passage));
+  }
+  for (const ServiceSocket& server : ServersOf(guards, id)) servers.Add(AddressRange::Of(server.address));
+  return clients.Without(servers);
+}
+
+// Answers to admitted clients are not remembered, or a busy server would fill the set. Nor are those to cut
+// ones: an answer that was pending when the rules were loaded would let all later requests pass as replies.
+// A trial is to find unrecorded clients too, and cuts nobody, so it takes any ephemeral port for a client's.
 std::map<uint16_t, Lines> AskingRules(const Guards& guards) {
   std::map<uint16_t, Lines> by_port;
+  const std::string to_server =
+      guards.target.trial ? fmt::format("udp dport < {} ", kFirstEphemeralPort) : "";
   for (const auto& [id, ports] : guards.udp_ports) {
-    const AddressSet admitted = guards.perimeter.AdmittedTo(id);
+    AddressSet clients = guards.perimeter.AdmittedTo(id);
+    clients.Add(CutClients(guards, id));
     for (const uint16_t port : ports) {
       for (const Family& family : kFamilies) {
         by_port[port].push_back(
             fmt::format("{0} daddr != @inside_{0} {1}update @asked_{0} "
                         "{{ {0} daddr . udp dport . {0} saddr . udp sport }}",
-                        family.match, Among("daddr !=", admitted, family)));
+                        family.match, Among("daddr !=", clients, family) + to_server));
       }
     }
   }

@@ -75,9 +75,7 @@ std::string SendingChains(const Guards& guards, const Selector& selector) {
            BaseChain(guards.target, "postrouting", "postrouting", kAfterSnat, {"jump sending"});
   }
   if (std::ranges::none_of(guards.parts, [](const auto& part) { return part.second.sealed; })) return out;
-  return out + EgressChains(guards, selector) +
-         BaseChain(guards.target, "output", "output", kFilter,
-                   {fmt::format("{} jump leaving", kNewConnection)});
+  return out + EgressChains(guards, selector);
 }
 
 std::string Write(const Guards& guards, const Selector& selector) {
@@ -93,17 +91,21 @@ std::string Write(const Guards& guards, const Selector& selector) {
   for (const ServiceId id : guards.services) body += ServiceChain(guards.perimeter, id);
   body += SocketChain(guards) + SharedChains(guards) + selector.declarations +
           ArrivingChains(guards, selector) + SendingChains(guards, selector);
-  std::string out = Delete("inet", target.TableName());
-  // The rules end their trial. Those of release 0.3 had a second table.
-  if (!target.trial) {
-    out += Delete("inet", Target{.name = target.name, .trial = true}.TableName()) +
-           Delete("bridge", target.TableName() + "_ports");
-  }
-  return out + fmt::format("table inet {} {{\n{}}}\n", target.TableName(), body);
+  return LiftNftables(target) + fmt::format("table inet {} {{\n{}}}\n", target.TableName(), body);
 }
 
 }  // namespace
 }  // namespace nft
+
+std::string LiftNftables(const Target& target) {
+  std::string out = nft::Delete("inet", target.TableName());
+  // The rules end their trial. Those of release 0.3 had a second table.
+  if (!target.trial) {
+    out += nft::Delete("inet", Target{.name = target.name, .trial = true}.TableName()) +
+           nft::Delete("bridge", target.TableName() + "_ports");
+  }
+  return out;
+}
 
 std::string WriteNftables(const Perimeter& perimeter, const Target& target) {
   nft::Guards guards(perimeter, target);

@@ -34,6 +34,9 @@ inline constexpr std::string_view kUnnotedChain = "unnoted";
 // perimeter names. Throws Error if the target's hosts can't share a file.
 std::string WriteNftables(const Perimeter& perimeter, const Target& target);
 
+// A script that deletes the table, if it is there.
+std::string LiftNftables(const Target& target);
+
 // What the hosts' own files do, as one table that tells the hosts apart by marks. To write and read each file
 // would cost the square of the perimeter's size.
 Ruleset ModelOf(const Perimeter& perimeter);

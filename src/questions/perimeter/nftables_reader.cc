@@ -127,6 +127,11 @@ class RuleReader {
     if (in_.Take("iif != lo") || in_.Take("meta priority != fffe:0")) return true;
     if (in_.Take("meta priority fffe:0 meta priority set none")) return true;
     if (in_.Take("fib daddr type broadcast=3")) return On(0);
+    // These pick out a call to the host's own container, which is no egress.
+    if (in_.Take("rt ip nexthop @containers_ip") || in_.Take("rt ip6 nexthop @containers_ip6")) return On(0);
+    if (rule_.ways == 0 && (in_.Take("oif lo") || in_.Take("meta oifkind { * , * }") ||
+                            in_.Take("fib saddr . oif type != local=2")))
+      return true;
     if (in_.Take("iifname *")) return On(kFromContainers);
     if (in_.Take("fib saddr type != local=2")) return On(~Bit(Probe::kFromHost));
     if (in_.Take("fib daddr type local=2")) return On(Bit(Probe::kToHost));

@@ -114,6 +114,11 @@ std::optional<Passage> Passages::PartOf(const Passage& passage) const {
   return !sources.empty() && sources.Without(addresses->second).empty() ? std::optional(part) : std::nullopt;
 }
 
+AddressSet Passages::AddressesFor(const Passage& passage) const {
+  const auto found = addresses_.find(ServerOf(graph_, passage));
+  return found == addresses_.end() ? AddressSet() : found->second;
+}
+
 ReviewedList ReadReviewedList(const query::Graph& graph, const std::vector<std::string>& lines) {
   ReviewedList list;
   std::map<std::string, bool> denying;  // by line

@@ -53,6 +53,8 @@ class Passages {
   const std::set<std::string>& lines() const { return lines_; }
   // The passage, or its host's part of it, if the list has that.
   std::optional<Passage> PartOf(const Passage& passage) const;
+  // Those of the `address` lines for the passage's server.
+  AddressSet AddressesFor(const Passage& passage) const;
 
  private:
   const query::Graph& graph_;

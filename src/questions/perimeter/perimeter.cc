@@ -149,6 +149,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
   if (!request_.pods) AddUnlistedSockets();
   AddUnlistedSources();
+  ApplyDenials();
   AddUnheard();
   AddNeighbours();
   // So that a list that is cut short loses first what the rules don't touch.
@@ -181,7 +182,7 @@ AddressSet Perimeter::AdmittedTo(ServiceId id) const {
   }
   for (const HostId host : callers) admitted.Add(SourcesOf(graph_, {.host = host}));
   for (const auto& unlisted : clients.unlisted) admitted.Add(unlisted.second);
-  return admitted;
+  return clients.denied.empty() ? admitted : admitted.Without(clients.denied);
 }
 
 AddressSet Perimeter::OtherAddressesOf(HostId id) const {
@@ -230,10 +231,6 @@ void Perimeter::AddMember(ServiceId id) {
     if (call.edge == nullptr && !inside_[call.other]) summary_.set_seen_in(summary_.seen_in() + 1);
     if (call.edge == nullptr || IsGone(call)) continue;
     member.clients.services.insert(call.other);
-    if (denied_.PartOf({.from = call.other, .to = id})) {
-      summary_.add_warnings(fmt::format("NOT DENIED: the call {} -> {} is proved, so the rules admit it.",
-                                        call.edge->from(), call.edge->to()));
-    }
     if (inside_[call.other]) continue;
     crossing_.emplace_back("in", call.edge);
     summary_.set_edges_in(summary_.edges_in() + 1);
@@ -388,7 +385,8 @@ void Perimeter::AddUnlistedSources() {
         std::ranges::none_of(graph_.catalog().ServicesOn(host), admitted))
       continue;
     clients.unlisted[host].Add(AddressRange::Of(*address));
-    explained[member->first].Add(AddressRange::Of(*address));
+    if (!denied_.PartOf({.addresses = AddressRange::Of(*address), .to = member->first}))
+      explained[member->first].Add(AddressRange::Of(*address));
   }
   std::erase_if(unproven_, [&](const Unproven& traffic) {
     const auto found = explained.find(traffic.passage.to);
@@ -457,7 +455,7 @@ void Perimeter::AddUnlistedSockets() {
       admitted = !denied_.PartOf(passage) && (!needs_review || allowed_.PartOf(passage));
       if (channel->to_possible_listener) maybe_served_.push_back(passage);
     }
-    if (admitted) unlisted_sockets_[*passage.server].Add(sources);
+    if (admitted) unlisted_sockets_[*passage.server].Add(sources.Without(denied_.AddressesFor(passage)));
     (admitted ? open : closed).insert(query::ServerOf(*channel->traffic));
   }
   for (const std::string& server : open) {

@@ -42,6 +42,7 @@ struct Clients {
       former_hosts;  // from which `services` have called, though the catalog has moved them since
   AddressSet outsiders;
   std::map<HostId, AddressSet> unlisted;  // other addresses from which admitted hosts have called
+  AddressSet denied;                      // addresses of those services and hosts that the list keeps out
 };
 
 // What may be called.
@@ -143,6 +144,13 @@ class Perimeter {
   void AddChannel(const query::Channel& channel);
   void AddUnresolved(const pb::Unresolved& ripple);
   void AddUnlistedSources();
+  void ApplyDenials();
+  // Returns whether the line has its whole effect.
+  bool Deny(const Passage& line, const AddressSet& undeniable);
+  // The addresses that may call a member whatever the list denies.
+  AddressSet Undeniable(ServiceId id) const;
+  // With the unlisted ones that are admitted. The server must be a member.
+  AddressSet AllSourcesOf(const Passage& passage) const;
   void AddUnheard();
   void AddNeighbours();
   void AddUnlistedSockets();

@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "engine/catalog/pods.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap::perimeter {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxLabelValue = 63;
 constexpr std::array kVersionLabels = {"version", "app.kubernetes.io/version", "helm.sh/chart"};
+constexpr std::array kKindsThatRollOut = {"Deployment", "StatefulSet", "DaemonSet", "ReplicaSet"};
 
 // One that `pods` have and `other` don't.
 std::optional<Label> LabelOnlyOf(const Pods& pods, const Pods& other) {
@@ -86,6 +88,11 @@ Pods PodSelectors::Narrowed(ServiceId id, std::string& changing_label) const {
       if (selector.labels.size() > 1) selector.labels.erase(key);
     }
   }
+  if (FixedLabelsOf(id).labels.empty() &&
+      std::ranges::count(kKindsThatRollOut, graph_.catalog().WorkloadOf(id)->kubernetes().kind()) > 0) {
+    for (const auto& label : selector.labels)
+      changing_label += (changing_label.empty() ? "" : " or ") + label.first;
+  }
   for (const ServiceId other : Matching(selector, id)) {
     if (!selector.Match(PodsOf(other))) continue;
     if (const std::optional<Label> fixed = LabelOnlyOf(FixedLabelsOf(other), own)) {
@@ -122,7 +129,8 @@ bool PodSelectors::Select(const std::set<ServiceId>& services, ServiceId id) con
 }
 
 bool PodSelectors::IsCalledThroughNodes(ServiceId id, const Clients& clients) const {
-  return clusters_.RunsInPods(id) && !graph_.catalog().WorkloadOf(id)->shared().empty() &&
+  return clusters_.RunsInPods(id) &&
+         (!graph_.catalog().WorkloadOf(id)->shared().empty() || HasHostPort(graph_.catalog(), id)) &&
          (!clients.outsiders.empty() || !clients.hosts.empty() ||
           !std::ranges::all_of(clients.services, [this](ServiceId caller) { return CanSelect(caller); }));
 }

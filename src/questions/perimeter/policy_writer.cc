@@ -202,6 +202,7 @@ class PolicyWriter {
       }
     }
     for (const HostId host : clients.hosts) addresses.Add(clusters_.OwnAddressesOf(host));
+    addresses = addresses.Without(clients.denied);
     if (selectors_.IsCalledThroughNodes(id, clients)) addresses.Add(selectors_.cluster()->nodes);
     Json peers = PodPeers(pods);
     std::ranges::copy(AddressPeers(WithoutPods(addresses)), std::back_inserter(peers));
@@ -231,6 +232,13 @@ class PolicyWriter {
       if (shared.address().empty() && shared.end_us() == 0)
         ports.push_back(Port(shared.port(), shared.udp()));
     }
+    std::set<std::pair<uint32_t, bool>> host_ports;
+    for (const auto& lease : graph_.catalog().InstancesOf(callee)) {
+      if (!lease->term.open() || !clusters_.RunsInPods(callee)) continue;
+      for (const pb::WorkloadPort& port : lease->data.host_ports())
+        host_ports.emplace(port.port(), port.udp());
+    }
+    for (const auto& [port, udp] : host_ports) ports.push_back(Port(port, udp));
     AddRule("to", AddressPeers(clusters_.OfService(callee)->nodes), ports, rules);
   }
 

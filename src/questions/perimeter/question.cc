@@ -44,6 +44,18 @@ std::string FolderOf(const std::string& host) {
   return folder;
 }
 
+// A host that was renamed is retired too, so its old name's file must not lift the new one's rules.
+std::string FileOf(const Firewall& firewall, Target target) {
+  const Catalog& catalog = firewall.perimeter().graph().catalog();
+  const pb::Catalog::Host& host = catalog.host(target.host);
+  if (!host.retired()) return firewall.ToNftables(target);
+  for (const std::string& address : host.addresses()) {
+    target.host = catalog.FindHost(Address::Parse(address).value_or(Address()));
+    if (target.host != kNoHost) return firewall.ToNftables(target);
+  }
+  return "# This host has left the catalog, so this lifts its rules.\n" + LiftNftables(target);
+}
+
 }  // namespace
 
 pb::Perimeter Answer(const Perimeter& perimeter, const Question& question, size_t limit) {
@@ -103,11 +115,12 @@ Written WriteForEachHost(const query::Graph& graph, const Question& question,
   std::map<HostId, std::string> files;
   for (const std::string& name : question.hosts) files[RequireHost(graph, name)];
   for (HostId host = 0; host < graph.catalog().host_count(); ++host) {
-    if (graph.catalog().host(host).retired()) continue;
+    const pb::Catalog::Host& entry = graph.catalog().host(host);
+    if (entry.retired() && graph.catalog().FindHost(entry.name()) != kNoHost) continue;
     if (perimeter.HostsAMember(host) || exists(path_of(host, false)) || exists(path_of(host, true)))
       files[host];
   }
-  for (auto& [host, text] : files) text = firewall.ToNftables({question.name, host, question.trial});
+  for (auto& [host, text] : files) text = FileOf(firewall, {question.name, host, question.trial});
 
   Written written = {.warnings = WarningsOf(firewall.verdicts())};
   for (const auto& [host, text] : files) {

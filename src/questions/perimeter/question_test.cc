@@ -28,6 +28,21 @@ TEST_F(PerimeterTest, AFolderHasEachHostsFilesAndEmptiesThoseOfAHostThatHasLeft)
   EXPECT_THAT(ReadFile(folder.path() / "edge1/a.nft"), Not(HasSubstr("chain service_")));
 }
 
+TEST_F(PerimeterTest, ARetiredHostsFileLiftsItsRulesUnlessItWasRenamed) {
+  const TemporaryFolder folder;
+  const Question question = {.request = {.services = {"s"}}, .name = "a"};
+  Merge(R"(catalog { hosts { name: "gone" addresses: "10.0.9.8" } hosts { name: "old" addresses: "10.0.9.9" }
+                     services { name: "s" hosts: ["gone", "old"] port: 1 } })");
+  WriteForEachHost(graph_, question, folder.path());
+  Merge(R"(catalog { hosts { name: "gone" addresses: "10.0.9.8" retired: true }
+                     hosts { name: "old" addresses: "10.0.9.9" retired: true }
+                     hosts { name: "new" addresses: "10.0.9.9" } services { name: "s" hosts: "new" port: 1 } })");
+  WriteForEachHost(graph_, question, folder.path());
+  EXPECT_THAT(ReadFile(folder.path() / "gone/a.nft"),
+              testing::AllOf(HasSubstr("delete table inet ripplemap_a\n"), Not(HasSubstr("chain"))));
+  EXPECT_EQ(ReadFile(folder.path() / "old/a.nft"), ReadFile(folder.path() / "new/a.nft"));
+}
+
 TEST_F(PerimeterTest, AHostsNameLeadsToNoOtherFolder) {
   Merge(
       R"(catalog { hosts { name: "../x" addresses: "10.0.9.9" } services { name: "s" hosts: "../x" port: 1 } })");

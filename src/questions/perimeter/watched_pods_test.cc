@@ -135,6 +135,15 @@ TEST_F(WatchedPodsTest, AVersionNarrowsASelectorOnlyIfNothingThatLastsWill) {
   EXPECT_THAT(Rules(), HasSubstr("MAY CUT: only the label version tells the pods of shop/web"));
 }
 
+TEST_F(WatchedPodsTest, ADeploymentWhoseSelectorFixesNoLabelIsWarnedOf) {
+  auto& loose = *Deploy("shop/loose", {}, "10.244.1.7").mutable_kubernetes();
+  loose.set_kind("Deployment");
+  loose.mutable_pod_labels()->insert({{"app", "loose"}, {"commit", "1"}});
+  EXPECT_THAT(Rules(), Not(HasSubstr("MAY CUT")));
+  question_.request.services = {"shop/loose"};
+  EXPECT_THAT(Rules(), HasSubstr("MAY CUT: only the label app or commit"));
+}
+
 TEST_F(WatchedPodsTest, TwoWorkloadsOfOneNameAreNotSelectedByWhatTheyHappenToShare) {
   auto& both = *Deploy("shop/beta", {}, "10.244.1.7").mutable_kubernetes();
   both.set_several_kinds(true);
@@ -149,6 +158,15 @@ TEST_F(WatchedPodsTest, APodMayCallItsCalleeAtANodePort) {
   ExposeApi("", 30080);
   question_.request = {.services = {"shop/web"}, .egress = true};
   EXPECT_THAT(Rules(), HasSubstr("port: 30080"));
+}
+
+TEST_F(WatchedPodsTest, APodMayCallItsCalleeAtAHostPortFromAnyNode) {
+  map_.mutable_catalog()->mutable_leases()->mutable_instances(1)->add_host_ports()->set_port(9090);
+  EXPECT_THAT(Rules(), Not(HasSubstr("ipBlock")));
+  Merge(R"(unexplained { host: "node1" owner: "a NodePort's client" to: "shop/api" transport: "tcp" })");
+  EXPECT_THAT(Rules(), HasSubstr("10.0.0.2/32"));
+  question_.request = {.services = {"shop/web"}, .egress = true};
+  EXPECT_THAT(Rules(), HasSubstr("port: 9090"));
 }
 
 TEST_F(WatchedPodsTest, WorkloadsThatNoLabelPartsAreNamed) {
