@@ -26,7 +26,10 @@ constexpr float kMostNats = 10;
 constexpr uint32_t kUnknownCount = 1 << 30;
 
 constexpr uint8_t kLongestRow = 4;
-constexpr uint8_t kMostBorrowed = 100;
+constexpr uint16_t kMostBorrowed = 100;
+// A lone busy connection earns about one hold a minute, and servers often close one after this many requests.
+constexpr uint16_t kMostBorrowedIfNeverUnasked = 1000;
+constexpr float kQuickest = 6;  // kind of latency, as a log. All that are shorter than a hold are alike
 constexpr float kMemoryOfUsual = 0.9;
 
 }  // namespace
@@ -103,6 +106,7 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
   // A message soon after the watch began may have followed others.
   const bool shown = opening ? static_cast<float>(connection.asked) > kFarLonger * connection.latency
                              : connection.in_row == 0 && connection.by_pauses >= kShownByPauses;
+  connection.seen_opening |= opening && connection.asked > kShortestSilence;
   const Standing standing = shown || IsShownByHolds(connection, now) ? Standing::kAnswer : Standing::kUnshown;
   connection.usual =
       std::lerp(std::log1p(connection.latency), connection.usual, is_first ? 0 : kMemoryOfUsual);
@@ -112,11 +116,14 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
 
 // Few holds fall on one connection, so at first it may rest on those of others that behave like it.
 bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
-  HeldRequests& kind = kinds_[{connection.in_row, static_cast<int>(connection.usual / 2)}];
+  HeldRequests& kind =
+      kinds_[{connection.in_row, static_cast<int>(std::max(connection.usual, kQuickest) / 2)}];
   bool shown = connection.by_holds >= HeldRequests::kShownAt;
   if (!shown && kind.MoveAnswers() && connection.by_holds >= 0) {
-    shown = connection.by_holds > 0 || connection.borrowed < kMostBorrowed;
-    connection.borrowed += connection.borrowed < kMostBorrowed ? 1 : 0;
+    const uint16_t most =
+        connection.seen_opening && connection.by_pauses >= 0 ? kMostBorrowedIfNeverUnasked : kMostBorrowed;
+    shown = connection.by_holds > 0 || connection.borrowed < most;
+    connection.borrowed += connection.borrowed < most ? 1 : 0;
   }
   connection.by_holds = std::clamp(connection.by_holds + kind.Add(connection.asked, now, connection.held_us),
                                    -kMostNats, kMostNats);

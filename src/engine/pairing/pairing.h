@@ -47,11 +47,12 @@ class Pairing {
     uint32_t unanswered = 0;  // the client's messages less the server's, since the last long pause
     uint32_t stretch = 0;     // as of its last message
     uint16_t held_us = 0;     // the open request
-    uint8_t borrowed = 0;     // answers that only other connections' holds have shown
+    uint16_t borrowed = 0;    // answers that only other connections' holds have shown
     uint8_t in_row = 0;       // messages of the client's, each of which followed the server's at once
     bool open = false;        // the client spoke last
     bool opening = false;     // and first
-    bool timed = false;       // no gap in the records has come since `asked`
+    bool seen_opening = false;
+    bool timed = false;  // no gap in the records has come since `asked`
   };
 
   Connection& Find(const Channel& channel, const Message& message, bool is_request);

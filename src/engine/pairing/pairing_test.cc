@@ -87,6 +87,16 @@ TEST_F(Talk, AClosedLoopIsShownOnlyByHolds) {
   }
 }
 
+TEST_F(Talk, APacedClientsNewConnectionsRestOnEarlierHolds) {
+  int requests = 0;
+  Repeat([&](Micros now) {
+    holds_ = now < kSecond;
+    port_ = 1 + requests++ / 1000;
+    return Server(Client(now + 3000) + Between(300, 500));
+  });
+  EXPECT_GT(ShareShown(), 0.9);
+}
+
 TEST_F(Talk, APushIsNoAnswerToAnAcknowledgement) {
   for (const auto& [least, most] : {std::pair{100, 200}, {500, 9000}, {8000, 8500}}) {
     for (const Micros longest_period : {10'200, 200'000}) {
