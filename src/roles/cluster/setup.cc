@@ -74,6 +74,15 @@ void WriteWhole(const fs::path& file, const std::string& content, mode_t mode) {
   fs::rename(partial, file);
 }
 
+// No controller is healthy without etcd's quorum, which may need the members' new configs, nor without
+// another controller to store its second copy. A collector's peers wait for it likewise.
+enum class Turn { kArrivingEtcd, kEtcd, kArriving, kLast };
+
+Turn TurnOf(const pb::Cluster::Node& node, bool arriving) {
+  if (node.role() == "etcd") return arriving ? Turn::kArrivingEtcd : Turn::kEtcd;
+  return arriving ? Turn::kArriving : Turn::kLast;
+}
+
 // The folders that have changed. They are kept in a file until they are taken, so that after a failure the
 // next run lists them too.
 class ChangedFolders {
@@ -83,8 +92,31 @@ class ChangedFolders {
   }
 
   // Before the change.
-  void Add(const fs::path& folder) {
-    const std::string name = folder.parent_path().filename() / folder.filename();
+  void Add(const fs::path& folder) { Append(folder.parent_path().filename() / folder.filename()); }
+  // Before any change, for a node that is new or has another address or site.
+  void AddArrival(const std::string& node) { Append(kArrival + node); }
+
+  // In the order in which to restart them.
+  std::vector<fs::path> Take(const pb::Cluster& cluster) {
+    std::map<fs::path, Turn> turns;
+    for (const pb::Cluster::Node& node : cluster.nodes())
+      turns[NodeConfigFile(cluster_, node.name())] = TurnOf(node, names_.contains(kArrival + node.name()));
+    std::vector<fs::path> folders;
+    for (const std::string& name : names_) {
+      if (fs::exists(cluster_ / name / kConfigName)) folders.push_back(cluster_ / name);
+    }
+    std::ranges::stable_sort(folders, {}, [&](const fs::path& one) {
+      const auto turn = turns.find(one / kConfigName);
+      return turn == turns.end() ? Turn::kLast : turn->second;
+    });
+    fs::remove(file_);
+    return folders;
+  }
+
+ private:
+  static constexpr const char* kArrival = "arriving/";  // no folder has such a name
+
+  void Append(const std::string& name) {
     if (!names_.insert(name).second) return;
     const std::string entry = '\0' + name;
     if (write(OpenFile(file_, O_WRONLY | O_CREAT | O_APPEND).get(), entry.data(), entry.size()) !=
@@ -93,16 +125,6 @@ class ChangedFolders {
     }
   }
 
-  std::vector<fs::path> Take() {
-    std::vector<fs::path> folders;
-    for (const std::string& name : names_) {
-      if (fs::exists(cluster_ / name / kConfigName)) folders.push_back(cluster_ / name);
-    }
-    fs::remove(file_);
-    return folders;
-  }
-
- private:
   const fs::path cluster_;
   const fs::path file_;
   std::set<std::string> names_;
@@ -148,7 +170,8 @@ std::string OwnAddress(const pb::Config& config) {
 
 // What the configs that are already there mean for those to be written.
 struct Inheritance {
-  std::map<std::string, Endpoint> moved_from;         // by node
+  std::set<std::string> arriving;              // the nodes that are new, or have another address or site
+  std::map<std::string, Endpoint> moved_from;  // by node
   std::map<std::string, uint32_t> retention_minutes;  // the longest, by site
 };
 
@@ -162,8 +185,12 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
   Inheritance inheritance;
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     const fs::path file = NodeConfigFile(folder, node.name());
-    if (!fs::exists(file)) continue;
+    if (!fs::exists(file)) {
+      inheritance.arriving.insert(node.name());
+      continue;
+    }
     const pb::Config before = ReadExisting(file);
+    if (before.site() != node.site()) inheritance.arriving.insert(node.name());
     if (before.has_collector()) {
       uint32_t& longest = inheritance.retention_minutes[before.site()];
       longest = std::max(longest, RetentionMinutes(before.collector()));
@@ -178,28 +205,9 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
     if (!moving.contains(node.name()))
       throw Error("{0} was at {1}: to move it, add `--move {0}`", node.name(), OwnAddress(before));
     inheritance.moved_from[node.name()] = *old;
+    inheritance.arriving.insert(node.name());
   }
   return inheritance;
-}
-
-// No controller is healthy without etcd's quorum, which may need the members' new configs, nor without
-// another controller to store its second copy. A collector's peers wait for it likewise.
-enum class Turn { kArrivingEtcd, kEtcd, kArriving, kLast };
-
-// The nodes to restart before the others, by their config files.
-std::map<fs::path, Turn> EarlyTurns(const pb::Cluster& cluster, const fs::path& folder,
-                                    const Inheritance& inheritance) {
-  std::map<fs::path, Turn> turns;
-  for (const pb::Cluster::Node& node : cluster.nodes()) {
-    const fs::path file = NodeConfigFile(folder, node.name());
-    const bool arriving = !fs::exists(file) || inheritance.moved_from.contains(node.name());
-    if (node.role() == "etcd") {
-      turns[file] = arriving ? Turn::kArrivingEtcd : Turn::kEtcd;
-    } else if (arriving) {
-      turns[file] = Turn::kArriving;
-    }
-  }
-  return turns;
 }
 
 class ClusterWriter {
@@ -212,6 +220,10 @@ class ClusterWriter {
         authority_(OpenAuthority(secrets_, "ripplemap")),
         etcd_authority_(OpenAuthority(secrets_, "ripplemap-etcd")),
         cluster_id_(OpenClusterId(folder, authority_)) {}
+
+  void NoteArrivals(const Inheritance& inheritance) {
+    for (const std::string& node : inheritance.arriving) changed_.AddArrival(node);
+  }
 
   void WriteNode(const pb::Cluster::Node& node, const Inheritance& inheritance) {
     pb::Config config = Begin(NodeConfigFile(folder_, node.name()), NewNodeConfig(cluster_, node));
@@ -268,7 +280,7 @@ class ClusterWriter {
     Finish(config);
   }
 
-  std::vector<fs::path> TakeChanged() { return changed_.Take(); }
+  std::vector<fs::path> TakeChanged() { return changed_.Take(cluster_); }
 
  private:
   // Moves on to the file's folder. Returns the file's config if it exists, or else `fresh`.
@@ -359,12 +371,12 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   CompleteCluster(cluster, catalog);
   for (const pb::Catalog::Host& host : catalog.hosts()) AgentConfigFile(folder, host.name());
   const Inheritance inheritance = ReadInheritance(cluster, folder, moving);
-  const std::map<fs::path, Turn> turns = EarlyTurns(cluster, folder, inheritance);
 
   CreatePrivateFolder(folder / "authority");
   const Descriptor lock = LockFolder(folder / "authority");
   const std::string catalog_text = FormatCatalog(catalog, CatalogFormat::kJson);
   ClusterWriter writer(cluster, catalog_text, folder);
+  writer.NoteArrivals(inheritance);
   for (const pb::Cluster::Node& node : cluster.nodes()) writer.WriteNode(node, inheritance);
   for (const pb::Catalog::Host& host : catalog.hosts()) {
     if (!host.retired()) writer.WriteAgent(host);
@@ -373,12 +385,7 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   writer.WriteClient(Role::kOperator);
   WriteFileDurably(CatalogCopy(folder), catalog_text);
   WriteFileDurably(ClusterFile(folder), ToYaml(cluster));
-  std::vector<fs::path> changed = writer.TakeChanged();
-  std::ranges::stable_sort(changed, {}, [&](const fs::path& one) {
-    const auto turn = turns.find(one / kConfigName);
-    return turn == turns.end() ? Turn::kLast : turn->second;
-  });
-  return changed;
+  return writer.TakeChanged();
 }
 
 void DiscardKeys(const fs::path& folder, const std::string& name) {

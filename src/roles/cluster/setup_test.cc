@@ -325,5 +325,22 @@ TEST_F(ClusterFolder, ABadDescriptionWritesNothing) {
   EXPECT_TRUE(fs::is_empty(folder_.path()));
 }
 
+TEST_F(ClusterFolder, ListsACollectorFirstThatChangesOnlyItsSite) {
+  Write();
+  cluster_.mutable_nodes(4)->set_site("west");
+  EXPECT_EQ(Write().front().filename(), "collector-2");
+}
+
+TEST_F(ClusterFolder, ListsANewCollectorFirstAfterAFailedRun) {
+  Write();
+  Add("collector", "west", "10.0.1.8");
+  fs::remove(CatalogCopy(folder_.path()));
+  fs::create_directory(CatalogCopy(folder_.path()));
+  EXPECT_ANY_THROW(Write());
+  fs::remove(CatalogCopy(folder_.path()));
+  EXPECT_EQ(Write().front().filename(), "collector-6");
+  EXPECT_THAT(Write(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace ripplemap
