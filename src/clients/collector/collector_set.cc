@@ -26,6 +26,12 @@ std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, con
          .channel = Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience),
          .machine = MachineOf(peer)});
   }
+  for (auto& [site, links] : sites) {
+    std::vector<std::string> names;
+    for (const CollectorLink& link : links) names.push_back(link.name);
+    const SiteBadge badge(site, names);
+    for (CollectorLink& link : links) link.badge = badge;
+  }
   return sites;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "clients/collector/site_badge.h"
 #include "plumbing/base/time.h"
 #include "plumbing/pki/identity.h"
 #include "proto/config.pb.h"
@@ -19,6 +20,7 @@ struct CollectorLink {
   std::shared_ptr<grpc::Channel> channel;
   std::string machine;        // as the config gives it
   Micros patience = kSecond;  // a reader or a controller waits this long for an answer
+  SiteBadge badge;            // to show in every call
 };
 
 // All the collectors of one site, in any order.

@@ -42,6 +42,7 @@ Fleet::Fleet(CollectorSet collectors) {
     Member& member = members_.emplace_back();
     member.name = std::move(link.name);
     member.machine = std::move(link.machine);
+    member.badge = std::move(link.badge);
     member.patience = link.patience;
     member.stub = pb::Collector::NewStub(link.channel);
   }
@@ -87,6 +88,7 @@ Fleet::Answer<std::vector<std::string>> Fleet::ReadFrom(size_t position, const p
                                                         Micros timeout) {
   for (const pb::Piece& piece : request.pieces()) timeout += piece.batches_size() * kReadTimeoutPerBatch;
   const auto context = Within(timeout);
+  members_[position].badge.Show(*context);
   const auto reader = members_[position].stub->Read(context.get(), request);
   std::vector<std::string> batches;
   for (pb::ReadReply reply; reader->Read(&reply);) {

@@ -53,6 +53,7 @@ class Fleet {
     std::string name;
     std::string machine;
     std::unique_ptr<pb::Collector::Stub> stub;
+    SiteBadge badge;
     Micros patience = 0;
     std::atomic<bool> silent = false;
   };
@@ -97,6 +98,7 @@ std::vector<Fleet::Answer<Reply>> Fleet::AskAll(Method<Request, Reply> method, c
     auto* call = new CallFor<Reply>;
     call->position = i;
     call->context = Within(members_[i].patience);
+    members_[i].badge.Show(*call->context);
     call->reader =
         (*members_[i].stub.*method)(call->context.get(), request, awaited[i] ? &queue : &stragglers_);
     call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call));

@@ -201,7 +201,7 @@ class SiteQuery {
   Listing ListPatiently(SpanId first, SpanId end, const std::optional<std::vector<std::string>>& hosts = {}) {
     try {
       Listing listing = client_->List(first, end, hosts);
-      if (!BecomesPatient(listing.unreachable, listing.catching_up)) return listing;
+      if (!BecomesPatient(listing)) return listing;
     } catch (const Error&) {
       if (!BecomesPatient()) throw;
     }
@@ -221,26 +221,26 @@ class SiteQuery {
   }
 
   void Check(const Listing& listing, const std::vector<SpanId>& lost) {
-    CheckWhole(listing.unreachable, listing.catching_up);
+    CheckWhole(listing);
     if (!lost.empty()) {
       Doubt(fmt::format("records are missing: site {} has lost some that it stored between {} and {}", site_,
                         TimeOf(lost.front()), TimeOf(lost.back() + 1)));
     }
   }
 
-  // The names of the collectors that are out of reach, or else of those that are catching up.
-  std::vector<std::string> Absent(bool unreachable) const {
-    std::vector<std::string> names;
+  // A listing of no span, which tells who is absent.
+  Listing RollCall() const {
+    Listing listing;
     for (const CollectorStatus& collector : collectors_) {
-      if (!collector.state.caught_up() && collector.error.empty() != unreachable)
-        names.push_back(collector.name);
+      if (!collector.state.caught_up())
+        (collector.error.empty() ? listing.catching_up : listing.unreachable).push_back(collector.name);
     }
-    return names;
+    return listing;
   }
 
   std::pair<SpanId, SpanId> SpansToRead(SpanId margin) {
-    if (BecomesPatient(Absent(true), Absent(false))) collectors_ = client_->Collectors();
-    CheckWhole(Absent(true), Absent(false));
+    if (BecomesPatient(RollCall())) collectors_ = client_->Collectors();
+    CheckWhole(RollCall());
     SpanId first = kMaxSpan;
     SpanId end = 0;
     for (const CollectorStatus& collector : collectors_) {
@@ -253,20 +253,9 @@ class SiteQuery {
     return {std::max(first, SpanOf(query_.from) - margin), std::min(end, SpanOf(query_.until) + 1 + margin)};
   }
 
-  bool LacksTwoMachines(const std::vector<std::string>& unreachable,
-                        const std::vector<std::string>& catching_up) const {
-    const auto absent = [&](const CollectorStatus& collector) {
-      return std::ranges::count(unreachable, collector.name) +
-                 std::ranges::count(catching_up, collector.name) >
-             0;
-    };
-    return CountMachines(collectors_, absent) >= 2;
-  }
-
   // Returns whether to ask again.
-  bool BecomesPatient(const std::vector<std::string>& unreachable,
-                      const std::vector<std::string>& catching_up) {
-    return !unreachable.empty() && LacksTwoMachines(unreachable, catching_up) && BecomesPatient();
+  bool BecomesPatient(const Listing& listing) {
+    return !listing.unreachable.empty() && MayLackBatches(collectors_, listing.Absent()) && BecomesPatient();
   }
 
   bool BecomesPatient() {
@@ -276,12 +265,12 @@ class SiteQuery {
     return true;
   }
 
-  void CheckWhole(const std::vector<std::string>& unreachable, const std::vector<std::string>& catching_up) {
-    if (!LacksTwoMachines(unreachable, catching_up)) return;
+  void CheckWhole(const Listing& listing) {
+    if (!MayLackBatches(collectors_, listing.Absent())) return;
     const auto failed = std::ranges::find_if(collectors_, [](const auto& one) { return !one.error.empty(); });
     Doubt(
         fmt::format("records may be missing: collectors out of reach: [{}]; catching up: [{}]{}",
-                    fmt::join(unreachable, ", "), fmt::join(catching_up, ", "),
+                    fmt::join(listing.unreachable, ", "), fmt::join(listing.catching_up, ", "),
                     failed == collectors_.end() ? "" : fmt::format("; {}: {}", failed->name, failed->error)));
   }
 

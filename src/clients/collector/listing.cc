@@ -71,7 +71,16 @@ SpanState HostSpanCopies::state() const {
   return SpanState::kComplete;
 }
 
+std::set<std::string> Listing::Absent() const {
+  std::set<std::string> names(unreachable.begin(), unreachable.end());
+  names.insert(catching_up.begin(), catching_up.end());
+  return names;
+}
+
 void Listing::Merge(size_t position, const pb::Inventory& inventory) {
+  if (inventory.caught_up())
+    written_off.insert(inventory.written_off().begin(), inventory.written_off().end());
+  doubted_end_span = std::max(doubted_end_span, inventory.doubted_end_span());
   first_kept_span = std::max(first_kept_span, inventory.first_kept_span());
   next_span = std::min(next_span, inventory.next_span());
   for (const auto& [span, count] : inventory.site_batches())

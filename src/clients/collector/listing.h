@@ -54,16 +54,19 @@ struct HostSpanCopies {
 struct Listing {
   std::map<std::pair<SpanId, std::string>, HostSpanCopies> host_spans;  // by span, then host name
   std::vector<std::string> unreachable;                                 // collectors, by name
-  size_t unreachable_machines = 0;                                      // of theirs, by the config
   std::vector<std::string> catching_up;
+  std::set<std::string> written_off;  // by collectors that have caught up
+  bool may_lack_batches = true;       // as MayLackBatches says, so that a batch's absence proves nothing
+  bool worth_waiting = true;          // that is so even without those that are written off
   std::map<SpanId, uint32_t> site_batches;  // the most that any collector knows the site to have stored
   std::map<SpanId, uint32_t> seals;         // copies on all collectors, even of hosts that were not asked for
   SpanId first_kept_span = 0;               // earlier ones have expired
+  SpanId doubted_end_span = 0;              // as in pb::LedgerFile
   SpanId next_span = kMaxSpan;              // no later listing finds anything before it
   std::set<SpanId> changed_minutes;         // as in pb::Inventory
 
-  // Whether both copies of some batch may be out of reach, so that its absence proves nothing.
-  bool MayLackBatches() const { return unreachable_machines > 1; }
+  // The collectors that are out of reach or catching up.
+  std::set<std::string> Absent() const;
 
   // Adds what the collector at `position` holds.
   void Merge(size_t position, const pb::Inventory& inventory);

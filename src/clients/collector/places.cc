@@ -1,6 +1,7 @@
 #include "clients/collector/places.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <map>
@@ -12,8 +13,26 @@
 namespace ripplemap {
 namespace {
 
+constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
+
 bool ShareMachine(const NodePlace& a, const NodePlace& b) {
   return a.machine == b.machine || (!a.kernel.empty() && a.kernel == b.kernel);
+}
+
+// The file that is mounted over the kernel's boot ID, or "".
+std::string MountedBootId(const std::filesystem::path& proc) {
+  std::string file;
+  const std::vector<std::string> mounts = absl::StrSplit(ReadFile(proc / "self/mountinfo"), '\n');
+  for (const std::string& mount : mounts) {
+    const std::vector<std::string> fields = absl::StrSplit(mount, ' ');
+    if (fields.size() > 4 && fields[4] == kBootId) file = fields[3];
+  }
+  return file;
+}
+
+// A container's manager draws a boot ID at each start, and hides or deletes its file.
+bool IsDrawnByAManager(const std::filesystem::path& file) {
+  return file.native().ends_with("//deleted") || file.filename().native().starts_with('.');
 }
 
 }  // namespace
@@ -25,17 +44,16 @@ std::string MachineOf(const pb::Peer& peer) {
 
 NodePlace OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name) {
   const auto self = std::ranges::find(peers, name, &pb::Peer::name);
-  return {.machine = self == peers.end() ? name : MachineOf(*self),
-          .kernel = ReadFile("/proc/sys/kernel/random/boot_id")};
+  return {.machine = self == peers.end() ? name : MachineOf(*self), .kernel = ReadFile(kBootId)};
 }
 
 bool MayShareAHost(const google::protobuf::RepeatedPtrField<pb::Peer>& peers,
                    const std::filesystem::path& proc) {
+  if (std::ranges::count(peers, "", &pb::Peer::machine) == 0) return false;
+  if (const std::string file = MountedBootId(proc); !file.empty()) return IsDrawnByAManager(file);
   // Only x86 lists `flags`, and only there does a guest have to be told that it is one.
   const std::string cpus = ReadFile(proc / "cpuinfo");
-  const bool is_physical = absl::StrContains(cpus, "flags\t") && !absl::StrContains(cpus, " hypervisor");
-  return std::ranges::count(peers, "", &pb::Peer::machine) > 0 && !is_physical &&
-         !absl::StrContains(ReadFile(proc / "self/mountinfo"), " /proc/sys/kernel/random/boot_id ");
+  return !absl::StrContains(cpus, "flags\t") || absl::StrContains(cpus, " hypervisor");
 }
 
 std::vector<size_t> NumberMachines(std::span<const NodePlace> places) {

@@ -21,9 +21,9 @@ std::string MachineOf(const pb::Peer& peer);
 // That of this process, which is the node `name` among `peers`.
 NodePlace OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name);
 
-// Whether this process may run in a virtual machine, which can't see its host, and `peers` don't all name
-// their machines. Another kernel among them may then be on the same host. A boot ID that was mounted over the
-// kernel's counts as a name.
+// Whether this process may run in a virtual machine or a container with a boot ID of its own, and `peers`
+// don't all name their machines. Another boot ID among them may then be on the same host. One that the
+// operator has mounted over the kernel's counts as a name.
 bool MayShareAHost(const google::protobuf::RepeatedPtrField<pb::Peer>& peers,
                    const std::filesystem::path& proc = "/proc");
 

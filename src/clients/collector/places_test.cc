@@ -51,5 +51,23 @@ TEST(MayShareAHost, UnlessItIsSureToBePhysicalOrItsPeersAreAllNamed) {
   EXPECT_FALSE(MayShareAHost(peers, proc.path()));
 }
 
+TEST(MayShareAHost, InAContainerWhoseManagerDrewItsBootId) {
+  const TemporaryFolder proc;
+  std::filesystem::create_directory(proc.path() / "self");
+  WriteFile(proc.path() / "cpuinfo", "flags\t: fpu\n");
+  google::protobuf::RepeatedPtrField<pb::Peer> peers;
+  peers.Add();
+  const auto with = [&](const std::string& file) {
+    WriteFile(proc.path() / "self/mountinfo",
+              "9 1 0:5 " + file + " /proc/sys/kernel/random/boot_id ro - tmpfs tmpfs rw\n");
+    return MayShareAHost(peers, proc.path());
+  };
+  EXPECT_TRUE(with("/.#proc-sys-kernel-random-boot-id1f//deleted"));
+  EXPECT_TRUE(with("/.lxc-boot-id"));
+  EXPECT_FALSE(with("/etc/rack-1"));
+  peers[0].set_machine("rack-1");
+  EXPECT_FALSE(with("/.lxc-boot-id"));
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -14,11 +14,11 @@ ReportStream::ReportStream(EventLoop& loop, Handlers handlers)
       answered_sent_at_(SystemClock().Steady()),
       owed_since_(answered_sent_at_) {}
 
-std::shared_ptr<ReportStream> ReportStream::Open(EventLoop& loop,
-                                                 const std::shared_ptr<grpc::Channel>& channel,
+std::shared_ptr<ReportStream> ReportStream::Open(EventLoop& loop, const CollectorLink& collector,
                                                  Handlers handlers) {
   auto stream = std::make_shared<ReportStream>(loop, std::move(handlers));
-  stream->stub_ = pb::Collector::NewStub(channel);
+  stream->stub_ = pb::Collector::NewStub(collector.channel);
+  collector.badge.Show(stream->context_);
   stream->call_ = stream->stub_->PrepareAsyncReport(&stream->context_, loop.queue());
   stream->call_->StartCall(loop.Tag([stream](bool ok) {
     if (!ok) return stream->Finish();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "clients/collector/collector_set.h"
 #include "clients/collector/event_loop.h"
 #include "plumbing/base/time.h"
 #include "proto/collector.grpc.pb.h"
@@ -27,7 +28,7 @@ class ReportStream : public std::enable_shared_from_this<ReportStream> {
     std::function<void(const std::string& why)> on_end;
   };
 
-  static std::shared_ptr<ReportStream> Open(EventLoop& loop, const std::shared_ptr<grpc::Channel>& channel,
+  static std::shared_ptr<ReportStream> Open(EventLoop& loop, const CollectorLink& collector,
                                             Handlers handlers);
   ReportStream(EventLoop& loop, Handlers handlers);
 

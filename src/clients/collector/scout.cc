@@ -7,8 +7,8 @@
 
 namespace ripplemap {
 
-void Scout::Ask(const std::shared_ptr<grpc::Channel>& collector, pb::AgentMessage heartbeat, Tell tell) {
-  if (waiting() || collector != collector_) Close();
+void Scout::Ask(const CollectorLink& collector, pb::AgentMessage heartbeat, Tell tell) {
+  if (waiting() || collector.channel != collector_) Close();
   unsent_ = std::move(heartbeat);
   tell_ = std::move(tell);
   asked_at_ = SystemClock().Steady();
@@ -24,7 +24,7 @@ void Scout::Ask(const std::shared_ptr<grpc::Channel>& collector, pb::AgentMessag
     stream_.reset();
     Finish(std::nullopt);
   };
-  collector_ = collector;
+  collector_ = collector.channel;
   stream_ = ReportStream::Open(loop_, collector, {[this] { Send(); }, on_message, on_end});
 }
 

@@ -23,7 +23,7 @@ class Scout {
   explicit Scout(EventLoop& loop) : loop_(loop) {}
 
   // Gives up any question that is open. Asking the same collector again costs it no new stream.
-  void Ask(const std::shared_ptr<grpc::Channel>& collector, pb::AgentMessage heartbeat, Tell tell);
+  void Ask(const CollectorLink& collector, pb::AgentMessage heartbeat, Tell tell);
   bool waiting() const { return tell_ != nullptr; }
   void Close();
 

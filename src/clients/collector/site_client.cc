@@ -29,8 +29,8 @@ pb::ReplyTrialsRequest RequestFor(const Catalog& catalog, SpanId span, std::span
   return request;
 }
 
-// All of them, or none.
-std::vector<ReplyRecord> RepliesOf(const pb::ReplyTrials::Server& server, SpanId span) {
+// Nothing if any is damaged, since which table a trial is in can depend on its coin.
+std::optional<std::vector<ReplyRecord>> RepliesOf(const pb::ReplyTrials::Server& server, SpanId span) {
   std::vector<ReplyRecord> replies;
   try {
     for (const pb::ReplyTrials::Table& table : server.tables()) {
@@ -40,7 +40,7 @@ std::vector<ReplyRecord> RepliesOf(const pb::ReplyTrials::Server& server, SpanId
     }
   } catch (const Error& error) {
     LogWarning("reply trials can't be decoded", {{"host", server.host()}, {"cause", error.what()}});
-    replies.clear();
+    return std::nullopt;
   }
   return replies;
 }
@@ -82,6 +82,10 @@ size_t CountMachines(std::span<const CollectorStatus> site,
   return machines.size();
 }
 
+bool MayLackBatches(std::span<const CollectorStatus> site, const std::set<std::string>& absent) {
+  return CountMachines(site, [&](const CollectorStatus& one) { return absent.contains(one.name); }) > 1;
+}
+
 SiteClient::SiteClient(CollectorSet collectors) : fleet_(std::make_unique<Fleet>(std::move(collectors))) {}
 
 SiteClient::~SiteClient() = default;
@@ -96,6 +100,7 @@ Listing SiteClient::List(SpanId first, SpanId end, const std::optional<std::vect
 
 Listing SiteClient::ListChanges(Micros within) {
   pb::ListRequest request;
+  request.mutable_only();
   request.set_changed_within_us(within);
   return List(request);
 }
@@ -105,9 +110,9 @@ Listing SiteClient::List(const pb::ListRequest& request) {
   Listing listing;
   std::vector<CollectorStatus> site(answers.size());
   for (size_t i = 0; i < answers.size(); ++i) {
+    site[i].name = fleet_->name(i);
     site[i].place.machine = fleet_->machine(i);
     if (!answers[i].status.ok()) {
-      site[i].error = "out of reach";
       listing.unreachable.push_back(fleet_->name(i));
       continue;
     }
@@ -118,7 +123,10 @@ Listing SiteClient::List(const pb::ListRequest& request) {
     if (answers.empty()) throw Error("the site has no collectors");
     throw Error("no collector answers; {}: {}", fleet_->name(0), answers[0].status.error_message());
   }
-  listing.unreachable_machines = CountMachines(site, [](const auto& one) { return !one.error.empty(); });
+  std::set<std::string> absent = listing.Absent();
+  listing.may_lack_batches = MayLackBatches(site, absent);
+  for (const std::string& name : listing.written_off) absent.erase(name);
+  listing.worth_waiting = MayLackBatches(site, absent);
   return listing;
 }
 
@@ -153,19 +161,23 @@ HostSpan SiteClient::ReadRecorded(const Listing& listing, const Catalog& catalog
 ReplyTrialsByClient SiteClient::ReadReplyTrials(const Catalog& catalog, SpanId span,
                                                 std::span<const HostId> clients) {
   const auto answers = fleet_->AskAll(&Stub::AsyncReadReplyTrials, RequestFor(catalog, span, clients));
-  // One copy of each, and in an order that doesn't depend on who answered.
-  std::map<std::pair<HostId, uint64_t>, const pb::ReplyTrials::Server*> servers;
+  // One sound copy of each, and in an order that doesn't depend on who answered.
+  std::map<std::pair<HostId, uint64_t>, std::vector<const pb::ReplyTrials::Server*>> servers;
   for (const auto& answer : answers) {
     if (!answer.status.ok()) continue;
     for (const pb::ReplyTrials::Server& server : answer.reply.servers()) {
       const HostId host = catalog.FindHost(server.host());
-      if (host != kNoHost) servers.try_emplace({host, server.boot()}, &server);
+      if (host != kNoHost) servers[{host, server.boot()}].push_back(&server);
     }
   }
   ReplyTrialsByClient trials;
-  for (const auto& [piece, server] : servers) {
-    ResolveReplies(catalog, piece.first, static_cast<Sensor>(server->sensor()), RepliesOf(*server, span),
-                   trials);
+  for (const auto& [piece, copies] : servers) {
+    for (const pb::ReplyTrials::Server* copy : copies) {
+      const std::optional<std::vector<ReplyRecord>> replies = RepliesOf(*copy, span);
+      if (!replies) continue;
+      ResolveReplies(catalog, piece.first, static_cast<Sensor>(copy->sensor()), *replies, trials);
+      break;
+    }
   }
   return trials;
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,6 +32,9 @@ struct CollectorStatus {
 // On how many machines are those of a site's collectors that `counts` accepts.
 size_t CountMachines(std::span<const CollectorStatus> site,
                      const std::function<bool(const CollectorStatus&)>& counts);
+
+// Whether both copies of some batch may be on the `absent` collectors of a site.
+bool MayLackBatches(std::span<const CollectorStatus> site, const std::set<std::string>& absent);
 
 // One site's collectors, as detectors, controllers and operators use them. Thread-safe. Every call blocks,
 // asks the collectors in parallel, and gives up on a silent one after its link's patience. Once a collector

@@ -38,13 +38,16 @@ SiteSums SumSite(const CollectorSet& collectors, std::set<size_t> absent, SpanRu
   while (absent.size() < collectors.size()) {
     std::vector<pb::Holdings> holdings(collectors.size());
     if (!ask([&](size_t i, auto& stub) {
-          return stub.Survey(Within(kSurveyTimeout).get(), request, &holdings[i]);
+          const auto context = Within(kSurveyTimeout);
+          collectors[i].badge.Show(*context);
+          return stub.Survey(context.get(), request, &holdings[i]);
         }))
       continue;
     SiteSums site = {.plan = PlanSums(holdings)};
     std::vector<pb::SumReply> replies(collectors.size());
     const auto sum = [&](size_t i, pb::Sums::Stub& stub) {
       const auto context = Within(kSumTimeout);
+      collectors[i].badge.Show(*context);
       const auto reader = stub.Sum(context.get(), site.plan.requests[i]);
       for (pb::SumReply part; reader->Read(&part);) replies[i].MergeFrom(part);
       return reader->Finish();
@@ -84,6 +87,7 @@ std::map<PieceId, std::vector<Batch>> ReadSifted(const CollectorSet& collectors,
       socket.set_port(to.port);
     }
     const auto context = Within(kSiftTimeout);
+    collectors[position].badge.Show(*context);
     const auto reader = pb::Collector::NewStub(collectors[position].channel)->Read(context.get(), request);
     for (pb::ReadReply reply; reader->Read(&reply);) {
       for (const std::string& bytes : reply.batches()) {

@@ -124,7 +124,7 @@ class Uplink::Sender {
     offered_plan_.reset();
     look_ahead_at_ = Now() + absl::Uniform<Micros>(absl::BitGen(), kSecond, kLookAheadInterval);
     stream_ = ReportStream::Open(
-        loop, ranked_[rank_].channel,
+        loop, ranked_[rank_],
         {.on_writable = [this] { Pump(); },
          .on_message = [this](auto& message, auto receipt) { OnMessage(message, receipt); },
          .on_end = [this](const std::string& why) { MoveOn(why); }});
@@ -149,12 +149,11 @@ class Uplink::Sender {
     const bool seeks_plan = lacks_plan && has_had_leader_ && ranked_.size() > 1;
     const size_t rank = seeks_plan ? (rank_ + 1 + sought_++ % (ranked_.size() - 1)) % ranked_.size() : 0;
     if (rank == rank_) return;
-    scout_.Ask(
-        ranked_[rank].channel, Heartbeat(), [this, rank, lacks_plan](std::optional<Scout::Answer> answer) {
-          if (answer && answer->delay < kPromptAnswer && (answer->has_plan || (lacks_plan && rank == 0)))
-            move_to_ = rank;
-          scout_.Close();
-        });
+    scout_.Ask(ranked_[rank], Heartbeat(), [this, rank, lacks_plan](std::optional<Scout::Answer> answer) {
+      if (answer && answer->delay < kPromptAnswer && (answer->has_plan || (lacks_plan && rank == 0)))
+        move_to_ = rank;
+      scout_.Close();
+    });
   }
 
   // Leaving means sending the batches again, which would add to an overload. So it is only for a collector
@@ -166,7 +165,7 @@ class Uplink::Sender {
     const size_t rank = (rank_ + 1 + passed_over_ % std::max<size_t>(ranked_.size() - 1, 1)) % ranked_.size();
     scouted_at_ = Now();
     scout_at_ = scouted_at_ + kScoutPatience;
-    scout_.Ask(ranked_[rank].channel, Heartbeat(), [this, rank](std::optional<Scout::Answer> answer) {
+    scout_.Ask(ranked_[rank], Heartbeat(), [this, rank](std::optional<Scout::Answer> answer) {
       const Micros silence = stream_->Silence(Now());
       const Micros too_soon_by = answer ? 2 * answer->delay - silence : 0;
       if (answer &&

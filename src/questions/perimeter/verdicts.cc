@@ -22,7 +22,7 @@ Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, const std::se
   if (const pb::Map& map = perimeter.graph().map(); map.has_unread_since()) {
     warnings_.push_back(fmt::format(
         "JUST RESTORED: the map may lack clients that first called after {}, and the rules would cut "
-        "them. Their records are being read again, so wait for a version without this warning.",
+        "them. Wait for a version without this warning. That takes up to a day if their records are gone.",
         google::protobuf::util::TimeUtil::ToString(map.unread_since())));
   }
   const auto judge = [&](const Unproven& traffic) {
@@ -92,7 +92,8 @@ void Verdicts::RequireDecided() const {
   if (map.has_unread_since() && std::ranges::count(perimeter_.request().doubts.denied, kUnread) == 0) {
     throw Undecided(
         "no rules are written from a map that was just restored, since it may lack clients that first called "
-        "after {}. Wait until their records have been read again, or cut them with --deny-doubts {}",
+        "after {}. Wait until their records have been read again, or for up to a day if some are gone. Or "
+        "cut them with --deny-doubts {}",
         google::protobuf::util::TimeUtil::ToString(map.unread_since()), kUnread);
   }
   const size_t count = Count(Verdict::kUndecided);

@@ -79,6 +79,7 @@ class Detecting : public testing::Test {
       for (const pb::DividedReport& report : leader_->TakeReports()) {
         if (report.ends_past()) {
           unread_pasts_.erase(report.host());
+          past_bounds_ = {report.first_kept_span(), report.first_held_span()};
         } else if (report.swept_at_us() > 0) {
           swept_at_.Note({report.host(), report.swept_site(), report.swept_at_us()});
         } else {
@@ -112,6 +113,7 @@ class Detecting : public testing::Test {
   bool leader_up_ = true;
   std::map<std::string, Detector> detectors_;
   std::array<std::vector<SpanId>, 2> counted_, saved_, late_;
+  PastBounds past_bounds_;
   std::set<SpanId> retracted_;
   std::set<SpanId> doubted_;  // for their names
   std::set<HostId> unread_pasts_, saved_unread_pasts_ = {0, 1};

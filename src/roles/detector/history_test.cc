@@ -106,5 +106,22 @@ TEST_F(Detecting, ADeadAgentsUnsealedSpanIsReadThoughAllHaveForgottenIt) {
   EXPECT_THAT(late_[0], testing::Contains(2));
 }
 
+TEST_F(Detecting, APastStaysUnreadWhileOneCollectorIsDownAndAnotherRefills) {
+  site("west").unreachable = {"c1"};
+  site("west").catching_up = {"c2"};
+  RunThrough(100);
+  EXPECT_THAT(unread_pasts_, ElementsAre(0, 1));
+  site("west").catching_up.clear();
+  RunThrough(130);
+  EXPECT_THAT(unread_pasts_, ElementsAre());
+}
+
+TEST_F(Detecting, TheLeaderLearnsHowMuchOfAPastHadExpiredInAnySite) {
+  site("east").first_kept = kStart - 24;
+  RunThrough(30);
+  EXPECT_EQ(past_bounds_.first_kept, kStart - 24);
+  EXPECT_GT(past_bounds_.first_held, kStart - 24);
+}
+
 }  // namespace
 }  // namespace ripplemap::detector

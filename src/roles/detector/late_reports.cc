@@ -24,9 +24,10 @@ void LateReports::Add(HostId host, SpanId span, pb::HostSummary sightings) {
   *report.mutable_sightings() = std::move(sightings);
 }
 
-void LateReports::EndPast(HostId host) {
+void LateReports::EndPast(HostId host, PastBounds bounds) {
   Add(host, 0, {});
   entries_.back().ends_past = true;
+  entries_.back().bounds = bounds;
 }
 
 void LateReports::EndSweep(HostId host, const std::string& site, Micros swept_at) {
@@ -45,6 +46,8 @@ void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
     if (entry.serial <= taken_serial_ || bytes >= kBytesPerRequest) continue;
     pb::DividedReport& divided = *request.add_late_reports() = DivideReport(entry.report, shards);
     divided.set_ends_past(entry.ends_past);
+    divided.set_first_kept_span(entry.bounds.first_kept);
+    divided.set_first_held_span(entry.bounds.first_held);
     divided.set_swept_at_us(entry.swept_at);
     divided.set_swept_site(entry.swept_site);
     bytes += divided.ByteSizeLong();

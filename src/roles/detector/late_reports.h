@@ -10,14 +10,20 @@
 
 namespace ripplemap::detector {
 
+// How far back a host's past could be read. Both are as in pb::DividedReport.
+struct PastBounds {
+  SpanId first_kept = 0;
+  SpanId first_held = 0;
+};
+
 // Reports that are out of their host's order. No position tells that one is saved, so each is kept until
 // its leader has gone on saving others for a while, and a new leader gets it again. Times are by the steady
 // clock. Not thread-safe.
 class LateReports {
  public:
   void Add(HostId host, SpanId span, pb::HostSummary sightings);
-  // Tells that the reports so far have all of the host's past.
-  void EndPast(HostId host);
+  // Tells that the reports so far have all that is left of the host's past.
+  void EndPast(HostId host, PastBounds bounds);
   // Tells that they have all that had come out of turn to the site by that time of day.
   void EndSweep(HostId host, const std::string& site, Micros swept_at);
   // Whether too many are waiting for a leader.
@@ -31,6 +37,7 @@ class LateReports {
   struct Entry {
     pb::HostReport report;
     bool ends_past = false;
+    PastBounds bounds;
     Micros swept_at = 0;
     std::string swept_site;
     uint64_t serial = 0;

@@ -95,7 +95,7 @@ void Pass::AddWindows(const std::string& name, Site& site, std::vector<Workload:
 // tested.
 SpanId Pass::EndOfKnown(const Host& host) const {
   const Window& window = windows_[host.window];
-  if (!window.listing->MayLackBatches() || host.cursor.next == 0) return window.end;
+  if (!window.listing->worth_waiting || host.cursor.next == 0) return window.end;
   const std::string& name = catalog_->host(host.cursor.host).name();
   SpanId span = std::max(FirstWanted(host.cursor), newest_ - kLongestBacklog + kWindowSpans);
   while (span < window.end && window.listing->StateOf(span, name) != SpanState::kPending) ++span;

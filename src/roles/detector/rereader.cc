@@ -21,6 +21,14 @@ constexpr SpanId kDaySpans = kDay / kSpanLength;
 
 SpanId MinuteOf(SpanId span) { return span - span % kMinuteSpans; }
 
+SpanId FirstKept(const Listing& listing) {
+  return std::max(listing.first_kept_span, listing.doubted_end_span);
+}
+
+std::set<std::string> Unreachable(const Listing& listing) {
+  return {listing.unreachable.begin(), listing.unreachable.end()};
+}
+
 // The newer entry of a host counts.
 template <typename Group>
 void Join(Group& group, Group newer) {
@@ -57,6 +65,13 @@ SpanId Rereader::EndOutOfTurn(const Workload::Cursor& cursor, SpanId minute) con
   return cursor.site != name_ || ahead ? end : std::min(end, std::max(cursor.next, Horizon()));
 }
 
+SpanId Rereader::EndListed(const Workload::Cursor& cursor, SpanId minute) const {
+  const SpanId end = EndOutOfTurn(cursor, minute);
+  return std::max(end, std::min(minute + kMinuteSpans, EndOverdue()));
+}
+
+SpanId Rereader::EndOverdue() const { return SpanOf(clock_.Now()) - 1; }
+
 SpanId Rereader::Horizon() const { return SpanOf(clock_.Now()) - Pass::kLongestBacklog; }
 
 // A pass looks beyond the horizon only for a host that is known to have records there.
@@ -66,7 +81,7 @@ SpanId Rereader::FirstUnsought(const Workload::Cursor& cursor) const {
 }
 
 // A minute that a host has just passed is due too, since a test reads only one of a span's pieces. So is one
-// that has gone over the horizon while a host stood before it.
+// that has become overdue, or gone over the horizon, while a host stood before it.
 void Rereader::FindDueMinutes(const Workload::View& view) {
   const Micros now = clock_.Steady();
   next_look_ = now + kPeriod;
@@ -74,6 +89,7 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   std::set<SpanId> passed;
   Group unsought;
   const SpanId horizon = Horizon();
+  const SpanId end_overdue = EndOverdue();
   const Micros swept_at = workload_.SweptAt(name_);
   const auto pass = [&](SpanId first, SpanId end) {
     if (first >= end) return;
@@ -95,6 +111,7 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
     }
     pass(is_new || before.next == 0 ? cursor.next - kLookBack / kSpanLength : before.next, cursor.next);
     if (!is_new) pass(std::max(cursor.next, horizon_), horizon);
+    if (!is_new) pass(std::max(cursor.next, end_overdue_), end_overdue);
   }
   // While collectors are missing, the older changes wait for them.
   const Micros since = was_whole_ ? known_until_ : std::max(known_until_, now - kLookBack);
@@ -102,11 +119,11 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   if (!positions.empty()) {
     Listing changes = site_.ListChanges(now - since + kSlack);
     due_.merge(changes.changed_minutes);
-    whole = !changes.MayLackBatches();
-    const auto is_back = [&](const std::string& name) {
-      return std::ranges::count(changes.unreachable, name) == 0;
-    };
-    if (std::ranges::any_of(missed_, is_back)) {
+    whole = !changes.may_lack_batches;
+    if (whole) bounds_ = {FirstKept(changes), std::min(changes.next_span, end_overdue)};
+    if (!std::ranges::includes(changes.Absent(), missed_) ||
+        !std::ranges::includes(Unreachable(changes), unreached_)) {
+      unreached_.clear();
       due_.merge(std::exchange(partly_seen_, {}));
       missed_.clear();
     }
@@ -117,6 +134,7 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   due_.merge(passed);
   Join(newcomers_, std::move(unsought));
   horizon_ = horizon;
+  end_overdue_ = end_overdue;
   due_.merge(std::exchange(failed_, {}));
 }
 
@@ -145,7 +163,7 @@ void Rereader::FinishPasts(const Workload::View& view) {
     const auto found = gone_through_.find(cursor.host);
     if (found != gone_through_.end() && found->second.unplaced &&
         found->second.analyzer.lock() == cursor.analyzer)
-      workload_.FinishPast(cursor, name_);
+      workload_.FinishPast(cursor, name_, bounds_);
   }
   gone_through_.clear();
 }
@@ -165,23 +183,27 @@ void Rereader::FinishSweep(const Workload::View& view) {
 SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
   std::vector<std::string> names;
   for (const Workload::Cursor& cursor : view.cursors) {
-    if (first < EndOutOfTurn(cursor, first)) names.push_back(view.catalog->host(cursor.host).name());
+    if (first < EndListed(cursor, first)) names.push_back(view.catalog->host(cursor.host).name());
   }
   const SpanId end = first + kMinuteSpans;
   if (names.empty()) return end;
   const bool failed_before = !failed_.insert(first).second;
   const Listing listing = site_.List(first, end, names);
-  if (listing.MayLackBatches()) {
+  bounds_.first_kept = std::max(bounds_.first_kept, FirstKept(listing));
+  if (listing.may_lack_batches) {
     partly_seen_.insert(first);
     if (partly_seen_.size() > kDay / kMinute) partly_seen_.erase(partly_seen_.begin());
-    missed_.insert(listing.unreachable.begin(), listing.unreachable.end());
+    missed_.merge(listing.Absent());
+    unreached_.merge(Unreachable(listing));
   }
   std::string failure;
   for (const Workload::Cursor& cursor : view.cursors) {
     Sightings sightings;
-    for (SpanId span = first; span < EndOutOfTurn(cursor, first); ++span) {
+    for (SpanId span = first; span < EndListed(cursor, first); ++span) {
       const auto found = listing.host_spans.find({span, view.catalog->host(cursor.host).name()});
       if (found == listing.host_spans.end()) continue;
+      const bool waits = listing.worth_waiting || found->second.state() != SpanState::kComplete;
+      if (span >= EndOutOfTurn(cursor, first) && !waits) continue;
       for (const Source source : {Source::kAgent, Source::kExporter}) {
         if (!workload_.HasNews(cursor, name_, span, found->second, source)) continue;
         try {
@@ -198,7 +220,7 @@ SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
   }
   if (!failure.empty()) throw Error("{}", failure);
   if (!failed_before) failed_.erase(first);
-  return listing.MayLackBatches() ? end : std::max(end, listing.next_span);
+  return listing.may_lack_batches ? end : std::max(end, listing.next_span);
 }
 
 }  // namespace ripplemap::detector

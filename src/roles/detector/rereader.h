@@ -13,6 +13,7 @@ namespace ripplemap::detector {
 // Finds one site's records that get no turn, and reads them for who called: an exporter's late records, a
 // second collector's piece, the spans that a host passes again after its clock was set back, those that are
 // dated ahead, those that it sent to another site than the catalog's, and its day before the map began.
+// It does the same for spans whose turn is overdue, as they or earlier ones may lack batches.
 // Collectors tell which minutes have changed, and those are listed again. Not thread-safe.
 class Rereader {
  public:
@@ -45,8 +46,12 @@ class Rereader {
   void FinishSweep(const Workload::View& view);
   // Returns the next span after the minute in which the site may have any record.
   SpanId Reread(const Workload::View& view, SpanId first);
-  // The host's spans in that minute from this one on will soon get their turn.
+  // The host's spans in that minute from this one on may yet get their turn.
   SpanId EndOutOfTurn(const Workload::Cursor& cursor, SpanId minute) const;
+  // As far as the host's spans in that minute may be out of turn or overdue.
+  SpanId EndListed(const Workload::Cursor& cursor, SpanId minute) const;
+  // An older span has had time to be sealed and read in turn.
+  SpanId EndOverdue() const;
   // An older span may get no turn.
   SpanId Horizon() const;
   // From where the host may have old records that nothing else looks for, or kMaxSpan.
@@ -63,9 +68,12 @@ class Rereader {
   std::map<HostId, Position> positions_;
   std::set<SpanId> due_;  // minutes, by their first span
   std::set<SpanId> failed_;
-  std::set<SpanId> partly_seen_;  // due again when one of the `missed_` collectors is back
+  std::set<SpanId> partly_seen_;  // due again when a missed collector answers, or has caught up
   std::set<std::string> missed_;
-  SpanId horizon_ = 0;  // at the last look
+  std::set<std::string> unreached_;  // some of those
+  SpanId horizon_ = 0;               // at the last look, like the next
+  SpanId end_overdue_ = 0;
+  PastBounds bounds_;
   // Hosts that came with unsought spans. Up to a day is read, for one group of them at a time.
   Group newcomers_;
   Group history_hosts_;

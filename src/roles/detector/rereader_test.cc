@@ -219,5 +219,29 @@ TEST_F(Detecting, ARecordThatIsDatedAheadIsReadBeforeItsTimeComes) {
   EXPECT_THAT(late_[0], testing::ElementsAre(testing::Le(40)));
 }
 
+TEST_F(Detecting, TheLastCallsOfAStoppedOrKilledAgentAreToldWithinAMinute) {
+  site("east").lossy = {{"h0", kStart + 41}};
+  site("west").unsealed = {{"h1", kStart + 41}};
+  for (const char* name : {"east", "west"}) {
+    site(name).has_visitors = true;
+    site(name).cut_at = kStart + 42;
+  }
+  RunThrough(49);
+  EXPECT_THAT(late_, testing::Each(ElementsAre(41)));
+}
+
+TEST_F(Detecting, CallsAreToldWhileTestsWaitForAbsentCollectors) {
+  site("east").has_visitors = true;
+  RunThrough(30);
+  site("east").unreachable = {"c1", "c2"};
+  site("east").off = {kStart + 31, kStart + 34};
+  RunThrough(44);
+  EXPECT_EQ(counted_[0].back(), 30);
+  EXPECT_THAT(late_[0], testing::IsSupersetOf({34, 35, 36}));
+  site("east").written_off = true;
+  RunThrough(47);
+  EXPECT_EQ(counted_[0].back(), 47);
+}
+
 }  // namespace
 }  // namespace ripplemap::detector

@@ -44,15 +44,23 @@ struct ScriptedSite final : Site {
     for (const auto& [added_at, piece] : further) {
       if (piece.span() >= first && piece.span() < end) *inventory.add_pieces() = piece;
     }
-    Listing listing;
+    Listing listing = EmptyListing();
     listing.Merge(0, inventory);
-    listing.unreachable = unreachable;
-    listing.unreachable_machines = unreachable.size();
     return listing;
   }
 
+  Listing EmptyListing() const {
+    const bool lacks = unreachable.size() + catching_up.size() > 1;
+    return {.unreachable = unreachable,
+            .catching_up = catching_up,
+            .may_lack_batches = lacks,
+            .worth_waiting = lacks && !written_off,
+            .first_kept_span = first_kept,
+            .next_span = kStart};
+  }
+
   Listing ListChanges(Micros within) override {
-    Listing listing = {.unreachable = unreachable, .unreachable_machines = unreachable.size()};
+    Listing listing = EmptyListing();
     for (SpanId span = End() - 1 - within / kSpanLength; span < End(); ++span)
       listing.changed_minutes.insert(span - span % Pass::kWindowSpans);
     for (const auto& [added_at, piece] : further) {
@@ -128,7 +136,9 @@ struct ScriptedSite final : Site {
   std::vector<std::string> hosts;
   Source source = Source::kAgent;
   std::vector<std::pair<Micros, pb::Piece>> further;  // with the time of arrival
-  std::vector<std::string> unreachable;
+  std::vector<std::string> unreachable, catching_up;
+  bool written_off = false;
+  SpanId first_kept = 0;
   bool down = false;
   bool forgot_agents = false;
   bool has_visitors = false;                           // a new client in each span, for each source

@@ -207,11 +207,13 @@ void Workload::FinishLate(const Cursor& cursor, const std::string& site, SpanId 
   late_.Add(cursor.host, std::min(span, SpanOf(clock_.Now())), std::move(sightings));
 }
 
-void Workload::FinishPast(const Cursor& cursor, const std::string& site) {
+void Workload::FinishPast(const Cursor& cursor, const std::string& site, PastBounds bounds) {
   const std::scoped_lock lock(mutex_);
   Host* const host = Find(cursor);
-  if (host != nullptr && host->past_read_at.insert(site).second && host->past_read_at.size() == sites_)
-    late_.EndPast(cursor.host);
+  if (host == nullptr || !host->past_read_at.insert(site).second) return;
+  host->past_bounds.first_kept = std::max(host->past_bounds.first_kept, bounds.first_kept);
+  if (site == cursor.site) host->past_bounds.first_held = bounds.first_held;
+  if (host->past_read_at.size() == sites_) late_.EndPast(cursor.host, host->past_bounds);
 }
 
 Micros Workload::SweptAt(const std::string& site) const {

@@ -78,7 +78,7 @@ class Workload {
   void FinishLate(const Cursor& cursor, const std::string& site, SpanId span, Portion portion,
                   pb::HostSummary sightings);
   // An unplaced host's last day has been read at one site. The leader is told once that holds for all.
-  void FinishPast(const Cursor& cursor, const std::string& site);
+  void FinishPast(const Cursor& cursor, const std::string& site, PastBounds bounds);
   // All that had come out of turn to the site by that time of day has been read.
   void FinishSweep(const Cursor& cursor, const std::string& site, Micros swept_at);
   void NoteSearched(const Cursor& cursor, SpanId end);
@@ -99,6 +99,7 @@ class Workload {
     std::deque<pb::HostReport> reports;
     bool unplaced = false;
     std::set<std::string> past_read_at;
+    PastBounds past_bounds;
     std::map<std::string, ReadSpans> read;  // by site
     std::optional<double> records_per_s;
     Micros read_until = 0;  // by the steady clock

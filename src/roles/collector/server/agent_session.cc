@@ -34,9 +34,10 @@ AgentSession::AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& pla
                            SpanLedger& ledger)
     : loop_(loop), ingest_(ingest), plans_(plans), agents_(agents), ledger_(ledger) {}
 
-void AgentSession::Start() {
+void AgentSession::Start(const SiteBadge& badge) {
   Identity caller;
   if (grpc::Status status = Authorize(context_, {Role::kAgent}, &caller); !status.ok()) return End(status);
+  if (grpc::Status status = badge.Check(context_); !status.ok()) return End(status);
   host_ = caller.name;
   Read();
 }

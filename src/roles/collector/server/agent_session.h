@@ -7,6 +7,7 @@
 #include <string>
 
 #include "clients/collector/event_loop.h"
+#include "clients/collector/site_badge.h"
 #include "proto/collector.grpc.pb.h"
 #include "roles/collector/server/agent_table.h"
 #include "roles/collector/server/ingest.h"
@@ -26,7 +27,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   grpc::ServerContext* context() { return &context_; }
   grpc::ServerAsyncReaderWriter<pb::CollectorMessage, pb::AgentMessage>* stream() { return &stream_; }
 
-  void Start();
+  void Start(const SiteBadge& badge);
   // Tells the agent what is new, if anything is: an acknowledgement, or a changed or withdrawn plan.
   void Update();
   // Call it often. While the agent waits, this lets it tell a slow disk from a dead machine.

@@ -77,13 +77,14 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
             clock.Steady(), sharers_.saved()),
       restorer_({.clock = clock, .store = store_, .client = peers_, .view = view_, .ledger = ledger_},
                 options.peers),
-      service_(store_, ledger_, plans_, agents_,
+      service_(store_, ledger_, plans_, agents_, options.peers.front().badge,
                {.state = [this](const pb::StateRequest& request) { return Answer(request); },
                 .caught_up = [this] { return CaughtUp(); },
+                .sharers = [this] { return view_.sharers(); },
                 .on_plans = [this] { writes_->RelayPlans(); },
                 .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); },
                 .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
-      sums_(MakeSumService(disk, store_, ledger_, [this] { return CaughtUp(); })),
+      sums_(MakeSumService(disk, store_, ledger_, service_.badge(), [this] { return CaughtUp(); })),
       server_(options.listen, credentials, {&service_, sums_.get()}, [&](grpc::ServerBuilder& builder) {
         builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kIdleThreads);
         const WriteService::Parts parts{.service = service_,

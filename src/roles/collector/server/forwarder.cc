@@ -132,6 +132,7 @@ void Forwarder::Start(Peer& peer, Lane& lane, Jobs jobs) {
       lane.calls.end(), {.context = Within(&lane == &peer.batches ? kCallTimeout : kHeartbeatTimeout),
                          .started_at = SystemClock().Steady(),
                          .jobs = std::move(jobs)});
+  links_.front().badge.Show(*call->context);
   call->reader = peer.stub->AsyncStore(call->context.get(), request, loop_.queue());
   call->reader->Finish(&call->reply, &call->status,
                        loop_.Tag([this, &peer, &lane, call](bool) { OnReply(peer, lane, call); }));

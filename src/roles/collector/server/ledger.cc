@@ -100,6 +100,7 @@ void SpanLedger::Save() try {
 void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {
   const std::scoped_lock lock(mutex_);
   inventory.set_first_kept_span(first_kept_);
+  inventory.set_doubted_end_span(doubted_end_);
   if (request.has_only()) return;
   inventory.set_next_span(std::min(inventory.next_span(), first_kept_));
   const SpanId first = std::max(request.first_span(), first_kept_);

@@ -11,9 +11,8 @@
 namespace ripplemap {
 
 inline constexpr const char* kNameTheMachines =
-    "it may run in a virtual machine, and can't tell whether its peers share its host: name the host of each "
-    "of "
-    "the "
+    "it may run in a virtual machine or a container, and can't tell whether its peers share its host: "
+    "name the host of each of the "
     "site's collectors with `ripplemap init --machine ADDRESS=HOST`, and restart them";
 
 // Says which of a collector's peers are on other machines. A site that is all on one machine is a trial, and

@@ -203,9 +203,9 @@ TEST(Machines, AListingLacksNoBatchWhileOnlyOneIsOutOfReach) {
   SiteClient client(site.Dial({Role::kDetector, "d"}));
   site.Crash(0);
   site.Crash(1);
-  EXPECT_TRUE(Eventually([&] { return !client.List(0, 1).MayLackBatches(); }));
+  EXPECT_TRUE(Eventually([&] { return !client.List(0, 1).may_lack_batches; }));
   site.Crash(2);
-  EXPECT_TRUE(client.List(0, 1).MayLackBatches());
+  EXPECT_TRUE(client.List(0, 1).may_lack_batches);
 }
 
 TEST(SiteRetention, SilentPeersDoNotShortenItAfterARestart) {
@@ -223,6 +223,76 @@ TEST(SiteRetention, SilentPeersDoNotShortenItAfterARestart) {
   };
   EXPECT_EQ(after_restart(first.sharers()), kDay);
   EXPECT_GT(after_restart({}), kDay) << "an empty disk can't know";
+}
+
+TEST(Machines, AListingMayLackBatchesWhileOneIsDownAndAnotherCatchesUp) {
+  const Authority authority;
+  TestSite site(authority);
+  SiteClient client(site.Dial({Role::kDetector, "d"}));
+  site.Crash(0);
+  site.Crash(1);
+  site.Start(1);
+  ASSERT_TRUE(Eventually([&] { return client.List(0, 1).unreachable.size() == 1; }));
+  EXPECT_TRUE(client.List(0, 1).may_lack_batches);
+  site.Start(0);
+  EXPECT_TRUE(Eventually([&] { return !client.List(0, 1).may_lack_batches; }));
+}
+
+TEST(Machines, ThoseThatAreWrittenOffAreNotWaitedFor) {
+  const Authority authority;
+  TestSite site(authority, 5);
+  SiteClient client(site.Dial({Role::kDetector, "d"}));
+  ASSERT_TRUE(Eventually([&] { return client.List(0, 1).Absent().empty(); }));
+  for (const size_t lost : {0, 1}) {
+    site.Crash(lost);
+    ASSERT_TRUE(Eventually([&] { return client.List(0, 1).written_off.size() > lost; }));
+  }
+  EXPECT_FALSE(client.List(0, 1).worth_waiting);
+  site.Crash(2);
+  site.Crash(3);
+  EXPECT_TRUE(client.List(0, 1).worth_waiting);
+}
+
+grpc::Status StoreNothing(const CollectorLink& link) {
+  const auto context = Within(link.patience);
+  link.badge.Show(*context);
+  pb::StoreReply reply;
+  return pb::Collector::NewStub(link.channel)->Store(context.get(), {}, &reply);
+}
+
+TEST(Machines, ACollectorThatMayShareItsPeersHostTakesNoSecondCopy) {
+  const Authority authority;
+  TestSite site(authority, std::vector<NodePlace>{{"a", "a"}, {"b", "b"}});
+  site.Crash(1);
+  site.Start(1, [](Collector::Options& options) { options.may_share_host = true; });
+  ASSERT_TRUE(Eventually([&] { return site.collector(1).State().refusal() == kNameTheMachines; }));
+  EXPECT_EQ(StoreNothing(site.Dial({Role::kCollector, "site-0"})[1]).error_message(), kNameTheMachines);
+}
+
+TEST(SiteBadge, AMovedCollectorServesNobodyOfItsFormerSiteButARenamedOneDoes) {
+  const Authority authority;
+  TestSite site(authority);
+  const auto restart_in = [&](const SiteBadge& badge) {
+    site.Crash(0);
+    site.Start(0, [&](Collector::Options& options) {
+      for (CollectorLink& peer : options.peers) peer.badge = badge;
+    });
+    return site.Dial({Role::kCollector, "site-1"});
+  };
+  CollectorSet links = restart_in(SiteBadge("west", {"site-0", "west-0"}));
+  EXPECT_THAT(SiteClient(links).Collectors()[0].error, testing::HasSubstr("is in site \"west\""));
+  EXPECT_THAT(SiteClient(links).List(0, 1).unreachable, testing::ElementsAre("site-0"));
+  EXPECT_EQ(StoreNothing(links[0]).error_code(), grpc::FAILED_PRECONDITION);
+  const CollectorLink agents = site.Dial({Role::kAgent, "h0"})[0];
+  const auto context = Within(agents.patience);
+  agents.badge.Show(*context);
+  EXPECT_EQ(pb::Collector::NewStub(agents.channel)->Report(context.get())->Finish().error_code(),
+            grpc::FAILED_PRECONDITION);
+
+  links = restart_in(SiteBadge("renamed", {"site-2", "site-1", "site-0"}));
+  EXPECT_TRUE(StoreNothing(links[0]).ok());
+  links = restart_in(SiteBadge("site", {"site-0", "site-1", "site-2", "added"}));
+  EXPECT_TRUE(StoreNothing(links[0]).ok());
 }
 
 }  // namespace

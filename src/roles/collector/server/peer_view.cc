@@ -161,6 +161,11 @@ bool PeerView::Apart(size_t peer) const {
   return machines_.Apart(peer);
 }
 
+bool PeerView::InDoubt() const {
+  const std::scoped_lock lock(mutex_);
+  return machines_.InDoubt();
+}
+
 void PeerView::Describe(pb::CollectorState& state) const {
   const std::scoped_lock lock(mutex_);
   state.set_one_machine(machines_.all_on_one());

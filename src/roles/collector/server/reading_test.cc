@@ -190,5 +190,33 @@ TEST_F(Reading, ListingTooManySpansIsRefused) {
   EXPECT_THAT([&] { client_.List(0, kMaxSpan); }, FailsWith("at most 12"));
 }
 
+// Answers with another collector's reply trials, cut short.
+struct Garbler final : pb::Collector::Service {
+  grpc::Status ReadReplyTrials(grpc::ServerContext*, const pb::ReplyTrialsRequest* request,
+                               pb::ReplyTrials* reply) override {
+    grpc::Status status = source->ReadReplyTrials(Within(kMinute).get(), *request, reply);
+    for (auto& server : *reply->mutable_servers()) server.mutable_tables(0)->clear_rows();
+    return status;
+  }
+  std::unique_ptr<pb::Collector::Stub> source;
+};
+
+TEST_F(Reading, DamagedReplyTrialsGiveWayToAnotherCollectorsCopy) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  const size_t sound = CountReplyTrials();
+  ASSERT_GT(sound, 0);
+  Garbler garbler;
+  garbler.source = pb::Collector::NewStub(links_[Choice(0)].channel);
+  const Identity name = {Role::kCollector, "garbler"};
+  const RpcServer server("127.0.0.1:0", authority_.Issue(name), {&garbler});
+  CollectorSet links = {links_[Choice(0)], links_[Choice(1)]};
+  links[0].channel = Dial(server.address(), name, authority_.Issue({Role::kDetector, "d"}));
+  const std::vector<HostId> clients = {0, 1, 2, 3, 4, 5, 6, 7, 8};
+  size_t count = 0;
+  for (const auto& [client, trials] : SiteClient(links).ReadReplyTrials(catalog_, span_, clients))
+    count += trials.size();
+  EXPECT_EQ(count, sound);
+}
+
 }  // namespace
 }  // namespace ripplemap

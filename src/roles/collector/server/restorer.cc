@@ -163,7 +163,9 @@ void Restorer::Send(size_t peer, SegmentId segment, pb::StoreRequest& request) {
   if (request.batches().empty()) return;
   request.set_kept_until(parts_.store.KeptUntil(segment));
   pb::StoreReply reply;
-  CheckRpc(pb::Collector::NewStub(peers_[peer].channel)->Store(Within(kStoreTimeout).get(), request, &reply),
+  const auto context = Within(kStoreTimeout);
+  peers_[peer].badge.Show(*context);
+  CheckRpc(pb::Collector::NewStub(peers_[peer].channel)->Store(context.get(), request, &reply),
            peers_[peer].name);
   restored_ += request.batches_size();
   request.Clear();

@@ -15,8 +15,16 @@ using Roles = std::initializer_list<Role>;
 constexpr Roles kRecordReaders = {Role::kCollector, Role::kDetector, Role::kOperator};
 constexpr Roles kStateReaders = {Role::kCollector, Role::kDetector, Role::kController, Role::kOperator};
 
-grpc::Status Serve(const grpc::ServerContext& context, Roles roles, const std::function<void()>& answer) {
-  grpc::Status status = Authorize(context, roles);
+}  // namespace
+
+grpc::Status CollectorService::Admit(const grpc::ServerContext& context, Roles roles) const {
+  const grpc::Status status = Authorize(context, roles);
+  return status.ok() ? badge_.Check(context) : status;
+}
+
+grpc::Status CollectorService::Serve(const grpc::ServerContext& context, Roles roles,
+                                     const std::function<void()>& answer) const {
+  grpc::Status status = Admit(context, roles);
   try {
     if (status.ok()) answer();
     return status;
@@ -25,11 +33,14 @@ grpc::Status Serve(const grpc::ServerContext& context, Roles roles, const std::f
   }
 }
 
-}  // namespace
-
 CollectorService::CollectorService(BatchStore& store, const SpanLedger& ledger, PlanBoard& plans,
-                                   AgentTable& agents, Hooks hooks)
-    : store_(store), ledger_(ledger), plans_(plans), agents_(agents), hooks_(std::move(hooks)) {}
+                                   AgentTable& agents, SiteBadge badge, Hooks hooks)
+    : store_(store),
+      ledger_(ledger),
+      plans_(plans),
+      agents_(agents),
+      badge_(std::move(badge)),
+      hooks_(std::move(hooks)) {}
 
 grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest* request,
                                         pb::CollectorState* reply) {
@@ -54,6 +65,7 @@ grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::List
     const bool was_caught_up = hooks_.caught_up();
     *reply = store_.List(*request);
     ledger_.Describe(*request, *reply);
+    *reply->mutable_written_off() = hooks_.sharers().written_off();
     reply->set_caught_up(was_caught_up && hooks_.caught_up());
   });
 }

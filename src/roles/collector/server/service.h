@@ -1,7 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <initializer_list>
 
+#include "clients/collector/site_badge.h"
+#include "plumbing/pki/identity.h"
 #include "proto/collector.grpc.pb.h"
 #include "roles/collector/server/agent_table.h"
 #include "roles/collector/server/ledger.h"
@@ -19,13 +22,18 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
   struct Hooks {
     std::function<pb::CollectorState(const pb::StateRequest&)> state;
     std::function<bool()> caught_up;
+    std::function<pb::Sharers()> sharers;
     std::function<void()> on_plans;
     std::function<pb::Watermark(const pb::Watermark&)> raise_watermark;
     std::function<void(const pb::StateRequest::Caller&)> on_caller;
   };
 
   CollectorService(BatchStore& store, const SpanLedger& ledger, PlanBoard& plans, AgentTable& agents,
-                   Hooks hooks);
+                   SiteBadge badge, Hooks hooks);
+
+  // As Authorize, and the caller must mean this collector's site.
+  grpc::Status Admit(const grpc::ServerContext& context, std::initializer_list<Role> roles) const;
+  const SiteBadge& badge() const { return badge_; }
 
   grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest* request,
                         pb::CollectorState* reply) override;
@@ -43,11 +51,15 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
                           pb::PlanPushReply* reply) override;
 
  private:
+  grpc::Status Serve(const grpc::ServerContext& context, std::initializer_list<Role> roles,
+                     const std::function<void()>& answer) const;
+
   BatchStore& store_;
   const SpanLedger& ledger_;
   ReplyIndex replies_{store_};
   PlanBoard& plans_;
   AgentTable& agents_;
+  const SiteBadge badge_;
   const Hooks hooks_;
 };
 

@@ -14,10 +14,12 @@ constexpr Micros kSumPeriod = 6 * kSecond;  // over a span, so that no minute lo
 
 class SumService final : public pb::Sums::Service {
  public:
-  SumService(Disk& disk, BatchStore& store, const SpanLedger& ledger, std::function<bool()> caught_up)
+  SumService(Disk& disk, BatchStore& store, const SpanLedger& ledger, const SiteBadge& badge,
+             std::function<bool()> caught_up)
       : sums_(disk, store),
         store_(store),
         ledger_(ledger),
+        badge_(badge),
         caught_up_(std::move(caught_up)),
         summing_(kSumPeriod, [this](const std::stop_token& stop) { Maintain(stop); }) {}
 
@@ -46,6 +48,7 @@ class SumService final : public pb::Sums::Service {
  private:
   grpc::Status Serve(const grpc::ServerContext& context, const std::function<void()>& answer) const try {
     grpc::Status status = Authorize(context, {Role::kDetector, Role::kOperator});
+    if (status.ok()) status = badge_.Check(context);
     if (status.ok() && !store_.sound()) throw Error("the disk fails or hangs");
     if (status.ok()) answer();
     return status;
@@ -61,6 +64,7 @@ class SumService final : public pb::Sums::Service {
   SumStore sums_;
   const BatchStore& store_;
   const SpanLedger& ledger_;
+  const SiteBadge& badge_;
   const std::function<bool()> caught_up_;
   std::string last_failure_;
   Repeater summing_;
@@ -69,8 +73,8 @@ class SumService final : public pb::Sums::Service {
 }  // namespace
 
 std::unique_ptr<grpc::Service> MakeSumService(Disk& disk, BatchStore& store, const SpanLedger& ledger,
-                                              std::function<bool()> caught_up) {
-  return std::make_unique<SumService>(disk, store, ledger, std::move(caught_up));
+                                              const SiteBadge& badge, std::function<bool()> caught_up) {
+  return std::make_unique<SumService>(disk, store, ledger, badge, std::move(caught_up));
 }
 
 }  // namespace ripplemap

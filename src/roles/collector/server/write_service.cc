@@ -80,7 +80,7 @@ void WriteService::AcceptReport() {
       sweep_at_ = 2 * sessions_.size();
     }
     sessions_.push_back(session);
-    session->Start();
+    session->Start(parts_.service.badge());
   };
   parts_.service.RequestReport(session->context(), session->stream(), queue_, queue_, loop_->Tag(on_call));
 }
@@ -104,8 +104,10 @@ void WriteService::Serve(const std::shared_ptr<StoreCall>& call) {
     reply.set_unproven(unproven);
     call->responder.Finish(reply, status, loop->Tag([call](bool) {}));
   };
-  if (grpc::Status status = Authorize(call->context, {Role::kCollector}); !status.ok()) return finish(status);
+  if (grpc::Status status = parts_.service.Admit(call->context, {Role::kCollector}); !status.ok())
+    return finish(status);
   if (const std::string why = DiskRefusal(); !why.empty()) return finish({grpc::UNAVAILABLE, why});
+  if (parts_.view.InDoubt()) return finish({grpc::UNAVAILABLE, kNameTheMachines});
   if (call->request.batches().empty()) return finish(grpc::Status::OK);
   const auto done = [finish](const std::string& error) {
     finish(error.empty() ? grpc::Status::OK : grpc::Status(grpc::UNAVAILABLE, error));

@@ -45,13 +45,16 @@ void TestSite::Describe(pb::Config& config) const {
 CollectorSet TestSite::Dial(const Identity& caller) const {
   const Credentials credentials = authority_.Issue(caller);
   CollectorSet links;
+  std::vector<std::string> names;
+  for (const Member& member : members_) names.push_back(member.peer.name());
   for (const Member& member : members_) {
     const pb::Peer& peer = member.peer;
     links.push_back(
         {.name = peer.name(),
          .channel = ripplemap::Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, kPatience),
          .machine = peer.machine(),
-         .patience = kPatience});
+         .patience = kPatience,
+         .badge = SiteBadge(peer.site(), names)});
   }
   return links;
 }

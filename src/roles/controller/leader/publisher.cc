@@ -192,6 +192,11 @@ void Publisher::Publish(Edition edition) {
     draft.head.mutable_map()->mutable_leases()->Assign(edition.leases.begin(), edition.leases.end());
     std::ranges::move(edition.lease_blobs, std::back_inserter(draft.blobs));
   }
+  if (edition.changes && head().has_unread_since()) {
+    *draft.head.mutable_map()->mutable_unread_since() = head().unread_since();
+    draft.head.clear_unread_since();
+  }
+  draft.head.set_lost_until_us(edition.lost_until);
   if (head().map().has_unread_since() && !edition.caught_up)
     *draft.head.mutable_map()->mutable_unread_since() = head().map().unread_since();
   if (edition.changes && head().has_map() && head().shards_size() != draft.head.shards_size()) {

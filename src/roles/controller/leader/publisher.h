@@ -21,7 +21,8 @@ struct Edition {
   std::vector<SpanId> saved_spans;
   std::set<HostId> unread_pasts;  // as in pb::SavedSpans, like the next
   Sweeps sweeps;
-  bool caught_up = false;  // the shards have all that was recorded before the last restore
+  bool caught_up = false;  // the shards have all of the last day that was recorded before the last restore
+  Micros lost_until = 0;   // as in pb::Head
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote
   std::vector<pb::FoundAddresses> exempt_addresses;

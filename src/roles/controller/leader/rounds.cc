@@ -68,7 +68,10 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   next_.unread_pasts = {saved.unread_pasts().begin(), saved.unread_pasts().end()};
   parts_.board.InheritAddresses(head);
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
-  for (HostId id = 0; head.map().has_unread_since() && id < next_.saved_spans.size(); ++id)
+  inherited_spans_ = next_.saved_spans;
+  next_.lost_until = head.lost_until_us();
+  for (HostId id = 0; head.map().has_unread_since() && next_.lost_until == 0 && id < next_.saved_spans.size();
+       ++id)
     next_.unread_pasts.insert(id);
   next_.sweeps = Sweeps(saved, *catalog_);
   const uint32_t shards = CountShards(
@@ -204,7 +207,10 @@ void Rounds::DealOut(std::span<pb::DividedReport> reports) {
       delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
       batch.spans.emplace_back(report.host(), report.span());
     }
-    if (report.ends_past()) batch.ended_pasts.push_back(report.host());
+    if (report.ends_past()) {
+      batch.ended_pasts.push_back(report.host());
+      NoteLosses(report);
+    }
     if (report.swept_at_us() > 0)
       batch.sweeps.push_back({report.host(), report.swept_site(), report.swept_at_us()});
     batch.bytes += report.shares().data().size();
@@ -290,10 +296,36 @@ void Rounds::SettleBatches() {
 }
 
 // A restored map says that it may lack calls, until the shards have saved all that was read again.
+// A site that no longer holds a span which the map has read may have lost later ones too.
+void Rounds::NoteLosses(const pb::DividedReport& end_of_past) {
+  if (caught_up_batch_) return;
+  first_kept_span_ = std::max(first_kept_span_, end_of_past.first_kept_span());
+  const SpanId read =
+      end_of_past.host() < inherited_spans_.size() ? inherited_spans_[end_of_past.host()] : -1;
+  if (read >= end_of_past.first_kept_span() && read < end_of_past.first_held_span())
+    first_kept_span_ = std::max(first_kept_span_, end_of_past.first_held_span());
+}
+
+// A map answers for the last day's clients. So records that can never be read count as unread for a day.
 void Rounds::FollowRestore() {
-  if (next_.caught_up || !caught_up_batch_ || std::ranges::min(saved_batches_) < *caught_up_batch_) return;
-  next_.caught_up = true;
-  if (!next_.changes) next_.changes.emplace();
+  const pb::StoredMap& map = publisher_.head().map();
+  if (next_.caught_up || !map.has_unread_since()) return;
+  const Micros day_ago = dispatcher_->Now() - kDay;
+  if (next_.lost_until > 0) {
+    if (next_.lost_until > day_ago) return;
+  } else {
+    if (!caught_up_batch_ || std::ranges::min(saved_batches_) < *caught_up_batch_) return;
+    const Micros kept_since = SpanStart(std::min(first_kept_span_, SpanOf(dispatcher_->Now())));
+    if (kept_since > map.unread_since().seconds() * kSecond) next_.lost_until = kept_since;
+  }
+  if (next_.lost_until <= std::max<Micros>(day_ago, 0)) {
+    next_.lost_until = 0;
+    next_.caught_up = true;
+    if (!next_.changes) next_.changes.emplace();
+  } else {
+    LogWarning("records that the map lacks have expired or were lost, so it stays marked as unread",
+               {{"minutes", (next_.lost_until - day_ago) / kMinute}});
+  }
   if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
 }
 

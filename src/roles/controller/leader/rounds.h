@@ -86,6 +86,7 @@ class Rounds {
   void RelayTrials();
   void CollectSaves();
   void SettleBatches();
+  void NoteLosses(const pb::DividedReport& end_of_past);
   void FollowRestore();
   bool PublishingIsDue(std::span<const ShardDriver::Status> shards) const;
   void Publish();
@@ -108,7 +109,9 @@ class Rounds {
   uint64_t last_dropped_batch_ = 0;      // before every shard had saved it
   std::vector<uint64_t> saved_batches_;  // by shard
   std::optional<uint64_t>
-      caught_up_batch_;  // with which the detectors had read all that a restore left unread
+      caught_up_batch_;                  // with which the detectors had read all that a restore left unread
+  std::vector<SpanId> inherited_spans_;  // by host, the last that was saved before this term
+  SpanId first_kept_span_ = 0;           // the detectors may have missed earlier records, which are gone
   std::optional<PlanMerger> merger_;
   SpanId last_span_ = -1;  // the last one that a round has covered
   uint64_t round_revision_ = 0;

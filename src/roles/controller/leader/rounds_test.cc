@@ -204,8 +204,9 @@ class Sharding : public testing::Test {
   uint32_t calls_ = 0;
 };
 
-TEST_F(Sharding, ARestoredMapIsMarkedUntilEveryHostsPastIsReadAgainAndSaved) {
-  const auto end_past = [&](HostId host) {
+class RestoredMap : public Sharding {
+ protected:
+  void EndPast(HostId host, SpanId first_kept = 0, SpanId first_held = 0) {
     pb::HostReport report;
     report.set_host(host);
     pb::SyncRequest request;
@@ -214,30 +215,71 @@ TEST_F(Sharding, ARestoredMapIsMarkedUntilEveryHostsPastIsReadAgainAndSaved) {
     pb::DividedReport& late = *request.add_late_reports() = detector::DivideReport(report, 3);
     late.set_late(true);
     late.set_ends_past(true);
+    late.set_first_kept_span(first_kept);
+    late.set_first_held_span(first_held);
     rounds_->dispatcher().Sync("d1", request);
-  };
-  const auto pass_two_checkpoints = [&] {
+  }
+
+  bool PassTwoCheckpoints() {
     const Micros until = clock_.Steady() + 2 * ShardDriver::kCheckpointPeriod;
     return ComesTo([&] { return clock_.Steady() > until; });
-  };
-  for (const HostId host : all_) end_past(host);
-  ASSERT_TRUE(pass_two_checkpoints());
-  rounds_.reset();
-  pb::Head restored = head();
-  restored.set_term(restored.term() + 1);
-  restored.mutable_map()->mutable_unread_since()->set_seconds(1);
-  ASSERT_TRUE(registry_.Install(registry_.Read(), Registered<pb::Head>::Of(restored)));
+  }
 
-  Elect(3);
-  for (HostId host = 1; host < kHosts; ++host) end_past(host);
+  // Returns the restored version.
+  uint32_t Restore(Micros unread_since) {
+    for (const HostId host : all_) EndPast(host);
+    EXPECT_TRUE(PassTwoCheckpoints());
+    rounds_.reset();
+    pb::Head restored = head();
+    restored.set_term(restored.term() + 1);
+    restored.mutable_map()->mutable_unread_since()->set_seconds(unread_since / kSecond);
+    EXPECT_TRUE(registry_.Install(registry_.Read(), Registered<pb::Head>::Of(restored)));
+    Elect(3);
+    return restored.version();
+  }
+
+  bool ComesToBeUnmarked() {
+    return ComesTo([&] { return !head().map().has_unread_since(); });
+  }
+};
+
+TEST_F(RestoredMap, IsMarkedUntilEveryHostsPastIsReadAgainAndSaved) {
+  const uint32_t restored = Restore(kSecond);
+  for (HostId host = 1; host < kHosts; ++host) EndPast(host);
   Report(all_);
-  ASSERT_TRUE(pass_two_checkpoints());
-  ASSERT_GT(head().version(), restored.version());
+  ASSERT_TRUE(PassTwoCheckpoints());
+  ASSERT_GT(head().version(), restored);
   EXPECT_TRUE(ReadNewestMap(archive_, head()).has_unread_since());
-  end_past(0);
+  EndPast(0);
   Step();
   EXPECT_TRUE(head().map().has_unread_since());
-  EXPECT_TRUE(ComesTo([&] { return !head().map().has_unread_since(); }));
+  EXPECT_TRUE(ComesToBeUnmarked());
+}
+
+TEST_F(RestoredMap, StaysMarkedUntilTheRecordsThatExpiredUnreadAreADayOld) {
+  Restore(clock_.Now() - kDay);
+  for (const HostId host : all_) EndPast(host, SpanOf(clock_.Now() - kDay + 150 * kSecond));
+  ASSERT_TRUE(PassTwoCheckpoints());
+  EXPECT_TRUE(head().map().has_unread_since());
+  Elect(3);
+  ASSERT_TRUE(PassTwoCheckpoints());
+  EXPECT_TRUE(head().map().has_unread_since());
+  EXPECT_TRUE(ComesToBeUnmarked());
+}
+
+TEST_F(RestoredMap, IsNotKeptMarkedByRecordsThatWereReadBeforeTheyExpired) {
+  const Micros saved_at = clock_.Now();
+  Restore(saved_at);
+  for (const HostId host : all_) EndPast(host, SpanOf(saved_at), SpanOf(clock_.Now()));
+  EXPECT_TRUE(ComesToBeUnmarked());
+}
+
+TEST_F(RestoredMap, StaysMarkedIfTheCollectorsBeganAnewToo) {
+  Report(all_);
+  Restore(clock_.Now());
+  for (const HostId host : all_) EndPast(host, /*first_kept=*/0, /*first_held=*/SpanOf(clock_.Now()));
+  ASSERT_TRUE(PassTwoCheckpoints());
+  EXPECT_TRUE(head().map().has_unread_since());
 }
 
 TEST_F(Sharding, VersionsExpireByTheRunningTimeAndTheirEdgesKeepTheirProofs) {

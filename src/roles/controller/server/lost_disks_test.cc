@@ -70,6 +70,7 @@ TEST_F(Controllers, AfterATotalLossTheyRefuseUntilToldToStartAfresh) {
   EXPECT_EQ(running_[0]->controller.StartAfresh(afresh).version(), 81);
   ASSERT_TRUE(Eventually([&] { return Version() > 80; }));
   EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 80);
+  EXPECT_TRUE(Client(Role::kReader)->GetMap(kNewestVersion)->has_unread_since());
   EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
 }
 

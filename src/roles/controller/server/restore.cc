@@ -157,6 +157,7 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
   if (!saved.map().has_unread_since()) *draft.head.mutable_map()->mutable_unread_since() = saved.written();
+  draft.head.clear_lost_until_us();
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.term), parts));
   *draft.head.mutable_written() = AgreedTime(parts);
   RecoverSettings(remains.AllSettings(), archive, ReadCatalog(archive, saved.settings().catalog()), draft,
@@ -237,6 +238,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& f
   draft.head.set_version(
       std::max({remains.head.version(), parts.known.highest_version(), request.after_version()}));
   *draft.head.mutable_written() = AgreedTime(parts);
+  draft.head.mutable_unread_since()->set_seconds(draft.head.written().seconds() - kDay / kSecond);
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;
   RecoverSettings(remains.AllSettings(), parts.archive, MergeCatalog({}, founding.catalog), draft, reply);
