@@ -19,7 +19,7 @@ About 200 lines of inference went, and 130 came.
 A guest can't see its host. So a collector that finds the `hypervisor` flag in `/proc/cpuinfo` counts no second copy, and says what to set, unless every collector of its site has a `machine`.
 
 It refuses at run time, and not at its start, because only its peers' boot IDs show whether they are other guests at all. A trial, the demo and the tests run on one kernel, and need no names.
-A boot ID that is mounted over the kernel's counts as a name: whoever mounts it has said which machine this is, and test labs do that to stand for many machines. `systemd-nspawn` does it too, so collectors in its containers are not asked, as before.
+A boot ID that is mounted over the kernel's counts as a name: whoever mounts it has said which machine this is, and test labs do that to stand for many machines. Container managers do it too, and [were told apart later](bugs/containers-pass-for-machines.md).
 ARM has no such flag.
 
 The first version put the check where a collector decides whether it is alone. Its state then said that it refused, but the forwarder, which asks another function, went on acknowledging. The test caught it.

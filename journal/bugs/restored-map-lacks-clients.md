@@ -10,6 +10,8 @@ State: fixed
 A fixed wait would be wrong after a long outage.
 At first `perimeter` only warned, since a refusal lasts as long as any site is down. But a script reads no warning, and would cut the client. So it now refuses, and `--deny-doubts unread` is the way out.
 
-**Tests.** `Recovery.ARestoredMapSaysFromWhenItMayLackCalls`, `Sharding.ARestoredMapIsMarkedUntil...` and `PerimeterTest.AMapThatWasJustRestored...`. `start-afresh` sets no mark.
+**Tests.** `Recovery.ARestoredMapSaysFromWhenItMayLackCalls`, `RestoredMap.IsMarkedUntil...` and `PerimeterTest.AMapThatWasJustRestored...`.
+
+At first `start-afresh` set no mark, as it has no map to put one on. The head now carries it to the first version. `Controllers.AfterATotalLossTheyRefuseUntilToldToStartAfresh` checks that.
 
 On real processes, a client that first called after the backup was missing for 15 s after the restore. The warning stood throughout, and went once the client was listed.
