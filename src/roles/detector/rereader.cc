@@ -70,7 +70,7 @@ SpanId Rereader::EndListed(const Workload::Cursor& cursor, SpanId minute) const 
   return std::max(end, std::min(minute + kMinuteSpans, EndOverdue()));
 }
 
-SpanId Rereader::EndOverdue() const { return SpanOf(clock_.Now()) - 1; }
+SpanId Rereader::EndOverdue() const { return SpanOf(clock_.Now()) - 2; }
 
 SpanId Rereader::Horizon() const { return SpanOf(clock_.Now()) - Pass::kLongestBacklog; }
 
@@ -203,14 +203,15 @@ SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
       const auto found = listing.host_spans.find({span, view.catalog->host(cursor.host).name()});
       if (found == listing.host_spans.end()) continue;
       const bool waits = listing.worth_waiting || found->second.state() != SpanState::kComplete;
-      if (span >= EndOutOfTurn(cursor, first) && !waits) continue;
+      const bool has_turn = span >= EndOutOfTurn(cursor, first);
+      if (has_turn && !waits) continue;
       for (const Source source : {Source::kAgent, Source::kExporter}) {
         if (!workload_.HasNews(cursor, name_, span, found->second, source)) continue;
         try {
           const HostSpan records =
               site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span, source);
           pb::HostSummary news = sightings.FindNew(records);
-          news.set_retracted(source == Source::kExporter && found->second.retracted());
+          news.set_retracted(!has_turn && source == Source::kExporter && found->second.retracted());
           workload_.FinishLate(cursor, name_, span, RecordedPortion(found->second, source), std::move(news));
         } catch (const Error& error) {
           failure = error.what();

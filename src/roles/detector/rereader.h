@@ -50,7 +50,7 @@ class Rereader {
   SpanId EndOutOfTurn(const Workload::Cursor& cursor, SpanId minute) const;
   // As far as the host's spans in that minute may be out of turn or overdue.
   SpanId EndListed(const Workload::Cursor& cursor, SpanId minute) const;
-  // An older span has had time to be sealed and read in turn.
+  // An older span, and the one after it, have had time to be sealed and read in turn.
   SpanId EndOverdue() const;
   // An older span may get no turn.
   SpanId Horizon() const;

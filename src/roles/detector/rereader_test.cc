@@ -134,6 +134,7 @@ TEST_F(Detecting, IfThoseStayAwayTheHostGoesOnAndTheyAreReadLater) {
   site("east").off = {kStart + 2, kStart + 4};
   RunThrough(400);
   EXPECT_EQ(counted_[0].size(), 399);
+  EXPECT_THAT(std::exchange(late_[0], {}), testing::Each(testing::Gt(3))) << "those that waited behind them";
   site("east").unreachable.pop_back();
   site("east").off = {};
   RunThrough(415);
