@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** Both call `MayLackBatches`, and a `Listing` may lack batches until shown otherwise. A partly seen minute is listed again when a missed collector answers, and again when it has caught up.
 
-**Cost.** With one collector down and another restarted, a host's tests now wait at a missing span, as they do with two down.
+At first tests waited for such collectors too. But a restarted collector can't catch up while a peer is down, so one lost machine could have stopped experiments. A missed test costs only power, so they go on.
 
 **Tests.** `Machines.AListingMayLackBatchesWhileOneIsDownAndAnotherCatchesUp` and `Detecting.APastStaysUnreadWhileOneCollectorIsDownAndAnotherRefills`.

@@ -57,7 +57,7 @@ struct Listing {
   std::vector<std::string> catching_up;
   std::set<std::string> written_off;  // by collectors that have caught up
   bool may_lack_batches = true;       // as MayLackBatches says, so that a batch's absence proves nothing
-  bool worth_waiting = true;          // that is so even without those that are written off
+  bool worth_waiting = true;          // likewise, of those that are unreachable and not written off
   std::map<SpanId, uint32_t> site_batches;  // the most that any collector knows the site to have stored
   std::map<SpanId, uint32_t> seals;         // copies on all collectors, even of hosts that were not asked for
   SpanId first_kept_span = 0;               // earlier ones have expired

@@ -123,10 +123,10 @@ Listing SiteClient::List(const pb::ListRequest& request) {
     if (answers.empty()) throw Error("the site has no collectors");
     throw Error("no collector answers; {}: {}", fleet_->name(0), answers[0].status.error_message());
   }
-  std::set<std::string> absent = listing.Absent();
-  listing.may_lack_batches = MayLackBatches(site, absent);
-  for (const std::string& name : listing.written_off) absent.erase(name);
-  listing.worth_waiting = MayLackBatches(site, absent);
+  listing.may_lack_batches = MayLackBatches(site, listing.Absent());
+  std::set<std::string> awaited(listing.unreachable.begin(), listing.unreachable.end());
+  for (const std::string& name : listing.written_off) awaited.erase(name);
+  listing.worth_waiting = MayLackBatches(site, awaited);
   return listing;
 }
 

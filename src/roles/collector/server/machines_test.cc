@@ -201,6 +201,7 @@ TEST(Machines, AListingLacksNoBatchWhileOnlyOneIsOutOfReach) {
   const Authority authority;
   TestSite site(authority, std::vector<NodePlace>{{"a", "a"}, {"a", "a"}, {"b", "b"}, {"c", "c"}});
   SiteClient client(site.Dial({Role::kDetector, "d"}));
+  ASSERT_TRUE(Eventually([&] { return client.List(0, 1).Absent().empty(); }));
   site.Crash(0);
   site.Crash(1);
   EXPECT_TRUE(Eventually([&] { return !client.List(0, 1).may_lack_batches; }));
