@@ -325,5 +325,34 @@ TEST_F(ClusterFolder, ABadDescriptionWritesNothing) {
   EXPECT_TRUE(fs::is_empty(folder_.path()));
 }
 
+TEST(NewKey, ComesAfterTheOneThatItReplacesWhateverTheClock) {
+  const TemporaryFolder folder;
+  const pb::Cluster cluster = LocalCluster({});
+  WriteCluster(cluster, {}, folder.path());
+  const auto file = folder.path() / "clients/operator/certificate.pem";
+  const Holder ahead{{Role::kOperator, "operator"}, SystemClock().Now() + kHour};
+  WriteFile(file, Authority().Certify(ahead, KeyRequest(NewKey()), kDay));
+  DiscardKeys(folder.path(), "operator");
+  WriteCluster(cluster, {}, folder.path());
+  EXPECT_GT(HolderOf(ReadFile(file)).value_or(Holder()).since, ahead.since);
+}
+
+TEST_F(ClusterFolder, ListsACollectorFirstThatChangesOnlyItsSite) {
+  Write();
+  cluster_.mutable_nodes(4)->set_site("west");
+  EXPECT_EQ(Write().front().filename(), "collector-2");
+}
+
+TEST_F(ClusterFolder, ListsANewCollectorFirstAfterAFailedRun) {
+  Write();
+  Add("collector", "west", "10.0.1.8");
+  fs::remove(CatalogCopy(folder_.path()));
+  fs::create_directory(CatalogCopy(folder_.path()));
+  EXPECT_ANY_THROW(Write());
+  fs::remove(CatalogCopy(folder_.path()));
+  EXPECT_EQ(Write().front().filename(), "collector-6");
+  EXPECT_THAT(Write(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace ripplemap

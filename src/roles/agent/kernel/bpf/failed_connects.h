@@ -1,0 +1,64 @@
+// Reports each connection that a socket gives up before it has opened. No packet need show that: its SYN may
+// have got no answer, or may never have left for want of the server's link address.
+#pragma once
+
+#include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/owner.h"
+
+enum { kMaxConnecting = 16384 };
+
+// The owner of each socket that is connecting. One that is pushed out fails with none.
+DEFINE_MAP(connecting, BPF_MAP_TYPE_LRU_HASH, 0, kMaxConnecting, uint64_t, uint32_t);
+
+RIPPLE_INLINE void ReadEnds(const struct sock* sk, struct Tuple* ends) {
+  ends->client_port = bpf_ntohs(BPF_CORE_READ((const struct inet_sock*)sk, inet_sport));
+  ends->server_port = bpf_ntohs(BPF_CORE_READ(sk, __sk_common.skc_dport));
+  if (BPF_CORE_READ(sk, __sk_common.skc_family) == kFamilyV4) {
+    ends->client = MapV4(BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr));
+    ends->server = MapV4(BPF_CORE_READ(sk, __sk_common.skc_daddr));
+  } else if (bpf_core_field_exists(sk->__sk_common.skc_v6_daddr)) {
+    BPF_CORE_READ_INTO(&ends->client, sk, __sk_common.skc_v6_rcv_saddr);
+    BPF_CORE_READ_INTO(&ends->server, sk, __sk_common.skc_v6_daddr);
+  }
+}
+
+// Only as it begins does the socket's own process run.
+__noinline int NoteConnecting(uint64_t socket, uint64_t network) {
+  const uint32_t owner = OwnerOfCurrentProcess(network);
+  bpf_map_update_elem(&connecting, &socket, &owner, BPF_ANY);
+  return 0;
+}
+
+__noinline int ReportFailure(uint64_t socket) {
+  const struct sock* sk = (const struct sock*)socket;
+  const uint32_t* owner = bpf_map_lookup_elem(&connecting, &socket);
+  struct Event event = {0};
+  event.time_ns = bpf_ktime_get_ns();
+  event.kind = kEventFailure;
+  event.name = BPF_CORE_READ((const struct tcp_sock*)sk, snd_una);
+  event.detail = owner ? *owner : 0;
+  ReadEnds(sk, &event.tuple);
+  Emit(&event);
+  return 0;
+}
+
+// It skips every socket that is not of this host or its watched containers.
+SEC("tp_btf/inet_sock_set_state") int on_socket_state(const uint64_t* arguments) {
+  const bool begins = (int)arguments[2] == BPF_TCP_SYN_SENT;
+  if (!begins && (int)arguments[1] != BPF_TCP_SYN_SENT) return 0;
+  // Read from memory, it is a plain number to the verifier.
+  const uint64_t pointer = arguments[0];
+  uint64_t socket = 0;
+  bpf_probe_read_kernel(&socket, sizeof socket, &pointer);
+  const struct sock* sk = (const struct sock*)socket;
+  const uint64_t network = NetworkOf(sk);
+  if (network != own_network && !bpf_map_lookup_elem(&container_networks, &network)) return 0;
+  if (BPF_CORE_READ(sk, sk_protocol) != IPPROTO_TCP) return 0;
+  if (begins) {
+    if (record_messages) NoteConnecting(socket, network);
+    return 0;
+  }
+  if ((int)arguments[2] == BPF_TCP_CLOSE) ReportFailure(socket);
+  bpf_map_delete_elem(&connecting, &socket);
+  return 0;
+}
