@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** Peers kept the last disk that had any waiting records, and only the disk that was lost next knew that those were counted.
 
-**Fix.** Peers keep only the last disk's.
+**Fix.** Peers keep only the last disk's. That alone did not pass the tester's script, since the collector asked before its peers had seen the new disk. It now waits until they have.
 
 **What remains.** The tester once saw a damaged `account` file count as a lost disk. That was not followed up.
 

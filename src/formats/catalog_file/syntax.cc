@@ -128,7 +128,6 @@ class YamlEvents : public YamlReader {
   std::vector<Collection> open_;
   std::map<YAML::anchor_t, Tree> anchors_;
   YAML::Mark mark_;
-  size_t values_ = 0;
 };
 
 // The library's own hook for checking a text scans a list again after each of its items.

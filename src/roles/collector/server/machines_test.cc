@@ -186,6 +186,7 @@ TEST(PeerView, RecallsWhatWaitedInAPeersLostLogOfExports) {
     witness.Update(heard, 1, 0);
     heard = {{.name = "a"}};
     witness.Describe(heard[0].state);
+    *heard[0].state.mutable_sharers() = witness.sharers();
     PeerView own({.name = "b"}, machines, kSecond, 0);
     own.Update(heard, 1, 0);
     return own.LostExports().empty() ? 0 : own.LostExports()[0].records();

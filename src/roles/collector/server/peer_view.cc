@@ -58,6 +58,7 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
       continue;
     }
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
+    if (status.state.disk() != peer.state.disk()) peer.lost_exports.Clear();
     peer.state = status.state;
     if (const pb::WaitingExports& exports = peer.state.waiting_exports(); exports.log() != 0) {
       if (exports.log() != peer.exports.log()) peer.lost_exports = peer.exports;
@@ -184,7 +185,10 @@ std::vector<pb::WaitingExports> PeerView::LostExports() const {
   std::vector<pb::WaitingExports> lost;
   for (const Peer& peer : peers_) {
     const auto found = peer.state.lost_exports().find(own_.name);
-    if (found != peer.state.lost_exports().end()) lost.push_back(found->second);
+    // A peer that has yet to see this disk tells of the one before the last.
+    const bool knows_disk =
+        std::ranges::count(peer.state.sharers().generations(), own_.disk, &pb::Sharers::Sighting::disk) > 0;
+    if (knows_disk && found != peer.state.lost_exports().end()) lost.push_back(found->second);
   }
   return lost;
 }

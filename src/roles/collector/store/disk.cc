@@ -118,6 +118,7 @@ class PosixDisk final : public Disk {
     Checked<Error>(rename(spare.c_str(), file.c_str()), file);
     Checked<Error>(rename(old.c_str(), spare.c_str()), spare);
     SyncNames();
+    if (PosixFile next(spare); next.Size() < bytes.size() && HasRoom()) next.Write(0, {&bytes, 1});
   }
 
   void Remove(const std::string& name) override {

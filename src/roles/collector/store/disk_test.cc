@@ -21,10 +21,11 @@ TEST(Replacing, TakesTurnsBetweenTwoFilesAndSoNeedsNoRoom) {
   const TemporaryFolder folder;
   const std::unique_ptr<Disk> disk = OpenDisk(folder.path());
   disk->Replace("version", "first");
+  EXPECT_GT(file_size(folder.path() / "version.spare"), 0);
   const std::unique_ptr<DiskFile> first = disk->Open("version");
-  disk->Replace("version", "second");
+  disk->Replace("version", "2nd");
   EXPECT_EQ(first->Read(0, 100), "first") << "the file in force was overwritten";
-  EXPECT_EQ(ReadFile(folder.path() / "version"), "second");
+  EXPECT_EQ(ReadFile(folder.path() / "version"), "2nd");
   disk->Replace("version", "3");
   EXPECT_EQ(first->Read(0, 100), "3");
   EXPECT_EQ(ReadFile(folder.path() / "version"), "3");
