@@ -23,11 +23,13 @@ Holds HoldsOn(const Channel& channel) {
   return holds;
 }
 
+bool HeldRequests::CanBet() const { return unheld_.size() >= kFewestToBet; }
+
 float HeldRequests::Add(Micros asked, Micros answered, uint16_t held_us) {
   const auto latency = static_cast<float>(answered - asked);
   if (held_us == 0) unheld_.Add(latency);
   // One late push to many subscribers must not win many bets.
-  if (held_us == 0 || unheld_.size() < kFewestToBet || asked < last_bet_) return 0;
+  if (held_us == 0 || !CanBet() || asked < last_bet_) return 0;
   last_bet_ = answered;
   const float due = unheld_.Quantile(kShareEarly) + static_cast<float>(held_us) - kSlackUs;
   const auto late = std::ranges::count_if(unheld_.values(), [&](float other) { return other >= due; });

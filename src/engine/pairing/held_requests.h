@@ -19,6 +19,7 @@ class HeldRequests {
 
   // Give it exchanges that are alike, in the order of their ends. Returns the nats that this one won.
   float Add(Micros asked, Micros answered, uint16_t held_us);
+  bool CanBet() const;
   bool MoveAnswers() const { return nats_ >= kShownAt; }
 
  private:

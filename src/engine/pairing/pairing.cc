@@ -26,6 +26,7 @@ constexpr float kMostNats = 10;
 constexpr uint32_t kUnknownCount = 1 << 30;
 
 constexpr uint8_t kLongestRow = 4;
+constexpr uint8_t kShortLived = 16;  // exchanges, whose latencies are not worth the memory
 constexpr uint16_t kMostBorrowed = 100;
 // A lone busy connection earns about one hold a minute, and servers often close one after this many requests.
 constexpr uint16_t kMostBorrowedIfNeverUnasked = 1000;
@@ -125,9 +126,22 @@ bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
     shown = connection.by_holds > 0 || connection.borrowed < most;
     connection.borrowed += connection.borrowed < most ? 1 : 0;
   }
-  connection.by_holds = std::clamp(connection.by_holds + kind.Add(connection.asked, now, connection.held_us),
-                                   -kMostNats, kMostNats);
+  BetOnOwnLatencies(connection, now, kind.Add(connection.asked, now, connection.held_us));
   return shown;
+}
+
+// A connection that is slower than others of its kind wins the kind's bets, held or not. So until it has
+// latencies of its own to bet against, those can count against it, but never for it.
+void Pairing::BetOnOwnLatencies(Connection& connection, Micros now, float won_by_kind) {
+  float won = std::min(won_by_kind, std::max(-connection.by_holds, 0.F));
+  if (connection.age < kShortLived) {
+    ++connection.age;
+  } else {
+    HeldRequests& own = connection.own_bets[connection.in_row];
+    const float won_by_own = own.Add(connection.asked, now, connection.held_us);
+    if (own.CanBet()) won = won_by_own;
+  }
+  connection.by_holds = std::clamp(connection.by_holds + won, -kMostNats, kMostNats);
 }
 
 void Pairing::ForgetOld() {

@@ -44,10 +44,12 @@ class Pairing {
     // The evidence that its server waits for its client, in nats.
     float by_pauses = 0;
     float by_holds = 0;
+    std::map<uint8_t, HeldRequests> own_bets;  // by place in a row
     uint32_t unanswered = 0;  // the client's messages less the server's, since the last long pause
     uint32_t stretch = 0;     // as of its last message
     uint16_t held_us = 0;     // the open request
     uint16_t borrowed = 0;    // answers that only other connections' holds have shown
+    uint8_t age = 0;          // exchanges that only holds could show, until it has bets of its own
     uint8_t in_row = 0;       // messages of the client's, each of which followed the server's at once
     bool open = false;        // the client spoke last
     bool opening = false;     // and first
@@ -60,6 +62,7 @@ class Pairing {
   static void Ask(Connection& connection, Micros now, uint16_t held_us);
   Standing Reply(Connection& connection, Micros now);
   bool IsShownByHolds(Connection& connection, Micros now);
+  static void BetOnOwnLatencies(Connection& connection, Micros now, float won_by_kind);
   void ForgetOld();
 
   absl::flat_hash_map<uint64_t, Connection> connections_;  // by the peer's host and the client's port

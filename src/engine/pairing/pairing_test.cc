@@ -137,5 +137,18 @@ TEST_F(Talk, ASubscriberDoesNotPassForALoopThatLooksLikeIt) {
   EXPECT_LT(ShareShown(), 0.02);
 }
 
+TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
+  for (const bool watch_loop : {false, true}) {
+    port_ = 1;
+    Repeat([&](Micros now) { return Server(Client(now + 100) + Between(4000, 4400), watch_loop); });
+    port_ = 2;
+    Repeat([&](Micros now) {
+      Client(now + 100);
+      return Server(now + Between(13'000, 13'500), !watch_loop);
+    });
+    EXPECT_NEAR(ShareShown(), watch_loop ? 1 : 0, 0.03);
+  }
+}
+
 }  // namespace
 }  // namespace ripplemap
