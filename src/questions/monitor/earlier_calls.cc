@@ -31,7 +31,7 @@ std::string ProgramOf(const Graph& graph, ServiceId id) {
 }  // namespace
 
 EarlierCalls::EarlierCalls(const Graph& earlier, const Graph& today)
-    : today_(today), added_(today.size()), heirs_(earlier.size()) {
+    : today_(today), added_(today.size()), doubted_(today.size()), heirs_(earlier.size()) {
   FindHeirs(earlier);
   for (const ServiceId to : earlier.services()) {
     for (const Server& server : ServersOf(earlier, to)) {
@@ -73,9 +73,14 @@ void EarlierCalls::FindHeirs(const Graph& earlier) {
         const bool goes_on = std::ranges::any_of(PortsOf(earlier, old), is_handed_over) ||
                              (stays == kNoService && !program.empty() && program == ProgramOf(earlier, old));
         if (goes_on && std::ranges::count(heirs_[old], id) == 0) heirs_[old].push_back(id);
+        if (goes_on && program != ProgramOf(earlier, old)) doubted_[id] = true;
       }
     }
   }
+}
+
+EarlierCalls::Had EarlierCalls::AsHeir(ServiceId service, Had had) const {
+  return service != kNoService && doubted_[service] ? std::min(had, Had::kPerhaps) : had;
 }
 
 std::vector<EarlierCalls::Server> EarlierCalls::ServersOf(const Channel& channel) const {
@@ -107,7 +112,7 @@ void EarlierCalls::AddService(const Graph& earlier, ServiceId service, Had had, 
   bool listed = false;
   for (const ServiceId heir : heirs_[service]) {
     Had& known = callers.services[heir];
-    known = std::max(known, had);
+    known = std::max(known, AsHeir(heir, had));
     listed = listed || !today_.IsRetired(heir);
   }
   if (listed) return;
@@ -166,7 +171,7 @@ EarlierCalls::Had EarlierCalls::FindService(const Callers& callers, ServiceId se
 
 EarlierCalls::Had EarlierCalls::Find(ServiceId from, ServiceId to) const {
   const auto found = callers_.find(Server(to, "", 0));
-  return found == callers_.end() ? Had::kNo : FindService(found->second, from);
+  return found == callers_.end() ? Had::kNo : AsHeir(to, FindService(found->second, from));
 }
 
 EarlierCalls::Had EarlierCalls::Find(const Channel& channel) const {
@@ -174,8 +179,11 @@ EarlierCalls::Had EarlierCalls::Find(const Channel& channel) const {
   const auto found =
       callers_.find(channel.to != kNoService ? Server(channel.to, "", 0)
                                              : Server(kNoService, traffic.server_address(), traffic.port()));
-  if (found == callers_.end()) return Had::kNo;
-  const Callers& callers = found->second;
+  return found == callers_.end() ? Had::kNo : AsHeir(channel.to, FindClient(found->second, channel));
+}
+
+EarlierCalls::Had EarlierCalls::FindClient(const Callers& callers, const Channel& channel) const {
+  const pb::Unexplained& traffic = *channel.traffic;
   if (channel.from != kNoService) return FindService(callers, channel.from);
   if (const std::optional<Prefix> range = Prefix::Parse(traffic.client_address()))
     return FindAddresses(callers, *range);

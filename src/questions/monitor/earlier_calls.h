@@ -40,12 +40,15 @@ class EarlierCalls {
   std::vector<Server> ServersOf(const query::Graph& earlier, ServiceId service) const;
   void AddService(const query::Graph& earlier, ServiceId service, Had had, Callers& callers) const;
   void AddClient(const query::Graph& earlier, const query::Channel& channel, Callers& callers) const;
+  Had AsHeir(ServiceId service, Had had) const;
+  Had FindClient(const Callers& callers, const query::Channel& channel) const;
   Had FindService(const Callers& callers, ServiceId service) const;
   Had FindMachine(const Callers& callers, HostId host) const;
   static Had FindAddresses(const Callers& callers, const Prefix& range);
 
   const query::Graph& today_;
   query::ServiceSet added_;                    // since the earlier map
+  query::ServiceSet doubted_;                  // heirs that may only have taken over another program's port
   std::vector<std::vector<ServiceId>> heirs_;  // by the earlier map's services
   absl::flat_hash_map<Server, Callers> callers_;
 };

@@ -160,6 +160,24 @@ TEST_F(Rules, TakeNoOldCallForNewWhenItsEndsAreListedOrRenamed) {
   EXPECT_EQ(Check(kRule).breach_count(), 2);
 }
 
+TEST_F(Rules, DoubtAnotherProgramOnARetiredServicesPort) {
+  List("billing", "app1", 8999).mutable_program()->set_command("billing");
+  AddEdge(map_, "billing", "ledger");
+  AddEdge(map_, "web", "billing");
+  earlier_ = map_;
+  map_.clear_edges();
+  Service("billing").set_retired(true);
+  pb::Catalog::Program& program = *List("heir", "app1", 8999).mutable_program();
+  AddEdge(map_, "heir", "ledger");
+  AddEdge(map_, "web", "heir");
+  for (const char* rule : {"to: 'ledger' new_since: '1'", "to: 'heir' new_since: '1'"}) {
+    program.set_command("billing");
+    EXPECT_EQ(Verdict(rule), kKept) << rule;
+    program.set_command("chatbot");
+    EXPECT_EQ(Verdict(rule), kInDoubt) << rule;
+  }
+}
+
 TEST_F(Rules, TakeNoOldCallerForNewWhenOnlyItsHostIsKnown) {
   AddEdge(map_, "web", "ledger");
   earlier_ = map_;
