@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 
 #include "questions/query/test_maps.h"
 
@@ -183,6 +184,13 @@ TEST_F(Rules, TakeNoOldCallerForNewWhenOnlyItsHostIsKnown) {
   earlier_ = map_;
   On("edge1", "", AddSeen(map_, "", "ledger"));
   EXPECT_EQ(Verdict("to: 'ledger' new_since: '1'"), kInDoubt);
+}
+
+using KnownIssueOfRules = Rules;
+
+// This is also the map of an estate where `web` calls out through an interface that its agent ignores.
+TEST_F(KnownIssueOfRules, AnIgnoredInterfaceIsNoGap) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Verdict("from: 'web' to: '(outside)'"), kInDoubt), "kept");
 }
 
 // Work that grows with the square of the services would take an hour.
