@@ -1,4 +1,5 @@
 // Which hand-built frames may be held.
+#include <gtest/gtest-spi.h>
 #include <net/if.h>
 
 #include "mesh/lab/sandbox.h"
@@ -165,6 +166,16 @@ TEST_F(ConnectionPacketTest, AnExemptHostsAddressIsSparedOnceItIsListedOrItsAgen
     path_.Receive(NewSyn());
     EXPECT_EQ(path_.instance().trials, 1U);
   }
+}
+
+// The exempt host calls from a second address, which nobody has reported yet.
+TEST_F(ConnectionPacketTest, KnownIssueAnExemptHostsUnreportedAddressIsNotSpared) {
+  pb::HostPlan plan = Rig::Plan(1, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse("192.0.2.7").value()}));
+  AllowHolds(1, 0);
+  path_.Plan(plan);
+  path_.Receive(NewSyn());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path_.instance().trials, 0U), "trials");
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 // requests.
 #include "engine/budget/connection.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <map>
@@ -234,6 +234,62 @@ TEST(Account, EveryWindowKeepsTheBudgetUnlessTrafficFallsByMoreThanIsLeftUnspent
     EXPECT_GT(HighestShareAfterAPause(later_rate), 0.018);
   }
   EXPECT_GT(HighestShareAfterAPause(20), 0.02);
+}
+
+TEST(KnownIssue, RequestsLongerThanTheSettingAreHeldTooOften) {
+  const Findings found = Instance(LongestRequestUs(0)).Play(Requests(10, 40, 25 * kMillisecond));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found.highest_share, 0.02), "highest_share");
+}
+
+TEST(KnownIssue, ARequestOfManySecondsIsHeldAgainAndAgain) {
+  const Findings found = Instance(LongestRequestUs(0)).Play(Requests(10, 100, 200 * kMillisecond));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found.longest_us, uint32_t{kHoldLimitUs}), "longest_us");
+}
+
+TEST(KnownIssue, HeartbeatsAsLongAsRequestsLetAMinutePassTheBudget) {
+  const std::vector<Message> requests = Requests(10, 1, 500 * kMillisecond);
+  ExpectKept(Instance(100 * kMillisecond).Play(requests));
+  const Findings found = Instance(100 * kMillisecond).Play(WithHeartbeats(requests, 100));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found.highest_share, 0.02), "highest_share");
+}
+
+TEST(KnownIssue, PackedRequestsLetAMinutePassTheBudget) {
+  std::vector<Message> all = Requests(20, 1, 200 * kMillisecond);
+  ExpectKept(Instance(100 * kMillisecond).Play(all));
+  for (Message& message : all) message.packed = message.request % 20 == 0 ? 5 : 1;
+  const Findings found = Instance(100 * kMillisecond).Play(all);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found.highest_share, 0.02), "highest_share");
+}
+
+TEST(KnownIssue, AWindowPassesTheBudgetWhenTrafficFalls) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(HighestShareAfterAPause(20), 0.02), "HighestShareAfterAPause");
+}
+
+// Other clients have earned the instance's budget, and each request of a new one meets a marked slot.
+TEST(KnownIssue, PulsesRunFurtherAheadOfAClientsShareThanSingleHoldsMay) {
+  Injector injector{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = kRoomUs};
+  Account account{};
+  BudgetTime now = {kMinute + kSecond, kMinute + kSecond};
+  int32_t others_credit = 0;
+  AccountAdvance(&account, now, 0);
+  AccountEarn(&account, &others_credit, now, {.requests = 5000});
+  int32_t credit = 0;
+  uint32_t debt = 0;
+  int holds_in_a_row = 0;
+  for (int request = 0; request < 10; ++request) {
+    now = {now.steady + 2 * kSecond, now.wall + 2 * kSecond};
+    SlotHold hold = {.ppm = kBudgetMaxPpm,
+                     .hold_us = kLongestHoldUs,
+                     .door = 1,
+                     .largest_pulse = 2,
+                     .cost = {.requests = 1}};
+    AccountAdvance(&account, now, 0);
+    ClientEarns(&account, &credit, &debt, now, hold.cost);
+    hold.lane = FindLane(&injector, &hold, now.steady);
+    if (SlotHoldRun(&injector, &account, &debt, now, &hold).hold_us == 0) break;
+    ++holds_in_a_row;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(holds_in_a_row, int{kSingleHoldsInAdvance}), "holds_in_a_row");
 }
 
 }  // namespace

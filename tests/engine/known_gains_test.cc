@@ -1,0 +1,76 @@
+// Gains that are known to be wrong, in the closed loop.
+#include <gtest/gtest-spi.h>
+
+#include "tests/engine/closed_loop.h"
+#include "tests/engine/sharded_method.h"
+
+namespace ripplemesh {
+namespace {
+
+constexpr double kHour = 60 * kMinute;
+constexpr uint32_t kFront = 0;
+constexpr uint32_t kStore = 1;
+constexpr uint32_t kAudit = 2;
+
+Mesh FrontThatCalls(const std::vector<std::vector<Call>>& steps) {
+  Mesh mesh = Load("tests/engine/fading.json");
+  std::vector<Step>& page = mesh.services[kFront].endpoints[0].steps;
+  page.clear();
+  for (const std::vector<Call>& calls : steps) page.emplace_back(CallsStep{calls});
+  return mesh;
+}
+
+Outcome MapWithPulses(const Mesh& mesh, double seconds) {
+  ShardedMethod method(std::make_shared<const ripplemap::Catalog>(MeshCatalog(mesh)), 1, 1);
+  return MapTruthfully(mesh, method, seconds, {});
+}
+
+// Empty if the map has no such edge.
+pb::Edge DependencyOn(const std::string& callee, const Mesh& mesh, double seconds) {
+  const Outcome outcome = MapWithPulses(mesh, seconds);
+  for (const pb::Edge& edge : outcome.map.edges()) {
+    if (Describe(edge) == "front depends " + callee) return edge;
+  }
+  return {};
+}
+
+TEST(KnownIssue, AnEndedDependencyOfANoisyServiceStaysOnTheMap) {
+  Mesh mesh = FrontThatCalls(
+      {{{.service = kAudit, .until_s = 2 * kHour}, {.service = kAudit, .wait = false, .from_s = 2 * kHour}},
+       {{.service = kStore, .from_s = 2 * kHour}}});
+  mesh.clients[0].rate = 2;
+  const auto removals = [&] {
+    return std::ranges::count(MapWithPulses(mesh, 48 * kHour).map.removed(), "depends", &pb::Removal::kind);
+  };
+  ASSERT_EQ(removals(), 1) << "with steady times";
+  mesh.services[kStore].endpoints[0].steps = {WorkStep{100, 1}};
+  const pb::Edge edge = DependencyOn("audit", mesh, 48 * kHour);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge.to(), ""), "audit");
+}
+
+TEST(KnownIssue, AGainThatFallsWhileItsCallsGoOnKeepsItsOldInterval) {
+  std::vector<Call> calls = {{.service = kStore, .until_s = 4 * kHour},
+                             {.service = kStore, .probability = 0.25, .from_s = 4 * kHour}};
+  ASSERT_NEAR(DependencyOn("store", FrontThatCalls({calls}), 8 * kHour).gain(), 0.25, 0.05)
+      << "with fewer calls";
+  calls.push_back({.service = kStore, .probability = 0.75, .wait = false, .from_s = 4 * kHour});
+  const pb::Edge edge = DependencyOn("store", FrontThatCalls({calls}), 8 * kHour);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(edge.gain_low(), 0.25), "gain_low");
+}
+
+// One worker serves random arrivals, each for the call's time S. The mean latency is then
+// S + rate * S^2 / (2 * (1 - rate * S)), and the gain is its slope in S.
+TEST(KnownIssue, AGainsIntervalLeavesOutTheWaitInAQueue) {
+  constexpr double kCallMs = 40;
+  Mesh mesh = FrontThatCalls({{{.service = kStore}}});
+  mesh.services[kFront].workers = 1;
+  mesh.services[kStore].endpoints[0].steps = {WorkStep{kCallMs, 0}};
+  const double busy = mesh.clients[0].rate * kCallMs / 1000;
+  const double gain = 1 + busy * (2 - busy) / (2 * (1 - busy) * (1 - busy));
+  const pb::Edge edge = DependencyOn("store", mesh, 30 * kMinute);
+  ASSERT_TRUE(edge.has_gain());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!edge.has_gain_high() || edge.gain_high() >= gain), "gain_high");
+}
+
+}  // namespace
+}  // namespace ripplemesh
