@@ -1,10 +1,17 @@
 // What the agent assumes where packets can't tell. docs/owners.md and docs/seen-calls.md state each.
+#include <gtest/gtest-spi.h>
+
 #include "tests/owners/fixture.h"
 
 namespace ripplemap {
 namespace {
 
 using Assumed = OwnersTest;
+
+int64_t CountedRequests(const std::vector<Event>& events) {
+  return std::ranges::count_if(
+      events, [](const Event& event) { return event.kind == kEventRequest && event.extra_turn == 0; });
+}
 
 TEST_F(Assumed, ACallToAContainersOwnAddressIsRecordedUnderItsPublishedPort) {
   AddContainer("box", "172.17.0.2");
@@ -26,9 +33,17 @@ TEST_F(Assumed, QuickRequestsOfOneLengthOnANewConnectionAreNoHandshake) {
   StartAgent();
   ASSERT_EQ(Start(kHost, fmt::format("ask_times {} 7001 10.9.0.1", kRequests)).Wait(kMinute), 0);
   WatchFor(0);
-  const auto counted = std::ranges::count_if(
-      events_, [](const Event& event) { return event.kind == kEventRequest && event.extra_turn == 0; });
-  EXPECT_EQ(counted, kRequests);
+  EXPECT_EQ(CountedRequests(events_), kRequests);
+}
+
+using KnownIssueOfCounts = OwnersTest;
+
+TEST_F(KnownIssueOfCounts, QuickRequestsOfDifferentLengthsOnANewConnectionCountAsOne) {
+  StartAgent();
+  ASSERT_EQ(Start(kHost, "ask_in_lengths 7001 10.9.0.1 1 2 3 4 5 6 7 8 9 10").Wait(kMinute), 0);
+  WatchFor(0);
+  ASSERT_EQ(std::ranges::count(events_, kEventRequest, &Event::kind), 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountedRequests(events_), 10), "CountedRequests");
 }
 
 }  // namespace

@@ -228,10 +228,14 @@ def corked(port: str, callee: str) -> None:
 
 
 def ask_times(count: str, port: str, address: str) -> None:
+    ask_in_lengths(port, address, *["16"] * int(count))
+
+
+def ask_in_lengths(port: str, address: str, *lengths: str) -> None:
     with socket.create_connection((address, int(port))) as connection:
-        for _ in range(int(count)):
+        for length in lengths:
             time.sleep(0.002)
-            connection.sendall(b"ping" * 4)
+            connection.sendall((b"ping" * 4)[:int(length)])
             assert connection.recv(16) == b"ok"
 
 

@@ -201,5 +201,23 @@ TEST_F(KnownIssueOfRedirects, ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsP
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(CallerHasSharedAddress()), "CallerHasSharedAddress");
 }
 
+TEST_F(KnownIssueOfRedirects, AStandInsOwnClientsAreNotTheServicesOnceItsAddressHasLeft) {
+  ListSharedAddress();
+  AddContainer("box", "172.17.0.2");
+  Start("box", "echo 80");
+  ShellIn("box", "until ss -Hltn | grep -q :80; do sleep 0.02; done");
+  ShellIn(kHost, "nft insert rule inet nat prerouting ip daddr 10.96.0.10 dnat ip to 172.17.0.2");
+  Call(kShared);
+
+  ShellIn(kHost, "nft flush ruleset");
+  ShellIn(kOtherHost, "ip route add 172.17.0.0/16 via 10.9.0.2");
+  WatchFor(kDrainTime + kSecond);
+  events_.clear();
+  Call("172.17.0.2");
+  const auto requests = Requests(kSideInbound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(requests, testing::Not(testing::Contains("10.9.0.1 to 10.96.0.10:80"))),
+                          "requests");
+}
+
 }  // namespace
 }  // namespace ripplemap

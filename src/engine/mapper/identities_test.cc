@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "engine/mapper/shards.h"
 #include "engine/mapper/test_estate.h"
 #include "engine/stats/recompute.h"
@@ -150,6 +152,18 @@ TEST_F(Identifying, AServiceThatGrowsOrShrinksIsNotCorrected) {
   mapper_->SetCatalog(catalog_);
   Pass(kMinute);
   EXPECT_TRUE(IsFresh());
+}
+
+TEST_F(Identifying, KnownIssueCallsToAStrangerAreListedUnderTheCatalogsName) {
+  Tell(kData, pb::IdentityDoubt::STRANGER, kStore);
+  const auto calls = std::exchange(flows_[kApp], {});
+  Pass(kMinute);
+  flows_[kApp] = calls;
+  Pass(5 * kMinute);
+  ASSERT_THAT(WhyUntested("store"), HasSubstr("another workload, billing"));
+  ASSERT_EQ(map_.unexplained_size(), 1);
+  const pb::Unexplained& seen = map_.unexplained(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seen.to() != "store" || seen.doubt() != pb::Doubt()), "store");
 }
 
 }  // namespace

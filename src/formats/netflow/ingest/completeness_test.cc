@@ -468,5 +468,14 @@ TEST_F(KnownIssue, ACrashLosesTheRecordsOfItsLastRound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(batches_.contains({"b", kSpan})), "contains");
 }
 
+// The second address is b's too. Its own exporter would record both calls, and its rules would admit both.
+TEST_F(KnownIssue, ARoutersExporterMissesAHostsUnlistedAddress) {
+  RunUntil(kT + 10 * kSecond);
+  Send(1, {{.client = 0x0b000001}, {.client = 0x0b000002, .server = 0x0a090002}});
+  const size_t recorded = Sealed("b", kSpan).flows.size();
+  ASSERT_GE(recorded, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recorded == 2 || !Complete("b", kSpan)), "recorded");
+}
+
 }  // namespace
 }  // namespace ripplemap::netflow

@@ -1,5 +1,7 @@
 #include "roles/controller/archive/history.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/testing.h"
 #include "questions/source/packing.h"
 #include "questions/source/tests_behind.h"
@@ -515,6 +517,20 @@ TEST_F(Chain, AFileOfThePastThatEveryControllerHasLostBlocksNoBackup) {
     EXPECT_THAT(restored.given_up(), testing::ElementsAre(id));
     EXPECT_EQ(ReadNewestMap(archive_, restored).edges_size(), 3);
   }
+}
+
+TEST_F(Chain, KnownIssueALostReleaseCutsOffTheVersionsAndTestsBeforeIt) {
+  ReleaseVersions(3);
+  const std::string lost = head_.release();
+  Release(MapOfCalls({"0"}));
+  Lose(lost);
+  MemoryDisk backup;
+  ASSERT_EQ(WriteBackup(head_, machines_.members, backup).lost, 1);
+  const pb::Head restored = UploadBackup(backup, machines_.members);
+  ASSERT_TRUE(history_.FindVersion(restored, 4));
+  const std::vector<std::string> oldest = {"e-0"};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(history_.FindVersion(restored, 1)), "FindVersion");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Experiments(history_.GetTests(restored, oldest)), oldest), "GetTests");
 }
 
 TEST_F(Chain, ABackupGivesUpNothingThatASilentControllerMayHaveOrTheNewestMapNeeds) {

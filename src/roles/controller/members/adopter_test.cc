@@ -299,6 +299,17 @@ TEST_F(Adopting, KnownIssueAnExemptionWithNoHostSparesNoProgramThatIsYetToBeSeen
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(SparesA()), "SparesA");
 }
 
+TEST_F(Adopting, KnownIssueUnrelatedProgramsWhoseUnitsShareANameAreOneService) {
+  const std::string app =
+      R"(programs { id: "app" name: "app" unit: "app.service" program { unit: "app.service" } )";
+  says_["b"] += app + R"(command: "payroll" ports { port: 9090 } })";
+  RunOnA(app + R"(command: "wiki" ports { port: 8080 } })");
+  const ServiceId wiki = catalog().FindService(0, {Address::FromV4(0x0a000001), 8080});
+  const ServiceId payroll = catalog().FindService(1, {Address::FromV4(0x0a000002), 9090});
+  ASSERT_TRUE(wiki != kNoService && payroll != kNoService);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(wiki, payroll), "payroll");
+}
+
 // One program on host a is exempted, and then all that can happen to it does, but for an order that lifts
 // that.
 class Drifting : public Adopting, public testing::WithParamInterface<int> {

@@ -1,5 +1,7 @@
 #include "roles/controller/members/doorkeeper.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <map>
 #include <random>
@@ -115,6 +117,16 @@ TEST_F(Door, ATokenExpiresAndCannotBeAltered) {
   EXPECT_THAT([&] { Join(token, "late"); }, FailsWith("has expired"));
   token.set_invitation(Invite().invitation());
   EXPECT_THAT([&] { Join(token, "late"); }, FailsWith("not one of this cluster's"));
+}
+
+// Any default limit of up to 300 hosts would refuse one of these.
+TEST_F(Door, KnownIssueOneTokenAddsAnyNumberOfHosts) {
+  const pb::JoinToken token = Invite();
+  Join(token, "first");
+  const auto join_many = [&] {
+    for (int i = 0; i < 300; ++i) Join(token, "host-" + std::to_string(i));
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(join_many()), "join_many");
 }
 
 TEST_F(Door, OfACrowdThatWantsOneNameOneGetsIt) {

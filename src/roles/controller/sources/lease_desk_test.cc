@@ -1,7 +1,7 @@
 #include "roles/controller/sources/lease_desk.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -223,6 +223,20 @@ TEST_F(Leasing, ANodeAtTheAddressOfListedContainersStopsNoOtherName) {
   Tell(R"(hosts { name: "n2" addresses: "172.18.0.2" } workloads { name: "c" })");
   EXPECT_NE(catalog()->FindService("c"), kNoService);
   EXPECT_NE(catalog()->FindHost("n2"), kNoHost);
+}
+
+TEST_F(Leasing, KnownIssueWorkloadsThatAreLongGoneStayInTheCatalog) {
+  constexpr int kPreviews = 40;
+  for (int i = 0; i < kPreviews; ++i) {
+    const std::string name = fmt::format("preview-{}/web", i);
+    Tell(fmt::format(R"(workloads {{ name: "{}" }})", name));
+    ASSERT_NE(catalog()->FindService(name), kNoService);
+    Tell(fmt::format(R"(gone_workloads: "{}")", name));
+    now_ += 30 * kDay;
+    Pass(kMinute);
+    ASSERT_EQ(catalog()->FindService(name), kNoService);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(catalog()->data().services_size(), kPreviews), "services_size");
 }
 
 }  // namespace
