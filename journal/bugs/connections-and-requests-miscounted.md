@@ -1,5 +1,8 @@
 # Connections and requests were miscounted
-State: fixed, but for a stated assumption
+
+State: open
+
+**What is open.** Up to 13 quick requests of different lengths on a new connection count as one. Expected to fail: `KnownIssueOfCounts.QuickRequestsOfDifferentLengthsOnANewConnectionCountAsOne`. The notes below are from when this counted as a stated limit.
 
 **Found by** earlier runs of the lab and of the real stack, and not traced then.
 

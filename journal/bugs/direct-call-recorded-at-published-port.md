@@ -1,5 +1,8 @@
 # A call to a container's own address is recorded at its published port
-State: a stated assumption
+
+State: open
+
+**What is open.** A container's own address is unguarded unless the catalog lists it, so a stranger with a route gets in. Expected to fail: `test_a_stranger_is_refused_at_a_containers_unlisted_address`. The notes below are from when this counted as a stated limit.
 
 **Found by** an independent tester of the clients (a model).
 

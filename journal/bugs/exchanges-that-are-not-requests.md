@@ -1,6 +1,8 @@
 # Exchanges that aren't requests earned budget
 
-State: fixed, under a stated assumption
+State: open
+
+**What is open.** Heartbeats as long as requests let a single minute pass 2%. Expected to fail: `KnownIssue.HeartbeatsAsLongAsRequestsLetAMinutePassTheBudget`. The notes below are from when this counted as a stated limit.
 
 The rules below are deleted. A connection now earns one request in each longest request, which is a setting: see [one assumption](../one-assumption.md). Heartbeats as long as requests are bounded by a chance and not by a count, for the reason at the end of this page. Tests: `Connection.*`, `LongRequestTest.*`.
 

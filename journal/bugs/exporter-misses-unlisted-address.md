@@ -1,6 +1,8 @@
 # An exporter's records of a host's unlisted address are dropped
 
-State: fixed, but for a stated assumption
+State: open
+
+**What is open.** A call to a host's unlisted address that only a router's exporter saw is dropped, so the rules cut its client. Expected to fail: `KnownIssue.ARoutersExporterMissesAHostsUnlistedAddress`. The notes below are from when this counted as a stated limit.
 
 **Found by** an independent tester (a model), as a lead. A host had only softflowd, and an IPv6 address that the catalog lacked. An outside client that called there left no record, and the default rules cut it. A client with an agent is admitted, as its own records name the address.
 

@@ -1,6 +1,8 @@
 # Several replies in one packet are charged as one
 
-State: closed: no observer can count them
+State: open
+
+**What is open.** Requests that are packed into one message let a single minute pass 2%. Expected to fail: `KnownIssue.PackedRequestsLetAMinutePassTheBudget`. The notes below are from when this counted as a stated limit.
 
 A reply is now charged for every message since the last reply, and the estimates below are deleted. What no count can see is bounded by a chance: see [one assumption](../one-assumption.md). Test: `Connection.NorAreRequestsThatArePackedIntoAMessageOfTheUsualLength`.
 

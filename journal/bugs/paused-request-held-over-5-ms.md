@@ -1,6 +1,8 @@
 # A request with many pauses is held for over 5 ms in all
 
-State: fixed, under a stated assumption
+State: open
+
+**What is open.** A request whose messages span more than `longest_request` counts as several, so over 2% are held, and one of many seconds can be held for over 5 ms in all. Expected to fail: `KnownIssue.RequestsLongerThanTheSettingAreHeldTooOften` and `KnownIssue.ARequestOfManySecondsIsHeldAgainAndAgain`. The notes below are from when this counted as a stated limit.
 
 A connection now rests for ten longest requests after a hold: see [one assumption](../one-assumption.md). The request below lasts 5 s, so its service needs `longest_request: 5s`. Tests: `Connection.RequestsOfAnyShapeKeepBothLimitsIfNoneIsLongerThanTheSetting`, `LongRequestTest.ARequestOfManyExchangesIsHeldOnce`.
 

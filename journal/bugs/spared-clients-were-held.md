@@ -1,6 +1,8 @@
 # Calls that an operator had spared were held
 
-State: closed: no other host can tell an unreported address
+State: open
+
+**What is open.** An exempt service's calls can be held elsewhere if they come from an address that is neither listed nor yet reported. Expected to fail: `ConnectionPacketTest.KnownIssueAnExemptHostsUnreportedAddressIsNotSpared`. The notes below are from when this counted as a stated limit.
 
 A packet from an address that nobody has listed or reported is the same as an outsider's, and the promise now says which addresses are spared. `ConnectionPacketTest.AnExemptHostsAddressIsSparedOnceItIsListedOrItsAgentHasFoundIt` replaces the expected failure.
 

@@ -1,6 +1,8 @@
 # A stand-in stayed the service after its address had left
 
-State: fixed, but for a stated assumption
+State: open
+
+**What is open.** Calls to a stand-in container's own address count as the service's, even after the shared address has left it. Expected to fail: `KnownIssueOfRedirects.AStandInsOwnClientsAreNotTheServicesOnceItsAddressHasLeft`. The notes below are from when this counted as a stated limit.
 
 **Found by** an independent tester of the clients (a model).
 

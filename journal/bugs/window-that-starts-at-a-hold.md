@@ -1,6 +1,8 @@
 # A window of 60 s that starts at a hold can have over 2% held
 
-State: closed: a stated limit
+State: open
+
+**What is open.** When traffic falls, a window of 60 s that is no clock minute can pass 2%. Expected to fail: `KnownIssue.AWindowPassesTheBudgetWhenTrafficFalls`. The notes below are from when this counted as a stated limit.
 
 No agent knows how far traffic will fall after a hold, so the promise is for clock minutes and for the 60 s up to each hold. `Account.EveryWindowKeepsTheBudgetUnlessTrafficFallsByMoreThanIsLeftUnspent` replaces the expected failure.
 
