@@ -1,5 +1,6 @@
 #include "engine/pairing/pairing.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -148,6 +149,22 @@ TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
     });
     EXPECT_NEAR(ShareShown(), watch_loop ? 1 : 0, 0.03);
   }
+}
+
+using KnownIssueOfTalk = Talk;
+
+TEST_F(KnownIssueOfTalk, FewHoldsShowNoUnsteadyAnswerAfterAHandshake) {
+  const auto share_shown = [&](Micros slowest) {
+    Repeat([&](Micros now) {
+      holds_ = now < 10 * kSecond;
+      ++port_;
+      const Micros greeted = Server(Client(now + 10'000) + 200, false);
+      return Server(Client(greeted + 100) + Between(1000, slowest));
+    });
+    return ShareShown();
+  };
+  EXPECT_GT(share_shown(1500), 0.8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share_shown(15'000), 0.8), "");
 }
 
 }  // namespace
