@@ -1,5 +1,6 @@
 // The agent as an operator runs it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -159,6 +160,19 @@ TEST(AgentProcessTest, RecordsAFailedConnectionWhoseSynNeverLeft) {
   }
   EXPECT_EQ(failures, 1);
   EXPECT_EQ(owned, 1);
+}
+
+TEST(KnownIssue, AConnectionWithNoRouteIsNotRecorded) {
+  Rig rig;
+  rig.StartAgent();
+  ShellIn(kServer, "ip route add unreachable 10.9.0.77");
+  ShellIn(kServer, "! bash -c ': </dev/tcp/10.9.0.77/83'");
+  rig.AwaitSeal();
+  int failures = 0;
+  for (const Batch& batch : rig.collector().batches()) {
+    for (const FlowRecord& flow : batch.flows) failures += flow.ends.server_port == 83 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failures, 1), "");
 }
 
 TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {

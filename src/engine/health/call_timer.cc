@@ -77,19 +77,24 @@ void CallTimer::Ask(Connection& connection, Micros now) {
 void CallTimer::Reply(Connection& connection, Micros now, Outcomes& outcomes) {
   const Micros latency = std::max<Micros>(now - connection.asked, 1);
   connection.answered = now;
+  // TLS tickets come in the second exchange, however soon the true reply follows.
+  const bool may_be_tickets = connection.place == 1 && outcomes.has_extra_turns;
   if (connection.open_requests == 0) {
-    // TLS tickets come in the second exchange, however soon the true reply follows.
-    const Micros slack = std::max(connection.latency / kLatencyForEachMore,
-                                  connection.place == 1 && outcomes.has_extra_turns ? 0 : kSameReply);
+    connection.had_tickets |= connection.place == 1;
+    const Micros slack = std::max(connection.latency / kLatencyForEachMore, may_be_tickets ? 0 : kSameReply);
     if (connection.latency == 0 || latency <= connection.latency + slack) return;
     connection.latency = 0;
     ++outcomes.unpaired;
+    if (may_be_tickets) outcomes.signs_of_tickets += 2;  // its first message was counted against
     return;
   }
+  if (may_be_tickets) --outcomes.signs_of_tickets;
+  outcomes.went_on_without_tickets |= connection.place == 2 && !connection.had_tickets;
   --connection.open_requests;
   answered_places_[connection.place] = true;
   outcomes.unanswered -= std::exchange(connection.overdue, false) ? 1 : 0;
-  if (connection.overlapped || connection.in_row == kLongestRow || latency > kLongestLatency) {
+  if (connection.overlapped || connection.in_row == kLongestRow || latency > kLongestLatency ||
+      (may_be_tickets && signs_of_tickets_ == kSureOfTickets)) {
     ++outcomes.unpaired;
   } else {
     connection.latency = outcomes.latencies.emplace_back(latency);
@@ -136,6 +141,11 @@ void CallTimer::EndSpan(const Channel& channel, Micros start, Outcomes& outcomes
   }
   for (auto& [key, connection] : connections_) {
     if (connection.asked < overdue_before) GiveUp(connection, outcomes);
+  }
+  if (signs_of_tickets_ < kSureOfTickets) {
+    signs_of_tickets_ = std::clamp<int64_t>(signs_of_tickets_ + outcomes.signs_of_tickets, 0, kSureOfTickets);
+  } else if (outcomes.went_on_without_tickets) {
+    signs_of_tickets_ = 0;
   }
   absl::erase_if(connections_, [&](const auto& entry) {
     return std::max(entry.second.asked, entry.second.answered) < start + kSpanLength - kLongestLatency;

@@ -129,6 +129,43 @@ TEST(CallTimer, TlsTicketsAreNoReplyAndAGoodbyeIsNoRequest) {
   }
 }
 
+// Twenty connections, each with exchanges of these lengths, which make one request. They are new to a timer
+// that has skipped a span.
+Channel Openings(const std::vector<std::optional<Offset>>& exchanges, int with_tickets = 0) {
+  Channel channel = Calls();
+  for (uint16_t i = 0; i < 20; ++i) {
+    Offset at = i * 200'000;
+    if (i < with_tickets) channel.replies.push_back({.at = at + 4000, .connection = i});
+    for (const std::optional<Offset>& latency : exchanges) {
+      AddCall(channel, at, latency, i);
+      at += latency.value_or(0) + 500;
+    }
+  }
+  channel.peers[0].extra_turns = channel.peers[0].requests - 20;
+  return channel;
+}
+
+TEST(CallTimer, TicketsAreStillNoReplyOnceTheServerHangs) {
+  CallTimer timer;
+  SpanId span = 1;
+  timer.Count(Openings({3000, 50'000}, 20), span);
+  while (span < 10) EXPECT_FALSE(LatencyInSeconds(timer.Count(Openings({3000, 500}), span += 2), 0.5));
+  const Channel older_tls = Openings({3000, 500, 50'000});
+  timer.Count(older_tls, span += 2);
+  EXPECT_NEAR(LatencyUs(timer.Count(older_tls, span += 2), 0.5), 50'000, 10'000);
+}
+
+TEST(CallTimer, AFewRepliesInPartsAreNoSignOfTickets) {
+  CallTimer timer;
+  for (SpanId span = 1; span < 40; span += 2)
+    EXPECT_EQ(timer.Count(Openings({3000, 50'000}, 2), span).untimed(), 2);
+}
+
+TEST(KnownIssue, AServerThatHasAlwaysHungIsTimedByItsHandshake) {
+  const pb::CallCounts counts = CountOn(Openings({3000, 500, std::nullopt}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(LatencyInSeconds(counts, 0.5)), "");
+}
+
 TEST(CallTimer, APushAfterAnAcknowledgementIsNoReply) {
   for (const Offset pause : {100, 5000}) {
     Channel channel = Calls();

@@ -176,15 +176,17 @@ void Recorder::AddFailure(const Event& event, const ClockReading& clocks) {
   if (span < next_seal_.span) return;
   auto& failures = SpanFor(span).failures;
   if (failures.size() >= kMaxOpenConnections) return Drop(span, 1);
-  if (event.detail != 0 && !options_.is_agent(event.detail)) {
-    CensusRecord owned = Unanswered::MarkOf(FromWire(event.tuple), Direction::kOutbound);
-    owned.owner = event.detail;
-    Count(span, owned);
-  }
   OriginOf(span, clocks);
-  failures.emplace(
-      event.name,
-      FlowRecord{.ends = FromWire(event.tuple), .start = clocks.RecordTime(event.time_ns), .refused = true});
+  const FlowRecord record = {
+      .ends = FromWire(event.tuple), .start = clocks.RecordTime(event.time_ns), .refused = true};
+  failures.emplace(event.name, Failure{record, event.detail});
+}
+
+void Recorder::CountFailure(SpanId span, const Endpoints& ends, uint32_t owner) {
+  if (owner == 0 || options_.is_agent(owner)) return;
+  CensusRecord owned = Unanswered::MarkOf(ends, Direction::kOutbound);
+  owned.owner = owner;
+  Count(span, owned);
 }
 
 void Recorder::Fail(OpenFlow& flow, SpanId span, Micros duration) const {
@@ -203,14 +205,15 @@ void Recorder::TakeFailure(OpenFlow& flow) {
     const auto failure = open.failures.extract(flow.sequence);
     if (!failure) continue;
     flow.record.refused = true;
-    return Fail(flow, span, failure.mapped().start - flow.record.start);
+    Fail(flow, span, failure.mapped().record.start - flow.record.start);
+    return CountFailure(flow.span, flow.record.ends, failure.mapped().owner);
   }
 }
 
 void Recorder::Retire(const OpenFlow& flow, SpanId span) {
   WriteFlow(flow);
   if (flow.record.refused && flow.record.direction != Direction::kInbound)
-    retired_refusals_[flow.sequence] = span;
+    retired_refusals_[flow.sequence] = {flow.record.ends, flow.span, span};
 }
 
 void Recorder::AddFirstReply(const Event& event, const ClockReading& clocks) {
@@ -453,9 +456,14 @@ void Recorder::SealNext() {
   }
   OpenSpan& open = SpanFor(span);
   for (const auto& [sequence, failure] : open.failures) {
-    if (!retired_refusals_.contains(sequence)) Write(span, failure);
+    if (const auto retired = retired_refusals_.find(sequence); retired != retired_refusals_.end()) {
+      CountFailure(retired->second.written_in, retired->second.ends, failure.owner);
+    } else {
+      Write(span, failure.record);
+      CountFailure(span, failure.record.ends, failure.owner);
+    }
   }
-  absl::erase_if(retired_refusals_, [&](const auto& entry) { return entry.second < span; });
+  absl::erase_if(retired_refusals_, [&](const auto& entry) { return entry.second.retired_in < span; });
   const auto write_marks = [&](auto& marks) {
     for (auto& [record, time_ns] : marks) {
       record.coin.held_us = HeldUs(time_ns);

@@ -84,6 +84,11 @@ class Recorder {
     Record record;
     uint64_t time_ns = 0;
   };
+  // As its socket saw it, so before any translation.
+  struct Failure {
+    FlowRecord record;
+    uint32_t owner = 0;
+  };
   struct OpenSpan {
     PieceWriter writer;
     Seal seal;
@@ -92,7 +97,7 @@ class Recorder {
     ChannelLog channels;
     absl::flat_hash_set<Address> called;  // the servers of its inbound flows
     // By the SYN's sequence number, which no translation changes. They wait for their flows until the seal.
-    std::multimap<uint32_t, FlowRecord> failures;
+    std::multimap<uint32_t, Failure> failures;
     // Marks wait here until it is known how long they lasted.
     std::vector<Marked<FlowRecord>> marked_flows;
     std::vector<Marked<ReplyRecord>> marked_replies;
@@ -110,6 +115,11 @@ class Recorder {
     uint32_t sequence = 0;
     bool repeated = false;  // an earlier span has it as opening
   };
+  struct RetiredRefusal {
+    Endpoints ends;
+    SpanId written_in = 0;
+    SpanId retired_in = 0;
+  };
   struct EndsHash {
     size_t operator()(const Endpoints& ends) const;
   };
@@ -121,6 +131,8 @@ class Recorder {
   // there.
   void Fail(OpenFlow& flow, SpanId span, Micros duration) const;
   void TakeFailure(OpenFlow& flow);
+  // Readers match the count to a refused flow, so it takes the span and ends of that flow's record.
+  void CountFailure(SpanId span, const Endpoints& ends, uint32_t owner);
   // Writes a flow that is about to be forgotten.
   void Retire(const OpenFlow& flow, SpanId span);
   void AddFirstReply(const Event& event, const ClockReading& clocks);
@@ -153,7 +165,7 @@ class Recorder {
   PulseLogs pulses_;
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
-  absl::flat_hash_map<uint32_t, SpanId> retired_refusals_;  // by sequence number
+  absl::flat_hash_map<uint32_t, RetiredRefusal> retired_refusals_;  // by sequence number
   struct Release {
     uint16_t held_us = 0;
     SpanId span = 0;

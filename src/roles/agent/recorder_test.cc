@@ -95,15 +95,27 @@ TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
 class ConnectingTest : public RecorderTest {
  protected:
   void Note(EventKind kind, Micros at, uint32_t sequence = 7, const Tuple& tuple = kTuple) {
-    recorder_.Add(
-        {.time_ns = Stamp(at), .tuple = tuple, .name = sequence, .kind = static_cast<uint8_t>(kind)},
-        clocks_);
+    recorder_.Add({.time_ns = Stamp(at),
+                   .tuple = tuple,
+                   .name = sequence,
+                   .detail = kind == kEventFailure ? kWorker : 0,
+                   .kind = static_cast<uint8_t>(kind)},
+                  clocks_);
   }
+  // Each must be counted for its owner too, in the same span and for the same server.
   size_t Failures(SpanId span) {
     const Batch batch = Sealed(span);
-    size_t failures = 0;
-    for (const FlowRecord& flow : batch.flows) failures += HasFailed(flow, Source::kAgent) ? 1 : 0;
-    return failures;
+    std::multiset<std::pair<Address, uint16_t>> failed;
+    std::multiset<std::pair<Address, uint16_t>> owned;
+    for (const FlowRecord& flow : batch.flows) {
+      if (HasFailed(flow, Source::kAgent)) failed.emplace(flow.ends.server, flow.ends.server_port);
+    }
+    for (const CensusRecord& entry : batch.census) {
+      if (!CountsFailures(entry, Source::kAgent) || entry.owner == 0) continue;
+      for (uint32_t i = 0; i < entry.count; ++i) owned.emplace(entry.server, entry.server_port);
+    }
+    EXPECT_EQ(owned, failed);
+    return failed.size();
   }
 };
 
@@ -121,6 +133,13 @@ TEST_F(ConnectingTest, AFailureCountsInTheSpanInWhichItsClientGivesUp) {
   Note(kEventFailure, 7 * kSecond);
   EXPECT_EQ(Failures(kSpan + 1), 1);
   for (SpanId span = kSpan + 2; span < kSpan + 40; ++span) EXPECT_EQ(Failures(span), 0);
+}
+
+TEST_F(ConnectingTest, AFailureJustBeforeItsStartIsSealedKeepsItsOwner) {
+  Note(kEventStart, kSpanLength - 100);
+  Note(kEventFailure, kSpanLength + 100);
+  EXPECT_EQ(Failures(kSpan), 1);
+  EXPECT_EQ(Failures(kSpan + 1), 0);
 }
 
 TEST_F(ConnectingTest, AConnectionWhoseSynNeverLeftHasFailed) {

@@ -1,5 +1,7 @@
 #include "roles/chart/hooks.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/testing.h"
 #include "roles/chart/servers.h"
 #include "roles/chart/testing/fake_cluster.h"
@@ -173,6 +175,22 @@ TEST_F(HooksTest, ServersComeAtOnceAndLeaveOneAtATime) {
   Deploy();
   cluster_.DeleteNamespace();
   Deploy();
+}
+
+TEST_F(HooksTest, ServersThatNeverRanLeaveTogetherOnceTheyAreGivenUp) {
+  Deploy();
+  ExpectRefusal({.count = 5, .unschedulable = true}, "no further server is restarted");
+  ExpectRefusal({}, "kubectl delete pv --wait=false ripplemap-server-4 ripplemap-server-5");
+  for (const size_t server : {4, 5}) cluster_.Remove(VolumePath(server));
+  Deploy();
+}
+
+TEST(KnownIssue, TwoServersThatNeverRanCannotJustBeRemoved) {
+  FakeCluster cluster;
+  cluster.Deploy();
+  cluster.Pass(kMinute);
+  EXPECT_THROW(cluster.Deploy({.count = 5, .unschedulable = true}), Error);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(cluster.Deploy()), "the only copies");
 }
 
 TEST_F(HooksTest, AControllerComesAndLeavesThoughSomeDetectorsDoNotKnowOfIt) {

@@ -80,6 +80,18 @@ size_t AwaitHealthOfOthers(Release& release, size_t leaving, size_t servers) {
   return late;
 }
 
+// A pod that has no node has not run, but nothing tells whether an earlier one did.
+std::string AdviceOnUnplaced(Release& release, const Volumes& volumes, const Size& size) {
+  std::vector<std::string> names;
+  for (const auto& [server, pod] : ListServers(release)) {
+    if (server > size.servers && pod.node.empty() && volumes.contains(server))
+      names.push_back(volumes.at(server).name);
+  }
+  if (names.empty()) return "";
+  return ". If the servers that are pending have never run, give their volumes up with " +
+         GivingUp(fmt::format("{}", fmt::join(names, " ")));
+}
+
 // Everything has two copies while the servers are healthy, so then one volume may be left out.
 void RequireEnough(Release& release, const Volumes& volumes, const Size& size,
                    const std::optional<Layout>& configured, const std::vector<Candidate>& nodes) {
@@ -106,8 +118,8 @@ void RequireEnough(Release& release, const Volumes& volumes, const Size& size,
   const auto refuse = [&](std::string_view why) {
     throw Error(
         "the data needs servers.count={} and servers.controllers={}, since {}. Once those are healthy, each "
-        "upgrade may lower them by one",
-        needed.servers, needed.controllers, why);
+        "upgrade may lower them by one{}",
+        needed.servers, needed.controllers, why, AdviceOnUnplaced(release, volumes, size));
   };
   if (lost.size() + leaving.size() > 1) refuse("two servers may have the only copies of some of it");
   const size_t server = leaving[0];
