@@ -66,9 +66,42 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
+- [Calls to a stranger are listed under the catalog's name](bugs/calls-to-a-stranger-keep-the-catalogs-name.md)
+- [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
+- [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
+- [One generated name in five becomes a service of its own](bugs/drawn-suffix-without-a-digit.md)
+- [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
+- [etcd's own ports take a revoked key](bugs/etcd-takes-revoked-keys.md)
+- [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
+- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
+- [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
+- [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
-- [`health` gave low rates after restarts](bugs/health-rates-after-restarts.md)
+- [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
+- [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
+- [Workloads that are long gone fill the catalog](bugs/gone-workloads-fill-the-catalog.md)
+- [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
+- [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
+- [A TLS server that hangs can look fast](bugs/hung-tls-server-looks-fast.md)
+- [One long list in JSON grows a controller by 2 GiB](bugs/json-list-passes-yaml-bound.md)
+- [The Kubernetes lab sometimes needs over five minutes for its last call](bugs/lab-proves-its-last-call-late.md)
+- [One lost release cuts off all versions and tests before it](bugs/lost-release-cuts-off-the-past.md)
+- [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
+- [One join token adds any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
+- [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
+- [A request with many pauses is held for over 5 ms in all](bugs/paused-request-held-over-5-ms.md)
+- [Pulses let a client's holds run far ahead of its share](bugs/pulses-run-ahead-of-a-clients-share.md)
+- [While no version can be published, answers pass for current](bugs/rates-freeze-without-collectors.md)
+- [A rule is kept though its service's host ignores an interface](bugs/rule-kept-with-an-ignored-interface.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
+- [Calls to a silent host keep their adopted service's name](bugs/silent-hosts-ports-keep-their-names.md)
+- [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
+- [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
+- [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
+- [Unrelated programs with one name become one service](bugs/unrelated-programs-share-a-name.md)
+- [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
+- [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
+- [A background write that ends on the answer's tick gives a false `depends`](bugs/write-that-ends-on-the-answers-tick.md)
 
 ## Partly fixed
 
@@ -80,36 +113,41 @@ The files beside this one each record a design decision, with the options that l
 
 ## Closed as a stated limit
 
-- [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
-- [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
-- [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
-- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
-- [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
 ## Fixed
 
 - [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
+- [A command with a letter outside ASCII never matched](bugs/accented-command-never-matched.md)
 - [Collectors that had lost nothing were taken for two lost disks](bugs/added-collectors-taken-for-lost-disks.md)
 - [An address was placed by the catalog alone, against the host's own records](bugs/address-of-another-host.md)
+- [A call whose two ends were adopted together was listed twice](bugs/adopted-call-left-a-copy.md)
 - [`--against` refused one of nft's listings and misread another](bugs/against-misreads-listings.md)
 - [Three things that the agent took for granted](bugs/agent-assumed-its-surroundings.md)
+- [The agent took unreadable files for empty ones](bugs/agent-took-unreadable-for-empty.md)
+- [With joining off, agents never hear of a revocation](bugs/agents-never-hear-revocations.md)
 - [With the leader cut from one collector, its agents got no plans, and `status` gave a false reason](bugs/agents-stay-where-no-plans-come.md)
 - [A port's other name passed to whoever had the socket next](bugs/aliases-outlive-owners.md)
+- [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
+- [The Backstage export gave services the wrong owners](bugs/backstage-owner-mangled.md)
+- [A routine backup put its folder's old versions out of reach](bugs/backup-cannot-give-expired-versions.md)
 - [A backup said that it held everything when it did not, and deleted files that were not its own](bugs/backup-trusts-its-folder.md)
 - [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [One masqueraded call over a bridge spoiled all of its host's spans](bugs/bridge-translates-ahead-of-the-hook.md)
 - [A budget for a renamed service's old name was confirmed, and spared nothing](bugs/budget-for-an-old-name.md)
 - [A call that was read again was dated as new](bugs/call-read-again-dated-now.md)
 - [A service whose caller shares a host with its standby gets no holds](bugs/caller-on-a-siblings-host-earns-nothing.md)
+- [The calls for each request were taken for a bound on the gain](bugs/calls-for-each-request-bounded-the-gain.md)
 - [Agents' calls to a moved collector were listed as unexplained](bugs/calls-to-a-moved-node-unexplained.md)
+- [Canal's nodes were taken to have no range of pods](bugs/canal-taken-for-calico.md)
+- [A catalog's aliases filled the memory](bugs/catalog-aliases-fill-memory.md)
 - [One controller's fast clock dated a catalog in the future](bugs/catalog-dated-by-one-clock.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
@@ -120,14 +158,17 @@ The files beside this one each record a design decision, with the options that l
 - [A change of the catalog dropped known clients](bugs/clients-tied-to-service-ids.md)
 - [A host whose clock was set back was not read until it passed its last span](bugs/clock-set-back-hides-a-host.md)
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
+- [A CMDB's row for one host allowed holds on all](bugs/cmdb-row-allowed-every-host.md)
 - [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
 - [`perimeter` could not name a service with a comma in its name](bugs/comma-in-a-perimeters-service.md)
 - [A worker whose command has a slash never got its calls](bugs/command-with-a-slash.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
 - [Settings commands kept a new leader from taking over](bugs/commands-starve-takeover.md)
-- [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
+- [With flow records, a neighbour's wait passed for a service's own](bugs/connection-kept-open-for-a-neighbour.md)
 - [A container behind `docker-proxy` was no service](bugs/container-behind-docker-proxy.md)
+- [blog-httpd and blog-pgsql became one service](bugs/container-names-merged.md)
 - [Calls to an unlisted container were proved as calls to its host's service](bugs/container-taken-for-hosts-service.md)
+- [Collectors in containers with their own boot IDs passed for separate machines](bugs/containers-pass-for-machines.md)
 - [A pool to or from a container was listed as new connections](bugs/containers-pools-listed-as-tcp.md)
 - [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
@@ -136,21 +177,34 @@ The files beside this one each record a design decision, with the options that l
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [A collector's crash lost the exported calls of UDP clients on low ports](bugs/crash-loses-low-port-clients.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
+- [An exemption on a custom resource was ignored](bugs/custom-resources-exemption-ignored.md)
+- [One damaged copy of a server's reply trials hid the sound one](bugs/damaged-reply-trials-hide-sound-copy.md)
 - [Damage to the waiting log went uncounted](bugs/damaged-waiting-log.md)
+- [A node's data folder has the only copy of its renewed certificate](bugs/data-folder-holds-only-renewal.md)
+- [An exempt service's calls were held ten minutes after its agent died](bugs/dead-agent-ended-an-exemption.md)
 - [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
+- [Dead export sessions pushed out live ones](bugs/dead-export-sessions-evict-live-ones.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
+- [Taking an address off a host cut a client that was called allowed](bugs/delisted-address-cuts-client.md)
+- [Denying one of a host's addresses did nothing](bugs/deny-of-one-address-ignored.md)
+- [Denying a proved caller's host got no warning](bugs/deny-of-proved-host-silent.md)
+- [`dependencies` denied a call that the map had](bugs/dependencies-denies-recorded-call.md)
 - [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
 - [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
+- [A script was drafted as `command: python3`](bugs/discover-drafts-interpreter.md)
+- [A listed service's second port was drafted as another service](bugs/discover-splits-listed-service.md)
 - [A disk error could end a collector, or leave its ledger unsaved](bugs/disk-errors-in-upkeep.md)
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
 - [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
 - [`status` said "dropped records" until the agent restarted](bugs/dropped-records-warning-stays.md)
 - [A dry run said that calls to an unlisted container would be blocked](bugs/dry-run-blocks-calls-to-unlisted-container.md)
+- [A dry run said that policies cut a pod which they admit](bugs/dry-run-cut-a-new-pod.md)
 - [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
 - [A dry run missed cuts at a floating address that left and came back](bugs/dry-run-misses-floating-address.md)
+- [Egress limits cut a host's calls to its own container](bugs/egress-cuts-own-container.md)
 - [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
@@ -162,33 +216,55 @@ The files beside this one each record a design decision, with the options that l
 - [A reboot of one etcd member and a lost disk on another stopped the cluster](bugs/etcd-reboot-then-one-lost-disk.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
-- [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
+- [An evicted pod got its address back at a failover](bugs/evicted-pod-got-its-address-back.md)
+- [An exempt unit was held if it ran its program in a container](bugs/exempt-units-container-was-held.md)
+- [A lost datagram passed for another way of numbering](bugs/export-loss-fits-other-numbering.md)
+- [After an exporter reconnected, no span was complete again](bugs/export-reconnect-ends-complete-spans.md)
 - [An exporter's call to its host's own container was tested as one to another host's](bugs/exported-call-to-own-container.md)
 - [Exported calls to published ports and shared addresses were dropped](bugs/exported-calls-to-unwatched-addresses.md)
 - [Open connections to unlisted servers were left out of complete spans](bugs/exported-calls-without-a-known-client.md)
+- [An exported connection kept the catalog of its start](bugs/exported-connection-keeps-old-catalog.md)
+- [Two exported connections from one port were stored as one](bugs/exported-connections-merged.md)
 - [A stranger's dropped datagrams were calls on a host with only an exporter](bugs/exported-datagrams-of-strangers.md)
 - [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
 - [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
+- [Refused connections vanished from spans whose starts can't be timed](bugs/exported-refusals-vanish.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
+- [A stop lost the records that waited for a template](bugs/exported-sets-lost-at-stop.md)
+- [One dropped segment made a stranger a confirmed client](bugs/exported-stranger-is-confirmed.md)
 - [An exported connection on which only the server sent was not stored](bugs/exported-subscriber-dropped.md)
 - [A silent exporter kept its collector at 503](bugs/exporter-keeps-its-collector-unhealthy.md)
-- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
+- [A new leader forgot that a relabelled pod is exempt](bugs/failover-forgot-a-pods-exemption.md)
+- [A failover took a new client off the map](bugs/failover-unlists-new-client.md)
 - [An answer that leaves just before a reply is taken to wait for it](bugs/false-wait-of-seed-9403.md)
 - [A replaced controller in another site takes minutes to refill](bugs/far-controller-refills-slowly.md)
+- [One controller's fast clock leaves nodes with certificates that have not begun](bugs/fast-clock-renews-into-future.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A service whose first instance calls the others had over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
+- [A forgotten value left the servers' data behind](bugs/forgotten-values-left-data-behind.md)
 - [Joining forked settings ended a renamed service's exemption](bugs/forked-rename-ends-exemption.md)
+- [A failed formula was taken for a command](bugs/formula-error-as-command.md)
+- [Controllers whose disks filled together stayed healthy](bugs/full-controllers-stay-healthy.md)
+- [A gain stayed after the last calls had ended](bugs/gain-stayed-after-the-last-call.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
+- [A goodbye to a closed connection passed for an answer](bugs/goodbye-to-a-closed-connection.md)
 - [A stranger became a client by sending to a group](bugs/group-stranger-becomes-client.md)
 - [Guessed servers pushed out a real one's clients](bugs/guessed-servers-push-out-real-ones.md)
 - [Half-closed connections were not listed](bugs/half-closed-connections-unlisted.md)
 - [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
+- [The day's health was divided by the wrong time](bugs/health-day-counted-unseen-time.md)
+- [`health` forgot a silent host](bugs/health-forgot-silent-hosts.md)
+- [`health` hid the calls that timed out](bugs/health-hid-timeouts.md)
+- [`health` showed no failure while a callee's machine was dead](bugs/health-missed-a-dead-machine.md)
+- [`health` gave low rates after restarts](bugs/health-rates-after-restarts.md)
+- [`health` timed TLS tickets in place of replies](bugs/health-timed-tls-tickets.md)
+- [One resent SYN halved the rates from flow records](bugs/health-took-open-connections-for-idle.md)
 - [An empty collector said that it was healthy](bugs/healthy-before-refilled.md)
 - [Heartbeats pay for holds on a service's own calls](bugs/heartbeats-pay-for-own-calls.md)
 - [Held packets came back changed, and were lost](bugs/held-packets-came-back-changed.md)
@@ -203,21 +279,32 @@ The files beside this one each record a design decision, with the options that l
 - [An idle connection behind a redirect was listed at the wrong port](bugs/idle-connection-behind-a-redirect.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
+- [Repeated calls made a false `inferred` row](bugs/inferred-from-repeated-calls.md)
+- [Unknown rates made a false `inferred` row](bugs/inferred-from-unknown-rates.md)
 - [Restarting nodes in the order that `init` listed them stalled](bugs/init-lists-controllers-before-etcd.md)
 - [`init` lost an operator's edits, and didn't list all that it changed](bugs/init-overwrites-and-forgets.md)
+- [After a failed `init`, the next run listed the new node late](bugs/interrupted-init-lists-wrong-order.md)
+- [After an authority is replaced, no joined host can join again](bugs/join-again-after-new-authority.md)
+- [`join` shows its token to a server of another authority](bugs/join-trusts-appended-authority.md)
+- [Joined agents lose controllers that move](bugs/joined-agents-lose-moved-controllers.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
 - [A detector that was far behind reported a few seconds of lag](bugs/lag-counts-only-what-was-listed.md)
+- [One lagging member had a healthy etcd founded anew](bugs/lagging-member-erases-etcd.md)
+- [A stopped agent's last calls stayed off the map for ten minutes](bugs/last-span-unlisted.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
 - [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [A restart could take the calls of a host with only late records off the map](bugs/late-only-host-forgotten.md)
+- [Without etcd, an outdated pause undid a resume](bugs/late-pause-without-etcd.md)
 - [A long outage of etcd lost the calls that had been read out of turn](bugs/late-reports-dropped-unsaved.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
+- [A failed uninstall left a DaemonSet that erased the next install's data at each reboot](bugs/leftover-sweeper-wiped-servers.md)
 - [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [Acknowledged batches were listed, but not read back](bugs/listed-but-not-read-back.md)
 - [Listing a container's address on one host cut callers at that address on the others](bugs/listed-container-cuts-its-namesakes.md)
 - [A container's address in the catalog got a floating address's client cut](bugs/listed-container-hides-a-floating-address.md)
 - [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
+- [Listing an adopted service dropped its exemption](bugs/listing-dropped-an-exemption.md)
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
 - [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
 - [A client on the same host switched off the check for a neighbour in step](bugs/local-client-hides-neighbour-in-step.md)
@@ -225,43 +312,66 @@ The files beside this one each record a design decision, with the options that l
 - [A worker with a long command got other workers' calls](bugs/long-command-takes-other-workers.md)
 - [After many large commands, etcd's members could not restart](bugs/long-etcd-log-blocks-restart.md)
 - [A long history could never be restored](bugs/long-history-never-restores.md)
+- [A second lost disk counted the first one's exports again](bugs/lost-disk-counted-again.md)
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
+- [The cure for one lost file discarded all later versions](bugs/lost-file-procedure-discards-map.md)
+- [One machine that lost large packets left the cluster without a leader](bugs/lost-large-packets-stop-etcd.md)
+- [Spans that an outdated template had misread stayed complete](bugs/lost-template-misreads-exports.md)
 - [A UDP client on a low port was listed as its server's server](bugs/low-port-client-turned-around.md)
+- [One host's calls to many addresses stopped the map](bugs/many-addresses-hang-controller.md)
+- [With 40,000 services and 200 rules, `check` and the scrape never answered](bugs/many-rules-stop-check.md)
 - [`init --move` resets an edited page address, and ignores the new site's retention](bugs/move-resets-settings.md)
 - [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
+- [Moving a collector to another site mixed the two sites' records](bugs/moved-collector-mixes-sites.md)
 - [Moving collectors dropped their edited retention, and records were deleted](bugs/moved-nodes-forget-their-settings.md)
 - [A shared address lost its clients when it moved to another host's entry](bugs/moved-shared-address-loses-clients.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
+- [Lowering a budget started holds on a namesake](bugs/namesakes-budget-ended-a-watch.md)
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
+- [A second program on an adopted port was taken for the first](bugs/neighbour-on-the-same-port.md)
+- [Nested jumps took all of the API's threads](bugs/nested-jumps-hang-api.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
+- [A new caller on a retired service's port passed for the old one](bugs/new-caller-on-a-reused-port.md)
+- [A new leader gave a dead host's old rate for another minute](bugs/new-leader-keeps-dead-hosts-rate.md)
+- [After 410 Gone, the watch vouched for time that it had missed](bugs/new-list-vouched-for-an-outage.md)
+- [A program that changed its name, unit or port lost its exemption](bugs/new-name-dropped-an-exemption.md)
+- [A rule with `new_since` stopped being checked after 90 days](bugs/new-since-dies-with-expiry.md)
+- [`new_since` took an old caller for a new one](bugs/new-since-flags-old-caller.md)
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
+- [A returning controller's old pause undid a resume](bugs/old-pause-undoes-resume.md)
 - [A version from 0.3.1 prints its one-way senders as confirmed](bugs/old-versions-call-doubts-confirmed.md)
 - [Reads of old versions multiplied a controller's memory](bugs/old-versions-fill-memory.md)
 - [One answered query made the rules cut a group's true clients](bugs/one-answer-cuts-groups-clients.md)
 - [A leaked certificate works until its authority is replaced](bugs/one-certificate-cannot-be-revoked.md)
+- [One node's address could stop all new names](bugs/one-clash-stopped-new-names.md)
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
 - [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
+- [A retired host kept its old rule file](bugs/out-keeps-retired-hosts-rules.md)
 - [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
+- [The page differed from the commands, and from its own controls](bugs/page-differs-from-commands.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
 - [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
 - [`pause` failed while the cluster waited for `restore`](bugs/pause-refused-before-a-restore.md)
-- [A request with many pauses is held for over 5 ms in all](bugs/paused-request-held-over-5-ms.md)
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
+- [An agent's Kubernetes token is shown to other clusters](bugs/pod-token-shown-to-other-clusters.md)
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
+- [Policies cut a pod that called an external address or a hostPort](bugs/policy-cuts-masqueraded-pod.md)
+- [Policies ignored a selector's expressions](bugs/policy-ignores-match-expressions.md)
 - [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
 - [A detector presumed that records had been read](bugs/presumed-read.md)
 - [The rules' priority tags were lost to other firewalls, or left on packets](bugs/priority-tags-met-other-rules.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
 - [The agent could not start on Debian 12's own kernel](bugs/programs-refused-by-linux-6.1.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
+- [A push after an acknowledgement passed for an answer](bugs/push-taken-for-an-answer.md)
 - [`flows query --service` missed the records from before a rename](bugs/query-by-service-misses-renamed.md)
 - [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
 - [`flows query` gave up at once if every collector was slow to list](bugs/query-impatient-when-all-are-slow.md)
@@ -269,25 +379,36 @@ The files beside this one each record a design decision, with the options that l
 - [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
 - [A renamed or newly listed service had too low a rate](bugs/rate-of-a-newly-listed-service.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
+- [A passing read error made a collector forget records](bugs/read-error-forgets-records.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)
 - [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [A UDP service behind a redirect had no process](bugs/redirected-udp-server-has-no-owner.md)
+- [Refusals went to the wrong caller, or to none](bugs/refusals-had-no-owner.md)
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
+- [After the namespace was deleted, a new install never started](bugs/reinstall-hung-after-namespace-deleted.md)
+- [An agent that joins again in another site never starts](bugs/rejoined-agent-never-starts.md)
+- [A removal stored a constant for its evidence](bugs/removal-stored-a-constant.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
+- [A health check's time passed for the service's](bugs/request-time-is-the-monitors.md)
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
+- [Restarting the agent ended its rest](bugs/restart-ended-a-rest.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
+- [A restore dropped the backup's rules](bugs/restore-drops-exemption-rules.md)
 - [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
 - [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
 - [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
+- [A restore took expired records for read ones](bugs/restore-ignores-expired-records.md)
 - [A restore that renamed a service ended its exemption](bugs/restore-renames-past-exemption.md)
 - [`restore` replaced a live map that had no proved edge, without `--replace`](bugs/restore-replaces-seen-calls.md)
 - [One clash between two catalogs made `restore` retire all that only the backup had](bugs/restore-retires-on-one-clash.md)
 - [After a restore, records from before the last `catalog apply` had no names](bugs/restore-skips-a-catalog-version.md)
 - [After a restore, old records were tested under the wrong names](bugs/restore-tests-with-an-old-catalog.md)
+- [After a restore, records counted as read while both their holders were out](bugs/restore-trusts-refilling-collector.md)
+- [A restore after a loss of the servers makes revoked keys good again](bugs/restore-undoes-revocations.md)
 - [After a restore, an exempt service was held under its older name](bugs/restore-voids-an-exemption.md)
 - [Just after a restore, a perimeter left out a known client](bugs/restored-map-lacks-clients.md)
 - [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
@@ -295,58 +416,95 @@ The files beside this one each record a design decision, with the options that l
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
 - [A local port that was used again passed for an open connection](bugs/reused-local-port-passes-for-a-pool.md)
+- [Reverse lookups that did not finish passed for addresses without names](bugs/reverse-dns-cut-short.md)
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
+- [Rebuilding every host fills the list of revocations](bugs/revocations-fill-up.md)
+- [While a cluster waits for a restore, a revoked operator's key is obeyed](bugs/revoked-key-starts-afresh.md)
+- [Commands trust a revoked server, and open connections to one last](bugs/revoked-server-keeps-connections.md)
+- [`revoke tokens` misses a token that was made while the clock was fast](bugs/revoked-token-survives-fast-clock.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
+- [A rule was kept while nobody watched](bugs/rule-kept-while-host-is-silent.md)
+- [A dependency through an unlisted proxy was no suspect](bugs/rule-misses-unlisted-proxy.md)
 - [The rules cut the replies to a service's own UDP subscription](bugs/rules-cut-udp-subscription.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
 - [The runbook waited for a full collector that could not get healthy](bugs/runbook-waits-for-a-full-collector.md)
 - [Adding controllers to a cluster of one, in `init`'s order, never ended](bugs/second-controller-never-healthy.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
+- [A share was "measured" though only a part of it was](bugs/share-measured-in-part.md)
 - [Another host's answer at a shared address was taken for a guest's](bugs/shared-address-answer-taken-for-a-guests.md)
 - [The rules for a shared address cut its callers' other calls](bugs/shared-address-rules-cut-other-calls.md)
 - [The rules guessed wrongly whether a call to a shared address had been translated](bugs/shared-address-taken-for-untranslated.md)
 - [A short connection is assumed to carry one call](bugs/short-connection-used-again.md)
+- [One host's short longest request replaced another's default](bugs/short-longest-request-won.md)
+- [Connections that timed out just after a span's end lost their caller](bugs/short-timeouts-lost-their-caller.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
 - [A silent exporter's last records are missing from queries for 5 minutes](bugs/silent-exporters-last-records-wait.md)
 - [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
+- [Any silent host inflated other services' gains](bugs/silent-host-inflated-gains.md)
 - [Restarted collectors took their own short retention for the site's](bugs/silent-peers-retention-guessed.md)
 - [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
+- [A collector that changed only its site was listed after the peers that wait for it](bugs/site-move-rollout-hangs.md)
+- [Slips and odd callers passed for rules that are kept](bugs/slips-pass-for-kept-rules.md)
 - [Records of a host whose clock is behind by more than the retention expired at once](bugs/slow-clock-records-expire-at-once.md)
 - [A collector with a slow disk seemed quick, and drew agents from the others](bugs/slow-disk-seems-quick.md)
+- [Connections that opened slowly were called refused](bugs/slow-handshake-stored-as-refused.md)
 - [A slow `flows query` failed when its oldest minute expired](bugs/slow-query-meets-expiry.md)
 - [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
+- [A collector's small files could be torn, or read as zero](bugs/small-files-overwritten-in-place.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
-- [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
+- [An exempt pod's calls were held while its postStart hook ran](bugs/starting-exempt-pod-was-held.md)
 - [Controllers that were all short of CPU passed the lead round](bugs/starved-controllers-pass-the-lead.md)
 - [An etcd that was starved of CPU was founded anew for ever](bugs/starved-etcd-is-founded-for-ever.md)
 - [A restart just after a change of the catalog lost the clients of a moved port](bugs/state-named-with-a-newer-catalog.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
+- [The stored evidence of a `depends` didn't prove it](bugs/steps-of-a-chain-were-not-proved.md)
+- [Clients with no token made the API refuse every large answer](bugs/strangers-block-large-answers.md)
+- [A stray comma filled a controller's memory](bugs/stray-comma-fills-controller.md)
 - [Strict egress rules spared a limited host's own container](bugs/strict-egress-spared-a-container.md)
 - [systemd-resolved passed for a listed DNS server on its host](bugs/stub-resolver-taken-for-dns-server.md)
+- [A subscriber won its bets by being slower than another client](bugs/subscriber-slower-than-a-loop.md)
+- [A term could begin without a confirmed pause or exemption](bugs/term-begins-without-a-pause.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
+- [Any token takes the name of a host whose key was revoked and replaced](bugs/token-takes-rekeyed-name.md)
+- [Each run of a job in a transient unit became a service](bugs/transient-units-adopted.md)
+- [Refusals through a translated address lost their caller](bugs/translated-refusals-lost-their-caller.md)
 - [A translation outlived its connection](bugs/translations-outlive-connections.md)
 - [A transparent proxy's clients were taken for its own host](bugs/transparent-proxy-loses-its-clients.md)
 - [A trial is joined to another owner's reply](bugs/trial-joined-to-another-owners-reply.md)
+- [A trial missed a busy UDP client](bugs/trial-misses-busy-udp-client.md)
+- [The tutorial's perimeter admitted the office](bugs/tutorial-admits-office.md)
 - [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
+- [With two of five collectors gone, a restarted host went unread for nine minutes](bugs/two-lost-collectors-stall-a-host.md)
 - [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
 - [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
 - [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
+- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
+- [An uninstall packed an empty folder, and the next install erased the real one](bugs/uninstall-packed-the-wrong-folder.md)
+- [Behind a Unix socket every call had a gain of 1](bugs/unix-service-has-no-rate.md)
+- [A server that every request needs was "under 0.1%"](bugs/unknown-rate-taken-for-zero.md)
+- [A leader that nobody could connect to kept the lead](bugs/unreachable-leader-keeps-leading.md)
+- [One failed read of `head` destroyed a lone controller's map](bugs/unread-head-is-overwritten.md)
 - [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
+- [A file of waiting exports that could not be read was deleted](bugs/unread-waiting-exports-deleted.md)
 - [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
 - [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
 - [`up` asked for a restore only as it stopped the cluster](bugs/up-stops-what-restore-needs.md)
 - [The upgrade from 0.3.0 dropped up to a minute of each host's clients](bugs/upgrade-drops-a-minute-of-clients.md)
+- [An upgrade didn't give the agents their new settings](bugs/upgrade-kept-agents-old-settings.md)
+- [With one server away, an upgrade ended all the others at once](bugs/upgrade-restarted-all-servers.md)
 - [`verify` passes an edge with no trials, and fails an honest saved map](bugs/verify-trusts-the-edge.md)
 - [Some answers skipped the guard against older versions, or hid a pause](bugs/version-guard-skipped.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
 - [Votes and quorums counted processes, not machines](bugs/votes-counted-processes.md)
+- [A `waits` borrowed the proof of a chain](bugs/wait-borrowed-a-chains-proof.md)
+- [A pod that waited to start was given its address for the wait](bugs/waiting-pod-took-past-records.md)
 - [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
 - [An interpreter's options hid which script had a port](bugs/workload-read-from-arguments.md)

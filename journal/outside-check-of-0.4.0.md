@@ -73,3 +73,29 @@ The third run (5dcdd23b, the same seed, 5 later faults) passed, with 127,199 old
 | `Schedule.RestsOnceAllIsSettledAndWakesForTheRetest` | Looser: it reads the odds of pulses a minute later |
 | The agent's audit under faults | Looser by one kind of resend on one CPU, which [comes with no agent running](bugs/resent-segments.md). That is justified |
 | The timer's rate, `ARateThatMoves`, `Overload`, `OneFileTest`, the lab's connections | Stricter again |
+
+## The figures that the manual of 0.4.0 gave
+
+These figures are from one run of `sudo tests/outside/check.py build/bin --scale 0.1 --seed 4407`, which is about 1,900 messages a second. It had 4 cores of a busy virtual machine (AMD EPYC, Linux 7.3).
+**The run kept all six promises, but failed on `health`.** After some faults, 13 of its 3,311 rates were wrong where they should have been unknown. One call that ran 50 times a second was given as 17.
+
+| checked on a38ef502 | result |
+| --- | --- |
+| 2,533,198 messages, with 6,975 holds | No request was held twice, and the longest delay was 3.4 ms |
+| The most of an instance's requests that were held | It was 1.78% in a clock minute, and 1.92% in the 60 s up to a hold. In any 60 s it was 2.64% |
+| The same, with its callees' holds | It was 4.03% in a clock minute |
+| A budget of 0.5%, and an exempt service's requests and calls | Both were kept to |
+| 54 faults or pauses that must stop the holds | All did so in time, and 41 came during holds |
+| 148,550 acknowledged records | None was lost or doubled |
+| 1,147,467 connections | Each has its record |
+| 199,216 exported records | 192,844 were stored. The others were withheld on the way, counted as dropped, or lost while a collector crashed, was down or lost its disk |
+| 263 claims, of which 21 were `depends` | None was false, and each statistic was computed again |
+| The last map's 7 steady gains | Every interval held the truth, but five estimates were 2.7 to 4.3 times too high |
+| 2,194 reads of 669 versions, and 664 confirmed changes | None went back |
+| 942 verdicts of `check`, 330 answers of `diff`, and 412 counters of edges | No verdict or answer was wrong, and no counter was too high |
+| 4 hosts that joined, and a site that was lost for good | All four reached the map, and the other sites went on |
+
+The agent's 2% covers only its own holds, so a service whose callees are held too has more of its requests delayed. No hold passed 5 ms, so this run doesn't show that `status` counts such holds.
+
+A run on 5dcdd23b with `--upgrade-from` 0.3.1 passed. Half of its nodes crashed during their upgrade, two had their old files damaged, and five more faults followed.
+It kept all 127,199 older records, the settings and every version that it compared, and the older release's backup restored onto empty disks.
