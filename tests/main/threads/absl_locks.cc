@@ -45,6 +45,16 @@ void Mutex::Unlock() {
   PassOn<&Mutex::Unlock>("_ZN4absl7debian35Mutex6UnlockEv", this);
 }
 
+void Mutex::ReaderLock() {
+  PassOn<&Mutex::ReaderLock>("_ZN4absl7debian35Mutex10ReaderLockEv", this);
+  __tsan_acquire(this);
+}
+
+void Mutex::ReaderUnlock() {
+  __tsan_release(this);
+  PassOn<&Mutex::ReaderUnlock>("_ZN4absl7debian35Mutex12ReaderUnlockEv", this);
+}
+
 bool Mutex::AwaitWithTimeout(const Condition& cond, Duration timeout) {
   const LetGo wait(this);
   return PassOn<&Mutex::AwaitWithTimeout, bool>(
