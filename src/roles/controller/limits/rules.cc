@@ -169,6 +169,16 @@ std::vector<int> AdoptionRules::ExemptionsOf(const std::string& host, const Trac
   return positions;
 }
 
+bool AdoptionRules::MayExempt(const std::string& host, const Traces& leased) const {
+  return std::ranges::any_of(catalog_.adopt(), [&](const Rule& rule) {
+    const bool has_all_ports = leased.containers.empty() && !leased.ports.empty();
+    return rule.holds() == Rule::EXEMPT &&
+           Fits(rule, host, has_all_ports ? leased.ports : std::set{rule.port()}, [&](const auto& name) {
+             return name.unit().empty() || leased.units.empty() || MayName(name, leased);
+           });
+  });
+}
+
 std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sighted& program) const {
   const Traces traces = TracesOf(program);
   std::optional<Rule> verdict;

@@ -28,6 +28,8 @@ class AdoptionRules {
   std::vector<Rule> IdleExemptions(const pb::Catalog& published) const;
   // Whether an exemption is meant for this very host, whatever runs there so far.
   bool ExemptsOn(const std::string& host) const;
+  // Whether an exemption may fit a program of which only its lease's traces are known.
+  bool MayExempt(const std::string& host, const Traces& leased) const;
   // The positions of the exemptions that fit. Unlike other rules, they go by all of a program's traces.
   std::vector<int> ExemptionsOf(const std::string& host, const Traces& traces) const;
   const Rule& at(int position) const { return catalog_.adopt(position); }

@@ -75,18 +75,14 @@ Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprin
 
 HostFootprints TracePrograms(const std::string& host, std::span<const Naming> namings,
                              const HostFootprints& known, const Orders& orders) {
-  const auto key_of = [](const Naming& naming) {
-    return Footprint::Key{naming.service, naming.program.program().unit(),
-                          naming.program.program().container()};
-  };
   std::set<Footprint::Key> running;
   for (const Naming& naming : namings) {
-    if (!naming.program.lingers()) running.insert(key_of(naming));
+    if (!naming.program.lingers()) running.insert(naming.key());
   }
   const std::map<std::string, Limit> limits = LimitsOn(host, known, orders);
   HostFootprints found;
   for (const Naming& naming : namings) {
-    const Footprint::Key key = key_of(naming);
+    const Footprint::Key key = naming.key();
     const bool is_first = !known.contains(key);
     const Traces traces = LastingTraces(naming.program);
     Footprint& footprint = found.try_emplace(key, is_first ? Footprint() : known.at(key)).first->second;
@@ -94,16 +90,18 @@ HostFootprints TracePrograms(const std::string& host, std::span<const Naming> na
     KeepExemptions(host, naming.program, orders.rules, footprint.traces);
     footprint.Add({.possible_names = naming.other_names});
     footprint.possible_names.erase(naming.service);
-    if (!naming.is_new) continue;
+    if (!naming.is_new && naming.elders.empty()) continue;
     for (const auto& [other, earlier] : known) {
-      if (other.service == naming.service) continue;
+      const bool is_elder = naming.elders.contains(other.service);
+      if (other.service == naming.service || (!naming.is_new && !is_elder)) continue;
       const Likeness like = Compare(key, traces, other, earlier.traces);
       const bool follows = !running.contains(other);
       const bool is_alike = traces.units == earlier.traces.units ? like.command : like.telling_command;
-      if (like.place || (follows && like.port && is_alike)) {
+      if (naming.is_new && (like.place || (follows && like.port && is_alike))) {
         footprint.former_names.insert(other.service);
       } else if (limits.contains(other.service) && follows &&
-                 (like.port || (is_first && (like.within || like.telling_command)))) {
+                 !footprint.former_names.contains(other.service) &&
+                 (like.port || ((is_first || is_elder) && (like.within || like.telling_command)))) {
         footprint.possible_names.insert(other.service);
       }
     }

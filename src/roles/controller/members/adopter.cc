@@ -11,6 +11,7 @@
 #include "engine/catalog/host_ports.h"
 #include "engine/catalog/lease_book.h"
 #include "formats/records/program.h"
+#include "roles/controller/members/host_keys.h"
 #include "roles/controller/sources/adoption.h"
 
 namespace ripplemap::controller {
@@ -24,6 +25,10 @@ constexpr const char* kBudgetOf = "budget_of";  // the services whose lower budg
 
 std::string LabelOf(const pb::Workload& workload, const char* key) {
   return workload.labels().contains(key) ? workload.labels().at(key) : "";
+}
+
+bool IsExempt(const pb::Workload& workload) {
+  return workload.has_budget_ppm() && workload.budget_ppm() == 0;
 }
 
 bool SharesASocket(const pb::WorkloadInstance& instance, const pb::Sighted& program) {
@@ -53,7 +58,7 @@ ServiceId ListedAs(const ListedCatalog& listed, HostId host, const pb::Sighted& 
 }  // namespace
 
 bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog) {
-  return !host.key().empty() || (host.source().empty() && !catalog.adopt().empty());
+  return HostKeys::HasJoined(host) || (host.source().empty() && !catalog.adopt().empty());
 }
 
 void SaveFootprints(const Footprints& found, const pb::Policy& policy, pb::Catalog& catalog) {
@@ -101,7 +106,7 @@ void Adopter::TakeCatalog(const Catalog& catalog, Micros now) {
   for (const auto& [host, found] : std::exchange(unsaved_, {})) Remember(host, found);
   for (const pb::Catalog::Host& entry : catalog_.data().hosts()) {
     const bool is_awaited =
-        MayAdoptOn(entry, catalog_.data()) && (!entry.key().empty() || rules_->ExemptsOn(entry.name()));
+        MayAdoptOn(entry, catalog_.data()) && (HostKeys::HasJoined(entry) || rules_->ExemptsOn(entry.name()));
     if ((is_awaited && !entry.retired()) || footprints_.contains(entry.name()))
       hosts_.try_emplace(entry.name(), Host{.heard_at = now});
   }
@@ -165,7 +170,7 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   const bool has_place = !program.program().unit().empty() || !program.program().container().empty();
   // Any other caller may be somebody's shell command.
   const bool is_service = serves || has_place || (!rule.command().empty() && !program.command().empty());
-  if (!is_service || rule.ignore() || (host.key().empty() && !verdict)) return std::nullopt;
+  if (!is_service || rule.ignore() || (!HostKeys::HasJoined(host) && !verdict)) return std::nullopt;
 
   const std::string wanted = rule.name().empty() ? program.name() : rule.name();
   const ServiceId namesake = catalog_.FindService(wanted);
@@ -218,8 +223,36 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
       wanted[placed->instance.id()] = *placed;
     }
   }
+  NoteElders(name, host, namings);
   Remember(name, TracePrograms(name, namings, footprints_[name], {*rules_, policy_}));
   SetInstances(host, std::move(wanted), report);
+}
+
+void Adopter::NoteElders(const std::string& name, Host& host, std::span<Naming> namings) {
+  const HostFootprints& known = footprints_[name];
+  const std::set<std::string> before = std::exchange(host.reported, {});
+  for (Naming& naming : namings) {
+    host.reported.insert(naming.service);
+    if (!known.contains(naming.key())) {
+      for (const auto& [service, limit] : LimitsOn(name, known, {*rules_, policy_}))
+        host.elders[naming.key()].insert(service);
+    }
+    if (!host.elders.contains(naming.key())) continue;
+    for (const std::string& elder : host.elders.at(naming.key())) {
+      // A new agent may leave out what still runs, unless it has reported that before.
+      if ((host.report && host.report->settled()) || before.contains(elder)) naming.elders.insert(elder);
+    }
+  }
+}
+
+// A footprint that was made from a lease has no command, so it can't show that a rule has ceased to fit.
+bool Adopter::StaysExempt(const std::string& name, const Host& host, const std::string& service,
+                          const Traces& traces) const {
+  const auto is_reported = [&](const auto& entry) {
+    return entry.second.wish.name() == service && !entry.second.wanted_name.empty();
+  };
+  return traces.commands.empty() && services_.contains(service) && IsExempt(services_.at(service).told) &&
+         std::ranges::none_of(host.placed, is_reported) && rules_->MayExempt(name, traces);
 }
 
 void Adopter::ReviewLimits(const std::string& name, Host& host) {
@@ -231,7 +264,15 @@ void Adopter::ReviewLimits(const std::string& name, Host& host) {
                         std::inserter(host.exemptions, host.exemptions.end()));
   }
   bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name);
-  for (const auto& [service, limit] : LimitsOn(name, footprints_[name], {*rules_, policy_})) {
+  std::map<std::string, Limit> limits = LimitsOn(name, footprints_[name], {*rules_, policy_});
+  for (const auto& [key, footprint] : footprints_[name]) {
+    if (StaysExempt(name, host, key.service, footprint.traces))
+      limits[key.service].budget_ppm = limits[key.service].imposed_ppm = 0;
+    if (!limits.contains(key.service) && services_.contains(key.service) &&
+        limits_[key.service].erase(name) > 0)
+      changed_services_.insert(key.service);
+  }
+  for (const auto& [service, limit] : limits) {
     spared |= limit.imposed_ppm == 0;
     if (std::exchange(limits_[service][name], limit) != limit && services_.contains(service))
       changed_services_.insert(service);
@@ -312,8 +353,7 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
     const ServiceId id = catalog_.FindService(name);
     // An exempt one stays, since it may run unseen and its hosts must be spared. Its last report must not
     // be of an exemption either, as the leases keep that for an hour.
-    const bool is_exempt =
-        budget_ppm == 0 || (service.told.has_budget_ppm() && service.told.budget_ppm() == 0);
+    const bool is_exempt = budget_ppm == 0 || IsExempt(service.told);
     if ((now - absl::ToUnixMicros(since) > kRetireAfter && !is_exempt) ||
         (id != kNoService && catalog_.service(id).source().empty())) {
       report.add_gone_workloads(name);

@@ -48,7 +48,7 @@ class Adopter {
   struct Placed {
     pb::WorkloadInstance instance;
     pb::Workload wish;
-    std::string wanted_name;
+    std::string wanted_name;  // empty while it is known only from its lease
     Micros unseen_since = 0;  // set when its host falls silent, until its agent reports it again
   };
   struct Host {
@@ -60,6 +60,9 @@ class Adopter {
     std::set<int> exemptions;              // the positions of those that fit its programs
     std::map<std::string, Placed> placed;  // by the instance's ID
     std::string told;                      // its last SourceHost
+    std::set<std::string> reported;        // the services in its last survey
+    // As in Naming.
+    std::map<Footprint::Key, std::set<std::string>> elders;
   };
   struct Service {
     std::map<std::string, const pb::Workload*> wishes;  // by the instance's ID
@@ -71,6 +74,9 @@ class Adopter {
   void SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
   void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
   void Remember(const std::string& host, const HostFootprints& found);
+  void NoteElders(const std::string& name, Host& host, std::span<Naming> namings);
+  bool StaysExempt(const std::string& name, const Host& host, const std::string& service,
+                   const Traces& traces) const;
   void ReviewLimits(const std::string& name, Host& host);
   void WarnOfIdleExemptions(Micros now, pb::SourceReport& report);
   void ReviewService(const std::string& name, Micros now, pb::SourceReport& report);

@@ -275,6 +275,72 @@ TEST_F(Adopting, WhatTakesAnExemptProgramsPortIsExemptUntilItGetsABudgetOfItsOwn
   EXPECT_EQ(Budget("shop"), kFullBudgetPpm);
 }
 
+std::string Command(const std::string& command, int port) {
+  return fmt::format(R"(programs {{ id: "{0}-{1}" name: "{0}-{1}" command: "{0}" ports {{ port: {1} }} }})",
+                     command, port);
+}
+
+TEST_F(Adopting, AnExemptionWithNoFootprintStandsUntilItsProgramIsReported) {
+  const std::string vault = kAllow + R"(adopt { command: "vault" holds: EXEMPT })";
+  const std::string programs = Command("pay", 8080) + Command("shop", 81);
+  RunOnA(programs);
+  Apply(vault + R"(adopt { command: "pay" holds: EXEMPT })");
+  says_.erase("a");
+  pb::Catalog old = catalog().data();
+  SetFootprints({}, old);  // as 0.4.0 left it
+  desk_.SetCatalog(Catalog(NextVersion(catalog().data(), old)));
+  for (const Micros time : {kSecond, kHour, kDay, 20 * kDay}) {
+    FailOver();
+    Pass(time);
+    EXPECT_TRUE(SparesA());
+    EXPECT_EQ(Budget("pay-8080"), 0U);
+  }
+  RunOnA(programs);
+  EXPECT_EQ(Budget("pay-8080"), 0U);
+  EXPECT_EQ(Budget("shop-81"), kFullBudgetPpm);
+  Apply(vault);
+  EXPECT_EQ(Budget("pay-8080"), kFullBudgetPpm);
+  EXPECT_FALSE(SparesA());
+}
+
+// A new process has started beside an exempt one, and beside another that was always there.
+class Overlapping : public Adopting {
+ protected:
+  Overlapping() {
+    Apply(kAllow);
+    RunOnA(Command("pay", 7000) + Command("pay", 8080));
+    Choose("pay-8080", 0);
+    RunOnA(rest_ + Command("pay", 8080));
+  }
+  const std::string rest_ = Command("pay", 7000) + Command("pay", 8081) + Command("shop", 81);
+};
+
+TEST_F(Overlapping, TheExemptionFollowsOnceTheOldProcessStops) {
+  says_["a"] = "";  // its agent has restarted
+  Pass(kSecond);
+  says_["a"] = rest_;
+  Pass(kSecond);
+  EXPECT_EQ(Budget("pay-8081"), kFullBudgetPpm);
+  RunOnA(rest_);
+  EXPECT_EQ(Budget("pay-8081"), 0U);
+  EXPECT_EQ(Budget("pay-7000"), kFullBudgetPpm);
+  EXPECT_EQ(Budget("shop-81"), kFullBudgetPpm);
+  Choose("pay-8081", kFullBudgetPpm);
+  EXPECT_EQ(Budget("pay-8081"), kFullBudgetPpm);
+}
+
+TEST_F(Overlapping, ANewAgentThatSawItStopIsBelieved) {
+  says_["a"] = rest_;
+  Pass(kSecond);
+  EXPECT_EQ(Budget("pay-8081"), 0U);
+}
+
+TEST_F(Overlapping, KnownIssueANewLeaderForgetsWhichCameFirst) {
+  FailOver();
+  RunOnA(rest_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Budget("pay-8081"), 0U), "pay-8081");
+}
+
 TEST_F(Adopting, AListedServiceKeepsItsExemptionOnAnUnlistedPort) {
   Apply(
       kAllow +

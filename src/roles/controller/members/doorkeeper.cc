@@ -199,7 +199,7 @@ void Doorkeeper::NoteKey(const pb::Catalog::Host& host, const Holder& caller,
   Claim claim{.apply = [&](pb::Catalog& catalog, RevocationList& /*displaced*/) {
     for (pb::Catalog::Host& entry : *catalog.mutable_hosts()) {
       if (entry.name() == caller.identity.name && keys().IsNews(entry, caller, now))
-        keys().Record(caller, key, entry);
+        keys().Note(caller, key, entry);
     }
   }};
   Enter(claim);

@@ -9,6 +9,7 @@
 
 #include "plumbing/base/testing.h"
 #include "plumbing/pki/revocations.h"
+#include "roles/controller/members/adopter.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -198,6 +199,19 @@ TEST_F(Door, RenewsOnlyTheCallersOwnAndTheAuthoritys) {
   EXPECT_EQ(ValidityOf(own.certificate).lifetime(), kHour);
   EXPECT_EQ(door_->Renew({Role::kAgent, "d"}, own.certificate), "");
   EXPECT_EQ(door_->Renew(caller, Authority().Issue(caller).certificate), "");
+}
+
+TEST_F(Door, OnlyAJoinOpensAHostToAdoptionWithoutRules) {
+  List("app");
+  for (int round = 0; round < 2; ++round) {
+    Revoke("app");
+    CheckIn(Issue("app", revoked_.Latest() + kSecond));
+    EXPECT_NE(catalog_.hosts(0).key(), "");
+    EXPECT_FALSE(MayAdoptOn(catalog_.hosts(0), catalog_));
+  }
+  Revoke("app");
+  CheckIn(Join(Invite("app"), "app"));
+  EXPECT_TRUE(MayAdoptOn(catalog_.hosts(0), catalog_));
 }
 
 TEST_F(Door, NoTokenTakesANameThatInitHasGivenANewKey) {

@@ -10,6 +10,8 @@
 namespace ripplemap::controller {
 namespace {
 
+constexpr std::string_view kNeverJoined = "/never joined/";
+
 Error NameIsTaken(const std::string& name) {
   return Error(
       "the cluster already has a host {0}; join under another --name, or have an operator run "
@@ -49,6 +51,14 @@ bool HostKeys::IsNews(const pb::Catalog::Host& host, const Holder& holder, Micro
 void HostKeys::Record(const Holder& holder, const std::string& key, pb::Catalog::Host& host) const {
   host.set_key(key + authority_);
   host.set_certified_us(std::max(host.certified_us(), holder.since));
+}
+
+void HostKeys::Note(const Holder& holder, const std::string& key, pb::Catalog::Host& host) const {
+  Record(holder, HasJoined(host) ? key : key + std::string(kNeverJoined), host);
+}
+
+bool HostKeys::HasJoined(const pb::Catalog::Host& host) {
+  return !host.key().empty() && host.key().find(kNeverJoined) == std::string::npos;
 }
 
 void HostKeys::RequireVacant(const pb::Catalog::Host& host, const pb::Invitation& invitation) const {
