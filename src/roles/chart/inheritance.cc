@@ -89,7 +89,8 @@ std::string AdviceOnUnplaced(Release& release, const Volumes& volumes, const Siz
   }
   if (names.empty()) return "";
   return ". If the servers that are pending have never run, give their volumes up with " +
-         GivingUp(fmt::format("{}", fmt::join(names, " ")));
+         GivingUp(fmt::format("{}", fmt::join(names, " "))) +
+         ", upgrade again, and then delete their StatefulSets and Services if Helm has left them";
 }
 
 // Everything has two copies while the servers are healthy, so then one volume may be left out.
