@@ -1,5 +1,6 @@
 #include "engine/pairing/pairing.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -135,6 +136,35 @@ TEST_F(Talk, ASubscriberDoesNotPassForALoopThatLooksLikeIt) {
     return Server(now + Between(10'100, 11'100));
   });
   EXPECT_LT(ShareShown(), 0.02);
+}
+
+TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
+  for (const bool watch_loop : {false, true}) {
+    port_ = 1;
+    Repeat([&](Micros now) { return Server(Client(now + 100) + Between(4000, 4400), watch_loop); });
+    port_ = 2;
+    Repeat([&](Micros now) {
+      Client(now + 100);
+      return Server(now + Between(13'000, 13'500), !watch_loop);
+    });
+    EXPECT_NEAR(ShareShown(), watch_loop ? 1 : 0, 0.03);
+  }
+}
+
+using KnownIssueOfTalk = Talk;
+
+TEST_F(KnownIssueOfTalk, FewHoldsShowNoUnsteadyAnswerAfterAHandshake) {
+  const auto share_shown = [&](Micros slowest) {
+    Repeat([&](Micros now) {
+      holds_ = now < 10 * kSecond;
+      ++port_;
+      const Micros greeted = Server(Client(now + 10'000) + 200, false);
+      return Server(Client(greeted + 100) + Between(1000, slowest));
+    });
+    return ShareShown();
+  };
+  EXPECT_GT(share_shown(1500), 0.8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share_shown(15'000), 0.8), "");
 }
 
 }  // namespace

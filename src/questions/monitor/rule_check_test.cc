@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 
 #include "questions/query/test_maps.h"
 
@@ -160,11 +161,36 @@ TEST_F(Rules, TakeNoOldCallForNewWhenItsEndsAreListedOrRenamed) {
   EXPECT_EQ(Check(kRule).breach_count(), 2);
 }
 
+TEST_F(Rules, DoubtAnotherProgramOnARetiredServicesPort) {
+  List("billing", "app1", 8999).mutable_program()->set_command("billing");
+  AddEdge(map_, "billing", "ledger");
+  AddEdge(map_, "web", "billing");
+  earlier_ = map_;
+  map_.clear_edges();
+  Service("billing").set_retired(true);
+  pb::Catalog::Program& program = *List("heir", "app1", 8999).mutable_program();
+  AddEdge(map_, "heir", "ledger");
+  AddEdge(map_, "web", "heir");
+  for (const char* rule : {"to: 'ledger' new_since: '1'", "to: 'heir' new_since: '1'"}) {
+    program.set_command("billing");
+    EXPECT_EQ(Verdict(rule), kKept) << rule;
+    program.set_command("chatbot");
+    EXPECT_EQ(Verdict(rule), kInDoubt) << rule;
+  }
+}
+
 TEST_F(Rules, TakeNoOldCallerForNewWhenOnlyItsHostIsKnown) {
   AddEdge(map_, "web", "ledger");
   earlier_ = map_;
   On("edge1", "", AddSeen(map_, "", "ledger"));
   EXPECT_EQ(Verdict("to: 'ledger' new_since: '1'"), kInDoubt);
+}
+
+using KnownIssueOfRules = Rules;
+
+// This is also the map of an estate where `web` calls out through an interface that its agent ignores.
+TEST_F(KnownIssueOfRules, AnIgnoredInterfaceIsNoGap) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Verdict("from: 'web' to: '(outside)'"), kInDoubt), "kept");
 }
 
 // Work that grows with the square of the services would take an hour.
