@@ -28,6 +28,7 @@ The files beside this one each record a design decision, with the options that l
 - [A chain of waits is inferred only if the rates leave no way round it](inferred-chains.md)
 - [Reading the interfaces off the agent's main loop](interfaces-off-the-main-loop.md)
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
+- [Limits follow programs](limits-follow-programs.md)
 - [What the lab showed, and rates while pods move](kubernetes-trials.md)
 - [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
 - [Reading fewer pairs, and shipping fewer calls](leading-pairs.md)
@@ -87,6 +88,7 @@ The files beside this one each record a design decision, with the options that l
 - [The Kubernetes lab sometimes needs over five minutes for its last call](bugs/lab-proves-its-last-call-late.md)
 - [One lost release cuts off all versions and tests before it](bugs/lost-release-cuts-off-the-past.md)
 - [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
+- [A limit is not passed on if the leader changes while an old and a new process both run](bugs/new-leader-forgets-an-overlap.md)
 - [One join token adds any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A request with many pauses is held for over 5 ms in all](bugs/paused-request-held-over-5-ms.md)
@@ -98,6 +100,7 @@ The files beside this one each record a design decision, with the options that l
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
+- [Four tests fail now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [Unrelated programs with one name become one service](bugs/unrelated-programs-share-a-name.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
@@ -333,6 +336,7 @@ The files beside this one each record a design decision, with the options that l
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [A new caller on a retired service's port passed for the old one](bugs/new-caller-on-a-reused-port.md)
+- [Replacing the key of a host set up by `init` adopted all its programs](bugs/new-key-adopted-everything.md)
 - [A new leader gave a dead host's old rate for another minute](bugs/new-leader-keeps-dead-hosts-rate.md)
 - [After 410 Gone, the watch vouched for time that it had missed](bugs/new-list-vouched-for-an-outage.md)
 - [A program that changed its name, unit or port lost its exemption](bugs/new-name-dropped-an-exemption.md)
@@ -352,6 +356,7 @@ The files beside this one each record a design decision, with the options that l
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
 - [A retired host kept its old rule file](bugs/out-keeps-retired-hosts-rules.md)
 - [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
+- [An exemption did not follow a new process that started before the old one stopped](bugs/overlapping-deploy-dropped-an-exemption.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [The page differed from the commands, and from its own controls](bugs/page-differs-from-commands.md)
@@ -497,6 +502,7 @@ The files beside this one each record a design decision, with the options that l
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
 - [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
 - [`up` asked for a restore only as it stopped the cluster](bugs/up-stops-what-restore-needs.md)
+- [The upgrade from 0.4.0 dropped an exemption by command](bugs/upgrade-dropped-a-command-exemption.md)
 - [The upgrade from 0.3.0 dropped up to a minute of each host's clients](bugs/upgrade-drops-a-minute-of-clients.md)
 - [An upgrade didn't give the agents their new settings](bugs/upgrade-kept-agents-old-settings.md)
 - [With one server away, an upgrade ended all the others at once](bugs/upgrade-restarted-all-servers.md)

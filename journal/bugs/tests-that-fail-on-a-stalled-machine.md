@@ -1,0 +1,13 @@
+# Four tests fail now and then
+
+State: open
+
+**Found by** runs of the test suite beside other work. No limit of any of them was changed, and none has a quick test yet.
+
+**`Pulses.NeedOnlySoftflowdsRecords`** failed in four runs on a loaded machine, three of them side by side, because an edge had no `gain_high`. One to seven exported connections had been listed as open, which makes a link count as a pool for an hour. The first guess was a regression in the new account of exports. But that code classifies such connections as 0.4.0 did, and on a quiet machine both releases passed three runs of three. The likeliest cause is a stall of over a second, which the connections then in flight outlast. That was not shown.
+
+**`EtcdMembers.EachThatRestartsTakesANewSeatWhileTheOthersServeOn`** failed in one of eight runs of 0.4.0 on two crowded cores. etcd had not been founded anew, as was feared. The test's own new connection to a healthy member timed out. Why is not known.
+
+**`Overload.WhereEveryCollectorIsSlowOnlyABatchsTwoCopiesAreSent`** once counted three copies, at a load of over 100. It was not traced.
+
+**`kubernetes_system`** once wrote no `--egress` policies, since a call from a node to one of Ripplemap's servers had no owner. In another run, one request of an agent's first span had no owner, while its sender's other 31 had. That may be the same fault.
