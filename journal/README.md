@@ -212,6 +212,7 @@ The files beside this one each record a design decision, with the options that l
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
 - [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
+- [A member of etcd joined twice, and etcd lost its quorum](bugs/etcd-member-joins-twice.md)
 - [etcd stays down if one member's old disk returns while another joins](bugs/etcd-old-seat-while-another-joins.md)
 - [Removing an etcd member stopped the cluster for 21 s, or for good](bugs/etcd-quorum-lost-on-shrinking.md)
 - [`init` moved all of etcd's members at once, and nothing said why there was no quorum](bugs/etcd-quorum-moved-at-once.md)

@@ -84,7 +84,12 @@ TEST_F(OneThread, IsStuckUntilTheClientOfAnEndlessRequestLeaves) {
   while (server_.StuckFor() < 100 * kMillisecond) SleepFor(kMillisecond);
   first.close();
   second.close();
-  EXPECT_EQ(AnswerIn(httplib::Client("127.0.0.1", server_.port()).Get("/")).status, 200);
+  int status = 503;  // until the server has seen them leave
+  for (int tries = 0; status == 503 && tries < 1000; ++tries) {
+    SleepFor(10 * kMillisecond);
+    status = AnswerIn(httplib::Client("127.0.0.1", server_.port()).Get("/")).status;
+  }
+  EXPECT_EQ(status, 200);
   EXPECT_EQ(server_.StuckFor(), 0);
 }
 

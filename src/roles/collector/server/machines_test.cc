@@ -247,8 +247,12 @@ TEST(Machines, ThoseThatAreWrittenOffAreNotWaitedFor) {
   ASSERT_TRUE(Eventually([&] { return client.List(0, 1).Absent().empty(); }));
   for (const size_t lost : {0, 1}) {
     site.Crash(lost);
-    ASSERT_TRUE(Eventually([&] { return client.List(0, 1).written_off.size() > lost; }));
+    for (size_t i = lost + 1; i < 5; ++i) {
+      ASSERT_TRUE(Eventually(
+          [&] { return std::cmp_greater(site.collector(i).State().sharers().written_off_size(), lost); }));
+    }
   }
+  EXPECT_EQ(client.List(0, 1).written_off.size(), 2);
   EXPECT_FALSE(client.List(0, 1).worth_waiting);
   site.Crash(2);
   site.Crash(3);

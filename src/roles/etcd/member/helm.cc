@@ -114,8 +114,10 @@ Helm::Order Helm::WhileServing(const Sightings& sightings, Micros step) {
 Helm::Order Helm::BesideQuorum(const Sightings& sightings, const std::string& serving, Micros step) {
   EndOutage();
   const pb::Generation& theirs = GenerationOf(sightings.at(serving));
-  if (!sightings.at(self_).state.value().running()) return Join(serving, theirs);
-  if (IsLater(generation_, theirs)) {
+  const bool running = sightings.at(self_).state.value().running();
+  // One that joins before it has heard which generation it joins has to join again once it hears.
+  if (!running && Answers(sightings.at(serving))) return Join(serving, theirs);
+  if (!running || IsLater(generation_, theirs)) {
     lagged_for_ += step;
     return lagged_for_ > kElection ? Join(serving, theirs) : Order();
   }

@@ -98,6 +98,15 @@ TEST_F(Steering, TakesASeatThatItIsInvitedToOnlyOnce) {
   EXPECT_EQ(Next().kind, Order::kJoin);
 }
 
+TEST_F(Steering, WaitsAWhileToHearWhichGenerationItJoins) {
+  ASSERT_EQ(Next().kind, Order::kCarryOn);
+  sightings_["b"].serves = false;
+  state("b").set_running(false);
+  for (const char* name : {"a", "c"}) sightings_[name].state.reset();
+  ASSERT_EQ(Next().kind, Order::kJoin);
+  EXPECT_EQ(took_, Helm::kElection);
+}
+
 TEST_F(Steering, AMemberThatLagsJoinsAgainAndNeverFoundsEtcdAnew) {
   sightings_["b"].serves = false;
   for (const Micros patience :
