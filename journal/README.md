@@ -14,6 +14,7 @@ The files beside this one each record a design decision, with the options that l
 - [Calls that come back](calls-that-come-back.md)
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
 - [The controllers' cost with pulses](controllers-with-pulses.md)
+- [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
 - [`depends` from flow records and on real servers](depends-from-flows.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)

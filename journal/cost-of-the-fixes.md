@@ -1,0 +1,45 @@
+# What the fixes after 0.4.0 cost
+
+At 1.17 million records a second, the cluster's median CPU rose by 13%, from 1.97 to 2.22 cores. No run lost a record.
+
+We compared `fa35a06e` (before) with `a7e40d7a` (after) on a virtual machine with 32 AMD EPYC cores and 128 GiB of memory. It ran nothing else, but its host was shared. Each commit was built once and ran three times, alternately, with no warm-up.
+
+```sh
+scripts/build ripplemap ripplemesh agent_bench
+build/bin/ripplemesh bench pipeline --seed 21 --services 1000 --hosts 400 --rate 1e6 --seconds 30
+build/bin/agent_bench packets
+```
+
+We left out `build/bin/ripplemesh bench exports --seed 1 --rate 1e6 --spans 3` for lack of time, so the cost to flow exports was not measured.
+
+## The cluster
+
+CPU is in cores, summed over each role's nodes. Each run read back all its records, about 35 million, and found them complete and unchanged.
+
+| Run | Collectors | Controllers | Detectors | etcd | All | Records lost | Pulse spans shed | Mean round, ms | Slowest acknowledgement, ms | Detectors' peak, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 0.610 | 0.210 | 0.646 | 0.501 | 1.968 | 0 | 0 | 20 | 38 | 1,212 |
+| After 1 | 0.664 | 0.294 | 0.741 | 0.528 | 2.228 | 0 | 0 | 117 | 49 | 1,391 |
+| Before 2 | 0.593 | 0.200 | 0.667 | 0.447 | 1.909 | 0 | 0 | 16 | 38 | 1,201 |
+| After 2 | 0.633 | 0.274 | 0.712 | 0.499 | 2.119 | 0 | 0 | 100 | 42 | 1,381 |
+| Before 3 | 0.615 | 0.214 | 0.680 | 0.486 | 1.995 | 0 | 0 | 19 | 38 | 1,202 |
+| After 3 | 0.651 | 0.282 | 0.745 | 0.537 | 2.216 | 0 | 0 | 105 | 96 | 1,461 |
+
+Median CPU rose by 7% for collectors, 34% for controllers and 11% for detectors. For these three roles, every run after the fixes cost more than every run before. The median for etcd rose by 9%, but its ranges overlap. The detectors' median peak memory rose by 16%.
+
+The controller's mean round grew from a median of 19 ms to 105 ms. Its longest round took 47 to 56 ms before, and 419 to 525 ms after. We did not look for the cause. A run has only nine or ten rounds, so these figures do not show whether the cost lasts beyond a cluster's first 30 seconds.
+
+## The agent's packets
+
+Times are in nanoseconds a packet, with the cost of timing (140 to 150 ns) taken off.
+
+| Run | SYN | SYN-ACK | Handshake's last ACK | Request | Reply | Bare ACK |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 654 | 60 | 165 | 596 | 313 | 106 |
+| After 1 | 980 | 175 | 346 | 578 | 301 | 89 |
+| Before 2 | 789 | 123 | 270 | 611 | 307 | 112 |
+| After 2 | 947 | 137 | 299 | 789 | 324 | 231 |
+| Before 3 | 575 | 59 | 162 | 577 | 316 | 91 |
+| After 3 | 682 | 64 | 171 | 706 | 311 | 173 |
+
+Every median but the reply's rose, and a request's went from 596 to 706 ns. The ranges overlap for every kind of packet, so three runs do not settle whether the agent became slower.
