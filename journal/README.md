@@ -68,6 +68,7 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
+- [A span that is sealed whole has one connection too many](bugs/a-whole-span-has-a-connection-too-many.md)
 - [Calls to a stranger are listed under the catalog's name](bugs/calls-to-a-stranger-keep-the-catalogs-name.md)
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
