@@ -31,6 +31,7 @@ struct Options {
   std::string site;
   std::vector<std::string> hosts;
   uint32_t token_seconds = kHour / kSecond;
+  uint32_t limit = 0;
   JoinOptions join{.folder = kPackagedFolder};
   uint32_t wait_seconds = kMinute / kSecond;
   bool serve = false;
@@ -59,6 +60,7 @@ void MakeToken(const Options& options) {
   pb::InviteRequest request;
   request.set_site(options.site);
   request.set_lifetime_us(options.token_seconds * kSecond);
+  request.set_limit(options.limit);
   request.mutable_hosts()->Add(options.hosts.begin(), options.hosts.end());
   const pb::JoinToken token = Ask(options, &Stub::Invite, request);
   pb::Invitation invitation;
@@ -159,6 +161,9 @@ void AddJoinCommands(CLI::App& app) {
   token->add_option("--host", options->hosts, "Let only these join, though the catalog may list them")
       ->type_name("NAME")
       ->delimiter(',');
+  token->add_option("--limit", options->limit, "It ends once its site has gained this many hosts (default: 100)")
+      ->check(CLI::PositiveNumber)
+      ->excludes("--host");
   token->callback([options] { MakeToken(*options); });
 
   CLI::App* join = app.add_subcommand("join", "Add this host to a cluster, and start its agent");

@@ -77,7 +77,8 @@ void PrintAnswer(const Options& options, const query::Graph& graph, const perime
   options.Print(answer);
   const bool may_cut = answer.dry_run().blocked_size() > 0 || answer.dry_run().unknown_size() > 0 ||
                        answer.trial().noted_size() > 0 || answer.trial().unnoted_packets() > 0;
-  if (may_cut || answer.comparison().added() > 0) throw CLI::RuntimeError(kNeedsReviewExitCode);
+  const bool differs = answer.comparison().added() > 0 || answer.comparison().dropped() > 0;
+  if (may_cut || differs) throw CLI::RuntimeError(kNeedsReviewExitCode);
 }
 
 // A dry run may go further back than the leases of one version do.
@@ -135,6 +136,10 @@ void AddBoundaryOptions(CLI::App* command, Options* options) {
         ->delimiter(',')
         ->check(CLI::IsMember(perimeter::Reasons()));
   }
+  command->add_option("--accept", request.accepted, "Write rules though they have these risks, which warnings name")
+      ->allow_extra_args(false)
+      ->delimiter(',')
+      ->check(CLI::IsMember(perimeter::RiskWords()));
   command->add_flag("--egress", request.egress, "Also limit what the services inside may call");
   command
       ->add_option(
@@ -163,7 +168,7 @@ void AddCheckOptions(CLI::App* command, Options* options) {
   command
       ->add_option(
           "--against", options->against,
-          "Compare with the rules in force in this file, and exit with 3 if the new ones add anything")
+          "Compare with the rules in force in this file, and exit with 3 if anyone gains or loses access")
       ->allow_extra_args(false)
       ->check(CLI::ExistingFile);
   command

@@ -147,13 +147,24 @@ def lost_disks() -> None:
 
 
 def etcd_port() -> None:
-    """Prints whether etcd's own port takes a revoked key."""
+    """etcd's own ports refuse a revoked member's and controller's keys, and take the others."""
     estate = Estate([])
-    estate.revoke("etcd", "etcd-2", (MACHINES[1], "etcd-2"))
-    files = CLUSTER / "nodes/etcd-2/etcd-"
-    keys = f"--cacert {files}authority.pem --cert {files}certificate.pem --key {files}key.pem"
-    ask = f"curl -s --noproxy '*' {keys} https://{estate.network.addresses[MACHINES[0]]}:7410/version || true"
-    print("taken" if "etcdserver" in estate.network.run(MACHINES[1], "sh", "-c", ask) else "refused")
+
+    def is_taken(name: str, port: int) -> bool:
+        files = CLUSTER / f"nodes/{name}/etcd-"
+        keys = f"--cacert {files}authority.pem --cert {files}certificate.pem --key {files}key.pem"
+        url = f"https://{estate.network.addresses[MACHINES[0]]}:{port}/version"
+        ask = f"curl -s --noproxy '*' {keys} {url} || true"
+        return "etcdserver" in estate.network.run(MACHINES[1], "sh", "-c", ask)
+
+    def answers(number: int) -> set[bool]:
+        doors = (("etcd", 7410), ("etcd", 7412), ("controller", 7410))
+        return {is_taken(f"{role}-{number}", port) for role, port in doors}
+
+    estate.wait_for("the keys are taken", lambda: answers(2) == {True})
+    for role in ("controller", "etcd"):
+        estate.revoke(role, f"{role}-2", (MACHINES[1], f"{role}-2"))
+    estate.wait_for("only they are refused", lambda: answers(2) == {False} and answers(3) == {True})
 
 
 def renewal() -> None:

@@ -24,10 +24,8 @@ class JoiningTest(unittest.TestCase):
     def test_a_revocation_outlasts_the_disks_of_all_but_the_detectors(self) -> None:
         play("lost_disks")
 
-    @unittest.expectedFailure
     def test_etcds_own_port_refuses_a_revoked_key(self) -> None:
-        said = subprocess.check_output([sys.executable, "-B", SOURCE / "joining_scenes.py", "etcd_port"])
-        self.assertEqual(said.split()[-1], b"refused")
+        play("etcd_port")
 
     def test_every_role_outlives_its_first_certificate_without_a_restart(self) -> None:
         play("renewal")

@@ -110,7 +110,7 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
       line["duration_us"] = flow.duration_us == FlowRecord::kStillOpen ? Json() : Json(flow.duration_us);
       const bool opening = batch.header.source == Source::kAgent && IsOpening(flow);
       if (flow.refused && !opening) line["refused"] = true;
-      if (opening || unanswered.Has(flow)) line["doubt"] = "HANDSHAKE";
+      if (opening || unanswered.MayHave(flow)) line["doubt"] = "HANDSHAKE";
     });
   }
   if (!options.everything) return std::move(out).Finish();

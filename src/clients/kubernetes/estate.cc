@@ -24,25 +24,6 @@ bool IsFollowed(const Maker& maker) {
   return maker.kind != "Pod" && std::ranges::count(kResources, maker.kind, &Resource::kind) > 0;
 }
 
-void KeepCommon(std::optional<Labels>& common, const Labels& labels) {
-  if (!common) common = labels;
-  std::erase_if(*common, [&](const auto& label) {
-    const auto found = labels.find(label.first);
-    return found == labels.end() || found->second != label.second;
-  });
-}
-
-Labels LabelsFixedBy(const Json& selector) {
-  Labels labels = selector["matchLabels"].Pairs();
-  for (const Json& expression : selector["matchExpressions"].Items()) {
-    std::set<std::string> values;
-    for (const Json& value : expression["values"].Items()) values.insert(value.String());
-    if (expression["operator"].Text() == "In" && values.size() == 1)
-      labels.emplace(expression["key"].String(), *values.begin());
-  }
-  return labels;
-}
-
 void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrField<pb::WorkloadPort>& list) {
   for (const Port& port : ports) {
     pb::WorkloadPort& entry = *list.Add();
@@ -89,7 +70,7 @@ std::string MapName(const pb::KubernetesCluster& cluster, std::string_view name)
 
 bool Estate::Workload::Selects(const Labels& labels) const {
   return blueprints.empty() || std::ranges::any_of(blueprints, [&](const auto& blueprint) {
-           return std::ranges::includes(labels, blueprint.second.selector);
+           return std::ranges::includes(labels, blueprint.second.selector.labels);
          });
 }
 
@@ -121,12 +102,14 @@ void Estate::Put(std::string_view kind, const Json& object, Micros now) {
   if (kind == "Namespace") return PutNamespace(object);
   if (kind == "Service") return routes_.PutService(object);
   if (kind == "EndpointSlice") return routes_.PutSlice(object);
+  if (kind == "ReplicaSet" && object["metadata"]["labels"][kRolloutHash].Exists()) return PutRevision(object);
   PutMaker(kind, object);
 }
 
 void Estate::Remove(std::string_view kind, const std::string& uid, Micros now) {
   if (kind == "Pod") return RemovePod(uid, now);
   if (kind == "Service" || kind == "EndpointSlice") return routes_.Remove(uid);
+  if (const auto revision = revisions_.extract(uid)) return RemoveRevision(revision.mapped(), uid);
   const auto name = names_.extract(uid);
   if (!name) return ended_makers_.push_back({now, uid});
   namespace_limits_.erase(uid);
@@ -191,7 +174,24 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
   if (is_new) workload.heritage.limits = {};
   blueprint.labels = metadata["labels"].Pairs();
   blueprint.selector =
-      kind == "ReplicationController" ? spec["selector"].Pairs() : LabelsFixedBy(spec["selector"]);
+      kind == "ReplicationController" ? Selector{spec["selector"].Pairs()} : Selector::Of(spec["selector"]);
+}
+
+// Its template may be an old one, so only its selector is taken.
+void Estate::PutRevision(const Json& replica_set) {
+  const Json metadata = replica_set["metadata"];
+  const std::string name =
+      MapName(cluster_, metadata["namespace"].String() + "/" + MakerOf(replica_set, "ReplicaSet").name);
+  Selector& selector = rollouts_[name][metadata["uid"].String()] = Selector::Of(replica_set["spec"]["selector"]);
+  selector.labels.erase(kRolloutHash);
+  revisions_[metadata["uid"].String()] = name;
+  changed_workloads_.insert(name);
+}
+
+void Estate::RemoveRevision(const std::string& workload, const std::string& uid) {
+  rollouts_[workload].erase(uid);
+  if (rollouts_[workload].empty()) rollouts_.erase(workload);
+  changed_workloads_.insert(workload);
 }
 
 void Estate::RemoveMaker(const std::string& uid) {
@@ -347,11 +347,13 @@ Limits Estate::LimitsIn(const std::string& name_space) const {
 pb::Workload Estate::Describe(const std::string& name, const Workload& workload) const {
   Traits all{.limits = LimitsIn(workload.name_space)};
   std::optional<Labels> pod_labels;
-  std::optional<Labels> selector;
+  std::optional<Selector> selector;
+  const auto select = [&](const Selector& more) { (selector ? *selector : selector.emplace(more)).KeepCommon(more); };
   bool has_own_budget = false;
   const auto add = [&](const Traits& traits) {
     // A pod that was relabelled, to take it out of service, takes no label from the others.
-    if (!pod_labels || workload.Selects(traits.labels)) KeepCommon(pod_labels, traits.labels);
+    if (!pod_labels) pod_labels = traits.labels;
+    if (workload.Selects(traits.labels)) KeepCommon(*pod_labels, traits.labels);
     all.limits.Tighten(traits.limits);
     all.ports.insert(traits.ports.begin(), traits.ports.end());
     all.probe_ports.insert(traits.probe_ports.begin(), traits.probe_ports.end());
@@ -363,8 +365,11 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   for (const auto& [key, blueprint] : workload.blueprints) {
     add(blueprint.pods);
     kinds.insert(blueprint.kind);
-    KeepCommon(selector, blueprint.selector);
+    select(blueprint.selector);
     own_labels.insert(blueprint.labels.begin(), blueprint.labels.end());
+  }
+  if (const auto rollout = rollouts_.find(name); rollout != rollouts_.end()) {
+    for (const auto& revision : rollout->second) select(revision.second);
   }
   for (const Variant& variant : workload.variants) add(variant.traits);
   Heritage makers = {workload.OfMakers(), workload.heritage.origins};
@@ -408,7 +413,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   details.set_makers_longest_request_ms(makers.limits.longest_request_ms);
   details.set_host_network(all.host_network);
   details.mutable_pod_labels()->insert(pod_labels->begin(), pod_labels->end());
-  if (selector) details.mutable_selector()->insert(selector->begin(), selector->end());
+  if (selector) selector->Describe(details);
   return described;
 }
 

@@ -8,6 +8,7 @@
 #include <list>
 
 #include "clients/kubernetes/routes.h"
+#include "clients/kubernetes/selector.h"
 #include "proto/config.pb.h"
 
 namespace ripplemap::kubernetes {
@@ -28,7 +29,7 @@ inline constexpr std::array<Resource, 12> kResources = {{
     {"Deployment", "/apis/apps/v1/deployments"},
     {"StatefulSet", "/apis/apps/v1/statefulsets"},
     {"DaemonSet", "/apis/apps/v1/daemonsets"},
-    {"ReplicaSet", "/apis/apps/v1/replicasets", "!pod-template-hash,!rollouts-pod-template-hash"},
+    {"ReplicaSet", "/apis/apps/v1/replicasets", "!pod-template-hash"},
     {"ReplicationController", "/api/v1/replicationcontrollers"},
     {"Job", "/apis/batch/v1/jobs"},
     {"CronJob", "/apis/batch/v1/cronjobs"},
@@ -62,7 +63,7 @@ class Estate {
   struct Blueprint {
     std::string kind;  // that of its workload
     Labels labels;
-    Labels selector;
+    Selector selector;
     Traits pods;
   };
   struct Variant {
@@ -112,6 +113,8 @@ class Estate {
   void PutNamespace(const Json& name_space);
   void PutPod(const Json& pod, Micros now);
   void PutMaker(std::string_view kind, const Json& object);
+  void PutRevision(const Json& replica_set);
+  void RemoveRevision(const std::string& workload, const std::string& uid);
   void RemovePod(const std::string& uid, Micros now);
   void RemoveMaker(const std::string& uid);
 
@@ -139,6 +142,9 @@ class Estate {
   std::vector<std::string> reported_dead_;
   Workloads workloads_;
   absl::flat_hash_map<std::string, std::shared_ptr<const pb::Workload>> known_pods_;  // until they are listed
+  // The ReplicaSets of Argo's Rollouts: their workloads by UID, and their selectors by workload and UID.
+  absl::flat_hash_map<std::string, std::string> revisions_;
+  absl::flat_hash_map<std::string, std::map<std::string, Selector>> rollouts_;
   Routes routes_;
   std::map<std::string, std::optional<pb::SourceHost>> changed_hosts_;
   std::set<std::string> changed_workloads_;

@@ -17,7 +17,7 @@ constexpr const char* kHasSandbox = "PodReadyToStartContainers";
 // A runtime may note a container's start only once that is running.
 constexpr Micros kLongestStart = 5 * kSecond;
 
-constexpr std::array kRevisionHashes = {"pod-template-hash", "rollouts-pod-template-hash"};
+constexpr std::array kRevisionHashes = {"pod-template-hash", kRolloutHash};
 constexpr std::array kLastingKinds = {"Deployment", "StatefulSet", "DaemonSet",
                                       "CronJob",    "Rollout",     "StaticPod"};
 constexpr std::array kJobNames = {"job-name", "batch.kubernetes.io/job-name"};

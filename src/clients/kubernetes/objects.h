@@ -13,6 +13,9 @@ namespace ripplemap::kubernetes {
 // Ends the name of a pod that its controller has let go.
 inline constexpr const char* kReleased = "-released";
 
+// The label of one revision of an Argo Rollout.
+inline constexpr const char* kRolloutHash = "rollouts-pod-template-hash";
+
 struct Port {
   uint32_t number = 0;
   bool udp = false;

@@ -69,6 +69,19 @@ TEST_F(Clients, FollowARenamedHost) {
   EXPECT_THAT(Seen(), ElementsAre("web > store"));
 }
 
+TEST_F(Clients, OnARetiredHostStayForADayByItsAddress) {
+  Pass(kMinute);
+  flows_.erase(kApp);
+  edited_.mutable_hosts(kApp)->set_retired(true);
+  for (const ServiceId id : {kFront, kSide}) edited_.mutable_services(static_cast<int>(id))->set_retired(true);
+  Apply();
+  Restart();
+  Pass(2 * kHour);
+  EXPECT_THAT(Seen(), ElementsAre(edited_.hosts(kApp).addresses(0) + " > store"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), IsEmpty());
+}
+
 TEST_F(Clients, GetTheirHostsNameOnceTheCatalogHasIt) {
   SeeOnce(VisitTo(kStore));
   edited_.mutable_hosts(kEdge)->add_addresses("11.0.0.1");

@@ -32,7 +32,7 @@ const char* RemedyFor(Doubt doubt) {
       return "Nothing shows which end is the client. List the server's port and protocol in the catalog.";
     case Doubt::kHandshake:
       return "The records don't show whether the connections were accepted. Have the exporter send TCP "
-             "flags.";
+             "flags, and both directions.";
     default:
       return "The address may have been another's at the time. A new call settles it.";
   }

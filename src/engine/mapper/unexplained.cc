@@ -27,10 +27,11 @@ class Lister {
     const ServiceId service = section == SectionOfService(IdOf(section)) ? IdOf(section) : kNoService;
     // A pod's calls are its workload's, whatever becomes of its node.
     const HostId client = host == kNoHost && RunsInPods(catalog_, service) ? recorder : host;
-    if (client != kNoHost && HasRecords(recorder)) {
+    if (HasRecords(recorder)) {
       for (const auto& [key, flow] : traffic.flows()) {
         if (key.side != Side::kCalls) break;
-        if (key.caller() == service) AddCalls(recorder, client, key, flow);
+        if (key.caller() != service) continue;
+        client == kNoHost ? AddOfRetired(recorder, key, flow) : AddCalls(recorder, client, key, flow);
       }
     }
     std::set<Destination> answering;
@@ -44,8 +45,11 @@ class Lister {
       AddClient(recorder, host, {key, ClientHost(key, flow), passed_over ? Doubt::kUnanswered : flow.doubt},
                 flow);
     });
-    if (host == kNoHost) return;
     traffic.ForEachFlow(Side::kWitness, service, [&](const FlowKey& key, const Flow& flow) {
+      if (host == kNoHost) {
+        if (!ListsItsCalls(recorder, key.service)) AddOfRetired(recorder, key, flow);
+        return;
+      }
       for (const ServiceId heir : sources_.heirs.OfCalls(key.service, key.socket, host)) {
         if (heir == key.service || !ListsItsCalls(host, heir))
           Add({key, host, flow.doubt}, heir, flow, recorder);
@@ -78,6 +82,19 @@ class Lister {
       std::erase(seen.suspects, service);
     }
     entries_.Add(std::move(seen), flow, inventory_.host(recorder), sources_.now);
+  }
+
+  // A machine that has left the operator's catalog may still run, so it is now a client outside.
+  void AddOfRetired(HostId host, const FlowKey& key, const Flow& flow) {
+    if (key.service == kNoService || !key.path.empty() || !flow.confirmed() || !catalog_.host(host).source().empty())
+      return;
+    for (const std::string& text : catalog_.host(host).addresses()) {
+      const std::optional<Address> address = Address::Parse(text);
+      if (!address || address->IsLoopback()) continue;
+      const Seen seen = {{.side = Side::kClient, .socket = key.socket, .client = {*address}}};
+      for (const ServiceId heir : sources_.heirs.OfCalls(key.service, key.socket, kNoHost))
+        Add(seen, heir, flow, host);
+    }
   }
 
   bool HasRecords(HostId host) const {

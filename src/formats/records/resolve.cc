@@ -99,8 +99,7 @@ class SpanBuilder {
   }
 
   // The record must stay where it is until Build returns.
-  void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
-    const Doubt doubt = DoubtOfChannel(record);
+  void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner, Doubt doubt) {
     const uint32_t requests = record.request_count - record.extra_turns;
     if (doubt != Doubt::kToGroup && (IsOutside(parties) || (path.inbound && doubt != Doubt::kConfirmed))) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
@@ -116,8 +115,10 @@ class SpanBuilder {
     if (added) entry->second.channel = {.inbound = path.inbound, .service = parties.service, .owner = owner};
     const HostId peer = path.inbound ? parties.client : parties.server;
     entry->second.Add(record, peer);
-    entry->second.channel.uses.push_back(
-        {names_.SocketOf(path, parties), names_.WithLeasesDoubt(doubt, path, parties), peer, requests});
+    Channel::Use use = {names_.SocketOf(path, parties), names_.WithLeasesDoubt(doubt, path, parties), peer, requests};
+    // They count as the service's requests, so that it is tested, but vouch for no client.
+    if (path.inbound && doubt == Doubt::kHandshake) use = {.socket = use.socket, .requests = requests};
+    entry->second.channel.uses.push_back(use);
   }
 
   void AddRoute(KeyedRoute route, ServiceId service, uint32_t owner) {
@@ -154,7 +155,7 @@ class SpanBuilder {
         with_messages_.try_emplace(path, false);
         const Parties parties = names_.PartiesOf(path);
         if (silent && !path.inbound && names_.IsProbe(path, parties)) continue;
-        AddChannel(record, path, parties, owner);
+        AddChannel(record, path, parties, owner, DoubtOfChannel(record));
         if (HasRoute(record)) AddRoute(routes.Make(record), parties.service, owner);
         if (Lasts(record)) lasting_.emplace_back(&record, owner);
       }
@@ -255,7 +256,10 @@ class SpanBuilder {
     }
     const Unanswered unanswered(batches_);
     ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header) {
-      if (!unanswered.Has(flows[0])) return AddConnections(flows, inbound, header, lone_trials);
+      if (!unanswered.Has(flows[0])) {
+        return AddConnections(flows, inbound, header, lone_trials,
+                              unanswered.MayHave(flows[0]) ? Doubt::kHandshake : Doubt::kConfirmed);
+      }
       const Path path = PathOf(flows[0].ends, false, inbound);
       AddOther(OtherTraffic::Kind::kOpen, path, names_.PartiesOf(path), kUnknownOwner, Doubt::kHandshake)
           .count += flows.size();
@@ -263,7 +267,7 @@ class SpanBuilder {
   }
 
   void AddConnections(std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header,
-                      const LoneTrials& lone_trials) {
+                      const LoneTrials& lone_trials, Doubt doubt) {
     const Path path = PathOf(flows[0].ends, false, inbound);
     const Parties parties = names_.PartiesOf(path);
     if (header.source == Source::kExporter && names_.MayStayOnBridge(path, parties)) {
@@ -271,7 +275,7 @@ class SpanBuilder {
       return;
     }
     if (header.source == Source::kExporter && names_.HostHasLessees()) {
-      AddOther(OtherTraffic::Kind::kOpen, path, parties, kUnknownOwner).count += flows.size();
+      AddOther(OtherTraffic::Kind::kOpen, path, parties, kUnknownOwner, doubt).count += flows.size();
       return;
     }
     ChannelRecord& record =
@@ -299,7 +303,7 @@ class SpanBuilder {
         record.trials.push_back({.at = request.at, .name = request.name, .coin = opening.coin});
       }
     }
-    AddChannel(record, path, parties, kUnknownOwner);
+    AddChannel(record, path, parties, kUnknownOwner, doubt);
   }
 
   // It goes to the service that has the port at the group's address, or else at one of the host's. A

@@ -41,6 +41,15 @@ TEST(Resolve, AConnectionThatNoServerAnsweredIsInDoubt) {
   EXPECT_EQ(span.other[0].count, 1);
 }
 
+TEST(Resolve, AConnectionWhoseAnswerNoExporterWouldShowIsTestedButItsClientIsInDoubt) {
+  const FlowRecord flow = Inbound(kStart);
+  const HostSpan span = Resolve({{.flows = {flow}, .census = {Unanswered::MarkOf(flow.ends, flow.direction, true)}}});
+  EXPECT_EQ(span.channels.at(0).trials.size(), 1);
+  EXPECT_EQ(span.channels.at(0).uses.at(0).peer, kNoHost);
+  ASSERT_EQ(span.other.size(), 1);
+  EXPECT_EQ(span.other[0].doubt, Doubt::kHandshake);
+}
+
 TEST(Resolve, OffsetsAllowForTheRecordClocksError) {
   const HostSpan span = Resolve({{.header = {.clock_error = kHour}, .flows = {Inbound(kStart + kHour)}}});
   EXPECT_EQ(span.channels.at(0).requests.at(0).at, kSecond);

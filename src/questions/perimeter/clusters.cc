@@ -25,6 +25,27 @@ Clusters::Clusters(const Catalog& catalog) : catalog_(catalog) {
     // Some network plugins take addresses from elsewhere than the node's range.
     for (const auto& lease : catalog.InstancesOn(host)) AddAll(lease->data.addresses(), cluster.pods);
   }
+  for (ServiceId id = 0; id < catalog.service_count() && !empty(); ++id) {
+    if (const Cluster* cluster = OfService(id)) AddWorkload(id, clusters_.at(cluster->name));
+  }
+}
+
+// NodeLocal DNSCache listens on a link-local address, and may also take the DNS Service's own.
+void Clusters::AddWorkload(ServiceId id, Cluster& cluster) const {
+  const pb::Workload& workload = *catalog_.WorkloadOf(id);
+  const pb::Workload::Kubernetes& details = workload.kubernetes();
+  const auto is_dns = [](const auto& socket) { return socket.port() == kDnsPort; };
+  if (details.host_network() && std::ranges::any_of(workload.ports(), is_dns))
+    cluster.dns.Add(*AddressRange::Parse("169.254.0.0/16"));
+  if (!details.selector().contains("k8s-app") && !details.pod_labels().contains("k8s-app")) return;
+  const Pods pods = PodsOf(id);
+  cluster.runs_cilium |= pods.labels.at("k8s-app") == "cilium";
+  cluster.has_dns_cache |= RunsInPods(id) && kDnsCache.Match(pods);
+  if (!kClusterDns.Match(pods)) return;
+  for (const pb::Workload::Shared& shared : workload.shared()) {
+    const std::optional<AddressRange> address = AddressRange::Parse(shared.address());
+    if (address && is_dns(shared) && shared.end_us() == 0) cluster.dns.Add(*address);
+  }
 }
 
 const Cluster* Clusters::OfService(ServiceId id) const {
@@ -42,11 +63,28 @@ bool Clusters::RunsInPods(ServiceId id) const {
   return OfService(id) != nullptr && !catalog_.WorkloadOf(id)->kubernetes().host_network();
 }
 
-Pods Clusters::PodsOf(ServiceId id) const {
+Pods Clusters::SelectorOf(ServiceId id) const {
   const pb::Workload::Kubernetes& workload = catalog_.WorkloadOf(id)->kubernetes();
   Pods pods = {{workload.selector().begin(), workload.selector().end()},
                {{kNamespaceNameLabel, workload.namespace_name()}}};
+  for (const pb::Workload::Kubernetes::Requirement& part : workload.requirements()) {
+    if (!part.negated()) {
+      pods.one_of[part.key()].insert(part.values().begin(), part.values().end());
+    } else if (part.values().empty()) {
+      pods.absent.insert(part.key());
+    } else {
+      for (const std::string& value : part.values()) pods.without.emplace(part.key(), value);
+    }
+  }
+  return pods;
+}
+
+Pods Clusters::PodsOf(ServiceId id) const {
+  const pb::Workload::Kubernetes& workload = catalog_.WorkloadOf(id)->kubernetes();
+  Pods pods = SelectorOf(id);
   pods.labels.insert(workload.pod_labels().begin(), workload.pod_labels().end());
+  if (!workload.several_kinds() && (workload.kind() == "Job" || workload.kind() == "CronJob"))
+    pods.one_of[kJobLabel];
   return pods;
 }
 

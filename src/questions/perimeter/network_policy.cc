@@ -1,6 +1,7 @@
 #include "questions/perimeter/network_policy.h"
 
 #include "plumbing/base/error.h"
+#include "questions/perimeter/policy_risks.h"
 #include "questions/perimeter/policy_writer.h"
 #include "questions/perimeter/rule_names.h"
 
@@ -70,47 +71,11 @@ void RequireWholePods(const Perimeter& perimeter, const PodSelectors& selectors)
     for (const ServiceId twin : selectors.TwinsOf(member.first)) {
       if (perimeter.IsInside(twin)) continue;
       throw Error(
-          "no label tells the pods of \"{}\" from those of \"{}\", whose policy would cut it off; put both "
+          "no lasting label tells the pods of \"{}\" from those of \"{}\", whose policy would cut it off; put both "
           "inside",
           perimeter.graph().name(twin), perimeter.graph().name(member.first));
     }
   }
-}
-
-// Where the policies admit more than has called.
-std::set<std::string> WarningsOf(const Perimeter& perimeter, const PodSelectors& selectors) {
-  const query::Graph& graph = perimeter.graph();
-  std::set<std::string> warnings;
-  std::set<ServiceId> named;
-  for (const auto& [id, member] : perimeter.members()) {
-    named.insert(id);
-    named.insert(member.clients.services.begin(), member.clients.services.end());
-    if (!selectors.IsCalledThroughNodes(id, member.clients)) continue;
-    warnings.insert(
-        fmt::format("NOT GUARDED: {} has clients that are no pods, and a node may hide their "
-                    "addresses. So it admits every node, and whoever calls it through one, as at a NodePort.",
-                    graph.name(id)));
-  }
-  for (const ServiceId id : named) {
-    if (!perimeter.clusters().RunsInPods(id)) continue;
-    if (!selectors.CanSelect(id)) {
-      warnings.insert(perimeter.WarningOfWholeCluster(id));
-      continue;
-    }
-    if (const std::string label = selectors.ChangingLabelOf(id); !label.empty()) {
-      warnings.insert(
-          fmt::format("MAY CUT: only the label {} tells the pods of {} from another workload's. Write these "
-                      "policies again when a rollout changes it.",
-                      label, graph.name(id)));
-    }
-    for (const ServiceId twin : selectors.TwinsOf(id)) {
-      warnings.insert(
-          fmt::format("NOT GUARDED: no label tells the pods of {} from those of {}, so each gets "
-                      "what the other does.",
-                      graph.name(std::min(id, twin)), graph.name(std::max(id, twin))));
-    }
-  }
-  return warnings;
 }
 
 }  // namespace
@@ -118,7 +83,7 @@ std::set<std::string> WarningsOf(const Perimeter& perimeter, const PodSelectors&
 NetworkPolicies::NetworkPolicies(const query::Graph& graph, Request request, std::string pod_label)
     : perimeter_(graph, ForPods(std::move(request))),
       selectors_(perimeter_, std::move(pod_label)),
-      verdicts_(perimeter_, LeaksOf(perimeter_, selectors_), WarningsOf(perimeter_, selectors_)) {
+      verdicts_(perimeter_, LeaksOf(perimeter_, selectors_), RisksOfPolicies(perimeter_, selectors_)) {
   perimeter_.RequireCatalog();
   RequireWholePods(perimeter_, selectors_);
 }

@@ -131,6 +131,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
       denied_(graph, list_.denied),
       hosts_a_member_(graph.catalog().host_count()) {
   request_.doubts.Check();
+  CheckRiskWords(request_.accepted);
   CheckLinks(request_);
   summary_.set_version(graph.map().version());
   LeaveOutUnguardable();
@@ -459,10 +460,10 @@ void Perimeter::AddUnlistedSockets() {
     (admitted ? open : closed).insert(query::ServerOf(*channel->traffic));
   }
   for (const std::string& server : open) {
-    summary_.add_warnings(fmt::format(
+    risks_.insert({Risk::kUnlisted, fmt::format(
         "NOT GUARDED: {} is called, but the catalog lacks that address, so its callers are not cut. If it "
         "leads inside, as a floating address does, add it to the service as a shared listener.",
-        server));
+        server)});
   }
   for (const std::string& server : closed) {
     summary_.add_warnings(fmt::format(

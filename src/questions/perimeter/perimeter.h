@@ -11,6 +11,7 @@
 #include "questions/perimeter/clusters.h"
 #include "questions/perimeter/doubts.h"
 #include "questions/perimeter/passage.h"
+#include "questions/perimeter/risks.h"
 #include "questions/query/graph.h"
 #include "questions/query/unknowns.h"
 
@@ -29,6 +30,7 @@ struct Request {
   std::vector<std::string>
       container_links;  // with egress: interfaces behind which hosts have only containers
   bool pods = false;    // the rules know callers as Kubernetes pods, and not by host
+  std::vector<std::string> accepted;  // words for risks
 
   bool empty() const { return services.empty() && labels.empty() && around.empty(); }
 };
@@ -93,7 +95,10 @@ class Perimeter {
   bool MayBePods(ServiceId id) const;
   // The addresses from which it may call. A cluster's workload may move to any node and any pod's address.
   AddressSet SourcesOfService(ServiceId id) const;
-  std::string WarningOfWholeCluster(ServiceId caller) const;
+  Risk RiskOfWholeCluster(ServiceId caller) const;
+  // That of admitting `sources`, which are what a cluster has today, to a member. There is none if the
+  // reviewed list has the networks that they are in.
+  std::optional<Risk> RiskOfNewNodes(ServiceId member, const Cluster& cluster, const AddressSet& sources) const;
   // Whether the request names services that only rules of the other kind can guard.
   bool has_left_out() const { return has_left_out_; }
   bool CutsAny() const { return !unproven_.empty() && unproven_.front().cut; }
@@ -123,6 +128,8 @@ class Perimeter {
   const std::vector<std::pair<const char*, const pb::Edge*>>& crossing() const { return crossing_; }
   // The answer, less those two lists.
   const pb::Perimeter& summary() const { return summary_; }
+  // Those that it has whatever its verdicts.
+  const std::set<Risk>& risks() const { return risks_; }
 
   // A service that the rules must name but the catalog lacks, or kNoService.
   ServiceId Uncatalogued() const;
@@ -155,6 +162,7 @@ class Perimeter {
   void AddNeighbours();
   void AddUnlistedSockets();
   void WarnOfContainers();
+  void WarnOfMissingClients();
   void AddWarnings();
   // Lists the traffic, and opens its passage unless it is cut. Returns whether it was opened.
   bool Settle(Unproven traffic, std::span<const ServiceId> candidates = {});
@@ -188,6 +196,7 @@ class Perimeter {
   std::vector<std::pair<const char*, const pb::Edge*>> crossing_;
   std::vector<Unproven> unproven_;
   pb::Perimeter summary_;
+  std::set<Risk> risks_;
 };
 
 }  // namespace ripplemap::perimeter

@@ -33,22 +33,36 @@ AddressSet Perimeter::SourcesOfService(ServiceId id) const {
   return sources;
 }
 
-std::string Perimeter::WarningOfWholeCluster(ServiceId caller) const {
-  return fmt::format(
-      "NOT GUARDED: pods of the source {} call, and may move to any of its addresses. So what "
-      "they call admits all of its pods and nodes.",
-      clusters_.OfService(caller)->name);
+Risk Perimeter::RiskOfWholeCluster(ServiceId caller) const {
+  return {Risk::kCluster,
+          fmt::format("NOT GUARDED: pods of the source {} call, and may move to any of its addresses. So what "
+                      "they call admits all of its pods and nodes.",
+                      clusters_.OfService(caller)->name)};
+}
+
+std::optional<Risk> Perimeter::RiskOfNewNodes(ServiceId member, const Cluster& cluster,
+                                              const AddressSet& sources) const {
+  AddressSet networks;
+  for (const Passage& line : list_.allowed) {
+    if (line.to == member && line.IsOfPrefix()) networks.Add(*line.addresses);
+  }
+  if (sources.Without(networks).empty()) return std::nullopt;
+  return Risk{Risk::kNodes,
+              fmt::format("MAY CUT: {} admits the nodes that the source {} has today, and so cuts calls from "
+                          "or through one that joins later. Allow their networks in the reviewed list.",
+                          graph_.name(member), cluster.name)};
 }
 
 void Perimeter::WarnOfCallingPods() {
   if (request_.pods) return;
-  std::set<std::string> warnings;
-  for (const auto& member : members_) {
-    for (const ServiceId caller : member.second.clients.services) {
-      if (clusters_.RunsInPods(caller)) warnings.insert(WarningOfWholeCluster(caller));
+  for (const auto& [id, member] : members_) {
+    for (const ServiceId caller : member.clients.services) {
+      const Cluster* cluster = clusters_.OfService(caller);
+      if (cluster == nullptr) continue;
+      if (clusters_.RunsInPods(caller)) risks_.insert(RiskOfWholeCluster(caller));
+      if (const auto risk = RiskOfNewNodes(id, *cluster, SourcesOfService(caller))) risks_.insert(*risk);
     }
   }
-  for (const std::string& warning : warnings) summary_.add_warnings(warning);
 }
 
 bool Perimeter::IsPodUnknown(const query::Channel& channel, const Passage& passage) const {

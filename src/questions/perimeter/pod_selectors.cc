@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxLabelValue = 63;
 constexpr std::array kVersionLabels = {"version", "app.kubernetes.io/version", "helm.sh/chart"};
-constexpr std::array kKindsThatRollOut = {"Deployment", "StatefulSet", "DaemonSet", "ReplicaSet"};
 
 // One that `pods` have and `other` don't.
 std::optional<Label> LabelOnlyOf(const Pods& pods, const Pods& other) {
@@ -19,6 +18,8 @@ std::optional<Label> LabelOnlyOf(const Pods& pods, const Pods& other) {
   }
   return std::nullopt;
 }
+
+bool AreOfJobs(const Pods& pods) { return pods.one_of.contains(kJobLabel); }
 
 }  // namespace
 
@@ -44,6 +45,12 @@ PodSelectors::PodSelectors(const Perimeter& perimeter, std::string pod_label)
   for (const auto& [id, pods] : pods_) {
     for (const auto& label : pods.labels)
       by_namespace_and_label_[{pods.namespace_labels, label}].push_back(id);
+    for (const auto& [key, values] : pods.one_of) {
+      if (pods.labels.contains(key)) continue;
+      for (const std::string& value : values)
+        by_namespace_and_label_[{pods.namespace_labels, {key, value}}].push_back(id);
+    }
+    by_namespace_and_label_[{pods.namespace_labels, {}}].push_back(id);
   }
 }
 
@@ -56,54 +63,67 @@ void PodSelectors::AddListed(ServiceId id) {
 }
 
 std::vector<ServiceId> PodSelectors::Matching(const Pods& selector, ServiceId but) const {
-  const std::vector<ServiceId>* fewest = nullptr;
+  const std::vector<ServiceId>* fewest = &by_namespace_and_label_.at({selector.namespace_labels, {}});
   for (const auto& label : selector.labels) {
     const std::vector<ServiceId>& ids = by_namespace_and_label_.at({selector.namespace_labels, label});
-    if (fewest == nullptr || ids.size() < fewest->size()) fewest = &ids;
+    if (ids.size() < fewest->size()) fewest = &ids;
   }
   std::vector<ServiceId> matched;
-  if (fewest == nullptr) return matched;
   std::ranges::copy_if(*fewest, std::back_inserter(matched),
                        [&](ServiceId id) { return id != but && selector.Match(PodsOf(id)); });
   return matched;
 }
 
-Pods PodSelectors::FixedLabelsOf(ServiceId id) const {
-  if (!clusters_.RunsInPods(id)) return {};
-  const auto& fixed = graph_.catalog().WorkloadOf(id)->kubernetes().selector();
-  return {{fixed.begin(), fixed.end()}};
+Pods PodSelectors::FixedSelectorOf(ServiceId id) const {
+  return clusters_.RunsInPods(id) ? clusters_.SelectorOf(id) : Pods();
 }
 
-// A selector can't change, while a rollout may change any other label, so those are used only where needed.
-Pods PodSelectors::Narrowed(ServiceId id, std::string& changing_label) const {
+// A label that holds a workload's name lasts as long as that name.
+Labels PodSelectors::NamingLabelsOf(ServiceId id) const {
+  Labels labels = PodsOf(id).labels;
+  if (labels.contains(pod_label_)) return {*labels.find(pod_label_)};
+  std::erase_if(labels, [&](const auto& label) {
+    return label.first.ends_with(kJobLabel) || !graph_.name(id).ends_with("/" + label.second);
+  });
+  return labels;
+}
+
+// Only by what no rollout can change. The pods may come to have any value of a key that they have already.
+Pods PodSelectors::WithoutOthers(Pods selector, ServiceId id) const {
   const Pods& own = PodsOf(id);
-  Pods selector = own;
-  if (!clusters_.RunsInPods(id)) return selector;
-  if (Labels fixed = FixedLabelsOf(id).labels; !fixed.empty()) {
-    selector.labels = std::move(fixed);
-  } else if (own.labels.contains(pod_label_)) {
-    selector.labels = {*own.labels.find(pod_label_)};
-  } else {
-    for (const char* key : kVersionLabels) {
-      if (selector.labels.size() > 1) selector.labels.erase(key);
-    }
-  }
-  if (FixedLabelsOf(id).labels.empty() &&
-      std::ranges::count(kKindsThatRollOut, graph_.catalog().WorkloadOf(id)->kubernetes().kind()) > 0) {
-    for (const auto& label : selector.labels)
-      changing_label += (changing_label.empty() ? "" : " or ") + label.first;
-  }
+  const bool of_one_kind = !graph_.catalog().WorkloadOf(id)->kubernetes().several_kinds();
   for (const ServiceId other : Matching(selector, id)) {
     if (!selector.Match(PodsOf(other))) continue;
-    if (const std::optional<Label> fixed = LabelOnlyOf(FixedLabelsOf(other), own)) {
-      selector.without.insert(*fixed);
-    } else if (const std::optional<Label> label = LabelOnlyOf(own, PodsOf(other))) {
-      changing_label = selector.labels.insert(*label).first->first;
-    } else if (const std::optional<Label> others = LabelOnlyOf(PodsOf(other), own)) {
-      changing_label = selector.without.insert(*others).first->first;
+    Pods others = FixedSelectorOf(other);
+    std::erase_if(others.labels, [&](const auto& label) { return own.labels.contains(label.first); });
+    if (of_one_kind && AreOfJobs(own) && !AreOfJobs(PodsOf(other))) {
+      selector.one_of[kJobLabel];
+    } else if (of_one_kind && !AreOfJobs(own) && AreOfJobs(PodsOf(other)) && !FixedSelectorOf(id).empty()) {
+      selector.absent.insert(kJobLabel);
+    } else if (const std::optional<Label> label = LabelOnlyOf(others, own)) {
+      selector.without.insert(*label);
     }
   }
   return selector;
+}
+
+Pods PodSelectors::Narrowed(ServiceId id, std::string& changing_label) const {
+  if (!clusters_.RunsInPods(id)) return PodsOf(id);
+  Pods selector = FixedSelectorOf(id);
+  if (!selector.empty()) return WithoutOthers(selector, id);
+
+  const Labels naming = selector.labels = NamingLabelsOf(id);
+  if (!naming.empty()) {
+    if (Pods named = WithoutOthers(selector, id); Matching(named, id).empty()) return named;
+  }
+  selector.labels = PodsOf(id).labels;
+  for (const char* key : kVersionLabels) {
+    if (selector.labels.size() > 1) selector.labels.erase(key);
+  }
+  for (const auto& label : selector.labels) {
+    if (!naming.contains(label.first)) changing_label += (changing_label.empty() ? "" : " or ") + label.first;
+  }
+  return WithoutOthers(selector, id);
 }
 
 Pods PodSelectors::SelectorOf(ServiceId id) const {
@@ -129,24 +149,28 @@ bool PodSelectors::Select(const std::set<ServiceId>& services, ServiceId id) con
 }
 
 bool PodSelectors::IsCalledThroughNodes(ServiceId id, const Clients& clients) const {
-  return clusters_.RunsInPods(id) &&
-         (!graph_.catalog().WorkloadOf(id)->shared().empty() || HasHostPort(graph_.catalog(), id)) &&
-         (!clients.outsiders.empty() || !clients.hosts.empty() ||
-          !std::ranges::all_of(clients.services, [this](ServiceId caller) { return CanSelect(caller); }));
+  if (!clusters_.RunsInPods(id)) return false;
+  const Door door = HasHostPort(graph_.catalog(), id)                   ? Door::kNode
+                    : graph_.catalog().WorkloadOf(id)->shared().empty() ? Door::kPod
+                                                                        : Door::kClusterIp;
+  // A pod's call that a node has masqueraded is on the map as that node's too.
+  const bool only_pods = clients.outsiders.empty() && clients.hosts.empty() &&
+                         std::ranges::all_of(clients.services, [this](ServiceId caller) { return CanSelect(caller); });
+  return MayArriveFromNode(door, only_pods);
 }
 
 void PodSelectors::RequireValid(ServiceId id) const {
   static const std::regex kNamespace("[a-z0-9]([-a-z0-9]*[a-z0-9])?");
   static const std::regex kValue("[A-Za-z0-9]([-_.A-Za-z0-9]*[A-Za-z0-9])?");
   const Pods& pods = PodsOf(id);
-  if (pods.labels.empty()) {
+  if (pods.labels.empty() && FixedSelectorOf(id).empty()) {
     throw Error(
         "the pods of {:?} have no lasting label, so no policy can name them; add one to its pod template",
         graph_.name(id));
   }
   if (clusters_.RunsInPods(id)) {
     // Whatever else their pods share, such as a version, the next workload may have too.
-    if (!graph_.catalog().WorkloadOf(id)->kubernetes().several_kinds() || !FixedLabelsOf(id).labels.empty() ||
+    if (!graph_.catalog().WorkloadOf(id)->kubernetes().several_kinds() || !FixedSelectorOf(id).empty() ||
         pods.labels.contains(pod_label_))
       return;
     throw Error(

@@ -12,6 +12,14 @@ namespace ripplemap::perimeter {
 
 inline constexpr char kDefaultPodLabel[] = "app.kubernetes.io/name";
 
+// The kind of address at which a call enters. kNode is a NodePort, a hostPort or an external address.
+enum class Door { kPod, kClusterIp, kNode };
+
+// Whether the callee may see a node's address in place of its caller's.
+constexpr bool MayArriveFromNode(Door door, bool from_pod) {
+  return door == Door::kNode || (door == Door::kClusterIp && !from_pod);
+}
+
 // A watched workload's pods have the labels that its cluster reports. Those of a catalog file's service have
 // `pod_label`, with its catalog label of that key, or else its name. Immutable. The perimeter must outlive
 // it.
@@ -30,9 +38,10 @@ class PodSelectors {
   bool CanSelect(ServiceId id) const { return pods_.contains(id); }
   // With every label that they all have.
   const Pods& PodsOf(ServiceId id) const { return pods_.at(id); }
-  // The workload's own selector, narrowed until it matches no other's pods, as far as labels allow.
+  // Its controller's whole selector, or else the labels that name it. It leaves out others' pods as far as
+  // lasting labels allow.
   Pods SelectorOf(ServiceId id) const;
-  // One of that selector's labels that is there only to narrow it, and that a rollout may change; or "".
+  // The keys in that selector whose values a rollout may change, or "".
   std::string ChangingLabelOf(ServiceId id) const;
   // The other services whose pods that selector still matches.
   std::vector<ServiceId> TwinsOf(ServiceId id) const { return Matching(SelectorOf(id), id); }
@@ -41,8 +50,10 @@ class PodSelectors {
 
  private:
   void AddListed(ServiceId id);
-  // The labels that Kubernetes doesn't let change.
-  Pods FixedLabelsOf(ServiceId id) const;
+  // The one that Kubernetes doesn't let change.
+  Pods FixedSelectorOf(ServiceId id) const;
+  Labels NamingLabelsOf(ServiceId id) const;
+  Pods WithoutOthers(Pods selector, ServiceId id) const;
   Pods Narrowed(ServiceId id, std::string& changing_label) const;
   std::vector<ServiceId> Matching(const Pods& selector, ServiceId but) const;
 
@@ -51,7 +62,7 @@ class PodSelectors {
   const std::string pod_label_;
   const Cluster* cluster_ = nullptr;
   std::map<ServiceId, Pods> pods_;
-  std::map<std::pair<Labels, Label>, std::vector<ServiceId>> by_namespace_and_label_;
+  std::map<std::pair<Labels, Label>, std::vector<ServiceId>> by_namespace_and_label_;  // or no label
 };
 
 }  // namespace ripplemap::perimeter

@@ -1,6 +1,7 @@
 #include "questions/perimeter/policy_dry_run.h"
 
 #include <algorithm>
+#include <array>
 
 #include "engine/catalog/lease_index.h"
 #include "questions/perimeter/cuts.h"
@@ -18,8 +19,14 @@ struct End {
   bool nameless_pod = false;
 };
 
+// Where network plugins differ.
+struct Plugin {
+  bool lets_pods_call_their_node = true;
+  AddressSet unmatched;  // by any ipBlock
+};
+
 // NetworkPolicy's own rules: a pod that no policy selects for a direction is open in it, policies add up,
-// both ends must allow a call, and nothing parts a pod from itself or from its node.
+// both ends must allow a call, and a pod takes every call from itself and from its node.
 class Enforcer {
  public:
   explicit Enforcer(const NetworkPolicies& policies)
@@ -28,13 +35,21 @@ class Enforcer {
   bool Checks(const End& client, const End& server) {
     return !Selecting(client, true).empty() || !Selecting(server, false).empty();
   }
-  bool Passes(const End& client, const End& server, bool udp) {
-    const Ports port = {.protocol = udp ? "UDP" : "TCP", .first = server.port, .last = server.port};
+  bool Passes(const End& client, const End& server, bool udp, const Plugin& plugin) {
+    const Ports port = PortOf(server, udp);
     return client.address == server.address ||
-           (Allows(client, true, server, port) && Allows(server, false, client, port));
+           (Allows(client, true, server, port, plugin) && Allows(server, false, client, port, plugin));
+  }
+  // The same if `node` puts its own address on the call. It does so after the call has left its client.
+  bool PassesThrough(const End& node, const End& client, const End& server, bool udp, const Plugin& plugin) {
+    return Allows(client, true, server, PortOf(server, udp), plugin) && Passes(node, server, udp, plugin);
   }
 
  private:
+  static Ports PortOf(const End& server, bool udp) {
+    return {.protocol = udp ? "UDP" : "TCP", .first = server.port, .last = server.port};
+  }
+
   // Any may select a nameless pod.
   const std::vector<const Policy*>& Selecting(const End& end, bool egress) {
     const auto [entry, added] = selecting_.try_emplace({end.pod, end.nameless_pod, egress});
@@ -47,14 +62,15 @@ class Enforcer {
     return entry->second;
   }
 
-  bool Allows(const End& own, bool egress, const End& peer, const Ports& port) {
+  bool Allows(const End& own, bool egress, const End& peer, const Ports& port, const Plugin& plugin) {
     const std::vector<const Policy*>& policies = Selecting(own, egress);
     const bool its_node = peer.pod == kNoService && !peer.nameless_pod && peer.host == own.host;
-    if (policies.empty() || its_node) return true;
+    if (policies.empty() || (its_node && (!egress || plugin.lets_pods_call_their_node))) return true;
+    const AddressRange address = AddressRange::Of(peer.address);
     const auto selects = [&](const Pods& pods) { return pods.Match(selectors_.PodsOf(peer.pod)); };
     const auto grants = [&](const Grant& grant) {
       return grant.ports.Include(port) &&
-             (grant.addresses.Covers(AddressRange::Of(peer.address)) ||
+             ((grant.addresses.Covers(address) && !plugin.unmatched.Covers(address)) ||
               (peer.pod != kNoService && std::ranges::any_of(grant.pods, selects)));
     };
     return !own.nameless_pod && std::ranges::any_of(policies, [&](const Policy* one) {
@@ -72,6 +88,7 @@ class Ends {
  public:
   explicit Ends(const NetworkPolicies& policies)
       : catalog_(policies.perimeter().graph().catalog()),
+        clusters_(policies.perimeter().clusters()),
         selectors_(policies.selectors()),
         cluster_(*selectors_.cluster()) {}
 
@@ -95,10 +112,36 @@ class Ends {
            time.start + kSpanLength > source->second.vouched_until_us();
   }
 
-  // The pods to which a Service's socket led.
+  // The leases don't tell a Service's external address from its cluster IP, so both count as external.
+  Door DoorOf(const Destination& dialed, const End& server) const {
+    if (dialed.address == server.address) return Door::kPod;
+    if (cluster_.nodes.Covers(AddressRange::Of(dialed.address))) return Door::kNode;
+    const auto is_other_front = [&](const pb::Workload::Shared& shared) {
+      const std::optional<Address> address = Address::Parse(shared.address());
+      return address && *address != dialed.address && address->IsV4() == dialed.address.IsV4() &&
+             shared.port() == dialed.port;
+    };
+    return std::ranges::any_of(catalog_.WorkloadOf(server.pod)->shared(), is_other_front) ? Door::kNode
+                                                                                          : Door::kClusterIp;
+  }
+
+  // Those whose address a call may get: the one that was dialed, and a calling pod's own. Else it may be any.
+  std::vector<End> NodesOnWay(const End& client, const Destination& dialed) const {
+    std::vector<End> nodes;
+    const auto add = [&](const AddressSet& addresses, HostId host) {
+      for (const AddressRange& range : addresses.Ranges()) nodes.push_back({range.first, 0, host});
+    };
+    for (const HostId host : {catalog_.FindHost(dialed.address), client.host}) {
+      if (clusters_.OfHost(host) == &cluster_) add(clusters_.OwnAddressesOf(host), host);
+    }
+    if (nodes.empty()) add(cluster_.nodes, kNoHost);
+    return nodes;
+  }
+
+  // The pods to which a Service's socket or a hostPort led.
   std::vector<End> Behind(Destination to, const LeaseTerm& time) const {
+    std::vector<End> ends = AtHostPort(to, time);
     if (cluster_.nodes.Covers(AddressRange::Of(to.address))) to.address = Address();
-    std::vector<End> ends;
     const auto* shares = catalog_.leases()->shares.Find(to);
     if (shares == nullptr) return ends;
     for (const LeaseIndex::Share& share : *shares) {
@@ -112,7 +155,22 @@ class Ends {
   }
 
  private:
+  // The pod's own port is not known, but policies open all of a watched pod's ports alike.
+  std::vector<End> AtHostPort(const Destination& to, const LeaseTerm& time) const {
+    const HostId host = catalog_.FindHost(to.address);
+    if (host == kNoHost || !cluster_.nodes.Covers(AddressRange::Of(to.address))) return {};
+    const auto is_dialed = [&](const pb::WorkloadPort& port) { return port.port() == to.port && port.udp() == to.udp; };
+    std::vector<End> ends;
+    for (const auto& lease : catalog_.InstancesOn(host)) {
+      if (!lease->addresses.empty() && lease->term.Overlaps(time) && selectors_.CanSelect(lease->service) &&
+          std::ranges::any_of(lease->data.host_ports(), is_dialed))
+        ends.push_back({lease->addresses.front(), to.port, host, lease->service});
+    }
+    return ends;
+  }
+
   const Catalog& catalog_;
+  const Clusters& clusters_;
   const PodSelectors& selectors_;
   const Cluster& cluster_;
 };
@@ -139,6 +197,8 @@ void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& tr
   const Catalog& catalog = policies.perimeter().graph().catalog();
   const Ends ends(policies);
   Enforcer enforcer(policies);
+  const Cluster& cluster = *policies.selectors().cluster();
+  const std::array<Plugin, 2> plugins = {{{}, {false, cluster.runs_cilium ? cluster.nodes : AddressSet()}}};
   const auto has_records = [&](const End& server) {
     return traffic.hosts.contains(catalog.host(server.host).name());
   };
@@ -163,10 +223,18 @@ void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& tr
             HasAddress(traffic, catalog.host(server.host).name(), client.address))
           client.host = server.host;
         checked |= enforcer.Checks(client, server);
-        const bool passes = enforcer.Passes(client, server, channel.udp);
-        certain &= !passes && !client.nameless_pod && !server.nameless_pod &&
+        std::vector<End> nodes;
+        if (MayArriveFromNode(ends.DoorOf(channel.destination(), server), client.pod != kNoService || client.nameless_pod))
+          nodes = ends.NodesOnWay(client, channel.destination());
+        std::set<bool> passes;
+        for (const Plugin& plugin : plugins) {
+          passes.insert(enforcer.Passes(client, server, channel.udp, plugin));
+          for (const End& node : nodes)
+            passes.insert(enforcer.PassesThrough(node, client, server, channel.udp, plugin));
+        }
+        certain &= !passes.contains(true) && !client.nameless_pod && !server.nameless_pod &&
                    !ends.MayBeNewPod(client, time) && !ends.MayBeNewPod(server, time);
-        if (!passes) cut = {channel, count, client.host, server.pod, false, client.pod};
+        if (passes.contains(false)) cut = {channel, count, client.host, server.pod, false, client.pod};
       }
     }
     if (checked) run.set_guarded_connections(run.guarded_connections() + count);

@@ -26,6 +26,8 @@ class Room {
 
   const Pods& Take(const Pods& pods) {
     Take(sizeof pods + BytesOf(pods.labels) + BytesOf(pods.namespace_labels) + BytesOf(pods.without));
+    for (const auto& choice : pods.one_of) Take(sizeof choice + choice.first.size());
+    for (const std::string& key : pods.absent) Take(sizeof(Label) + key.size());
     return pods;
   }
 
@@ -69,12 +71,20 @@ std::vector<Pods> ReadSelector(const YAML::Node& selector, Room& room) {
   std::vector<Pods> choices(1);
   for (const auto& label : At(selector, "matchLabels"))
     choices[0].labels[label.first.Scalar()] = label.second.Scalar();
-  std::set<Label> without;
+  Pods rest;  // what all the choices ask besides
   for (const YAML::Node& expression : At(selector, "matchExpressions")) {
     const std::string key = At(expression, "key").Scalar();
     const std::string how = At(expression, "operator").Scalar();
     if (how == "NotIn") {
-      for (const YAML::Node& value : At(expression, "values")) without.emplace(key, value.Scalar());
+      for (const YAML::Node& value : At(expression, "values")) rest.without.emplace(key, value.Scalar());
+      continue;
+    }
+    if (how == "Exists") {
+      rest.one_of[key];
+      continue;
+    }
+    if (how == "DoesNotExist") {
+      rest.absent.insert(key);
       continue;
     }
     if (how != "In") throw Error("Ripplemap can't compare selectors with the operator {:?}", how);
@@ -89,9 +99,12 @@ std::vector<Pods> ReadSelector(const YAML::Node& selector, Room& room) {
     }
     choices = std::move(narrower);
   }
-  if (choices.size() * without.size() > kMaxChoices)
+  if (choices.size() * rest.without.size() > kMaxChoices)
     throw Error("a selector has over {} combinations", kMaxChoices);
-  for (Pods& pods : choices) pods = room.Take(Pods{pods.labels, {}, without});
+  for (Pods& pods : choices) {
+    rest.labels = pods.labels;
+    pods = room.Take(rest);
+  }
   return choices;
 }
 
@@ -114,9 +127,10 @@ void ReadPeer(const YAML::Node& peer, const Labels& own_namespace, Grant& grant,
   const YAML::Node spaces = At(peer, "namespaceSelector");
   const std::vector<Pods> choices = ReadSelector(At(peer, "podSelector"), room);
   for (const Pods& space : spaces.IsNull() ? std::vector{Pods{own_namespace}} : ReadSelector(spaces, room)) {
-    if (!space.without.empty()) throw Error("Ripplemap can't compare namespace selectors with \"NotIn\"");
+    if (space != Pods{space.labels})
+      throw Error("Ripplemap can't compare namespace selectors with \"NotIn\", \"Exists\" or \"DoesNotExist\"");
     for (const Pods& pods : choices)
-      grant.pods.push_back(room.Take(Pods{pods.labels, space.labels, pods.without}));
+      grant.pods.push_back(room.Take(pods.In(space.labels)));
     if (grant.pods.size() > kMaxChoices) throw Error("a rule has over {} peers", kMaxChoices);
   }
 }
@@ -170,7 +184,7 @@ void ReadDocument(const YAML::Node& document, const std::string& name, const std
     for (const Pods& pods : ReadSelector(At(spec, "podSelector"), room)) {
       for (const Grant& grant : grants) room.Take(grant);
       room.Take(service.size());
-      policies.push_back({service, room.Take(Pods{pods.labels, space, pods.without}), egress, grants});
+      policies.push_back({service, room.Take(pods.In(space)), egress, grants});
     }
   }
 }

@@ -85,6 +85,9 @@ Json Selector(const Pods& pods, const std::set<std::string>& values = {}) {
   Json expressions = Json::array();
   for (const auto& [key, value] : pods.labels) expressions.push_back(Expression(key, "In", {value}));
   for (const auto& [key, value] : pods.without) expressions.push_back(Expression(key, "NotIn", {value}));
+  for (const auto& [key, choices] : pods.one_of)
+    expressions.push_back(choices.empty() ? Json{{"key", key}, {"operator", "Exists"}} : Expression(key, "In", choices));
+  for (const std::string& key : pods.absent) expressions.push_back({{"key", key}, {"operator", "DoesNotExist"}});
   if (!values.empty()) expressions[0]["values"] = values;
   return {{"matchExpressions", expressions}};
 }
@@ -93,6 +96,10 @@ Json Selector(const Pods& pods, const std::set<std::string>& values = {}) {
 Json PodPeers(const std::vector<Pods>& selectors) {
   std::map<Pods, std::set<std::string>> values;
   for (Pods pods : selectors) {
+    if (pods.labels.empty()) {
+      values[pods];
+      continue;
+    }
     const std::string value = std::exchange(pods.labels.begin()->second, "");
     values[pods].insert(value);
   }
@@ -102,6 +109,12 @@ Json PodPeers(const std::vector<Pods>& selectors) {
     peers.push_back({{"namespaceSelector", space.empty() ? Json::object() : Json{{"matchLabels", space}}},
                      {"podSelector", Selector(pods, first)}});
   }
+  return peers;
+}
+
+Json DnsPeers(const Cluster& cluster) {
+  Json peers = cluster.has_dns_cache ? PodPeers({kClusterDns, kDnsCache}) : PodPeers({kClusterDns});
+  std::ranges::copy(AddressPeers(cluster.dns), std::back_inserter(peers));
   return peers;
 }
 
@@ -260,7 +273,7 @@ class PolicyWriter {
               Json::array({Port(to.port, to.udp)}), rules);
     }
     // A pod whose connections last may look up no name for days, and then need to.
-    if (clusters_.RunsInPods(id)) AddRule("to", PodPeers({kClusterDns}), DnsPorts(), rules);
+    if (clusters_.RunsInPods(id)) AddRule("to", DnsPeers(*clusters_.OfService(id)), DnsPorts(), rules);
     return rules;
   }
 

@@ -15,10 +15,11 @@ constexpr size_t kDoubtsNamed = 10;
 
 }  // namespace
 
-Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, const std::set<std::string>& warnings)
+Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, std::set<Risk> risks)
     : perimeter_(perimeter),
+      risks_(std::move(risks)),
       warnings_(perimeter.summary().warnings().begin(), perimeter.summary().warnings().end()) {
-  warnings_.insert(warnings_.end(), warnings.begin(), warnings.end());
+  risks_.insert(perimeter.risks().begin(), perimeter.risks().end());
   if (const pb::Map& map = perimeter.graph().map(); map.has_unread_since()) {
     warnings_.push_back(fmt::format(
         "JUST RESTORED: the map may lack clients that first called after {}, and the rules would cut "
@@ -43,9 +44,13 @@ Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, const std::se
   warn(Verdict::kUndecided,
        "IN DOUBT: the records don't settle {}. No rules but a trial's are written until each is allowed or "
        "denied.");
-  warn(Verdict::kUnguarded,
-       "NOT GUARDED: the rules let through {} that should be cut. They can't tell a client from an admitted "
-       "one beside it, and egress limits don't cover every call.");
+  if (const size_t count = Count(Verdict::kUnguarded); count > 0) {
+    risks_.insert({Risk::kLeaks,
+                   fmt::format("NOT GUARDED: the rules let through {} that should be cut. They can't tell a "
+                               "client from an admitted one beside it, and egress limits don't cover every call.",
+                               query::Count(count, "channel"))});
+  }
+  for (const Risk& risk : risks_) warnings_.push_back(fmt::format("{} (risk: {})", risk.warning, WordOf(risk.kind)));
   warn(Verdict::kPodUnknown,
        "POD UNKNOWN: nothing shows which pod, if any, makes the calls of {}. They pass if they are the "
        "node's own, as probes are, or if their pod is admitted. Any other pod is cut, unless you "
@@ -97,7 +102,7 @@ void Verdicts::RequireDecided() const {
         google::protobuf::util::TimeUtil::ToString(map.unread_since()), kUnread);
   }
   const size_t count = Count(Verdict::kUndecided);
-  if (count == 0) return;
+  if (count == 0) return RequireAccepted();
   std::vector<std::string> calls;
   std::set<std::string_view> reasons;
   for (size_t i = 0; i < verdicts_.size(); ++i) {
@@ -112,6 +117,18 @@ void Verdicts::RequireDecided() const {
       "--format review drafts, or all at once with --allow-doubts {4} or --deny-doubts {4}",
       query::Count(count, "channel"), count == 1 ? "is" : "are", fmt::join(calls, "; "),
       count > calls.size() ? "; and more" : "", fmt::join(reasons, ","));
+}
+
+void Verdicts::RequireAccepted() const {
+  std::set<std::string> words;
+  std::vector<std::string_view> examples;
+  for (const Risk& risk : risks_) {
+    if (!Accepts(perimeter_.request().accepted, risk.kind) && words.insert(WordOf(risk.kind)).second)
+      examples.push_back(risk.warning);
+  }
+  if (words.empty()) return;
+  throw Undecided("no rules are written until you remove their risks, or take them with --accept {}. {}",
+                  fmt::join(words, ","), fmt::join(examples, " "));
 }
 
 bool Verdicts::Touches(const Unproven& traffic, HostId host) const {

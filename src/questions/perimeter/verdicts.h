@@ -9,7 +9,7 @@
 
 namespace ripplemap::perimeter {
 
-// The rules would cut a call that is in doubt, and nobody has decided that they should.
+// The rules would cut a call that is in doubt, or have a risk, and nobody has agreed to that.
 class Undecided : public Error {
  public:
   using Error::Error;
@@ -19,12 +19,12 @@ class Undecided : public Error {
 class Verdicts {
  public:
   explicit Verdicts(const Perimeter& perimeter, const Leaks& leaks = {},
-                    const std::set<std::string>& warnings = {});
+                    std::set<Risk> risks = {});
 
   // With at most `limit` crossing edges and as many unproven channels.
   pb::Perimeter Answer(size_t limit = query::kNoLimit) const;
 
-  // Throws Undecided, naming some of the calls and the ways to decide.
+  // Throws Undecided, naming some of the calls or risks, and the ways to decide.
   void RequireDecided() const;
 
   // The comment at the head of a rule file: its origin, `limits`, what the map doesn't know, and the unproven
@@ -34,13 +34,15 @@ class Verdicts {
  private:
   enum class Verdict { kAllowed, kPodUnknown, kBlocked, kUnguarded, kUndecided };
 
+  void RequireAccepted() const;
   size_t Count(Verdict verdict) const;
   bool Touches(const Unproven& traffic, HostId host) const;
   std::string LineOf(size_t index) const;
 
   const Perimeter& perimeter_;
   std::vector<Verdict> verdicts_;  // as in the perimeter's list
-  std::vector<std::string> warnings_;
+  std::set<Risk> risks_;
+  std::vector<std::string> warnings_;  // with those of the risks
 };
 
 }  // namespace ripplemap::perimeter

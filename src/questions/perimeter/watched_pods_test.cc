@@ -66,7 +66,25 @@ class WatchedPodsTest : public testing::Test {
   }
 
   std::string Rules(const std::string& format = "kubernetes") const {
-    return Write(query::GraphOf(map_), question_, format).text;
+    Question question = question_;
+    question.request.accepted = {"all"};
+    return Write(query::GraphOf(map_), question, format).text;
+  }
+
+  // Those that keep the rules from being written.
+  std::string Risks(const std::string& format = "kubernetes") const {
+    try {
+      Write(query::GraphOf(map_), question_, format);
+      return "";
+    } catch (const Undecided& refusal) {
+      const std::string text = refusal.what();
+      const size_t start = text.find(' ', text.find("--accept")) + 1;
+      return text.substr(start, text.find('.', start) - start);
+    }
+  }
+
+  pb::Workload::Kubernetes& Web() {
+    return *map_.mutable_catalog()->mutable_leases()->mutable_workloads(0)->mutable_kubernetes();
   }
 
   // What a dry run says of one call in the given span.
@@ -126,22 +144,98 @@ TEST_F(WatchedPodsTest, ASelectorIsNarrowedUntilItLeavesOutACanary) {
   EXPECT_EQ(Answer(Perimeter(graph, question_.request), question_).comparison().changes_size(), 0);
 }
 
-TEST_F(WatchedPodsTest, AVersionNarrowsASelectorOnlyIfNothingThatLastsWill) {
-  auto& web = *map_.mutable_catalog()->mutable_leases()->mutable_workloads(0)->mutable_kubernetes();
-  (*web.mutable_pod_labels())["version"] = "v1";
+TEST_F(WatchedPodsTest, NoLabelThatARolloutMayChangeNarrowsASelector) {
+  (*Web().mutable_pod_labels())["version"] = "v1";
   Deploy("shop/canary", {{"app", "web"}, {"track", "canary"}}, "10.244.1.7");
+  EXPECT_EQ(Risks(), "");
+  Deploy("shop/next", {{"app", "web"}, {"version", "v2"}}, "10.244.1.8");
   EXPECT_THAT(Rules(), Not(HasSubstr("\"version\"")));
-  Deploy("shop/twin", {{"app", "web"}}, "10.244.1.8");
-  EXPECT_THAT(Rules(), HasSubstr("MAY CUT: only the label version tells the pods of shop/web"));
+  EXPECT_EQ(Risks(), "labels");
 }
 
-TEST_F(WatchedPodsTest, ADeploymentWhoseSelectorFixesNoLabelIsWarnedOf) {
-  auto& loose = *Deploy("shop/loose", {}, "10.244.1.7").mutable_kubernetes();
-  loose.set_kind("Deployment");
-  loose.mutable_pod_labels()->insert({{"app", "loose"}, {"commit", "1"}});
-  EXPECT_THAT(Rules(), Not(HasSubstr("MAY CUT")));
-  question_.request.services = {"shop/loose"};
-  EXPECT_THAT(Rules(), HasSubstr("MAY CUT: only the label app or commit"));
+TEST_F(WatchedPodsTest, AJobWithItsDeploymentsLabelsIsToldFromIt) {
+  auto& job = *Deploy("shop/migrate", {}, "10.244.1.7").mutable_kubernetes();
+  job.set_kind("Job");
+  (*job.mutable_pod_labels())["app"] = "web";
+  EXPECT_EQ(Risks(), "");
+  EXPECT_EQ(Try("10.244.1.5", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.244.1.7", "10.244.2.5"), "cut");
+}
+
+TEST_F(WatchedPodsTest, ASelectorIsCopiedWhole) {
+  Web().clear_selector();
+  ASSERT_TRUE(google::protobuf::TextFormat::MergeFromString(R"(pod_labels { key: "commit" value: "1" }
+      requirements { key: "app" values: ["web", "www"] } requirements { key: "team" }
+      requirements { key: "track" negated: true values: "canary" } requirements { key: "debug" negated: true })", &Web()));
+  Deploy("shop/canary", {{"app", "web"}, {"team", "a"}, {"track", "canary"}}, "10.244.1.7");
+  EXPECT_EQ(Risks(), "");
+  EXPECT_THAT(Rules(), testing::AllOf(HasSubstr("\"www\""), HasSubstr("\"Exists\""), HasSubstr("DoesNotExist"), Not(HasSubstr("commit"))));
+  EXPECT_EQ(Try("10.244.1.5", "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.244.1.7", "10.244.2.5"), "cut");
+  question_.against = Rules();
+  const query::Graph graph = query::GraphOf(map_);
+  EXPECT_EQ(Answer(Perimeter(graph, question_.request), question_).comparison().changes_size(), 0);
+}
+
+TEST_F(WatchedPodsTest, WithNoSelectorOnlyALabelThatNamesTheWorkloadIsTakenToLast) {
+  auto& flow = *Deploy("shop/flow", {}, "10.244.1.7").mutable_kubernetes();
+  flow.set_kind("Workflow");
+  (*flow.mutable_pod_labels())["run"] = "flow-x2k4z";
+  EXPECT_EQ(Risks(), "");
+  question_.request.services = {"shop/flow"};
+  EXPECT_EQ(Risks(), "labels");
+  (*flow.mutable_pod_labels())["app"] = "flow";
+  EXPECT_EQ(Risks(), "");
+  EXPECT_THAT(Rules(), Not(HasSubstr("x2k4z")));
+}
+
+TEST_F(WatchedPodsTest, TodaysNodesAreNotTakenForAll) {
+  Deploy("shop/ingress", {{"app", "ingress"}}, "");
+  Merge(R"(unexplained { host: "node1" from: "shop/ingress" to: "shop/api" transport: "tcp" }
+           unexplained { host: "node1" from: "shop/ingress" to: "db" transport: "tcp" })");
+  question_.request.services.emplace_back("db");
+  EXPECT_EQ(Risks(), "nodes");
+  question_.request.reviewed = {"address 10.0.0.0/24 -> shop/api", "address 10.244.0.0/16 -> shop/api"};
+  EXPECT_EQ(Risks(), "");
+  EXPECT_EQ(Risks("nftables"), "nodes");
+  for (const char* later : {"10.0.0.3", "10.244.3.1"}) EXPECT_EQ(Try(later, "10.244.2.5"), "passes");
+  EXPECT_EQ(Try("10.244.1.6", "10.244.2.5"), "cut");
+}
+
+TEST_F(WatchedPodsTest, UnderCiliumANodeIsNotKnownToBeAdmittedByItsAddress) {
+  Deploy("kube-system/cilium", {{"k8s-app", "cilium"}}, "");
+  EXPECT_EQ(Risks(), "");
+  Deploy("shop/ingress", {{"app", "ingress"}}, "");
+  Merge(R"(unexplained { host: "node1" from: "shop/ingress" to: "shop/api" transport: "tcp" })");
+  EXPECT_EQ(Risks(), "nodes,plugin");
+  question_.request.accepted = {"nodes"};
+  EXPECT_EQ(Risks(), "plugin");
+  EXPECT_EQ(Try("10.0.0.1", "10.244.2.5"), "unknown");
+  EXPECT_EQ(Try("10.0.0.2", "10.244.2.5"), "passes");
+}
+
+TEST_F(WatchedPodsTest, LookupsReachACacheOnTheNode) {
+  pb::Workload::Shared& dns = *Deploy("kube-system/coredns", {{"k8s-app", "kube-dns"}}, "10.244.2.2").add_shared();
+  dns.set_address("10.96.0.10");
+  dns.set_port(53);
+  question_.request = {.services = {"shop/web"}, .egress = true};
+  EXPECT_THAT(Rules(), HasSubstr("10.96.0.10/32"));
+  EXPECT_EQ(Try("10.244.1.5", "169.254.20.10", 53), "cut");
+  Deploy("kube-system/node-local-dns", {{"k8s-app", "node-local-dns"}}, "").add_ports()->set_port(53);
+  EXPECT_EQ(Try("10.244.1.5", "169.254.20.10", 53), "passes");
+  EXPECT_EQ(Try("10.244.1.5", "169.254.20.10", 80), "cut");
+  EXPECT_EQ(Try("10.244.1.5", "10.0.0.1", 80), "unknown");
+}
+
+TEST_F(WatchedPodsTest, ADryRunKnowsThatANodeMayPutItsAddressOnACall) {
+  ExposeApi("", 30080);
+  map_.mutable_catalog()->mutable_leases()->mutable_instances(1)->add_host_ports()->set_port(9090);
+  EXPECT_EQ(Try("10.244.1.5", "10.0.0.1", 30080), "unknown");
+  EXPECT_EQ(Try("10.244.1.5", "10.0.0.2", 9090), "unknown");
+  Merge(R"(unexplained { host: "node1" owner: "a NodePort's client" to: "shop/api" transport: "tcp" })");
+  EXPECT_EQ(Risks(), "cluster,nodes");
+  EXPECT_EQ(Try("10.244.1.5", "10.0.0.1", 30080), "passes");
+  EXPECT_EQ(Try("10.244.1.5", "10.0.0.2", 9090), "passes");
 }
 
 TEST_F(WatchedPodsTest, TwoWorkloadsOfOneNameAreNotSelectedByWhatTheyHappenToShare) {
@@ -171,7 +265,7 @@ TEST_F(WatchedPodsTest, APodMayCallItsCalleeAtAHostPortFromAnyNode) {
 
 TEST_F(WatchedPodsTest, WorkloadsThatNoLabelPartsAreNamed) {
   Deploy("shop/twin", {{"app", "web"}}, "10.244.1.7");
-  EXPECT_THAT(Rules(), HasSubstr("NOT GUARDED: no label tells the pods of shop/web from those of shop/twin"));
+  EXPECT_THAT(Rules(), HasSubstr("NOT GUARDED: no lasting label tells the pods of shop/web from those of shop/twin"));
   question_.request.services = {"shop/web"};
   EXPECT_THAT([&] { Rules(); }, ThrowsMessage<Error>(HasSubstr("put both inside")));
 }
@@ -258,6 +352,8 @@ TEST_F(WatchedPodsTest, AHostsRulesDoNotCutAPodThatMoves) {
   question_.request.services = {"db"};
   EXPECT_EQ(Try("10.0.0.1", "10.0.0.9", 5432), "passes");
   EXPECT_EQ(Try("10.244.1.77", "10.0.0.9", 5432), "passes");
+  EXPECT_EQ(Risks("nftables"), "cluster,nodes");
+  question_.request.accepted = {"cluster", "nodes"};
   EXPECT_THAT(Write(query::GraphOf(map_), question_, "nftables").warnings,
               Contains(HasSubstr("all of its pods")));
 }

@@ -1,6 +1,4 @@
 // A client is confirmed only by its server's answer.
-#include <gtest/gtest-spi.h>
-
 #include "formats/netflow/ingest/assembler_fixture.h"
 
 namespace ripplemap::netflow {
@@ -17,7 +15,7 @@ std::vector<Doubt> DoubtsOf(const Batch& batch, uint32_t client) {
   const Unanswered unanswered(std::span(&batch, 1));
   for (const FlowRecord& flow : batch.flows) {
     if (flow.ends.client.ToV4() == client && !flow.refused)
-      doubts.push_back(unanswered.Has(flow) ? Doubt::kHandshake : Doubt::kConfirmed);
+      doubts.push_back(unanswered.MayHave(flow) ? Doubt::kHandshake : Doubt::kConfirmed);
   }
   for (const CensusRecord& record : batch.census) {
     if (record.client.ToV4() == client && !Unanswered::IsMark(record)) doubts.push_back(record.doubt);
@@ -40,11 +38,14 @@ TEST_F(Assembly, NoFlagsOfAStrangersConfirmIt) {
   EXPECT_TRUE(Complete("b", kSpan));
 }
 
-TEST_F(Assembly, DataWithNoHandshakeIsInDoubtEvenIfNoAnswerIsEverExported) {
+// A forged handshake's record is the same as a true one's.
+TEST_F(Assembly, AnExporterThatNeverShowsAnAnswerConfirmsNobodyButItsCallsAreTested) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}, {.flags = kData, .client = kStranger}});
-  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger), ElementsAre(Doubt::kHandshake));
-  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kA), ElementsAre(Doubt::kConfirmed));
+  const Batch batch = Sealed("b", kSpan);
+  EXPECT_THAT(DoubtsOf(batch, kStranger), ElementsAre(Doubt::kHandshake));
+  EXPECT_THAT(DoubtsOf(batch, kA), ElementsAre(Doubt::kHandshake));
+  EXPECT_FALSE(Unanswered(std::span(&batch, 1)).Has(batch.flows.at(0)));
 }
 
 TEST_F(Assembly, AnyAnswerConfirmsAClientEvenInTheNextSpan) {
@@ -78,16 +79,6 @@ TEST_F(Assembly, AcknowledgementsAloneAreStoredIfBothEndsSendThemAndOtherwiseCou
   EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kA), ElementsAre(Doubt::kConfirmed));
   EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger), IsEmpty());
   EXPECT_EQ(Counted("ignored_records", "no connection"), 1);
-}
-
-using KnownIssue = Assembly;
-
-// Its record is the same as a true client's.
-TEST_F(KnownIssue, AnExporterThatNeverShowsAnAnswerConfirmsAForgedHandshake) {
-  RunUntil(kT + 10 * kSecond);
-  Send(0, {{.client = kStranger}});
-  const std::vector<Doubt> doubts = DoubtsOf(Sealed("b", kSpan), kStranger);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, ElementsAre(Doubt::kHandshake)), "doubts");
 }
 
 }  // namespace

@@ -128,8 +128,8 @@ bool OpenPiece::LacksItsStart(const FlowChannel& channel, const FlowChannel::Sta
 
 void OpenPiece::WriteStarts(const FlowChannel& channel, bool untimed, PieceWriter& writer) {
   if (channel.starts.empty()) return;
-  if (!untimed && shows_answers_ && !IsAnswered(KeyOf(channel)))
-    writer.Add(Unanswered::MarkOf(EndsOf(channel, {}), channel.direction));
+  if (!untimed && !IsAnswered(KeyOf(channel)))
+    writer.Add(Unanswered::MarkOf(EndsOf(channel, {}), channel.direction, !shows_answers_));
   if (!untimed && std::ranges::none_of(channel.starts, IsOnlyAnswered)) return writer.Add(channel);
   for (const FlowChannel::Start& start : channel.starts) {
     const Endpoints ends = EndsOf(channel, start);
@@ -244,7 +244,7 @@ void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
     const bool both_ways = active_.contains({back, Opposite(direction), udp}) ||
                            (direction == Direction::kInbound && active_.contains({back, direction, udp}));
     const bool accepted =
-        udp || IsAnswered(ChannelOf(ends, direction)) || (senders.client && !shows_answers_);
+        udp || IsAnswered(ChannelOf(ends, direction));
     const Doubt doubt = both_ways ? Doubt::kDirection : accepted ? Doubt::kConfirmed : Doubt::kHandshake;
     CensusRecord& record = count(flow, doubt, std::max(activity.starts, 1U));
     if (!udp) continue;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Micros kJoinedLifetime = 365 * kDay;
 constexpr Micros kLongestToken = 90 * kDay;
+constexpr uint32_t kDefaultTokenLimit = 100;
 constexpr size_t kKeyDigestBytes = 32;
 constexpr size_t kLongestName = 253;
 // etcd's requests are limited to 8 MiB, and a takeover's holds these and the policy four times.
@@ -92,6 +93,10 @@ pb::JoinToken Doorkeeper::Invite(const pb::InviteRequest& request) {
   invitation.set_made_us(revoked_.Latest() + 1);
   invitation.set_expires_us(hooks_.now() + request.lifetime_us());
   *invitation.mutable_hosts() = request.hosts();
+  if (request.hosts().empty()) {
+    invitation.set_site_limit(HostKeys::CountJoined(hooks_.catalog()->data(), site) +
+                              (request.limit() != 0 ? request.limit() : kDefaultTokenLimit));
+  }
   for (const pb::Peer& controller : config_.controllers()) token.add_controllers(controller.join_address());
   token.set_invitation(invitation.SerializeAsString());
   token.set_seal(authority().Seal(token.invitation()));

@@ -121,13 +121,21 @@ TEST_F(Door, ATokenExpiresAndCannotBeAltered) {
 }
 
 // Any default limit of up to 300 hosts would refuse one of these.
-TEST_F(Door, KnownIssueOneTokenAddsAnyNumberOfHosts) {
+TEST_F(Door, ATokenAddsOnlySoManyHosts) {
   const pb::JoinToken token = Invite();
-  Join(token, "first");
-  const auto join_many = [&] {
-    for (int i = 0; i < 300; ++i) Join(token, "host-" + std::to_string(i));
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(join_many()), "join_many");
+  const std::string key = NewKey();
+  for (int i = 1; i < 100; ++i) Join(token, "host-" + std::to_string(i));
+  Join(token, "last", key);
+  door_ = NewDoor();
+  EXPECT_ANY_THROW(Join(token, "more"));
+  Join(token, "last", key);  // its answer was lost
+
+  pb::InviteRequest request;
+  request.set_lifetime_us(kHour);
+  request.set_limit(1);
+  const pb::JoinToken next = door_->Invite(request);
+  Join(next, "more");
+  EXPECT_ANY_THROW(Join(next, "still-more"));
 }
 
 TEST_F(Door, OfACrowdThatWantsOneNameOneGetsIt) {

@@ -33,6 +33,8 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--trusted-ca-file=" + tls.authority(),
       "--cert-file=" + tls.certificate(),
       "--key-file=" + tls.key(),
+      "--client-crl-file=" + start.revoked.native(),
+      "--peer-crl-file=" + start.revoked.native(),
       "--peer-client-cert-auth",
       "--peer-trusted-ca-file=" + tls.authority(),
       "--peer-cert-file=" + tls.certificate(),

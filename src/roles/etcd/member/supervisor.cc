@@ -8,6 +8,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/base/process.h"
 #include "plumbing/rpc/rpc.h"
+#include "roles/etcd/member/certificate_register.h"
 #include "roles/etcd/member/command.h"
 #include "roles/etcd/member/lookout.h"
 
@@ -15,6 +16,7 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kStepPause = 50 * kMillisecond;
+constexpr Micros kRegisterPause = 500 * kMillisecond;
 constexpr Micros kStopGrace = 2 * kSecond;  // in which a leader hands over
 
 std::map<std::string, std::string> RaftUrls(const pb::Config& config) {
@@ -36,13 +38,18 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     for (const pb::Peer& member : node.config.etcd_members())
       lookouts_.try_emplace(member.name(), member, node);
     Publish();
+    KeepRegister();
+    registrar_.emplace(kRegisterPause, [this](const std::stop_token&) { KeepRegister(); });
   }
 
-  grpc::Status Describe(grpc::ServerContext* context, const pb::SupervisorRequest* /*request*/,
+  grpc::Status Describe(grpc::ServerContext* context, const pb::SupervisorRequest* request,
                         pb::SupervisorState* state) override {
-    if (grpc::Status status = Authorize(*context, {Role::kEtcd}); !status.ok()) return status;
+    if (grpc::Status status = Authorize(*context, {Role::kEtcd, Role::kController}); !status.ok()) return status;
+    certificates_.Add(request->certificates());
+    const SeenList seen = certificates_.List();
     const absl::MutexLock lock(&mutex_);
     *state = state_;
+    *state->mutable_certificates() = seen;
     return grpc::Status::OK;
   }
 
@@ -78,6 +85,21 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     if (order.kind == Helm::Order::kHandOver) HandOver(order.member);
   }
 
+  // It has a thread of its own, so that a slow disk doesn't hold up the helm.
+  void KeepRegister() {
+    certificates_.Add(OwnCertificates(node_.config.etcd_tls().certificate(), node_.credentials));
+    for (const auto& [name, lookout] : lookouts_) {
+      if (const auto state = lookout.report().sighting.state) certificates_.Add(state->certificates());
+    }
+    std::string problem;
+    try {
+      certificates_.Save(KnownRevocations(), node_.credentials, SystemClock().Now());
+    } catch (const std::exception& error) {
+      problem = error.what();
+    }
+    node_.metrics.SetProblem("revoked certificates", problem);
+  }
+
   Lookout& own() { return lookouts_.at(self_.name()); }
 
   pb::SupervisorState Publish() {
@@ -110,6 +132,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   void StartEtcd(EtcdStart start) {
     start.folder = std::filesystem::path(node_.config.data_dir()) / "etcd";
     start.self = self_;
+    start.revoked = certificates_.revoked_file();
     std::filesystem::remove_all(start.folder);
     // etcd reads its certificate for each connection, and so follows renewals.
     pb::Config config = node_.config;
@@ -187,6 +210,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   const uint64_t run_ = absl::Uniform<uint64_t>(absl::BitGen());
   Helm helm_{RaftUrls(node_.config), self_.name(), run_};
   std::map<std::string, Lookout> lookouts_;
+  CertificateRegister certificates_{node_.config.data_dir()};
   const std::string help_ = RunProgram({"etcd", "--help"});
   std::optional<Process> etcd_;
   std::string failure_;  // the last, since its etcd last served
@@ -197,6 +221,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       "etcd_generation", "It rises when etcd is founded anew, unless all members restart.");
   prometheus::Counter& replacements_ = node_.metrics.Counter(
       "etcd_replacements_total", "Times that this member joined again with an empty disk.");
+  std::optional<Repeater> registrar_;
 };
 
 }  // namespace

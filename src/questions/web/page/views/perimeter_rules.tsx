@@ -10,7 +10,7 @@ type Named = Params & { name: string };
 
 /** Each has a field with one value on a line. */
 const LISTS = { service: "Services", label: "Labels, as KEY=VALUE", around: "The communities of", allow: "Reviewed list" };
-const WORDS = { allow_doubts: "Allow the doubts", deny_doubts: "Deny the doubts", container_link: "Container links" };
+const WORDS = { allow_doubts: "Allow the doubts", deny_doubts: "Deny the doubts", accept: "Accept the risks", container_link: "Container links" };
 const FLAGS = { strict: "Cut all that is neither proved nor reviewed", egress: "Also limit what they may call" };
 
 export function questionIn(params: URLSearchParams): Params {
