@@ -1,10 +1,8 @@
-# Four tests fail now and then
+# Three tests fail now and then
 
 State: open
 
 **Found by** runs of the test suite beside other work. No limit of any of them was changed, and none has a quick test yet.
-
-**`Pulses.NeedOnlySoftflowdsRecords`** failed in four runs on a loaded machine, three of them side by side, because an edge had no `gain_high`. One to seven exported connections had been listed as open, which makes a link count as a pool for an hour. The first guess was a regression in the new account of exports. But that code classifies such connections as 0.4.0 did, and on a quiet machine both releases passed three runs of three. The likeliest cause is a stall of over a second, which the connections then in flight outlast. That was not shown. It also failed in two of three runs of `.ci/run`, once with no load but that of the run itself.
 
 **`EtcdMembers.EachThatRestartsTakesANewSeatWhileTheOthersServeOn`** failed in one of eight runs of 0.4.0 on two crowded cores. etcd had not been founded anew, as was feared. The test's own new connection to a healthy member timed out. Why is not known.
 

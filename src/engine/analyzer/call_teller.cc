@@ -15,6 +15,12 @@ namespace {
 constexpr SpanId kSpansBetweenCalls = 30 * kSecond / kSpanLength;
 constexpr SpanId kLifeOfCall = kDay / kSpanLength;
 
+// Connections that outlast their span are strays while they are this rare among the calls, and the spans.
+constexpr float kShareOfStrays = 0.1;
+constexpr float kSpansOfCallsSavedUp = 10;
+constexpr float kShareOfSpansWithStrays = 0.15;
+constexpr float kMostExcessSpans = 4;
+
 constexpr size_t kMostSampled = 256;
 constexpr Offset kRightAfterUs = 250;
 constexpr double kRarestChance = 1e-3;  // that a sample has such a row of unrelated calls
@@ -92,6 +98,18 @@ HoldableShares HoldableSharesOf(const Channel& channel) {
           static_cast<float>(worst_row)};
 }
 
+bool CallTeller::Connections::ShowPool() {
+  const float allowed = kShareOfStrays * begun;
+  excess_open =
+      std::max(excess_open - allowed, std::min(excess_open, -kSpansOfCallsSavedUp * allowed)) + open;
+  excess_spans = std::max(excess_spans - kShareOfSpansWithStrays, 0.F) + (open > 0 ? 1.F : 0.F);
+  const bool pool = open > unended_before + unended || excess_open > 0 || excess_spans > kMostExcessSpans;
+  *this = {.unended_before = unended,
+           .excess_open = std::min(excess_open, 0.F),
+           .excess_spans = std::min(excess_spans, kMostExcessSpans)};
+  return pool;
+}
+
 void CallTeller::Add(const Catalog& catalog, const HostSpan& span, pb::HostPulses& pulses) {
   pulses.clear_calls();
   pulses.clear_clients();
@@ -139,6 +157,9 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
     if (link.holdable.of_all == 0) link.holdable = HoldableSharesOf(channel);
     for (const Channel::Peer& peer : channel.peers)
       link.count += static_cast<float>(peer.requests - peer.extra_turns);
+    link.connections.begun += static_cast<float>(channel.requests.size());
+    if (channel.requests.size() > channel.replies.size())
+      link.connections.unended += static_cast<float>(channel.requests.size() - channel.replies.size());
   }
   for (const OtherTraffic& other : span.other) {
     if (other.inbound && other.peer != kNoHost) continue;
@@ -148,10 +169,14 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
     if (other.doubt == Doubt::kNoMessage) continue;
     if (open && span.sensor != Sensor::kConnections) continue;
     link.called = span.span;
-    if (open ? span.sensor == Sensor::kConnections : has_channels && other.kind != OtherTraffic::Kind::kProbe)
-      link.uncounted = true;
+    if (open) link.connections.open += static_cast<float>(other.count);
+    link.uncounted |= !open && has_channels && other.kind != OtherTraffic::Kind::kProbe;
     // Nothing tells how clients outside the catalog use their connections.
     if (other.inbound) link.count += static_cast<float>(other.count);
+  }
+  if (span.sensor != Sensor::kConnections) return any_new;
+  for (auto& [callers, links] : links_) {
+    for (auto& [callee, link] : links) link.uncounted |= link.connections.ShowPool();
   }
   return any_new;
 }
@@ -179,7 +204,7 @@ void CallTeller::Tell(SpanId span, pb::HostPulses& pulses) {
       calls.add_counts(link.uncounted ? -1 : link.count);
       calls.add_holdable(link.holdable.of_all);
       calls.add_holdable(link.holdable.of_worst_row);
-      link = {.seen = link.seen, .called = link.called};
+      link = {.seen = link.seen, .called = link.called, .connections = link.connections};
     }
   }
 }

@@ -24,9 +24,24 @@ class CallTeller {
   bool MayCall(ServiceId service) const;
 
  private:
+  // Flow records list a connection as open once it outlasts its span. A pool's does, but so does a slow call,
+  // and so do two short ones that an exporter joins because they had the same port.
+  struct Connections {
+    // Each span, add to these and then call ShowPool().
+    float begun = 0;
+    float unended = 0;  // of those
+    float open = 0;
+
+    bool ShowPool();
+
+    float unended_before = 0;
+    float excess_open = 0;  // beyond what stray ones explain, like the next
+    float excess_spans = 0;
+  };
   struct Link {
     SpanId seen = 0;  // if only as an idle connection
     SpanId called = 0;
+    Connections connections;
     // These are since it was last told.
     float count = 0;
     HoldableShares holdable;

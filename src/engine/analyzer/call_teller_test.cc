@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "engine/span/test_catalog.h"
+
 namespace ripplemap {
 namespace {
 
@@ -36,6 +38,36 @@ TEST(HoldableShares, TakeAHandshakeForOneRequest) {
   channel.peers[0].extra_turns = 5;
   EXPECT_FLOAT_EQ(HoldableSharesOf(channel).of_all, 1);
   EXPECT_FLOAT_EQ(HoldableSharesOf(channel).of_worst_row, 1);
+}
+
+// Flow records have `calls` connections in each span. Every `period` spans, `late` of them have no end, and
+// are listed as open in the next `open_for`.
+bool PassesForAPool(uint32_t calls, uint32_t late, int period, int open_for = 1) {
+  const Catalog catalog(TestCatalog());
+  CallTeller teller;
+  bool uncounted = false;
+  for (int i = 0; i < 60; ++i) {
+    HostSpan span{.host = kApp, .span = kFirstSpan + i};
+    const int since = i % period - 1;
+    span.channels = {{.service = kStore,
+                      .peers = {{.host = kData, .requests = calls}},
+                      .requests = std::vector<Message>(calls),
+                      .replies = std::vector<Message>(calls - (since == 0 ? late : 0))}};
+    if (since > 0 && since <= open_for) span.other = {{.service = kStore, .peer = kData, .count = late}};
+    pb::HostPulses pulses;
+    teller.Add(catalog, span, pulses);
+    for (const pb::HostPulses::Calls& told : pulses.calls()) uncounted |= told.counts(0) < 0;
+  }
+  return uncounted;
+}
+
+TEST(CallTeller, AFewCallsThatEndInTheNextSpanAreNoPool) { EXPECT_FALSE(PassesForAPool(1000, 20, 8)); }
+
+TEST(CallTeller, AConnectionThatStaysOpenIsAPool) { EXPECT_TRUE(PassesForAPool(1000, 1, 60, 2)); }
+
+TEST(CallTeller, APoolThatRenewsItsConnectionsIsStillOne) {
+  EXPECT_TRUE(PassesForAPool(4, 2, 60));
+  EXPECT_TRUE(PassesForAPool(1000, 1, 3));
 }
 
 }  // namespace
