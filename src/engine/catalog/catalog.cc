@@ -102,6 +102,12 @@ std::string_view Catalog::WhyUnvouched(ServiceId id) const {
   return workload == nullptr ? std::string_view() : leases_->WhyUnvouched(workload->source(), time_);
 }
 
+bool Catalog::IsUnheardOn(ServiceId id, HostId host) const {
+  const pb::SourceHost* node = NodeOf(host);
+  return node != nullptr && !node->doubt().empty() && time_.end > node->doubted_since_us() &&
+         WorkloadOf(id) != nullptr;
+}
+
 HostId Catalog::FindHost(const Address& address) const {
   const HostId host = listed_->FindHost(address);
   return host != kNoHost || !leases_ ? host : leases_->FindHost(address, kNoHost, time_);

@@ -80,6 +80,8 @@ class Catalog {
   InstanceLeases InstancesOn(HostId id) const;
   // Why the service's source can't vouch for its leases, now or in the time given to During; or "".
   std::string_view WhyUnvouched(ServiceId id) const;
+  // Whether the service is leased, and its source had then lost touch with `host`, which may be kNoHost.
+  bool IsUnheardOn(ServiceId id, HostId host) const;
 
   // Each of these returns kNoHost or kNoService if there is none.
   HostId FindHost(const std::string& name) const { return listed_->FindHost(name); }
