@@ -161,7 +161,9 @@ void AddJoinCommands(CLI::App& app) {
   token->add_option("--host", options->hosts, "Let only these join, though the catalog may list them")
       ->type_name("NAME")
       ->delimiter(',');
-  token->add_option("--limit", options->limit, "It ends once its site has gained this many hosts (default: 100)")
+  token
+      ->add_option("--limit", options->limit,
+                   "It ends once its site has gained this many hosts (default: 100)")
       ->check(CLI::PositiveNumber)
       ->excludes("--host");
   token->callback([options] { MakeToken(*options); });

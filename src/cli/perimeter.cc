@@ -136,7 +136,9 @@ void AddBoundaryOptions(CLI::App* command, Options* options) {
         ->delimiter(',')
         ->check(CLI::IsMember(perimeter::Reasons()));
   }
-  command->add_option("--accept", request.accepted, "Write rules though they have these risks, which warnings name")
+  command
+      ->add_option("--accept", request.accepted,
+                   "Write rules though they have these risks, which warnings name")
       ->allow_extra_args(false)
       ->delimiter(',')
       ->check(CLI::IsMember(perimeter::RiskWords()));

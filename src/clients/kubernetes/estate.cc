@@ -182,7 +182,8 @@ void Estate::PutRevision(const Json& replica_set) {
   const Json metadata = replica_set["metadata"];
   const std::string name =
       MapName(cluster_, metadata["namespace"].String() + "/" + MakerOf(replica_set, "ReplicaSet").name);
-  Selector& selector = rollouts_[name][metadata["uid"].String()] = Selector::Of(replica_set["spec"]["selector"]);
+  Selector& selector = rollouts_[name][metadata["uid"].String()] =
+      Selector::Of(replica_set["spec"]["selector"]);
   selector.labels.erase(kRolloutHash);
   revisions_[metadata["uid"].String()] = name;
   changed_workloads_.insert(name);
@@ -348,7 +349,9 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   Traits all{.limits = LimitsIn(workload.name_space)};
   std::optional<Labels> pod_labels;
   std::optional<Selector> selector;
-  const auto select = [&](const Selector& more) { (selector ? *selector : selector.emplace(more)).KeepCommon(more); };
+  const auto select = [&](const Selector& more) {
+    (selector ? *selector : selector.emplace(more)).KeepCommon(more);
+  };
   bool has_own_budget = false;
   const auto add = [&](const Traits& traits) {
     // A pod that was relabelled, to take it out of service, takes no label from the others.

@@ -13,7 +13,8 @@ Selector Selector::Of(const Json& selector) {
   Selector read = {.labels = selector["matchLabels"].Pairs()};
   for (const Json& expression : selector["matchExpressions"].Items()) {
     const std::string_view how = expression["operator"].Text();
-    Requirement part = {.key = expression["key"].String(), .negated = how == "NotIn" || how == "DoesNotExist"};
+    Requirement part = {.key = expression["key"].String(),
+                        .negated = how == "NotIn" || how == "DoesNotExist"};
     for (const Json& value : expression["values"].Items()) part.values.insert(value.String());
     if (how == "In" && part.values.size() == 1) {
       read.labels.emplace(part.key, *part.values.begin());

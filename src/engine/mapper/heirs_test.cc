@@ -73,7 +73,8 @@ TEST_F(Clients, OnARetiredHostStayForADayByItsAddress) {
   Pass(kMinute);
   flows_.erase(kApp);
   edited_.mutable_hosts(kApp)->set_retired(true);
-  for (const ServiceId id : {kFront, kSide}) edited_.mutable_services(static_cast<int>(id))->set_retired(true);
+  for (const ServiceId id : {kFront, kSide})
+    edited_.mutable_services(static_cast<int>(id))->set_retired(true);
   Apply();
   Restart();
   Pass(2 * kHour);

@@ -86,7 +86,8 @@ class Lister {
 
   // A machine that has left the operator's catalog may still run, so it is now a client outside.
   void AddOfRetired(HostId host, const FlowKey& key, const Flow& flow) {
-    if (key.service == kNoService || !key.path.empty() || !flow.confirmed() || !catalog_.host(host).source().empty())
+    if (key.service == kNoService || !key.path.empty() || !flow.confirmed() ||
+        !catalog_.host(host).source().empty())
       return;
     for (const std::string& text : catalog_.host(host).addresses()) {
       const std::optional<Address> address = Address::Parse(text);

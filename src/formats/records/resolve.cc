@@ -99,7 +99,8 @@ class SpanBuilder {
   }
 
   // The record must stay where it is until Build returns.
-  void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner, Doubt doubt) {
+  void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner,
+                  Doubt doubt) {
     const uint32_t requests = record.request_count - record.extra_turns;
     if (doubt != Doubt::kToGroup && (IsOutside(parties) || (path.inbound && doubt != Doubt::kConfirmed))) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
@@ -115,7 +116,8 @@ class SpanBuilder {
     if (added) entry->second.channel = {.inbound = path.inbound, .service = parties.service, .owner = owner};
     const HostId peer = path.inbound ? parties.client : parties.server;
     entry->second.Add(record, peer);
-    Channel::Use use = {names_.SocketOf(path, parties), names_.WithLeasesDoubt(doubt, path, parties), peer, requests};
+    Channel::Use use = {names_.SocketOf(path, parties), names_.WithLeasesDoubt(doubt, path, parties), peer,
+                        requests};
     // They count as the service's requests, so that it is tested, but vouch for no client.
     if (path.inbound && doubt == Doubt::kHandshake) use = {.socket = use.socket, .requests = requests};
     entry->second.channel.uses.push_back(use);

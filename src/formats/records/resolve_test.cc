@@ -43,7 +43,8 @@ TEST(Resolve, AConnectionThatNoServerAnsweredIsInDoubt) {
 
 TEST(Resolve, AConnectionWhoseAnswerNoExporterWouldShowIsTestedButItsClientIsInDoubt) {
   const FlowRecord flow = Inbound(kStart);
-  const HostSpan span = Resolve({{.flows = {flow}, .census = {Unanswered::MarkOf(flow.ends, flow.direction, true)}}});
+  const HostSpan span =
+      Resolve({{.flows = {flow}, .census = {Unanswered::MarkOf(flow.ends, flow.direction, true)}}});
   EXPECT_EQ(span.channels.at(0).trials.size(), 1);
   EXPECT_EQ(span.channels.at(0).uses.at(0).peer, kNoHost);
   ASSERT_EQ(span.other.size(), 1);

@@ -38,7 +38,8 @@ class Unanswered {
 
  private:
   bool IsMarked(const FlowRecord& flow, bool may_be_answered) const {
-    return !marks_.empty() && !flow.refused && marks_.contains(MarkOf(flow.ends, flow.direction, may_be_answered));
+    return !marks_.empty() && !flow.refused &&
+           marks_.contains(MarkOf(flow.ends, flow.direction, may_be_answered));
   }
 
   std::set<CensusRecord> marks_;

@@ -48,7 +48,8 @@ std::optional<Identity> IdentityIn(std::string_view certificate) {
 }
 
 std::string SerialOf(std::string_view certificate) {
-  const auto number = Own(ASN1_INTEGER_to_BN(X509_get0_serialNumber(ParseCertificate(certificate).get()), nullptr), BN_free);
+  const auto number =
+      Own(ASN1_INTEGER_to_BN(X509_get0_serialNumber(ParseCertificate(certificate).get()), nullptr), BN_free);
   return Own(BN_bn2hex(number.get()), [](char* text) { OPENSSL_free(text); }).get();
 }
 
@@ -61,7 +62,8 @@ std::string ListOfRevoked(const std::vector<std::string>& serials, const Credent
   X509_CRL_set1_lastUpdate(list.get(), date);
   X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer.get()));
   for (const std::string& serial : serials) {
-    const auto number = Own(s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()), ASN1_INTEGER_free, "not a serial number");
+    const auto number =
+        Own(s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()), ASN1_INTEGER_free, "not a serial number");
     const auto entry = Own(X509_REVOKED_new(), X509_REVOKED_free);
     X509_REVOKED_set_serialNumber(entry.get(), number.get());
     X509_REVOKED_set_revocationDate(entry.get(), date);

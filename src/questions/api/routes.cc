@@ -82,7 +82,7 @@ Reply Perimeter(const Arguments& in, const Graph& graph) {
                                               .reviewed = in.List("allow"),
                                               .doubts = {in.List("allow_doubts"), in.List("deny_doubts")},
                                               .container_links = in.List("container_link"),
-.accepted = in.List("accept")},
+                                              .accepted = in.List("accept")},
                                   .hosts = in.List("host"),
                                   .trial = in.Flag("trial")};
   if (!in.Text("name").empty()) question.name = in.Text("name");
@@ -229,7 +229,8 @@ class RouteTable {
          {"allow", "A line of a reviewed list, such as \"service orders -> ledger\".", kList},
          {"allow_doubts", "A reason for which to allow every call that is in doubt, or all.", kList},
          {"deny_doubts", "One for which to deny them. No rules are written while any is undecided.", kList},
-         {"accept", "A risk that a warning names, or all. No rules are written while any other is left.", kList},
+         {"accept", "A risk that a warning names, or all. No rules are written while any other is left.",
+          kList},
          {"egress", "Also limit what the services inside may call.", kFlag},
          {"container_link", "An interface from which a host forwards only its containers' calls.", kList},
          {"name", "Names the rules, which replace any of the same name."},

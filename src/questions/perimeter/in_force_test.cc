@@ -124,7 +124,7 @@ TEST_F(PerimeterTest, AComparisonKeepsAPolicysPeersPortsAndPodsTogether) {
   EXPECT_THAT(edited([](auto&&, Node spec, auto&&) { spec["podSelector"] = YAML::Load("{}"); }),
               testing::Contains("everyone else"));
   EXPECT_THROW(edited([](auto&&, Node spec, auto&&) {
-                 spec["podSelector"]["matchExpressions"][0]["operator"] = "Exists";
+                 spec["podSelector"]["matchExpressions"][0]["operator"] = "Gt";
                }),
                Error);
 }

@@ -71,7 +71,8 @@ void RequireWholePods(const Perimeter& perimeter, const PodSelectors& selectors)
     for (const ServiceId twin : selectors.TwinsOf(member.first)) {
       if (perimeter.IsInside(twin)) continue;
       throw Error(
-          "no lasting label tells the pods of \"{}\" from those of \"{}\", whose policy would cut it off; put both "
+          "no lasting label tells the pods of \"{}\" from those of \"{}\", whose policy would cut it off; "
+          "put both "
           "inside",
           perimeter.graph().name(twin), perimeter.graph().name(member.first));
     }

@@ -61,10 +61,12 @@ HostPart UnionOfParts(const Guards& guards) {
   }
   const query::Graph& graph = guards.perimeter.graph();
   for (const query::Channel* call : graph.outside_calls()) {
-    const Destination to = {Address(), static_cast<uint16_t>(call->traffic->port()), IsUdp(call->traffic->transport())};
+    const Destination to = {Address(), static_cast<uint16_t>(call->traffic->port()),
+                            IsUdp(call->traffic->transport())};
     const auto part = guards.parts.find(call->server_host);
     if (part != guards.parts.end() && guarding.contains(to) && !part->second.ports.contains(to))
-      throw clash(guarding.at(to), part->first, fmt::format("the second has an unlisted program on port {}", to.port));
+      throw clash(guarding.at(to), part->first,
+                  fmt::format("the second has an unlisted program on port {}", to.port));
   }
   return all;
 }

@@ -460,10 +460,12 @@ void Perimeter::AddUnlistedSockets() {
     (admitted ? open : closed).insert(query::ServerOf(*channel->traffic));
   }
   for (const std::string& server : open) {
-    risks_.insert({Risk::kUnlisted, fmt::format(
-        "NOT GUARDED: {} is called, but the catalog lacks that address, so its callers are not cut. If it "
-        "leads inside, as a floating address does, add it to the service as a shared listener.",
-        server)});
+    risks_.insert(
+        {Risk::kUnlisted,
+         fmt::format("NOT GUARDED: {} is called, but the catalog lacks that address, so its callers are not "
+                     "cut. If it "
+                     "leads inside, as a floating address does, add it to the service as a shared listener.",
+                     server)});
   }
   for (const std::string& server : closed) {
     summary_.add_warnings(fmt::format(

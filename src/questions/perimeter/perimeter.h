@@ -28,8 +28,8 @@ struct Request {
   std::vector<std::string> reviewed;  // the lines of a reviewed list, which are decided in any case
   BulkDecisions doubts;
   std::vector<std::string>
-      container_links;  // with egress: interfaces behind which hosts have only containers
-  bool pods = false;    // the rules know callers as Kubernetes pods, and not by host
+      container_links;                // with egress: interfaces behind which hosts have only containers
+  bool pods = false;                  // the rules know callers as Kubernetes pods, and not by host
   std::vector<std::string> accepted;  // words for risks
 
   bool empty() const { return services.empty() && labels.empty() && around.empty(); }
@@ -98,7 +98,8 @@ class Perimeter {
   Risk RiskOfWholeCluster(ServiceId caller) const;
   // That of admitting `sources`, which are what a cluster has today, to a member. There is none if the
   // reviewed list has the networks that they are in.
-  std::optional<Risk> RiskOfNewNodes(ServiceId member, const Cluster& cluster, const AddressSet& sources) const;
+  std::optional<Risk> RiskOfNewNodes(ServiceId member, const Cluster& cluster,
+                                     const AddressSet& sources) const;
   // Whether the request names services that only rules of the other kind can guard.
   bool has_left_out() const { return has_left_out_; }
   bool CutsAny() const { return !unproven_.empty() && unproven_.front().cut; }

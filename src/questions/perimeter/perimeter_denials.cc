@@ -64,10 +64,11 @@ void Perimeter::ApplyDenials() {
     if (!undeniable.contains(line.to)) undeniable[line.to] = Undeniable(line.to);
     if (Deny(line, undeniable[line.to])) continue;
     const std::string text = ToLine(graph_, line);
-    risks_.insert({Risk::kLeaks,
-        fmt::format("NOT DENIED: the call {} is admitted, with a client that is proved, inside, a cluster's "
-                    "or allowed by another line.",
-                    text.substr(text.find(' ') + 1))});
+    risks_.insert(
+        {Risk::kLeaks,
+         fmt::format("NOT DENIED: the call {} is admitted, with a client that is proved, inside, a cluster's "
+                     "or allowed by another line.",
+                     text.substr(text.find(' ') + 1))});
   }
   for (Unproven& traffic : unproven_) {
     const Passage& passage = traffic.passage;

@@ -34,10 +34,11 @@ AddressSet Perimeter::SourcesOfService(ServiceId id) const {
 }
 
 Risk Perimeter::RiskOfWholeCluster(ServiceId caller) const {
-  return {Risk::kCluster,
-          fmt::format("NOT GUARDED: pods of the source {} call, and may move to any of its addresses. So what "
-                      "they call admits all of its pods and nodes.",
-                      clusters_.OfService(caller)->name)};
+  return {
+      Risk::kCluster,
+      fmt::format("NOT GUARDED: pods of the source {} call, and may move to any of its addresses. So what "
+                  "they call admits all of its pods and nodes.",
+                  clusters_.OfService(caller)->name)};
 }
 
 std::optional<Risk> Perimeter::RiskOfNewNodes(ServiceId member, const Cluster& cluster,

@@ -19,18 +19,19 @@ void Perimeter::WarnOfContainers() {
     if (service.program().container().empty() || catalog.PortsOf(member.first).empty() ||
         std::ranges::any_of(service.listeners(), at_container))
       continue;
-    risks_.insert({Risk::kContainers, fmt::format(
-        "NOT GUARDED: {} runs in a container. If that has an address of its own, a machine with a route to "
-        "it gets past the rules. List it in the catalog.",
-        service.name())});
+    risks_.insert({Risk::kContainers, fmt::format("NOT GUARDED: {} runs in a container. If that has an "
+                                                  "address of its own, a machine with a route to "
+                                                  "it gets past the rules. List it in the catalog.",
+                                                  service.name())});
   }
   const auto may_route = std::ranges::count_if(
       hosts_, [this](HostId host) { return IsSealed(host) && !OtherAddressesOf(host).empty(); });
   if (may_route == 0 || !request_.container_links.empty()) return;
-  risks_.insert({Risk::kContainers, fmt::format(
-      "NOT GUARDED: on {} with containers or unlisted addresses, egress limits miss a container that gets a "
-      "new address and is not masqueraded. Name its interface with --container-link.",
-      query::Count(may_route, "host"))});
+  risks_.insert({Risk::kContainers,
+                 fmt::format("NOT GUARDED: on {} with containers or unlisted addresses, egress limits miss a "
+                             "container that gets a "
+                             "new address and is not masqueraded. Name its interface with --container-link.",
+                             query::Count(may_route, "host"))});
 }
 
 // Only a member's own host is sure to record each of its calls.
@@ -38,14 +39,18 @@ void Perimeter::WarnOfMissingClients() {
   std::vector<HostId> silent;
   std::ranges::copy_if(hosts_, std::back_inserter(silent), [this](HostId id) { return graph_.IsSilent(id); });
   if (!silent.empty()) {
-    risks_.insert({Risk::kSilent,
-                   fmt::format("MAY CUT: no complete records come from {} inside, such as {}, so the map may "
-                               "lack calls that the rules would cut.",
-                               query::Count(silent.size(), "host"), graph_.catalog().host(silent.front()).name())});
+    risks_.insert(
+        {Risk::kSilent,
+         fmt::format("MAY CUT: no complete records come from {} inside, such as {}, so the map may "
+                     "lack calls that the rules would cut.",
+                     query::Count(silent.size(), "host"), graph_.catalog().host(silent.front()).name())});
   }
-  const auto is_nameless = [](const Unproven& one) { return one.cut && one.inward && !one.passage.complete(); };
+  const auto is_nameless = [](const Unproven& one) {
+    return one.cut && one.inward && !one.passage.complete();
+  };
   if (silent.empty() && std::ranges::any_of(unproven_, is_nameless))
-    risks_.insert({Risk::kSilent, "MAY CUT: the map can't name all the clients, and the rules cut the rest."});
+    risks_.insert(
+        {Risk::kSilent, "MAY CUT: the map can't name all the clients, and the rules cut the rest."});
 }
 
 void Perimeter::AddWarnings() {

@@ -154,8 +154,9 @@ bool PodSelectors::IsCalledThroughNodes(ServiceId id, const Clients& clients) co
                     : graph_.catalog().WorkloadOf(id)->shared().empty() ? Door::kPod
                                                                         : Door::kClusterIp;
   // A pod's call that a node has masqueraded is on the map as that node's too.
-  const bool only_pods = clients.outsiders.empty() && clients.hosts.empty() &&
-                         std::ranges::all_of(clients.services, [this](ServiceId caller) { return CanSelect(caller); });
+  const bool only_pods =
+      clients.outsiders.empty() && clients.hosts.empty() &&
+      std::ranges::all_of(clients.services, [this](ServiceId caller) { return CanSelect(caller); });
   return MayArriveFromNode(door, only_pods);
 }
 

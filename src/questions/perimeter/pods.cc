@@ -32,12 +32,17 @@ bool Pods::Match(const Pods& pod) const {
     const auto found = pod.one_of.find(label.first);
     return found != pod.one_of.end() && found->second.contains(label.second);
   };
-  const auto has_key = [&](const std::string& key) { return pod.labels.contains(key) || pod.one_of.contains(key); };
+  const auto has_key = [&](const std::string& key) {
+    return pod.labels.contains(key) || pod.one_of.contains(key);
+  };
   const auto meets = [&](const auto& choice) {
     if (choice.second.empty()) return has_key(choice.first);
-    return std::ranges::any_of(choice.second, [&](const std::string& value) { return may_have({choice.first, value}); });
+    return std::ranges::any_of(choice.second, [&](const std::string& value) {
+      return may_have({choice.first, value});
+    });
   };
-  return std::ranges::all_of(labels, may_have) && std::ranges::includes(pod.namespace_labels, namespace_labels) &&
+  return std::ranges::all_of(labels, may_have) &&
+         std::ranges::includes(pod.namespace_labels, namespace_labels) &&
          std::ranges::none_of(without, has) && std::ranges::all_of(one_of, meets) &&
          std::ranges::none_of(absent, has_key);
 }

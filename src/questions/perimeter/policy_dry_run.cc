@@ -159,7 +159,9 @@ class Ends {
   std::vector<End> AtHostPort(const Destination& to, const LeaseTerm& time) const {
     const HostId host = catalog_.FindHost(to.address);
     if (host == kNoHost || !cluster_.nodes.Covers(AddressRange::Of(to.address))) return {};
-    const auto is_dialed = [&](const pb::WorkloadPort& port) { return port.port() == to.port && port.udp() == to.udp; };
+    const auto is_dialed = [&](const pb::WorkloadPort& port) {
+      return port.port() == to.port && port.udp() == to.udp;
+    };
     std::vector<End> ends;
     for (const auto& lease : catalog_.InstancesOn(host)) {
       if (!lease->addresses.empty() && lease->term.Overlaps(time) && selectors_.CanSelect(lease->service) &&
@@ -224,7 +226,8 @@ void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& tr
           client.host = server.host;
         checked |= enforcer.Checks(client, server);
         std::vector<End> nodes;
-        if (MayArriveFromNode(ends.DoorOf(channel.destination(), server), client.pod != kNoService || client.nameless_pod))
+        if (MayArriveFromNode(ends.DoorOf(channel.destination(), server),
+                              client.pod != kNoService || client.nameless_pod))
           nodes = ends.NodesOnWay(client, channel.destination());
         std::set<bool> passes;
         for (const Plugin& plugin : plugins) {

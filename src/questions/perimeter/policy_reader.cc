@@ -128,9 +128,9 @@ void ReadPeer(const YAML::Node& peer, const Labels& own_namespace, Grant& grant,
   const std::vector<Pods> choices = ReadSelector(At(peer, "podSelector"), room);
   for (const Pods& space : spaces.IsNull() ? std::vector{Pods{own_namespace}} : ReadSelector(spaces, room)) {
     if (space != Pods{space.labels})
-      throw Error("Ripplemap can't compare namespace selectors with \"NotIn\", \"Exists\" or \"DoesNotExist\"");
-    for (const Pods& pods : choices)
-      grant.pods.push_back(room.Take(pods.In(space.labels)));
+      throw Error(
+          "Ripplemap can't compare namespace selectors with \"NotIn\", \"Exists\" or \"DoesNotExist\"");
+    for (const Pods& pods : choices) grant.pods.push_back(room.Take(pods.In(space.labels)));
     if (grant.pods.size() > kMaxChoices) throw Error("a rule has over {} peers", kMaxChoices);
   }
 }

@@ -12,7 +12,10 @@ namespace {
 class RiskFinder {
  public:
   RiskFinder(const Perimeter& perimeter, const PodSelectors& selectors)
-      : perimeter_(perimeter), graph_(perimeter.graph()), clusters_(perimeter.clusters()), selectors_(selectors) {}
+      : perimeter_(perimeter),
+        graph_(perimeter.graph()),
+        clusters_(perimeter.clusters()),
+        selectors_(selectors) {}
 
   std::set<Risk> Find() && {
     std::set<ServiceId> named;
@@ -40,20 +43,25 @@ class RiskFinder {
     for (const std::set<ServiceId>* callers : {&clients.services, &clients.candidates}) {
       for (const ServiceId caller : *callers) {
         const Cluster* cluster = clusters_.OfService(caller);
-        if (cluster != nullptr && !selectors_.CanSelect(caller)) admit(*cluster, perimeter_.SourcesOfService(caller));
+        if (cluster != nullptr && !selectors_.CanSelect(caller))
+          admit(*cluster, perimeter_.SourcesOfService(caller));
       }
     }
     for (const HostId host : clients.hosts) AddPlugin(id, clusters_.OfHost(host));
     if (!selectors_.IsCalledThroughNodes(id, clients)) return;
     admit(*selectors_.cluster(), selectors_.cluster()->nodes);
-    risks_.insert({Risk::kCluster,
-                   fmt::format("NOT GUARDED: {} has clients that are no pods, and a node may hide their "
-                               "addresses. So it admits every node, and whoever calls it through one, as at a NodePort.",
-                               graph_.name(id))});
+    risks_.insert(
+        {Risk::kCluster,
+         fmt::format(
+             "NOT GUARDED: {} has clients that are no pods, and a node may hide their "
+             "addresses. So it admits every node, and whoever calls it through one, as at a NodePort.",
+             graph_.name(id))});
   }
 
   bool ListensOnNodes(ServiceId id) const {
-    const auto is_node_port = [](const auto& shared) { return shared.address().empty() && shared.end_us() == 0; };
+    const auto is_node_port = [](const auto& shared) {
+      return shared.address().empty() && shared.end_us() == 0;
+    };
     return !selectors_.CanSelect(id) || HasHostPort(graph_.catalog(), id) ||
            std::ranges::any_of(graph_.catalog().WorkloadOf(id)->shared(), is_node_port);
   }
@@ -63,10 +71,11 @@ class RiskFinder {
       const Cluster* cluster = clusters_.OfService(callee);
       if (cluster == nullptr || !ListensOnNodes(callee)) continue;
       AddPlugin(id, cluster);
-      risks_.insert({Risk::kNodes,
-                     fmt::format("MAY CUT: {} may be called at the addresses of today's nodes, and not at those "
-                                 "of one that joins later. Write these policies again then.",
-                                 graph_.name(callee))});
+      risks_.insert(
+          {Risk::kNodes,
+           fmt::format("MAY CUT: {} may be called at the addresses of today's nodes, and not at those "
+                       "of one that joins later. Write these policies again then.",
+                       graph_.name(callee))});
     }
     for (const Destination& to : servers.others)
       AddPlugin(id, clusters_.OfHost(graph_.catalog().FindHost(to.address)));
@@ -75,10 +84,11 @@ class RiskFinder {
   // The member's policy names nodes of that cluster, which may be null, by address.
   void AddPlugin(ServiceId id, const Cluster* cluster) {
     if (cluster == nullptr || cluster != selectors_.cluster() || !cluster->runs_cilium) return;
-    risks_.insert({Risk::kPlugin,
-                   fmt::format("MAY CUT: the policy of {} names nodes by address, and Cilium matches none that "
-                               "way unless it has policy-cidr-match-mode=nodes.",
-                               graph_.name(id))});
+    risks_.insert(
+        {Risk::kPlugin,
+         fmt::format("MAY CUT: the policy of {} names nodes by address, and Cilium matches none that "
+                     "way unless it has policy-cidr-match-mode=nodes.",
+                     graph_.name(id))});
   }
 
   void AddSelector(ServiceId id) {

@@ -86,8 +86,10 @@ Json Selector(const Pods& pods, const std::set<std::string>& values = {}) {
   for (const auto& [key, value] : pods.labels) expressions.push_back(Expression(key, "In", {value}));
   for (const auto& [key, value] : pods.without) expressions.push_back(Expression(key, "NotIn", {value}));
   for (const auto& [key, choices] : pods.one_of)
-    expressions.push_back(choices.empty() ? Json{{"key", key}, {"operator", "Exists"}} : Expression(key, "In", choices));
-  for (const std::string& key : pods.absent) expressions.push_back({{"key", key}, {"operator", "DoesNotExist"}});
+    expressions.push_back(choices.empty() ? Json{{"key", key}, {"operator", "Exists"}}
+                                          : Expression(key, "In", choices));
+  for (const std::string& key : pods.absent)
+    expressions.push_back({{"key", key}, {"operator", "DoesNotExist"}});
   if (!values.empty()) expressions[0]["values"] = values;
   return {{"matchExpressions", expressions}};
 }

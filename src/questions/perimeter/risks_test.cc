@@ -26,7 +26,8 @@ TEST_F(RiskTest, RulesWithNoneNeedNoAcceptance) {
   Merge(R"(format: 3 silent_hosts: "edge1")");
   EXPECT_NO_THROW(Write(graph_, question_, "nftables"));
   question_.request.accepted = {"everything"};
-  EXPECT_THAT([&] { Write(graph_, question_, "nftables"); }, testing::ThrowsMessage<Error>(testing::HasSubstr("is no risk")));
+  EXPECT_THAT([&] { Write(graph_, question_, "nftables"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("is no risk")));
 }
 
 TEST_F(RiskTest, ASilentHostInsideMayHaveClientsThatTheMapLacks) {
@@ -50,8 +51,10 @@ TEST_F(RiskTest, HostsShareNoFileThatWouldCutAnUnlistedProgramOfOne) {
   question_.request.services = {"ledger", "web"};
   EXPECT_NO_THROW(Write(graph_, question_, "nftables"));
   const std::string address = graph_.catalog().host(graph_.HostsOf(graph_.Require("web"))[0]).addresses(0);
-  Merge(fmt::format(R"(unexplained {{ host: "edge1" server_address: "{}" port: 5432 transport: "tcp" }})", address));
-  EXPECT_THAT([&] { Write(graph_, question_, "nftables"); }, testing::ThrowsMessage<Error>(testing::HasSubstr("an unlisted program on port 5432")));
+  Merge(fmt::format(R"(unexplained {{ host: "edge1" server_address: "{}" port: 5432 transport: "tcp" }})",
+                    address));
+  EXPECT_THAT([&] { Write(graph_, question_, "nftables"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("an unlisted program on port 5432")));
 }
 
 }  // namespace

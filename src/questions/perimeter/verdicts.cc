@@ -45,12 +45,14 @@ Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, std::set<Risk
        "IN DOUBT: the records don't settle {}. No rules but a trial's are written until each is allowed or "
        "denied.");
   if (const size_t count = Count(Verdict::kUnguarded); count > 0) {
-    risks_.insert({Risk::kLeaks,
-                   fmt::format("NOT GUARDED: the rules let through {} that should be cut. They can't tell a "
-                               "client from an admitted one beside it, and egress limits don't cover every call.",
-                               query::Count(count, "channel"))});
+    risks_.insert(
+        {Risk::kLeaks,
+         fmt::format("NOT GUARDED: the rules let through {} that should be cut. They can't tell a "
+                     "client from an admitted one beside it, and egress limits don't cover every call.",
+                     query::Count(count, "channel"))});
   }
-  for (const Risk& risk : risks_) warnings_.push_back(fmt::format("{} (risk: {})", risk.warning, WordOf(risk.kind)));
+  for (const Risk& risk : risks_)
+    warnings_.push_back(fmt::format("{} (risk: {})", risk.warning, WordOf(risk.kind)));
   warn(Verdict::kPodUnknown,
        "POD UNKNOWN: nothing shows which pod, if any, makes the calls of {}. They pass if they are the "
        "node's own, as probes are, or if their pod is admitted. Any other pod is cut, unless you "

@@ -18,8 +18,7 @@ class Undecided : public Error {
 // Immutable. The perimeter must outlive it.
 class Verdicts {
  public:
-  explicit Verdicts(const Perimeter& perimeter, const Leaks& leaks = {},
-                    std::set<Risk> risks = {});
+  explicit Verdicts(const Perimeter& perimeter, const Leaks& leaks = {}, std::set<Risk> risks = {});
 
   // With at most `limit` crossing edges and as many unproven channels.
   pb::Perimeter Answer(size_t limit = query::kNoLimit) const;

@@ -166,10 +166,12 @@ TEST_F(WatchedPodsTest, ASelectorIsCopiedWhole) {
   Web().clear_selector();
   ASSERT_TRUE(google::protobuf::TextFormat::MergeFromString(R"(pod_labels { key: "commit" value: "1" }
       requirements { key: "app" values: ["web", "www"] } requirements { key: "team" }
-      requirements { key: "track" negated: true values: "canary" } requirements { key: "debug" negated: true })", &Web()));
+      requirements { key: "track" negated: true values: "canary" } requirements { key: "debug" negated: true })",
+                                                            &Web()));
   Deploy("shop/canary", {{"app", "web"}, {"team", "a"}, {"track", "canary"}}, "10.244.1.7");
   EXPECT_EQ(Risks(), "");
-  EXPECT_THAT(Rules(), testing::AllOf(HasSubstr("\"www\""), HasSubstr("\"Exists\""), HasSubstr("DoesNotExist"), Not(HasSubstr("commit"))));
+  EXPECT_THAT(Rules(), testing::AllOf(HasSubstr("\"www\""), HasSubstr("\"Exists\""),
+                                      HasSubstr("DoesNotExist"), Not(HasSubstr("commit"))));
   EXPECT_EQ(Try("10.244.1.5", "10.244.2.5"), "passes");
   EXPECT_EQ(Try("10.244.1.7", "10.244.2.5"), "cut");
   question_.against = Rules();
@@ -215,7 +217,8 @@ TEST_F(WatchedPodsTest, UnderCiliumANodeIsNotKnownToBeAdmittedByItsAddress) {
 }
 
 TEST_F(WatchedPodsTest, LookupsReachACacheOnTheNode) {
-  pb::Workload::Shared& dns = *Deploy("kube-system/coredns", {{"k8s-app", "kube-dns"}}, "10.244.2.2").add_shared();
+  pb::Workload::Shared& dns =
+      *Deploy("kube-system/coredns", {{"k8s-app", "kube-dns"}}, "10.244.2.2").add_shared();
   dns.set_address("10.96.0.10");
   dns.set_port(53);
   question_.request = {.services = {"shop/web"}, .egress = true};
@@ -265,7 +268,8 @@ TEST_F(WatchedPodsTest, APodMayCallItsCalleeAtAHostPortFromAnyNode) {
 
 TEST_F(WatchedPodsTest, WorkloadsThatNoLabelPartsAreNamed) {
   Deploy("shop/twin", {{"app", "web"}}, "10.244.1.7");
-  EXPECT_THAT(Rules(), HasSubstr("NOT GUARDED: no lasting label tells the pods of shop/web from those of shop/twin"));
+  EXPECT_THAT(Rules(),
+              HasSubstr("NOT GUARDED: no lasting label tells the pods of shop/web from those of shop/twin"));
   question_.request.services = {"shop/web"};
   EXPECT_THAT([&] { Rules(); }, ThrowsMessage<Error>(HasSubstr("put both inside")));
 }

@@ -243,8 +243,7 @@ void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
     const Endpoints back = {ends.server, ends.client, ends.server_port, ends.client_port};
     const bool both_ways = active_.contains({back, Opposite(direction), udp}) ||
                            (direction == Direction::kInbound && active_.contains({back, direction, udp}));
-    const bool accepted =
-        udp || IsAnswered(ChannelOf(ends, direction));
+    const bool accepted = udp || IsAnswered(ChannelOf(ends, direction));
     const Doubt doubt = both_ways ? Doubt::kDirection : accepted ? Doubt::kConfirmed : Doubt::kHandshake;
     CensusRecord& record = count(flow, doubt, std::max(activity.starts, 1U));
     if (!udp) continue;

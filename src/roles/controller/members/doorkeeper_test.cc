@@ -1,7 +1,5 @@
 #include "roles/controller/members/doorkeeper.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <map>
 #include <random>

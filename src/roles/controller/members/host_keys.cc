@@ -62,7 +62,8 @@ bool HostKeys::HasJoined(const pb::Catalog::Host& host) {
 }
 
 uint64_t HostKeys::CountJoined(const pb::Catalog& catalog, const std::string& site) {
-  return std::ranges::count_if(catalog.hosts(), [&](const pb::Catalog::Host& host) { return host.site() == site && HasJoined(host); });
+  return std::ranges::count_if(
+      catalog.hosts(), [&](const pb::Catalog::Host& host) { return host.site() == site && HasJoined(host); });
 }
 
 void HostKeys::RequireVacant(const pb::Catalog::Host& host, const pb::Invitation& invitation) const {
@@ -90,7 +91,8 @@ bool HostKeys::Admit(const pb::Invitation& invitation, const Holder& holder, con
     if (invitation.made_us() <= std::max(RevokedThrough(name), revoked_.Through(kTokens, name)))
       throw Error("{} was revoked after this token was made; make a new token", name);
   }
-  if (is_new && invitation.site_limit() != 0 && CountJoined(catalog, invitation.site()) >= invitation.site_limit())
+  if (is_new && invitation.site_limit() != 0 &&
+      CountJoined(catalog, invitation.site()) >= invitation.site_limit())
     throw Error("the token is used up; make a new one with `ripplemap token`, perhaps with a higher --limit");
   if (is_listed && found->site() != invitation.site())
     throw Error("the catalog has {} in site {:?}, but the token is for {:?}", name, found->site(),

@@ -19,7 +19,8 @@ constexpr Micros kKeptExpired = 365 * kDay;  // in case a clock is fast
 
 SeenList OwnCertificates(const std::string& original_file, const Credentials& credentials) {
   std::vector<std::string> certificates = {credentials.certificate};
-  for (const std::string& file : {original_file, credentials.followed.value_or(Credentials::Files()).certificate}) {
+  for (const std::string& file :
+       {original_file, credentials.followed.value_or(Credentials::Files()).certificate}) {
     try {
       certificates.push_back(FirstCertificate(ReadFile(file)));
     } catch (const Error& error) {
@@ -55,7 +56,8 @@ CertificateRegister::CertificateRegister(std::filesystem::path folder) : folder_
 void CertificateRegister::Add(const SeenList& certificates) {
   const absl::MutexLock lock(&mutex_);
   for (const pb::SeenCertificate& one : certificates) {
-    if (!one.serial().empty() && std::ranges::all_of(one.serial(), absl::ascii_isxdigit) && one.since_us() > 0)
+    if (!one.serial().empty() && std::ranges::all_of(one.serial(), absl::ascii_isxdigit) &&
+        one.since_us() > 0)
       seen_.try_emplace(one.serial(), one);
   }
 }

@@ -34,7 +34,8 @@ TEST(CertificateRegister, ListsEachCertificateOfARevokedKeyThoughOnlyAnotherMemb
   other.Add(CertificateRegister(first.path()).List());
   const auto is_listed = [&](const Credentials& one) {
     other.Save(revoked, next, now);
-    return ReadFile(other.revoked_file()).find(absl::HexStringToBytes(SerialOf(one.certificate))) != std::string::npos;
+    return ReadFile(other.revoked_file()).find(absl::HexStringToBytes(SerialOf(one.certificate))) !=
+           std::string::npos;
   };
   EXPECT_FALSE(is_listed(leaked));
   RevocationList list;

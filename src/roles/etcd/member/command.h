@@ -17,7 +17,7 @@ struct EtcdStart {
   pb::Peer self;
   std::map<std::string, std::string> members;  // raft URLs by name
   std::string founding;                        // names the generation that it founds; empty if it joins one
-  std::filesystem::path revoked;  // a list of the certificates to refuse
+  std::filesystem::path revoked;               // a list of the certificates to refuse
 };
 
 std::string RaftUrl(const pb::Peer& member);

@@ -44,7 +44,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
 
   grpc::Status Describe(grpc::ServerContext* context, const pb::SupervisorRequest* request,
                         pb::SupervisorState* state) override {
-    if (grpc::Status status = Authorize(*context, {Role::kEtcd, Role::kController}); !status.ok()) return status;
+    if (grpc::Status status = Authorize(*context, {Role::kEtcd, Role::kController}); !status.ok())
+      return status;
     certificates_.Add(request->certificates());
     const SeenList seen = certificates_.List();
     const absl::MutexLock lock(&mutex_);
