@@ -58,8 +58,8 @@ class OddScenes(unittest.TestCase):
         self.assertTrue(self.held)
         return [record for record in self.held if fields.items() <= record.items()]
 
-    def policies(self, workload: str) -> Policies:
-        text = self.trial.ripplemap("perimeter", named(workload), "--format=kubernetes")
+    def policies(self, workload: str, *options: str) -> Policies:
+        text = self.trial.ripplemap("perimeter", named(workload), *options, "--format=kubernetes")
         namespaces = json.loads(self.trial.kubectl("get", "namespaces", "-o", "json"))["items"]
         return Policies(list(yaml.safe_load_all(text)), namespaces)
 
@@ -105,7 +105,7 @@ class OddScenes(unittest.TestCase):
         self.assertTrue(self.policies("api").allow(pod(app="web", version="v2"), pod(app="api"), 8080))
 
     def test_a_policy_admits_a_pods_call_through_a_node_port(self) -> None:
-        self.assertTrue(self.policies("portal").allow(NODE2, pod(app="portal"), 8080))
+        self.assertTrue(self.policies("portal", "--accept=cluster,nodes").allow(NODE2, pod(app="portal"), 8080))
 
     def test_two_workloads_of_one_name_admit_no_stranger(self) -> None:
         with self.assertRaisesRegex(ChildProcessError, "several workloads of one name"):

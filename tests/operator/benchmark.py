@@ -48,8 +48,8 @@ def time_commands(source: str, versions: list[str], fill: Fill) -> None:
         "why {service} {popular}",
         "coverage",
         "perimeter",
-        "perimeter {service} --deny-doubts=all --format=nftables",
-        "perimeter {service} --deny-doubts=all --format=kubernetes",
+        "perimeter {service} --deny-doubts=all --accept=all --format=nftables",
+        "perimeter {service} --deny-doubts=all --accept=all --format=kubernetes",
     ]:
         report(f"ripplemap {command}", COMMAND_RUNS, lambda: run(*fill(command).split(), source))
     report("ripplemap diff", COMMAND_RUNS, lambda: run("diff", *versions))
@@ -97,7 +97,7 @@ def time_queries(connection: http.client.HTTPConnection, token: str, newest: int
         "overview?by=community",
         "perimeter?service={service}",
         "perimeter?service={popular}",
-        "perimeter?service={service}&deny_doubts=all&format=nftables",
+        "perimeter?service={service}&deny_doubts=all&accept=all&format=nftables",
         "suggested-perimeters",
     ]:
         report(query, QUERY_RUNS, lambda: ask(query))

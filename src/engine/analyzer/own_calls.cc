@@ -54,6 +54,9 @@ std::set<Client> OwnClients(ServiceId service, const Catalog& catalog, const Hos
   bool from_its_hosts = false;
   for (const Channel& channel : span.channels) {
     if (channel.inbound || channel.service != service || !MayBe(service, channel.owner, span)) continue;
+    // A reply alone is to a call that is older than the agent, which is why nobody owns it.
+    if (channel.owner == kUnknownOwner && std::ranges::none_of(channel.peers, &Channel::Peer::requests))
+      continue;
     from_its_hosts = true;
     // A balancer may hand a call on from any address.
     const auto is_balanced = [&](const Channel::Peer& peer) {

@@ -56,6 +56,13 @@ class FindingOwnCalls : public testing::Test {
                     .owners = {{}, {.services = {kFront}}, {.services = {kSide}}}};
 };
 
+TEST_F(FindingOwnCalls, TheReplyToACallThatIsOlderThanTheAgentIsNone) {
+  span_.channels.push_back({.service = kFront, .peers = {{.host = kApp}}});
+  EXPECT_EQ(Next(), "");
+  span_.channels[0].peers[0].requests = 1;
+  EXPECT_EQ(Next(), "app edge");
+}
+
 TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
   Calls(kSides, kFront, kApp);
   Calls(kSides, kFront, kEdge);
