@@ -1,17 +1,19 @@
-# etcd's own ports take a revoked key
+# etcd's own ports took a revoked key
 
-State: open
+State: fixed for new connections
 
 **Found by** a review of the documented limits (a model).
 
-**How it shows.** A revoked member's key still gets answers from another member's etcd, though its supervisor and all other nodes refuse it.
+**How it showed.** A revoked member's key still got answers from another member's etcd, though its supervisor and all other nodes refused it.
 
-**Cause.** etcd checks only that its authority has signed the certificate.
+**Cause.** etcd checked only that its authority had signed the certificate. Its `--client-crl-file` and `--peer-crl-file` go by serial numbers, a revocation names a holder, and nobody kept the numbers.
 
-**Fix.** None yet. After such a leak, replace etcd's authority.
+**Fix.** Members and controllers tell the supervisors the numbers of their first certificate and of each renewal. The supervisors keep them on disk and tell each other, and each writes a list of the revoked ones. etcd's source shows that it reads the list for each connection and checks no signature, so no authority's key is needed.
 
-**What failed.** etcd's `--client-crl-file` and `--peer-crl-file` go by serial numbers. A revocation names a holder, and nobody keeps the serial numbers of that holder's certificates and renewals. It would take a register of those, or a proxy before etcd. Neither was tried.
+**What failed.** Numbers that follow from the holder would need no register, but would miss every certificate that exists. Restarting etcd would end its open connections, but with the revoked member gone, that costs the quorum. Neither was built.
 
-**Cost.** None that matters.
+**What is left.** etcd keeps a connection that was open, and checks no list when it calls the revoked member's address. A renewal that a thief has asked for is not in the register. So the manual still says to replace etcd's authority after a leak.
 
-**Test.** `test_etcds_own_port_refuses_a_revoked_key`, which is expected to fail.
+**Cost.** Each controller calls the supervisors every 20 s.
+
+**Test.** `test_etcds_own_port_refuses_a_revoked_key`, which was an expected failure, and certificate_register_test.cc.

@@ -1,5 +1,5 @@
 # One dropped segment made a stranger a confirmed client
-State: fixed, but for exporters that never show a server's direction
+State: fixed
 
 **Found by** an independent tester of the exports (a model).
 
@@ -11,8 +11,8 @@ State: fixed, but for exporters that never show a server's direction
 
 **What failed.** Unanswered connections were first only counted, since a flow can't carry a doubt. That threw away the ports and times of every call whose answer takes another route. They are now stored, and a mark in the piece gives their channel the doubt.
 
-**Still open.** If a host's exporters have never sent any server's direction, a client's record with SYN and ACK, of more than one packet, confirms it. A forged one is the same as a true one, so doubting it would leave such hosts with no confirmed client and no test. `KnownIssue.AnExporterThatNeverShowsAnAnswerConfirmsAForgedHandshake` shows it.
+**Exporters of one direction** were first left out, since doubting their calls seemed to end all tests there, and so a forged handshake confirmed its sender. But being tested and being confirmed are two things. Their channels now get a second kind of mark, with which the flows stay in the experiments and the client is in doubt. `Assembly.AnExporterThatNeverShowsAnAnswerConfirmsNobodyButItsCallsAreTested` was an expected failure.
 
-**Cost.** Calls whose answers no exporter sees are in doubt, and are not tested. So are old connections behind an exporter of one direction.
+**Cost.** Calls whose answers no exporter sees are in doubt. They are not tested either, if the exporter shows other answers.
 
 **Tests.** answers_test.cc, `Resolve.AConnectionThatNoServerAnsweredIsInDoubt`.

@@ -108,7 +108,9 @@ class CommandsTest(CommandCase):
         ports = {"web": 80, "admin": 81, "orders": 82, "auth": 83, "ledger": 5432}
         services = [{"name": name, "port": port, "hosts": ["db1"]} for name, port in ports.items()]
         newer = self.save("catalog.json", {"hosts": hosts, "services": services})
-        rules = self.run_command("perimeter", "ledger", SHOP, "--catalog", newer, "--format=nftables").stdout
+        write = ("perimeter", "ledger", SHOP, "--catalog", newer, "--format=nftables")
+        self.assertEqual(self.run_command(*write, exit_code=3).stdout, "")
+        rules = self.run_command(*write, "--accept=silent").stdout
         self.assertIn("BLOCKED without proof (unheard): new1", rules)
         self.assertNotIn("10.9.9.9", rules)
 
@@ -124,6 +126,8 @@ class CommandsTest(CommandCase):
         self.assertEqual(self.ask(*ledger, "--strict", in_force)["comparison"]["added"], 0)
         changes = self.ask(*ledger, *reviewed, in_force, exit_code=3)["comparison"]["changes"]
         self.assertIn("192.0.2.9", [change["peer"] for change in changes])
+        wider = f"--against={write('wider.nft', '--format=nftables')}"
+        self.assertEqual(self.ask(*ledger, "--strict", wider, exit_code=3)["comparison"]["added"], 0)
 
     def test_a_reviewed_list_may_have_a_byte_order_mark(self) -> None:
         ledger = ["perimeter", "ledger", SHOP]

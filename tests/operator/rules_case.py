@@ -82,7 +82,7 @@ class RulesCase(unittest.TestCase):
             self.sharers = self.answer(*(word for word in perimeter if word != "--trial"))["hosts"]
         for host in HOSTS:
             chosen = [] if host in self.sharers else [f"--host={host}"]
-            written = self.run_command(*perimeter, *chosen, "--format=nftables")
+            written = self.run_command(*perimeter, *chosen, "--accept=all", "--format=nftables")
             self.assertEqual(written.returncode, 0, written.stderr)
             self.lab.run(host, "nft -f -", written.stdout)
 

@@ -154,7 +154,7 @@ def etcd_port() -> None:
         files = CLUSTER / f"nodes/{name}/etcd-"
         keys = f"--cacert {files}authority.pem --cert {files}certificate.pem --key {files}key.pem"
         url = f"https://{estate.network.addresses[MACHINES[0]]}:{port}/version"
-        ask = f"curl -s --noproxy '*' {keys} {url} || true"
+        ask = f"curl -s --http1.1 --noproxy '*' {keys} {url} || true"
         return "etcdserver" in estate.network.run(MACHINES[1], "sh", "-c", ask)
 
     def answers(number: int) -> set[bool]:

@@ -45,10 +45,10 @@ TEST(Resolve, AConnectionWhoseAnswerNoExporterWouldShowIsTestedButItsClientIsInD
   const FlowRecord flow = Inbound(kStart);
   const HostSpan span =
       Resolve({{.flows = {flow}, .census = {Unanswered::MarkOf(flow.ends, flow.direction, true)}}});
-  EXPECT_EQ(span.channels.at(0).trials.size(), 1);
+  EXPECT_EQ(span.channels.at(0).requests.size(), 1);
   EXPECT_EQ(span.channels.at(0).uses.at(0).peer, kNoHost);
-  ASSERT_EQ(span.other.size(), 1);
-  EXPECT_EQ(span.other[0].doubt, Doubt::kHandshake);
+  EXPECT_EQ(span.other.at(0).count, 1);
+  for (const OtherTraffic& other : span.other) EXPECT_EQ(other.doubt, Doubt::kHandshake);
 }
 
 TEST(Resolve, OffsetsAllowForTheRecordClocksError) {

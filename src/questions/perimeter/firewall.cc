@@ -74,8 +74,9 @@ std::vector<std::string> Firewall::Limits(const Target& target) const {
 
 std::string Firewall::ToNftables(const Target& target) const {
   CheckRuleName(target.name);
+  const std::string rules = WriteNftables(perimeter_, target);
   if (!target.trial) verdicts_.RequireDecided();
-  return verdicts_.Preamble(Limits(target), target.host) + WriteNftables(perimeter_, target);
+  return verdicts_.Preamble(Limits(target), target.host) + rules;
 }
 
 AddressSet Firewall::Passed(const Call& call, AddressSet sources) const {

@@ -150,10 +150,10 @@ bool PodSelectors::Select(const std::set<ServiceId>& services, ServiceId id) con
 
 bool PodSelectors::IsCalledThroughNodes(ServiceId id, const Clients& clients) const {
   if (!clusters_.RunsInPods(id)) return false;
-  const Door door = HasHostPort(graph_.catalog(), id)                   ? Door::kNode
-                    : graph_.catalog().WorkloadOf(id)->shared().empty() ? Door::kPod
-                                                                        : Door::kClusterIp;
-  // A pod's call that a node has masqueraded is on the map as that node's too.
+  // A pod's call that has entered at a node is on the map as that node's too.
+  const bool has_front =
+      HasHostPort(graph_.catalog(), id) || !graph_.catalog().WorkloadOf(id)->shared().empty();
+  const Door door = has_front ? Door::kClusterIp : Door::kPod;
   const bool only_pods =
       clients.outsiders.empty() && clients.hosts.empty() &&
       std::ranges::all_of(clients.services, [this](ServiceId caller) { return CanSelect(caller); });

@@ -24,12 +24,17 @@ inline pb::Unexplained& AddOutsider(pb::Map& map, const std::string& address) {
   return traffic;
 }
 
+inline Request AcceptingAll(Request request) {
+  request.accepted = {"all"};
+  return request;
+}
+
 inline std::string RulesOf(const Perimeter& perimeter) {
-  return Firewall(perimeter).ToNftables({.name = "p"});
+  return Firewall(Perimeter(perimeter.graph(), AcceptingAll(perimeter.request()))).ToNftables({.name = "p"});
 }
 
 inline std::string PoliciesOf(const Perimeter& perimeter) {
-  return NetworkPolicies(perimeter.graph(), perimeter.request(), "app").ToYaml("p");
+  return NetworkPolicies(perimeter.graph(), AcceptingAll(perimeter.request()), "app").ToYaml("p");
 }
 
 class PerimeterTest : public testing::Test {

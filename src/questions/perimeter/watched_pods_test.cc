@@ -67,7 +67,7 @@ class WatchedPodsTest : public testing::Test {
 
   std::string Rules(const std::string& format = "kubernetes") const {
     Question question = question_;
-    question.request.accepted = {"all"};
+    question.request = AcceptingAll(question.request);
     return Write(query::GraphOf(map_), question, format).text;
   }
 

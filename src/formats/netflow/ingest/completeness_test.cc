@@ -208,7 +208,8 @@ TEST_F(Assembly, WithoutFlagsAPortThatIsUsedAgainStartsAConnection) {
       Send(0, {{.start = start, .flags = 0, .more_fields = Bytes(end_reason, 1)}}, 257);
     EXPECT_THAT(Sealed("b", span + 2).flows, SizeIs(1));
     // After an idle timeout it may just as well be the same connection.
-    EXPECT_THAT(Sealed("b", span + 2).census, SizeIs(end_reason == 1));
+    EXPECT_EQ(std::ranges::count_if(Sealed("b", span + 2).census, std::not_fn(Unanswered::IsMark)),
+              end_reason == 1);
   }
 }
 
@@ -364,7 +365,7 @@ TEST_F(Assembly, TrafficThatAHostOnlyForwardsSpoilsNothing) {
            {.server_port = 443, .client = 0x0b000003, .server = 0x0a090002},
            {.client = 0x0b000004, .server = kA}});
   EXPECT_EQ(Sealed("b", kSpan).flows.size(), 1);
-  EXPECT_THAT(Sealed("b", kSpan).census, testing::IsEmpty());
+  EXPECT_THAT(Sealed("b", kSpan).census, testing::ElementsAre(testing::Truly(Unanswered::IsMark)));
   EXPECT_TRUE(Complete("b", kSpan));
 }
 

@@ -1,0 +1,17 @@
+# One reply that was older than the agent stopped a service's holds for ten minutes
+
+State: fixed
+
+**Found by** the tutorial's test, which timed out in about half of its runs on a loaded machine.
+
+**How it showed.** `orders` and `stock` got no holds, so nothing was proved.
+
+**Cause.** A call that is under way when the agent attaches shows only its reply, and so has no owner. A call with no owner may be the service's own, so all clients on that host were spared for ten minutes. The agent's first span is incomplete and is not analysed, so it took a reply that came in the second one.
+
+**Fix.** A channel with no owner and no request is no call of the service's.
+
+**What failed.** Three runs beside six busy loops on two cores passed in 65 to 88 s, one of them with the ownerless call, so we doubted the guess. Stopping `stock` until 6 s after the agent's start then showed it: 11 single holds and no edge in 110 s. We also tried four clients in place of one, to earn more holds. Beside 14 busy loops on one core that proved nothing in 170 s, where one client had proved both calls.
+
+**Cost.** None.
+
+**Test.** `FindingOwnCalls.TheReplyToACallThatIsOlderThanTheAgentIsNone`. The stalled tutorial was seen to fail before the fix.
