@@ -59,11 +59,8 @@ void Close(std::shared_ptr<ReportStream>& stream) {
 class Uplink::Sender {
  public:
   Sender(EventLoop& event_loop, std::string name, CollectorSet collectors, Listener listener,
-         bool has_had_leader)
-      : loop(event_loop),
-        host(std::move(name)),
-        listener_(std::move(listener)),
-        has_had_leader_(has_had_leader) {
+         std::optional<uint64_t> first_fence)
+      : loop(event_loop), host(std::move(name)), listener_(std::move(listener)), first_fence_(first_fence) {
     if (collectors.empty()) throw Error("{} has no collectors to report to", host);
     for (const size_t position : RankCollectors(collectors, host)) ranked_.push_back(collectors[position]);
   }
@@ -146,7 +143,7 @@ class Uplink::Sender {
     ranked_[(rank_ + 1) % ranked_.size()].channel->GetState(/*try_to_connect=*/true);
     // A collector that the leader can't reach has no plans, so the others are asked in turn.
     const bool lacks_plan = Now() - planned_at_ > kLongestWithoutPlan;
-    const bool seeks_plan = lacks_plan && has_had_leader_ && ranked_.size() > 1;
+    const bool seeks_plan = lacks_plan && first_fence_ && ranked_.size() > 1;
     const size_t rank = seeks_plan ? (rank_ + 1 + sought_++ % (ranked_.size() - 1)) % ranked_.size() : 0;
     if (rank == rank_) return;
     scout_.Ask(ranked_[rank], Heartbeat(), [this, rank, lacks_plan](std::optional<Scout::Answer> answer) {
@@ -209,7 +206,8 @@ class Uplink::Sender {
       size += message.batches().rbegin()->size();
     }
     if (health_ && !std::exchange(health_sent_, true)) *message.mutable_health() = *health_;
-    message.set_has_had_leader(has_had_leader_);
+    message.set_has_had_leader(first_fence_.has_value());
+    message.set_first_fence(first_fence_.value_or(0));
     message.set_first_acknowledged_span(first_acknowledged_span_);
     message.set_end_acknowledged_span(end_acknowledged_span_);
     stream_->Write(message, {sent_, sent_ < end ? queue_[sent_ - acknowledged_].given_at : now});
@@ -249,7 +247,8 @@ class Uplink::Sender {
     const std::pair push(message.fence(), message.push_serial());
     if (push < newest_push_) return;
     newest_push_ = push;
-    if (message.fence() != 0 && !std::exchange(has_had_leader_, true)) listener_.on_first_leader();
+    if (message.fence() != 0 && !first_fence_)
+      listener_.on_first_leader(first_fence_.emplace(message.fence()));
     if (offered_plan_) {
       std::string plan = offered_plan_->SerializeAsString();
       if (plan != plan_) listener_.on_plan(*offered_plan_);
@@ -293,14 +292,13 @@ class Uplink::Sender {
   std::optional<std::string> plan_;
   std::optional<pb::HostPlan> offered_plan_;
   std::pair<uint64_t, uint64_t> newest_push_;
-  bool has_had_leader_;
+  std::optional<uint64_t> first_fence_;
   ClockLead leader_clock_;
 };
 
 Uplink::Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener,
-               bool has_had_leader)
-    : sender_(
-          std::make_shared<Sender>(loop, host, std::move(collectors), std::move(listener), has_had_leader)) {
+               std::optional<uint64_t> first_fence)
+    : sender_(std::make_shared<Sender>(loop, host, std::move(collectors), std::move(listener), first_fence)) {
   loop.Repeat([sender = sender_] { return sender->Tick(); });
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "clients/collector/collector_set.h"
@@ -36,14 +37,15 @@ class Uplink {
     // The leader's steady clock is this far ahead.
     std::function<void(Micros lead)> on_leader_clock = [](Micros) {};
     // A leader has been heard from, and none had been.
-    std::function<void()> on_first_leader = [] {};
+    std::function<void(uint64_t fence)> on_first_leader = [](uint64_t) {};
     std::function<void(const std::string& collector, const std::string& why)> on_failure =
         [](const std::string&, const std::string&) {};
   };
 
-  // `loop` must outlive the uplink, and may serve many. `has_had_leader` is from the agent's earlier runs.
+  // `loop` must outlive the uplink, and may serve many. `first_fence` is set if the agent's earlier runs had
+  // a leader, and is 0 if they didn't note which.
   Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener,
-         bool has_had_leader = false);
+         std::optional<uint64_t> first_fence = {});
   ~Uplink();
 
   // Throws Error unless `batch` is an intact batch of this host.

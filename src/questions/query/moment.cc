@@ -15,6 +15,7 @@ uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
   uint32_t none_up_to = 0;  // of the numbers above `found`
   uint32_t too_new = kNewestVersion;
   uint32_t expired_before = 0;
+  bool is_kept_for_a_rule = false;
   do {
     const uint32_t before = too_new == kNewestVersion ? too_new : none_up_to + (too_new - none_up_to) / 2 + 1;
     const pb::VersionList list = control.ListVersions(before, 1);
@@ -27,10 +28,13 @@ uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
       too_new = summary.version();
     } else {
       found = summary.version();
+      is_kept_for_a_rule =
+          summary.has_replaced() &&
+          google::protobuf::util::TimeUtil::TimestampToMicroseconds(summary.replaced()) > *moment.time;
       none_up_to = before - 1;
     }
   } while (too_new != kNewestVersion && none_up_to + 1 < too_new);
-  if (found < expired_before)
+  if (found < expired_before && !is_kept_for_a_rule)
     throw NotFound("the version of {:?} has expired; the oldest that is kept is {}", text, expired_before);
   return found;
 }

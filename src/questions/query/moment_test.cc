@@ -29,13 +29,22 @@ TEST(VersionAt, RefusesATimeWhoseVersionHasExpired) {
     pb::VersionList ListVersions(uint32_t before, uint32_t limit) override {
       pb::VersionList list = SavedMaps::ListVersions(before, limit);
       list.set_expired_before(7);
+      for (pb::VersionSummary& summary : *list.mutable_versions()) {
+        if (summary.version() == 2) summary.mutable_replaced()->set_seconds(5);
+      }
       return list;
     }
   };
   pb::Map map;
   map.set_version(7);
   map.mutable_published()->set_seconds(10);
-  Expired kept({map}, {});
+  pb::Map of_a_rule;
+  of_a_rule.set_version(2);
+  of_a_rule.mutable_published()->set_seconds(3);
+  Expired kept({of_a_rule, map}, {});
+  EXPECT_THROW(VersionAt(kept, "now", 2 * kSecond), NotFound);
+  EXPECT_EQ(VersionAt(kept, "now", 4 * kSecond), 2);
+  EXPECT_THROW(VersionAt(kept, "now", 5 * kSecond), NotFound);
   EXPECT_EQ(VersionAt(kept, "now", 10 * kSecond), 7);
   EXPECT_THROW(VersionAt(kept, "1h", kHour + 9 * kSecond), NotFound);
 }

@@ -33,11 +33,14 @@ void AddEarlier(const pb::Leases& earlier, pb::Leases& leases) {
 }  // namespace
 
 std::shared_ptr<const pb::Map> NewestMapBefore(Control& control, Micros instant) {
+  using google::protobuf::util::TimeUtil;
   for (uint32_t before = kNewestVersion;;) {
     const pb::VersionList list = control.ListVersions(before, kMaxVersionsListed);
     if (list.versions().empty()) return nullptr;
     for (const pb::VersionSummary& summary : list.versions()) {
-      if (google::protobuf::util::TimeUtil::TimestampToMicroseconds(summary.published()) < instant)
+      if (summary.has_replaced() && TimeUtil::TimestampToMicroseconds(summary.replaced()) < instant)
+        return nullptr;
+      if (TimeUtil::TimestampToMicroseconds(summary.published()) < instant)
         return control.GetMap(summary.version());
       before = summary.version();
     }

@@ -1,9 +1,12 @@
 #include "roles/agent/spool.h"
 
+#include <absl/strings/numbers.h>
+
+#include <optional>
 #include <utility>
 
 #include "plumbing/base/clock.h"
-#include "plumbing/base/file.h"
+#include "plumbing/base/durable_file.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
 
@@ -13,10 +16,20 @@ namespace {
 // The uplink's steady clock goes on while the machine is suspended, and the monotonic clock doesn't.
 Micros ToMonotonic(Micros steady) { return steady - SystemClock().Steady() + MonotonicNow(); }
 
-void Mark(const std::filesystem::path& file) try {
-  WriteFileDurably(file, "");
+void Mark(const std::filesystem::path& file, uint64_t fence) try {
+  DurableFile(file).Save(std::to_string(fence));
 } catch (const std::exception& error) {
   LogWarning("can't note that the cluster has had a leader", {{"cause", error.what()}});
+}
+
+// The mark of 0.4.0 is empty.
+std::optional<uint64_t> ReadMark(const std::filesystem::path& file) try {
+  const std::optional<std::string> text = DurableFile(file).Load();
+  if (!text) return std::nullopt;
+  uint64_t fence = 0;
+  return absl::SimpleAtoi(*text, &fence) ? fence : 0;
+} catch (const Error&) {
+  return 0;
 }
 
 }  // namespace
@@ -25,7 +38,7 @@ Spool::Spool(const std::string& host, CollectorSet collectors, size_t limit_byte
              std::filesystem::path led_mark)
     : limit_bytes_(limit_bytes),
       led_mark_(std::move(led_mark)),
-      uplink_(loop_, host, std::move(collectors), Listen(), std::filesystem::exists(led_mark_)) {}
+      uplink_(loop_, host, std::move(collectors), Listen(), ReadMark(led_mark_)) {}
 
 Uplink::Listener Spool::Listen() {
   Uplink::Listener listener;
@@ -45,7 +58,7 @@ Uplink::Listener Spool::Listen() {
     const std::scoped_lock lock(mutex_);
     leader_lead_ = lead;
   };
-  listener.on_first_leader = [this] { marker_ = std::jthread(Mark, led_mark_); };
+  listener.on_first_leader = [this](uint64_t fence) { marker_ = std::jthread(Mark, led_mark_, fence); };
   listener.on_failure = [](const std::string& collector, const std::string& why) {
     LogDebug("leaving a collector", {{"collector", collector}, {"cause", why}});
   };

@@ -66,7 +66,8 @@ void CreatePrivateFolder(const fs::path& folder) {
   if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
 }
 
-// A failure leaves what was there. Only what replaces a file is synced, as a new cluster has thousands.
+// A failure leaves what was there. Only what replaces a file is synced at once, as a new cluster has
+// thousands.
 void WriteWhole(const fs::path& file, const std::string& content, mode_t mode) {
   if (fs::exists(file)) return WriteFileDurably(file, content, mode);
   const fs::path partial = file.native() + ".partial";
@@ -173,6 +174,7 @@ struct Inheritance {
   std::set<std::string> arriving;              // the nodes that are new, or have another address or site
   std::map<std::string, Endpoint> moved_from;  // by node
   std::map<std::string, uint32_t> retention_minutes;  // the longest, by site
+  uint32_t history_days = 0;                          // the longest that is set
 };
 
 // A move has to be asked for, as nodes without names take each other's when one is left out.
@@ -191,6 +193,7 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
     }
     const pb::Config before = ReadExisting(file);
     if (before.site() != node.site()) inheritance.arriving.insert(node.name());
+    inheritance.history_days = std::max(inheritance.history_days, before.controller().history_days());
     if (before.has_collector()) {
       uint32_t& longest = inheritance.retention_minutes[before.site()];
       longest = std::max(longest, RetentionMinutes(before.collector()));
@@ -256,6 +259,9 @@ class ClusterWriter {
       files.set_reader_token(PutToken(Role::kReader));
       files.set_operator_token(PutToken(Role::kOperator));
       if (!existing_.has_controller()) controller.MergeFrom(files);  // an operator may have taken one out
+      // Otherwise it would delete what the others were told to keep, as soon as it leads.
+      if (!existing_.has_controller() && controller.history_days() != 0)
+        controller.set_history_days(std::max(controller.history_days(), inheritance.history_days));
       SetJoining(node, controller);
     }
     Finish(config);
@@ -383,6 +389,7 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   }
   writer.WriteClient(Role::kReader);
   writer.WriteClient(Role::kOperator);
+  CheckSystem(syncfs(lock.get()), folder.native());
   WriteFileDurably(CatalogCopy(folder), catalog_text);
   WriteFileDurably(ClusterFile(folder), ToYaml(cluster));
   return writer.TakeChanged();

@@ -11,6 +11,17 @@
 #include "plumbing/pki/authority.h"
 #include "roles/cluster/layout.h"
 
+static std::function<void()>& OnSync() {
+  static std::function<void()> call = [] {};
+  return call;
+}
+
+// Stands in for the system's.
+extern "C" int syncfs(int /*fd*/) noexcept {  // NOLINT(readability-identifier-naming)
+  OnSync()();
+  return 0;
+}
+
 namespace ripplemap {
 namespace {
 namespace fs = std::filesystem;
@@ -47,6 +58,24 @@ class ClusterFolder : public testing::Test {
   pb::Cluster cluster_;
   pb::Catalog catalog_;
 };
+
+TEST_F(ClusterFolder, IsSyncedOnceItsLastConfigIsWritten) {
+  bool was_whole = false;
+  OnSync() = [&] { was_whole = fs::exists(ClientConfigFile(folder_.path(), "operator")); };
+  Write();
+  OnSync() = [] {};
+  EXPECT_TRUE(was_whole);
+}
+
+TEST_F(ClusterFolder, ANewControllerKeepsAsLongAHistoryAsTheOthers) {
+  cluster_.mutable_controller()->set_history_days(30);
+  Write();
+  Edit(NodeConfigFile(folder_.path(), "controller-1"), "controller: {history_days: 400}");
+  Add("controller", "west", "10.0.0.9");
+  Write();
+  EXPECT_THAT(ReadFile(NodeConfigFile(folder_.path(), "controller-2")),
+              testing::HasSubstr("history_days: 400"));
+}
 
 TEST_F(ClusterFolder, AnAgentsFolderWorksAnywhereAndOpensOnlyItsSitesCollectors) {
   Write();

@@ -138,7 +138,8 @@ uint64_t Sequence::TakeAllMissing() {
 }
 
 bool Sequence::Describe(pb::ExportAccount::Place& place) const {
-  if (!last_ || !IsCountable(*last_)) return false;
+  if (!last_) return false;
+  place.set_uncountable(!IsCountable(*last_));
   place.set_session(last_->header.session);
   place.set_protocol(last_->header.protocol);
   place.set_domain(last_->header.domain);
@@ -150,9 +151,15 @@ bool Sequence::Describe(pb::ExportAccount::Place& place) const {
 }
 
 uint32_t Sequence::MissingSince(const pb::ExportAccount::Place& place, const Message& message) {
-  if (message.header.sequence < place.sequence()) return 0;
-  const uint32_t step = message.header.sequence - place.sequence();
-  const Message last = {.flows = place.flows(), .other_records = place.other_records()};
+  uint32_t step = message.header.sequence;
+  Message last;
+  if (message.header.session == place.session() && step >= place.sequence()) {
+    if (place.uncountable()) return 0;
+    step -= place.sequence();
+    last = {.flows = place.flows(), .other_records = place.other_records()};
+  } else if (message.header.protocol == kNetflow9) {
+    return step > 1 ? step : 0;  // some begin at 1
+  }
   return step - std::min(step, Steps(last, message)[place.rule() % kRules]);
 }
 

@@ -36,9 +36,10 @@ class Sequence {
   // If a step that passed for unbroken has turned out to be a loss, the export time before it.
   std::optional<Micros> TakeHiddenLoss() { return std::exchange(hidden_loss_, std::nullopt); }
 
-  // Fills in the last message's numbers. Returns false if they can't tell what the next should be.
+  // Fills in the last message's numbers. Returns false if there has been none.
   bool Describe(pb::ExportAccount::Place& place) const;
-  // As TakeMissing, between such a place and a later message.
+  // As TakeMissing, between such a place and a later message. One from another port, or with a lower
+  // number, is taken to be of a process that has started since.
   static uint32_t MissingSince(const pb::ExportAccount::Place& place, const Message& message);
 
  private:

@@ -156,6 +156,23 @@ TEST_P(Accounting, Balances) {
   EXPECT_THAT(retracted_, testing::IsEmpty());
 }
 
+TEST_P(Accounting, CountsWhatAnExporterSentAfterItRestartedWhileTheCollectorWasDown) {
+  now_ = kT;
+  StartQuietly(kDelaySeconds);
+  for (const bool keeps_port : {false, true, false}) {
+    Run(12 + Below(20));
+    Restart(/*cleanly=*/Below(2) == 0);
+    if (!keeps_port) Reconnect();
+    number_ = 0;
+    for (uint32_t left = 2 + Below(keeps_port ? 2 : 60); left > 0 && !over_tcp_; --left)
+      Next(/*arrives=*/false);
+  }
+  Run(12);
+  Close();
+  EXPECT_EQ(Counted(protocol_ == kNetflow9 ? "dropped_messages" : "dropped_records", "collector down"),
+            lost_);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Accounting,
                          testing::Combine(testing::Values(Transport{kNetflow5, 0}, Transport{kNetflow9, 0},
                                                           Transport{kIpfix, 0}, Transport{kIpfix, kOverTcp}),

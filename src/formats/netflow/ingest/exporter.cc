@@ -81,7 +81,7 @@ void Exporter::AddPlaces(Account::Places& places) const {
   for (const auto& [key, place] : earlier_places_) *places.Add() = place;
   for (const auto& [key, stream] : streams_.all()) {
     pb::ExportAccount::Place place;
-    if (!stream.awaited || !IsOverUdp(std::get<1>(key)) || !stream.sequence.Describe(place)) continue;
+    if (!IsOverUdp(std::get<1>(key)) || !stream.sequence.Describe(place)) continue;
     place.set_exporter(address());
     places.Add(std::move(place));
   }
@@ -131,6 +131,16 @@ void Exporter::CountLosses(Micros now) {
   for (auto& [key, stream] : streams_.all()) CountMissing(key, stream.sequence.TakeMissing(now));
 }
 
+void Exporter::CountMissedWhileDown(const Message& message) {
+  const Header& header = message.header;
+  auto earlier = earlier_places_.find(Streams::KeyOf(header));
+  if (earlier == earlier_places_.end()) earlier = earlier_places_.lower_bound({header.domain, 0, 0});
+  if (earlier == earlier_places_.end() || earlier->second.domain() != header.domain) return;
+  Count(header.protocol == kNetflow9 ? Drop::kMessageWhileDown : Drop::kCollectorDown,
+        Sequence::MissingSince(earlier->second, message));
+  earlier_places_.erase(Streams::KeyOf(header));
+}
+
 void Exporter::DoubtSealedSpans(Micros exported_after) {
   hindsight_ = std::min(hindsight_.value_or(exported_after), exported_after - delay_);
 }
@@ -148,12 +158,7 @@ const char* Exporter::Follow(Stream& stream, const Message& message, Continuity 
     stream.ticks.clear();
     stream.unbroken_from = message.number;
   }
-  if (const auto earlier = begins ? earlier_places_.find(Streams::KeyOf(header)) : earlier_places_.end();
-      earlier != earlier_places_.end()) {
-    Count(header.protocol == kNetflow9 ? Drop::kMessageWhileDown : Drop::kCollectorDown,
-          Sequence::MissingSince(earlier->second, message));
-    earlier_places_.erase(earlier);
-  }
+  if (continuity == Continuity::kFirst && IsOverUdp(header.session)) CountMissedWhileDown(message);
   if (continuity != Continuity::kUnbroken) unbroken_since_ = now;
   // An overtaken message may be a restart's, after all.
   if (continuity != Continuity::kUnbroken && !begins) {

@@ -113,6 +113,7 @@ class Exporter {
   };
 
   void CountMissing(const Streams::Key& key, uint64_t missing);
+  void CountMissedWhileDown(const Message& message);
   void DoubtSealedSpans(Micros exported_after);
   const char* Follow(Stream& stream, const Message& message, Continuity continuity, Micros now);
   void JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows);

@@ -87,15 +87,20 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append, const Expo
     const std::optional<Seal> seal = CheckBatch(batch).header.seal;
     outbox->Send(std::move(batch), seal);
   };
-  try {
-    ingest.emplace(
-        node.config.collector().flow_exports(), folder, SystemClock(), node.metrics, send,
-        [&] { return outbox->empty(); }, OwnPorts(node.config));
-  } catch (const Unreadable&) {
-    throw;
-  } catch (const Error& error) {
-    throw Error("collector.flow_exports.{}", error.what());
+  // Agents and peers are served meanwhile.
+  while (!ingest) {
+    try {
+      ingest.emplace(
+          node.config.collector().flow_exports(), folder, SystemClock(), node.metrics, send,
+          [&] { return outbox->empty(); }, OwnPorts(node.config));
+    } catch (const Unreadable& error) {
+      node.metrics.SetProblem("exports", fmt::format("can't read its saved state: {}", error.what()));
+      if (!SleepFor(kRetryPeriod, node.stop)) return;
+    } catch (const Error& error) {
+      throw Error("collector.flow_exports.{}", error.what());
+    }
   }
+  node.metrics.SetProblem("exports", "");
   const std::jthread retries([&](const std::stop_token& stop) {
     while (SleepFor(kRetryPeriod, stop)) {
       outbox->RetryFailed();

@@ -67,7 +67,7 @@ grpc::Status AgentSession::OnMessage() try {
   if (pending_.size() == Uplink::kWindow) throw Error("over {} messages are unacknowledged", Uplink::kWindow);
   const Batches batches = CheckMessage(incoming_, host_);
   agents_.Note(host_, incoming_.has_health() ? &incoming_.health() : nullptr, batches);
-  if (serial == 1 && incoming_.has_had_leader()) agents_.NoteLed(host_);
+  if (serial == 1 && incoming_.has_had_leader()) agents_.NoteLed(host_, incoming_.first_fence());
   if (serial == 1)
     ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
   const bool follows_failure =

@@ -22,9 +22,11 @@ void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, co
   for (const CheckedBatch& batch : *batches) Count(batch.summary, agent);
 }
 
-void AgentTable::NoteLed(const std::string& host) {
+void AgentTable::NoteLed(const std::string& host, uint64_t first_fence) {
   const std::scoped_lock lock(mutex_);
   led_host_ = host;
+  if (first_fence != 0 && (earliest_fence_ == 0 || first_fence < earliest_fence_))
+    earliest_fence_ = first_fence;
 }
 
 std::string AgentTable::led_host() const {

@@ -22,10 +22,11 @@ class AgentTable {
 
   // `health` is null if the message had none.
   void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
-  void NoteLed(const std::string& host);
+  void NoteLed(const std::string& host, uint64_t first_fence);
   void NoteAcknowledgement() { acknowledged_at_.store(clock_.Steady(), std::memory_order_relaxed); }
-  // Both are as in pb::CollectorState.
+  // These three are as in pb::CollectorState.
   std::string led_host() const;
+  uint64_t earliest_fence() const { return earliest_fence_; }
   std::optional<Micros> UnacknowledgedFor() const;
   pb::AgentsReply List();
   // How many have been heard from in the last few seconds.
@@ -45,6 +46,7 @@ class AgentTable {
   mutable std::mutex mutex_;
   absl::flat_hash_map<std::string, Agent> agents_;
   std::string led_host_;
+  std::atomic<uint64_t> earliest_fence_ = 0;
   std::atomic<Micros> acknowledged_at_ = 0;
 };
 

@@ -174,6 +174,7 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_damaged_batches(store_.counters().damage);
   state.set_agents(agents_.CountReporting());
   state.set_led_host(agents_.led_host());
+  state.set_earliest_fence(agents_.earliest_fence());
   if (const std::optional<Micros> time = agents_.UnacknowledgedFor()) state.set_unacknowledged_for_us(*time);
   state.set_now(clock_.Now());
   state.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);

@@ -28,11 +28,14 @@ WatermarkFile::WatermarkFile(Disk& disk)
       mark_(Load(disk)),
       saved_version_(mark_.version()),
       saved_stamp_(mark_.stamp()),
+      saved_pauses_(mark_.pauses()),
       saver_(kRetryPause, [this](const std::stop_token&) { Save(); }) {}
 
-bool WatermarkFile::IsSynced() const {
-  return saved_version_ == mark_.next_version() && !IsLater(mark_.stamp(), saved_stamp_);
+bool WatermarkFile::HasNewSettings() const {
+  return IsLater(mark_.stamp(), saved_stamp_) || !std::ranges::equal(mark_.pauses(), saved_pauses_);
 }
+
+bool WatermarkFile::IsSynced() const { return saved_version_ == mark_.next_version() && !HasNewSettings(); }
 
 pb::Watermark WatermarkFile::Raise(const pb::Watermark& news) {
   const absl::MutexLock lock(&mutex_);
@@ -42,7 +45,7 @@ pb::Watermark WatermarkFile::Raise(const pb::Watermark& news) {
   if (was_synced)
     mutex_.AwaitWithTimeout(absl::Condition(this, &WatermarkFile::IsSynced),
                             absl::Microseconds(kLongestWait));
-  answer.set_unsynced(saved_version_ < answer.next_version() || IsLater(answer.stamp(), saved_stamp_));
+  answer.set_unsynced(saved_version_ < answer.next_version() || HasNewSettings());
   return answer;
 }
 
@@ -51,13 +54,14 @@ void WatermarkFile::Save() try {
   if (IsSynced()) return;
   const pb::Watermark mark = mark_;
   const bool has_new_version = mark.next_version() > saved_version_;
-  const bool has_new_settings = IsLater(mark.stamp(), saved_stamp_);
+  const bool has_new_settings = HasNewSettings();
   reading.Release();
   if (has_new_version) SaveNumber(disk_, kVersionFile, mark.next_version());
   if (has_new_settings) SaveDurably(disk_, kSettingsFile, mark.SerializeAsString());
   const absl::MutexLock lock(&mutex_);
   saved_version_ = mark.next_version();
   saved_stamp_ = mark.stamp();
+  saved_pauses_ = mark.pauses();
 } catch (const Error& error) {
   LogWarning("the highest version and the settings can't be saved", {{"cause", error.what()}});
 }

@@ -19,6 +19,7 @@ class WatermarkFile {
   pb::Watermark Raise(const pb::Watermark& news);
 
  private:
+  bool HasNewSettings() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool IsSynced() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   void Save();
 
@@ -27,6 +28,7 @@ class WatermarkFile {
   pb::Watermark mark_ ABSL_GUARDED_BY(mutex_);
   uint32_t saved_version_ ABSL_GUARDED_BY(mutex_);
   pb::Watermark::Stamp saved_stamp_ ABSL_GUARDED_BY(mutex_);
+  google::protobuf::RepeatedField<uint64_t> saved_pauses_ ABSL_GUARDED_BY(mutex_);
   Repeater saver_;
 };
 

@@ -211,7 +211,18 @@ Standings Archive::Consult(uint64_t renewal) {
   pb::Motion motion;
   motion.set_renewal(renewal);
   const Suffices enough = [&](const Standings& standings) { return AreEnough(NotEmpty(standings)); };
-  return Move(motion, "too few controllers can confirm the settings", enough, enough);
+  // One that has just started is contested, and need not stop the plans if another can answer.
+  const Suffices no_more_needed = [&](const Standings& standings) {
+    return BackOneTerm(standings) ||
+           (enough(standings) && std::ranges::includes(Answering(standings), WorkingMembers()));
+  };
+  return Move(motion, "too few controllers can confirm the settings", no_more_needed, enough);
+}
+
+bool Archive::BackOneTerm(const Standings& standings) const {
+  std::vector<size_t> members = NotEmpty(standings);
+  std::erase_if(members, [&](size_t member) { return standings[member]->contested(); });
+  return AreEnough(members);
 }
 
 void Archive::Hear(const google::protobuf::RepeatedPtrField<pb::PauseFlag>& pauses) {

@@ -61,6 +61,9 @@ class Archive {
   Standings Promise(uint64_t term);
   // The standings of enough members that aren't empty. `renewal` is as in pb::Motion.
   Standings Consult(uint64_t renewal = 0);
+  // Whether enough of those that answered a renewal have backed no other term's plans that are still fresh.
+  // Unlike their promises, this holds though their disks are old.
+  bool BackOneTerm(const Standings& standings) const;
 
   // Passes pauses on to the local replica, without waiting for its disk.
   void Hear(const google::protobuf::RepeatedPtrField<pb::PauseFlag>& pauses);

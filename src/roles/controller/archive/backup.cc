@@ -7,7 +7,9 @@
 #include <mutex>
 #include <span>
 
+#include "plumbing/base/log.h"
 #include "plumbing/tasks/in_parallel.h"
+#include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/chain.h"
 #include "roles/controller/archive/release.h"
@@ -58,15 +60,22 @@ size_t KeepAll(Archive& archive, const std::vector<std::string>& ids, pb::Head* 
   return copied;
 }
 
+// The map is needed now, and another restore brings back a file of the past that can be read by then.
+std::optional<pb::Blob> ReadOrGiveUp(Archive& backup, const std::string& id, pb::Head& head) try {
+  return backup.Read(id);
+} catch (const Unavailable& error) {
+  LogWarning("the restore goes on without a file; run it again if that can be mended",
+             {{"cause", error.what()}});
+  GiveUp(id, head);
+  return std::nullopt;
+}
+
 void Upload(std::span<const std::string> ids, Archive& from, Archive& to, pb::Head& head) {
   while (!ids.empty()) {
     std::vector<pb::Blob> blobs;
     for (; !ids.empty() && blobs.size() < kBlobsPerUpload; ids = ids.subspan(1)) {
-      try {
-        blobs.push_back(from.Read(ids.front()));
-      } catch (const BlobLost&) {
-        GiveUp(ids.front(), head);
-      }
+      if (std::optional<pb::Blob> blob = ReadOrGiveUp(from, ids.front(), head))
+        blobs.push_back(*std::move(blob));
     }
     to.Write(std::move(blobs));
   }
@@ -99,14 +108,15 @@ void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backu
     throw Error("holds only versions that have expired in the cluster; keep it, and use a new folder");
 }
 
-// Gives up, in `head`, the newest release of its chain that is lost, if one is.
-void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
-  std::string id = head.release();
-  try {
-    while (!id.empty() && !IsGivenUp(head, id)) id = Before(ReadRelease(archive, id), head);
-  } catch (const BlobLost&) {
-    GiveUp(id, head);
-  }
+void GiveUpLostReleases(Archive& archive, pb::Head& head) {
+  SearchChain(head, "", [&](const std::string& id) -> std::optional<pb::Release> {
+    try {
+      return ReadRelease(archive, id);
+    } catch (const BlobLost&) {
+      GiveUp(id, head);
+      return std::nullopt;
+    }
+  });
 }
 
 }  // namespace
@@ -120,7 +130,7 @@ BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> contro
   size_t copied = KeepAll(archive, WorkingBlobsOf(head));  // first, since controllers soon drop an old state
   copied += KeepAll(archive, BlobsOfNewestMap(head));
   pb::Head lossy = head;  // not stored, so that each run and each restore looks for the lost blobs again
-  EndChainAtLostRelease(archive, lossy);
+  GiveUpLostReleases(archive, lossy);
   const std::vector<std::string> chain = ChainOf(lossy, archive);
   if (earlier.has_map() && lossy.given_up_size() > head.given_up_size() &&
       !IsGivenUp(lossy, earlier.release()) && std::ranges::count(chain, earlier.release()) == 0) {
@@ -152,7 +162,10 @@ pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers) {
   Archive cluster(std::move(controllers), nullptr);
   for (const std::string& id : WorkingBlobsOf(head)) source.Read(id);
   ReadNewestMap(source, head);
-  EndChainAtLostRelease(source, head);
+  SearchChain(head, "", [&](const std::string& id) {
+    const std::optional<pb::Blob> blob = ReadOrGiveUp(source, id, head);
+    return blob ? std::optional(UnpackMessage<pb::Release>(blob->data())) : std::nullopt;
+  });
   Upload(ChainOf(head, source), source, cluster, head);
   if (IsGivenUp(head, head.release())) Upload(BlobsOfNewestMap(head), source, cluster, head);
   CopyEarlierCatalogs(head, [&](const std::string& id) { cluster.Write({source.Read(id)}); });

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include <limits>
+
 #include "plumbing/base/log.h"
 #include "plumbing/base/moment.h"
 #include "questions/source/tests_behind.h"
@@ -20,12 +22,23 @@ namespace {
 constexpr int kReviewsPerRetention = 8;
 constexpr size_t kTestsPerWrite = 4096;
 
-// Picks the tests that outlive their releases: those that the oldest kept version rests on, and the last of
+Micros MicrosOf(const google::protobuf::Timestamp& time) {
+  return google::protobuf::util::TimeUtil::TimestampToMicroseconds(time);
+}
+
+// Picks the tests that outlive their releases: those that the oldest kept versions rest on, and the last of
 // each claim and outcome, which a later version may still name.
 class Remnant {
  public:
-  Remnant(Archive& archive, const pb::Map& oldest) : archive_(archive) {
-    for (std::string& experiment : ExperimentsOf(oldest)) needed_.insert(std::move(experiment));
+  Remnant(Archive& archive, const pb::Map& oldest) : archive_(archive) { KeepTestsOf(oldest); }
+
+  // Oldest first, and before any test.
+  void KeepVersion(pb::Release release) {
+    KeepTestsOf(ReadMap(archive_, release.map()));
+    release.clear_packs();
+    release.clear_earlier();
+    release.set_previous(release_.previous());
+    release_.set_previous(Store(release));
   }
 
   // Newest first.
@@ -41,12 +54,20 @@ class Remnant {
   std::string Write() {
     WriteTests();
     std::reverse(release_.mutable_packs()->begin(), release_.mutable_packs()->end());
-    const pb::Blob blob = MakeBlob(kReleaseBlob, release_.SerializeAsString());
+    return Store(release_);
+  }
+
+ private:
+  void KeepTestsOf(const pb::Map& map) {
+    for (std::string& experiment : ExperimentsOf(map)) needed_.insert(std::move(experiment));
+  }
+
+  std::string Store(const pb::Release& release) {
+    const pb::Blob blob = MakeBlob(kReleaseBlob, release.SerializeAsString());
     archive_.Write({blob});
     return blob.id();
   }
 
- private:
   void WriteTests() {
     std::ranges::reverse(unwritten_);
     std::vector<pb::Blob> blobs;
@@ -62,29 +83,41 @@ class Remnant {
   pb::Release release_;
 };
 
-// The oldest of the versions with which the newest map's rules compare it, or else the head's own.
-uint32_t OldestCompared(Archive& archive, const pb::Head& head, const std::stop_token& stop) {
-  uint32_t oldest = head.version();
-  std::optional<std::vector<Moment>> left;
+// What the newest map's rules compare it with.
+struct Compared {
+  Micros all_since = std::numeric_limits<Micros>::max();  // an age comes to name each later version in turn
+  std::vector<pb::Release> fixed;                         // oldest first, each with the time of its replacing
+};
+
+Compared FindCompared(Archive& archive, const pb::Head& head, const std::stop_token& stop) {
+  Compared compared;
+  std::vector<Moment> left;
+  const pb::Map newest = ReadNewestMap(archive, head);
+  google::protobuf::Timestamp replaced = newest.published();
+  for (const pb::Catalog::NeverRule& rule : newest.catalog().never()) {
+    if (rule.new_since().empty()) continue;
+    const Moment since = Moment::Parse(rule.new_since(), MicrosOf(replaced));
+    if (since.time && since.time != Moment::Parse(rule.new_since(), MicrosOf(replaced) + kDay).time) {
+      compared.all_since = std::min(compared.all_since, *since.time);
+    } else {
+      left.push_back(since);
+    }
+  }
+  if (left.empty()) return compared;
   WalkChain(archive, head, head.release(), "", [&](const std::string&, const pb::Release& release) {
     if (stop.stop_requested()) throw Error("the term has ended");
     if (!release.has_map()) return;
-    const uint32_t version = release.summary().version();
-    const Micros published =
-        google::protobuf::util::TimeUtil::TimestampToMicroseconds(release.summary().published());
-    if (!left) {
-      left.emplace();
-      const pb::Map newest = ReadMap(archive, release.map());
-      for (const pb::Catalog::NeverRule& rule : newest.catalog().never()) {
-        if (!rule.new_since().empty()) left->push_back(Moment::Parse(rule.new_since(), published));
-      }
-    }
+    pb::VersionSummary summary = release.summary();
+    if (!summary.has_replaced()) *summary.mutable_replaced() = replaced;
+    replaced = summary.published();
     const auto names_it = [&](const Moment& since) {
-      return since.time ? published <= *since.time : version == since.version;
+      return since.time ? MicrosOf(summary.published()) <= *since.time : summary.version() == since.version;
     };
-    if (std::erase_if(*left, names_it) > 0) oldest = version;
+    const auto is_lost = [&](const std::string& id) { return IsGivenUp(head, id); };
+    if (std::erase_if(left, names_it) > 0 && std::ranges::none_of(FilesOf(release.map()), is_lost))
+      *compared.fixed.insert(compared.fixed.begin(), release)->mutable_summary() = summary;
   });
-  return oldest;
+  return compared;
 }
 
 }  // namespace
@@ -94,20 +127,23 @@ pb::Horizon PlanHorizon(Archive& archive, const pb::Head& head, Micros retention
   pb::Horizon unmoved = head.horizon();
   unmoved.set_reviewed_at_us(head.ran_us());
   pb::Horizon horizon = unmoved;
-  const uint32_t compared = OldestCompared(archive, head, stop);
+  const Compared compared = FindCompared(archive, head, stop);
   std::optional<Remnant> remnant;
   pb::VersionSummary first;  // of those that expire
   WalkChain(archive, head, head.release(), "", [&](const std::string&, const pb::Release& release) {
     if (stop.stop_requested()) throw Error("the term has ended");
     if (!remnant) {
       if (!release.has_map() || release.ran_us() > head.ran_us() - retention) return;
-      if (release.summary().version() > compared) return;
+      if (MicrosOf(release.summary().published()) > compared.all_since) return;
       horizon.set_version(release.summary().version());
-      horizon.set_expired(release.previous());
+      horizon.set_expired(Before(release, head));
       remnant.emplace(archive, ReadMap(archive, release.map()));
+      for (const pb::Release& fixed : compared.fixed) {
+        if (fixed.summary().version() < horizon.version()) remnant->KeepVersion(fixed);
+      }
       return;
     }
-    if (release.has_map()) first = release.summary();
+    if (release.has_map() && !release.summary().has_replaced()) first = release.summary();
     for (int i = release.packs_size(); i-- > 0;) {
       const std::string& pack = release.packs(i).blob();
       if (IsGivenUp(head, pack)) continue;

@@ -13,7 +13,8 @@ namespace ripplemap::controller {
 inline constexpr uint32_t kDefaultHistoryDays = 90;
 
 // The horizon that keeps every version which was in force in the last `retention` of the head's running time,
-// and all from the oldest that a rule's `new_since` names. It makes the remnant safe, and deletes nothing.
+// or within a rule's `new_since` if that is an age. A version that a rule names for good stays behind the
+// remnant. It makes those safe, and deletes nothing.
 // Throws Error if it can't, or is stopped.
 pb::Horizon PlanHorizon(Archive& archive, const pb::Head& head, Micros retention,
                         const std::stop_token& stop = {});

@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "plumbing/base/log.h"
+#include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/chain.h"
 #include "roles/controller/archive/release.h"
 
@@ -16,6 +17,14 @@ namespace {
 constexpr std::chrono::seconds kLongestWait(2);
 constexpr size_t kKeysPerVolume = 1 << 19;
 constexpr size_t kLastReleases = 256;
+
+std::string GivenUpReleases(const pb::Head& head) {
+  std::string all;
+  for (const std::string& id : head.given_up()) {
+    if (id.starts_with(kReleaseBlob)) all += id;
+  }
+  return all;
+}
 
 }  // namespace
 
@@ -44,8 +53,7 @@ auto History::FromDisk(const Read& read) try {
 History::Lock History::CatchUp(const pb::Head& head) {
   Lock lock(mutex_, kLongestWait);
   if (!lock) throw Unavailable("still catching up with older versions");
-  if (!contents_.cut_at().empty() && !IsGivenUp(head, contents_.cut_at()))
-    Forget();  // a restore has brought it back
+  if (contents_.cut_at() != GivenUpReleases(head)) Forget();
   if (std::ranges::count(last_releases_, head.release()) == 0) Extend(head);
   if (head.horizon().version() > contents_.horizon()) Trim(head);
   return lock;
@@ -60,7 +68,7 @@ void History::Extend(const pb::Head& head) {
                 [&](const std::string& id, const pb::Release&) { missing.push_back(id); });
   if (end != newest) Forget();  // a backup has replaced the chain, or all that it had has expired
   if (last_releases_.empty()) {
-    contents_.set_cut_at(end);
+    contents_.set_cut_at(GivenUpReleases(head));
     contents_.set_horizon(head.horizon().version());
   }
   for (; !missing.empty(); missing.pop_back()) {
@@ -94,11 +102,10 @@ void History::Trim(const pb::Head& head) {
   const auto first = std::ranges::find_if(
       volumes, [&](const Volume& volume) { return volume.last_version() >= head.horizon().version(); });
   std::optional<Volume> trimmed;
-  std::string end;
   if (first != volumes.end()) {
     std::vector<std::string> ids;
-    end = WalkChain(archive_, head, first->newest_release(), "",
-                    [&](const std::string& id, const pb::Release&) { ids.push_back(id); });
+    WalkChain(archive_, head, first->newest_release(), "",
+              [&](const std::string& id, const pb::Release&) { ids.push_back(id); });
     OpenVolume rest;
     for (; !ids.empty(); ids.pop_back()) rest.Add(ids.back(), ReadRelease(archive_, ids.back()));
     try {
@@ -113,7 +120,6 @@ void History::Trim(const pb::Head& head) {
   }
   *first = *std::move(trimmed);
   volumes.erase(volumes.begin(), first);
-  contents_.set_cut_at(end);
   contents_.set_horizon(head.horizon().version());
   ++edition_;
   SaveContents();
@@ -225,6 +231,22 @@ History::Extent History::Measure(const pb::Head& head) {
   }
   extent.blobs += open_.blobs().blobs_size();
   return extent;
+}
+
+std::string History::RecallBefore(const std::string& release) {
+  const Lock lock(mutex_);
+  std::string before;
+  const auto reaches_it = [&](const pb::IndexedBlobs& indexed) {
+    for (const std::string& id : indexed.blobs()) {
+      if (id == release) return true;
+      if (id.starts_with(kReleaseBlob)) before = id;
+    }
+    return false;
+  };
+  for (const Volume& volume : contents_.volumes()) {
+    if (reaches_it(FromDisk([&] { return ReadBlobs(*disk_, volume); }))) return before;
+  }
+  return reaches_it(open_.blobs()) ? before : "";
 }
 
 void History::NoteChecked(const pb::Head& head, const Extent& extent) {

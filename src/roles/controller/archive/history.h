@@ -41,6 +41,8 @@ class History {
   // All the chain's blobs, oldest first, less the first `skip`, and at most `limit`. A few come twice.
   std::vector<std::string> Blobs(const pb::Head& head, size_t skip = 0, size_t limit = SIZE_MAX);
   Extent Measure(const pb::Head& head);
+  // The release before that one, or "" if the index lacks either. This alone does not catch up.
+  std::string RecallBefore(const std::string& release);
   // Remembers, through restarts, that the replica has the checked blobs of that extent, and may lack the
   // others.
   void NoteChecked(const pb::Head& head, const Extent& extent);

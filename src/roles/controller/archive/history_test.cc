@@ -1,7 +1,5 @@
 #include "roles/controller/archive/history.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "plumbing/base/testing.h"
 #include "questions/source/packing.h"
 #include "questions/source/tests_behind.h"
@@ -334,6 +332,7 @@ class Retention : public Chain {
   void Run(int days) {
     for (; days > 0; --days) {
       head_.set_ran_us(head_.ran_us() + kDay);
+      head_.mutable_written()->set_seconds(head_.ran_us() / kSecond);
       const std::string retest = fmt::format("e-{}", head_.version() + 1);
       pb::Map map = MapOfCalls({"daily", "once"});
       map.mutable_edges(0)->set_experiment(retest);
@@ -376,15 +375,48 @@ class Retention : public Chain {
   Reaper reaper_{*machines_[0].replica(), history_, clock_};
 };
 
-TEST_F(Retention, KeepsTheVersionThatARuleComparesWith) {
+TEST_F(Retention, KeepsOnlyTheVersionsThatRulesCompareWithAndTheirProofs) {
   catalog_.add_never()->set_new_since("5");
-  Run(3 * kDays);
-  Expire();
-  EXPECT_EQ(head_.horizon().version(), 5);
-  catalog_.mutable_never(0)->set_new_since("4");  // which has gone
+  catalog_.add_never()->set_new_since("1970-01-03 12:00");
+  std::vector<size_t> files;
+  for (int review = 0; review < 3; ++review) {
+    Run(2 * kDays);
+    Expire();
+    Expire();
+    Reap();
+    files.push_back(CountFiles());
+    EXPECT_EQ(head_.horizon().version(), head_.version() - kDays);
+    Archive alone({}, &machines_[0]);
+    History restarted(alone, &index_, kPerVolume);
+    const pb::VersionList old = restarted.ListVersions(head_, head_.horizon().version(), 100);
+    ASSERT_THAT(old.versions(), testing::ElementsAre(testing::Property(&pb::VersionSummary::version, 5),
+                                                     testing::Property(&pb::VersionSummary::version, 2)));
+    for (const pb::VersionSummary& summary : old.versions()) {
+      EXPECT_EQ(summary.replaced().seconds(), (summary.version() + 1) * kDay / kSecond);
+      const pb::Map map =
+          ReadMap(alone, restarted.FindVersion(head_, summary.version()).value_or(pb::StoredMap()));
+      EXPECT_EQ(restarted.GetTests(head_, ExperimentsOf(map)).size(), 2);
+    }
+  }
+  EXPECT_EQ(files.back(), files.front());
+  catalog_.clear_never();
+  catalog_.add_never()->set_new_since("4");  // which has gone
+  const std::string layer = history_.FindVersion(head_, 5).value_or(head_.map()).parts(0).layers(0);
   Run(1);
   Expire();
+  Reap();
   ExpectAllThatIsKept(archive_, history_);
+  EXPECT_FALSE(machines_[0].disk.Has(layer));
+}
+
+TEST_F(Retention, ARulesAgeKeepsAllVersionsOfThatLongEvenBeforeTheFirstIsSoOld) {
+  catalog_.add_never()->set_new_since("20d");
+  Run(15);
+  Expire();
+  EXPECT_EQ(head_.horizon().version(), 0);
+  Run(15);
+  Expire();
+  EXPECT_EQ(head_.horizon().version(), 10);
 }
 
 TEST_F(Retention, TheArchiveLevelsOffAndEveryKeptEdgeKeepsItsProof) {
@@ -409,6 +441,85 @@ TEST_F(Retention, NothingExpiresBeforeItsTimeOrWithoutItsTests) {
   Run(1);
   Lose(history_.Blobs(head_).front());
   EXPECT_THROW(Expire(), Unavailable);
+}
+
+// Machine 0 starts, takes commands, fetches what it has missed, and deletes what has expired.
+TEST_F(Retention, NothingIsLostOrLeftOverWhicheverCallsToTheDiskFail) {
+  Run(kDays + 2);
+  Keeper(*machines_[0].replica(), archive_, history_, clock_).Step(head_, {});
+  const auto image = machines_[0].disk.files();
+  Run(2);
+  Expire();
+  pb::Motion motion;
+  motion.set_promise(7);
+  motion.add_pauses()->set_id(1);
+  for (const uint64_t failing : {1, 3, 1000}) {
+    for (uint64_t sound = 0, unused = 0; unused < failing && !HasFailure(); ++sound) {
+      SCOPED_TRACE(fmt::format("{} calls fail after {}", failing, sound));
+      MemoryDisk disk;
+      disk.SetFiles(image);
+      disk.FailCalls(sound, failing);
+      const auto attempt = [](const auto& step) {
+        try {
+          step();
+          return true;
+        } catch (const BlobLost& error) {
+          ADD_FAILURE() << error.what();
+        } catch (const Error& error) {
+          EXPECT_THAT(error.what(), testing::HasSubstr("Input/output error"));
+        }
+        return false;
+      };
+      std::optional<LocalReplica> replica;
+      while (!replica) attempt([&] { replica.emplace(disk); });
+      Archive archive({machines_.members[2]}, &*replica);
+      History history(archive, nullptr);
+      Keeper keeper(*replica, archive, history, clock_);
+      Reaper reaper(*replica, history, clock_);
+      const bool agreed = attempt([&] { replica->Agree(motion); });
+      const auto work = [&] {
+        std::string problem = "failed";
+        attempt([&] { problem = keeper.Step(head_, {}).problem; });
+        for (int step = 0; step < 2; ++step, clock_.Advance(Reaper::kGrace))
+          attempt([&] { reaper.Step(head_); });
+        return problem;
+      };
+      const bool was_healthy = work().empty();
+      const auto then = disk.files();
+      unused = disk.FailCalls(0, 0);
+      work();
+      EXPECT_EQ(work(), "");
+
+      LocalReplica restarted(disk);
+      EXPECT_EQ(restarted.Describe().published_version(), head_.version());
+      EXPECT_TRUE(!agreed ||
+                  (restarted.Describe().promised_term() == 7 && restarted.Describe().pauses_size() == 1));
+      Archive alone({}, &restarted);
+      const std::vector<std::string> kept = History(alone).Blobs(head_);
+      for (const std::string& id : kept)
+        EXPECT_TRUE(disk.Has(id) && (then.contains(id) || !was_healthy)) << id;
+      for (const std::string_view kind : {kReleaseBlob, kMapBlob, kTestsBlob}) {
+        for (const std::string& id : disk.List(kind)) EXPECT_GT(std::ranges::count(kept, id), 0) << id;
+      }
+    }
+  }
+}
+
+TEST_F(Chain, TheIndexGivesAllOrNothingWhicheverCallsToTheDiskFail) {
+  ReleaseVersions(kPerVolume + 1);
+  const std::vector<std::string> all = History(archive_).Blobs(head_);
+  for (const uint64_t failing : {1, 1000}) {
+    for (uint64_t sound = 0, unused = 0; unused < failing; ++sound) {
+      index_.SetFiles({});
+      index_.FailCalls(sound, failing);
+      for (int run = 0; run < 2; ++run) {
+        const auto ask = [&] { EXPECT_EQ(History(archive_, &index_, kPerVolume).Blobs(head_), all); };
+        testing::Value(ask, FailsWith(""));
+      }
+      unused = index_.FailCalls(0, 0);
+      ASSERT_EQ(History(archive_, &index_, kPerVolume).GetHistory(head_, "a", "1").size(), 1) << sound;
+    }
+  }
 }
 
 TEST_F(Retention, AnExpiredBlobThatIsStoredAgainStays) {
@@ -501,6 +612,18 @@ TEST_F(Chain, ADamagedFileThatOnlyThePastNeedsBlocksNoRestoreAndNoLaterBackup) {
   }
 }
 
+TEST_F(Chain, AnUnreadableFileOfThePastBlocksNoRestore) {
+  ReleaseVersions(3);
+  MemoryDisk backup;
+  WriteBackup(head_, machines_.members, backup);
+  for (const std::string& id : {head_.earlier_releases(0), backup.List(kTestsBlob).front()}) {
+    backup.unreadable = id;
+    EXPECT_THAT(UploadBackup(backup, machines_.members).given_up(), testing::ElementsAre(id));
+  }
+  backup.unreadable = head_.map().catalog();
+  EXPECT_THAT([&] { UploadBackup(backup, machines_.members); }, FailsWith("can't be read"));
+}
+
 TEST_F(Chain, AFileOfThePastThatEveryControllerHasLostBlocksNoBackup) {
   ReleaseVersions(3);
   MemoryDisk whole;
@@ -519,7 +642,7 @@ TEST_F(Chain, AFileOfThePastThatEveryControllerHasLostBlocksNoBackup) {
   }
 }
 
-TEST_F(Chain, KnownIssueALostReleaseCutsOffTheVersionsAndTestsBeforeIt) {
+TEST_F(Chain, ALostReleaseCutsOffNoVersionOrTestBeforeIt) {
   ReleaseVersions(3);
   const std::string lost = head_.release();
   Release(MapOfCalls({"0"}));
@@ -529,8 +652,22 @@ TEST_F(Chain, KnownIssueALostReleaseCutsOffTheVersionsAndTestsBeforeIt) {
   const pb::Head restored = UploadBackup(backup, machines_.members);
   ASSERT_TRUE(history_.FindVersion(restored, 4));
   const std::vector<std::string> oldest = {"e-0"};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(history_.FindVersion(restored, 1)), "FindVersion");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Experiments(history_.GetTests(restored, oldest)), oldest), "GetTests");
+  EXPECT_FALSE(history_.FindVersion(restored, 3));
+  EXPECT_TRUE(history_.FindVersion(restored, 1));
+  EXPECT_EQ(Experiments(history_.GetTests(restored, oldest)), oldest);
+}
+
+TEST_F(Retention, ExpiryReachesPastLostReleases) {
+  for (const int days : {2, 2}) {
+    Run(days);
+    head_.add_given_up(head_.release());
+  }
+  Run(kDays + 1);
+  for (const std::string& id : head_.given_up()) Lose(id);
+  Expire();
+  Reap();
+  ExpectAllThatIsKept(archive_, history_);
+  EXPECT_THAT(machines_[0].disk.List(kReleaseBlob), testing::IsSubsetOf(history_.Blobs(head_)));
 }
 
 TEST_F(Chain, ABackupGivesUpNothingThatASilentControllerMayHaveOrTheNewestMapNeeds) {
@@ -551,6 +688,7 @@ TEST_F(Chain, ABackupKeepsItsOwnPastWhenTheClusterHasLostTheLinkToIt) {
   WriteBackup(head_, machines_.members, backup);
   Release(MapOfCalls({"y"}));
   Lose(head_.release());
+  head_.clear_earlier_releases();  // as 0.4.0 had none
   Release(MapOfCalls({"z"}));
   EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("use a new folder"));
   EXPECT_EQ(UploadBackup(backup, machines_.members).version(), 2);

@@ -69,4 +69,13 @@ pb::PauseFlag PauseForStray(const pb::StoredSettings& stray) {
   return pause;
 }
 
+pb::PauseFlag PauseForLostCluster(const pb::StoredSettings& founded) {
+  pb::PauseFlag pause;
+  pause.set_id(~founded.origin());
+  pause.set_reason(
+      "an agent had a leader before this cluster began, so a map and its budgets were lost; restore a backup "
+      "or set the budgets again, and run `ripplemap resume`");
+  return pause;
+}
+
 }  // namespace ripplemap::controller

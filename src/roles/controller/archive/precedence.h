@@ -34,5 +34,7 @@ void GatherPauses(const PauseFlags& flags, const pb::StoredSettings& beside, con
 
 // The pause for settings that turn up with a change that those in force lack.
 pb::PauseFlag PauseForStray(const pb::StoredSettings& stray);
+// The pause for a cluster that founded itself with these settings, and turns out not to have been new.
+pb::PauseFlag PauseForLostCluster(const pb::StoredSettings& founded);
 
 }  // namespace ripplemap::controller

@@ -37,10 +37,19 @@ size_t Reaper::Step(const pb::Head& head) {
 
 void Reaper::ListExpired(const pb::Horizon& horizon) {
   batch_.clear();
-  releases_.assign(horizon.earlier_remnants().begin(), horizon.earlier_remnants().end());
-  std::string id = horizon.expired();
-  while (const auto release = ReadOwn(replica_, id))
-    releases_.push_back(std::exchange(id, release->previous()));
+  releases_.clear();
+  const auto list_from = [&](std::string id) {
+    while (const auto release = ReadOwn(replica_, id)) {
+      releases_.push_back(std::exchange(id, release->previous()));
+      for (const std::string& earlier : release->earlier()) {
+        if (replica_.Has(id)) break;
+        id = earlier;
+      }
+    }
+  };
+  listed_from_.clear();
+  std::ranges::for_each(horizon.earlier_remnants(), list_from);
+  list_from(horizon.expired());
   listed_from_ = horizon.expired();
 }
 

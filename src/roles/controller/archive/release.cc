@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kTestsPerPack = 256;
 constexpr size_t kStatePieceBytes = 4 * kMebibyte;
 constexpr size_t kPackingThreads = 4;
+// So many releases in a row may be lost without cutting the chain.
+constexpr int kSpareLinks = 4;
 
 using EdgeName = std::tuple<std::string_view, std::string_view, std::string_view>;
 
@@ -71,10 +73,21 @@ google::protobuf::RepeatedPtrField<std::string> AddState(std::string_view state,
   return ids;
 }
 
-void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs, Draft& draft) {
-  pb::Head& head = draft.head;
+pb::Release LinksTo(const pb::Head& head) {
   pb::Release release;
   release.set_previous(head.release());
+  *release.mutable_earlier() = head.earlier_releases();
+  return release;
+}
+
+void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs, Draft& draft) {
+  pb::Head& head = draft.head;
+  pb::Release release = LinksTo(head);
+  head.clear_earlier_releases();
+  if (!release.previous().empty()) head.add_earlier_releases(release.previous());
+  for (const std::string& id : release.earlier()) {
+    if (head.earlier_releases_size() < kSpareLinks) head.add_earlier_releases(id);
+  }
   release.set_ran_us(head.ran_us());
   *release.mutable_packs() = std::move(packs);
   if (changes) {

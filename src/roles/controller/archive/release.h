@@ -28,6 +28,8 @@ Packs AddTests(std::vector<pb::TestRecord> tests, std::vector<pb::Blob>& blobs);
 google::protobuf::RepeatedPtrField<std::string> AddState(std::string_view state,
                                                          std::vector<pb::Blob>& blobs);
 
+// A release with nothing but the links that the head's next one has.
+pb::Release LinksTo(const pb::Head& head);
 // Adds a release to the draft's chain, with the packs. With `changes` it also makes a version, numbered after
 // the draft's, of the map and the summary that the draft's head now has.
 void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs, Draft& draft);

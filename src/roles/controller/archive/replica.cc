@@ -200,7 +200,11 @@ pb::Standing LocalReplica::Agree(const pb::Motion& motion) {
   pb::Standing standing;
   if (motion.promise() > 0) *standing.mutable_record() = Describe();
   const absl::MutexLock lock(&mutex_);
-  if (motion.renewal() > 0 && motion.renewal() >= TermOf(record_)) renewed_at_ = clock_.Steady();
+  if (motion.renewal() > 0 && motion.renewal() >= TermOf(record_)) {
+    if (std::exchange(renewed_term_, motion.renewal()) != motion.renewal()) rival_renewed_at_ = renewed_at_;
+    renewed_at_ = clock_.Steady();
+    standing.set_contested(renewed_at_ - rival_renewed_at_ < kRenewalLife);
+  }
   standing.set_term(TermOf(record_));
   standing.set_empty(!record_.has_newest());
   *standing.mutable_settings() = OutlineOf(NewestSettings(record_));

@@ -18,6 +18,8 @@ namespace ripplemap::controller {
 inline constexpr uint32_t kHeadFormat = 5;
 inline constexpr const char* kRecordFile = "head";
 inline constexpr int kBlobsPerFetch = 64;
+// No plan is fresh for longer after the renewal that backed it.
+inline constexpr Micros kRenewalLife = 2 * kSecond;
 
 // Whether `a` comes before `b`.
 bool IsOlder(const pb::Head& a, const pb::Head& b);
@@ -88,7 +90,9 @@ class LocalReplica final : public ReplicaLink {
   pb::ReplicaRecord record_ ABSL_GUARDED_BY(mutex_);            // as on the disk
   std::vector<pb::PauseFlag> unsaved_ ABSL_GUARDED_BY(mutex_);  // the pauses that it lacks
   Micros renewed_at_ ABSL_GUARDED_BY(mutex_);
-  std::mutex unused_mutex_;  // held while a blob is removed
+  uint64_t renewed_term_ ABSL_GUARDED_BY(mutex_) = 0;
+  Micros rival_renewed_at_ ABSL_GUARDED_BY(mutex_) = 0;  // any other term, or the start of this process
+  std::mutex unused_mutex_;                              // held while a blob is removed
   std::map<std::string, Micros> unused_since_;
 };
 

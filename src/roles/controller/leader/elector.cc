@@ -7,6 +7,8 @@
 namespace ripplemap::controller {
 namespace {
 
+static_assert(kRenewalLife == LeaseWatch::kLife);
+
 constexpr Micros kPollPause = 100 * kMillisecond;
 constexpr Micros kProbePause = 250 * kMillisecond;
 // After a term has failed here, the other controllers get their turn first.
@@ -35,7 +37,7 @@ void Elector::Probe(const std::stop_token& stop) {
   };
   const Records records = describe();
   PauseFlags pauses = PausesToSpread(records);
-  if (const auto objection = witnesses_.Objection()) *pauses.Add() = *objection;
+  for (const pb::PauseFlag& objection : witnesses_.Objections()) *pauses.Add() = objection;
   parts_.archive.Hear(pauses);
   parts_.metrics.SetProblem("controllers",
                             parts_.archive.CanWrite() ? "" : "too few are in reach to store a second copy");
@@ -143,7 +145,9 @@ void Elector::Lead(const Claim& claim) {
     if (pace_.ShouldGiveWay(asked_at, parts_.clock.Steady(), snapshot.offered_at()))
       throw Error("it is slow, and another controller is much quicker");
     witnesses_.NoteInForce(snapshot.head.value);
-    leader()->Vouch(snapshot, asked_at, standings && MayAct(term, *standings, snapshot, parts_.registry));
+    leader()->Vouch(snapshot, asked_at,
+                    standings && MayAct(term, *standings, known.pauses, snapshot, parts_.registry) &&
+                        parts_.archive.BackOneTerm(*standings));
     renewed_at_ = asked_at;
   } catch (const Error& error) {
     NoteFailure(error.what());

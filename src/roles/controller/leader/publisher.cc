@@ -59,6 +59,8 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
       throw Unavailable("{}", doubt);
     AdoptSettings(estate, draft);
     if (MayLackASetting(estate, archive_)) draft.head.mutable_settings()->set_in_doubt(true);
+  } else {
+    draft.head.mutable_settings()->set_founded_term(term);
   }
   TakePauses(estate.pauses, *draft.head.mutable_settings());
   draft.head.set_term(term);

@@ -63,6 +63,7 @@ Estate Appraise(Snapshot etcd, Records records, const Precedent& known) {
     estate.term = std::max(estate.term, TermOf(*record));
   }
   AppraiseSettings(known, estate);
+  estate.pauses = known.pauses;
   for (const auto& record : estate.records) {
     if (record) GatherPauses(record->pauses(), NewestSettings(*record), estate.settings, estate.pauses);
   }

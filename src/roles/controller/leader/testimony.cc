@@ -16,6 +16,14 @@ pb::Watermark::Stamp StampOf(const pb::StoredSettings& settings) {
   return stamp;
 }
 
+bool Lists(const google::protobuf::RepeatedField<uint64_t>& ids, uint64_t id) {
+  return std::ranges::count(ids, id) > 0;
+}
+
+void AddPause(uint64_t id, std::vector<pb::PauseFlag>& pauses) {
+  if (std::ranges::count(pauses, id, &pb::PauseFlag::id) == 0) pauses.emplace_back().set_id(id);
+}
+
 }  // namespace
 
 Testimony::Testimony(const std::vector<std::string>& sites) : heard_(sites.empty()) {
@@ -41,6 +49,15 @@ bool Testimony::NoteConfirmed(const pb::StoredSettings& settings) {
   if (!IsLater(settings, *seen_.settings)) return false;
   seen_.settings = std::make_shared<pb::StoredSettings>(settings);
   Learn(settings);
+  const auto is_taken = [&](const pb::PauseFlag& pause) { return HasTaken(settings, pause); };
+  std::erase_if(seen_.pauses, is_taken);
+  std::erase_if(heard_pauses_, is_taken);
+  return true;
+}
+
+bool Testimony::NotePause(const pb::PauseFlag& pause) {
+  if (HasTaken(*seen_.settings, pause)) return false;
+  AddPause(pause.id(), seen_.pauses);
   return true;
 }
 
@@ -57,6 +74,12 @@ pb::Watermark Testimony::NewsFor(const std::string& site) const {
   *news.mutable_stamp() = StampOf(*seen_.settings);
   if (ripplemap::IsLater(news.stamp(), sites_.at(site).delivered))
     news.set_settings(seen_.settings->SerializeAsString());
+  for (const pb::PauseFlag& pause : seen_.pauses) news.add_pauses(pause.id());
+  for (const pb::Watermark& mark : sites_.at(site).synced) {
+    for (const uint64_t id : mark.pauses()) {
+      if (Lists(seen_.settings->pauses(), id)) news.add_taken_pauses(id);
+    }
+  }
   return news;
 }
 
@@ -80,9 +103,15 @@ bool Testimony::Hear(const std::string& site, std::span<const CollectorStatus> a
     known_.next_version = std::max(known_.next_version, mark.next_version());
     known_.term = std::max(known_.term, answer.state.fence());
     Learn(settings);
+    for (const uint64_t id : mark.pauses()) {
+      if (!Lists(seen_.settings->pauses(), id)) AddPause(id, heard_pauses_);
+    }
+    if (answer.state.earliest_fence() > 0)
+      earliest_fence_ = std::min(earliest_fence_, answer.state.earliest_fence());
     lacks_settings = lacks_settings || ripplemap::IsLater(told.stamp(), mark.stamp());
   }
   heard_ = heard_ || answered * 2 >= answers.size();
+  if (HaveSynced(*known_.settings)) witnessed_ = known_.settings;
   if (lacks_settings) state.delivered.Clear();
   return lacks_settings && told.settings().empty();
 }
@@ -97,15 +126,25 @@ std::optional<Precedent> Testimony::Find() const {
     remembering += site.remembering;
   }
   Precedent known = known_;
+  known.pauses = Pauses();
   known.most_remember = remembering * 2 > listed;
   return known;
 }
 
+std::vector<pb::PauseFlag> Testimony::Pauses() const {
+  const pb::StoredSettings& settings = *known_.settings;
+  std::vector<pb::PauseFlag> pauses = heard_pauses_;
+  if (earliest_fence_ < settings.founded_term()) pauses.push_back(PauseForLostCluster(settings));
+  std::erase_if(pauses, [&](const pb::PauseFlag& pause) { return HasTaken(settings, pause); });
+  return pauses;
+}
+
 // While versions are lost too, the cluster refuses to serve, and the restore takes the stray settings in.
-std::optional<pb::PauseFlag> Testimony::Objection() const {
-  if (!known_.stray || known_.stray->commands().empty() || seen_.version < known_.version)
-    return std::nullopt;
-  return PauseForStray(*known_.stray);
+std::vector<pb::PauseFlag> Testimony::Objections() const {
+  std::vector<pb::PauseFlag> pauses = Pauses();
+  if (known_.stray && !known_.stray->commands().empty() && seen_.version >= known_.version)
+    pauses.push_back(PauseForStray(*known_.stray));
+  return pauses;
 }
 
 template <typename Count>
@@ -132,6 +171,18 @@ bool Testimony::HaveSynced(const pb::StoredSettings& settings) const {
     return std::ranges::count_if(site.synced,
                                  [&](const auto& mark) { return !ripplemap::IsLater(stamp, mark.stamp()); });
   });
+}
+
+bool Testimony::HaveSynced(const pb::PauseFlag& pause) const {
+  if (HasTaken(*witnessed_, pause)) return true;
+  return HalfOfASite([&](const Site& site) {
+    return std::ranges::count_if(site.synced,
+                                 [&](const auto& mark) { return Lists(mark.pauses(), pause.id()); });
+  });
+}
+
+bool Testimony::HaveWitnessed(const pb::StoredSettings& settings) const {
+  return Includes(*witnessed_, settings);
 }
 
 }  // namespace ripplemap::controller

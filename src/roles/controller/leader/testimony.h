@@ -21,8 +21,9 @@ struct Precedent {
   uint64_t term = 0;          // the highest that has sent plans
   std::shared_ptr<const pb::StoredSettings> settings = std::make_shared<pb::StoredSettings>();
   std::shared_ptr<const pb::StoredSettings>
-      stray;                   // earlier ones with a change that `settings` lack, or null
-  bool most_remember = false;  // most of all the collectors answer, and have heard of a version
+      stray;                          // earlier ones with a change that `settings` lack, or null
+  std::vector<pb::PauseFlag> pauses;  // that `settings` have not taken in
+  bool most_remember = false;         // most of all the collectors answer, and have heard of a version
   // What to add to this controller's clock for the time by a vote with the collectors, and for the later of
   // two times that tie.
   Micros correction = 0;
@@ -36,10 +37,11 @@ class Testimony {
  public:
   explicit Testimony(const std::vector<std::string>& sites);
 
-  // These three take only what is safe on the replicas, and return whether it is news for the collectors.
+  // These four take only what is safe on the replicas, and return whether it is news for the collectors.
   bool NoteInForce(const pb::Head& head);
   bool NoteConfirmed(const pb::StoredSettings& settings);
   bool NoteNext(uint32_t version);
+  bool NotePause(const pb::PauseFlag& pause);
 
   // The settings travel only to a site that may lack them.
   pb::Watermark NewsFor(const std::string& site) const;
@@ -48,13 +50,17 @@ class Testimony {
 
   // Nothing until each site has been asked and half of one has answered.
   std::optional<Precedent> Find() const;
-  // A pause, if settings have turned up that the cluster has gone on without.
-  std::optional<pb::PauseFlag> Objection() const;
+  // The pauses that the collectors have, and one more if settings have turned up that the cluster has gone on
+  // without.
+  std::vector<pb::PauseFlag> Objections() const;
 
   // Each is about half of some site's collectors, as of their last answers, and is true if there is no site.
   bool AreAnswering() const;
   bool HaveSynced(uint32_t version) const;
   bool HaveSynced(const pb::StoredSettings& settings) const;
+  bool HaveSynced(const pb::PauseFlag& pause) const;
+  // Whether they have, at any time, synced settings with all the changes of these.
+  bool HaveWitnessed(const pb::StoredSettings& settings) const;
 
  private:
   struct Site {
@@ -66,6 +72,7 @@ class Testimony {
   };
 
   void Learn(const pb::StoredSettings& settings);
+  std::vector<pb::PauseFlag> Pauses() const;
   template <typename Count>
   bool HalfOfASite(const Count& count) const;
 
@@ -73,6 +80,9 @@ class Testimony {
   // Hearsay is not passed on, so that an empty collector never vouches for what an old one said.
   Precedent seen_;
   std::map<std::string, Site> sites_;
+  std::shared_ptr<const pb::StoredSettings> witnessed_ = known_.settings;
+  std::vector<pb::PauseFlag> heard_pauses_;  // until `seen_` has taken them in
+  uint64_t earliest_fence_ = UINT64_MAX;     // that any agent has had
   bool heard_;
 };
 

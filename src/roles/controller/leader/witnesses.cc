@@ -42,9 +42,9 @@ std::optional<Precedent> Witnesses::Find() {
   return known;
 }
 
-std::optional<pb::PauseFlag> Witnesses::Objection() {
+std::vector<pb::PauseFlag> Witnesses::Objections() {
   const absl::MutexLock lock(&mutex_);
-  return testimony_.Objection();
+  return testimony_.Objections();
 }
 
 bool Witnesses::AreAnswering() {
@@ -68,12 +68,23 @@ void Witnesses::NoteInForce(const pb::Head& head) {
 bool Witnesses::Announce(const pb::StoredSettings& settings, Micros patience) {
   const absl::MutexLock lock(&mutex_);
   if (testimony_.NoteConfirmed(settings)) WakeAll();
+  if (testimony_.HaveWitnessed(settings)) return true;
   return testimony_.AreAnswering() && Await(
                                           [&] {
                                             mutex_.AssertReaderHeld();
                                             return testimony_.HaveSynced(settings);
                                           },
                                           patience);
+}
+
+bool Witnesses::Announce(const pb::PauseFlag& pause, Micros patience) {
+  const absl::MutexLock lock(&mutex_);
+  if (testimony_.NotePause(pause)) WakeAll();
+  const auto synced = [&] {
+    mutex_.AssertReaderHeld();
+    return testimony_.HaveSynced(pause);
+  };
+  return testimony_.AreAnswering() && Await(synced, patience);
 }
 
 void Witnesses::Reserve(uint32_t version) {

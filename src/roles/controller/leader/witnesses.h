@@ -25,16 +25,17 @@ class Witnesses {
 
   // These three are as in Testimony, and don't wait.
   std::optional<Precedent> Find();
-  std::optional<pb::PauseFlag> Objection();
+  std::vector<pb::PauseFlag> Objections();
   bool AreAnswering();
   // A Find that throws Unavailable.
   Precedent Require();
 
   void NoteInForce(const pb::Head& head);
 
-  // Both pass on what is safe on the replicas, and wait until half of some site's collectors have synced it.
-  // The first returns false if they don't in time, and the second throws Unavailable.
+  // These pass on what is safe on the replicas, and wait until half of some site's collectors have synced it.
+  // The first two return false if they don't in time, and the last throws Unavailable.
   bool Announce(const pb::StoredSettings& settings, Micros patience);
+  bool Announce(const pb::PauseFlag& pause, Micros patience);
   void Reserve(uint32_t version);
 
  private:

@@ -23,12 +23,14 @@ std::vector<pb::PauseFlag> PausesIn(const Standings& standings, const pb::Stored
   return pauses;
 }
 
-bool MayAct(uint64_t term, const Standings& standings, const Snapshot& snapshot, Registry& registry) {
+bool MayAct(uint64_t term, const Standings& standings, std::vector<pb::PauseFlag> pauses,
+            const Snapshot& snapshot, Registry& registry) {
   if (snapshot.head.value.term() > term) throw Unavailable("an operator has replaced the map");
   if (snapshot.head.value.term() < term) throw Unavailable("etcd has gone back to an earlier term");
   RequireBacking(standings, snapshot);
   pb::StoredSettings stored = snapshot.settings.value;
-  if (!TakePauses(PausesIn(standings, stored), stored)) return true;
+  for (const pb::PauseFlag& pause : PausesIn(standings, stored)) pauses.push_back(pause);
+  if (!TakePauses(pauses, stored)) return true;
   registry.ChangeSettings(snapshot.settings, stored);
   return false;
 }

@@ -24,6 +24,8 @@ void EndDoubt(const Snapshot& snapshot, Registry& registry);
 
 // What a leader does before it sends plans, once its lease in etcd is renewed. Throws Unavailable if its term
 // must end. Returns false if it must send none for now, because a pause has yet to get into the settings.
-bool MayAct(uint64_t term, const Standings& standings, const Snapshot& snapshot, Registry& registry);
+// `pauses` are those that the collectors have.
+bool MayAct(uint64_t term, const Standings& standings, std::vector<pb::PauseFlag> pauses,
+            const Snapshot& snapshot, Registry& registry);
 
 }  // namespace ripplemap::controller

@@ -84,12 +84,14 @@ void NoteCommand(const pb::StoredSettings& before, const Basis& basis, Command c
   if (command.resumes()) {
     after.clear_pause_reason();
     after.clear_in_doubt();
+    if (HasTaken(after, PauseForLostCluster(after))) after.clear_founded_term();
   }
   if (command.false_rate()) after.set_false_rate_chosen(true);
   List(std::move(command), basis.command, after);
 }
 
 void NoteRecovery(pb::StoredSettings& stored) {
+  stored.clear_founded_term();
   Command everything = CatalogCommand();
   everything.set_pauses(true);
   everything.set_false_rate(true);

@@ -53,15 +53,18 @@ Controller::Controller(Parts parts)
     : parts_(std::move(parts)),
       registry_(parts_.leader.registry),
       archive_(parts_.leader.archive),
-      editor_(registry_, archive_,
-              {.current = [this] { return Current(); },
-               .announce =
-                   [this](const pb::StoredSettings& stored, Micros patience) {
-                     elector_.ages().Note(stored);
-                     return elector_.witnesses().Announce(stored, patience);
-                   },
-               .agreed_time = [this] { return elector_.witnesses().clocks().Now(); },
-               .own_settings = [this] { return NewestSettings(parts_.replica.Describe()); }}),
+      editor_(
+          registry_, archive_,
+          {.current = [this] { return Current(); },
+           .announce =
+               [this](const pb::StoredSettings& stored, Micros patience) {
+                 elector_.ages().Note(stored);
+                 return elector_.witnesses().Announce(stored, patience);
+               },
+           .agreed_time = [this] { return elector_.witnesses().clocks().Now(); },
+           .own_settings = [this] { return NewestSettings(parts_.replica.Describe()); },
+           .announce_pause = [this](const pb::PauseFlag& pause,
+                                    Micros patience) { elector_.witnesses().Announce(pause, patience); }}),
       history_(archive_, &parts_.replica.disk()),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
@@ -108,7 +111,6 @@ pb::Revision Controller::GetRevision() { return elector_.ages().Note(LastSetting
 
 pb::Settings Controller::ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) {
   pb::Settings changed = editor_.Change(basis, change);
-  if (change.paused()) teller_.Wake();
   if (change.has_paused()) SleepFor(change.paused() ? kCommandSpread : 2 * kRevisionPoll);
   return changed;
 }
@@ -226,7 +228,7 @@ pb::ClusterStatus Controller::GetStatus() {
   }
   bool secured = false;
   try {
-    secured = archive_.AreEnough(records) && SecureSettings(snapshot, archive_);
+    secured = archive_.AreEnough(records) && SecureSettings(snapshot, archive_, editor_);
   } catch (const Unavailable&) {
     if (elector_.RecentFailure().empty()) throw;  // or else the status must say why takeovers fail
   }
@@ -277,7 +279,8 @@ pb::Settings Controller::GetSettings() {
   const pb::ReplicaRecord own = parts_.replica.Describe();
   Snapshot snapshot = Current();
   const bool head_will_do = HeadLacksOnlyPauses(snapshot);
-  if (!SecureSettings(snapshot, archive_) && !head_will_do) throw Unavailable("{}", kSettingsInDoubt);
+  if (!SecureSettings(snapshot, archive_, editor_) && !head_will_do)
+    throw Unavailable("{}", kSettingsInDoubt);
   AddPauses(own, snapshot.settings.value);
   return snapshot.settings.value.settings();
 }
@@ -285,7 +288,7 @@ pb::Settings Controller::GetSettings() {
 pb::Catalog Controller::GetCatalog() {
   Snapshot snapshot = Current();
   const std::string catalog = snapshot.settings.value.catalog();
-  if (catalog != snapshot.head.value.settings().catalog() && !SecureSettings(snapshot, archive_))
+  if (catalog != snapshot.head.value.settings().catalog() && !SecureSettings(snapshot, archive_, editor_))
     throw Unavailable("{}", kSettingsInDoubt);
   return ReadCatalog(archive_, catalog);
 }
@@ -297,6 +300,7 @@ RestoreParts Controller::PartsForRestore() {
 
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
   RestoreParts parts = PartsForRestore();
+  parts.recall_before = [this](const std::string& release) { return history_.RecallBefore(release); };
   try {
     parts.founding = parts_.leader.found().catalog;
   } catch (const Error& error) {

@@ -102,7 +102,6 @@ class Controller final : public Control {
   Elector elector_;
   Repeater keeper_thread_;
   Repeater reaper_thread_{kMinute, [this](const std::stop_token&) { DeleteExpired(); }};
-  Repeater teller_{kDay, [this](const std::stop_token&) { editor_.TellCollectors(); }};
 };
 
 }  // namespace ripplemap::controller

@@ -58,13 +58,15 @@ void FallBackOnHead(Snapshot& snapshot) {
   snapshot.settings = Registered<pb::StoredSettings>::Of(safe);
 }
 
-bool SecureSettings(Snapshot& snapshot, Archive& archive) {
+bool SecureSettings(Snapshot& snapshot, Archive& archive, SettingsEditor& editor) {
   const pb::StoredSettings& stored = snapshot.settings.value;
-  if (Includes(snapshot.head.value.settings(), stored)) return true;
   try {
-    pb::Motion motion;
-    *motion.mutable_settings() = stored;
-    archive.Agree(motion);
+    if (!Includes(snapshot.head.value.settings(), stored)) {
+      pb::Motion motion;
+      *motion.mutable_settings() = stored;
+      archive.Agree(motion);
+    }
+    editor.CopyAgain(stored);
     return true;
   } catch (const Unavailable&) {
     for (const auto& record : archive.Survey()) {

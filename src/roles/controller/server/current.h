@@ -2,6 +2,7 @@
 
 #include "roles/controller/archive/archive.h"
 #include "roles/controller/registry/registry.h"
+#include "roles/controller/server/settings_editor.h"
 
 namespace ripplemap::controller {
 
@@ -25,11 +26,11 @@ Snapshot ReadConfirmed(Registry& registry, ReplicaLink& replica, Archive& archiv
 // One attempt at that. Nothing if too few confirm it, as while a version is on its way to etcd.
 std::optional<Snapshot> TryReadConfirmed(Registry& registry, ReplicaLink& replica, Archive& archive);
 
-// A command changes etcd first, and a change that is not safe can vanish and leave its revision to another.
-// So a reader finishes the command's work before it shows the snapshot's settings. If too few replicas can
-// take them, this puts the head's settings in their place, paused if either is, and returns false. It throws
-// Unavailable if a new term has begun, since that soon settles which count.
-bool SecureSettings(Snapshot& snapshot, Archive& archive);
+// A command changes etcd first, and a change that is not confirmed can vanish and leave its revision to
+// another. So a reader finishes the command's work before it shows the snapshot's settings. If they can't get
+// all their copies, this puts the head's settings in their place, paused if either is, and returns false. It
+// throws Unavailable if a new term has begun, since that soon settles which count.
+bool SecureSettings(Snapshot& snapshot, Archive& archive, SettingsEditor& editor);
 // Only the replacing.
 void FallBackOnHead(Snapshot& snapshot);
 

@@ -93,6 +93,31 @@ TEST_F(Controllers, ARunningAgentTellsOfTheLossOfEveryServersDisk) {
   EXPECT_TRUE(Eventually([&] { return Version() > 0; }));
 }
 
+TEST_F(Controllers, AnAgentThatComesLateToAClusterWhichLostEveryDiskPausesIt) {
+  const uint64_t lost_term = registry_.Read().head.value.term();
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  for (size_t i = 0; i < site_.size(); ++i) {
+    site_.disk(i).Restore({});
+    site_.clock(i).skew = kMinute;
+  }
+  clock_.ahead += kMinute;
+  StartCollectors();
+  LoseEverything();
+  ASSERT_TRUE(Eventually([&] { return Version() > 0; }));
+  const auto stored = [&] { return registry_.Read().settings.value; };
+  EventLoop loop;
+  const Uplink own(loop, "h1", site_.Dial({Role::kAgent, "h1"}), {}, stored().founded_term());
+  SleepFor(2 * kSecond);
+  EXPECT_FALSE(stored().settings().policy().paused());
+  const Uplink late(loop, "h0", site_.Dial({Role::kAgent, "h0"}), {}, lost_term);
+  ASSERT_TRUE(Eventually([&] { return stored().settings().policy().paused(); }));
+  EXPECT_THAT(stored().pause_reason(), testing::HasSubstr("before this cluster began"));
+  running_[0]->controller.ChangeSettings(Resume());
+  SleepFor(kSecond);
+  EXPECT_FALSE(stored().settings().policy().paused());
+}
+
 TEST_F(Controllers, OnDisksFromThePastTheyRefuseUntilToldToGoOn) {
   const Disks old = CopyDisks();
   for (const int services : {3, 4, 5}) {
@@ -236,6 +261,27 @@ TEST_F(UnconfirmedChange, IsNotShownUntilItIsSafe) {
   machines_[1].down = false;
   EXPECT_EQ(controller_.GetStatus().settings_revision(), confirmed_ + 1);
   EXPECT_EQ(NewestSettings(machines_[1].replica()->Describe()).settings().revision(), confirmed_ + 1);
+}
+
+TEST_F(UnconfirmedChange, IsCalledSoUntilItHasAThirdCopy) {
+  const auto is_confirmed = [&] {
+    std::string status;
+    EXPECT_TRUE(Eventually([&] {
+      return !testing::Value([&] { status = controller_.GetStatus().DebugString(); }, FailsWith(""));
+    }));
+    return status.find("unconfirmed") == std::string::npos;
+  };
+  ASSERT_TRUE(
+      Eventually([&] { return controller_.witnesses().Announce(registry_.Read().settings.value, kSecond); }));
+  BarLeaders(true);
+  running_[2].reset();
+  machines_[2].down = true;
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  EXPECT_TRUE(is_confirmed());
+  ExemptInEtcd();
+  EXPECT_FALSE(is_confirmed());
+  StartCollectors();
+  EXPECT_TRUE(Eventually(is_confirmed));
 }
 
 TEST_F(UnconfirmedChange, IsNotShownOnceItsTermHasEnded) {

@@ -43,6 +43,33 @@ TEST_F(Controllers, WithoutEtcdAPauseFromBeforeAResumeIsStillRefused) {
   EXPECT_TRUE(controller.ChangeSettingsOn({.revision = after}, Pause()).policy().paused());
 }
 
+class OneOldAndOneAway : public Controllers, public testing::WithParamInterface<bool> {};
+
+TEST_P(OneOldAndOneAway, APauseThatOnlyThoseTwoHadHolds) {
+  BarLeaders(true);
+  for (const size_t i : {1, 2}) running_[i].reset();
+  machines_[2].down = true;
+  etcd_.EndAllLeases();
+  const auto old = machines_[0].disk.files();
+  etcd_.down = GetParam();
+  running_[0]->controller.ChangeSettings(Pause());
+  ASSERT_TRUE(Eventually([&] {
+    const pb::Watermark mark = WatermarkFile(site_.disk(0)).Raise({});
+    return !mark.pauses().empty() || mark.stamp().revision() > 0;
+  }));
+  running_[0].reset();
+  machines_[0].disk.SetFiles(old);
+  machines_[0].Restart();
+  machines_[1].down = true;
+  machines_[2].down = false;
+  etcd_.Restore({});
+  etcd_.down = false;
+  for (const size_t i : {0, 2}) running_[i] = std::make_unique<Running>(*this, i);
+  ASSERT_TRUE(Eventually([&] { return registry_.Read().head.exists(); }));
+  EXPECT_TRUE(registry_.Read().head.value.settings().settings().policy().paused());
+}
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutEtcd, OneOldAndOneAway, testing::Bool());
+
 class OneEmptyAndOneAway : public Controllers {
  protected:
   void BeginTerm(const pb::Motion& last_at_the_absent) {

@@ -115,7 +115,11 @@ bool ReviewLosses(const pb::Head& backup, pb::Head& head, const Chain& chain, Ar
   const std::set<std::string> before = losses(head);
   std::set<std::string> doubted = losses(backup);
   doubted.insert(before.begin(), before.end());
-  if (!chain.lost().empty()) doubted.insert(chain.lost());
+  head.clear_bridges();
+  for (const auto& [lost, earlier] : chain.lost()) {
+    doubted.insert(lost);
+    if (!earlier.empty()) (*head.mutable_bridges())[lost] = earlier;
+  }
   head.clear_given_up();
   for (const std::string& id : doubted) {
     if (!IsWhole([&] { archive.Read(id); })) head.add_given_up(id);
@@ -195,7 +199,8 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
   CheckFormat(backup);
   if (request.has_head() && (!backup.has_map() || !backup.has_settings()))
     throw Error("the backup has no map");
-  Chains chains{.own = Chain(parts.archive), .backup = Chain(parts.archive)};
+  Chains chains{.own = Chain(parts.archive, parts.recall_before),
+                .backup = Chain(parts.archive, parts.recall_before)};
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     Remains remains = Survey(parts);
     const bool keeps_map = KeepsOwnMap(request, remains, parts.archive, chains);

@@ -2,6 +2,7 @@
 
 #include "plumbing/base/clock.h"
 #include "roles/controller/archive/archive.h"
+#include "roles/controller/archive/chain.h"
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/leader/succession.h"
 
@@ -14,6 +15,7 @@ struct RestoreParts {
   Precedent known;
   Reserve reserve = [](uint32_t) {};
   pb::Catalog founding;  // the one in the controller's config
+  RecallBefore recall_before = [](const std::string&) { return std::string(); };
 };
 
 // Makes the cluster carry on from a backup whose blobs are all in the archive, or from its own map if that is

@@ -183,6 +183,29 @@ TEST_F(Recovery, AFileLostSinceTheBackupCostsNoLaterVersion) {
   EXPECT_EQ(reply.files_lost(), 1);
 }
 
+// Nor do the releases of 0.4.0 have a link past the lost one.
+TEST_F(Recovery, TheIndexLeadsPastMoreLostReleasesThanTheLinksDo) {
+  std::vector<std::string> lost;
+  for (int i = 0; i < 6; ++i) {
+    Publish({"c"});
+    lost.push_back(registry_.Read().head.value.release());
+  }
+  Publish({"d"});
+  Archive archive(machines_.members, nullptr);
+  History index(archive);
+  index.Measure(registry_.Read().head.value);
+  for (const std::string& id : lost) {
+    for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].disk.Remove(id);
+  }
+  RestoreParts parts{registry_, archive, clock_, known_};
+  parts.recall_before = [&](const std::string& id) { return index.RecallBefore(id); };
+  EXPECT_EQ(RestoreBackup({}, parts).files_lost(), lost.size());
+  BackUp(backup_);
+  Found();
+  Restore(backup_);
+  EXPECT_TRUE(History(archive).FindVersion(registry_.Read().head.value, 1));
+}
+
 TEST_F(Recovery, ANewClusterGetsExactlyWhatTheLastWholeBackupHad) {
   std::mt19937 random(1);
   for (int round = 0; round < 20; ++round) {

@@ -18,7 +18,7 @@ namespace {
 constexpr int kAttempts = 50;
 constexpr Micros kBackoffStep = 10 * kMillisecond;
 constexpr Micros kWaitForCollectors = 2 * kSecond;
-constexpr Micros kPausesWaitForCollectors = 200 * kMillisecond;
+constexpr Micros kPausesWaitForCollectors = 500 * kMillisecond;
 
 bool HaveSameEffect(const pb::Settings& a, const pb::Settings& b) {
   return google::protobuf::util::MessageDifferencer::Equals(a.policy(), b.policy()) &&
@@ -64,11 +64,18 @@ pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& comma
 }
 
 // A third copy tells a new leader of the change even if one replica is down, and the other's disk is old.
+void SettingsEditor::CopyAgain(const pb::StoredSettings& stored) {
+  if (hooks_.announce(stored, kWaitForCollectors)) return;
+  pb::Motion motion;
+  *motion.mutable_settings() = stored;
+  archive_.AgreeEverywhere(motion);
+}
+
 pb::StoredSettings SettingsEditor::Confirm(const pb::StoredSettings& stored) {
   pb::Motion motion;
   *motion.mutable_settings() = stored;
   archive_.Agree(motion);
-  if (!hooks_.announce(stored, kWaitForCollectors)) archive_.AgreeEverywhere(motion);
+  CopyAgain(stored);
   return stored;
 }
 
@@ -104,6 +111,7 @@ pb::Settings SettingsEditor::Pause(const Basis& basis) {
     *both.mutable_settings() = *stored;
     try {
       archive_.Agree(both);
+      hooks_.announce_pause(pause, kPausesWaitForCollectors);
       return stored->settings();
     } catch (const Unavailable& error) {
       LogDebug("a pause is confirmed without a revision, if at all", {{"cause", error.what()}});
@@ -116,21 +124,10 @@ pb::Settings SettingsEditor::Pause(const Basis& basis) {
   } catch (const Unavailable& error) {
     throw Unavailable("the pause may not outlive a crash: {}", error.what());
   }
+  hooks_.announce_pause(pause, kPausesWaitForCollectors);
   pb::Settings paused;
   paused.mutable_policy()->set_paused(true);
   return paused;
-}
-
-void SettingsEditor::TellCollectors() try {
-  const Standings standings = archive_.Consult();
-  const Snapshot snapshot = hooks_.current();
-  RequireBacking(standings, snapshot);
-  pb::Motion motion;
-  *motion.mutable_settings() = snapshot.settings.value;
-  archive_.Agree(motion);
-  hooks_.announce(motion.settings(), kPausesWaitForCollectors);
-} catch (const Error& error) {
-  LogDebug("the collectors will hear of a pause later", {{"cause", error.what()}});
 }
 
 pb::Settings SettingsEditor::Change(const Basis& basis, const pb::SettingsChange& change) {

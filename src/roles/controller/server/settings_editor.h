@@ -23,6 +23,8 @@ class SettingsEditor {
     std::function<void(Micros)> sleep = [](Micros time) { SleepFor(time); };
     // The newest on this controller's disk.
     std::function<pb::StoredSettings()> own_settings = [] { return pb::StoredSettings(); };
+    // Like `announce`, for a safe pause.
+    std::function<void(const pb::PauseFlag&, Micros patience)> announce_pause = [](const auto&, Micros) {};
   };
 
   // All must outlive the editor.
@@ -35,9 +37,8 @@ class SettingsEditor {
   // Makes a version of what `edit` changes in the catalog in force, and returns the one that is then in
   // force. It may call `edit` several times. It outdates no operator's command.
   pb::Catalog Amend(const std::function<void(pb::Catalog&)>& edit);
-  // Passes the settings in force on to the collectors, if it can. A pause is confirmed without their copy,
-  // which is for when every controller's disk is lost.
-  void TellCollectors();
+  // Gives safe settings their third copy, unless they have had one. Throws Unavailable if it can't.
+  void CopyAgain(const pb::StoredSettings& stored);
 
  private:
   // Runs `edit` on the settings in force until no other change has come in between. Returns those in force,

@@ -117,7 +117,12 @@ ControllerModel::ControllerModel(Cluster& cluster, size_t machine)
                      return testimony_.HaveSynced(stored);
                    },
                .agreed_time = [this] { return world_.clock.Now(); },
-               .sleep = [](Micros) {}}) {}
+               .sleep = [](Micros) {},
+               .announce_pause =
+                   [this](const pb::PauseFlag& pause, Micros) {
+                     testimony_.NotePause(pause);
+                     Exchange();
+                   }}) {}
 
 void ControllerModel::Exchange() {
   pb::Watermark news;
@@ -197,7 +202,9 @@ void ControllerModel::Lead(const std::shared_ptr<Term>& term) {
   try {
     if (snapshot.leader_token != term->claim.token) throw Error("deposed");
     CheckNotBehind(snapshot, known);
-    if (!standings || !MayAct(number, *standings, snapshot, registry_)) return;
+    if (!standings || !MayAct(number, *standings, known.pauses, snapshot, registry_)) return;
+    const bool heeds_rivals = world_.bug != Bug::kLeaseOnlyInEtcd && world_.bug != Bug::kPromisesAloneFence;
+    if (heeds_rivals && !archive_.BackOneTerm(*standings)) return;
   } catch (const Error&) {
     return StepDown(term);
   }
@@ -241,7 +248,7 @@ void ControllerModel::Work() {
 void ControllerModel::Upkeep() {
   PauseFlags pauses = PausesToSpread(archive_.Survey());
   Exchange();
-  if (const auto objection = testimony_.Objection()) *pauses.Add() = *objection;
+  for (const pb::PauseFlag& objection : testimony_.Objections()) *pauses.Add() = objection;
   archive_.Hear(pauses);
   const Snapshot snapshot = Current();
   // It writes to the disk directly, so the process must not end meanwhile.
@@ -257,7 +264,7 @@ bool ControllerModel::Read() {
   if (!snapshot) return false;
   CheckNotBehind(*snapshot, known);
   cluster_.promises.NoteRead(begun, snapshot->head.value);
-  if (world_.bug == Bug::kSettingsReadFromEtcdAlone || SecureSettings(*snapshot, archive_))
+  if (world_.bug == Bug::kSettingsReadFromEtcdAlone || SecureSettings(*snapshot, archive_, editor_))
     cluster_.promises.NoteSettings(snapshot->settings.value);
   return true;
 }

@@ -205,7 +205,7 @@ class Schedule {
       for (size_t i = 0; i < cluster_.sites.size(); ++i) Crash(i);
       if (world_.OneIn(2)) Heal();
     } else if (choice == 19) {
-      if (!loses_disks_) cluster_.etcd.Haunt(controller);
+      cluster_.etcd.Haunt(controller);
     } else if (choice == 20) {
       old_disks_[controller] = cluster_.disks[controller].files();
     } else if (choice < 23) {
@@ -238,8 +238,6 @@ class Schedule {
   Cluster cluster_;
   World& world_ = cluster_.world;
   Promises& promises_ = cluster_.promises;
-  // A disk that forgets its promise beside a second etcd lets two leaders act, until the collectors refuse
-  // one.
   const bool loses_disks_ = world_.OneIn(2);
   const size_t fault_odds_ = 4 << world_.Pick(3);
   Outcome outcome_;

@@ -21,6 +21,7 @@ enum class Bug {
   kEtcdIsFoundedOnlyOnce,
   kEmptyEtcdNeedsEveryController,
   kSettingsReadFromEtcdAlone,
+  kPromisesAloneFence,
 };
 
 class World {

@@ -4,7 +4,22 @@
 
 namespace ripplemap::controller {
 
+uint64_t MemoryDisk::FailCalls(uint64_t sound, uint64_t failing) {
+  const std::scoped_lock lock(mutex_);
+  sound_calls_ = sound;
+  return std::exchange(failing_calls_, failing);
+}
+
+bool MemoryDisk::Fails() {
+  const std::scoped_lock lock(mutex_);
+  if (failing_calls_ == 0) return false;
+  const bool fails = sound_calls_ == 0;
+  --(fails ? failing_calls_ : sound_calls_);
+  return fails;
+}
+
 std::optional<std::string> MemoryDisk::Read(const std::string& name) {
+  if (Fails() || name == unreadable) throw Unreadable("Input/output error");
   const std::scoped_lock lock(mutex_);
   const auto found = files_.find(name);
   return found == files_.end() ? std::nullopt : std::optional(found->second);
@@ -12,16 +27,22 @@ std::optional<std::string> MemoryDisk::Read(const std::string& name) {
 
 void MemoryDisk::Write(const std::string& name, std::string_view content) {
   if (full) throw Error("No space left on device");
-  const std::scoped_lock lock(mutex_);
-  files_[name] = content;
+  if (Fails()) throw Error("Input/output error");
+  {
+    const std::scoped_lock lock(mutex_);
+    files_[name] = content;
+  }
+  if (Fails()) throw Error("Input/output error");
 }
 
 void MemoryDisk::Remove(const std::string& name) {
+  if (Fails()) return;
   const std::scoped_lock lock(mutex_);
   files_.erase(name);
 }
 
 std::vector<std::string> MemoryDisk::List(std::string_view folder) {
+  if (Fails()) throw Unreadable("Input/output error");
   std::vector<std::string> names;
   for (const auto& [name, content] : files()) {
     if (name.starts_with(folder)) names.push_back(name);

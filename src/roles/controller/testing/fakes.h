@@ -35,9 +35,18 @@ class MemoryDisk final : public Disk {
   void SetFiles(std::map<std::string, std::string> files);
   void DamageAll();
 
+  // After `sound` more calls of any kind, the next `failing` ones fail. Returns how many of those that were
+  // last ordered had yet to fail. A write counts twice, since it can fail after it has replaced the file.
+  uint64_t FailCalls(uint64_t sound, uint64_t failing);
+
   std::atomic<bool> full = false;
+  std::string unreadable;  // a file's name
 
  private:
+  bool Fails();
+
+  uint64_t sound_calls_ = 0;
+  uint64_t failing_calls_ = 0;
   mutable std::mutex mutex_;
   std::map<std::string, std::string> files_;
 };
