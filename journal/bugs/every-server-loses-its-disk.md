@@ -5,9 +5,11 @@ State: an assumption, since nothing that survives could know
 **Known** from the runbook, and repeated on real processes by an independent tester (a model). With every controller, etcd member and collector empty,
 the cluster starts as new, from version 1.
 
-**Fix.** An agent that has had plans says so to its collector, and controllers found no cluster then. They ask for `restore` or `start-afresh`. The agent sends only a yes or no, since one host's word for
-a term or a version could push those up for good. An empty file in its data folder, named after the cluster's authority, makes that outlast its own restart.
-It still fails if no agent has reached a collector that answers before the founding.
+**Fix.** An agent that has had plans says so to its collector, and controllers found no cluster then. They ask for `restore` or `start-afresh`. No number is taken from the agent, since one host's word for
+a term or a version could push those up for good. A file in its data folder, named after the cluster's authority, makes that outlast its own restart.
+
+An agent that came after the founding went unheard, so exempt services were held with no warning. It now says the term of its first leader. If that is before the cluster's founding, experiments pause once, and `status` says why.
+Its host may be held for the second or two that this takes. An agent whose file is from 0.4.0 knows no term.
 
 **Why nothing else can tell.** Each server starts from its folder, which `init` wrote and which it may not change, and an empty disk. That is, byte for byte, the
 first day. Any rule that refuses here also refuses a new cluster. Nor can it wait for an agent, since a new cluster must serve before it has any.
@@ -24,6 +26,6 @@ that has seen a higher version (`Controllers.ARestoreRenumbersASoundMapThatIsBel
 
 **Cost.** Emptying every server on purpose, while agents run or start with them, now needs `start-afresh`.
 
-**Tests.** `Controllers.ARunningAgentTellsOfTheLossOfEveryServersDisk`, `Spooling.*`, and, expected to fail, `KnownIssue.VersionsGoOnAfterEveryServerHasLostItsDisk`.
+**Tests.** `Controllers.ARunningAgentTellsOfTheLossOfEveryServersDisk`, `AnAgentThatComesLateToAClusterWhichLostEveryDiskPausesIt`, `Spooling.*`, and, expected to fail, `KnownIssue.VersionsGoOnAfterEveryServerHasLostItsDisk`.
 
 docs/promises.md now states what is left as an assumption.

@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** Each check reads the old version, and expiry knew nothing of rules.
 
-**Fix.** The horizon stops at the oldest version that a rule in the catalog names. A rule whose version is gone already holds nothing back.
+**Fix.** At first the horizon stopped at the oldest version that a rule named. That was a new bug: nothing later expired, so the disks filled for as long as the rule kept its date.
 
-**Cost.** The chain of versions has no holes, so all versions since then stay, and the controllers' disks fill for as long as the rule keeps its date. Keeping only that one version would need a new format. Rules in a separate file hold nothing back.
+Now that one version is copied behind the remnant, with its proofs, and the rest expires. The copy says when it was replaced, or else any later time would seem to name it. A rule with an age keeps all versions of that long.
 
-**Test.** `KeepsTheVersionThatARuleComparesWith`, in `history_test.cc`.
+**Cost.** Each review reads the chain twice while a rule has a fixed moment. Rules in a separate file hold nothing back.
+
+**Tests.** `Retention.KeepsOnlyTheVersionsThatRulesCompareWithAndTheirProofs`, `ARulesAgeKeepsAllVersionsOfThatLongEvenBeforeTheFirstIsSoOld` and `VersionAt.RefusesATimeWhoseVersionHasExpired`.

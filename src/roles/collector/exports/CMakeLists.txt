@@ -1,1 +1,1 @@
-ripple_library(collector_exports DEPS netflow_ingest collector_proto control_client node)
+ripple_library(collector_exports DEPS netflow_ingest collector_proto control_client node TEST_DEPS cluster)

@@ -26,7 +26,8 @@ SharersFile::SharersFile(Disk& disk)
   saved_.set_refilling(true);
   refilling_ = true;
   generation_ = 0;
-  Save(saved_);
+  saved_.set_format(kFormat);
+  SaveDurably(disk_, kFile, saved_.SerializeAsString());
 }
 
 void SharersFile::Save(pb::Sharers sharers) try {

@@ -11,6 +11,7 @@ namespace ripplemap {
 class SharersFile {
  public:
   // `disk` must outlive it. A disk that no store has used is marked as being refilled, so make this first.
+  // Throws Error if it can't be marked.
   explicit SharersFile(Disk& disk);
 
   // These two are for one thread. A failure is left for the next call to mend.

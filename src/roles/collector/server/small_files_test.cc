@@ -10,6 +10,7 @@
 #include "roles/collector/server/watermark_file.h"
 #include "roles/collector/store/batch_store.h"
 #include "roles/collector/testing/memory_disk.h"
+#include "roles/collector/testing/test_site.h"
 
 namespace ripplemap {
 namespace {

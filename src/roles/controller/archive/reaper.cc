@@ -21,7 +21,7 @@ std::optional<pb::Release> ReadOwn(LocalReplica& replica, const std::string& id)
 size_t Reaper::Step(const pb::Head& head) {
   if (head.horizon().expired() != listed_from_) ListExpired(head.horizon());
   if (!batch_.empty()) return clock_.Steady() >= batch_due_ ? DeleteBatch(head) : 0;
-  absl::flat_hash_set<std::string> blobs;
+  absl::flat_hash_set<std::string> blobs(left_over_.begin(), left_over_.end());
   size_t left = releases_.size();
   while (left > 0 && blobs.size() < kBlobsAtOnce) {
     if (const auto release = ReadOwn(replica_, releases_[--left])) {
@@ -66,6 +66,10 @@ size_t Reaper::DeleteBatch(const pb::Head& head) {
   spare(FilesOf(newest.map()));
   size_t deleted = 0;
   for (const std::string& id : batch_) deleted += replica_.EndUnused(id, unused.contains(id)) ? 1 : 0;
+  left_over_.clear();
+  for (const std::string& id : batch_) {
+    if (unused.contains(id) && replica_.Has(id)) left_over_.push_back(id);
+  }
   batch_.clear();
   return deleted;
 }

@@ -30,8 +30,9 @@ class Reaper {
   History& history_;
   const Clock& clock_;
   std::string listed_from_;
-  std::vector<std::string> releases_;  // expired ones, newest first
-  std::vector<std::string> batch_;     // in the order of deleting
+  std::vector<std::string> releases_;   // expired ones, newest first
+  std::vector<std::string> batch_;      // in the order of deleting
+  std::vector<std::string> left_over_;  // of the last batch, for the next
   Micros batch_due_ = 0;
 };
 

@@ -207,6 +207,23 @@ void Doorkeeper::NoteKey(const pb::Catalog::Host& host, const Holder& caller,
   LogWarning("can't record an agent's key yet", {{"host", caller.identity.name}, {"cause", error.what()}});
 }
 
+// A pod's certificate looks the same, and its node must not become a plain host.
+void Doorkeeper::Readmit(const Holder& caller, std::string_view certificate, const std::string& site) try {
+  if (authorities_.empty() || hooks_.review || revoked_.Covers(caller) ||
+      ValidityOf(certificate).lifetime() != JoinedLifetime(config_) ||
+      !authority().HasSigned(std::string(certificate)))
+    return;
+  pb::Invitation invitation;
+  invitation.set_site(ConfigFor({caller.identity.name, site}).site());
+  invitation.set_made_us(revoked_.Latest() + 1);
+  Claim claim{.apply = [&](pb::Catalog& catalog, RevocationList& /*displaced*/) {
+    keys().Admit(invitation, caller, KeyDigest(certificate), catalog);
+  }};
+  Enter(claim);
+} catch (const Error& error) {
+  LogWarning("can't list a joined host again", {{"host", caller.identity.name}, {"cause", error.what()}});
+}
+
 void Doorkeeper::Save(const RevocationList& revocations) {
   if (revocations.empty()) return;
   hooks_.save(revocations);

@@ -47,6 +47,9 @@ class Doorkeeper {
   pb::JoinReply Join(const pb::JoinRequest& request);
   // Records the key with which the agent of `host` has called, if the catalog should have it and doesn't.
   void NoteKey(const pb::Catalog::Host& host, const Holder& caller, std::string_view certificate);
+  // Lists a host that the catalog lacks, if its certificate shows that it has joined. That is so after a
+  // restore from an earlier backup.
+  void Readmit(const Holder& caller, std::string_view certificate, const std::string& site);
   // The authority that has signed it, if it is a good one of the caller's or the authority's own. Or else
   // null.
   const Authority* SignerOfOwn(const Identity& caller, const std::string& certificate) const;

@@ -389,5 +389,22 @@ TEST_P(Procedures, LeaveEachHostInServiceAndAloneWithItsName) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Procedures, testing::Range(1, 9));
 
+TEST_F(Door, AHostThatJoinedAfterTheBackupIsListedAgain) {
+  const std::vector<std::string> certificates = {Join(Invite(), "late"), Join(Invite(), "stolen"),
+                                                 Issue("never-joined", 1)};
+  Revoke("stolen");
+  const std::string joined = catalog_.hosts(0).DebugString();
+  catalog_.Clear();
+  Doorkeeper restored(config_, {authority_}, revoked_, {.amend = [&](const auto& edit) { edit(catalog_); }});
+  for (const std::string& certificate : certificates) {
+    const Holder holder = HolderOf(certificate).value_or(Holder());
+    for (const char* site : {"nowhere", "east"}) restored.Readmit(holder, certificate, site);
+  }
+  const std::string pod = JoinAsNode("node");
+  door_->Readmit(HolderOf(pod).value_or(Holder()), pod, "east");
+  ASSERT_EQ(catalog_.hosts_size(), 1);
+  EXPECT_EQ(catalog_.hosts(0).DebugString(), joined);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

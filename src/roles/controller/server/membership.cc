@@ -216,6 +216,8 @@ pb::CheckInReply Membership::CheckIn(const Holder& caller, std::string_view cert
   const HostId host =
       caller.identity.role == Role::kAgent ? current->FindHost(caller.identity.name) : kNoHost;
   if (host != kNoHost) doorkeeper_.NoteKey(current->host(host), caller, certificate);
+  if (host == kNoHost && caller.identity.role == Role::kAgent)
+    doorkeeper_.Readmit(caller, certificate, request.site());
   reply.set_bulletin_digest(digest_);
   if (request.bulletin() != reply.bulletin_digest()) {
     pb::Bulletin& bulletin = *reply.mutable_bulletin();

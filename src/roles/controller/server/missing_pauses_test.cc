@@ -43,6 +43,26 @@ TEST_F(Controllers, WithoutEtcdAPauseFromBeforeAResumeIsStillRefused) {
   EXPECT_TRUE(controller.ChangeSettingsOn({.revision = after}, Pause()).policy().paused());
 }
 
+TEST(OldDisk, ThatHasForgottenItsPromiseBacksNoTwoLeaders) {
+  const FakeMachines machines;
+  Archive archive(machines.members, nullptr, [](const std::function<void()>& call) { call(); });
+  pb::ReplicaRecord first;
+  first.mutable_newest()->set_term(1);
+  archive.Write({}, first);
+  EXPECT_TRUE(archive.BackOneTerm(archive.Consult(1)));
+  const auto old = machines[1].disk.files();
+  machines[0].down = true;
+  archive.Promise(2);
+  machines[1].disk.SetFiles(old);
+  for (const size_t i : {1, 2}) machines[i].Restart();
+  EXPECT_TRUE(archive.BackOneTerm(archive.Consult(2)));
+  machines[0].down = false;
+  machines[2].down = true;
+  const Standings standings = archive.Consult(1);
+  EXPECT_EQ(standings[1].value_or(pb::Standing()).term(), 1);
+  EXPECT_FALSE(archive.BackOneTerm(standings));
+}
+
 class OneOldAndOneAway : public Controllers, public testing::WithParamInterface<bool> {};
 
 TEST_P(OneOldAndOneAway, APauseThatOnlyThoseTwoHadHolds) {

@@ -203,8 +203,7 @@ void ControllerModel::Lead(const std::shared_ptr<Term>& term) {
     if (snapshot.leader_token != term->claim.token) throw Error("deposed");
     CheckNotBehind(snapshot, known);
     if (!standings || !MayAct(number, *standings, known.pauses, snapshot, registry_)) return;
-    const bool heeds_rivals = world_.bug != Bug::kLeaseOnlyInEtcd && world_.bug != Bug::kPromisesAloneFence;
-    if (heeds_rivals && !archive_.BackOneTerm(*standings)) return;
+    if (world_.bug != Bug::kLeaseOnlyInEtcd && !archive_.BackOneTerm(*standings)) return;
   } catch (const Error&) {
     return StepDown(term);
   }

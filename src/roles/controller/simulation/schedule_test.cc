@@ -52,7 +52,6 @@ TEST(PutBack, SettingsReadFromEtcdAloneShowARevisionTwice) {
   ExpectFound(Bug::kSettingsReadFromEtcdAlone, "shown for two changes");
 }
 TEST(PutBack, ALeaseInEtcdAloneLetsTwoLead) { ExpectFound(Bug::kLeaseOnlyInEtcd, "two leaders"); }
-TEST(PutBack, AForgottenPromiseLetsTwoLead) { ExpectFound(Bug::kPromisesAloneFence, "two leaders"); }
 
 TEST(PutBack, AnEtcdThatIsNotFoundedAnewStaysDown) {
   ExpectFound(Bug::kEtcdIsFoundedOnlyOnce, "did not recover");

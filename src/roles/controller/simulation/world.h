@@ -21,7 +21,6 @@ enum class Bug {
   kEtcdIsFoundedOnlyOnce,
   kEmptyEtcdNeedsEveryController,
   kSettingsReadFromEtcdAlone,
-  kPromisesAloneFence,
 };
 
 class World {

@@ -1,6 +1,7 @@
 #include "roles/controller/testing/fakes.h"
 
 #include <algorithm>
+#include "plumbing/base/durable_file.h"
 
 namespace ripplemap::controller {
 
