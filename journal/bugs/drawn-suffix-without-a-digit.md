@@ -1,17 +1,17 @@
-# One generated name in five becomes a service of its own
+# One generated name in five became a service of its own
 
-State: open
+State: fixed
 
 **Found by** a review of the code (a model), by reading.
 
-**How it showed.** Pods of a custom object with a generated name, such as `etl-xkqzt`, get a service for that run.
+**How it showed.** Pods of a custom object with a generated name, such as `etl-xkqzt`, got a service for that run.
 
-**Cause.** Only the object says whether its name was generated, and the watch can't read it.
+**Cause.** Only the object has its `generateName`, and the watch can't read it. A pod's `ownerReferences` has just the whole name.
 
-**Fix.** None. Such pods are now only watched, so none is held by mistake.
+**Fix.** A custom owner whose pods have the `restartPolicy` `Never` or `OnFailure` is a run. It loses five final letters of Kubernetes's alphabet, unless a container's name or image has them.
 
-**Rejected.** Cutting any five consonants merges names such as `blog-httpd` and `blog-pgsql`.
+**Rejected.** Cutting any five consonants merges `blog-httpd` and `blog-pgsql`. Reading the owner needs a right to every kind of object, Secrets included.
 
-**Cost.** None.
+**Cost.** Two such objects whose names differ only in a last word of five consonants, which none of their images has, become one service. A generated name whose pods never end still stays whole.
 
-**Test.** Expected to fail: `LastingName.KnownIssueADrawnSuffixWithNoDigitStays`.
+**Test.** `MakerOf.ACustomObjectsRunLosesItsDrawnSuffixAndAnyOtherKeepsItsLastWord`. It failed before the fix.

@@ -1,17 +1,17 @@
-# Calls to a silent host keep their adopted service's name
+# Calls to a silent host kept their adopted service's name
 
-State: open
+State: fixed
 
 **Found by** a review of the code (a model), by reading.
 
-**How it showed.** If another program takes a port while the host's agent is down, its callers' records name the earlier service, with no mark, for up to ten minutes.
+**How it showed.** If another program took a port while the host's agent was down, its callers' records named the earlier service, with no mark, for up to ten minutes.
 
-**Cause.** The agents' source vouches for all hosts together. A host's own doubt only stops holds.
+**Cause.** The agents' source vouches for all hosts together. A host's own doubt only stopped holds.
 
-**Fix.** Partial. An instance that is gone when its agent returns, or that outlasts the ten minutes, now ends at its last sighting, so later queries give that time no name. What the detectors concluded meanwhile stays.
+**Fix.** A host's doubt now says since when its source has not heard from it. From then on, calls to its instances have the doubt `NAME`, queries mark them `unvouched`, and a channel that leads only there is not tested. An instance that is gone when the agent returns ends at its last sighting. The same goes for a node whose kubelet is silent.
 
-**Rejected.** These two were weighed and not run. Ending the instances after 45 s would take the name from a dead machine's services just when their callers fail. Doubting the whole service would let one silent host stop the tests of all its instances. It needs gaps for each host, which the rates must then allow for.
+**Rejected.** Ending the instances after 45 s would take the name from a dead machine's services just when their callers fail. Doubting the whole service would let one silent host stop the tests of all its instances. We expected to need gaps for each host, but the leases' own ends cover the past.
 
-**Cost.** Queries no longer name the first ten minutes of a longer silence.
+**Cost.** The silence is noticed after 45 s, and what detectors concluded in those stays. `health` counts such calls as unsure.
 
-**Test.** `Unheard.AProgramThatWasReplacedEndsAtItsLastSighting`. Expected to fail: `Unheard.KnownIssueCallsKeepTheirNameMeanwhile`.
+**Test.** `Unheard.ItsNameIsInDoubtMeanwhileFromItsLastSightingOn` and `Pods.ACallIsInDoubtOnceItsCalleesHostIsUnheard`. They failed before the fix.

@@ -30,3 +30,5 @@ So the plan now says which addresses were only found, and just those give way. T
 
 **Still open.** Addresses that don't fit in the head, or are newer than it, are still forgotten by such a restart. A new address is spared only after a few seconds. A host without an agent reports none, and one with over 256 not all. Until it is told, no other host can tell such a call from an outsider's (`KnownIssue.AnExemptHostsUnreportedAddressIsHeldElsewhere`).
 Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.
+
+**Over 256 addresses.** Such a host reported none of its own. It now reports as many as a plan can list, and with more no request is held anywhere. `AgentProcessTest.AnExemptHostReportsItsAddresses` failed before that.

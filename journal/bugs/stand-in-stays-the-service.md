@@ -1,8 +1,6 @@
 # A stand-in stayed the service after its address had left
 
-State: open
-
-**What is open.** Calls to a stand-in container's own address count as the service's, even after the shared address has left it. Expected to fail: `KnownIssueOfRedirects.AStandInsOwnClientsAreNotTheServicesOnceItsAddressHasLeft`. The notes below are from when this counted as a stated limit.
+State: fixed
 
 **Found by** an independent tester of the clients (a model).
 
@@ -32,3 +30,5 @@ And once the name has lapsed, a neighbour that is listed by the same `command` h
 **Since then.** A redirect makes only a suspect, so a stand-in is never the service, and no name lapses. Requests to a stand-in container's own address are still recorded under the shared one. See [An address is no identity](../an-address-is-no-identity.md).
 
 **Since [asking or doubting](../ask-or-doubt.md).** Nothing tells a stand-in container from the service's own, so docs/owners.md states the assumption, and `RedirectTest.SoIsAContainerBehindASharedAddress` demands it.
+
+**The last part.** A shared address now names a container's socket only within 15 s of a call through it. The cost is that a true container's direct clients are listed under its own address while the shared one is idle. `RedirectTest.AStandInsOwnClientsAreNotTheServicesOnceItsAddressHasLeft` failed before that.

@@ -23,3 +23,5 @@ so `--strict` cut the client, and said so. The default rules admitted it. The te
 **Tests.** `SecondPort.*`. Expected to fail: `Resolve.KnownIssueAContainerWithNoKnownPublishedPortGetsAnUndialedOnesCalls`.
 
 **Since then.** Any service's container is now in doubt in that case, so the false claim is gone (`Resolve.ANamedContainerIsInDoubtWhileItMayServeAPublishedPortThatNobodyDials`). The cost remains only beside a listed service that has sent nothing since the agent began. See [An address is no identity](../an-address-is-no-identity.md).
+
+**The rate.** Calls with no owner make an edge's rate unknown, and no longer low (`Rates.AreUnknownAndNotLowWhileSomeCallsHaveNoOwner`, which needed no change). The unknown owner itself can't be mended from the records: the expected failure and `SecondPort.MayBeAnotherServicesSoTheOwnerIsUnknown` differ only in the number of an unlisted port.

@@ -1,13 +1,15 @@
-# Unrelated programs with one name become one service
+# Unrelated programs with one name became one service
 
-State: open
+State: fixed
 
 **Found by** a review of the manual's limits (a model), by reading.
 
-**How it showed.** Two joined hosts each have an `app.service`, with different commands and ports. They are adopted as one service, which gets the edges of both.
+**How it showed.** Two joined hosts each had an `app.service`, with different commands and ports. They were adopted as one service, which got the edges of both. So were a Deployment and a CronJob of one name.
 
-**Cause.** The name is the only identity that lasts across hosts. A Deployment and a CronJob with one name merge likewise, which has no such test.
+**Cause.** The name was the only identity across hosts and kinds.
 
-**Fix.** None yet.
+**Fix.** A server whose command is none of its namesakes', versions aside, is named `NAME-COMMAND`. If one runs an interpreter, their ports must differ too. Its footprint keeps either name, so a later change renames nothing, and neither does the upgrade. A Job or a CronJob beside a server of its name has its kind after its own.
 
-**Test.** Expected to fail: `Adopting.KnownIssueUnrelatedProgramsWhoseUnitsShareANameAreOneService`.
+**Cost.** Two programs with one unit and one command, or Jobs that differ only in a final number, look exactly like one service's instances or runs, and still merge. So do callers with no port, whose command varies.
+
+**Test.** `OneUnitName.UnrelatedProgramsAreTwoServicesForGood` and `EstateTest.ACronJobIsApartFromADeploymentOfItsNameWhicheverCameFirst`. They failed before the fix.

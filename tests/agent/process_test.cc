@@ -228,6 +228,8 @@ TEST(AgentProcessTest, AnExemptHostReportsItsAddresses) {
   rig.Await("the new address",
             [&] { return std::ranges::count(reported(), Address::Parse("10.9.0.99")) == 1; });
   EXPECT_TRUE(std::ranges::none_of(reported(), &Address::IsLoopback));
+  ShellIn(kServer, "for i in $(seq 300); do echo address add fd77::$i dev wire nodad; done | ip -batch -");
+  rig.Await("all of many addresses", [&] { return reported().size() > 300; });
 }
 
 TEST(AgentProcessTest, AnExemptHostReportsTheAddressesFromWhichItsContainersCall) {

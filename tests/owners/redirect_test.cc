@@ -201,7 +201,7 @@ TEST_F(KnownIssueOfRedirects, ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsP
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(CallerHasSharedAddress()), "CallerHasSharedAddress");
 }
 
-TEST_F(KnownIssueOfRedirects, AStandInsOwnClientsAreNotTheServicesOnceItsAddressHasLeft) {
+TEST_F(RedirectTest, AStandInsOwnClientsAreNotTheServicesOnceItsAddressHasLeft) {
   ListSharedAddress();
   AddContainer("box", "172.17.0.2");
   Start("box", "echo 80");
@@ -214,9 +214,8 @@ TEST_F(KnownIssueOfRedirects, AStandInsOwnClientsAreNotTheServicesOnceItsAddress
   WatchFor(kDrainTime + kSecond);
   events_.clear();
   Call("172.17.0.2");
-  const auto requests = Requests(kSideInbound);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(requests, testing::Not(testing::Contains("10.9.0.1 to 10.96.0.10:80"))),
-                          "requests");
+  EXPECT_THAT(Requests(kSideInbound), testing::Not(testing::Contains("10.9.0.1 to 10.96.0.10:80")));
+  EXPECT_THAT(Requests(kSideInbound), testing::Contains("10.9.0.1 to 172.17.0.2:80"));
 }
 
 }  // namespace

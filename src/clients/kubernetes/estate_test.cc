@@ -1,7 +1,6 @@
 #include "clients/kubernetes/estate.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "clients/kubernetes/testing/samples.h"
 
@@ -430,8 +429,44 @@ TEST(EndOf, AnEvictedPodIsWhenItsSandboxWent) {
   EXPECT_EQ(EndOf(JsonParser().Parse(pod.dump()), kDay), 601 * kSecond);
 }
 
-TEST(LastingName, KnownIssueADrawnSuffixWithNoDigitStays) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(LastingName({"Workflow", "etl-xkqzt"}), "etl"), "xkqzt");
+TEST(MakerOf, ACustomObjectsRunLosesItsDrawnSuffixAndAnyOtherKeepsItsLastWord) {
+  const auto name = [](const char* owner, const char* restart_policy, const char* image) {
+    Object pod = MadeBy(SamplePod("step"), "Workflow", owner);
+    pod["metadata"]["ownerReferences"][0]["apiVersion"] = "argoproj.io/v1alpha1";
+    pod["spec"]["restartPolicy"] = restart_policy;
+    pod["spec"]["containers"][0]["image"] = image;
+    return LastingName(MakerOf(JsonParser().Parse(pod.dump()), "Pod"));
+  };
+  EXPECT_EQ(name("etl-xkqzt", "Never", "python:3"), "etl");
+  EXPECT_EQ(name("blog-httpd", "Always", "apache:2"), "blog-httpd");
+  EXPECT_EQ(name("backup-pgsql", "OnFailure", "tools/pgsql:15"), "backup-pgsql");
+  EXPECT_EQ(name("etl-daily", "Never", "python:3"), "etl-daily");
+}
+
+TEST_F(EstateTest, ACronJobIsApartFromADeploymentOfItsNameWhicheverCameFirst) {
+  Object cron = Named("orders");
+  cron["metadata"]["uid"] = "cron";
+  for (const bool cron_first : {true, false}) {
+    estate_.emplace(Cluster());
+    if (!cron_first) Put("Deployment", SampleDeployment("orders"));
+    Put("CronJob", cron);
+    Put("Job", MadeBy(Named("orders-1"), "CronJob", "orders"));
+    Put("Deployment", SampleDeployment("orders"));
+    Put("Pod", MadeBy(SamplePod("run"), "Job", "orders-1"));
+    Put("Pod", PodOf("orders", "server"));
+    Take(0);
+    ASSERT_THAT(workloads_, ElementsAre(Key("shop/orders"), Key("shop/orders.cronjob")));
+    EXPECT_EQ(instances_["run"].workload(), "shop/orders.cronjob");
+    EXPECT_EQ(workloads_["shop/orders"].kubernetes().kind(), "Deployment");
+    EXPECT_THAT(workloads_["shop/orders"].kubernetes().selector(), ElementsAre(Pair("app", "orders")));
+    EXPECT_THAT(workloads_["shop/orders.cronjob"].origins(), ElementsAre("shop/orders"));
+  }
+  Remove("Deployment", "orders");
+  Remove("Job", "orders-1");
+  for (const char* pod : {"run", "server"}) Remove("Pod", pod);
+  Take(0);
+  ASSERT_THAT(workloads_, ElementsAre(Key("shop/orders")));
+  EXPECT_EQ(workloads_["shop/orders"].kubernetes().kind(), "CronJob");
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "engine/mapper/shards.h"
 #include "engine/mapper/test_estate.h"
 #include "engine/stats/recompute.h"
@@ -34,6 +32,10 @@ class Identifying : public EstateTest {
       next.mutable_services(one)->set_port(next.services(other).port());
       next.mutable_services(other)->set_port(port);
     });
+  }
+  pb::Doubt DoubtOfOnlyCall() const {
+    EXPECT_EQ(map_.unexplained_size(), 1);
+    return map_.unexplained().at(0).doubt();
   }
   bool IsFresh() const {
     return Edges() == std::vector<std::string>{"front calls store", "front reaches store"};
@@ -154,16 +156,57 @@ TEST_F(Identifying, AServiceThatGrowsOrShrinksIsNotCorrected) {
   EXPECT_TRUE(IsFresh());
 }
 
-TEST_F(Identifying, KnownIssueCallsToAStrangerAreListedUnderTheCatalogsName) {
-  Tell(kData, pb::IdentityDoubt::STRANGER, kStore);
-  const auto calls = std::exchange(flows_[kApp], {});
-  Pass(kMinute);
-  flows_[kApp] = calls;
+TEST_F(Identifying, CallsAreInDoubtWhileAStrangerAnswersThem) {
   Pass(5 * kMinute);
-  ASSERT_THAT(WhyUntested("store"), HasSubstr("another workload, billing"));
-  ASSERT_EQ(map_.unexplained_size(), 1);
-  const pb::Unexplained& seen = map_.unexplained(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(seen.to() != "store" || seen.doubt() != pb::Doubt()), "store");
+  Tell(kData, pb::IdentityDoubt::STRANGER, kStore);
+  Pass(2 * kMinute);
+  EXPECT_EQ(DoubtOfOnlyCall(), pb::NAME);
+  doubts_.clear();
+  Pass(2 * kMinute);
+  EXPECT_EQ(DoubtOfOnlyCall(), pb::CONFIRMED);
+}
+
+TEST_F(Identifying, AStrangersOwnClientStaysInDoubtThoughItsReportCameFirst) {
+  Tell(kData, pb::IdentityDoubt::STRANGER, kStore);
+  Pass(5 * kMinute);
+  doubts_.clear();
+  flows_[kApp].clear();
+  mapper_->Restore(mapper_->Save());
+  Pass(kHour);
+  EXPECT_EQ(DoubtOfOnlyCall(), pb::NAME);
+}
+
+TEST_F(Identifying, AKnownClientStaysConfirmedWhileTheServiceHasAnotherInstance) {
+  Change([](pb::Catalog& next) { next.mutable_services(kStore)->add_hosts("edge"); });
+  mapper_->SetCatalog(catalog_);
+  Pass(5 * kMinute);
+  Tell(kData, pb::IdentityDoubt::STRANGER, kStore);
+  Pass(5 * kMinute);
+  EXPECT_EQ(DoubtOfOnlyCall(), pb::CONFIRMED);
+}
+
+TEST_F(Identifying, AServiceThatGetsARetiredOnesIdGetsNothingElseOfIt) {
+  Prove();
+  const auto calls = std::exchange(flows_[kApp], {});
+  Change([](pb::Catalog& next) { next.mutable_services(kStore)->set_retired(true); });
+  mapper_->SetCatalog(catalog_);
+  Pass(2 * kDay);
+  ASSERT_FALSE(map_.removed().empty());
+  const std::string saved = mapper_->Save();
+  Change([](pb::Catalog& next) {
+    next.mutable_services(kStore)->set_retired(false);
+    next.mutable_services(kStore)->set_name("cache");
+  });
+  mapper_->SetCatalog(catalog_);
+  Pass(kMinute);
+  EXPECT_THAT(map_.removed(), IsEmpty());
+  EXPECT_NO_THROW(mapper_->SaveChanges());
+  mapper_->Restore(saved);
+  flows_[kApp] = calls;
+  Pass(kMinute);
+  EXPECT_THAT(map_.removed(), IsEmpty());
+  Prove();
+  EXPECT_THAT(Edges(), ElementsAre("front calls cache", "front reaches cache"));
 }
 
 }  // namespace

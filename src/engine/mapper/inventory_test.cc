@@ -172,6 +172,18 @@ TEST_F(Rates, OfACallThatHasStoppedAreGone) {
   EXPECT_EQ(map_.edges(0).calls_per_request(), 0);
 }
 
+// As when a port for metrics is called in some of the spans.
+TEST_F(Rates, AreUnknownAndNotLowWhileSomeCallsHaveNoOwner) {
+  flows_[kApp][0].set_requests(366);
+  flows_[kApp].push_back(CallsBy({}, kStore, 234));
+  Pass(5 * kMinute);
+  EXPECT_EQ(map_.edges(0).calls_per_request(), 0);
+  flows_[kApp][0].set_requests(600);
+  flows_[kApp].pop_back();
+  Pass(kHour);
+  EXPECT_EQ(map_.edges(0).calls_per_request(), 1);
+}
+
 TEST_F(Rates, AreUnknownWhileAnInstanceGoesUncounted) {
   edited_.mutable_services(kFront)->add_hosts("edge");
   flows_[kEdge] = flows_[kApp];

@@ -66,5 +66,16 @@ TEST_F(NodeTraffic, ANodePortsClientsStayListedBesideThatNodesPods) {
     EXPECT_TRUE(!entry.expected() || entry.candidates().empty());
 }
 
+TEST_F(NodeTraffic, AnOverlaysAddressIsTheNodesWhoseAgentSawItCallFromThere) {
+  flows_[kN1] = {At("", 9090, CallsOf("curl", kBilling))};
+  flows_[kN2] = {At("", 9090, VisitTo(kBilling, "10.8.1.1")), At("", 9090, VisitTo(kBilling, "11.0.0.2"))};
+  pb::HostReport report = ReportOf(kN1);
+  pb::HostSummary::Source& source = *report.mutable_summary()->add_sources();
+  source.set_service(kBilling);
+  source.set_address(BytesOf("10.8.1.1"));
+  mapper_->Absorb(report);
+  EXPECT_THAT(Entries(), UnorderedElementsAre("n1 > billing", "11.0.0.2 > billing"));
+}
+
 }  // namespace
 }  // namespace ripplemap

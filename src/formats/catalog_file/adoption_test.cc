@@ -37,7 +37,15 @@ TEST(AdoptionRules, OneThatCouldFitMoreThanItMeansIsRefused) {
   EXPECT_THAT(reading("{unit: '', port: 80, holds: allow}"), FailsWith("unit: is empty"));
   EXPECT_THAT(reading("{units: a, port: 80}"), FailsWith("unknown field"));
   EXPECT_THAT(reading("{port: 80, holds: no}"), FailsWith("not watch, allow or exempt"));
+  EXPECT_THAT(reading("{port: '10.0.0.1:53/udp', name: dns}"), FailsWith("can't choose by address"));
+  EXPECT_THAT(reading("{host: a, port: '10.0.0.1:53', holds: allow}"), FailsWith("can't choose by address"));
+  EXPECT_NO_THROW(reading("{port: '10.0.0.1:53', holds: exempt}")());
   EXPECT_THAT(reading("{cmdb: export.csv}"), FailsWith("only a file can name another"));
+}
+
+TEST(AdoptionRules, LabelsInBracesMayBeWrittenAsInAList) {
+  const pb::Catalog read = ParseCatalog("adopt: [{unit: a, labels: {zone=pci, team:pay, 'a:b': c}}]", CatalogFormat::kYaml);
+  EXPECT_THAT(read.adopt(0).labels(), testing::UnorderedElementsAre(testing::Pair("zone", "pci"), testing::Pair("team", "pay"), testing::Pair("a:b", "c")));
 }
 
 TEST(CmdbExport, ReadsTheSameAsASpreadsheetSavesIt) {

@@ -17,7 +17,8 @@ enum : ServiceId { kWeb, kOrders, kBilling, kJob };
 const Address kReused = Address::Parse("10.244.2.5").value();
 
 // One channel to the reused address for each owner.
-HostSpan Resolved(HostId host, int second, const std::vector<OwnerRecord>& owners) {
+HostSpan Resolved(HostId host, int second, const std::vector<OwnerRecord>& owners,
+ const pb::Catalog& data = PodCatalog()) {
   Batch batch{.header = {.sensor = Sensor::kOwners},
               .owners = DecodeOwners(EncodeOwners(owners), owners.size())};
   for (uint32_t owner = 1; owner <= owners.size(); ++owner) {
@@ -29,7 +30,7 @@ HostSpan Resolved(HostId host, int second, const std::vector<OwnerRecord>& owner
                               .request_count = 1,
                               .requests = {Message()}});
   }
-  const Catalog catalog = Catalog(PodCatalog()).During(second * kSecond, second * kSecond + kSpanLength);
+  const Catalog catalog = Catalog(data).During(second * kSecond, second * kSecond + kSpanLength);
   return ResolveHostSpan(catalog, host, SpanOf(second * kSecond), {&batch, 1});
 }
 
@@ -168,6 +169,18 @@ TEST(Pods, OneWithAnotherUidIsAStrangerAtALeasedAddress) {
 TEST(Pods, ACallIsInDoubtOnceItsCalleesSourceIs) {
   EXPECT_EQ(Resolved(kN1, 1995, {{.pod = "w1"}}).channels.at(0).uses.at(0).doubt, Doubt::kConfirmed);
   EXPECT_EQ(Resolved(kN1, 2000, {{.pod = "w1"}}).channels.at(0).uses.at(0).doubt, Doubt::kName);
+}
+
+TEST(Pods, ACallIsInDoubtOnceItsCalleesHostIsUnheard) {
+  for (const HostId unheard : {kN1, kN2}) {
+    pb::Catalog data = PodCatalog();
+    pb::SourceHost& node = *data.mutable_leases()->mutable_hosts(static_cast<int>(unheard));
+    node.set_doubt("it is silent");
+    node.set_doubted_since_us(600 * kSecond);
+    EXPECT_EQ(Resolved(kN1, 595, {{.pod = "w1"}}, data).channels.at(0).uses.at(0).doubt, Doubt::kConfirmed);
+    EXPECT_EQ(Resolved(kN1, 600, {{.pod = "w1"}}, data).channels.at(0).uses.at(0).doubt,
+              unheard == kN2 ? Doubt::kName : Doubt::kConfirmed);
+  }
 }
 
 }  // namespace

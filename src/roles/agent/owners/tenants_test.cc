@@ -99,6 +99,22 @@ TEST_F(TenantsTest, ADamagedFileIsLearnedAnew) {
   EXPECT_TRUE(IsStranger("billing"));
 }
 
+TEST_F(TenantsTest, AnInterpreterWhoseScriptIsUnreadPassesOnlyIfItIsStartedAsBefore) {
+  uint64_t starts = 0;
+  const auto passes = [&](uint64_t folder, uint64_t arguments) {
+    const OwnerRecord owner = {.command = "java", .listeners = {{.port = 80}}};
+    const Workload workload = {.program = "java?", .launch = {"", folder, arguments, ++starts}};
+    return !tenants_->Judge({owner, workload, true, true}, now_).at(0).stranger;
+  };
+  EXPECT_TRUE(passes(1, 1));
+  EXPECT_TRUE(passes(1, 1));
+  EXPECT_FALSE(passes(2, 1));
+  EXPECT_FALSE(passes(1, 2));
+  instance_.mutable_program()->set_command("java");
+  Apply();
+  EXPECT_TRUE(passes(1, 2));
+}
+
 // Services 0 and 1 are on ports 80 and 81, and both run `node server.js`.
 class Namesakes : public TenantsTest {
  protected:

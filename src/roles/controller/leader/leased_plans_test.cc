@@ -99,5 +99,32 @@ TEST_F(LeasedPlans, WhileAnExemptPodHasNoAddressPlansTellWhichPodsItIsNot) {
   EXPECT_EQ(plan_after(pod + R"(addresses: "10.244.1.9" })").untold_since_us(), 0);
 }
 
+std::vector<Address> SparedWith(const std::string& leases, const pb::Policy& policy = {}) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->MergeFrom(FromText<pb::Leases>(leases));
+  const Catalog catalog(data);
+  pb::HostPlan plan;
+  PlanLimits(catalog, policy, {}).Apply(plan);
+  return UnpackAddresses(plan.spared_clients());
+}
+
+TEST(SparedPods, IncludeThoseWhoseOwnerCannotBeReadUntilTheyHaveABudget) {
+  const std::string watched = R"(workloads { name: "billing" source: "k" kubernetes {} watched_only: true })";
+  EXPECT_THAT(SparedWith(watched), testing::Contains(Address::Parse("10.244.2.5")));
+  EXPECT_THAT(SparedWith(watched, FromText<pb::Policy>(R"(budget_ppm { key: "billing" value: 100 })")),
+              testing::IsEmpty());
+}
+
+TEST(SparedPods, IncludeAnAddressThatAStartingExemptPodMayHaveTakenAtOnce) {
+  const std::string leases = R"(workloads { name: "orders" source: "k" kubernetes {} budget_ppm: 0 }
+      instances { id: "w1" pod_uid: "w1" source: "k" workload: "web" host: "n1" addresses: "10.244.1.5"
+                  end_us: 1500000000 }
+      instances { id: "o2" pod_uid: "o2" source: "k" workload: "orders" host: "n1" start_us: 1500000000 )";
+  EXPECT_THAT(SparedWith(leases + "}"), testing::Contains(Address::Parse("10.244.1.5")));
+  EXPECT_THAT(SparedWith(leases + "}"), testing::Not(testing::Contains(Address::Parse("10.244.1.6"))));
+  EXPECT_THAT(SparedWith(leases + R"(addresses: "10.244.1.9" })"),
+              testing::Not(testing::Contains(Address::Parse("10.244.1.5"))));
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

@@ -315,12 +315,9 @@ class Overlapping : public Adopting {
   const std::string rest_ = Command("pay", 7000) + Command("pay", 8081) + Command("shop", 81);
 };
 
-TEST_F(Overlapping, TheExemptionFollowsOnceTheOldProcessStops) {
-  says_["a"] = "";  // its agent has restarted
-  Pass(kSecond);
-  says_["a"] = rest_;
-  Pass(kSecond);
-  EXPECT_EQ(Budget("pay-8081"), kFullBudgetPpm);
+TEST_F(Overlapping, TheNewProcessIsExemptAtOnceAndUntilItGetsABudget) {
+  EXPECT_EQ(Budget("pay-8081"), 0U);
+  FailOver();
   RunOnA(rest_);
   EXPECT_EQ(Budget("pay-8081"), 0U);
   EXPECT_EQ(Budget("pay-7000"), kFullBudgetPpm);
@@ -329,16 +326,56 @@ TEST_F(Overlapping, TheExemptionFollowsOnceTheOldProcessStops) {
   EXPECT_EQ(Budget("pay-8081"), kFullBudgetPpm);
 }
 
-TEST_F(Overlapping, ANewAgentThatSawItStopIsBelieved) {
-  says_["a"] = rest_;
-  Pass(kSecond);
-  EXPECT_EQ(Budget("pay-8081"), 0U);
+TEST_F(Adopting, AnExemptProgramsTwinIsHeldIfItCameWithItOrARuleAllowsItsPort) {
+  Apply(kAllow + R"(adopt { port: 6379 holds: EXEMPT } adopt { port: 6381 holds: ALLOW })");
+  RunOnA(Command("redis", 6379) + R"(newcomers { command: "redis" own_ports: 6380 })");
+  RunOnA(Command("redis", 6379) + Command("redis", 6380) + Command("redis", 6381) + Command("redis", 6382));
+  EXPECT_EQ(Budget("redis-6380"), kFullBudgetPpm);
+  EXPECT_EQ(Budget("redis-6381"), kFullBudgetPpm);
+  EXPECT_EQ(Budget("redis-6382"), 0U);
 }
 
-TEST_F(Overlapping, KnownIssueANewLeaderForgetsWhichCameFirst) {
+// The same, but each process has a unit of its own.
+class OverlappingUnits : public Adopting {
+ protected:
+  OverlappingUnits() {
+    Apply(kAllow);
+    RunOnA(Pay("other", 7000) + Pay("blue", 8080));
+    Choose("blue", 0);
+    RunOnA(rest_ + Pay("blue", 8080));
+  }
+  static std::string Pay(const std::string& unit, int port) {
+    std::string program = Unit(unit, port);
+    return program.insert(program.rfind('}'), R"(command: "pay")");
+  }
+  const std::string rest_ = Pay("other", 7000) + Pay("green", 8081) + Command("shop", 81);
+};
+
+TEST_F(OverlappingUnits, TheExemptionFollowsOnceTheOldProcessStops) {
+  says_["a"] = "";  // its agent has restarted
+  Pass(kSecond);
+  says_["a"] = rest_;
+  Pass(kSecond);
+  EXPECT_EQ(Budget("green"), kFullBudgetPpm);
+  RunOnA(rest_);
+  EXPECT_EQ(Budget("green"), 0U);
+  EXPECT_EQ(Budget("other"), kFullBudgetPpm);
+  EXPECT_EQ(Budget("shop-81"), kFullBudgetPpm);
+  Choose("green", kFullBudgetPpm);
+  EXPECT_EQ(Budget("green"), kFullBudgetPpm);
+}
+
+TEST_F(OverlappingUnits, ANewAgentThatSawItStopIsBelieved) {
+  says_["a"] = rest_;
+  Pass(kSecond);
+  EXPECT_EQ(Budget("green"), 0U);
+}
+
+TEST_F(OverlappingUnits, ANewLeaderKnowsWhichCameFirst) {
   FailOver();
   RunOnA(rest_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Budget("pay-8081"), 0U), "pay-8081");
+  EXPECT_EQ(Budget("green"), 0U);
+  EXPECT_EQ(Budget("other"), kFullBudgetPpm);
 }
 
 TEST_F(Adopting, AListedServiceKeepsItsExemptionOnAnUnlistedPort) {
@@ -365,15 +402,60 @@ TEST_F(Adopting, KnownIssueAnExemptionWithNoHostSparesNoProgramThatIsYetToBeSeen
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(SparesA()), "SparesA");
 }
 
-TEST_F(Adopting, KnownIssueUnrelatedProgramsWhoseUnitsShareANameAreOneService) {
-  const std::string app =
-      R"(programs { id: "app" name: "app" unit: "app.service" program { unit: "app.service" } )";
-  says_["b"] += app + R"(command: "payroll" ports { port: 9090 } })";
-  RunOnA(app + R"(command: "wiki" ports { port: 8080 } })");
-  const ServiceId wiki = catalog().FindService(0, {Address::FromV4(0x0a000001), 8080});
-  const ServiceId payroll = catalog().FindService(1, {Address::FromV4(0x0a000002), 9090});
-  ASSERT_TRUE(wiki != kNoService && payroll != kNoService);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(wiki, payroll), "payroll");
+TEST_F(Adopting, AnExemptionWithNoHostSparesAHostWhoseProgramsAreUnknown) {
+  const std::string survey = says_.extract("a").mapped();
+  Apply(kAllow);
+  EXPECT_FALSE(SparesA());
+  Apply(kAllow + R"(adopt { unit: "vault" holds: EXEMPT })");
+  EXPECT_TRUE(SparesA());
+  FailOver();
+  Pass(kSecond);
+  EXPECT_TRUE(SparesA());
+  EXPECT_FALSE(catalog().NodeOf(1)->spared());
+  says_["a"] = R"(addresses: "10.0.0.1")";  // a new agent has yet to find anything
+  Pass(10 * kSecond);
+  EXPECT_TRUE(SparesA());
+  says_["a"] = survey;
+  Pass(kMinute);
+  EXPECT_FALSE(SparesA());
+}
+
+// Both hosts have an app.service.
+class OneUnitName : public Adopting {
+ protected:
+  void Run(const std::string& host, const std::string& command, int port) {
+    std::string app = Unit("app", port);
+    app.insert(app.rfind('}'), fmt::format("command: {:?}", command));
+    says_[host] = fmt::format(R"(settled: true addresses: "10.0.0.{}" {})", host == "a" ? 1 : 2, app);
+    Pass(kMinute);
+  }
+};
+
+TEST_F(OneUnitName, UnrelatedProgramsAreTwoServicesForGood) {
+  Run("b", "wiki", 8080);
+  Run("a", "payroll", 9090);
+  for (int term = 0; term < 2; ++term) {
+    EXPECT_THAT(On(0), ElementsAre("app-payroll"));
+    EXPECT_THAT(On(1), ElementsAre("app"));
+    FailOver();
+    Run("a", "wages", 9090);
+  }
+}
+
+TEST_F(OneUnitName, OneProgramIsOneServiceInAnyVersionAndOnAnyPort) {
+  Run("a", "wiki-1.4", 8080);
+  Run("b", "wiki-v2", 9090);
+  EXPECT_THAT(On(1), ElementsAre("app"));
+  Run("b", "rewritten", 9091);
+  EXPECT_THAT(On(1), ElementsAre("app"));
+}
+
+TEST_F(OneUnitName, ARuleJoinsThemByNamingThem) {
+  Run("a", "wiki", 8080);
+  Run("b", "payroll", 8080);
+  EXPECT_THAT(On(1), ElementsAre("app-payroll"));
+  Apply(R"(adopt { unit: "app" name: "app" })");
+  EXPECT_THAT(On(1), ElementsAre("app"));
 }
 
 // One program on host a is exempted, and then all that can happen to it does, but for an order that lifts
@@ -459,7 +541,7 @@ class Unheard : public Adopting {
   bool IsVouchedAsDb(Micros ago) const {
     const Catalog then = catalog().During(now_ - ago, now_ - ago + kSecond);
     const ServiceId id = then.FindService(0, {Address::FromV4(0x0a000001), 5432});
-    return id == then.FindService("db") && then.WhyUnvouched(id).empty();
+    return id == then.FindService("db") && then.WhyUnvouched(id).empty() && !then.IsUnheardOn(id, 0);
   }
 };
 
@@ -475,8 +557,14 @@ TEST_F(Unheard, AProgramThatIsStillThereGoesOn) {
   EXPECT_TRUE(IsVouchedAsDb(4 * kMinute));
 }
 
-TEST_F(Unheard, KnownIssueCallsKeepTheirNameMeanwhile) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsVouchedAsDb(kMinute)), "IsVouchedAsDb");
+TEST_F(Unheard, ItsNameIsInDoubtMeanwhileFromItsLastSightingOn) {
+  for (int term = 0; term < 2; ++term) {
+    EXPECT_FALSE(IsVouchedAsDb(kMinute));
+    EXPECT_FALSE(IsVouchedAsDb(4 * kMinute + 50 * kSecond));
+    EXPECT_TRUE(IsVouchedAsDb(5 * kMinute + 10 * kSecond));
+    FailOver();
+    Pass(kSecond);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,17 @@
+# A program that took a listed port at once had its first requests held
+
+State: fixed
+
+**Found by** a review of the manual's limits (a model), by reading.
+
+**How it showed.** One program closes a listed port and another binds it within half a second. The second may be exempt, but its first requests were held under the first one's plan.
+
+**Cause.** The kernel held by port. The agent's process polls for the tenant's end, and learns of the stranger from its first answer.
+
+**Fix.** At a connection's first request, and at each datagram, the kernel looks up the socket that listens. If that has changed, nothing there earns or is held until 2 s after its first answer. A UDP server may never answer, so its doubt ends after 20 s at the latest.
+
+**Rejected.** The tracepoint for a socket's state would cost nothing for each connection, but it misses UDP, and a new container's network.
+
+**Cost.** One socket lookup for each new connection or request datagram of a planned instance, and 2 s without holds after a restart. Behind a redirect to another port the lookup finds no socket, so nothing changes there.
+
+**Test.** `NewListenersTest.NoRequestIsATrialUntilTheAgentCanHaveSeenWhoAnswers`. It failed before the fix.
