@@ -16,4 +16,4 @@ State: fixed
 
 **Cost.** A later, unrelated server with the same command takes the limit when the exempt one stops or goes unseen, until it gets a budget of its own. The new process can be held while both run and for about a minute more, and [a new leader forgets the note](new-leader-forgets-an-overlap.md).
 
-**Test.** `Overlapping.TheExemptionFollowsOnceTheOldProcessStops` and `Overlapping.ANewAgentThatSawItStopIsBelieved`.
+**Test.** `OverlappingUnits.TheExemptionFollowsOnceTheOldProcessStops` and `OverlappingUnits.ANewAgentThatSawItStopIsBelieved`.

@@ -15,7 +15,8 @@ class NewListenersTest : public testing::TestWithParam<int> {
     Descriptor client;
     VisitNode(kClient, [&] { client = Connect(TestNetwork::kServerV4, Rig::kPort, GetParam()); });
     const Descriptor server(CheckSystem(
-        GetParam() == SOCK_STREAM ? accept(listener_.get(), nullptr, nullptr) : dup(listener_.get()), "accept"));
+        GetParam() == SOCK_STREAM ? accept(listener_.get(), nullptr, nullptr) : dup(listener_.get()),
+        "accept"));
     std::array<char, 100> message{};
     sockaddr_storage from{};
     socklen_t length = sizeof from;
@@ -24,6 +25,7 @@ class NewListenersTest : public testing::TestWithParam<int> {
     CheckSystem(recvfrom(server.get(), message.data(), message.size(), MSG_WAITALL, sender, &length), "recv");
     CheckSystem(sendto(server.get(), message.data(), message.size(), 0, sender, length), "send");
     CheckSystem(recv(client.get(), message.data(), message.size(), MSG_WAITALL), "recv");
+    client = Descriptor();  // first, so that the server's port is free at once
   }
 
   TestNetwork network_;

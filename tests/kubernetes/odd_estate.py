@@ -30,7 +30,7 @@ CALLS = {
     ("emitter", "statsd"),
     ("emitter", "syslog"),
     ("payer", "inlet"),
-    ("beta", "config"),
+    ("beta.cronjob", "config"),
     ("stray", "logs"),
     ("loop", "loop"),
 }

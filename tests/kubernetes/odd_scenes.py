@@ -108,8 +108,10 @@ class OddScenes(unittest.TestCase):
         self.assertTrue(self.policies("portal").allow(NODE2, pod(app="portal"), 8080))
 
     def test_two_workloads_of_one_name_admit_no_stranger(self) -> None:
-        with self.assertRaisesRegex(ChildProcessError, "several workloads of one name"):
-            self.policies("config")
+        policies, config = self.policies("config"), pod(app="config")
+        self.assertTrue(policies.allow(pod(app="beta-cleanup", version="v1"), config, 8080))
+        for other in ("beta", "stranger"):
+            self.assertFalse(policies.allow(pod(app=other, version="v1"), config, 8080))
 
     def test_a_relabelled_pod_takes_no_label_from_its_workload(self) -> None:
         self.assertIn(named("stray"), self.trial.ripplemap("perimeter", "--label", "app=stray"))

@@ -77,6 +77,15 @@ class UpTest(unittest.TestCase):
         dry_run = "perimeter back --dry-run --map map.json --catalog catalog.csv"
         self.assertIn("no controller tells", self.run_command(*dry_run.split(), exit_code=1))
 
+    def test_outside_names_are_dropped_only_with_retire(self) -> None:
+        (self.folder / "catalog.csv").write_text(CATALOG)
+        named = "outside: [{name: bank, address: 192.0.2.1}]\n"
+        (self.folder / "named.yaml").write_text(self.run_command("catalog", "show", "catalog.csv") + named)
+        with self.up("--catalog", "named.yaml") as lines:
+            self.await_line(lines, "The cluster is up")
+            self.assertIn("under `outside`", self.run_command("catalog", "apply", "catalog.csv", exit_code=1))
+            self.run_command("catalog", "apply", "--retire", "catalog.csv")
+
     def test_a_cluster_that_has_lost_its_map_stays_up_to_be_mended(self) -> None:
         with self.up() as lines:
             self.await_line(lines, "The cluster is up")

@@ -78,7 +78,9 @@ class LineWriter {
     if (catalog != nullptr && catalog->leases()) {
       const ServiceId caller = catalog->FindLessee(ends.client, reporter_);
       if (caller != kNoService) line["src_service"] = catalog->service(caller).name();
-      if (!catalog->WhyUnvouched(parties.service).empty() || !catalog->WhyUnvouched(caller).empty())
+      if (!catalog->WhyUnvouched(parties.service).empty() || !catalog->WhyUnvouched(caller).empty() ||
+          catalog->IsUnheardOn(parties.service, parties.server) ||
+          catalog->IsUnheardOn(caller, parties.client))
         line["unvouched"] = true;
     }
     line["source"] = NameOf(header_.source, kSources);

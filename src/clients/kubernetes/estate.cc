@@ -16,6 +16,14 @@ namespace {
 constexpr std::array kSystemNamespaces = {"kube-*",       "openshift-*",    "calico-system",
                                           "istio-system", "metallb-system", "tigera-operator"};
 
+constexpr Micros kTimeToMissKubelet = kMinute;
+
+// Beside a server of its name, a Job or a CronJob has its kind at the end of its own.
+constexpr std::array kServerKinds = {"Deployment", "StatefulSet", "DaemonSet"};
+std::string SuffixOf(std::string_view kind) {
+  return kind == "Job" ? ".job" : kind == "CronJob" ? ".cronjob" : "";
+}
+
 std::string Key(std::string_view name_space, const Maker& object) {
   return fmt::format("{}/{}/{}", name_space, object.kind, object.name);
 }
@@ -155,8 +163,10 @@ void Estate::PutNode(const Json& node) {
     }
   }
   AddPodNetwork(node, host);
-  if (ConditionOf(node, "Ready")["status"].Text() == "Unknown")
+  if (const Json ready = ConditionOf(node, "Ready"); ready["status"].Text() == "Unknown") {
     host.set_doubt("its kubelet has stopped reporting");
+    host.set_doubted_since_us(std::max<Micros>(ready["lastTransitionTime"].Time() - kTimeToMissKubelet, 0));
+  }
 }
 
 void Estate::PutNamespace(const Json& name_space) {
@@ -192,6 +202,7 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
   blueprint.labels = metadata["labels"].Pairs();
   blueprint.selector =
       kind == "ReplicationController" ? spec["selector"].Pairs() : LabelsFixedBy(spec["selector"]);
+  if (is_new) MoveNamesakes(entry.name_space, entry.own);
 }
 
 void Estate::RemoveMaker(const std::string& uid) {
@@ -204,6 +215,7 @@ void Estate::RemoveMaker(const std::string& uid) {
   const bool is_one_run =
       entry.workload.kind == "CronJob" && uids_.contains(Key(entry.name_space, entry.workload));
   if (!is_one_run) workload.heritage.limits.Tighten(blueprint.mapped().pods.limits);
+  MoveNamesakes(entry.name_space, entry.own);
 }
 
 void Estate::PutPod(const Json& pod, Micros now) {
@@ -239,8 +251,37 @@ void Estate::RemovePod(const std::string& uid, Micros now) {
   }
 }
 
+std::string Estate::NameOf(const std::string& name_space, const Maker& maker) const {
+  const std::string name = LastingName(maker);
+  const std::string suffix = SuffixOf(maker.kind);
+  const auto exists = [&](const char* kind) { return uids_.contains(Key(name_space, {kind, name})); };
+  const bool is_taken = !suffix.empty() && std::ranges::any_of(kServerKinds, exists);
+  return MapName(cluster_, name_space + "/" + name + (is_taken ? suffix : ""));
+}
+
+void Estate::MoveNamesakes(const std::string& name_space, const Maker& server) {
+  if (std::ranges::count(kServerKinds, server.kind) == 0) return;
+  const std::string plain = NameOf(name_space, server);
+  for (const std::string& name : {plain, plain + SuffixOf("Job"), plain + SuffixOf("CronJob")}) {
+    const auto from = workloads_.find(name);
+    if (from == workloads_.end()) continue;
+    for (auto& [key, blueprint] : std::exchange(from->second.blueprints, {})) {
+      const auto to =
+          SuffixOf(blueprint.kind).empty() ? from : Touch(name_space, {blueprint.kind, server.name});
+      if (to != from) {
+        to->second.kind = blueprint.kind;
+        if (name == plain) from->second.kind = server.kind;
+        if (!from->second.variants.empty())  // those pods stay behind
+          from->second.heritage.Add({blueprint.pods.limits});
+        changed_workloads_.insert(name);
+      }
+      to->second.blueprints[key] = std::move(blueprint);
+    }
+  }
+}
+
 Estate::Workloads::iterator Estate::Touch(const std::string& name_space, const Maker& maker) {
-  const std::string name = MapName(cluster_, name_space + "/" + LastingName(maker));
+  const std::string name = NameOf(name_space, maker);
   changed_workloads_.insert({name, name + kReleased});
   return workloads_.try_emplace(name, Workload{.name_space = name_space, .kind = maker.kind}).first;
 }
@@ -373,6 +414,10 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
     const std::string origin = name.substr(0, name.rfind(kReleased));
     makers.Add({workloads_.contains(origin) ? workloads_.at(origin).OfMakers() : Limits(), {origin}});
   }
+  // An operator's budget may be from before a server of its name came or went.
+  if (const std::string suffix = SuffixOf(workload.kind); !suffix.empty())
+    makers.origins.insert(name.ends_with(suffix) ? name.substr(0, name.size() - suffix.size())
+                                                 : name + suffix);
   makers.origins.erase(name);
   all.limits.Tighten(makers.limits);
   // One pod's short setting doesn't speak for another that has none.

@@ -115,6 +115,9 @@ class Estate {
   void RemovePod(const std::string& uid, Micros now);
   void RemoveMaker(const std::string& uid);
 
+  std::string NameOf(const std::string& name_space, const Maker& maker) const;
+  // Moves the Jobs and CronJobs that have the name of a server which has come or gone.
+  void MoveNamesakes(const std::string& name_space, const Maker& server);
   Workloads::iterator Touch(const std::string& name_space, const Maker& maker);
   const Maker& WorkloadOf(const PodNews& news) const;
   bool AwaitsMaker(const PodNews& news) const;

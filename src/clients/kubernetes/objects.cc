@@ -62,13 +62,29 @@ void AddProbePorts(const Json& container, std::set<uint32_t>& ports) {
   }
 }
 
-bool HasCustomOwner(const Json& metadata) {
-  // The groups of the built-in kinds that make pods have no domain, and a custom one must have one.
-  const auto is_custom = [](const Json& owner) {
-    return owner["controller"].IsTrue() && owner["apiVersion"].Text().find('.') != std::string_view::npos;
+// The groups of the built-in kinds that make pods have no domain, and a custom one must have one.
+bool IsCustomController(const Json& owner) {
+  return owner["controller"].IsTrue() && owner["apiVersion"].Text().find('.') != std::string_view::npos;
+}
+
+// Only a custom object says whether its name was generated, and it can't be read. But one whose pods run to
+// completion is a run, and a word that they don't know themselves was drawn.
+std::string WithoutDrawnSuffix(const std::string& owner, const Json& pod) {
+  static const std::regex kGenerated("(.+)-([bcdfghj-np-tv-xz]{5})");
+  const std::string_view policy = pod["spec"]["restartPolicy"].Text();
+  std::smatch match;
+  if ((policy != "Never" && policy != "OnFailure") || !std::regex_match(owner, match, kGenerated))
+    return owner;
+  const auto knows_it = [&](const Json& container) {
+    return container["name"].Text() == match.str(2) ||
+           container["image"].Text().find(match.str(2)) != std::string_view::npos;
   };
+  return std::ranges::any_of(ContainersOf(pod), knows_it) ? owner : match.str(1);
+}
+
+bool HasCustomOwner(const Json& metadata) {
   return metadata["labels"][kRevisionHashes[1]].Exists() ||
-         std::ranges::any_of(metadata["ownerReferences"].Items(), is_custom);
+         std::ranges::any_of(metadata["ownerReferences"].Items(), IsCustomController);
 }
 
 uint32_t ParseLongestRequest(const std::string& text) {
@@ -126,6 +142,9 @@ Maker MakerOf(const Json& object, std::string_view kind) {
     if (!owner["controller"].IsTrue()) continue;
     Maker maker{owner["kind"].String(), owner["name"].String()};
     if (maker.kind == "Node") return {"StaticPod", Without(metadata["name"].Text(), "-" + maker.name)};
+    if (IsCustomController(owner))
+      return {maker.kind,
+              WithoutDrawnSuffix(maker.name, kind == "Pod" ? object : object["spec"]["template"])};
     if (maker.kind != "ReplicaSet") return maker;
     // This spares us a watch of Deployments' ReplicaSets, of which each keeps ten.
     for (const char* hash : kRevisionHashes) {

@@ -43,6 +43,14 @@ struct HostAnalyzer::State {
   uint32_t spans = 0;
   std::string sent_wishes;
 
+  static bool IsVouchedFor(const Catalog& catalog, const Channel& channel) {
+    const auto is_unheard = [&](const Channel::Peer& peer) {
+      return catalog.IsUnheardOn(channel.service, peer.host);
+    };
+    return catalog.WhyUnvouched(channel.service).empty() &&
+           (channel.inbound || channel.peers.empty() || !std::ranges::all_of(channel.peers, is_unheard));
+  }
+
   void TestServices(const Catalog& catalog, const pb::Briefing& briefing, HostSpan& span,
                     pb::HostReport& report) {
     const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
@@ -61,7 +69,7 @@ struct HostAnalyzer::State {
       std::vector<const Channel*> shared;
       for (const Channel& channel : span.channels) {
         const std::vector<ServiceId>& owner = span.owners[channel.owner].services;
-        if (!owner.empty() && owner.front() == here[i] && catalog.WhyUnvouched(channel.service).empty())
+        if (!owner.empty() && owner.front() == here[i] && IsVouchedFor(catalog, channel))
           (owner.size() == 1 ? alone : shared).push_back(&channel);
       }
       services.at(here[i]).alone.Analyze(span.span, alone, maker, briefing, parts[i]);

@@ -10,6 +10,7 @@ pb::Catalog::Footprint ToMessage(const Footprint::Key& key, const Footprint& foo
   *message.mutable_traces() = footprint.traces.ToMessage();
   message.mutable_former_names()->Assign(footprint.former_names.begin(), footprint.former_names.end());
   message.mutable_possible_names()->Assign(footprint.possible_names.begin(), footprint.possible_names.end());
+  message.mutable_elders()->Assign(footprint.elders.begin(), footprint.elders.end());
   return message;
 }
 
@@ -43,6 +44,7 @@ void Footprint::Add(Footprint more) {
   traces.Add(std::move(more.traces));
   former_names.merge(more.former_names);
   possible_names.merge(more.possible_names);
+  elders.merge(more.elders);
 }
 
 Footprints FootprintsIn(const pb::Catalog& catalog) {
@@ -52,7 +54,8 @@ Footprints FootprintsIn(const pb::Catalog& catalog) {
       const Footprint footprint = {
           .traces = Traces::Of(stored.traces()),
           .former_names = {stored.former_names().begin(), stored.former_names().end()},
-          .possible_names = {stored.possible_names().begin(), stored.possible_names().end()}};
+          .possible_names = {stored.possible_names().begin(), stored.possible_names().end()},
+          .elders = {stored.elders().begin(), stored.elders().end()}};
       for (const std::string& host : stored.hosts())
         footprints[host][{service.name(), stored.program().unit(), stored.program().container()}].Add(
             footprint);

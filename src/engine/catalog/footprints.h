@@ -34,6 +34,7 @@ struct Footprint {
   Traces traces;
   std::set<std::string> former_names;
   std::set<std::string> possible_names;
+  std::set<std::string> elders;
 
   void Add(Footprint more);
   friend bool operator==(const Footprint&, const Footprint&) = default;

@@ -122,6 +122,21 @@ Micros Claims::AddRetestTime(ClaimKey key, Micros time) {
   return claim.retested_for();
 }
 
+absl::btree_set<ClaimKey> Claims::ForgetDroppedServices(const Catalog& catalog) {
+  absl::btree_set<ClaimKey> dropped;
+  for (const auto& [key, claim] : claims_) {
+    if (claim.has_removal() && (claim.removal().from() != catalog.service(FromOf(key)).name() ||
+                                claim.removal().to() != catalog.service(ToOf(key)).name()))
+      dropped.insert(key);
+  }
+  for (const ClaimKey key : dropped) {
+    claims_.erase(key);
+    turned_.erase(key);
+    changed_.erase(key);
+  }
+  return dropped;
+}
+
 void Claims::Load(Claim claim) {
   const ClaimKey key = claim.key();
   if (Published(key) != nullptr) --published_[static_cast<size_t>(KindOf(key))];

@@ -50,6 +50,9 @@ class Claims {
   // Those that have changed in more than `last_seen` since the last call.
   absl::btree_set<ClaimKey> TakeChanged() { return std::exchange(changed_, {}); }
 
+  // Erases the removed claims of services whose IDs have gone to others, and returns their keys.
+  absl::btree_set<ClaimKey> ForgetDroppedServices(const Catalog& catalog);
+
   // Replaces any earlier one with its key.
   void Load(Claim claim);
 

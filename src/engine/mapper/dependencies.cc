@@ -93,6 +93,10 @@ void Dependencies::FollowCatalog(const Catalog& before, const Catalog& after, Mi
   }
 }
 
+void Dependencies::ForgetDroppedServices(const Catalog& catalog) {
+  for (const ClaimKey key : claims_.ForgetDroppedServices(catalog)) unsaved_.erase(key);
+}
+
 void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until) {
   if (SpanStart(spans_.last_taken() + 1) < since) return;
   for (const ServiceId misnamed : services) {

@@ -35,6 +35,8 @@ class Dependencies {
   // For each piece of evidence on a `depends` that counts.
   void Add(const pb::Evidence& evidence, SpanId span);
   void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
+  // As in Claims.
+  void ForgetDroppedServices(const Catalog& catalog);
   // What has been learned of these services since then may have been of other workloads, until `until`.
   void Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until);
   // Bets on the spans that have become whole, draws conclusions, and gives the planner any new orders.

@@ -12,6 +12,7 @@ constexpr float kHoldsMemorySeconds = 45;
 // A host whose spans are older than this has a wrong clock, and its counts go by their arrival.
 constexpr Micros kOldestCounts = 5 * kMinute;
 constexpr uint64_t kTicksKept = kSilenceToRemove / kSpanLength;
+constexpr uint64_t kTicksAhead = kMinute / kSpanLength;  // that a client's reports may be of its server's
 // Two summaries.
 constexpr Micros kLongestUncounted = 90 * kSecond;
 constexpr uint64_t kLongestUnheldSpans = 3 * kMinute / kSpanLength;
@@ -113,7 +114,8 @@ HostTraffic::Row& HostTraffic::Add(FlowKey key, const Sighting& sighting, Listen
   const auto is_news = [&](Micros last) {
     return !sighting.late || sighting.at > last || last > sighting.arrived;
   };
-  const auto before = std::pair(flow.doubt, flow.unlisted);
+  const auto shown = [&] { return std::tuple(flow.doubt, flow.unlisted, flow.reason == Doubt::kName); };
+  const auto before = shown();
   if (added) flow.first_tick = tick;
   if (added || is_news(flow.last_seen)) {
     flow.last_seen = sighting.at;
@@ -133,7 +135,7 @@ HostTraffic::Row& HostTraffic::Add(FlowKey key, const Sighting& sighting, Listen
     flow.called_tick = tick;
   }
   flow.unlisted |= sighting.unlisted;
-  if (added || before != std::pair(flow.doubt, flow.unlisted)) changed(row.first);
+  if (added || before != shown()) changed(row.first);
   return row;
 }
 
@@ -165,6 +167,18 @@ void HostTraffic::Confirm(ServiceId service, Listener changed) {
     if (!row->first.socket.udp) continue;
     row->second.confirmed_tick = spans;
     if (std::exchange(row->second.doubt, Doubt::kConfirmed) != Doubt::kConfirmed) changed(row->first);
+  }
+}
+
+void HostTraffic::DoubtNewRows(ServiceId service, Micros now, Listener changed) {
+  for (const Side side : {Side::kCalls, Side::kClient, Side::kWitness}) {
+    for (auto row = flows_.lower_bound({.side = side, .service = service});
+         row != flows_.end() && row->first.side == side && row->first.service == service; ++row) {
+      Flow& flow = row->second;
+      if (!flow.confirmed() || TickOf(side, now) > flow.first_tick + kTicksAhead) continue;
+      flow.doubt = flow.reason = Doubt::kName;
+      changed(row->first);
+    }
   }
 }
 

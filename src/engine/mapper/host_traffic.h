@@ -106,6 +106,8 @@ class HostTraffic {
   void EndSummary(const pb::HostSummary& summary, Listener changed, RateListener moved);
   // Notes that its datagrams reach the service.
   void Confirm(ServiceId service, Listener changed);
+  // Puts the service's name in doubt in the rows that have only just begun.
+  void DoubtNewRows(ServiceId service, Micros now, Listener changed);
   // Erases the witnesses' rows for which `is_spare` is true.
   void EraseWitnesses(ServiceId service, absl::FunctionRef<bool(const Flow&)> is_spare, Listener changed);
   // The same for the rows of programs that are no service.

@@ -39,6 +39,7 @@ bool IsCorrectedOn(HostId host, const Catalog& before, const Catalog& after, Ser
 }
 
 bool IsCorrected(const Catalog& before, const Catalog& after, ServiceId id) {
+  if (before.service(id).retired() && before.service(id).name() != after.service(id).name()) return true;
   if (before.service(id).leased() && after.service(id).leased()) return false;
   const std::span<const HostId> hosts = before.HostsOf(id);
   const std::span<const HostId> now_on = after.HostsOf(id);
@@ -69,8 +70,10 @@ std::vector<ServiceId> Identities::Absorb(const pb::HostReport& report, std::spa
       if (doubts_.erase({service, report.host()}) > 0) changed.push_back(service);
       continue;
     }
-    if (told->kind() == pb::IdentityDoubt::STRANGER)
+    if (told->kind() == pb::IdentityDoubt::STRANGER) {
       misnamed_until_[service] = std::max(MisnamedUntil(service), at + kSettling);
+      stranger_seen_[service] = at;
+    }
     const auto [entry, added] = doubts_.try_emplace({service, report.host()});
     Doubt& doubt = entry->second;
     if (added || doubt.what().kind() != told->kind()) {
@@ -96,7 +99,8 @@ void Identities::ForgetLeftHosts(const Catalog& catalog) {
 
 std::vector<ServiceId> Identities::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
   ForgetLeftHosts(after);
-  absl::erase_if(misnamed_until_, [&](const auto& entry) { return entry.second < now - 2 * kDay; });
+  for (auto* times : {&misnamed_until_, &stranger_seen_})
+    absl::erase_if(*times, [&](const auto& entry) { return entry.second < now - 2 * kDay; });
   std::vector<ServiceId> corrected;
   for (ServiceId id = 0; id < before.service_count(); ++id) {
     if (!IsCorrected(before, after, id)) continue;
@@ -113,6 +117,32 @@ Micros Identities::MisnamedUntil(ServiceId service) const {
 
 bool Identities::Trusts(ServiceId service, Micros at) const {
   return at > MisnamedUntil(service) && !HasStranger(service);
+}
+
+bool Identities::HasOnlyStrangers(ServiceId service, const Catalog& catalog) const {
+  return HasStranger(service) && std::ranges::all_of(catalog.HostsOf(service), [&](HostId host) {
+           const auto doubt = doubts_.find({service, host});
+           return doubt != doubts_.end() && doubt->second.what().kind() == pb::IdentityDoubt::STRANGER;
+         });
+}
+
+std::optional<pb::HostReport> Identities::DoubtCallsToStrangers(const pb::HostReport& report) const {
+  if (doubts_.empty() && stranger_seen_.empty()) return std::nullopt;
+  std::optional<pb::HostReport> doubted;
+  for (const bool is_summary : {false, true}) {
+    const pb::HostSummary& traffic = is_summary ? report.summary() : report.sightings();
+    const Micros start = SpanStart(report.span() + 1 - std::max<SpanId>(traffic.spans(), 1));
+    for (int i = 0; i < traffic.flows_size(); ++i) {
+      const ServiceId service = traffic.flows(i).service();
+      const auto seen = stranger_seen_.find(service);
+      if (traffic.flows(i).doubt() != pb::CONFIRMED ||
+          !(HasStranger(service) || (seen != stranger_seen_.end() && seen->second > start)))
+        continue;
+      pb::HostReport& copy = doubted ? *doubted : doubted.emplace(report);
+      (is_summary ? copy.mutable_summary() : copy.mutable_sightings())->mutable_flows(i)->set_doubt(pb::NAME);
+    }
+  }
+  return doubted;
 }
 
 bool Identities::Has(ServiceId service, pb::IdentityDoubt::Kind kind) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,9 @@ class Identities {
   // Whether the span that ends `at` has the service's name right, as far as is known.
   bool Trusts(ServiceId service, Micros at) const;
   bool HasStranger(ServiceId service) const { return Has(service, pb::IdentityDoubt::STRANGER); }
+  bool HasOnlyStrangers(ServiceId service, const Catalog& catalog) const;
+  // The report with a doubt on each call that a stranger may have answered, or nothing if it has none.
+  std::optional<pb::HostReport> DoubtCallsToStrangers(const pb::HostReport& report) const;
   // Whether that is its gravest doubt, if it is a stranger or an unnamed process.
   bool Has(ServiceId service, pb::IdentityDoubt::Kind kind) const;
   // The last time at which it may have been wrong, or 0.
@@ -47,6 +51,7 @@ class Identities {
 
   absl::btree_map<std::pair<ServiceId, HostId>, Doubt> doubts_;
   absl::btree_map<ServiceId, Micros> misnamed_until_;
+  absl::btree_map<ServiceId, Micros> stranger_seen_;  // when one last was
 };
 
 }  // namespace ripplemap

@@ -241,6 +241,15 @@ void Inventory::FollowHosts(const Catalog& catalog, Micros now) {
   }
 }
 
+void Inventory::DoubtNewClients(ServiceId service, Micros now) {
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    hosts_[id].DoubtNewRows(service, now, [&](const FlowKey& key) {
+      Index(id, key, hosts_[id].flows().at(key));
+      Note(key.SectionOn(id));
+    });
+  }
+}
+
 void Inventory::ForgetOld(Micros now) {
   unlisted_sources_.ForgetBefore(now - kSilenceToRemove);
   std::vector<bool> changed(hosts_.size());

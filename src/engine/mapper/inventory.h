@@ -53,6 +53,8 @@ class Inventory {
   // Takes who called whom, and counts nothing, so it does no harm to repeat it.
   void AbsorbSightings(const Catalog& catalog, HostId id, const pb::HostSummary& sightings,
                        const Arrival& arrival);
+  // For the news of a stranger at the service's socket. Its own clients' reports may have come first.
+  void DoubtNewClients(ServiceId service, Micros now);
   void ForgetOld(Micros now);
   // Notes what depends on the hosts whose agents or counts have come or gone since the last call.
   void FollowHosts(const Catalog& catalog, Micros now);

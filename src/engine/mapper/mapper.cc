@@ -62,12 +62,18 @@ struct Mapper::State {
     if (catalog) dependencies.FollowCatalog(*catalog, *next, last_round.value_or(0));
     catalog = std::move(next);
     heirs.emplace(catalog);
+    ForgetDroppedServices();
     inventory.Resize(catalog->host_count());
     stays.SetCatalog(*catalog, inventory);
     planner.SetCatalog(*catalog);
     briefer.SetCatalog(*catalog);
     sections.SetCatalog(*catalog);
     pace.Ask(VersionPace::kAtOnce);
+  }
+
+  void ForgetDroppedServices() {
+    for (const ClaimKey key : claims.ForgetDroppedServices(*catalog)) unsaved.erase(key);
+    dependencies.ForgetDroppedServices(*catalog);
   }
 
   // Other leases of the same version change where things are, and nothing that is known of them.
@@ -104,7 +110,10 @@ struct Mapper::State {
   void AbsorbDoubts(const pb::HostReport& report, Micros at) {
     for (const ServiceId service : identities.Absorb(report, catalog->ServicesOn(report.host()), at)) {
       // Its callers' reports may have come first.
-      if (identities.HasStranger(service)) Reconsider({service}, at);
+      if (identities.HasStranger(service)) {
+        Reconsider({service}, at);
+        inventory.DoubtNewClients(service, at);
+      }
       if (!shard.Has(service)) continue;
       // Releases that stored no time for a proof also took such a process for the service.
       if (identities.Has(service, pb::IdentityDoubt::UNNAMED)) {
@@ -142,8 +151,10 @@ struct Mapper::State {
     inventory.Absorb(*catalog, host, summary, at);
   }
 
-  bool Absorb(const pb::HostReport& report) {
-    CheckReport(report, *catalog);
+  bool Absorb(const pb::HostReport& told) {
+    CheckReport(told, *catalog);
+    const std::optional<pb::HostReport> doubted = identities.DoubtCallsToStrangers(told);
+    const pb::HostReport& report = doubted ? *doubted : told;
     const HostId host = report.host();
     SpanId& last_span = inventory.host(host).last_span;
     if (last_round && report.span() > LastBelievedSpan(*last_round)) return false;
@@ -170,8 +181,8 @@ struct Mapper::State {
     inventory.AbsorbSightings(*catalog, host, report.sightings(), {.at = heard, .arrived = heard});
     dependencies.Add(report, heard);
     if (report.untested()) return true;
-    AbsorbDoubts(report, at);
     if (report.has_summary()) Summarize(host, report.summary(), heard);
+    AbsorbDoubts(report, at);
     for (const pb::Evidence& evidence : report.evidence()) {
       if (!identities.Trusts(FromOf(evidence.claim()), at) || !identities.Trusts(ToOf(evidence.claim()), at))
         continue;
@@ -442,6 +453,7 @@ void Mapper::Restore(std::span<const std::string_view> saved) {
   for (const pb::MapperState* stored : shards) state->Load(*stored, shards.size() == 1);
   for (const pb::MapperState* stored : shards)
     state->Reconsider(state->identities.Load(*stored, *state->catalog, state->inventory.NewestRecord()), 0);
+  state->ForgetDroppedServices();
   state->stays.SetCatalog(*state->catalog, state->inventory);
   state_ = std::move(state);
 }

@@ -1,16 +1,14 @@
 #include "engine/mapper/node_traffic.h"
 
 #include <algorithm>
-#include <array>
 
 #include "engine/catalog/pods.h"
 #include "engine/catalog/probes.h"
+#include "engine/catalog/tunnels.h"
 
 namespace ripplemap {
 namespace {
 
-// VXLAN by IANA's number and by Linux's, Geneve, and WireGuard as flannel, Calico and Cilium set it up.
-constexpr std::array kTunnelPorts = {4789, 8472, 6081, 51820, 51821, 51871};
 constexpr uint16_t kKubeletPort = 10250;
 
 bool IsFromKubelet(const FlowKey& key) { return key.owner_services.empty() && IsKubelet(key.owner_name); }
@@ -28,8 +26,7 @@ bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen, bool
   const FlowKey& key = seen.key;
   if (!IsNode(catalog, seen.host)) return false;
   if (key.service == kNoService && key.socket.udp) {
-    return std::ranges::count(kTunnelPorts, key.socket.port) > 0 &&
-           IsNode(catalog, catalog.FindHost(key.socket.address));
+    return HasTunnelsPort(key.socket) && IsNode(catalog, catalog.FindHost(key.socket.address));
   }
   if (!IsProbed(catalog, key.service, key.socket.port)) return false;
   // A probe that only connects has no owner. The node's agent would have named a pod that sent anything.

@@ -67,6 +67,9 @@ TEST_F(NodeTraffic, ANodePortsClientsStayListedBesideThatNodesPods) {
 }
 
 TEST_F(NodeTraffic, AnOverlaysAddressIsTheNodesWhoseAgentSawItCallFromThere) {
+  edited_ = catalog_->data();
+  edited_.mutable_leases()->mutable_hosts(kN1)->clear_pod_ranges();
+  Apply();
   flows_[kN1] = {At("", 9090, CallsOf("curl", kBilling))};
   flows_[kN2] = {At("", 9090, VisitTo(kBilling, "10.8.1.1")), At("", 9090, VisitTo(kBilling, "11.0.0.2"))};
   pb::HostReport report = ReportOf(kN1);

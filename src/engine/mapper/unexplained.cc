@@ -69,6 +69,8 @@ class Lister {
 
   void Add(Seen seen, ServiceId service, const Flow& flow, HostId recorder) {
     seen.key.service = service;
+    if (flow.reason == Doubt::kName && sources_.identities.HasOnlyStrangers(service, catalog_))
+      seen.doubt = Doubt::kName;
     if (IsProbeOrTunnel(catalog_, seen, inventory_.IsWatched({&recorder, 1}, sources_.now))) return;
     Adoption adoption = AdoptionOf(catalog_, recorder, seen.key, flow.last_seen);
     if (adoption.certain) {
@@ -152,11 +154,16 @@ class Lister {
       Add({key, host, doubt}, callee, flow, recorder);
   }
 
-  // The one that had the address at the time, or else the one that has it by now.
+  // The one that had the address at the time, or else the one that has it by now. Not every Node tells its
+  // overlay's address, but its agent sees it call from there.
   HostId ClientHost(const FlowKey& key, const Flow& flow) const {
     if (key.client.free_bits > 0) return kNoHost;
     const HostId then = flow.peer == kNoHost ? kNoHost : HeirOfHost(catalog_, flow.peer);
-    return then != kNoHost ? then : catalog_.FindHost(key.client.first);
+    if (then != kNoHost) return then;
+    if (const HostId now = catalog_.FindHost(key.client.first); now != kNoHost) return now;
+    if (!RunsInPods(catalog_, key.service)) return kNoHost;
+    const HostId user = inventory_.unlisted_sources().OnlyUserOf(key.client.first, key.service);
+    return IsNode(catalog_, user) && catalog_.NodeOf(user)->pod_ranges().empty() ? user : kNoHost;
   }
 
   void AddClient(HostId recorder, HostId server, const Seen& seen, const Flow& flow) {

@@ -34,6 +34,15 @@ void UnlistedSources::ForgetBefore(Micros time) {
   absl::erase_if(last_seen_, [](const auto& pair) { return pair.second.empty(); });
 }
 
+HostId UnlistedSources::OnlyUserOf(const Address& address, ServiceId service) const {
+  HostId user = kNoHost;
+  for (auto pair = last_seen_.lower_bound({service, 0});
+       pair != last_seen_.end() && pair->first.first == service; ++pair) {
+    if (pair->second.contains(address) && std::exchange(user, pair->first.second) != kNoHost) return kNoHost;
+  }
+  return user;
+}
+
 void UnlistedSources::List(const Catalog& catalog, ServiceId service, pb::Map& map) const {
   for (auto pair = last_seen_.lower_bound({service, 0});
        pair != last_seen_.end() && pair->first.first == service; ++pair) {

@@ -18,6 +18,8 @@ class UnlistedSources {
   bool Add(ServiceId service, HostId host, const Address& address, Micros seen);
   void ForgetBefore(Micros time);
 
+  // The one host that has called the service from there, or kNoHost.
+  HostId OnlyUserOf(const Address& address, ServiceId service) const;
   void List(const Catalog& catalog, ServiceId service, pb::Map& map) const;
   void Store(pb::MapperState& state) const;
 

@@ -173,6 +173,7 @@ void AddRules(const Fields& fields, Rule rule, pb::Catalog& catalog) {
     throw Error("names no host, unit, container, command or port; for every service, give the host \"*\"");
   std::vector<std::string> hosts = {""};
   std::set<uint32_t> ports = {0};
+  bool has_address = false;
   for (const auto& entry : fields) {
     Within(entry.first, [&, &field = entry.first, &text = entry.second] {
       // Left out, it would fit everything.
@@ -182,13 +183,21 @@ void AddRules(const Fields& fields, Rule rule, pb::Catalog& catalog) {
         for (std::string& host : hosts) host = ParseHost(host);
       } else if (field == "port") {
         ports.clear();
-        for (const Listener& listener : ParsePorts(text)) ports.insert(listener.port());
+        for (const Listener& listener : ParsePorts(text)) {
+          ports.insert(listener.port());
+          has_address |= !listener.address().empty();
+        }
         if (ports.empty()) throw Error("\"{:.40}\" is not a port", text);
       } else {
         SetField(field, text, rule);
       }
     });
   }
+  // Without it, the rule would reach other hosts, or allow holds on a neighbour. An exemption may be too
+  // wide.
+  if (has_address && rule.holds() != Rule::EXEMPT &&
+      (!fields.contains("host") || rule.holds() == Rule::ALLOW))
+    throw Error("port: a rule can't choose by address. Give the port alone, and a `host`");
   if (catalog.adopt_size() + hosts.size() * ports.size() > kMostRules)
     throw Error("a catalog may have {} rules, counting one for each host and port", kMostRules);
   for (const std::string& host : hosts) {

@@ -44,8 +44,11 @@ TEST(AdoptionRules, OneThatCouldFitMoreThanItMeansIsRefused) {
 }
 
 TEST(AdoptionRules, LabelsInBracesMayBeWrittenAsInAList) {
-  const pb::Catalog read = ParseCatalog("adopt: [{unit: a, labels: {zone=pci, team:pay, 'a:b': c}}]", CatalogFormat::kYaml);
-  EXPECT_THAT(read.adopt(0).labels(), testing::UnorderedElementsAre(testing::Pair("zone", "pci"), testing::Pair("team", "pay"), testing::Pair("a:b", "c")));
+  const pb::Catalog read =
+      ParseCatalog("adopt: [{unit: a, labels: {zone=pci, team:pay, 'a:b': c}}]", CatalogFormat::kYaml);
+  EXPECT_THAT(read.adopt(0).labels(),
+              testing::UnorderedElementsAre(testing::Pair("zone", "pci"), testing::Pair("team", "pay"),
+                                            testing::Pair("a:b", "c")));
 }
 
 TEST(CmdbExport, ReadsTheSameAsASpreadsheetSavesIt) {

@@ -34,7 +34,12 @@ void ReadLabels(const Tree& labels, pb::Catalog::Service& service) {
       continue;
     }
     for (const auto& label : item.items()) {
-      AddLabel(label.key(), Within(label.key(), [&] { return Text(label.value()); }), service);
+      // YAML reads {zone=pci, team:pay} as two keys with no values.
+      if (label.value().is_null() && label.key().find_first_of("=:") != std::string::npos) {
+        AddLabels(label.key(), service);
+      } else {
+        AddLabel(label.key(), Within(label.key(), [&] { return Text(label.value()); }), service);
+      }
     }
   }
 }

@@ -18,8 +18,9 @@ bool PathNames::IsToUnnamedPod(const Path& path, const Parties& parties) const {
 // A server's own agent knows who answered. Its clients have only the lease.
 Doubt PathNames::WithLeasesDoubt(Doubt doubt, const Path& path, const Parties& parties) const {
   if (!catalog_.leases() || path.inbound || doubt != Doubt::kConfirmed) return doubt;
-  return IsToUnnamedPod(path, parties) || !catalog_.WhyUnvouched(parties.service).empty() ? Doubt::kName
-                                                                                          : doubt;
+  const bool unvouched = !catalog_.WhyUnvouched(parties.service).empty() ||
+                         catalog_.IsUnheardOn(parties.service, parties.server);
+  return unvouched || IsToUnnamedPod(path, parties) ? Doubt::kName : doubt;
 }
 
 // Questions name an unlisted server by its address, so one that would stand for another host's container is

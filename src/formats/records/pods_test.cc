@@ -18,7 +18,7 @@ const Address kReused = Address::Parse("10.244.2.5").value();
 
 // One channel to the reused address for each owner.
 HostSpan Resolved(HostId host, int second, const std::vector<OwnerRecord>& owners,
- const pb::Catalog& data = PodCatalog()) {
+                  const pb::Catalog& data = PodCatalog()) {
   Batch batch{.header = {.sensor = Sensor::kOwners},
               .owners = DecodeOwners(EncodeOwners(owners), owners.size())};
   for (uint32_t owner = 1; owner <= owners.size(); ++owner) {

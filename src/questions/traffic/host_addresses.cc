@@ -9,6 +9,11 @@ bool IsWithin(const Host& host, const Address& address) {
   return address.IsLoopback() || host.ends.contains(address);
 }
 
+// Each link has its own of these, so any other host may have the same.
+bool IsLinkLocalV6(const Address& address) {
+  return address.bytes[0] == 0xfe && (address.bytes[1] & 0xc0) == 0x80;
+}
+
 }  // namespace
 
 std::set<Address> OuterAddresses(const std::string& name, const Host& host, const Catalog& known) {
@@ -22,7 +27,7 @@ std::set<Address> OuterAddresses(const std::string& name, const Host& host, cons
   std::set<Address> sure;
   std::set<Address> doubted;
   for (const auto& [address, end] : host.ends) {
-    if (address.IsLoopback() || host.guests.contains(address)) continue;
+    if (address.IsLoopback() || IsLinkLocalV6(address) || host.guests.contains(address)) continue;
     const auto is_neighbour = [&, &own = address](const auto& peer) {
       return peer.first != own && IsWithin(host, peer.first);
     };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/catalog/pods.h"
+#include "engine/catalog/tunnels.h"
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 #include "plumbing/base/port.h"
@@ -208,7 +209,9 @@ class Finder {
   // Exporters tell no owners, and an agent none of a server that never replies.
   void AddUnowned(const Destination& socket) {
     const Destination everywhere = {kEveryAddress, socket.port, socket.udp};
-    if (socket.udp && (!host_.delivered.contains(socket) || IsEphemeralPort(socket.port))) return;
+    if (socket.udp &&
+        (!host_.delivered.contains(socket) || IsEphemeralPort(socket.port) || HasTunnelsPort(socket)))
+      return;
     // A server for the host's own programs, as statsd often is, takes its datagrams on loopback.
     if (socket.port == 0 || (socket.address.IsLoopback() && !socket.udp) || !IsOnHost(socket.address)) return;
     if (transfer_ports_.contains(socket.port)) return;

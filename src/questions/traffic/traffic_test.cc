@@ -297,8 +297,9 @@ TEST(Discover, AUdpServiceThatNeverRepliesIsDraftedUnlessItsDirectionIsInDoubt) 
 }
 
 TEST(Discover, NeitherATunnelsPortNorALinkLocalAddressIsDrafted) {
-  Batch batch = {.header = {.piece = {.host = "db"}},
-                 .channels = {RequestAt(8125, true), RequestAt(4789, true), RequestAt(50051), RequestAt(50051)}};
+  Batch batch = {
+      .header = {.piece = {.host = "db"}},
+      .channels = {RequestAt(8125, true), RequestAt(4789, true), RequestAt(50051), RequestAt(50051)}};
   batch.channels[2].client = At("fe80::9");
   batch.channels[2].server = At("fe80::2");
   batch.channels[3].client = At("fd00::9");
@@ -306,7 +307,8 @@ TEST(Discover, NeitherATunnelsPortNorALinkLocalAddressIsDrafted) {
   Traffic traffic;
   AddBatch("east", batch, traffic);
   EXPECT_THAT(DraftedServices(traffic), ElementsAre("port-8125 8125"));
-  EXPECT_THAT(DiscoverCatalog(traffic, OneServer("db")).hosts(0).addresses(), ElementsAre("10.0.0.2", "fd00::2"));
+  EXPECT_THAT(DiscoverCatalog(traffic, OneServer("db")).hosts(0).addresses(),
+              ElementsAre("10.0.0.2", "fd00::2"));
 }
 
 TEST(Discover, AServerThatOpensAPortForEachTransferIsOneService) {

@@ -64,15 +64,15 @@ Sensor SensorOf(const pb::AgentConfig& config) {
   throw Error("agent.sensor: \"{}\" is not connections, requests or owners", name);
 }
 
-// Those from which other hosts may get this one's calls, packed. A host with more has a cluster's worth of
-// service addresses, from which it makes no calls.
+// Those from which other hosts may get this one's calls, packed. A list that had to be cut is too long
+// for any plan, so no request is then held anywhere.
 std::string OutwardAddresses(const std::set<Address>& own, const Programs& programs) {
-  constexpr size_t kMost = 256;
+  constexpr size_t kMost = kMaxSparedClients;
   std::vector<Address> outward;
   for (const Address& address : own) {
     if (!address.IsLoopback()) outward.push_back(address);
   }
-  if (outward.size() > kMost) outward.clear();
+  if (outward.size() > kMost) outward.resize(kMost);
   const BpfMap<WireAddress, bool> containers(programs.object(), "container_clients");
   for (const WireAddress& address : containers.Keys(kMost - outward.size()))
     outward.push_back(FromWire(address));

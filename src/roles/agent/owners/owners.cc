@@ -43,9 +43,8 @@ std::string DescribeStranger(const OwnerRecord& owner, const Workload& workload,
   }
   if (namesake != Tenants::Namesake::kNone) {
     return fmt::format(
-        "a new process has the listed port {} at {}, and its command line is another service's too, so "
-        "nothing "
-        "is held there or proved. If it is the right one, {}",
+        "a new process has the listed port {} at {}, and its command line may be another service's too, "
+        "so nothing is held there or proved. If it is the right one, {}",
         socket.port, socket.address.ToString(),
         namesake == Tenants::Namesake::kElsewhere
             ? fmt::format("put `command: {}` in the service's entry", name.command())

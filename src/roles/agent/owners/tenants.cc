@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "formats/records/port_proxy.h"
@@ -64,8 +65,7 @@ void Tenants::Load(const std::string& text) {
                                       tenant.at("started_ns")};
     }
     // Its script may be known now, which would make it a stranger at its own socket.
-    if (format == kFormatWithCutLines)
-      std::erase_if(socket.tenants, [](const Workload& tenant) { return tenant.program.ends_with('?'); });
+    if (format == kFormatWithCutLines) std::erase_if(socket.tenants, std::mem_fn(&Workload::LacksScript));
     sockets_.emplace(socket.service, std::move(socket));
   }
 }
@@ -179,8 +179,8 @@ Tenants::Namesake Tenants::NamesakeOf(const Applicant& candidate, const Socket& 
         return Namesake::kHere;
     }
   }
-  return socket.namesake_until != 0 && !launch.Repeats(tenant.launch) ? Namesake::kElsewhere
-                                                                      : Namesake::kNone;
+  const bool may_be_anothers = socket.namesake_until != 0 || tenant.LacksScript();
+  return may_be_anothers && !launch.Repeats(tenant.launch) ? Namesake::kElsewhere : Namesake::kNone;
 }
 
 Tenants::Standing Tenants::Recognise(const Applicant& candidate, const Socket& socket) const {

@@ -258,16 +258,17 @@ void Translations::ForgetEndedContainers(Micros now) {
               }) != 0;
 }
 
-// A port of the host has been pointed at another container. A shared address may lead to several.
+// A port of the host has been pointed at another container. A shared address may lead to several, and
+// only its traffic shows that it still leads here.
 void Translations::ForgetLostNames(Micros now) {
   std::map<ListenerRecord, Micros> last_used;
   for (const auto& [alias, use] : published_)
     last_used[alias.second] = std::max(last_used[alias.second], use.last_used);
-  changed_ |=
-      std::erase_if(published_, [&](const auto& entry) {
-        const ListenerRecord& name = entry.first.second;
-        return entry.second.last_used < std::min(now - kDrainTime, last_used[name]) && IsOfHost(name.address);
-      }) != 0;
+  changed_ |= std::erase_if(published_, [&](const auto& entry) {
+                const ListenerRecord& name = entry.first.second;
+                return entry.second.last_used < now - kDrainTime &&
+                       (entry.second.last_used < last_used[name] || !IsOfHost(name.address));
+              }) != 0;
 }
 
 std::set<Alias> Translations::PublishedBy(const std::set<uint32_t>& links) const {

@@ -44,6 +44,8 @@ struct Workload {
 
   // False only if their places or programs are known to differ.
   bool MayBe(const Workload& other) const;
+  // Whether its program is an interpreter whose script could not be read.
+  bool LacksScript() const { return program.ends_with('?'); }
   // Empty unless its program is an interpreter.
   std::string Script() const;
   // Whether a catalog's `command` names that script.

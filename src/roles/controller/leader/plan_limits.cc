@@ -16,8 +16,9 @@ void RemoveIf(Rules& rules, const Test& test) {
   rules.erase(std::remove_if(rules.begin(), rules.end(), test), rules.end());
 }
 
+// Pods are only watched if their owner can't be read, and that may exempt them.
 bool IsExempt(const pb::Policy& policy, const Catalog& catalog, ServiceId id) {
-  return LimitOf(policy, catalog, id) == 0;
+  return LimitOf(policy, catalog, id) == 0 || (RunsInPods(catalog, id) && IsOnlyWatched(policy, catalog, id));
 }
 
 // Those on which an adopted service that is exempt has ever run. No agent is needed to say that it still
@@ -45,18 +46,30 @@ std::vector<Address> AddressesOf(const Catalog& catalog, HostId host) {
   return addresses;
 }
 
-// As in HostPlan, or 0.
-Micros UntoldSince(const Catalog& catalog, const pb::Policy& policy) {
-  Micros since = LeaseTerm::kOpen;
+// The exempt pods that have yet to tell their addresses.
+std::vector<const InstanceLease*> UntoldPods(const Catalog& catalog, const pb::Policy& policy) {
+  std::vector<const InstanceLease*> pods;
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
     if (!RunsInPods(catalog, id) || !IsExempt(policy, catalog, id) ||
         catalog.WorkloadOf(id)->kubernetes().host_network())
       continue;
     for (const auto& lease : catalog.InstancesOf(id)) {
-      if (lease->term.open() && lease->addresses.empty()) since = std::min(since, lease->term.start);
+      if (lease->term.open() && lease->addresses.empty()) pods.push_back(lease.get());
     }
   }
-  return since == LeaseTerm::kOpen ? 0 : std::max<Micros>(since, 1);
+  return pods;
+}
+
+// Those that other pods have just left on its node. Their callees would take it for an old acquaintance.
+void AddVacatedAddresses(const Catalog& catalog, const InstanceLease& untold,
+                         std::vector<Address>& addresses) {
+  constexpr Micros kRested = 30 * kSecond;
+  for (const auto& lease : catalog.InstancesOn(untold.host)) {
+    if (lease->term.open() || lease->term.end < untold.term.start - kRested) continue;
+    std::ranges::copy_if(lease->addresses, std::back_inserter(addresses), [&](const Address& address) {
+      return catalog.FindLessee(address, untold.host) == kNoService;
+    });
+  }
 }
 
 // The newest pods' addresses. An agent has known the others for long enough.
@@ -157,8 +170,7 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     : catalog_(&catalog),
       allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()),
       spared_(ExemptHosts(catalog, policy)),
-      pod_networks_(PackAddresses(PodNetworks(catalog))),
-      untold_since_(UntoldSince(catalog, policy)) {
+      pod_networks_(PackAddresses(PodNetworks(catalog))) {
   for (const pb::Catalog::Host& host : catalog.data().hosts())
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
@@ -166,6 +178,11 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   allow_all_ &=
       spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
+  for (const InstanceLease* pod : UntoldPods(catalog, policy)) {
+    const Micros start = std::max<Micros>(pod->term.start, 1);
+    untold_since_ = untold_since_ == 0 ? start : std::min(untold_since_, start);
+    AddVacatedAddresses(catalog, *pod, addresses);
+  }
   if (untold_since_ != 0) {
     addresses.emplace_back();  // it stands for that pod's
     told_pods_ = PackAddresses(ToldPods(catalog));

@@ -108,6 +108,7 @@ AdoptionRules::AdoptionRules(const pb::Catalog& catalog) : catalog_(catalog) {
   for (int i = 0; i < catalog.adopt_size(); ++i) {
     const Rule& rule = catalog.adopt(i);
     by_key_[KeyOf(rule)].push_back(i);
+    exempts_anywhere_ |= rule.holds() == Rule::EXEMPT && rule.host().empty();
     if (rule.host().find('*') != std::string::npos) by_key_[HostKey("*")].push_back(i);
   }
 }

@@ -28,6 +28,8 @@ class AdoptionRules {
   std::vector<Rule> IdleExemptions(const pb::Catalog& published) const;
   // Whether an exemption is meant for this very host, whatever runs there so far.
   bool ExemptsOn(const std::string& host) const;
+  // Whether some exemption names no host, so that a program may fit it on any.
+  bool ExemptsAnywhere() const { return exempts_anywhere_; }
   // Whether an exemption may fit a program of which only its lease's traces are known.
   bool MayExempt(const std::string& host, const Traces& leased) const;
   // The positions of the exemptions that fit. Unlike other rules, they go by all of a program's traces.
@@ -41,6 +43,7 @@ class AdoptionRules {
   const pb::Catalog& catalog_;
   // Positions, by the one thing that a program must have for the rule to fit; "" if there is none.
   absl::flat_hash_map<std::string, std::vector<int>> by_key_;
+  bool exempts_anywhere_ = false;
 };
 
 // What a program must have for the rule to fit, in words.

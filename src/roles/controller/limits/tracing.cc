@@ -1,6 +1,7 @@
 #include "roles/controller/limits/tracing.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "formats/records/program.h"
 #include "plumbing/base/port.h"
@@ -71,10 +72,40 @@ Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprin
           .telling_command = command && std::ranges::none_of(traces.commands, IsInterpreter)};
 }
 
+// Without their versions.
+std::set<std::string> StemsOf(const std::set<std::string>& commands) {
+  static const std::regex kVersion(R"(([-_.]v?)?\d.*)");
+  std::set<std::string> stems;
+  for (const std::string& command : commands) stems.insert(std::regex_replace(command, kVersion, ""));
+  return stems;
+}
+
+// Only a server's command is steady enough to go by, and an interpreter's may be its script's elsewhere.
+bool AreUnrelated(const Traces& a, const Traces& b) {
+  const auto is_known_server = [](const Traces& one) { return !one.ports.empty() && !one.commands.empty(); };
+  const auto is_telling = [](const Traces& one) { return std::ranges::none_of(one.commands, IsInterpreter); };
+  return is_known_server(a) && is_known_server(b) && !Meet(StemsOf(a.commands), StemsOf(b.commands)) &&
+         (!Meet(a.ports, b.ports) || (is_telling(a) && is_telling(b)));
+}
+
 }  // namespace
 
+std::string DistinctName(const pb::Sighted& program, const HostFootprints& known, const Traces& namesakes) {
+  const Footprint::Key own = {program.name(), program.program().unit(), program.program().container()};
+  if ((own.unit.empty() && own.container.empty()) || known.contains(own)) return program.name();
+  const auto name_by = [&](const std::string& command) { return program.name() + "-" + command; };
+  for (const auto& [key, footprint] : known) {
+    if (key.unit == own.unit && key.container == own.container &&
+        std::ranges::count(footprint.traces.commands, key.service, name_by) > 0)
+      return key.service;
+  }
+  return !program.command().empty() && AreUnrelated(TracesOf(program), namesakes) ? name_by(program.command())
+                                                                                  : program.name();
+}
+
 HostFootprints TracePrograms(const std::string& host, std::span<const Naming> namings,
-                             const HostFootprints& known, const Orders& orders) {
+                             const HostFootprints& known, const Orders& orders,
+                             const std::set<std::string>& unseen) {
   std::set<Footprint::Key> running;
   for (const Naming& naming : namings) {
     if (!naming.program.lingers()) running.insert(naming.key());
@@ -90,19 +121,25 @@ HostFootprints TracePrograms(const std::string& host, std::span<const Naming> na
     KeepExemptions(host, naming.program, orders.rules, footprint.traces);
     footprint.Add({.possible_names = naming.other_names});
     footprint.possible_names.erase(naming.service);
-    if (!naming.is_new && naming.elders.empty()) continue;
+    if (!naming.is_new && footprint.elders.empty()) continue;
     for (const auto& [other, earlier] : known) {
-      const bool is_elder = naming.elders.contains(other.service);
+      const bool is_elder = footprint.elders.contains(other.service) && !unseen.contains(other.service);
       if (other.service == naming.service || (!naming.is_new && !is_elder)) continue;
       const Likeness like = Compare(key, traces, other, earlier.traces);
       const bool follows = !running.contains(other);
       const bool is_alike = traces.units == earlier.traces.units ? like.command : like.telling_command;
       if (naming.is_new && (like.place || (follows && like.port && is_alike))) {
         footprint.former_names.insert(other.service);
-      } else if (limits.contains(other.service) && follows &&
-                 !footprint.former_names.contains(other.service) &&
-                 (like.port || ((is_first || is_elder) && (like.within || like.telling_command)))) {
+      }
+      if (!limits.contains(other.service) || footprint.former_names.contains(other.service)) continue;
+      const bool may_replace = (is_first || is_elder) && (like.within || like.telling_command);
+      // Nothing but their ports tells them apart, as when a new version starts before the old one stops.
+      const bool is_twin = is_first && !naming.stands_apart && traces.units == earlier.traces.units &&
+                           traces.containers == earlier.traces.containers;
+      if ((follows && like.port) || (may_replace && (follows || is_twin))) {
         footprint.possible_names.insert(other.service);
+      } else if (may_replace) {
+        footprint.elders.insert(other.service);
       }
     }
   }

@@ -13,14 +13,21 @@ struct Naming {
   std::string service;
   std::set<std::string> other_names;  // that it would have but for a rule, or for a namesake
   bool is_new = false;                // under this name, or at one of its ports
-  // Its host's services that had a limit when it first ran. It may yet turn out to replace one.
-  std::set<std::string> elders;
+  // It came together with its host's other programs, or a rule allows its port. So it is no new version of
+  // one.
+  bool stands_apart = false;
 
   Footprint::Key key() const { return {service, program.program().unit(), program.program().container()}; }
 };
 
-// What those programs add to the footprints that the host has.
+// The name of a program for which no rule has one. That is its own, unless other hosts have given that to an
+// unrelated program. `namesakes` has the traces of all that have had its own.
+std::string DistinctName(const pb::Sighted& program, const HostFootprints& known, const Traces& namesakes);
+
+// What those programs add to the footprints that the host has. `unseen` has the services that may still run
+// there, though they are not among them.
 HostFootprints TracePrograms(const std::string& host, std::span<const Naming> namings,
-                             const HostFootprints& known, const Orders& orders);
+                             const HostFootprints& known, const Orders& orders,
+                             const std::set<std::string>& unseen = {});
 
 }  // namespace ripplemap::controller

@@ -20,6 +20,7 @@ using google::protobuf::util::MessageDifferencer;
 using Rule = AdoptionRules::Rule;
 
 constexpr Micros kWarningPeriod = 15 * kSecond;
+constexpr Micros kTimeToSurvey = 20 * kSecond;  // for a new agent to report the programs that are calling
 constexpr const char* kGoneSince = "gone_since";
 constexpr const char* kBudgetOf = "budget_of";  // the services whose lower budgets it has inherited
 
@@ -41,6 +42,15 @@ bool SharesASocket(const pb::WorkloadInstance& instance, const pb::Sighted& prog
 bool HasNewPort(const pb::WorkloadInstance& before, const pb::Sighted& program) {
   return std::ranges::any_of(program.ports(), [&](const pb::WorkloadPort& port) {
     return std::ranges::none_of(before.host_ports(), std::bind_front(Collide, port));
+  });
+}
+
+// Whether one of the host's programs with that command is under a limit.
+bool LimitsCommand(const std::string& host, const std::string& command, const HostFootprints& known,
+                   const Orders& orders) {
+  return std::ranges::any_of(known, [&](const auto& entry) {
+    return entry.second.traces.commands.contains(command) &&
+           LimitsOn(host, known, orders).contains(entry.first.service);
   });
 }
 
@@ -92,10 +102,17 @@ Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_w
       if (!lease->term.open()) continue;
       Host& host = hosts_[name];
       host.heard_at = now;
-      host.doubted_before =
-          catalog.NodeOf(lease->host) != nullptr && !catalog.NodeOf(lease->host)->doubt().empty();
       service.wishes[lease->data.id()] = &(host.placed[lease->data.id()] = {lease->data, *workload}).wish;
     }
+  }
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    const pb::SourceHost* node = catalog.NodeOf(id);
+    if (node == nullptr || node->source() != kAgentsSource) continue;
+    Host& host = hosts_[node->name()];
+    host.heard_at = now;
+    if (node->spared()) host.unknown_until = now + kDoubtAfter;
+    if (!node->doubt().empty())
+      host.doubted_before = node->doubted_since_us() != 0 ? node->doubted_since_us() : now;
   }
 }
 
@@ -104,6 +121,10 @@ void Adopter::TakeCatalog(const Catalog& catalog, Micros now) {
   rules_ = std::make_unique<AdoptionRules>(catalog_.data());
   footprints_ = FootprintsIn(catalog_.data());
   for (const auto& [host, found] : std::exchange(unsaved_, {})) Remember(host, found);
+  namesakes_.clear();
+  for (const auto& [host, known] : footprints_) {
+    for (const auto& [key, footprint] : known) namesakes_[key.service].Add(footprint.traces);
+  }
   for (const pb::Catalog::Host& entry : catalog_.data().hosts()) {
     const bool is_awaited =
         MayAdoptOn(entry, catalog_.data()) && (HostKeys::HasJoined(entry) || rules_->ExemptsOn(entry.name()));
@@ -141,14 +162,16 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   report.set_vouched_until_us(now);
   for (auto& [name, host] : hosts_) {
     host.heard_at = std::min(host.heard_at, now);  // the time may have stepped back
-    const bool silent = now - host.heard_at > kDoubtAfter || (host.doubted_before && !host.report);
+    const bool silent = now - host.heard_at > kDoubtAfter || (host.doubted_before != 0 && !host.report);
     if (std::exchange(host.silent, silent) != silent) {
       hosts_are_due_ = true;
       changed_hosts_.insert(name);
       for (auto& [id, placed] : host.placed) {
-        if (silent && placed.unseen_since == 0) placed.unseen_since = host.heard_at;
+        if (silent && placed.unseen_since == 0) placed.unseen_since = host.last_heard();
       }
     }
+    if (silent) host.unknown_until = now + kTimeToSurvey;
+    if (now > host.unknown_until && std::exchange(host.unknown_until, 0) != 0) changed_hosts_.insert(name);
     if (all || changed_hosts_.contains(name) || (now - host.heard_at > kEndAfter && !host.placed.empty())) {
       ReviewInstances(name, host, now, report);
       ReviewLimits(name, host);
@@ -162,7 +185,13 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   return report;
 }
 
-std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& program) const {
+std::string Adopter::NameOn(const std::string& host, const pb::Sighted& program) {
+  std::string name = DistinctName(program, footprints_[host], namesakes_[program.name()]);
+  namesakes_[name].Add(TracesOf(program));
+  return name;
+}
+
+std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& program) {
   const pb::Catalog::Host& host = catalog_.host(id);
   const std::optional<Rule> verdict = rules_->Judge(host.name(), program);
   const Rule rule = verdict.value_or(Rule());
@@ -172,10 +201,10 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   const bool is_service = serves || has_place || (!rule.command().empty() && !program.command().empty());
   if (!is_service || rule.ignore() || (!HostKeys::HasJoined(host) && !verdict)) return std::nullopt;
 
-  const std::string wanted = rule.name().empty() ? program.name() : rule.name();
+  const std::string wanted = rule.name().empty() ? NameOn(host.name(), program) : rule.name();
   const ServiceId namesake = catalog_.FindService(wanted);
   const bool is_taken = namesake != kNoService && catalog_.service(namesake).source() != kAgentsSource;
-  Placed placed = {.wanted_name = wanted};
+  Placed placed = {.wanted_name = wanted, .allowed_by_port = rule.port() != 0 && rule.holds() == Rule::ALLOW};
   pb::Workload& wish = placed.wish;
   wish.set_name(is_taken ? wanted + "-adopted" : wanted);
   *wish.mutable_labels() = rule.labels();
@@ -219,30 +248,37 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
           {.program = program,
            .service = placed->wish.name(),
            .other_names = {program.name(), placed->wanted_name},
-           .is_new = before == host.placed.end() || HasNewPort(before->second.instance, program)});
+           .is_new = before == host.placed.end() || HasNewPort(before->second.instance, program),
+           .stands_apart = placed->allowed_by_port});
       wanted[placed->instance.id()] = *placed;
     }
   }
-  NoteElders(name, host, namings);
-  Remember(name, TracePrograms(name, namings, footprints_[name], {*rules_, policy_}));
+  Trace(name, host, *host.report, namings);
   SetInstances(host, std::move(wanted), report);
 }
 
-void Adopter::NoteElders(const std::string& name, Host& host, std::span<Naming> namings) {
+void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& survey,
+                    std::span<Naming> namings) {
   const HostFootprints& known = footprints_[name];
-  const std::set<std::string> before = std::exchange(host.reported, {});
+  const Orders orders = {*rules_, policy_};
+  // A new agent may leave out what still runs, unless it has reported that before.
+  std::set<std::string> unseen;
+  for (const auto& [key, footprint] : known) {
+    if (!survey.settled() && !host.reported.contains(key.service)) unseen.insert(key.service);
+  }
+  host.reported.clear();
+  const std::set<uint32_t> early = std::exchange(host.early_ports, {});
+  const auto is_early = [&](uint32_t port) { return early.contains(port); };
   for (Naming& naming : namings) {
     host.reported.insert(naming.service);
-    if (!known.contains(naming.key())) {
-      for (const auto& [service, limit] : LimitsOn(name, known, {*rules_, policy_}))
-        host.elders[naming.key()].insert(service);
-    }
-    if (!host.elders.contains(naming.key())) continue;
-    for (const std::string& elder : host.elders.at(naming.key())) {
-      // A new agent may leave out what still runs, unless it has reported that before.
-      if ((host.report && host.report->settled()) || before.contains(elder)) naming.elders.insert(elder);
-    }
+    naming.stands_apart |= std::ranges::any_of(naming.program.ports(), is_early, &pb::WorkloadPort::port);
   }
+  for (const pb::Sighted& newcomer : survey.newcomers()) {
+    if (std::ranges::any_of(newcomer.own_ports(), is_early) ||
+        !LimitsCommand(name, newcomer.command(), known, orders))
+      host.early_ports.insert(newcomer.own_ports().begin(), newcomer.own_ports().end());
+  }
+  Remember(name, TracePrograms(name, namings, known, orders, unseen));
 }
 
 // A footprint that was made from a lease has no command, so it can't show that a rule has ceased to fit.
@@ -263,7 +299,8 @@ void Adopter::ReviewLimits(const std::string& name, Host& host) {
       std::ranges::copy(rules_->ExemptionsOf(name, TracesOf(program)),
                         std::inserter(host.exemptions, host.exemptions.end()));
   }
-  bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name);
+  bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name) ||
+                (host.unknown_until != 0 && rules_->ExemptsAnywhere());
   std::map<std::string, Limit> limits = LimitsOn(name, footprints_[name], {*rules_, policy_});
   for (const auto& [key, footprint] : footprints_[name]) {
     if (StaysExempt(name, host, key.service, footprint.traces))
@@ -422,8 +459,10 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     node.set_site(entry.site());
     node.set_spared(host.spared);
     *node.mutable_addresses() = entry.addresses();
-    if (host.silent && !host.placed.empty())
+    if (host.silent && !host.placed.empty()) {
       node.set_doubt("its agent no longer reaches the controllers' join port");
+      node.set_doubted_since_us(host.last_heard());
+    }
     if (std::exchange(host.told, node.SerializeAsString()) != node.SerializeAsString())
       *report.add_hosts() = node;
   }

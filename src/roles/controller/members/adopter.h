@@ -49,20 +49,24 @@ class Adopter {
     pb::WorkloadInstance instance;
     pb::Workload wish;
     std::string wanted_name;  // empty while it is known only from its lease
+    bool allowed_by_port = false;
     Micros unseen_since = 0;  // set when its host falls silent, until its agent reports it again
   };
   struct Host {
     std::optional<pb::HostSurvey> report;
     Micros heard_at = 0;
     bool silent = false;
-    bool doubted_before = false;  // by the last leader
+    Micros doubted_before = 0;  // since when the last leader had it in doubt, if it did
+    Micros unknown_until = 0;   // anything may run here until then, as its agent has been silent
     bool spared = false;
     std::set<int> exemptions;              // the positions of those that fit its programs
     std::map<std::string, Placed> placed;  // by the instance's ID
     std::string told;                      // its last SourceHost
     std::set<std::string> reported;        // the services in its last survey
-    // As in Naming.
-    std::map<Footprint::Key, std::set<std::string>> elders;
+    // The ports of the newcomers that it had while no program with their command was under a limit.
+    std::set<uint32_t> early_ports;
+
+    Micros last_heard() const { return report || doubted_before == 0 ? heard_at : doubted_before; }
   };
   struct Service {
     std::map<std::string, const pb::Workload*> wishes;  // by the instance's ID
@@ -70,11 +74,12 @@ class Adopter {
   };
 
   void TakeCatalog(const Catalog& catalog, Micros now);
-  std::optional<Placed> Place(HostId id, const pb::Sighted& program) const;
+  std::optional<Placed> Place(HostId id, const pb::Sighted& program);
+  std::string NameOn(const std::string& host, const pb::Sighted& program);
   void SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
   void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
   void Remember(const std::string& host, const HostFootprints& found);
-  void NoteElders(const std::string& name, Host& host, std::span<Naming> namings);
+  void Trace(const std::string& name, Host& host, const pb::HostSurvey& survey, std::span<Naming> namings);
   bool StaysExempt(const std::string& name, const Host& host, const std::string& service,
                    const Traces& traces) const;
   void ReviewLimits(const std::string& name, Host& host);
@@ -88,6 +93,7 @@ class Adopter {
   std::unique_ptr<const AdoptionRules> rules_;
   Footprints footprints_;
   Footprints unsaved_;
+  std::map<std::string, Traces> namesakes_;  // by service, those of all its footprints
   std::map<std::string, std::map<std::string, Limit>>
       limits_;  // by service, and by each host that it has run on
   pb::Policy policy_;

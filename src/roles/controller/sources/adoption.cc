@@ -8,6 +8,10 @@ namespace {
 // For a host's last records to be read.
 constexpr Micros kTimeToRetire = 2 * kMinute;
 
+// As long as versions of the map are kept by default.
+constexpr Micros kTimeToForget = 90 * kDay;
+constexpr Micros kTimeForEdgesToGo = kDay + kHour;
+
 std::string Canonical(const std::string& address) {
   return Address::Parse(address).value_or(Address()).ToString();
 }
@@ -65,6 +69,19 @@ void Adopt(const google::protobuf::RepeatedPtrField<Entry>& wanted,
   }
 }
 
+// Gives the names that the catalog lacks to its forgotten entries.
+void ReusePlaces(const pb::Catalog& entries, Micros forgotten, pb::Catalog& catalog) {
+  std::set<std::string> wanted;
+  for (const pb::Catalog::Service& service : entries.services()) wanted.insert(service.name());
+  std::set<std::string> lacking = wanted;
+  for (const pb::Catalog::Service& service : catalog.services()) lacking.erase(service.name());
+  for (pb::Catalog::Service& service : *catalog.mutable_services()) {
+    if (!lacking.empty() && service.retired() && service.retired_us() != 0 &&
+        service.retired_us() < forgotten && service.footprints().empty() && !wanted.contains(service.name()))
+      service.set_name(lacking.extract(lacking.begin()).value());
+  }
+}
+
 }  // namespace
 
 pb::Catalog::Service LeasedEntry(const std::string& name, const std::string& source) {
@@ -84,15 +101,23 @@ pb::Catalog EntriesToAdopt(const LeaseBook& book, const std::set<std::string>& v
       *entries.add_services() = LeasedEntry(name, entry.data->source());
   }
   for (const pb::Catalog::Service& service : catalog.data().services()) {
-    if (service.leased() && !service.retired() && vouching.contains(service.source()) &&
-        book.workloads().Find(service.name()) == nullptr)
-      (*entries.add_services() = service).set_retired(true);
+    if (!service.leased() || (service.retired() && service.retired_us() != 0) ||
+        !vouching.contains(service.source()) || book.workloads().Find(service.name()) != nullptr)
+      continue;
+    pb::Catalog::Service& retired = *entries.add_services() = service;
+    retired.set_retired(true);
+    retired.set_retired_us(now);
   }
   return entries;
 }
 
-void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog) {
+Micros ForgottenBefore(Micros began, Micros steady, Micros now) {
+  return steady < kTimeForEdgesToGo ? 0 : std::min(began + steady, now) - kTimeToForget;
+}
+
+void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog, Micros forgotten) {
   using Host = pb::Catalog::Host;
+  ReusePlaces(entries, forgotten, catalog);
   Adopt(entries.services(), *catalog.mutable_services(), [](auto& service, auto next) {
     next.mutable_footprints()->Swap(service.mutable_footprints());
     service = std::move(next);

@@ -1,7 +1,6 @@
 #include "roles/controller/sources/lease_desk.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -42,7 +41,7 @@ class Leasing : public testing::Test {
     const pb::Catalog entries = desk_->EntriesToAdopt();
     if (entries.ByteSizeLong() == 0) return;
     pb::Catalog next = catalog()->data();
-    AdoptEntries(entries, next);
+    AdoptEntries(entries, next, ForgottenBefore(0, now_, now_));
     desk_->SetCatalog(Catalog(NextVersion(catalog()->data(), next)));
   }
   void Tell(const std::string& text) {
@@ -225,7 +224,7 @@ TEST_F(Leasing, ANodeAtTheAddressOfListedContainersStopsNoOtherName) {
   EXPECT_NE(catalog()->FindHost("n2"), kNoHost);
 }
 
-TEST_F(Leasing, KnownIssueWorkloadsThatAreLongGoneStayInTheCatalog) {
+TEST_F(Leasing, WorkloadsThatAreLongGoneMakeRoomInTheCatalog) {
   constexpr int kPreviews = 40;
   for (int i = 0; i < kPreviews; ++i) {
     const std::string name = fmt::format("preview-{}/web", i);
@@ -236,7 +235,16 @@ TEST_F(Leasing, KnownIssueWorkloadsThatAreLongGoneStayInTheCatalog) {
     Pass(kMinute);
     ASSERT_EQ(catalog()->FindService(name), kNoService);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(catalog()->data().services_size(), kPreviews), "services_size");
+  EXPECT_LT(catalog()->data().services_size(), 10);
+  EXPECT_EQ(catalog()->FindService("b"), 1U);
+  EXPECT_THAT(catalog()->data().services(),
+              testing::Contains(testing::Property(&pb::Catalog::Service::name, "preview-38/web")));
+}
+
+TEST(ForgottenBefore, GoesByNoStepOfTheTimeOfDay) {
+  EXPECT_EQ(ForgottenBefore(1000 * kDay, kHour, 1000 * kDay), 0);
+  EXPECT_EQ(ForgottenBefore(1000 * kDay, 2 * kDay, 2000 * kDay), 912 * kDay);
+  EXPECT_EQ(ForgottenBefore(2000 * kDay, 2 * kDay, 1002 * kDay), 912 * kDay);
 }
 
 }  // namespace

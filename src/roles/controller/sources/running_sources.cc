@@ -1,5 +1,6 @@
 #include "roles/controller/sources/running_sources.h"
 
+#include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
 #include "roles/controller/sources/adoption.h"
 
@@ -27,12 +28,13 @@ std::list<Repeater> RunSources(std::span<const LeaseSource> sources, LeaseDesk& 
   for (const LeaseSource& source : sources)
     threads.emplace_back(
         kPause, Logging("a source failed, and starts again", std::bind_front(source, std::ref(desk))));
-  threads.emplace_back(kPause,
-                       Logging("the catalog did not take the sources' names", [&](const std::stop_token&) {
-                         const pb::Catalog entries = desk.EntriesToAdopt();
-                         if (entries.ByteSizeLong() > 0)
-                           amend(std::bind_front(AdoptEntries, std::cref(entries)));
-                       }));
+  const auto adopt = [&, began = desk.Now(), steady = SystemClock().Steady()](const std::stop_token&) {
+    const pb::Catalog entries = desk.EntriesToAdopt();
+    if (entries.ByteSizeLong() == 0) return;
+    const Micros forgotten = ForgottenBefore(began, SystemClock().Steady() - steady, desk.Now());
+    amend([&](pb::Catalog& catalog) { AdoptEntries(entries, catalog, forgotten); });
+  };
+  threads.emplace_back(kPause, Logging("the catalog did not take the sources' names", adopt));
   return threads;
 }
 

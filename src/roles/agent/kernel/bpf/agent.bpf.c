@@ -9,6 +9,7 @@
 #include "roles/agent/kernel/bpf/jumbo.h"
 #include "roles/agent/kernel/bpf/last_reply.h"
 #include "roles/agent/kernel/bpf/new_callees.h"
+#include "roles/agent/kernel/bpf/new_listeners.h"
 #include "roles/agent/kernel/bpf/passage.h"
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
@@ -76,7 +77,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   }
   FollowPlan(visit, flow);
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
-  if (flow->instance != 0 && !ClientIsNewCallee(visit, flow)) {
+  if (flow->instance != 0 && !ServerIsNew(skb, visit, flow) && !ClientIsNewCallee(visit, flow)) {
     NoteJumbo(skb, visit);
     TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
   }

@@ -1,0 +1,55 @@
+// Another program may take an instance's port faster than the agent's process notices that the last has left.
+// That process learns who it is from its first answer. Until then a new socket neither earns nor is held.
+#pragma once
+
+#include "roles/agent/kernel/bpf/roles.h"
+#include "roles/agent/kernel/bpf/visit.h"
+
+enum {
+  kListenerDoubtUs = 2000000,  // after its first answer. An agent that stalls for longer loses its permit
+  kSilentListenerDoubtUs =
+      20000000,  // a UDP server may never answer. By then its predecessor is known to be gone
+};
+
+struct Occupancy {
+  uint64_t inode;     // of the socket
+  uint64_t since_us;  // the start of the first flow that found it
+  uint64_t doubted_until_us;
+};
+DEFINE_MAP(occupancies, BPF_MAP_TYPE_LRU_HASH, 0, kMaxListeners, struct Listener, struct Occupancy);
+uint64_t last_listener_doubt_ends_us;
+
+// For a request. Gives 0 if no socket listens there. None comes from port 0, so this finds no connection's
+// socket, and always the same of several that share a port.
+__noinline uint64_t ListeningInode(struct __sk_buff* skb, const struct Visit* visit) {
+  if (!visit) return 0;
+  const struct End server = {&visit->packet.tuple.server, visit->packet.tuple.server_port};
+  const struct End nobody = {server.address, 0};
+  const struct sock* sk = FindSocket(skb, nobody, server, visit->udp, visit->hook.container);
+  return sk ? BPF_CORE_READ(sk, sk_socket, file, f_inode, i_ino) : 0;
+}
+
+// `inode` is 0 if it is unknown. Returns whether the socket is in doubt.
+__noinline int FollowOccupancy(const struct Visit* visit, const struct Flow* flow, uint64_t inode) {
+  if (!visit || !flow) return true;
+  const struct Listener socket = ServerSocket(visit);
+  struct Occupancy* known = bpf_map_lookup_elem(&occupancies, &socket);
+  if (inode != 0 && (!known || known->inode != inode)) {
+    const uint64_t until_us = visit->udp ? visit->now_us + kSilentListenerDoubtUs : UINT64_MAX;
+    const struct Occupancy found = {inode, flow->since_us, known ? until_us : 0};
+    bpf_map_update_elem(&occupancies, &socket, &found, BPF_ANY);
+    return found.doubted_until_us != 0;
+  }
+  if (!known) return false;
+  if (known->doubted_until_us > visit->now_us + kListenerDoubtUs && !visit->from_client &&
+      (visit->udp || flow->since_us >= known->since_us))
+    known->doubted_until_us = last_listener_doubt_ends_us = visit->now_us + kListenerDoubtUs;
+  return visit->now_us < known->doubted_until_us;
+}
+
+// For each payload of a flow that an instance serves. A connection keeps its server, and a UDP flow need not.
+RIPPLE_INLINE bool ServerIsNew(struct __sk_buff* skb, const struct Visit* visit, const struct Flow* flow) {
+  const bool may_change = visit->udp || !flow->answered;
+  if (!record_messages || (!may_change && visit->now_us >= last_listener_doubt_ends_us)) return false;
+  return FollowOccupancy(visit, flow, may_change && visit->from_client ? ListeningInode(skb, visit) : 0);
+}
