@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** If a controller restarts while another is away, holds wait 2 s more. A controller of 0.4.0 contests nothing.
 
-**Tests.** `OldDisk.ThatHasForgottenItsPromiseBacksNoTwoLeaders`. The simulation now mixes both faults too, but without the fix 1,000 schedules did not hit the case.
+**Tests.** `OldDisk.ThatHasForgottenItsPromiseBacksNoTwoLeaders`, which fails with the fix undone. The simulation now mixes both faults too, but without the fix 1,000 schedules did not hit the case.

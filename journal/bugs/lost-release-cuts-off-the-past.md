@@ -14,4 +14,4 @@ We weighed searching the folder for a release that nothing names. An unfinished 
 
 **Cost.** About 150 bytes in each release. The lost release's own version and tests stay lost. A release of 0.4.0 still cuts the chain if no index has it, as in a restore from a damaged backup onto empty disks.
 
-**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`.
+**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`. The first two fail with the fix undone.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** To shorten the history, edit every controller's config.
 
-**Test.** `ClusterFolder.ANewControllerKeepsAsLongAHistoryAsTheOthers`.
+**Test.** `ClusterFolder.ANewControllerKeepsAsLongAHistoryAsTheOthers`. It fails with the fix undone.

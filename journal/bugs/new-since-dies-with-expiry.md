@@ -14,4 +14,4 @@ Now that one version is copied behind the remnant, with its proofs, and the rest
 
 **Cost.** Each review reads the chain twice while a rule has a fixed moment. Rules in a separate file hold nothing back.
 
-**Tests.** `Retention.KeepsOnlyTheVersionsThatRulesCompareWithAndTheirProofs`, `ARulesAgeKeepsAllVersionsOfThatLongEvenBeforeTheFirstIsSoOld` and `VersionAt.RefusesATimeWhoseVersionHasExpired`.
+**Tests.** `Retention.KeepsOnlyTheVersionsThatRulesCompareWithAndTheirProofs`, `ARulesAgeKeepsAllVersionsOfThatLongEvenBeforeTheFirstIsSoOld` and `VersionAt.RefusesATimeWhoseVersionHasExpired`. The first two fail with the fix undone.

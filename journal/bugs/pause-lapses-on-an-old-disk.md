@@ -16,4 +16,4 @@ Distrusting every restarted controller while another is away would also work, bu
 
 **Cost.** A collector that has the flag, misses the settings, and returns after a hundred more pauses causes one pause too many.
 
-**Test.** `OneOldAndOneAway.APauseThatOnlyThoseTwoHadHolds`.
+**Test.** `OneOldAndOneAway.APauseThatOnlyThoseTwoHadHolds`. It fails with the fix undone.

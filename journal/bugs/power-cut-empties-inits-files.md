@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** It also waits for what others have written to that file system.
 
-**Test.** `ClusterFolder.IsSyncedOnceItsLastConfigIsWritten`.
+**Test.** `ClusterFolder.IsSyncedOnceItsLastConfigIsWritten`. It fails with the fix undone.

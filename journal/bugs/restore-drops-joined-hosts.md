@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** The certificate names no site, so the host's word is taken for that.
 
-**Test.** `Door.AHostThatJoinedAfterTheBackupIsListedAgain`.
+**Test.** `Door.AHostThatJoinedAfterTheBackupIsListedAgain`. It fails with the fix undone.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** A read just after a change waits for the collectors' sync.
 
-**Test.** `UnconfirmedChange.IsCalledSoUntilItHasAThirdCopy`.
+**Test.** `UnconfirmedChange.IsCalledSoUntilItHasAThirdCopy`. It fails with the fix undone.

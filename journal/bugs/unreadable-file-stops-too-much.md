@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** Exports are not taken meanwhile. They are counted as `collector down`.
 
-**Tests.** `Chain.AnUnreadableFileOfThePastBlocksNoRestore` and `FlowExports.WaitForAnUnreadableAccountWithoutEndingTheCollector`.
+**Tests.** `Chain.AnUnreadableFileOfThePastBlocksNoRestore` and `FlowExports.WaitForAnUnreadableAccountWithoutEndingTheCollector`. Both fail with the fix undone.

@@ -268,7 +268,7 @@ std::string Sentence(const pb::RuleCheck::Rule& rule) {
 
 uint32_t VersionToCompare(Control& control, const std::string& new_since, Micros now) {
   if (Moment::Parse(new_since, now).time > now) throw Error("new_since: {:?} is in the future", new_since);
-  return query::PublishedVersionAt(control, new_since, now);
+  return query::ExactVersionAt(control, new_since, now);
 }
 
 pb::RuleCheck CheckRules(const Graph& graph, const NeverRules& rules, const EarlierGraph& earlier,

@@ -7,9 +7,16 @@
 
 namespace ripplemap::query {
 
-uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
+namespace {
+
+struct Neighbours {
+  uint32_t at = 0;
+  uint32_t after_gap = 0;  // the next, if numbers are missing in between
+};
+
+Neighbours FindVersion(Control& control, const std::string& text, Micros now) {
   const Moment moment = Moment::Parse(text, now);
-  if (!moment.time) return moment.version;
+  if (!moment.time) return {.at = moment.version};
   // Numbers have gaps, so each probe asks for the highest below some number.
   uint32_t found = 0;
   uint32_t none_up_to = 0;  // of the numbers above `found`
@@ -36,13 +43,34 @@ uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
   } while (too_new != kNewestVersion && none_up_to + 1 < too_new);
   if (found < expired_before && !is_kept_for_a_rule)
     throw NotFound("the version of {:?} has expired; the oldest that is kept is {}", text, expired_before);
-  return found;
+  return {.at = found, .after_gap = too_new > found + 1 && !is_kept_for_a_rule ? too_new : 0};
+}
+
+uint32_t RequirePublished(uint32_t version, const std::string& text) {
+  if (version == 0) throw NotFound("the first version is later than {:?}", text);
+  return version;
+}
+
+}  // namespace
+
+uint32_t VersionAt(Control& control, const std::string& text, Micros now) {
+  return FindVersion(control, text, now).at;
 }
 
 uint32_t PublishedVersionAt(Control& control, const std::string& text, Micros now) {
-  const uint32_t version = VersionAt(control, text, now);
-  if (version == 0) throw NotFound("the first version is later than {:?}", text);
-  return version;
+  return RequirePublished(VersionAt(control, text, now), text);
+}
+
+// A restored version skips numbers, and says when its map was saved.
+uint32_t ExactVersionAt(Control& control, const std::string& text, Micros now) {
+  const Neighbours found = FindVersion(control, text, now);
+  if (found.at != 0 && found.after_gap != 0) {
+    const auto next = control.GetMap(found.after_gap);
+    const Micros saved = google::protobuf::util::TimeUtil::TimestampToMicroseconds(next->unread_since());
+    if (next->has_unread_since() && saved < Moment::Parse(text, now).time)
+      throw NotFound("the map of {:?} may have been lost, since an earlier one was restored", text);
+  }
+  return RequirePublished(found.at, text);
 }
 
 std::string TimeText(const google::protobuf::Timestamp& time) {

@@ -49,6 +49,20 @@ TEST(VersionAt, RefusesATimeWhoseVersionHasExpired) {
   EXPECT_THROW(VersionAt(kept, "1h", kHour + 9 * kSecond), NotFound);
 }
 
+TEST(VersionAt, IsNotExactBetweenABackupAndItsRestore) {
+  std::vector<pb::Map> maps(2);
+  maps[0].set_version(3);
+  maps[0].mutable_published()->set_seconds(10);
+  maps[1].set_version(1050);
+  maps[1].mutable_published()->set_seconds(30);
+  maps[1].mutable_unread_since()->set_seconds(20);
+  SavedMaps saved(maps, {});
+  EXPECT_EQ(ExactVersionAt(saved, "now", 20 * kSecond), 3);
+  EXPECT_THROW(ExactVersionAt(saved, "now", 21 * kSecond), NotFound);
+  EXPECT_EQ(PublishedVersionAt(saved, "now", 21 * kSecond), 3);
+  EXPECT_EQ(ExactVersionAt(saved, "now", 30 * kSecond), 1050);
+}
+
 TEST(VersionAt, RefusesAMapWithNoTime) {
   pb::Map map;
   map.set_version(1);

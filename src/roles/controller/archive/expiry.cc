@@ -93,23 +93,27 @@ Compared FindCompared(Archive& archive, const pb::Head& head, const std::stop_to
   Compared compared;
   std::vector<Moment> left;
   const pb::Map newest = ReadNewestMap(archive, head);
-  google::protobuf::Timestamp replaced = newest.published();
+  const Micros now = MicrosOf(newest.published());
   for (const pb::Catalog::NeverRule& rule : newest.catalog().never()) {
     if (rule.new_since().empty()) continue;
-    const Moment since = Moment::Parse(rule.new_since(), MicrosOf(replaced));
-    if (since.time && since.time != Moment::Parse(rule.new_since(), MicrosOf(replaced) + kDay).time) {
+    const Moment since = Moment::Parse(rule.new_since(), now);
+    if (since.time && since.time != Moment::Parse(rule.new_since(), now + kDay).time) {
       compared.all_since = std::min(compared.all_since, *since.time);
     } else {
       left.push_back(since);
     }
   }
   if (left.empty()) return compared;
+  pb::StoredMap next = head.map();
   WalkChain(archive, head, head.release(), "", [&](const std::string&, const pb::Release& release) {
     if (stop.stop_requested()) throw Error("the term has ended");
     if (!release.has_map()) return;
     pb::VersionSummary summary = release.summary();
-    if (!summary.has_replaced()) *summary.mutable_replaced() = replaced;
-    replaced = summary.published();
+    const bool was_restored = next.has_unread_since() && next.version() > summary.version() + 1;
+    if (!summary.has_replaced())
+      *summary.mutable_replaced() = was_restored ? next.unread_since() : next.published();
+    next = release.map();
+    *next.mutable_published() = summary.published();
     const auto names_it = [&](const Moment& since) {
       return since.time ? MicrosOf(summary.published()) <= *since.time : summary.version() == since.version;
     };
