@@ -31,9 +31,7 @@ std::vector<Batch> ReadSpans(const CollectorLink& collector, const std::string& 
   pb::Inventory inventory;
   CheckRpc(stub.List(Within(kReadTimeout).get(), list, &inventory), collector.name);
   pb::ReadRequest request;
-  for (const pb::Piece& piece : inventory.pieces()) {
-    if (piece.host() == host) *request.add_pieces() = piece;  // 0.2.0 lists every host
-  }
+  *request.mutable_pieces() = inventory.pieces();
   const auto context = Within(kReadTimeout);
   const auto stream = stub.Read(context.get(), request);
   std::vector<Batch> batches;
@@ -56,7 +54,7 @@ history::CompleteSpan Summarize(const ripplemap::PieceId& id, const Piece& piece
   span.set_span(id.span);
   for (const auto& [index, batch] : piece) {
     for (const ripplemap::FlowRecord& flow : batch.flows) {
-      if (ports.of_connections.contains(flow.ends.server_port))
+      if (flow.kind != ripplemap::StartKind::kFailure && ports.of_connections.contains(flow.ends.server_port))
         span.add_connections(ConnectionKey(flow.ends));
     }
     if (batch.header.sensor == ripplemap::Sensor::kConnections) continue;

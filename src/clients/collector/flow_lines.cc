@@ -18,7 +18,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::array kDirections = {"outbound", "inbound", "local"};
-constexpr std::array kKinds = {"connection", "trial", "pooled_request"};
+constexpr std::array kKinds = {"connection", "trial", "pooled_request", "failure"};
 constexpr std::array kSources = {"agent", "injector", "exporter"};
 constexpr double kOddsScale = 65536;
 

@@ -58,12 +58,19 @@ struct Bid {
   double recorded = 0;     // which is in this first share of each span
   bool long_holds = false;
   bool yields = true;
+  bool urgent = false;
 };
+
+Micros TimeNeeded(double nats_per_s) { return static_cast<Micros>(kNatsForProof / nats_per_s * kSecond); }
+
+bool IsUrgent(const Need& need, double nats_per_s) {
+  return KindOf(need.claim) == ClaimKind::kCalls && need.age < kYouth && TimeNeeded(nats_per_s) <= kQuickTest;
+}
 
 // The budget goes first to what is nearest a verdict. Most pairs that pulses can prove are proved early, so a
 // call that needs hours lets them go first, at the price of a fiftieth of its day.
 bool Yields(const Need& need, double nats_per_s) {
-  const auto time_needed = static_cast<Micros>(kNatsForProof / nats_per_s * kSecond);
+  const Micros time_needed = TimeNeeded(nats_per_s);
   if (KindOf(need.claim) == ClaimKind::kCalls) return need.age < kYouth && time_needed > kSlowTest;
   return time_needed > std::clamp(need.age, kQuickTest, kSlowTest);
 }
@@ -95,6 +102,7 @@ Bid BidFor(const Demand& demand) {
         bid.marks_per_s, need.takes_all ? supply : std::min(kNatsForProof / information / seconds, supply));
     bid.long_holds |= long_holds;
     bid.yields &= Yields(need, information * supply);
+    bid.urgent |= IsUrgent(need, information * supply);
   }
   return bid;
 }
@@ -141,6 +149,7 @@ void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, pb::Wis
   rule.set_longest_hold_us(bid.long_holds ? kLongHold : kUsualHold);
   rule.set_budget_ppm(LimitPpm(bid.value, demand.per_s));
   rule.set_yields(bid.yields);
+  rule.set_urgent(bid.urgent);
   const double part = std::sqrt(RoundUp(std::pow(std::max(bid.recorded, kLeastPart), 2)));
   if (part < 1) rule.set_until_us(static_cast<uint32_t>(part * kSpanLength));
 }

@@ -1,6 +1,5 @@
 #include "engine/core/market.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/core/pair_tester.h"
@@ -33,20 +32,6 @@ TEST(MarketTest, MarksGoOnWhileAnyTestReadsThem) {
 TEST(MarketTest, AWideLagGetsLongHoldsAtOnce) {
   EXPECT_EQ(RuleFor({{.information = 0.1, .long_information = 0.25}}).longest_hold_us(), kLongHold);
   EXPECT_EQ(RuleFor({{.information = 2, .long_information = 2}}).longest_hold_us(), kUsualHold);
-}
-
-// Both are paid for by service 1, which holds its requests for the one and its replies for the other.
-TEST(KnownIssue, ACallersTestOfDependenceTakesHoldsFromAnUnprovedCall) {
-  const auto limit = [](ServiceId caller, ChannelKey input, ClaimKind kind) {
-    const Need need{.claim = ClaimOf(caller, kind, caller + 1), .information = 2, .age = 2 * kMinute};
-    const Demand demand{.input = input, .per_s = 42, .needs = {need}};
-    pb::Wishes wishes;
-    AddWishes(caller, {&demand, 1}, wishes);
-    return wishes.list().at(0).rule().budget_ppm();
-  };
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_GT(limit(1, KeyOf(1, true), ClaimKind::kCalls), limit(0, KeyOf(1, false), ClaimKind::kDepends)),
-      "20000 vs 20000");
 }
 
 }  // namespace

@@ -22,6 +22,19 @@ void FollowDemand(pb::InstancePlan& instance) {
   }
 }
 
+// An instance may earn far fewer holds than its messages suggest, as on short connections. A twentieth of the
+// budget between two rules' limits then puts neither first, so an urgent rule gets a half to itself.
+void MakeWayForUrgentRules(pb::InstancePlan& instance) {
+  std::vector<pb::TrialRule*> rules;
+  if (instance.has_on_requests()) rules.push_back(instance.mutable_on_requests());
+  for (pb::InstancePlan::ReplyRule& on_replies : *instance.mutable_on_replies())
+    rules.push_back(on_replies.mutable_rule());
+  if (std::ranges::none_of(rules, &pb::TrialRule::urgent)) return;
+  for (pb::TrialRule* rule : rules) {
+    if (!rule->urgent()) rule->set_budget_ppm(rule->budget_ppm() / 2);
+  }
+}
+
 void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
   if (part.has_own_clients()) whole.mutable_own_clients()->Swap(part.mutable_own_clients());
@@ -94,7 +107,10 @@ pb::HostPlan JoinShares(const std::string& bytes) {
       whole->Swap(&part);
     }
   }
-  for (pb::InstancePlan& instance : *plan.mutable_instances()) FollowDemand(instance);
+  for (pb::InstancePlan& instance : *plan.mutable_instances()) {
+    FollowDemand(instance);
+    MakeWayForUrgentRules(instance);
+  }
   return plan;
 }
 
@@ -112,7 +128,9 @@ void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
   const auto is_endless = [&](const pb::TrialRule& one) { return one.until_us() == 0 && holds(one) > 0; };
   const uint32_t until_us =
       is_endless(other) || is_endless(rule) ? 0 : std::max(other.until_us(), rule.until_us());
+  const bool urgent = other.urgent() || rule.urgent();
   if (holds(other) > holds(rule)) rule = other;
+  rule.set_urgent(urgent);
   rule.set_until_us(until_us);
   rule.set_budget_ppm(budget_ppm);
   rule.set_longest_hold_us(longest_hold_us);

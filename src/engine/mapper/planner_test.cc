@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "" engine / core / market.h ""
+#include "" engine / budget / budget.h ""
 #include "engine/span/test_catalog.h"
 #include "plumbing/base/packed_addresses.h"
 
@@ -98,6 +100,26 @@ TEST_F(Planning, WhatOneHostFindsHoldsForEveryInstance) {
   planner_.SetWishes(kApp, {}, catalog_);
   Round({kApp, kEdge});
   EXPECT_THAT(OwnClientsOn(kEdge), IsEmpty());
+}
+
+// The front pays for both: it holds its requests for the one and its replies for the other.
+TEST_F(Planning, ACallersTestOfDependenceGivesWayToAnUnprovedCall) {
+  const auto wish = [&](HostId host, ServiceId caller, ClaimKind kind, Micros age) {
+    const std::vector<HostId> servers = {kApp};
+    const Demand demand{.input = KeyOf(kFront, caller == kFront),
+                        .per_s = 42,
+                        .servers = servers,
+                        .needs = {{.claim = ClaimOf(caller, kind, kFront), .information = 2, .age = age}}};
+    pb::Wishes wishes;
+    AddWishes(caller, {&demand, 1}, wishes);
+    planner_.SetWishes(host, wishes, catalog_);
+    Round({kApp, kData});
+    return fronts_[kApp].on_replies().at(0).rule().budget_ppm();
+  };
+  EXPECT_EQ(wish(kData, kFront + 1, ClaimKind::kDepends, 2 * kMinute), kBudgetMaxPpm);
+  EXPECT_EQ(wish(kApp, kFront, ClaimKind::kCalls, 2 * kMinute), kBudgetMaxPpm / 2);
+  EXPECT_EQ(fronts_[kApp].on_requests().budget_ppm(), kBudgetMaxPpm);
+  EXPECT_EQ(wish(kApp, kFront, ClaimKind::kCalls, kYouth), kBudgetMaxPpm);
 }
 
 }  // namespace

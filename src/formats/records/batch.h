@@ -26,6 +26,9 @@ enum class StartKind : uint8_t {
   // A request on a connection that was already open. Only the first format has these, and they are not
   // analysed.
   kPooledRequest,
+  // A client gave up connecting, at `start`. This is no connection of its own: an earlier span has that as
+  // opening, or its SYN never left the host.
+  kFailure,
 };
 
 // The two ends of a connection, oriented: the client opened it.

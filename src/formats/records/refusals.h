@@ -9,14 +9,14 @@ namespace ripplemap {
 class HostOwners;
 
 // In an agent's record: its handshake had neither ended nor failed when the span was sealed. If it fails
-// later, that span has another record of it at its client.
+// later, that span has a StartKind::kFailure at its client.
 inline bool IsOpening(const FlowRecord& flow) {
   return flow.refused && flow.duration_us == FlowRecord::kStillOpen;
 }
 
 inline bool HasFailed(const FlowRecord& flow, Source source) {
-  return flow.refused && flow.kind == StartKind::kConnection &&
-         !(source == Source::kAgent && IsOpening(flow));
+  if (flow.kind != StartKind::kConnection) return flow.kind == StartKind::kFailure;
+  return flow.refused && !(source == Source::kAgent && IsOpening(flow));
 }
 
 // A flow has no owner. So an agent also counts each owner's failures in its census, with this doubt.

@@ -33,8 +33,17 @@ struct Tag {
   }
 };
 
+// A failure is stored as a refused pooled request. No release wrote such a one, and every release skips it.
 Tag FlowTag(const Route& route) {
-  return Tag::Unpack(route.tag, static_cast<uint8_t>(StartKind::kPooledRequest));
+  Tag tag = Tag::Unpack(route.tag, static_cast<uint8_t>(StartKind::kPooledRequest));
+  if (tag.refused && StartKind{tag.kind} == StartKind::kPooledRequest)
+    tag.kind = static_cast<uint8_t>(StartKind::kFailure);
+  return tag;
+}
+
+Tag TagOf(const FlowRecord& flow) {
+  const StartKind stored = flow.kind == StartKind::kFailure ? StartKind::kPooledRequest : flow.kind;
+  return {.direction = flow.direction, .kind = static_cast<uint8_t>(stored), .refused = flow.refused};
 }
 
 // Durations are stored plus one, which makes "still open" zero.
@@ -83,9 +92,7 @@ std::vector<Record> FromTable(const StoredRows& stored, FromRow from_row) {
 std::string EncodeFlows(std::span<const FlowRecord> flows, std::span<const FlowChannel> more, SpanId span) {
   const uint64_t origin = TimeOrigin(span);
   Table table = ToTable(flows, [&](const FlowRecord& flow) -> Row {
-    const Tag tag = {
-        .direction = flow.direction, .kind = static_cast<uint8_t>(flow.kind), .refused = flow.refused};
-    return {RouteOf(flow.ends, tag),
+    return {RouteOf(flow.ends, TagOf(flow)),
             {.time = flow.start - origin,
              .value = StoredDuration(flow.duration_us),
              .client_port = flow.ends.client_port,
@@ -125,9 +132,9 @@ void CountFlows(const StoredRows& table, Batch& batch) {
   bool any_refused = false;
   for (const Table::Group& group : DecodeGroups(table.bytes, table.count)) {
     const Tag tag = FlowTag(group.route);
-    if (StartKind{tag.kind} != StartKind::kConnection) continue;
     any_refused |= tag.refused;
-    if (!tag.refused) batch.counted_flows.push_back(CensusOf(group.route, tag.direction, group.size));
+    if (StartKind{tag.kind} == StartKind::kConnection && !tag.refused)
+      batch.counted_flows.push_back(CensusOf(group.route, tag.direction, group.size));
   }
   if (!any_refused) return;
   // Only its own row tells a failure from a handshake that is still going on.

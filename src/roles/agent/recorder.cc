@@ -177,8 +177,10 @@ void Recorder::AddFailure(const Event& event, const ClockReading& clocks) {
   auto& failures = SpanFor(span).failures;
   if (failures.size() >= kMaxOpenConnections) return Drop(span, 1);
   OriginOf(span, clocks);
-  const FlowRecord record = {
-      .ends = FromWire(event.tuple), .start = clocks.RecordTime(event.time_ns), .refused = true};
+  const FlowRecord record = {.ends = FromWire(event.tuple),
+                             .start = clocks.RecordTime(event.time_ns),
+                             .kind = StartKind::kFailure,
+                             .refused = true};
   failures.emplace(event.name, Failure{record, event.detail});
 }
 
@@ -196,7 +198,7 @@ void Recorder::Fail(OpenFlow& flow, SpanId span, Micros duration) const {
   flow.span = span;
   flow.record.start += std::exchange(flow.record.duration_us, 0);
   flow.record.coin = {};
-  flow.repeated = true;
+  flow.record.kind = StartKind::kFailure;
 }
 
 void Recorder::TakeFailure(OpenFlow& flow) {
@@ -298,7 +300,7 @@ void Recorder::Count(SpanId span, CensusRecord record, bool undone) {
 }
 
 void Recorder::WriteFlow(const OpenFlow& flow) {
-  if (flow.repeated && !flow.record.refused) return;
+  if (flow.record.kind == StartKind::kFailure && !flow.record.refused) return;
   if (flow.record.direction != Direction::kOutbound && !flow.record.refused && flow.span >= next_seal_.span)
     SpanFor(flow.span).called.insert(flow.record.ends.server);
   if (!flow.record.coin.marked || flow.span < next_seal_.span) return Write(flow.span, flow.record);

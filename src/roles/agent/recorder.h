@@ -113,7 +113,6 @@ class Recorder {
     uint64_t start_ns = 0;
     SpanId span = 0;
     uint32_t sequence = 0;
-    bool repeated = false;  // an earlier span has it as opening
   };
   struct RetiredRefusal {
     Endpoints ends;

@@ -135,6 +135,15 @@ TEST_F(ConnectingTest, AFailureCountsInTheSpanInWhichItsClientGivesUp) {
   for (SpanId span = kSpan + 2; span < kSpan + 40; ++span) EXPECT_EQ(Failures(span), 0);
 }
 
+TEST_F(ConnectingTest, AConnectionThatFailsInALaterSpanIsOneConnection) {
+  Note(kEventStart, 100);
+  EXPECT_EQ(Sealed(kSpan).flows.at(0).kind, StartKind::kConnection);
+  Note(kEventFailure, 7 * kSecond);
+  const std::vector<FlowRecord> later = Sealed(kSpan + 1).flows;
+  ASSERT_EQ(later.size(), 1);
+  EXPECT_NE(later[0].kind, StartKind::kConnection);
+}
+
 TEST_F(ConnectingTest, AFailureJustBeforeItsStartIsSealedKeepsItsOwner) {
   Note(kEventStart, kSpanLength - 100);
   Note(kEventFailure, kSpanLength + 100);
