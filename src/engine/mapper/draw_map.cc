@@ -245,6 +245,8 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
     if (!host.retired() && !sources.inventory.host(id).IsCurrent(sources.now))
       *(IsUnheard(sources, id) ? map.add_unheard_hosts() : map.add_silent_hosts()) = host.name();
     if (!host.retired() && sources.inventory.host(id).sees_unix) map.add_unix_hosts(host.name());
+    if (!host.retired() && sources.inventory.host(id).ignores_interfaces)
+      map.add_partly_watched_hosts(host.name());
     if (!host.retired() && sources.inventory.IsWatched({&id, 1}, sources.now))
       map.add_watched_hosts(host.name());
     ListUnexplained(sources, section, map);

@@ -124,6 +124,7 @@ class HostTraffic {
   Micros watched = 0;  // its last summary from an agent that sees requests. An exporter may fill in between
   Micros watched_since = 0;
   bool sees_unix = false;
+  bool ignores_interfaces = false;
   uint32_t tick_us = 0;
   Sensor sensor = Sensor::kConnections;
   uint64_t spans = 0;  // complete ones

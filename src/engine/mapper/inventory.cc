@@ -191,6 +191,8 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
   host.summarized = at;
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
+  if (std::exchange(host.ignores_interfaces, summary.ignores_interfaces()) != summary.ignores_interfaces())
+    Note(SectionOfHost(id));
   if (std::exchange(host.sees_unix, summary.sees_unix()) != summary.sees_unix()) Note(SectionOfHost(id));
   if (host.sensor != Sensor::kConnections) {
     if (!IsWatched({&id, 1}, at)) host.watched_since = at - summary.spans() * kSpanLength;

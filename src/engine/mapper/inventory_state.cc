@@ -73,6 +73,7 @@ void LoadTimes(const pb::MapperState::Host& stored, HostTraffic& host) {
   if (stored.summarized() < host.summarized) return;
   host.summarized = stored.summarized();
   host.watched_since = stored.watched_since();
+  host.ignores_interfaces = stored.ignores_interfaces();
   host.sees_unix = stored.sees_unix();
   host.tick_us = stored.tick_us();
   host.sensor = static_cast<Sensor>(stored.sensor());
@@ -90,6 +91,7 @@ void Inventory::Store(pb::MapperState& state) const {
     stored.set_summarized(host.summarized);
     stored.set_watched(host.watched);
     stored.set_watched_since(host.watched_since);
+    stored.set_ignores_interfaces(host.ignores_interfaces);
     stored.set_sees_unix(host.sees_unix);
     stored.set_heard(host.heard);
     stored.set_arrived(host.arrived);

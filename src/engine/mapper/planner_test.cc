@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "" engine / core / market.h ""
-#include "" engine / budget / budget.h ""
+#include "engine/budget/budget.h"
+#include "engine/core/market.h"
 #include "engine/span/test_catalog.h"
 #include "plumbing/base/packed_addresses.h"
 

@@ -31,9 +31,6 @@ struct Coin {
   bool flipped() const { return odds != 0; }
 };
 
-// Bytes that follow others in the same direction within this long are taken for the same message.
-inline constexpr Offset kMessageSilence = 300;
-
 // The start of a request (client to server) or of a reply (server to client): the first bytes after a turn of
 // direction, or after a silence. Handshakes, greetings and pushed messages look the same.
 struct Message {

@@ -104,6 +104,8 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   std::optional<MetricsServer> metrics_server;
   if (!config.metrics_listen().empty()) metrics_server.emplace(config.metrics_listen(), metrics);
   const Repeater timer_watch(kTimerWatchPause, [](const std::stop_token&) { WakeOverdueWaits(); });
+  const Repeater task_watch(
+      kSecond, [&](const std::stop_token&) { metrics.SetProblem("tasks", Repeater::LastingFailure()); });
   std::vector<std::string> warnings;
   ShowExpiries(keyring.expiries(), metrics, warnings);
   const Repeater expiry_watch(

@@ -1,2 +1,2 @@
 find_package(TBB REQUIRED GLOBAL)
-ripple_library(tasks DEPS base TBB::tbb)
+ripple_library(tasks DEPS base absl::synchronization TBB::tbb)

@@ -1,19 +1,65 @@
 #include "plumbing/tasks/repeater.h"
 
+#include <absl/synchronization/mutex.h>
+
 #include <chrono>
+#include <map>
+#include <optional>
 #include <utility>
 
+#include "plumbing/base/clock.h"
+#include "plumbing/base/log.h"
+
 namespace ripplemap {
+namespace {
+
+struct Failures {
+  absl::Mutex mutex;
+  std::map<const Repeater*, std::string> lasting ABSL_GUARDED_BY(mutex);
+};
+
+Failures& AllFailures() {
+  static Failures failures;
+  return failures;
+}
+
+void NoteLastingFailure(const Repeater* repeater, const std::optional<std::string>& cause) {
+  Failures& all = AllFailures();
+  const absl::MutexLock lock(&all.mutex);
+  all.lasting.erase(repeater);
+  if (cause) all.lasting[repeater] = *cause;
+}
+
+}  // namespace
 
 Repeater::Repeater(Micros pause, Step step)
-    : thread_([this, pause, step = std::move(step)](const std::stop_token& stop) {
-        while (!stop.stop_requested()) {
-          step(stop);
-          std::unique_lock lock(mutex_);
-          changed_.wait_for(lock, stop, std::chrono::microseconds(pause), [this] { return woken_; });
-          woken_ = false;
-        }
-      }) {}
+    : thread_(
+          [this, pause, step = std::move(step)](const std::stop_token& stop) { Run(pause, step, stop); }) {}
+
+void Repeater::Run(Micros pause, const Step& step, const std::stop_token& stop) {
+  std::optional<std::string> failure;
+  while (!stop.stop_requested()) {
+    try {
+      step(stop);
+      if (std::exchange(failure, std::nullopt)) NoteLastingFailure(this, std::nullopt);
+    } catch (const std::exception& error) {
+      if (failure) NoteLastingFailure(this, error.what());
+      if (std::exchange(failure, error.what()) != error.what())
+        LogError("a task failed, and runs again", {{"cause", error.what()}});
+      SleepFor(kSecond, stop);
+    }
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, std::chrono::microseconds(pause), [this] { return woken_; });
+    woken_ = false;
+  }
+  if (failure) NoteLastingFailure(this, std::nullopt);
+}
+
+std::string Repeater::LastingFailure() {
+  Failures& all = AllFailures();
+  const absl::MutexLock lock(&all.mutex);
+  return all.lasting.empty() ? "" : "a task keeps failing: " + all.lasting.begin()->second;
+}
 
 void Repeater::Wake() {
   const std::scoped_lock lock(mutex_);

@@ -11,6 +11,21 @@
 namespace ripplemap {
 namespace {
 
+TEST(Repeater, AStepThatThrowsRunsAgainAndIsReportedWhileItFails) {
+  std::vector<std::string> reported;
+  std::latch done(1);
+  {
+    const Repeater repeater(0, [&](const std::stop_token&) {
+      if (reported.size() == 4) return;
+      reported.push_back(Repeater::LastingFailure());
+      if (reported.size() <= 2) throw std::out_of_range("a bug");
+      if (reported.size() == 4) done.count_down();
+    });
+    done.wait();
+  }
+  EXPECT_EQ(reported, (std::vector<std::string>{"", "", "a task keeps failing: a bug", ""}));
+}
+
 TEST(Repeater, WakeAndDestructionBothCutAPauseShort) {
   std::counting_semaphore<> steps(0);
   Repeater repeater(kHour, [&](const std::stop_token&) { steps.release(); });

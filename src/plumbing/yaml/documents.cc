@@ -1,6 +1,7 @@
 #include "plumbing/yaml/documents.h"
 
 #include <fmt/format.h>
+#include <algorithm>
 #include <sstream>
 #include <utility>
 
@@ -77,6 +78,10 @@ void YamlReader::Parse(const std::string& text) {
 
 void YamlReader::Read(const std::string& text, Size limit) {
   limit_ = limit;
+  // yaml-cpp keeps all of a list that begins a line, as JSON does, before it reports the first value.
+  const auto begins_value = [](char c) { return c == ',' || c == '[' || c == '{'; };
+  if (std::cmp_greater(std::ranges::count_if(text, begins_value), limit.values))
+    throw YAML::ParserException(YAML::Mark(), fmt::format("has over {} values", limit.values));
   // yaml-cpp lets a quote stay open if only white space follows the last line.
   try {
     Parse(text.substr(0, text.find_last_not_of(" \t\r\n") + 1));

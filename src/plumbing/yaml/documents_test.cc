@@ -1,7 +1,6 @@
 #include "plumbing/yaml/documents.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace ripplemap {
 namespace {
@@ -19,8 +18,8 @@ TEST(YamlReader, StopsReadingAtItsLimit) {
   EXPECT_THAT(Refusal("a: ["), testing::HasSubstr("over 10 values"));
 }
 
-TEST(KnownIssue, AListThatBeginsALineIsScannedPastTheLimit) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Refusal("["), testing::HasSubstr("over 10 values")), "escape");
+TEST(YamlReader, RefusesAListThatBeginsALineBeforeItIsScanned) {
+  EXPECT_THAT(Refusal("["), testing::HasSubstr("over 10 values"));
 }
 
 }  // namespace

@@ -178,14 +178,6 @@ TEST_F(ServerTest, APauseThatWaitedInTheNetworkUndoesNoLaterResume) {
 
 using KnownIssue = ServerTest;
 
-TEST_F(KnownIssue, AnAnswerSaysThatTheMapHasStopped) {
-  pb::ClusterStatus::Problem& problem = *control_.status.emplace().add_problems();
-  problem.set_subject("the map");
-  problem.set_reason("no new version is published until half of some site's collectors can save its number");
-  const std::string answer = Ask("/api/v1/coverage").body;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, HasSubstr("no new version")), "answer");
-}
-
 // A proxy that ends TLS passes an old request on over a new connection.
 TEST_F(KnownIssue, APauseThatWaitedInAProxyUndoesNoLaterResume) {
   const auto sent_earlier = [&] { Ask("/api/v1/pause", kOperator, "POST"); };

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
-#include <gtest/gtest-spi.h>
 
 #include "questions/query/test_maps.h"
 
@@ -186,11 +185,12 @@ TEST_F(Rules, TakeNoOldCallerForNewWhenOnlyItsHostIsKnown) {
   EXPECT_EQ(Verdict("to: 'ledger' new_since: '1'"), kInDoubt);
 }
 
-using KnownIssueOfRules = Rules;
-
 // This is also the map of an estate where `web` calls out through an interface that its agent ignores.
-TEST_F(KnownIssueOfRules, AnIgnoredInterfaceIsNoGap) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Verdict("from: 'web' to: '(outside)'"), kInDoubt), "kept");
+TEST_F(Rules, AnIgnoredInterfaceOnACallersHostIsAGap) {
+  const std::string rule = "from: 'web' to: '(outside)'";
+  EXPECT_EQ(Verdict(rule), kKept);
+  map_.add_partly_watched_hosts(Service("web").hosts(0));
+  EXPECT_EQ(Verdict(rule), kInDoubt);
 }
 
 // Work that grows with the square of the services would take an hour.

@@ -233,13 +233,15 @@ size_t Gaps::FindUnwatched(const Watch& watch, size_t limit,
       reasons.Add(fmt::format("Calls of {} may be missing: {}.", graph_.name(id), reason));
   }
   for (HostId host = 0; host < catalog.host_count(); ++host) {
-    if (!graph_.IsSilent(host) && graph_.SeesUnixSockets(host)) continue;
+    const bool watched = !graph_.IsSilent(host) && !graph_.IsPartlyWatched(host);
+    if (watched && graph_.SeesUnixSockets(host)) continue;
+    const char* const state = graph_.IsSilent(host) ? "is silent" : "has ignored interfaces";
     const std::span<const ServiceId> here = catalog.ServicesOn(host);
     const auto caller = std::ranges::find_if(here, [&](ServiceId id) { return watch.callers[id]; });
     const auto callee = std::ranges::find_if(
         here, [&](ServiceId id) { return watch.callees[id] && (caller == here.end() || id != *caller); });
     const std::string& name = catalog.host(host).name();
-    if (!graph_.IsSilent(host)) {
+    if (watched) {
       if (caller != here.end() && callee != here.end() && has_room()) {
         reasons.Add(fmt::format("Unix sockets are not watched on {}, where {} and {} both run.", name,
                                 graph_.name(*caller), graph_.name(*callee)));
@@ -247,9 +249,9 @@ size_t Gaps::FindUnwatched(const Watch& watch, size_t limit,
     } else if (caller != here.end() && (!callees_suffice || watch.callees[*caller])) {
       if (has_room())
         reasons.Add(
-            fmt::format("{} is silent, so calls from {} may be missing.", name, graph_.name(*caller)));
+            fmt::format("{} {}, so calls from {} may be missing.", name, state, graph_.name(*caller)));
     } else if (watch.from_anywhere && (watch.to_anywhere || callee != here.end()) && has_room()) {
-      reasons.Add(fmt::format("{} is silent, so its traffic may be missing.", name));
+      reasons.Add(fmt::format("{} {}, so its traffic may be missing.", name, state));
     }
   }
   return count;

@@ -116,6 +116,7 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   unheard_ = HostsNamed(catalog_, map_->unheard_hosts());
   silent_ = HostsNamed(catalog_, map_->silent_hosts());
   watched_ = HostsNamed(catalog_, map_->watched_hosts());
+  partly_watched_ = HostsNamed(catalog_, map_->partly_watched_hosts());
   sees_unix_ = HostsNamed(catalog_, map_->unix_hosts());
   IndexUnexplained();
   IndexUnlisted();

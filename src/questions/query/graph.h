@@ -140,6 +140,7 @@ class Graph {
   // Whether no complete records come from it now. An unheard host is silent too.
   bool IsSilent(HostId id) const { return silent_[id] || unheard_[id]; }
   bool SeesUnixSockets(HostId id) const { return sees_unix_[id]; }
+  bool IsPartlyWatched(HostId id) const { return partly_watched_[id]; }
   // Whether each of its hosts has an agent that reports the datagrams that arrive.
   bool IsWatched(ServiceId id) const;
   // The busiest first.
@@ -211,6 +212,7 @@ class Graph {
   std::vector<bool> silent_;
   std::vector<bool> watched_;
   std::vector<bool> sees_unix_;
+  std::vector<bool> partly_watched_;
   absl::flat_hash_map<std::string, ServiceId> by_name_;
   absl::flat_hash_set<std::string> retired_;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <google/protobuf/util/time_util.h>
 #include <algorithm>
 
 #include "questions/query/headlines.h"
@@ -49,6 +50,14 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
     unknowns.add_notes(SilentHosts(unknowns) +
                        ": no complete records come from there, so any call may be missing.");
   if (graph.map().has_unread_since()) Warn(kUnreadRecords, unknowns);
+  if (graph.map().has_stopped_since()) {
+    Warn(fmt::format(
+             "The map has not moved since {}, so later calls are missing. `ripplemap status` says why.",
+             google::protobuf::util::TimeUtil::ToString(graph.map().stopped_since())),
+         unknowns);
+  }
+  note(graph.map().partly_watched_hosts_size(), "host",
+       "some interfaces are ignored there, so calls may be missing");
   const auto hosts = std::ranges::count(graph.catalog().data().hosts(), false, &pb::Catalog::Host::retired);
   note(std::max<ptrdiff_t>(hosts - graph.map().unix_hosts_size(), 0), "host",
        "Unix sockets are not watched there, so local callers may be missing. That takes the agent's default "

@@ -77,4 +77,17 @@ void ApplyRates(const pb::Map& rates, pb::Map& section) {
   ApplyToSeenCalls(rates, section);
 }
 
+void ForgetRates(pb::Map& section) {
+  for (auto& [service, rate] : *section.mutable_requests_per_s()) rate = 0;
+  for (pb::Edge& edge : *section.mutable_edges()) {
+    edge.clear_calls_per_s();
+    edge.clear_few_calls();
+  }
+  for (pb::Unexplained& entry : *section.mutable_unexplained()) {
+    entry.clear_requests_per_s();
+    entry.clear_connections_per_s();
+    entry.clear_few_calls();
+  }
+}
+
 }  // namespace ripplemap

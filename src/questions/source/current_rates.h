@@ -12,4 +12,7 @@ pb::Map RatesOf(const pb::Map& section);
 // Puts what RatesOf gave in the place of the section's own rates. It adds and removes nothing.
 void ApplyRates(const pb::Map& rates, pb::Map& section);
 
+// Makes all of the section's rates unknown.
+void ForgetRates(pb::Map& section);
+
 }  // namespace ripplemap

@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <set>
 
 #include "questions/source/current_rates.h"
 #include "questions/source/in_pieces.h"
@@ -22,6 +23,14 @@ using google::protobuf::FieldDescriptor;
 
 void ForgetUnused(auto& cache) {
   absl::erase_if(cache, [](const auto& entry) { return entry.second.expired(); });
+}
+
+void SilenceHosts(pb::Map& map) {
+  const std::set<std::string> unheard(map.unheard_hosts().begin(), map.unheard_hosts().end());
+  map.clear_silent_hosts();
+  for (const pb::Catalog::Host& host : map.catalog().hosts()) {
+    if (!host.retired() && !unheard.contains(host.name())) map.add_silent_hosts(host.name());
+  }
 }
 
 }  // namespace
@@ -45,10 +54,11 @@ struct MapAssembler::Layer {
 };
 
 struct MapAssembler::Section {
-  Section(const std::string& bytes, const std::string& rates) {
+  Section(const std::string& bytes, const std::string& rates, bool stopped) {
     if (!rest->ParseFromString(bytes)) throw Error("a stored map is malformed");
     TidyEntries(*rest);
     if (!rates.empty()) ApplyRates(ParseMessage<pb::Map>(rates), *rest);
+    if (stopped) ForgetRates(*rest);
     unmerged = CountUnmerged(*rest) > 0;
     const google::protobuf::Reflection& reflection = *pb::Map::GetReflection();
     std::vector<const FieldDescriptor*> fields;
@@ -111,20 +121,21 @@ void MapAssembler::ParseSections(const pb::StoredMap& stored, Version& version) 
     const Layer::Entry& section;
     const Layer::Entry& rates;
   };
-  const Layer::Entry none;
+  const bool stopped = stored.has_stopped_since();
+  const Layer::Entry none{.hash = stopped ? 1U : 0U};
   const auto all_rates = newest_in(stored.rates());
   std::vector<Missing> missing;
   for (const pb::StoredMap::Part& part : stored.parts()) {
     for (const auto& [key, section] : newest_in(part.layers())) {
       const auto found = all_rates.find(key);
-      const Layer::Entry& rates = found == all_rates.end() ? none : *found->second;
+      const Layer::Entry& rates = stopped || found == all_rates.end() ? none : *found->second;
       if (!version.sections.emplace_back(sections_[{section->hash, rates.hash}].lock()))
         missing.push_back({version.sections.size() - 1, *section, rates});
     }
   }
   ForEachInPieces(missing.size(), kSectionsAtOnce, [&](size_t i) {
     version.sections[missing[i].place] =
-        std::make_shared<Section>(missing[i].section.bytes, missing[i].rates.bytes);
+        std::make_shared<Section>(missing[i].section.bytes, missing[i].rates.bytes, stopped);
   });
   for (const Missing& parsed : missing)
     sections_[{parsed.section.hash, parsed.rates.hash}] = version.sections[parsed.place];
@@ -159,6 +170,10 @@ std::shared_ptr<const pb::Map> MapAssembler::Assemble(const pb::StoredMap& store
   map->set_version(stored.version());
   *map->mutable_published() = stored.published();
   if (stored.has_unread_since()) *map->mutable_unread_since() = stored.unread_since();
+  if (stored.has_stopped_since()) {
+    *map->mutable_stopped_since() = stored.stopped_since();
+    SilenceHosts(*map);
+  }
   return {version, map};
 }
 

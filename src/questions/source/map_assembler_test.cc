@@ -52,5 +52,25 @@ TEST(MapAssembler, VersionsShareWhatHasNotChangedAndOutliveEachOther) {
   for (int i = 0; i < 3; ++i) EXPECT_EQ(second->unexplained(i).requests_per_s(), i + 1);
 }
 
+TEST(MapAssembler, AMapThatHasStoppedHasNoRatesAndOnlySilentHosts) {
+  pb::Catalog catalog;
+  catalog.add_hosts()->set_name("app");
+  const std::map<std::string, std::string> files = {{"catalog", Pack(catalog.SerializeAsString())},
+                                                    {"base", LayerOf({{0, SectionOf("a", 7)}})}};
+  const auto read = [&](const std::string& id) { return files.at(id); };
+  pb::StoredMap stored;
+  stored.set_catalog("catalog");
+  stored.add_parts()->add_layers("base");
+  MapAssembler assembler;
+  const auto moving = assembler.Assemble(stored, read);
+  stored.mutable_stopped_since()->set_seconds(100);
+  const auto stopped = assembler.Assemble(stored, read);
+  EXPECT_EQ(moving->unexplained(0).requests_per_s(), 7);
+  EXPECT_EQ(moving->silent_hosts_size(), 0);
+  EXPECT_EQ(stopped->unexplained(0).requests_per_s(), 0);
+  EXPECT_EQ(stopped->silent_hosts_size(), 1);
+  EXPECT_EQ(stopped->stopped_since().seconds(), 100);
+}
+
 }  // namespace
 }  // namespace ripplemap

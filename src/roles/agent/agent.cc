@@ -120,6 +120,9 @@ class Agent {
              .source = record_flows_ ? Source::kAgent : Source::kInjector,
              .sensor = sensor_,
              .whole_records = node.config.agent().whole_records(),
+             .ignores_interfaces =
+                 record_flows_ && std::ranges::any_of(node.config.agent().ignored_interfaces(),
+                                                      [](const std::string& name) { return name != "lo"; }),
              .sink =
                  [this](std::string batch) {
                    surveyor_.Add(batch);

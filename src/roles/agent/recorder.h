@@ -34,6 +34,7 @@ class Recorder {
     Source source = Source::kAgent;
     Sensor sensor = Sensor::kOwners;
     bool whole_records = false;  // as in AgentConfig
+    bool ignores_interfaces = false;
     PieceWriter::Sink sink;
     // As in Owners. The first three are asked only with Sensor::kOwners.
     std::function<const OwnerRecord*(uint32_t id)> caller;

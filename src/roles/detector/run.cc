@@ -44,7 +44,7 @@ class Detector {
         watches_(WatchSites(node)),
         scanner_(sites_, workload_, clock_, node.metrics, [this] { sync_thread_.Wake(); }),
         sync_thread_(kSyncPause, [this](const std::stop_token&) { Sync(); }),
-        scan_thread_(kScanPause, [this](const std::stop_token& stop) { scanner_.Step(stop); }) {
+        scan_thread_(kScanPause, [this](const std::stop_token& stop) noexcept { scanner_.Step(stop); }) {
     for (const auto& [name, site] : sites_) {
       detector::Rereader& rereader = rereaders_.emplace_back(name, *site, workload_, clock_);
       reread_threads_.emplace_back(kScanPause, [&rereader](const std::stop_token&) { rereader.Step(); });

@@ -37,8 +37,8 @@ Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folde
       receiver_(std::in_place, config.listen(), AddressesIn(config), clock, metrics, drops_),
       syncing_(kRoundPause, [this](const std::stop_token&) { log_.Sync(); }),
       saving_(std::in_place, kRoundPause, [this](const std::stop_token&) { assembler_.account().Save(); }),
-      sealing_(std::in_place, kShortPause, [this](const std::stop_token& stop) { Seal(stop); }),
-      placing_(std::in_place, kRoundPause, [this](const std::stop_token&) { Place(); }) {}
+      sealing_(std::in_place, kShortPause, [this](const std::stop_token& stop) noexcept { Seal(stop); }),
+      placing_(std::in_place, kRoundPause, [this](const std::stop_token&) noexcept { Place(); }) {}
 
 Ingest::~Ingest() {
   Close();

@@ -213,8 +213,6 @@ bool PeerView::PeersMayLackCopies() const {
 std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
   const std::scoped_lock lock(mutex_);
   Survey survey{.strangers = callers_, .own_retention = own_.retention};
-  Micros longest = own_.retention;  // which stands in for that of a peer on 0.3.0, as it doesn't say
-  for (const Peer& peer : peers_) longest = std::max(longest, peer.state.retention_us());
   std::vector<Vote> votes = {{machines_.own_number(), own_.retention}};
   for (size_t i = 0; i < peers_.size(); ++i) {
     const Peer& peer = peers_[i];
@@ -222,8 +220,8 @@ std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
     survey.epochs.push_back(peer.answering && !peer.state.unsound() ? peer.state.epoch() : 0);
     if (survey.epochs.back() != 0) survey.strangers.erase(peer.name);
     const auto said = retentions_.find(peer.name);
-    const Micros retention = said == retentions_.end() ? kUnknownRetention : said->second;
-    survey.retentions.push_back(retention > 0 ? retention : longest);
+    survey.retentions.push_back(said == retentions_.end() || said->second <= 0 ? kUnknownRetention
+                                                                               : said->second);
     survey.machines.push_back(machines_.NumberOf(i));
     votes.push_back({machines_.NumberOf(i), survey.retentions.back()});
   }

@@ -32,39 +32,30 @@ constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
 
 Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>& report)
     : parts_(parts), retention_(retention), counts_(parts.store.disk_id() / 2) {
-  Every(kWatchPeriod, [this, report](const std::stop_token&) {
+  tasks_.emplace_back(kWatchPeriod, [this, report](const std::stop_token&) {
     WatchPeers();
     WatchDisk();
     report();
   });
-  Every(kWatchPeriod, [this](const std::stop_token&) {
+  tasks_.emplace_back(kWatchPeriod, [this](const std::stop_token&) {
     parts_.sharers.Save(parts_.view.sharers());
     parts_.overruns.Save();
   });
-  Every(kRestorePeriod, [this](const std::stop_token& stop) { parts_.restorer.Pass(stop); });
-  Every(kMaintainPeriod, [this](const std::stop_token&) {
+  tasks_.emplace_back(kRestorePeriod, [this](const std::stop_token& stop) { parts_.restorer.Pass(stop); });
+  tasks_.emplace_back(kMaintainPeriod, [this](const std::stop_token&) {
     parts_.store.Maintain();
     Expire();
   });
-  Every(kRereadPeriod,
-        [this](const std::stop_token& stop) { parts_.store.Reread([&] { return !stop.stop_requested(); }); });
-  Every(kLedgerPeriod, [this](const std::stop_token&) { CountNewBatches(); });
-  Every(kGenerationPeriod, [this](const std::stop_token&) {
+  tasks_.emplace_back(kRereadPeriod, [this](const std::stop_token& stop) {
+    parts_.store.Reread([&] { return !stop.stop_requested(); });
+  });
+  tasks_.emplace_back(kLedgerPeriod, [this](const std::stop_token&) { CountNewBatches(); });
+  tasks_.emplace_back(kGenerationPeriod, [this](const std::stop_token&) {
     parts_.view.NoteStored(parts_.store.counters().batches, parts_.store.epoch());
   });
   // Otherwise malloc keeps what the largest backlog so far has needed.
-  Every(kTrimPeriod, [](const std::stop_token&) { malloc_trim(0); });
-  Every(kScrubPeriod, [this](const std::stop_token& stop) { Scrub(stop); });
-}
-
-void Upkeep::Every(Micros period, const Repeater::Step& task) {
-  tasks_.emplace_back(period, [task](const std::stop_token& stop) {
-    try {
-      task(stop);
-    } catch (const Error& error) {
-      LogError("upkeep failed", {{"cause", error.what()}});
-    }
-  });
+  tasks_.emplace_back(kTrimPeriod, [](const std::stop_token&) { malloc_trim(0); });
+  tasks_.emplace_back(kScrubPeriod, [this](const std::stop_token& stop) { Scrub(stop); });
 }
 
 // The ledgers come first, so that a collector that has caught up knows of the minutes that it missed.

@@ -37,7 +37,6 @@ class Upkeep {
   Upkeep(const Parts& parts, Micros retention, const std::function<void()>& report);
 
  private:
-  void Every(Micros period, const Repeater::Step& task);
   void WatchPeers();
   void WatchDisk();
   void Expire();

@@ -37,6 +37,13 @@ std::string RateWriter::Commit(std::vector<pb::Blob>& blobs) {
   return blob_;
 }
 
+namespace {
+
+// A leader writes a head every 30 s, and a host is silent after 90 s.
+bool HasStopped(const pb::Head& head, Micros now) { return now / kSecond - head.written().seconds() > 90; }
+
+}  // namespace
+
 pb::StoredMap WithCurrentRates(const pb::Head& head) {
   pb::StoredMap stored = head.map();
   for (const pb::SavedShard& shard : head.shards()) {
@@ -45,7 +52,14 @@ pb::StoredMap WithCurrentRates(const pb::Head& head) {
   return stored;
 }
 
-std::string RatesId(const pb::Head& head) {
+pb::StoredMap CurrentMapAt(const pb::Head& head, Micros now) {
+  pb::StoredMap stored = WithCurrentRates(head);
+  if (HasStopped(head, now)) *stored.mutable_stopped_since() = head.written();
+  return stored;
+}
+
+std::string RatesId(const pb::Head& head, Micros now) {
+  if (HasStopped(head, now)) return "stopped";
   constexpr size_t kDigits = 8;  // of each blob's hash
   std::string id;
   for (const pb::SavedShard& shard : head.shards()) {

@@ -34,7 +34,9 @@ class RateWriter {
 
 // The head's version, with the files of the rates that have moved since.
 pb::StoredMap WithCurrentRates(const pb::Head& head);
+// The same as a reader gets it, which says so if the head has stopped moving.
+pb::StoredMap CurrentMapAt(const pb::Head& head, Micros now);
 // As in pb::VersionList.
-std::string RatesId(const pb::Head& head);
+std::string RatesId(const pb::Head& head, Micros now);
 
 }  // namespace ripplemap::controller

@@ -69,7 +69,7 @@ Leader::Leader(const LeaderParts& parts, Claim claim, Witnesses& witnesses, Prec
       contact_due_(worked_at_ + kLongestWaitForContact),
       relays_(MakeRelays(parts.sites, board_, parts.clock,
                          [this](const std::string& site) { return LimitsOf(site); })),
-      worker_(kWorkPause, [this](const std::stop_token&) { Work(); }) {}
+      worker_(kWorkPause, [this](const std::stop_token&) noexcept { Work(); }) {}
 
 Leader::~Leader() {
   const absl::MutexLock lock(&waking_);

@@ -22,7 +22,7 @@ ShardDriver::ShardDriver(Parts parts, pb::ShardRequest::Opening opening, pb::Sto
       opening_(std::move(opening)),
       settings_(std::move(settings)),
       worked_at_(parts_.clock.Steady()),
-      thread_(kPause, [this](const std::stop_token& stop) { Work(stop); }) {}
+      thread_(kPause, [this](const std::stop_token& stop) noexcept { Work(stop); }) {}
 
 void ShardDriver::Send(uint64_t number, std::string batch) {
   const absl::MutexLock lock(&mutex_);

@@ -142,7 +142,8 @@ std::shared_ptr<ServedMap> Controller::FindMap(uint32_t version) {
 
 std::shared_ptr<ServedMap> Controller::FindCurrentMap() {
   const pb::Head head = ConfirmedHead();
-  return head.has_map() ? maps_.Get(WithCurrentRates(head)) : FindMap(kNewestVersion);
+  return head.has_map() ? maps_.Get(CurrentMapAt(head, elector_.witnesses().clocks().Now()))
+                        : FindMap(kNewestVersion);
 }
 
 std::shared_ptr<const pb::Map> Controller::GetMap(uint32_t version) { return FindMap(version)->Parsed(); }
@@ -150,7 +151,7 @@ std::shared_ptr<const pb::Map> Controller::GetMap(uint32_t version) { return Fin
 pb::VersionList Controller::ListVersions(uint32_t before, uint32_t limit) {
   const pb::Head head = ConfirmedHead();
   pb::VersionList list = history_.ListVersions(head, before, limit);
-  list.set_rates_id(RatesId(head));
+  list.set_rates_id(RatesId(head, elector_.witnesses().clocks().Now()));
   return list;
 }
 

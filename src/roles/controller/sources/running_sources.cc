@@ -1,6 +1,5 @@
 #include "roles/controller/sources/running_sources.h"
 
-#include "plumbing/base/log.h"
 #include "roles/controller/sources/adoption.h"
 
 namespace ripplemap::controller {
@@ -9,30 +8,17 @@ namespace {
 // Names that come together share a version of the catalog.
 constexpr Micros kPause = 2 * kSecond;
 
-Repeater::Step Logging(const char* failure, Repeater::Step step) {
-  return [failure, step = std::move(step)](const std::stop_token& stop) {
-    try {
-      step(stop);
-    } catch (const std::exception& error) {
-      LogWarning(failure, {{"error", error.what()}});
-    }
-  };
-}
-
 }  // namespace
 
 std::list<Repeater> RunSources(std::span<const LeaseSource> sources, LeaseDesk& desk,
                                const AmendCatalog& amend) {
   std::list<Repeater> threads;
   for (const LeaseSource& source : sources)
-    threads.emplace_back(
-        kPause, Logging("a source failed, and starts again", std::bind_front(source, std::ref(desk))));
-  threads.emplace_back(kPause,
-                       Logging("the catalog did not take the sources' names", [&](const std::stop_token&) {
-                         const pb::Catalog entries = desk.EntriesToAdopt();
-                         if (entries.ByteSizeLong() > 0)
-                           amend(std::bind_front(AdoptEntries, std::cref(entries)));
-                       }));
+    threads.emplace_back(kPause, std::bind_front(source, std::ref(desk)));
+  threads.emplace_back(kPause, [&](const std::stop_token&) {
+    const pb::Catalog entries = desk.EntriesToAdopt();
+    if (entries.ByteSizeLong() > 0) amend(std::bind_front(AdoptEntries, std::cref(entries)));
+  });
   return threads;
 }
 
