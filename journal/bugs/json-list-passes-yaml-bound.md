@@ -1,11 +1,13 @@
-# One long list in JSON grows a controller by 2 GiB
+# A list of JSON passed the bound on YAML
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the bounds on requests (a model). A reader posted 16 MB of JSON as `against`. It was refused, but only after the controller had grown by 2.1 GiB. 0.4.0 grew by 3.7 GiB.
 
-**Cause.** A list or mapping that begins a line may be a key, so yaml-cpp queues all its tokens before the first event, and the limit counts only events.
+**Cause.** A list or mapping that begins a line may be a key, so yaml-cpp queues all its tokens before the first event, and the limit counted only events.
 
-**Not tried.** Reading JSON with a JSON parser, or counting a text's commas and brackets first.
+**Fix.** The loader first counts the text's commas and opening brackets against its limit on values.
 
-**Test.** `KnownIssue.AListThatBeginsALineIsScannedPastTheLimit`.
+**Cost.** Commas within strings count too, which matters only from half a million of them.
+
+**Test.** `YamlReader.RefusesAListThatBeginsALineBeforeItIsScanned`, which was an expected failure before.

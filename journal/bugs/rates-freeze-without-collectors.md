@@ -1,13 +1,15 @@
-# While no version can be published, answers pass for current
+# Rates froze, and rules stayed kept, while no version could be published
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the core (a model).
 
-**How it showed.** With two of three collectors down, a call still had its rate 194 s after it had stopped. Only `status` told of the outage. By reading, no host is listed as silent then, so `check` still calls rules kept.
+**How it showed.** With two of three collectors down, a call still had its rate 194 s after it had stopped. Only `status` told of the outage.
 
-**Cause.** Only the head names the rates and the silent hosts, and it doesn't move while a version is due whose number can't be reserved. Readers don't check its age.
+**Cause.** Only the head names the rates and the silent hosts, and it doesn't move while a version is due whose number can't be reserved. Readers didn't check its age.
 
-**Why it is open.** No fix has been tried yet. The controller that serves the current map should treat every host as silent once the head is too old, which would cover any other cause of a stop too.
+**Fix.** The controller that serves the current map compares the head's time with the cluster's agreed time. After 90 s it serves the map with `stopped_since`, every host silent and no rates. That covers any cause of a stop, and needs no leader.
 
-**Test.** `KnownIssue.AnAnswerSaysThatTheMapHasStopped`.
+**Cost.** The map has one more field, which no stored version has.
+
+**Test.** `MapAssembler.AMapThatHasStoppedHasNoRatesAndOnlySilentHosts`.

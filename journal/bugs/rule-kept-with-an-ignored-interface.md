@@ -1,14 +1,17 @@
-# A rule is kept though its service's host ignores an interface
+# A rule was kept though calls through an ignored interface broke it
 
-State: open
+State: fixed
 
-**Found by** an independent tester of the new rules for claims and answers (a model).
+**Found by** an independent tester of the new rules for claims and answers (a model). An independent tester of the connectors (a model) found its twin.
 
-**How it showed.** A service made 500 calls to an outside server through an interface in `agent.ignored_interfaces`. A rule against such calls was kept, and neither `check` nor `coverage` named a gap.
+**How it showed.** A service made 500 calls to an outside server through an interface in `agent.ignored_interfaces`, and a rule against such calls was kept. In the twin, a job made 600 forbidden calls over loopback on a host that only a switch's exporter watched.
 
-**Cause.** Only the agent knows of the setting. Its records don't carry it, so the map is the same as that of a host that is wholly watched.
+**Cause.** Only the agent knew of its setting, so the map was that of a host that is wholly watched. And unwatched local calls were a gap only if a listed caller ran on that host, even for a rule about any caller.
 
-**Weighed, and not built.** The agent already counts the packets on ignored interfaces. A flag could take the same way as `sees_unix`, through the records, the summary and the map, to `Gaps::FindUnwatched`. That changes stored formats.
-Marking the host's records as incomplete needs no new field, but would also fall on hosts that only ignore the interface beneath a tunnel, and miss nothing.
+**Fix.** The agent's records carry the setting to the map's `partly_watched_hosts`, and such a host is a gap wherever a silent one would be. A host whose local calls aren't all watched is a gap for a rule about any caller.
 
-**Test.** `KnownIssueOfRules.AnIgnoredInterfaceIsNoGap`. It starts from the map, so a fix must also give that map the new field.
+**What failed.** A flag in the table of owners would have needed a new format of batch, which 0.4.0's collectors refuse. It travels in the batch's protobuf part.
+
+**Cost.** A host that only ignores the interface beneath a tunnel misses nothing, and is a gap all the same. Before Linux 6.3, a rule about any caller is in doubt, since Unix sockets are unseen.
+
+**Test.** `Rules.AnIgnoredInterfaceOnACallersHostIsAGap` and `Rules.UnwatchedLocalCallsAreAGapForARuleAboutAnyCaller`.

@@ -23,7 +23,7 @@ constexpr std::array kSources = {"agent", "injector", "exporter"};
 constexpr double kOddsScale = 65536;
 
 template <typename Enum>
-const char* NameOf(Enum value, std::span<const char* const> names) {
+const char* NameOf(Enum value, const auto& names) {
   return names.at(static_cast<size_t>(value));
 }
 

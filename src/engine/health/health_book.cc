@@ -11,9 +11,9 @@ namespace ripplemap {
 namespace {
 
 constexpr uint32_t kFormat = 2;
-// Exporters report in bursts, up to a minute apart and some minutes late.
+// Exporters report in bursts, up to a minute apart and eight minutes late.
 constexpr Micros kLongestSilence = kHealthPeriod + kMinute;
-constexpr Micros kLongestLag = 5 * kMinute;
+constexpr Micros kLongestLag = 8 * kMinute + kLongestSilence;
 // A host's silence may be why it has lost a service's lease, so for this long it may still be calling.
 constexpr Micros kLongestDoubt = 10 * kMinute;
 constexpr Micros kShortestDay = 10 * kHealthPeriod;
@@ -65,7 +65,7 @@ void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts) {
 
 bool HealthBook::IsCurrent(const Host& host) const {
   return host.report != 0 && std::abs(now_ - host.heard) <= kLongestSilence &&
-         now_ - host.until < kLongestLag;
+         now_ - host.until <= (host.exported ? kLongestLag : kLongestSilence);
 }
 
 bool HealthBook::IsListed(HostId host) const {
@@ -82,6 +82,7 @@ HealthBook::Cover HealthBook::CoverOf(Pair pair, const Edge& edge) const {
   };
   const auto await = [&](HostId id, const Host& host, bool current) {
     if (current) {
+      cover.current.push_back(id);
       cover.until = cover.until == 0 ? host.until : std::min(cover.until, host.until);
       cover.report = std::min(cover.report, host.report);
       cover.resumed = std::max(cover.resumed, host.resumed);
@@ -221,7 +222,11 @@ void HealthBook::Add(HostId id, const pb::HealthPeriod& period) {
           .until = until,
           .report = reports_,
           .resumed = goes_on ? host.resumed : reports_,
-          .period = period.SerializeAsString()};
+          .exported = period.exported(),
+          .periods = std::move(host.periods)};
+  std::erase_if(host.periods,
+                [&](const auto& old) { return old.first >= until || old.first < until - kLongestLag; });
+  if (period.covered_us() >= kHealthPeriod / 2) host.periods[until] = period.SerializeAsString();
   for (const pb::EdgeCounts& counts : period.edges()) {
     const Pair pair = {counts.caller(), counts.callee()};
     const auto found = edges_.find(pair);
@@ -233,7 +238,8 @@ void HealthBook::Add(HostId id, const pb::HealthPeriod& period) {
       edge.pending_after = reports_;
     }
     if (!counts.suspected()) edge.callers[id] = until;
-    AddCounts(counts.counts(), edge.total);
+    // The counters of the book before this one may have had an earlier period.
+    if (opened_ != 0 && until > opened_) AddCounts(counts.counts(), edge.total);
     AddCounts(counts.counts(), edge.pending,
               static_cast<double>(length) / static_cast<double>(period.covered_us()));
   }
@@ -245,27 +251,35 @@ pb::HealthCounts HealthBook::Read(const pb::HealthRequest& request) const {
   pb::HealthCounts counts;
   if (!blocks_.empty()) counts.set_day_start_us(blocks_.begin()->first);
   const auto daily = [](Micros time) { return static_cast<double>(kDay) / static_cast<double>(time); };
-  absl::flat_hash_map<Pair, pb::HealthCounts::Edge*> wanted;
+  std::map<std::pair<HostId, Micros>, absl::flat_hash_map<Pair, pb::HealthCounts::Edge*>> wanted;
   for (const auto& [pair, edge] : edges_) {
     if (request.has_service() && pair.first != request.service() && pair.second != request.service())
       continue;
-    pb::HealthCounts::Edge& out = *(wanted[pair] = counts.add_edges());
+    pb::HealthCounts::Edge& out = *counts.add_edges();
     out.set_caller(pair.first);
     out.set_callee(pair.second);
     *out.mutable_total() = edge.total;
     if (edge.day.covered >= kShortestDay)
       AddCounts(edge.day.counts, *out.mutable_day(), daily(edge.day.covered));
     if (!catalog_) continue;
-    const std::vector<HostId> silent = CoverOf(pair, edge).silent;
+    // Now is the last period that all of its hosts have reported.
+    const Cover cover = CoverOf(pair, edge);
+    std::set<HostId> silent(cover.silent.begin(), cover.silent.end());
+    for (const HostId id : cover.current) {
+      if (hosts_.at(id).periods.contains(cover.until)) {
+        wanted[{id, cover.until}][pair] = &out;
+      } else if (silent.size() < kMostSilentHosts) {
+        silent.insert(id);
+      }
+    }
     out.mutable_silent_hosts()->Assign(silent.begin(), silent.end());
     if (silent.empty()) out.mutable_now();
   }
-  for (const auto& [id, host] : hosts_) {
-    if (!IsCurrent(host)) continue;
-    const pb::HealthPeriod period = Parsed(host.period);
+  for (const auto& [place, edges] : wanted) {
+    const pb::HealthPeriod period = Parsed(hosts_.at(place.first).periods.at(place.second));
     for (const pb::EdgeCounts& edge : period.edges()) {
-      const auto found = wanted.find({edge.caller(), edge.callee()});
-      if (found == wanted.end()) continue;
+      const auto found = edges.find({edge.caller(), edge.callee()});
+      if (found == edges.end()) continue;
       pb::HealthCounts::Edge& out = *found->second;
       if (edge.counts().refusals() + edge.counts().unsure_refusals() > 0) out.set_failing(true);
       if (out.has_now()) AddCounts(edge.counts(), *out.mutable_now(), daily(period.covered_us()));

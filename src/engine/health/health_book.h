@@ -71,14 +71,16 @@ class HealthBook {
   };
   struct Host {
     Micros heard = 0;
-    Micros until = 0;      // the end of `period`
+    Micros until = 0;      // the end of its last period
     uint64_t report = 0;   // the number of its last, among all hosts'
     uint64_t resumed = 0;  // and of its first after a silence
-    std::string period;
+    bool exported = false;
+    std::map<Micros, std::string> periods;  // by their ends: the last few that were mostly counted
   };
   // How far all of an edge's hosts have reported.
   struct Cover {
     std::vector<HostId> silent;
+    std::vector<HostId> current;
     Micros until = 0;
     uint64_t report = UINT64_MAX;
     uint64_t resumed = 0;

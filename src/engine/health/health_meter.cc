@@ -113,6 +113,10 @@ void HealthMeter::AddRefusals(const HostSpan& span, ServiceId callee, uint32_t r
 }
 
 std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const AgentsTimes& agents_times) {
+  const Micros until = (SpanStart(span.span) / kHealthPeriod + 1) * kHealthPeriod;
+  std::optional<pb::HealthPeriod> unfinished;
+  if (covered_ > 0 && until != until_) unfinished = Take(span);
+  until_ = until;
   for (const Channel& channel : span.channels) {
     if (!channel.inbound) AddChannel(span, channel, agents_times);
   }
@@ -121,13 +125,17 @@ std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const Age
   }
   for (const auto& [callee, refusals] : span.refusals) AddRefusals(span, callee, refusals);
   covered_ += kSpanLength;
-  if (covered_ < kHealthPeriod) return std::nullopt;
+  if (unfinished || SpanStart(span.span + 1) < until) return unfinished;
+  return Take(span);
+}
 
+pb::HealthPeriod HealthMeter::Take(const HostSpan& span) {
   absl::erase_if(callers_,
                  [&](const auto& entry) { return entry.second.called < span.span - kHour / kSpanLength; });
   pb::HealthPeriod period;
   period.set_covered_us(std::exchange(covered_, 0));
-  period.set_start_us(SpanStart(span.span + 1) - period.covered_us());
+  period.set_start_us(until_ - period.covered_us());
+  period.set_exported(span.sensor == Sensor::kConnections);
   for (auto& [pair, edge] : std::exchange(edges_, {})) *period.add_edges() = std::move(edge);
   return period;
 }

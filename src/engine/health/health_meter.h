@@ -23,7 +23,7 @@ class HealthMeter {
   // Null unless the agent has timed the channel itself.
   using AgentsTimes = std::function<const pb::CallCounts*(const Channel&)>;
 
-  // Returns the counts once in each kHealthPeriod.
+  // Returns the counts once in each kHealthPeriod. All hosts' periods end together, so that they add up.
   std::optional<pb::HealthPeriod> Add(const HostSpan& span, const AgentsTimes& agents_times = {});
 
  private:
@@ -32,6 +32,7 @@ class HealthMeter {
     SpanId called = 0;
   };
 
+  pb::HealthPeriod Take(const HostSpan& span);
   void AddChannel(const HostSpan& span, const Channel& channel, const AgentsTimes& agents_times);
   void AddUncounted(const HostSpan& span, const OtherTraffic& other);
   void AddRefusals(const HostSpan& span, ServiceId callee, uint32_t refusals);
@@ -46,6 +47,7 @@ class HealthMeter {
   absl::btree_map<std::tuple<ServiceId, ServiceId, std::string>, Caller> callers_;
   absl::btree_map<std::pair<ServiceId, ServiceId>, pb::EdgeCounts> edges_;  // by caller and callee
   Micros covered_ = 0;
+  Micros until_ = 0;  // the end of their period
 };
 
 }  // namespace ripplemap

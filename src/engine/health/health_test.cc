@@ -185,7 +185,7 @@ TEST(KnownIssue, ASlowSubscribersPushPassesForAReply) {
 pb::CallCounts Metered(HostSpan span, ServiceId caller = kCaller) {
   HealthMeter meter;
   std::optional<pb::HealthPeriod> period;
-  for (span.span = 1; !period; ++span.span) period = meter.Add(span);
+  for (span.span = 0; !period; ++span.span) period = meter.Add(span);
   const auto found = std::ranges::find(period->edges(), caller, &pb::EdgeCounts::caller);
   return found == period->edges().end() ? pb::CallCounts() : found->counts();
 }
@@ -237,6 +237,16 @@ TEST(HealthMeter, ARefusalIsAServicesOnlyIfItsOwnProcessWasRefused) {
   span.owned_refusals.clear();
   EXPECT_EQ(Metered(span).refusals(), 0);
   EXPECT_EQ(Metered(span, kNoService).refusals(), 18);
+}
+
+TEST(HealthMeter, SpansBeforeAnOutageKeepTheirOwnTime) {
+  HealthMeter meter;
+  HostSpan span = SpanWithCall();
+  for (span.span = 0; span.span < 5; ++span.span) EXPECT_FALSE(meter.Add(span));
+  span.span = 30;
+  const pb::HealthPeriod before = meter.Add(span).value();
+  EXPECT_EQ(before.start_us() + before.covered_us(), kHealthPeriod);
+  EXPECT_EQ(before.edges(0).counts().requests(), 5);
 }
 
 class HealthBookTest : public testing::Test {
@@ -380,6 +390,45 @@ TEST_F(HealthBookTest, TheDaySurvivesASplitAndAJoinButCountersBeginAgain) {
   EXPECT_EQ(counts.edges(0).day().requests(), 20 * kSecondsInDay);
   EXPECT_EQ(counts.edges(0).total().requests(), 0);
   EXPECT_THROW(joined.Load("\x08\x03"), Error);
+}
+
+TEST_F(HealthBookTest, ACallerThatMovesToAnotherHostCountsOnce) {
+  Pass(kMinute, 0);
+  const auto report = [&](HostId host, uint64_t per_s) {
+    last_.set_start_us(now_ - kHealthPeriod);
+    for (pb::EdgeCounts& edge : *last_.mutable_edges()) edge.mutable_counts()->set_requests(30 * per_s);
+    Advance(book_);
+    book_.Add(host, last_);
+    return Read(book_).edges(0).now().requests();
+  };
+  now_ += kHealthPeriod;
+  report(0, 40);
+  EXPECT_EQ(report(1, 0), 40 * kSecondsInDay);
+  now_ += kHealthPeriod;
+  EXPECT_EQ(report(1, 40), 40 * kSecondsInDay);
+  EXPECT_EQ(report(0, 0), 40 * kSecondsInDay);
+}
+
+TEST_F(HealthBookTest, OnlyFlowRecordsAreOfNowThoughTheyAreMinutesLate) {
+  Pass(kMinute, 10);
+  now_ += 7 * kMinute;
+  Advance(book_);
+  for (const bool exported : {false, true}) {
+    last_.set_exported(exported);
+    for (const HostId host : {0, 1}) book_.Add(host, last_);
+    EXPECT_EQ(Read(book_).edges(0).has_now(), exported);
+  }
+}
+
+TEST_F(HealthBookTest, APeriodThatIsReadAgainAfterAFailoverIsInNoCounterTwice) {
+  Pass(kMinute, 10);
+  HealthBook next(0, 1);
+  Advance(next);
+  next.Add(0, last_);
+  EXPECT_EQ(Read(next).edges(0).total().requests(), 0);
+  last_.set_start_us(now_);
+  next.Add(0, last_);
+  EXPECT_EQ(Read(next).edges(0).total().requests(), 300);
 }
 
 }  // namespace

@@ -193,6 +193,16 @@ TEST_F(Rules, AnIgnoredInterfaceOnACallersHostIsAGap) {
   EXPECT_EQ(Verdict(rule), kInDoubt);
 }
 
+TEST_F(Rules, UnwatchedLocalCallsAreAGapForARuleAboutAnyCaller) {
+  map_.mutable_catalog()->add_hosts()->set_name("vault");
+  map_.mutable_catalog()->mutable_hosts()->rbegin()->add_addresses("10.9.9.9");
+  List("keys", "vault", 8200);
+  const std::string rule = "from: '(other)' to: 'keys'";
+  EXPECT_EQ(Verdict(rule), kInDoubt);
+  map_.add_unix_hosts("vault");
+  EXPECT_EQ(Verdict(rule), kKept);
+}
+
 // Work that grows with the square of the services would take an hour.
 TEST(ManyRules, AreCheckedAtTheCatalogsLimits) {
   pb::Map map;

@@ -245,6 +245,10 @@ size_t Gaps::FindUnwatched(const Watch& watch, size_t limit,
       if (caller != here.end() && callee != here.end() && has_room()) {
         reasons.Add(fmt::format("Unix sockets are not watched on {}, where {} and {} both run.", name,
                                 graph_.name(*caller), graph_.name(*callee)));
+      } else if (caller == here.end() && watch.from_anywhere && callee != here.end() && has_room()) {
+        reasons.Add(
+            fmt::format("Not all calls within {} are watched, so a local caller of {} may be missing.", name,
+                        graph_.name(*callee)));
       }
     } else if (caller != here.end() && (!callees_suffice || watch.callees[*caller])) {
       if (has_room())
