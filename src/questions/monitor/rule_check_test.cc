@@ -197,7 +197,7 @@ TEST_F(Rules, UnwatchedLocalCallsAreAGapForARuleAboutAnyCaller) {
   map_.mutable_catalog()->add_hosts()->set_name("vault");
   map_.mutable_catalog()->mutable_hosts()->rbegin()->add_addresses("10.9.9.9");
   List("keys", "vault", 8200);
-  const std::string rule = "from: '(other)' to: 'keys'";
+  const std::string rule = "from: '(outside)' to: 'keys'";
   EXPECT_EQ(Verdict(rule), kInDoubt);
   map_.add_unix_hosts("vault");
   EXPECT_EQ(Verdict(rule), kKept);
