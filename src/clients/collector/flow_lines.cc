@@ -18,12 +18,12 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::array kDirections = {"outbound", "inbound", "local"};
-constexpr std::array kKinds = {"connection", "trial", "pooled_request"};
+constexpr std::array kKinds = {"connection", "trial", "pooled_request", "failure"};
 constexpr std::array kSources = {"agent", "injector", "exporter"};
 constexpr double kOddsScale = 65536;
 
 template <typename Enum>
-const char* NameOf(Enum value, const std::array<const char*, 3>& names) {
+const char* NameOf(Enum value, const auto& names) {
   return names.at(static_cast<size_t>(value));
 }
 
