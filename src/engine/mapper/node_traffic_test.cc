@@ -66,5 +66,19 @@ TEST_F(NodeTraffic, ANodePortsClientsStayListedBesideThatNodesPods) {
     EXPECT_TRUE(!entry.expected() || entry.candidates().empty());
 }
 
+TEST_F(NodeTraffic, AnOverlaysAddressIsTheNodesWhoseAgentSawItCallFromThere) {
+  edited_ = catalog_->data();
+  edited_.mutable_leases()->mutable_hosts(kN1)->clear_pod_ranges();
+  Apply();
+  flows_[kN1] = {At("", 9090, CallsOf("curl", kBilling))};
+  flows_[kN2] = {At("", 9090, VisitTo(kBilling, "10.8.1.1")), At("", 9090, VisitTo(kBilling, "11.0.0.2"))};
+  pb::HostReport report = ReportOf(kN1);
+  pb::HostSummary::Source& source = *report.mutable_summary()->add_sources();
+  source.set_service(kBilling);
+  source.set_address(BytesOf("10.8.1.1"));
+  mapper_->Absorb(report);
+  EXPECT_THAT(Entries(), UnorderedElementsAre("n1 > billing", "11.0.0.2 > billing"));
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -29,15 +29,38 @@ TEST(VersionAt, RefusesATimeWhoseVersionHasExpired) {
     pb::VersionList ListVersions(uint32_t before, uint32_t limit) override {
       pb::VersionList list = SavedMaps::ListVersions(before, limit);
       list.set_expired_before(7);
+      for (pb::VersionSummary& summary : *list.mutable_versions()) {
+        if (summary.version() == 2) summary.mutable_replaced()->set_seconds(5);
+      }
       return list;
     }
   };
   pb::Map map;
   map.set_version(7);
   map.mutable_published()->set_seconds(10);
-  Expired kept({map}, {});
+  pb::Map of_a_rule;
+  of_a_rule.set_version(2);
+  of_a_rule.mutable_published()->set_seconds(3);
+  Expired kept({of_a_rule, map}, {});
+  EXPECT_THROW(VersionAt(kept, "now", 2 * kSecond), NotFound);
+  EXPECT_EQ(VersionAt(kept, "now", 4 * kSecond), 2);
+  EXPECT_THROW(VersionAt(kept, "now", 5 * kSecond), NotFound);
   EXPECT_EQ(VersionAt(kept, "now", 10 * kSecond), 7);
   EXPECT_THROW(VersionAt(kept, "1h", kHour + 9 * kSecond), NotFound);
+}
+
+TEST(VersionAt, IsNotExactBetweenABackupAndItsRestore) {
+  std::vector<pb::Map> maps(2);
+  maps[0].set_version(3);
+  maps[0].mutable_published()->set_seconds(10);
+  maps[1].set_version(1050);
+  maps[1].mutable_published()->set_seconds(30);
+  maps[1].mutable_unread_since()->set_seconds(20);
+  SavedMaps saved(maps, {});
+  EXPECT_EQ(ExactVersionAt(saved, "now", 20 * kSecond), 3);
+  EXPECT_THROW(ExactVersionAt(saved, "now", 21 * kSecond), NotFound);
+  EXPECT_EQ(PublishedVersionAt(saved, "now", 21 * kSecond), 3);
+  EXPECT_EQ(ExactVersionAt(saved, "now", 30 * kSecond), 1050);
 }
 
 TEST(VersionAt, RefusesAMapWithNoTime) {
