@@ -1,6 +1,12 @@
 #include <arpa/inet.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/rig.h"
@@ -513,6 +519,36 @@ TEST_F(DatagramTest, OnlyWhatPassesTheFirewallIsDelivered) {
   Arrive();
   WatchFor(0);
   EXPECT_EQ(Count(kEventDelivered, kSideInbound), 1);
+}
+
+void SetOffload(const std::string& host, uint32_t command, uint32_t on) {
+  ripplemesh::VisitNode(host, [&] {
+    ethtool_value value = {command, on};
+    ifreq request = {.ifr_ifrn = {"wire"}};
+    request.ifr_data = reinterpret_cast<char*>(&value);
+    ASSERT_EQ(ioctl(Listen(0, SOCK_DGRAM).get(), SIOCETHTOOL, &request), 0);
+  });
+}
+
+// With UDP_GRO on any socket, as with a tunnel, GRO looks up each datagram's socket ahead of the firewall.
+TEST_F(DatagramTest, GrosLookupForTheNextIsNoDeliveryOfADroppedOne) {
+  const int on = 1;
+  ASSERT_EQ(setsockopt(here_.get(), SOL_UDP, UDP_GRO, &on, sizeof on), 0);
+  SetOffload(kOtherHost, ETHTOOL_STSO, 0);
+  SetOffload(kHost, ETHTOOL_SGRO, 1);
+  StartAgent();
+  PretendLongAttached();
+  ShellIn(kHost,
+          "nft 'table inet wall { chain in { type filter hook input priority 0; udp dport 8000 drop; }; }'");
+  for (size_t sent = 1; sent <= 20; ++sent) {
+    Send(there_, TestNetwork::kServerV4, Rig::kPort);
+    SleepFor(kMillisecond);
+  }
+  ASSERT_TRUE(WatchUntil([&] { return Count(kEventRequest, kSideInbound) == 20; }));
+  EXPECT_EQ(Count(kEventDelivered, kSideInbound), 0);
+  ShellIn(kHost, "nft delete table inet wall");
+  Arrive();
+  EXPECT_TRUE(WatchUntil([&] { return Count(kEventDelivered, kSideInbound) > 0; }));
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ void Perimeter::WarnOfContainers() {
 // Only a member's own host is sure to record each of its calls.
 void Perimeter::WarnOfMissingClients() {
   std::vector<HostId> silent;
-  std::ranges::copy_if(hosts_, std::back_inserter(silent), [this](HostId id) { return graph_.IsSilent(id); });
+  std::ranges::copy_if(hosts_, std::back_inserter(silent),
+                       [this](HostId id) { return graph_.IsSilent(id) || graph_.IsPartlyWatched(id); });
   if (!silent.empty()) {
     risks_.insert(
         {Risk::kSilent,

@@ -31,7 +31,7 @@ TEST_F(RiskTest, RulesWithNoneNeedNoAcceptance) {
 }
 
 TEST_F(RiskTest, ASilentHostInsideMayHaveClientsThatTheMapLacks) {
-  for (const char* list : {"silent_hosts", "unheard_hosts"}) {
+  for (const char* list : {"silent_hosts", "unheard_hosts", "partly_watched_hosts"}) {
     Merge(fmt::format(R"({}: "db1")", list));
     ExpectToNeed("silent");
   }

@@ -29,8 +29,14 @@ SEC("tp_btf/kfree_skb") int on_drop(const uint64_t* arguments) {
   if (BPF_CORE_READ(packet, dev, nd_net.net, net_cookie) != own_network) return 0;
   const uint64_t sender = SenderOf(packet);
   struct Dialed* arrival = bpf_map_lookup_elem(&arrivals, &sender);
-  struct Flow* flow = arrival && arrival->presumed ? FlowFrom(sender, &arrival->tuple) : 0;
-  if (!flow || !IsOnItsWay(arrival->arrived_us)) return 0;
+  if (!arrival || !IsOnItsWay(arrival->arrived_us)) return 0;
+  struct Flow* flow = FlowFrom(sender, &arrival->tuple);
+  if (!flow || !arrival->presumed) {
+    // It is no longer on its way, so GRO's lookup for the next one can't pass for its delivery.
+    arrival->arrived_us = 0;
+    if (flow && IsOnItsWay(flow->requests.last_us)) flow->requests.last_us -= kWayToSocketUs + 1;
+    return 0;
+  }
   arrival->presumed = false;
   struct Event event = {.tuple = arrival->tuple, .side = kSideInbound, .udp = true, .undone = true};
   flow->reported_span = 0;  // so the next datagram is tried
