@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** None.
 
-**Test.** `FindingOwnCalls.TheReplyToACallThatIsOlderThanTheAgentIsNone`. The stalled tutorial was seen to fail before the fix.
+**Test.** `FindingOwnCalls.TheReplyToACallThatIsOlderThanTheAgentIsNone`. It and the stalled tutorial were seen to fail without the fix.

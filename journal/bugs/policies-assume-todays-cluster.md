@@ -20,4 +20,4 @@ The writer and the dry run both ask `MayArriveFromNode`. The dry run tries each 
 
 **Cost.** A workload whose selector also matches another's pods, with only a version between them, must now be inside together with that one. The watch lists Rollouts' ReplicaSets.
 
-**Test.** watched_pods_test.cc and selector_test.cc. They were not run without the fix.
+**Test.** watched_pods_test.cc and selector_test.cc. The eight new tests of the first were seen to fail with their fixes undone, all in one run.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** A machine that really is gone stays admitted for a day, unless the list denies it.
 
-**Test.** `Clients.OnARetiredHostStayForADayByItsAddress`.
+**Test.** `Clients.OnARetiredHostStayForADayByItsAddress`, which was seen to fail with the fix undone.

@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** Scripts that write such rules must say `--accept`.
 
-**Test.** risks_test.cc, and `test_a_reviewed_list_makes_strict_rules_whose_new_clients_are_shown`. They were not run without the fix, but seven older tests that wrote such rules failed with it until they accepted them.
+**Test.** risks_test.cc, and `test_a_reviewed_list_makes_strict_rules_whose_new_clients_are_shown`. The first was seen to fail with the fix undone.
