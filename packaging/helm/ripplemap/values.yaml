@@ -21,6 +21,7 @@ servers:
   storageClass: ""
   storageSize: 100Gi
   nodeFolder: /var/lib/ripplemap-servers
+  nodeFolderMiB: 102400  # there, a server refuses new records while its old ones take this much
   deleteData: false  # whether an uninstall deletes the servers' data, which otherwise stays for the next install
   # For agents outside this cluster: the Services' type, and the name or address that leads to each.
   serviceType: ClusterIP

@@ -11,7 +11,11 @@ joining: true
 metrics_address: 0.0.0.0
 log_level: {{ .Values.logLevel }}
 agent: {{ toJson .Values.agents.config }}
-collector: {retention_minutes: {{ int .Values.retentionMinutes }}}
+collector:
+  retention_minutes: {{ int .Values.retentionMinutes }}
+  {{- if not $servers.storageClass }}
+  max_mib: {{ int (default 102400 $servers.nodeFolderMiB) }}
+  {{- end }}
 controller:
   kubernetes:
     - name: {{ quote .Values.clusterName }}

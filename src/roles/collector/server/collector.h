@@ -27,6 +27,7 @@ class Collector {
     Micros retention = kDay;
     // A peer that is silent for this long counts as lost, and its copies are made again elsewhere.
     Micros restore_after = 30 * kSecond;
+    uint64_t max_bytes = UINT64_MAX;   // of its folder
     size_t backlog_limit = 512 << 20;  // with more bytes waiting for the disks, agents are slowed down
   };
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "roles/collector/store/small_file.h"
 
@@ -28,9 +29,9 @@ uint64_t LoadOrMakeIdentity(Disk& disk) {
   return id;
 }
 
-std::map<SegmentId, uint64_t> FindLogs(const Disk& disk) {
+std::map<SegmentId, uint64_t> FindLogs(const std::vector<Disk::Entry>& files) {
   std::map<SegmentId, uint64_t> sizes;
-  for (const Disk::Entry& file : disk.List()) {
+  for (const Disk::Entry& file : files) {
     if (const std::optional<SegmentId> id = Segment::IdOfLog(file.name)) sizes[*id] = file.size;
   }
   return sizes;
@@ -38,12 +39,13 @@ std::map<SegmentId, uint64_t> FindLogs(const Disk& disk) {
 
 }  // namespace
 
-BatchStore::BatchStore(Disk& disk)
+BatchStore::BatchStore(Disk& disk, uint64_t max_bytes)
     : disk_(disk),
+      max_bytes_(max_bytes),
       disk_id_(LoadOrMakeIdentity(disk)),
       epoch_(RandomId()),
       reprieves_(disk),
-      sizes_(FindLogs(disk)) {
+      sizes_(FindLogs(disk.List())) {
   // The newest logs have tails to scan, which should not hold up the first writes.
   const std::map<SegmentId, uint64_t> logs = sizes_;
   auto newest = logs.rbegin();
@@ -111,6 +113,15 @@ void BatchStore::CloseIdleSegments() {
   }
 }
 
+std::string BatchStore::WhyFull() const {
+  if (!disk_.HasRoom()) return DiskFull().what();
+  uint64_t bytes = other_bytes_;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [id, size] : sizes_) bytes += size;
+  if (bytes < max_bytes_) return "";
+  return fmt::format("its folder is full, at the {} MiB of collector.max_mib", max_bytes_ / kMebibyte);
+}
+
 void BatchStore::Append(std::span<const CheckedBatch* const> batches,
                         const std::map<SegmentId, Micros>& kept_until) {
   std::map<SegmentId, std::vector<const CheckedBatch*>> by_segment;
@@ -119,7 +130,7 @@ void BatchStore::Append(std::span<const CheckedBatch* const> batches,
   const std::scoped_lock writing(writing_);
   if (const std::string why = refusal(); !why.empty()) throw Error("{}", why);
   try {
-    if (!disk_.HasRoom()) throw DiskFull();
+    if (const std::string why = WhyFull(); !why.empty()) throw Exhausted("{}", why);
     for (const auto& [id, until] : kept_until) reprieves_.Extend(id, until);
     for (const auto& [id, group] : by_segment) AppendTo(id, group);
   } catch (const Exhausted& error) {
@@ -244,9 +255,9 @@ void BatchStore::Maintain() {
   SaveIndexes();
   try {
     CheckLogSizes();
-    const bool has_room = disk_.HasRoom();
+    const std::string why_full = WhyFull();
     SetFault(unreadable_, false);
-    if (!has_room) return Refuse(DiskFull().what(), false);
+    if (!why_full.empty()) return Refuse(why_full, false);
   } catch (const Error& error) {
     SetFault(unreadable_, true);
     return Refuse(error.what(), false);
@@ -275,7 +286,11 @@ void BatchStore::SaveIndexes() {
 // Finds logs that were deleted or cut short under the running store. They are opened afresh on next use.
 void BatchStore::CheckLogSizes() {
   const std::map<SegmentId, uint64_t> expected = Segments();
-  std::map<SegmentId, uint64_t> found = FindLogs(disk_);
+  const std::vector<Disk::Entry> files = disk_.List();
+  uint64_t other_bytes = 0;
+  for (const Disk::Entry& file : files) other_bytes += Segment::IdOfLog(file.name) ? 0 : file.size;
+  other_bytes_ = other_bytes;
+  std::map<SegmentId, uint64_t> found = FindLogs(files);
   for (const auto& [id, size] : expected) {
     if (found[id] >= size) continue;
     {

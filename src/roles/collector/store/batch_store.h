@@ -32,8 +32,9 @@ class BatchStore {
     std::atomic<uint64_t> damage = 0;
   };
 
-  // `disk` must outlive the store. Throws Error if it can't be used at all.
-  explicit BatchStore(Disk& disk);
+  // `disk` must outlive the store. Throws Error if it can't be used at all. It counts as full while its files
+  // take `max_bytes`.
+  explicit BatchStore(Disk& disk, uint64_t max_bytes = UINT64_MAX);
   ~BatchStore();
   // Whether a store has been opened on the disk before, even if it holds no records.
   static bool HasUsed(const Disk& disk);
@@ -96,11 +97,15 @@ class BatchStore {
   void AppendTo(SegmentId id, std::span<const CheckedBatch* const> batches);
   void SaveIndexes();
   void CheckLogSizes();
+  // Empty if there is room.
+  std::string WhyFull() const;
   void SetFault(std::atomic<bool>& fault, bool present);
   void OnFault(SegmentId id, Segment::Fault fault);
   void Refuse(const std::string& why, bool for_good);
 
   Disk& disk_;
+  const uint64_t max_bytes_;
+  std::atomic<uint64_t> other_bytes_ = 0;  // of all files but the logs, when Maintain last looked
   const uint64_t disk_id_;
   std::atomic<uint64_t> epoch_;
   Reprieves reprieves_;  // extended under writing_

@@ -306,6 +306,26 @@ TEST_F(BatchStoreTest, FullDiskRefusesKeepsWhatItHasAndRecovers) {
   EXPECT_THAT(Intact(), testing::IsSupersetOf({0, 2}));
 }
 
+TEST_F(BatchStoreTest, AFolderAtItsLimitRefusesThroughARestartUntilRecordsExpire) {
+  const size_t limit = Bytes(0).size() + Bytes(1).size() + Bytes(2).size();
+  store_.emplace(disk_, limit);
+  Append({Bytes(0)});
+  Append({Bytes(1), Bytes(2)});
+  EXPECT_THROW(Append({Bytes(3)}), Exhausted);
+  store_.emplace(disk_, limit);
+  EXPECT_THAT(store_->refusal(), HasSubstr("collector.max_mib"));
+  EXPECT_THAT(Intact(), ElementsAre(0, 1, 2));
+
+  store_->Expire(FirstSpanOf(kSegment + 1), 0);
+  disk_.Open("sums")->Write(0, std::array<std::string_view, 1>{std::string(limit, 'x')});
+  store_->Maintain();
+  EXPECT_NE(store_->refusal(), "") << "other files count too";
+  disk_.Remove("sums");
+  store_->Maintain();
+  Append({Bytes(3)});
+  EXPECT_THAT(Intact(), ElementsAre(3));
+}
+
 TEST_F(BatchStoreTest, FailedSyncRefusesAllLaterWritesButNotReads) {
   Append({Bytes(0)});
   disk_.FailSyncs(true);
