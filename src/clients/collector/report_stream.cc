@@ -33,6 +33,7 @@ bool ReportStream::writable() const { return may_write_ && unanswered_.size() < 
 void ReportStream::Write(pb::AgentMessage& message, Receipt receipt) {
   last_sent_at_ = SystemClock().Steady();
   if (idle() && serial_ > 0) owed_since_ = last_sent_at_;
+  message.set_unanswered(unanswered_.size() == serial_);
   message.set_serial(++serial_);
   message.set_sent_at_us(last_sent_at_);
   unanswered_.push_back({serial_, last_sent_at_, receipt});

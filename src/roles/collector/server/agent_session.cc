@@ -72,7 +72,8 @@ grpc::Status AgentSession::OnMessage() try {
     ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
   const bool follows_failure =
       std::ranges::any_of(pending_, [](const Pending& one) { return !one.error.empty(); });
-  pending_.push_back({.serial = serial, .received_at = SystemClock().Steady()});
+  pending_.push_back(
+      {.serial = serial, .received_at = SystemClock().Steady(), .agent_hears = !incoming_.unanswered()});
   if (follows_failure) return grpc::Status::OK;  // it will be sent again
   const Done done = [weak = weak_from_this(), serial](const std::string& error) {
     if (const auto self = weak.lock()) self->OnWritten(serial, error);
@@ -91,6 +92,7 @@ void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
   for (; !pending_.empty() && pending_.front().durable; pending_.pop_front()) {
     acknowledged_ = pending_.front().serial;
     agents_.NoteAcknowledgement();
+    if (pending_.front().agent_hears) agents_.NoteServed(host_);
   }
   if (paused_) ReadIfRoom();
   Update();

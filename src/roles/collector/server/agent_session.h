@@ -37,6 +37,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   struct Pending {
     uint64_t serial = 0;
     Micros received_at = 0;
+    bool agent_hears = false;
     bool durable = false;
     std::string error;
   };

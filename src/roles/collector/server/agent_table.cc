@@ -7,6 +7,9 @@ namespace {
 
 constexpr Micros kForgetAfter = kHour;
 constexpr Micros kReportingWithin = 3 * kSecond;
+// Agents send twice a second, so one that has gone deaf may be acknowledged for another 0.5 s. This leaves
+// the leader 0.6 s to ask and to send new plans, within the promised 2 s.
+constexpr Micros kServedFor = 900 * kMillisecond;
 constexpr size_t kMaxOpenSpans = 16;
 
 }  // namespace
@@ -25,6 +28,21 @@ void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, co
 void AgentTable::NoteLed(const std::string& host) {
   const std::scoped_lock lock(mutex_);
   led_host_ = host;
+}
+
+void AgentTable::NoteServed(const std::string& host) {
+  const std::scoped_lock lock(mutex_);
+  agents_[host].served_until = clock_.Steady() + kServedFor;
+}
+
+pb::CollectorState::Hosts AgentTable::ServedHosts() const {
+  const std::scoped_lock lock(mutex_);
+  const Micros now = clock_.Steady();
+  pb::CollectorState::Hosts served;
+  for (const auto& [host, agent] : agents_) {
+    if (now < agent.served_until) served.add_names(host);
+  }
+  return served;
 }
 
 std::string AgentTable::led_host() const {

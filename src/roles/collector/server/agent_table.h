@@ -24,7 +24,10 @@ class AgentTable {
   void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
   void NoteLed(const std::string& host);
   void NoteAcknowledgement() { acknowledged_at_.store(clock_.Steady(), std::memory_order_relaxed); }
-  // Both are as in pb::CollectorState.
+  // For an acknowledgement on a stream on which the agent has heard an earlier one.
+  void NoteServed(const std::string& host);
+  // These three are as in pb::CollectorState.
+  pb::CollectorState::Hosts ServedHosts() const;
   std::string led_host() const;
   std::optional<Micros> UnacknowledgedFor() const;
   pb::AgentsReply List();
@@ -35,6 +38,7 @@ class AgentTable {
   struct Agent {
     pb::AgentState state;
     Micros heard_at = 0;
+    Micros served_until = 0;
     std::map<SpanId, uint64_t> open_spans;  // flows so far
   };
 

@@ -62,6 +62,31 @@ TEST_F(Agents, GetEachChangedPlan) {
   EXPECT_TRUE(Hears(11));
 }
 
+TEST_F(Agents, AreServedOnlyOnceTheyHearTheirAcknowledgements) {
+  const auto served = [&] {
+    pb::StateRequest request;
+    request.set_with_exported_hosts(true);
+    std::set<std::string> hosts;
+    for (const CollectorStatus& collector : controller_.Collectors(request)) {
+      for (const std::string& host : collector.state.served_hosts().names()) hosts.insert(host);
+    }
+    return hosts;
+  };
+  EXPECT_TRUE(Eventually([&] { return served().contains("h0"); }));
+  const auto context = Within(30 * kSecond);
+  const auto stub = pb::Collector::NewStub(site_.Dial({Role::kAgent, "deaf"})[0].channel);
+  const auto stream = stub->Report(context.get());
+  pb::AgentMessage message;
+  message.set_serial(1);
+  message.set_unanswered(true);
+  stream->Write(message);
+  for (pb::CollectorMessage answer; answer.acknowledged() == 0 && stream->Read(&answer);) {
+  }
+  EXPECT_FALSE(served().contains("deaf"));
+  context->TryCancel();
+  stream->Finish();
+}
+
 TEST_F(Agents, MoveToACollectorThatTheLeaderCanReach) {
   Deliver(Push(1, 1, 10, /*fresh_for=*/0));
   ASSERT_TRUE(Hears(10));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/config/retention.h"
 #include "roles/collector/exports/exports.h"
@@ -51,6 +52,7 @@ Collector::Options OptionsFrom(const Node& node) {
   options.peers.erase(std::ranges::find(options.peers, config.name(), &CollectorLink::name));
   const pb::CollectorConfig& own = config.collector();
   options.retention = RetentionMinutes(own) * kMinute;
+  if (own.max_mib() > 0) options.max_bytes = uint64_t{own.max_mib()} * kMebibyte;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
   return options;
 }
@@ -65,7 +67,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
       clock_(clock),
       metrics_(metrics),
       sharers_(disk),
-      store_(disk),
+      store_(disk, options.max_bytes),
       ledger_(disk, clock),
       plans_(disk, clock),
       watermark_(disk),
@@ -139,6 +141,7 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   pb::CollectorState state;
   if (request.padded()) state.mutable_padding()->resize(kPaddingBytes);
   if (request.with_exported_hosts()) {
+    *state.mutable_served_hosts() = agents_.ServedHosts();
     const std::scoped_lock lock(mutex_);
     state.mutable_exported_hosts()->Assign(exported_hosts_.begin(), exported_hosts_.end());
     for (const auto& [part, why] : metrics_.OutsideProblems()) (*state.mutable_export_problems())[part] = why;

@@ -11,6 +11,15 @@
 #include "roles/controller/leader/reply_clients.h"
 
 namespace ripplemap::controller {
+namespace {
+
+std::set<HostId> Difference(const std::set<HostId>& a, const std::set<HostId>& b) {
+  std::set<HostId> in_one;
+  std::ranges::set_symmetric_difference(a, b, std::inserter(in_one, in_one.end()));
+  return in_one;
+}
+
+}  // namespace
 
 void PlanBoard::ResetLimits() {
   if (catalog_) limits_ = PlanLimits(*catalog_, policy_, paused_sites_, reported_);
@@ -104,19 +113,21 @@ void PlanBoard::InheritAddresses(const pb::Head& head) {
   ResetLimits();
 }
 
-void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts) {
+void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts, std::set<HostId> unserved) {
+  unserved.insert(hosts.begin(), hosts.end());
   const absl::MutexLock lock(&mutex_);
-  std::set<HostId> changed;
-  std::ranges::set_symmetric_difference(unread_[site], hosts, std::inserter(changed, changed.end()));
+  const Unheard changed = {Difference(unread_[site].holders, hosts),
+                           Difference(unread_[site].clients, unserved)};
   unread_.erase(site);
-  if (!hosts.empty()) unread_[site] = std::move(hosts);
-  for (HostId id = 0; !changed.empty() && id < plans_.size(); ++id) {
+  if (!unserved.empty()) unread_[site] = {std::move(hosts), std::move(unserved)};
+  if (changed.holders.empty() && changed.clients.empty()) return;
+  for (HostId id = 0; id < plans_.size(); ++id) {
     if (Concerns(changed, id)) Renew(id);
   }
 }
 
-bool PlanBoard::Concerns(const std::set<HostId>& unread, HostId host) const {
-  return unread.contains(host) || HoldsRepliesTo(unread, plans_[host]);
+bool PlanBoard::Concerns(const Unheard& unread, HostId host) const {
+  return unread.holders.contains(host) || HoldsRepliesTo(unread.clients, plans_[host]);
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
@@ -132,17 +143,17 @@ void PlanBoard::Renew(HostId host) {
 std::set<HostId> PlanBoard::Unread(const std::string& site) const {
   const absl::MutexLock lock(&mutex_);
   const auto found = unread_.find(site);
-  return found == unread_.end() ? std::set<HostId>() : found->second;
+  return found == unread_.end() ? std::set<HostId>() : found->second.holders;
 }
 
 void PlanBoard::SpareUnread(pb::HostPlan& plan) const {
   for (const auto& entry : unread_) {
-    const std::set<HostId>& hosts = entry.second;
+    const Unheard& hosts = entry.second;
     for (pb::InstancePlan& instance : *plan.mutable_instances()) {
-      if (hosts.contains(plan.host())) ClearRules(instance);
+      if (hosts.holders.contains(plan.host())) ClearRules(instance);
       auto& rules = *instance.mutable_on_replies();
       const auto is_unread = [&](const pb::InstancePlan::ReplyRule& rule) {
-        return hosts.contains(rule.client_host());
+        return hosts.clients.contains(rule.client_host());
       };
       rules.erase(std::remove_if(rules.begin(), rules.end(), is_unread), rules.end());
     }

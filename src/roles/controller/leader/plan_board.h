@@ -48,8 +48,9 @@ class PlanBoard {
   std::vector<pb::FoundAddresses> AddressesToKeep(const Catalog& catalog, const pb::Policy& policy) const;
   // What an agent has reported to this leader comes first.
   void InheritAddresses(const pb::Head& head);
-  // These of the site's hosts hold nothing, and no reply to them is held.
-  void SetUnread(const std::string& site, std::set<HostId> hosts);
+  // These of the site's hosts hold nothing, and no reply to them is held. Nor is any to the `unserved`, which
+  // stop their own holds by themselves.
+  void SetUnread(const std::string& site, std::set<HostId> hosts, std::set<HostId> unserved = {});
   std::set<HostId> Unread(const std::string& site) const;
 
   // The site's plans, cut down to the policy and the pauses at once, without waiting for the mapper. Nothing
@@ -71,12 +72,17 @@ class PlanBoard {
     std::set<HostId> unsent;
   };
 
+  struct Unheard {
+    std::set<HostId> holders;  // that hold nothing
+    std::set<HostId> clients;  // whose replies are not held; all the holders are among them
+  };
+
   void Renew(HostId host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RenewAll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether they have changed.
   bool SetAddresses(const std::string& host, const std::string& packed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool Concerns(const std::set<HostId>& unread, HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool Concerns(const Unheard& unread, HostId host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SpareUnread(pb::HostPlan& plan) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MoveSome(std::set<HostId>& hosts, google::protobuf::Map<std::string, std::string>& plans) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -89,7 +95,7 @@ class PlanBoard {
   std::vector<std::string> plans_ ABSL_GUARDED_BY(mutex_);
   pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, std::set<HostId>> unread_ ABSL_GUARDED_BY(mutex_);        // by site; none is empty
+  std::map<std::string, Unheard> unread_ ABSL_GUARDED_BY(mutex_);                 // by site; none is empty
   std::map<std::string, std::vector<Address>> reported_ ABSL_GUARDED_BY(mutex_);  // by host
   Namesakes namesakes_ ABSL_GUARDED_BY(mutex_);
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);

@@ -1,5 +1,6 @@
 #include "roles/controller/leader/site_health.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -152,6 +153,23 @@ std::set<std::string> SiteHealth::UnexportedHosts() const {
     for (const std::string& host : collector.state.exported_hosts()) hosts.erase(host);
   }
   return hosts;
+}
+
+std::set<HostId> SiteHealth::UnservedHosts(const std::string& site, const Catalog& catalog) const {
+  absl::flat_hash_set<std::string_view> served;
+  for (const CollectorStatus& collector : collectors) {
+    if (!TakesRecords(collector)) continue;
+    if (!collector.state.has_served_hosts()) return {};  // it runs 0.4.0, so only the detectors can tell
+    served.insert(collector.state.served_hosts().names().begin(),
+                  collector.state.served_hosts().names().end());
+    served.insert(collector.state.exported_hosts().begin(), collector.state.exported_hosts().end());
+  }
+  std::set<HostId> unserved;
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    const pb::Catalog::Host& host = catalog.host(id);
+    if (!host.retired() && host.site() == site && !served.contains(host.name())) unserved.insert(id);
+  }
+  return unserved;
 }
 
 std::string SiteHealth::WhyPaused() const {

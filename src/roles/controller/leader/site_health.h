@@ -32,6 +32,8 @@ struct SiteHealth {
   std::string WhyPaused() const;
   // The hosts that need a flow exporter, and that no collector which takes records can vouch for.
   std::set<std::string> UnexportedHosts() const;
+  // The site's hosts whose records no collector is known to be storing just now.
+  std::set<HostId> UnservedHosts(const std::string& site, const Catalog& catalog) const;
   // Adds the site, its overruns, and its collectors' and hosts' problems. `unread` is as from the dispatcher.
   void Describe(const std::string& site, const Catalog& catalog, pb::ClusterStatus& status,
                 const std::set<HostId>& unread = {}) const;

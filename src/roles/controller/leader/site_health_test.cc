@@ -26,6 +26,18 @@ TEST(SiteHealth, PausesOnceNeitherAgentsNorExportersGetRecordsStored) {
   EXPECT_EQ(health.WhyPaused(), "");
 }
 
+TEST(SiteHealth, AHostIsUnservedUnlessACollectorThatTakesRecordsSaysOtherwise) {
+  SiteHealth health{.collectors = {{"a"}, {"b", "connection refused"}}};
+  const Catalog catalog(SmallCatalog(3));
+  pb::CollectorState& state = health.collectors[0].state;
+  EXPECT_THAT(health.UnservedHosts("east", catalog), testing::IsEmpty()) << "0.4.0 doesn't say";
+  state.mutable_served_hosts()->add_names("h0");
+  state.add_exported_hosts("h1");
+  EXPECT_THAT(health.UnservedHosts("east", catalog), testing::ElementsAre(2));
+  state.set_refusal("the disk is full");
+  EXPECT_THAT(health.UnservedHosts("east", catalog), testing::ElementsAre(0, 1, 2));
+}
+
 TEST(SiteHealth, ThatPauseOutlastsACollectorsRestartButNotTheSitesLastHost) {
   SiteHealth health{.collectors = {{"a"}, {"b"}}};
   health.collectors[0].state.set_unacknowledged_for_us(kHour);

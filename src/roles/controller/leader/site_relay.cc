@@ -8,7 +8,7 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr Micros kPushPause = 300 * kMillisecond;
-constexpr Micros kCollectorsPause = 300 * kMillisecond;
+constexpr Micros kCollectorsPause = 200 * kMillisecond;
 constexpr Micros kAgentsPause = kSecond;
 
 }  // namespace
@@ -53,16 +53,18 @@ void SiteRelay::Restrict() {
   Limits limits = limits_();
   const std::shared_ptr<const Catalog> catalog = board_.catalog();
   std::set<std::string> unexported;
+  std::set<HostId> unserved;
   {
     const std::scoped_lock lock(mutex_);
     if (catalog) health_.SetHosts(site_, *catalog);
     limits.paused = limits.paused || !catalog || !has_looked() || !health_.WhyPaused().empty();
     if (catalog) unexported = health_.UnexportedHosts();
+    if (catalog) unserved = health_.UnservedHosts(site_, *catalog);
     board_.NoteAddresses(health_.agents);
   }
   for (const std::string& host : unexported) limits.unread.insert(catalog->FindHost(host));
   board_.SetPaused(site_, limits.paused);
-  board_.SetUnread(site_, std::move(limits.unread));
+  board_.SetUnread(site_, std::move(limits.unread), std::move(unserved));
 }
 
 bool SiteRelay::Push() {

@@ -53,6 +53,20 @@ TEST_F(Relay, NothingIsHeldForASiteWhoseAgentsAreAllCutOff) {
   EXPECT_TRUE(Eventually([&] { return WestHoldsReplies(); }));
 }
 
+TEST_F(Relay, NoReplyIsHeldForOneHostThatIsCutOffThoughNoDetectorHasMissedIt) {
+  const TestSite site(authority_, 3, "east");
+  SiteClient client(site.Dial({Role::kController, "c0"}));
+  const TestAgent neighbour(site, "h2");
+  std::optional<TestAgent> agent(std::in_place, site, "h0");
+  const SiteRelay relay = Watch(client);
+  ASSERT_TRUE(Eventually([&] { return WestHoldsReplies(); }));
+  agent.reset();
+  ASSERT_TRUE(Eventually([&] { return !WestHoldsReplies() && relay.WhyPaused().empty(); }));
+  EXPECT_THAT(board_.Unread("east"), testing::IsEmpty());
+  agent.emplace(site, "h0");
+  EXPECT_TRUE(Eventually([&] { return WestHoldsReplies(); }));
+}
+
 // Once `hangs` is set, the next push waits for `release`, and records are refused from then on.
 struct HangingCollector final : pb::Collector::Service {
   grpc::Status GetState(grpc::ServerContext* /*context*/, const pb::StateRequest* /*request*/,
