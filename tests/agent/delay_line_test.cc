@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "mesh/audit/capture.h"
 #include "mesh/audit/wire_audit.h"
@@ -201,6 +202,36 @@ TEST(DelayLineTest, SmallWritesBehindAHeldReplyDoNotWaitInTheirSocket) {
   }
   EXPECT_GE(path.instance().holds, 3U);
   EXPECT_EQ(ShellIn(kServer, "nstat -asz TcpExtTCPAutoCorking | awk 'END { printf $2 }'"), "0");
+}
+
+// Knows which hooks have a program.
+class CountingHooks final : public Hooks {
+ public:
+  void Attach(int ifindex, Hook hook, ProgramHandle program) const override {
+    BestHooks().Attach(ifindex, hook, program);
+    occupied.emplace(ifindex, hook);
+  }
+  bool IsAttached(int ifindex, Hook hook, uint32_t program_id) const override {
+    return BestHooks().IsAttached(ifindex, hook, program_id);
+  }
+  HookState StateOf(int ifindex, Hook hook) const override { return BestHooks().StateOf(ifindex, hook); }
+  void Detach(int ifindex, Hook hook, uint32_t program_id) const override {
+    if (IsAttached(ifindex, hook, program_id)) occupied.erase({ifindex, hook});
+    BestHooks().Detach(ifindex, hook, program_id);
+  }
+
+  mutable std::set<std::pair<int, Hook>> occupied;
+};
+
+// The kernel would wait for them all under its lock on interfaces.
+TEST(DelayLineTest, NoProgramIsLeftToGoWithTheDevices) {
+  const TestNetwork network;
+  const CountingHooks hooks;
+  {
+    const BareDatapath path({.hooks = hooks});
+    EXPECT_GT(hooks.occupied.size(), size_t{kLaneCount});
+  }
+  EXPECT_EQ(hooks.occupied.size(), 0U);
 }
 
 // TCP probes for a lost tail after 4 to 8 ms, and a late timer or a late acknowledgement takes a hold past

@@ -9,6 +9,7 @@
 #include <array>
 #include <filesystem>
 
+#include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap {
@@ -49,6 +50,16 @@ void Occupy(const Hooks& hooks, int ifindex, Hook hook, ProgramHandle program) {
   if (!hooks.IsAttached(ifindex, hook, program.id)) hooks.Attach(ifindex, hook, program);
 }
 
+// The kernel waits tens of milliseconds for each program that it takes off a device, and meanwhile keeps the
+// lock that any listing of the host's interfaces needs. Deleting the line would make one wait of them all.
+void Vacate(const Hooks& hooks, int ifindex) try {
+  if (ifindex == 0) return;
+  hooks.Detach(ifindex, Hook::kEgress, hooks.StateOf(ifindex, Hook::kEgress).first_program);
+  SleepFor(kMillisecond);  // for those who want the lock
+} catch (const Error& error) {
+  LogDebug("can't take a program off the delay line", {{"cause", error.what()}});
+}
+
 }  // namespace
 
 DelayLine::DelayLine(Netlink& route, const Hooks& hooks) : route_(route), hooks_(hooks) {
@@ -77,6 +88,8 @@ bool DelayLine::HasDevice(std::string_view name) {
 // The other devices go with the exit.
 void DelayLine::Remove() {
   if (!owned_) return;
+  for (const int ifindex : lanes_) Vacate(hooks_, ifindex);
+  Vacate(hooks_, exit_);
   try {
     route_.Execute({RTM_DELLINK, 0, ifinfomsg{.ifi_index = exit_}}, kExitName);
   } catch (const Error& error) {
