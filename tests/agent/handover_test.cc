@@ -5,7 +5,6 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <array>
 #include <cstring>
 
 #include "plumbing/base/file.h"
@@ -87,83 +86,46 @@ TEST_F(HandoverTest, AFileThatWentMissingAfterAStopCostsAMinute) {
   ExpectAMinutesWait();
 }
 
-TEST_F(HandoverTest, TheFileOfTheFirstLayoutStillOpens) {
-  struct {
-    uint64_t checksum = 0;
-    uint64_t layout = 1;
-    uint64_t not_before = 7;
-    uint32_t budgets = 1;
-    uint32_t requests = 0;
-    uint32_t port = Rig::kPort;
-    // Packed: the budget follows its key at once.
-    std::array<char, sizeof(Budget) + 3 * sizeof(uint64_t)> instance{};
-  } file;
-  const Budget budget{.in_window = {.seen = 500, .held = 9}};
-  std::memcpy(file.instance.data(), &budget, sizeof budget);
-  const size_t bytes = offsetof(decltype(file), instance) + file.instance.size();
-  file.checksum = XXH3_64bits(&file.layout, bytes - sizeof file.checksum);
-  WriteFile(File(), std::string(reinterpret_cast<const char*>(&file), bytes));
-
-  BareDatapath next(options_);
-  pb::HostPlan plan = Rig::Plan(0, 0);
-  plan.mutable_instances(0)->mutable_listeners(0)->set_address(TestNetwork::kServerV4);
-  next.Plan(plan);
-  EXPECT_EQ(next.datapath().not_before(), 7);
-  EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
-}
-
 void Put(std::string& file, size_t offset, const auto& value) {
   std::memcpy(&file[offset], &value, sizeof value);
 }
 
-struct OldLayout {
-  uint64_t number;
-  size_t instance_bytes;
-};
-class OldHandoverTest : public HandoverTest, public testing::WithParamInterface<OldLayout> {};
-INSTANTIATE_TEST_SUITE_P(Releases, OldHandoverTest, testing::Values(OldLayout{2, 4256}, OldLayout{5, 33440}),
-                         [](const auto& test) { return std::to_string(test.param.number); });
-
-TEST_P(OldHandoverTest, TheFileStillOpens) {
-  // The offsets in a file of one instance and one client's credit.
-  enum { kLayout = 8, kNotBefore = 16, kInstances = 24, kId = 32, kPort = 60, kRequests = 100 };
-  const size_t credit = kId + sizeof(uint32_t) + GetParam().instance_bytes;
-  std::string file(credit + sizeof(CreditKey) + sizeof(int32_t), '\0');
-  Put(file, kLayout, GetParam().number);
+// One instance and one client's balance, at the offsets of 0.4.0.
+std::string SavedBudgets(uint64_t layout) {
+  enum {
+    kLayout = 8,
+    kNotBefore = 16,
+    kInstances = 24,
+    kId = 32,
+    kPort = 60,
+    kRequests = 100,
+    kClient = 18884
+  };
+  std::string file(kClient + sizeof(CreditKey) + sizeof(Balance), '\0');
+  Put(file, kLayout, layout);
   Put(file, kNotBefore, uint64_t{7});
   Put(file, kInstances, uint32_t{1});
   Put(file, kId, uint32_t{5});
   Put(file, kPort, Rig::kPort);
   Put(file, kRequests, Budget{.in_window = {.seen = 500, .held = 9}});
-  const CreditKey client{.instance = 5};
-  Put(file, credit, client);
-  Put(file, credit + sizeof client, int32_t{-30});
+  Put(file, kClient, CreditKey{.instance = 5});
+  Put(file, kClient + sizeof(CreditKey), int32_t{-30});
   Put(file, 0, XXH3_64bits(&file[kLayout], file.size() - kLayout));
-  WriteFile(File(), file);
+  return file;
+}
 
+TEST_F(HandoverTest, TheFileOfTheSeventhLayoutStillOpens) {
+  WriteFile(File(), SavedBudgets(7));
   BareDatapath next(options_);
   next.Plan(0, 0);
   EXPECT_EQ(next.datapath().not_before(), 7);
   EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
-  EXPECT_EQ(next.instance().account.messages.in_window.held, 9U);
-  EXPECT_EQ(next.programs().credits().Find(client).value().credit, -30);
+  EXPECT_EQ(next.programs().credits().Find({.instance = 5}).value().credit, -30);
 }
 
-TEST_F(HandoverTest, TheFileOfTheSixthLayoutStillOpens) {
-  enum { kLayout = 8, kInstances = 24, kId = 32, kPort = 60, kRequests = 100, kBytes = 100 + 9 * 2080 };
-  std::string file(kBytes, '\0');
-  Put(file, kLayout, uint64_t{6});
-  Put(file, kInstances, uint32_t{1});
-  Put(file, kId, uint32_t{5});
-  Put(file, kPort, Rig::kPort);
-  Put(file, kRequests, Budget{.in_window = {.seen = 500, .held = 9}});
-  Put(file, 0, XXH3_64bits(&file[kLayout], file.size() - kLayout));
-  WriteFile(File(), file);
-
-  BareDatapath next(options_);
-  next.Plan(0, 0);
-  EXPECT_EQ(next.datapath().not_before(), 0);
-  EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
+TEST_F(HandoverTest, OneOfAnyOtherCostsAMinute) {
+  WriteFile(File(), SavedBudgets(6));
+  ExpectAMinutesWait();
 }
 
 // A reboot empties the folder and starts the monotonic clock again, as a time namespace does for new

@@ -2,11 +2,8 @@
 
 #include <linux/rtnetlink.h>
 #include <net/if.h>
-#include <netinet/in.h>
 #include <xxhash.h>
 
-#include <algorithm>
-#include <array>
 #include <chrono>
 #include <cstring>
 #include <string>
@@ -31,42 +28,6 @@ struct Header {
   uint32_t instances;
   uint32_t syns;  // credits fill the rest of the file
 };
-
-// The entries of 0.2.0's file, whose keys were a port and a Tuple.
-constexpr uint64_t kFirstLayout = 1;
-struct FirstInstance {
-  Budget budget;
-  uint64_t totals[3];
-};
-struct FirstSyn {
-  uint64_t times[2];
-  uint32_t sequence;  // in network order
-  uint32_t state;
-};
-
-// An instance in the files of 0.3.0 and 0.3.1, which differ in how it ends.
-template <typename Rest>
-struct OldInstance {
-  uint64_t lock;
-  Listener name;
-  uint32_t refunds;
-  uint64_t totals[4];
-  Budget requests;
-  Budget bytes;
-  Rest rest;
-};
-constexpr uint64_t kSecondLayout = 2;
-using SecondRest = std::array<uint64_t, 4>;
-constexpr uint64_t kFifthLayout = 5;
-struct FifthRest {
-  uint32_t port_numbers[8];
-  uint64_t used_until[8];
-  Budget ports[8];
-  Budget sizes[kPushClass + 1];
-};
-
-// Its instances end with their budgets.
-constexpr uint64_t kSixthLayout = 6;
 
 template <typename Value>
 void Put(std::string& bytes, const Value& value) {
@@ -103,44 +64,6 @@ void TakeEntries(std::string_view& bytes, const BpfMap<Key, Value>& map, uint32_
   }
 }
 
-void TakeFirstLayout(std::string_view bytes, const Header& header, Programs& programs) {
-  for (uint32_t id = 1; id <= header.instances; ++id) {
-    const auto port = static_cast<uint16_t>(Take<uint32_t>(bytes));
-    const Budget budget = Take<FirstInstance>(bytes).budget;
-    programs.instances().Set(
-        id, {.state = {.name = {.port = port}, .account = {.requests = budget, .messages = budget}}});
-  }
-  for (uint32_t i = 0; i < header.syns; ++i) {
-    const auto tuple = Take<Tuple>(bytes);
-    programs.syns().Set(tuple, ntohl(Take<FirstSyn>(bytes).sequence));
-  }
-}
-
-// Those releases charged a request for each message that they delayed.
-template <typename Rest>
-void TakeOldInstances(std::string_view& bytes, uint32_t count, Programs& programs) {
-  for (uint32_t i = 0; i < count; ++i) {
-    const auto id = Take<uint32_t>(bytes);
-    const auto old = Take<OldInstance<Rest>>(bytes);
-    Instance instance{
-        .state = {.name = old.name,
-                  .account = {.requests = old.requests, .messages = old.requests, .bytes = old.bytes}}};
-    if constexpr (std::is_same_v<Rest, FifthRest>)
-      std::ranges::copy(old.rest.sizes, instance.state.account.sizes);
-    programs.instances().Set(id, instance);
-  }
-}
-
-void TakeSixthInstances(std::string_view& bytes, uint32_t count, Programs& programs) {
-  for (uint32_t i = 0; i < count; ++i) {
-    const auto id = Take<uint32_t>(bytes);
-    const auto old = Take<std::array<char, offsetof(Instance, state.account.reserved_until)>>(bytes);
-    Instance instance{};
-    std::memcpy(&instance, old.data(), old.size());
-    programs.instances().Set(id, instance);
-  }
-}
-
 uint64_t Checksum(std::string_view file) {
   file.remove_prefix(sizeof(Header::checksum));
   return XXH3_64bits(file.data(), file.size());
@@ -168,29 +91,10 @@ bool Handover::Restore(Programs& programs) const try {
   std::string_view bytes = content;
   if (bytes.size() < sizeof(Header)) return false;
   const auto header = Take<Header>(bytes);
-  if (header.checksum != Checksum(content)) return false;
-  if (header.layout == kStateLayout || header.layout == kSixthLayout || header.layout == kFifthLayout ||
-      header.layout == kSecondLayout) {
-    if (header.layout == kSecondLayout) {
-      TakeOldInstances<SecondRest>(bytes, header.instances, programs);
-    } else if (header.layout == kFifthLayout) {
-      TakeOldInstances<FifthRest>(bytes, header.instances, programs);
-    } else if (header.layout == kSixthLayout) {
-      TakeSixthInstances(bytes, header.instances, programs);
-    } else {
-      TakeEntries(bytes, programs.instances(), header.instances);
-    }
-    TakeEntries(bytes, programs.syns(), header.syns);
-    while (!bytes.empty()) {
-      const auto key = Take<CreditKey>(bytes);
-      programs.credits().Set(key, header.layout == kStateLayout ? Take<Balance>(bytes)
-                                                                : Balance{.credit = Take<int32_t>(bytes)});
-    }
-  } else if (header.layout == kFirstLayout) {
-    TakeFirstLayout(bytes, header, programs);
-  } else {
-    return false;
-  }
+  if (header.checksum != Checksum(content) || header.layout != kStateLayout) return false;
+  TakeEntries(bytes, programs.instances(), header.instances);
+  TakeEntries(bytes, programs.syns(), header.syns);
+  while (!bytes.empty()) TakeEntries(bytes, programs.credits(), 1);
   programs.line_state().Set(0, {.layout = kStateLayout, .injector = {.not_before = header.not_before}});
   return true;
 } catch (const std::runtime_error&) {
