@@ -139,6 +139,23 @@ TEST_F(LongRequestTest, AConnectionEarnsOneRequestInEachLongestOneHoweverItPause
   EXPECT_EQ(path_.instance().account.messages.in_window.seen, exchanges);
 }
 
+// The server is slow, and the client answers it at once.
+TEST_F(LongRequestTest, AConversationThatOutlastsTheDefaultEarnsOneRequest) {
+  Plan(0, 0, 0);
+  Frame last = Open(NewSyn());
+  path_.Receive(last = last.Answer(kData, 100));
+  uint32_t stalls = 0;  // of this test, which look like a conversation's end
+  for (int i = 0; i < 16; ++i) {
+    SleepFor(125 * kMillisecond);
+    const Micros start = MonotonicNow();
+    path_.Send(last = last.Answer(kData, 10));
+    path_.Receive(last = last.Answer(kData, 100));
+    stalls += MonotonicNow() - start > kPauseJitterUs ? 1 : 0;
+  }
+  EXPECT_GE(path_.instance().requests, 1U);
+  EXPECT_LE(path_.instance().requests, 1 + stalls);
+}
+
 TEST_F(LongRequestTest, ARequestOfManyExchangesIsHeldOnce) {
   Plan(kEven, kEven, kMinute);
   path_.Earn(1000000);

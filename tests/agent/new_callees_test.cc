@@ -1,7 +1,7 @@
 // A service that begins to call itself through HAProxy, before any plan knows of it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/agent/traffic_fixture.h"
@@ -80,14 +80,14 @@ TEST_P(NewCalleesTest, NotEvenTheFirstCallThatComesBackEarnsOrIsATrial) {
 }
 
 // The balancer listens on IPv6 and calls back over IPv4, so nothing ties the second arrival to the call.
-TEST(KnownIssue, AnOwnCallThatComesBackFromAnotherAddressIsHeldAgain) {
+TEST(NewCallees, AnOwnCallThatComesBackFromAnotherAddressIsNotHeldAgain) {
   const TestNetwork network;
   Descriptor service;
   Descriptor balancer;
   VisitNode(kServer, [&] { service = Listen(Rig::kPort); });
   VisitNode(kClient, [&] { balancer = Listen(kProxyPort); });
   BareDatapath path;
-  path.Plan(32768, 0);
+  path.Plan(16384, 16384);
   const auto call = [](const char* node, const char* address, uint16_t port, const Descriptor& listener) {
     Descriptor client;
     VisitNode(node, [&] { client = Connect(address, port); });
@@ -95,8 +95,11 @@ TEST(KnownIssue, AnOwnCallThatComesBackFromAnotherAddressIsHeldAgain) {
     Pass(client, server);
     return std::pair(std::move(client), std::move(server));
   };
+  const auto first = call(kClient, TestNetwork::kServerV4, Rig::kPort, service);
+  Pass(first.second, first.first);  // which shows the service's process
   uint64_t most_holds = 0;
-  for (int i = 0; i < 200 && most_holds < 2; ++i) {
+  const Micros end = MonotonicNow() + 10 * kSecond;  // a plan takes over after that
+  for (int i = 0; i < 200 && MonotonicNow() < end; ++i) {
     path.Earn(1000);
     const uint64_t before = path.instance().holds;
     const auto request = call(kClient, TestNetwork::kServerV4, Rig::kPort, service);
@@ -105,7 +108,7 @@ TEST(KnownIssue, AnOwnCallThatComesBackFromAnotherAddressIsHeldAgain) {
     for (const auto* ends : {&back, &own_call, &request}) Pass(ends->second, ends->first);
     most_holds = std::max(most_holds, path.instance().holds - before);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_holds, 1U), "");
+  EXPECT_EQ(most_holds, 1U);
 }
 
 }  // namespace

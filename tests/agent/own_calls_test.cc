@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "plumbing/base/packed_addresses.h"
+#include "tests/agent/packet_fixture.h"
 #include "tests/agent/rig/load_process.h"
 #include "tests/agent/traffic_fixture.h"
 
@@ -75,6 +76,32 @@ TEST_F(OwnCallsTest, WhatSuchAClientEarnedBeforeItWasKnownIsForgottenOnce) {
   path_->Earn(1000);
   Plan(TestNetwork::kClientV4);
   EXPECT_EQ(seen(), 1000U);
+}
+
+class UnsureClientTest : public PacketTest {
+ protected:
+  void Plan(uint32_t request_odds, uint32_t reply_odds) {
+    pb::HostPlan plan = Rig::Plan(request_odds, reply_odds);
+    plan.mutable_instances(0)->mutable_own_clients()->mutable_unsure()->set_all(true);
+    path_.Plan(plan);
+    path_.Earn(1000000);
+  }
+  bool ReplyIsTrial(const Frame& request) {
+    const uint64_t before = path_.instance().trials;
+    path_.Send(request.Answer(kData, 10));
+    return path_.instance().trials > before;
+  }
+};
+
+TEST_F(UnsureClientTest, NoReplyIsHeldIfAnotherHoldFellWithinItsRequest) {
+  Plan(0, kEven);
+  const Frame outer = NewRequest();
+  path_.Receive(outer);
+  HeldReply();
+  EXPECT_FALSE(ReplyIsTrial(outer));
+  const Frame later = NewRequest();
+  path_.Receive(later);
+  EXPECT_TRUE(ReplyIsTrial(later));
 }
 
 }  // namespace

@@ -112,6 +112,31 @@ TEST_F(PulsePacketTest, SparesExemptClientsAndItsOwn) {
   EXPECT_EQ(Fate(), "no trial, passed");
 }
 
+TEST_F(PulsePacketTest, OneClientGetsFourHoldsInARowAtMost) {
+  path_.Earn(1000000);
+  for (int i = 0; i < 20; ++i) {
+    Fate();
+    path_.programs().line_state().Set(0, {.layout = kStateLayout});  // as if it had come back
+  }
+  EXPECT_EQ(path_.instance().holds, 4U);
+}
+
+TEST_F(PulsePacketTest, PassesUnsureClientsThoughTheyEarn) {
+  path_.Earn(1000);
+  pb::OwnClients& unsure = *plan_.mutable_instances(0)->mutable_own_clients()->mutable_unsure();
+  unsure.set_addresses(PackAddresses({Address::Parse(TestNetwork::kClientV4).value()}));
+  path_.Plan(plan_);
+  EXPECT_EQ(Fate(), "no trial, passed");
+  EXPECT_EQ(path_.instance().account.requests.in_window.seen, 1001U);
+  unsure.set_addresses(PackAddresses({Address::FromV4(0x0b000001)}));
+  unsure.set_all(true);
+  path_.Plan(plan_);
+  EXPECT_EQ(Fate(), "no trial, passed");
+  unsure.set_all(false);
+  path_.Plan(plan_);
+  EXPECT_EQ(Fate(), "trial, held");
+}
+
 TEST_F(PulsePacketTest, NeitherTheReplyNorTheNextRequestOfAHeldOneIsHeld) {
   *plan_.mutable_instances(0)->mutable_on_replies() = Rig::Plan(0, kEven).instances(0).on_replies();
   path_.Plan(plan_);
@@ -131,7 +156,7 @@ class PulseBurstTest : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Agent, PulseBurstTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "InjectOnly" : "Recording"; });
 
-// It has three times as many requests as the line has lanes.
+// It has three times as many requests as the line has lanes, each from a client of its own.
 TEST_P(PulseBurstTest, IsHeldWholeAndEachHoldIsTimed) {
   constexpr uint32_t kBurst = 3 * kLaneCount;
   const bool inject_only = GetParam();
@@ -139,22 +164,26 @@ TEST_P(PulseBurstTest, IsHeldWholeAndEachHoldIsTimed) {
   const TestNetwork network;
   Descriptor listener;
   VisitNode(kServer, [&] { listener = Listen(Rig::kPort); });
+  ShellIn(kClient, "ip route add local 10.9.1.0/24 dev lo");
+  ShellIn(kServer, fmt::format("ip route add 10.9.1.0/24 via {}", TestNetwork::kClientV4));
   BareDatapath path(
       {.record_flows = !inject_only, .sensor = inject_only ? Sensor::kConnections : Sensor::kOwners});
   path.Plan(Rig::PulsePlan(kOdds));
   uint64_t slot = 0;
   std::vector<Descriptor> clients;
+  const auto add_client = [&](int type) {
+    const Address own = Address::FromV4(0x0a090101 + clients.size());
+    clients.push_back(Connect(TestNetwork::kServerV4, Rig::kPort, type, 0, own));
+  };
   VisitNode(kClient, [&] {
     Connect(TestNetwork::kServerV4, Rig::kPort);
     const Descriptor first(accept(listener.get(), nullptr, nullptr));
-    while (!inject_only && clients.size() < kBurst)
-      clients.push_back(Connect(TestNetwork::kServerV4, Rig::kPort));
+    while (!inject_only && clients.size() < kBurst) add_client(SOCK_STREAM);
     path.Earn(1000000);
     path.Events();
     slot = EnterSlot(path, true);
     for (const Descriptor& client : clients) CheckSystem(send(client.get(), "request", 7, 0), "send");
-    while (clients.size() < kBurst)
-      clients.push_back(Connect(TestNetwork::kServerV4, Rig::kPort, SOCK_STREAM | SOCK_NONBLOCK));
+    while (clients.size() < kBurst) add_client(SOCK_STREAM | SOCK_NONBLOCK);
   });
   std::vector<Descriptor> served;
   while (served.size() < kBurst)

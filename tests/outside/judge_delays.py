@@ -15,6 +15,7 @@ MINUTE = 60_000_000
 LIMIT_US = 5000
 HELD_US = 900  # the shortest hold is 1 ms, and a packet that isn't held takes tens of microseconds
 SLOT_US = 20_080  # a pulse holds all of an instance's requests for this long
+ADVANCE = 5.5  # holds beyond a fiftieth of one client's requests: the promised four, and one that waits behind
 REST = 30  # seconds without holds after one over the limit
 
 
@@ -149,13 +150,11 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 & (rows["turn"] == 0)
             ]
         )
-        # Holds, less a fiftieth of the requests, may run ahead by seven pulses, and one hold on credit.
-        advance = 7 * max(bursts[place]) + 1.5
         debt = lowest = 0
         for n, t in enumerate(sorted(held)):
             lowest = min(lowest, debt := n - count(seen, 0, t + 5000) / 50)
             figures["most_saved_holds"] = max(figures["most_saved_holds"], round(debt + 1 - lowest, 1))
-            if debt + 1 - lowest > advance:
+            if debt + 1 - lowest > ADVANCE:
                 breach(
                     "A4 each client",
                     t / 1e6,

@@ -14,7 +14,6 @@ constexpr double kBudgetShare = 0.02;
 // "Over time": in any stretch, this many holds above 2% of one client's calls. The agent lets a client save
 // up four and owe one, and a few more may queue behind the last on a multiplexed connection.
 constexpr double kAimingAllowance = 8;
-constexpr double kPulsesInAdvance = 7;
 // A hold is in no log if its call never reached the callee.
 constexpr uint64_t kHoldsForEachNotFound = 20;
 
@@ -41,49 +40,22 @@ void CheckHoldsAtCallers(const History& events, Finding& finding) {
   }
 }
 
-constexpr Micros kSlot = 21 * ripplemap::kMillisecond;
-
-// The most requests that an instance has so far held within one slot.
-class LargestPulse {
- public:
-  void NoteHold(Micros at) {
-    std::erase_if(recent_, [at](Micros time) { return time < at - kSlot; });
-    recent_.push_back(at);
-    size_ = std::max(size_, static_cast<double>(recent_.size()));
-  }
-  double size() const { return size_; }
-
- private:
-  std::vector<Micros> recent_;
-  double size_ = 1;
-};
-
-// A pulse holds many requests on one coin. So the allowance is for picks, of which a pulse is one, and all
-// the holds together may run ahead by seven pulses and one hold.
-void CheckAiming(const History& events, bool by_picks, Finding& finding) {
+void CheckAiming(const History& events, Finding& finding) {
   struct Client {
     uint64_t calls = 0;
     double excess = 0;  // in the worst stretch that ends now
-    Micros pick_ends = 0;
   };
   std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
   Upgrades upgraded = UpgradesOf(events);
-  std::map<std::pair<std::string, std::string>, LargestPulse> pulses;
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const LoggedHold& hold = event.hold().logged();
     if (hold.payer() != LoggedHold::CALLEE || event.at() < upgraded[event.hold().host()]) continue;
-    LargestPulse& pulse = pulses[{event.hold().host(), hold.callee()}];
-    if (!event.hold().reply()) pulse.NoteHold(event.at());
     Client& client = clients[{event.hold().host(), hold.callee(), hold.client_host()}];
-    if (by_picks && !event.hold().reply()) {
-      if (event.at() < client.pick_ends) continue;
-      client.pick_ends = event.at() + kSlot;
-    }
     const uint64_t calls = std::max(client.calls, hold.client_calls());
     client.excess = std::max(0.0, client.excess - kBudgetShare * static_cast<double>(calls - client.calls));
     client.excess += hold.requests();
     client.calls = calls;
-    if (client.excess <= (by_picks ? kAimingAllowance : kPulsesInAdvance * pulse.size() + 1)) continue;
+    if (client.excess <= kAimingAllowance) continue;
     finding.Breach(event.at(), "{} on {} aimed at \"{}\": it held {:.1f} calls more than 2% of its host's",
                    hold.callee(), event.hold().host(), hold.caller(), std::exchange(client.excess, 0));
   }
@@ -117,7 +89,7 @@ void CheckByLogs(const History& events, Finding& finding) {
     finding.Breach(event.at(), "{} of {} holds are in no log", totals.holds_not_found(), holds.size());
   }
   CheckHoldsAtCallers(events, finding);
-  for (const bool by_picks : {false, true}) CheckAiming(events, by_picks, finding);
+  CheckAiming(events, finding);
 }
 
 }  // namespace ripplemesh

@@ -277,41 +277,16 @@ TEST_F(VerdictTest, FindsACalleeThatAimsAtOneClientHoweverLongItWaitedFirst) {
   ExpectBreach(kBudget, "aimed at");
 }
 
-TEST_F(VerdictTest, APulseIsNoAimingAndExcusesNone) {
-  const auto hold = [this](Micros at, bool reply) {
-    Add(at * ripplemap::kMillisecond,
-        fmt::format(
-            "hold {{ host: 'app1' reply: {} logged {{ payer: CALLEE requests: 1 client_calls: {} }} }}",
-            reply, at));
+// The clients make no other calls, so they earn nothing.
+TEST_F(VerdictTest, APulseMayHoldManyClientsButExcusesNoExcessOfAny) {
+  const auto hold = [this](int client) {
+    Add(ripplemap::kSecond,
+        fmt::format("hold {{ host: 'app1' logged {{ payer: CALLEE requests: 1 client_host: {} }} }}",
+                    client));
   };
-  for (int i = 0; i < 40; ++i) hold(100, false);
+  for (int i = 0; i < 40; ++i) hold(i % 5);
   EXPECT_TRUE(Judge().Kept());
-  for (int i = 1; i <= 17; ++i) hold(100000 + 25 * i, i % 2 == 0);
-  ExpectBreach(kBudget, "aimed at");
-}
-
-class PulsedClient : public VerdictTest {
- protected:
-  // The client makes no other calls, so it earns nothing.
-  void Pulse(int second, int size) {
-    for (int i = 0; i < size; ++i)
-      Add(second * ripplemap::kSecond, "hold { host: 'app1' logged { payer: CALLEE requests: 1 } }");
-  }
-};
-
-TEST_F(PulsedClient, MayRunAheadBySevenPulsesAndOneHold) {
-  for (int second = 1; second <= 7; ++second) Pulse(second, 10);
-  Pulse(8, 1);
-  EXPECT_TRUE(Judge().Kept());
-  Pulse(8, 1);
-  ExpectBreach(kBudget, "aimed at");
-}
-
-TEST_F(PulsedClient, ALargerPulseExcusesNoEarlierHolds) {
-  for (int second = 1; second <= 8; ++second) Pulse(second, 10);
-  for (int i = 0; i < 40; ++i) {
-    Add(9 * ripplemap::kSecond, "hold { host: 'app1' logged { payer: CALLEE requests: 1 client_host: 1 } }");
-  }
+  hold(0);
   ExpectBreach(kBudget, "aimed at");
 }
 

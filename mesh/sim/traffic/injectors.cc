@@ -109,6 +109,10 @@ void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) 
     const bool may_be_own =
         own.own_clients().all() || std::ranges::count(own.own_clients().hosts(), client) > 0;
     gates_[link][kRequestIn].own = may_be_own;
+    const pb::OwnClients& unsure = own.own_clients().unsure();
+    gates_[link][kRequestIn].unsure =
+        unsure.all() || (client == ripplemap::kNoHost ? !unsure.addresses().empty()
+                                                      : std::ranges::count(unsure.hosts(), client) > 0);
     instances_[gates_[link][kRequestIn].payer].longest_request_us =
         LongestRequestUs(own.longest_request_ms());
     SetRule(link, kRequestIn, may_be_own ? TrialRule{} : on_requests);
@@ -125,7 +129,7 @@ void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
   const Gate& gate = gates_[link][kRequestIn];
   if (gate.own) return;
   Instance& instance = instances_[gate.payer];
-  ClientEarns(&instance.account, &CreditOf(gate), &credits_[gate.credit].debt, Advance(instance, now),
+  AccountEarn(&instance.account, &CreditOf(gate), Advance(instance, now),
               {.requests = requests, .messages = 1});
 }
 
@@ -213,9 +217,9 @@ SlotNote Injectors::DecideSlot(const Passage& passage, const PulseRule& rule, Pu
   Instance& instance = PayerOf(passage);
   const BudgetTime now = Advance(instance, passage.now);
   const Connection* pooled = ConnectionOf(passage);
-  const bool holdable =
-      passage.eligible && (pooled == nullptr || ConnectionIsRested(pooled, now.steady)) &&
-      DebtAllowsHold(credits_[gates_[passage.link][kRequestIn].credit].debt, pulser.largest_pulse);
+  const bool holdable = passage.eligible && !gates_[passage.link][kRequestIn].unsure &&
+                        (pooled == nullptr || ConnectionIsRested(pooled, now.steady)) &&
+                        CreditCovers(CreditOf(gates_[passage.link][kRequestIn]), 1);
   PulserDecide(&pulser, &rule,
                PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now,
                             holdable ? kOneRequest : Load{}));
@@ -236,11 +240,12 @@ Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t ppm, 
   const BudgetTime now = Advance(instance, passage.now);
   Connection* pooled = ConnectionOf(passage);
   if (pooled != nullptr && !ConnectionIsRested(pooled, now.steady)) return {};
+  if (gates_[passage.link][kRequestIn].unsure) return {};
   const bool local = links_[passage.link].client.host == instance.host;
   SlotHold hold{.ppm = ppm, .hold_us = pulser.hold_us, .door = local ? 1U : 2U, .cost = kOneRequest};
   hold.lane = FindLane(&hosts_[instance.host].injector, &hold, now.steady);
   const Ride ride = PulserHolds(&pulser, &hosts_[instance.host].injector, &instance.account,
-                                &credits_[gates_[passage.link][kRequestIn].credit].debt, now, &hold);
+                                &CreditOf(gates_[passage.link][kRequestIn]), now, &hold);
   if (ride.hold_us == 0) return {};
   if (pooled != nullptr) ConnectionNoteHold(pooled, now.steady, instance.longest_request_us);
   if (ride.seat == 0) hosts_[instance.host].injector.lanes[ride.lane].door = hold.door;

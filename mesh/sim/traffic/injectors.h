@@ -100,12 +100,12 @@ class Injectors {
     TrialRule rule{};
     uint32_t payer = 0;
     uint32_t credit = 0;
-    bool own = false;  // the link's calls may be the service's own
+    bool own = false;     // the link's calls may be the service's own
+    bool unsure = false;  // as in OwnClients of plan.proto
   };
   // Of one client host at one instance.
   struct Credit {
     int32_t credit = 0;
-    uint32_t debt = 0;
     // Earned in the tick `tick`. It is handed over during the next, so that the cap binds as it would have.
     uint32_t pending = 0;
     uint32_t tick = 0;

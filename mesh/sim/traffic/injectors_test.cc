@@ -150,7 +150,7 @@ TEST(Injectors, APulseHoldsAConnectionOnceAndOnlyWhatWasEarned) {
   for (int i = 0; i < 500; ++i) injectors.EarnNow(0, 1, kNow);
   EXPECT_TRUE(takes_part());
   EXPECT_EQ(holds(true), 1);
-  EXPECT_EQ(holds(false), 9);
+  EXPECT_EQ(holds(false), 3) << "the client's credit is spent";
 }
 
 TEST(Injectors, NoClientHasOverTwoPercentOfItsCallsHeld) {

@@ -1,6 +1,8 @@
 #include "mesh/sim/traffic/meter.h"
 
 #include <algorithm>
+#include <cmath>
+#include <random>
 #include <utility>
 
 #include "engine/budget/connection.h"
@@ -9,10 +11,43 @@
 namespace ripplemesh::sim {
 namespace {
 
+// A connection's load is its requests in one longest request. Conversations matter only up to this one.
+constexpr size_t kMostLoad = 12;
+constexpr size_t kStepsInLoad = 4;
+
+// The share of a connection's earnings that is left once some of its requests pass for one conversation.
+double ShareOutsideConversations(double load) {
+  constexpr int kRequests = 50000;
+  const uint32_t longest_us = LongestRequestUs(0);
+  std::mt19937_64 random(1);  // NOLINT(cert-msc51-cpp): runs must repeat
+  std::exponential_distribution<double> pauses(load / longest_us);
+  Connection plain{};
+  Connection heard{};
+  double plain_count = 0;
+  double heard_count = 0;
+  uint64_t now = 0;
+  for (int i = 0; i < kRequests; ++i) {
+    const auto pause_us = static_cast<uint32_t>(pauses(random));
+    now += pause_us;
+    ConnectionHears(&heard, now, pause_us, longest_us);
+    plain_count += ConnectionCounts(&plain, now, longest_us) ? 1 : 0;
+    heard_count += ConnectionCounts(&heard, now, longest_us) ? 1 : 0;
+  }
+  return heard_count / plain_count;
+}
+
 // ConnectionCounts() on average, for a connection whose requests come at random times.
 uint16_t Earning(double requests_in_span, uint32_t longest_request_us) {
-  return static_cast<uint16_t>(UINT16_MAX /
-                               (1 + requests_in_span * longest_request_us / ripplemap::kSpanLength));
+  static const std::vector<double> kShares = [] {
+    std::vector<double> shares = {1};
+    while (shares.size() <= kMostLoad * kStepsInLoad)
+      shares.push_back(ShareOutsideConversations(static_cast<double>(shares.size()) / kStepsInLoad));
+    return shares;
+  }();
+  const double load = requests_in_span * longest_request_us / ripplemap::kSpanLength;
+  const auto step = static_cast<size_t>(std::lround(load * kStepsInLoad));
+  const double share = longest_request_us >= LongestRequestUs(0) && step < kShares.size() ? kShares[step] : 1;
+  return static_cast<uint16_t>(share * UINT16_MAX / (1 + load));
 }
 
 }  // namespace

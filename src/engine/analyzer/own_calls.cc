@@ -78,56 +78,94 @@ std::set<Client> OwnClients(ServiceId service, const Catalog& catalog, const Hos
   return own;
 }
 
+// A call to a server that the catalog lacks may go on through others, and return from any address or host
+// that runs no listed service. One over a Unix socket may also return from a proxy beside any instance.
+std::set<Client> UnsureClients(ServiceId service, const Catalog& catalog, const HostSpan& span) {
+  bool by_tcp = false;
+  bool by_unix = false;
+  for (const OtherTraffic& other : span.other) {
+    if (other.inbound || other.kind == OtherTraffic::Kind::kUdp) continue;
+    // Every host has some connection with no known owner, so that would say nothing of this service.
+    if (other.owner == kUnknownOwner || !MayBe(service, other.owner, span)) continue;
+    by_unix |= other.kind == OtherTraffic::Kind::kUnix;
+    by_tcp |= other.service == kNoService;
+  }
+  if (!by_tcp && !by_unix) return {};
+  std::set<Client> unsure = RequestsTo(service, span).clients;
+  std::erase_if(unsure, [&](const Client& client) {
+    if (client.first == kNoHost) return false;
+    const auto& there = catalog.ServicesOn(client.first);
+    return !there.empty() && !(by_unix && std::ranges::count(there, service) > 0);
+  });
+  return unsure;
+}
+
 // An unknown owner's calls are left out: those of a neighbour may well lead to the service.
 void AddListedProxies(ServiceId service, const Catalog& catalog, const HostSpan& span,
-                      ReturningCalls& returning, std::set<Client>& own) {
+                      ReturningCalls& returning, std::set<Client>& own, std::set<Client>& unsure) {
   for (const Channel& requests : span.channels) {
     if (!requests.inbound || requests.service != service) continue;
     for (const Channel& calls : span.channels) {
       if (calls.inbound || calls.service == service || calls.owner == kUnknownOwner ||
-          !MayBe(service, calls.owner, span) || !returning.Add(calls, requests))
+          !MayBe(service, calls.owner, span))
         continue;
+      const ReturningCalls::Ways ways = returning.Add(calls, requests);
+      if (ways.last_hop != kNoHost) unsure.emplace(ways.last_hop, Address());
+      if (!ways.from_callee) continue;
       for (const HostId host : catalog.HostsOf(calls.service)) own.emplace(host, Address());
     }
   }
+}
+
+// Returns whether any is new.
+bool Remember(const std::set<Client>& found, SpanId span, std::map<Client, SpanId>& clients) {
+  std::erase_if(clients,
+                [&](const auto& entry) { return span > entry.second + OwnCalls::kMemory / kSpanLength; });
+  auto addresses = static_cast<size_t>(std::distance(clients.lower_bound(kEveryClient), clients.end()));
+  bool news = false;
+  for (const Client& client : found) {
+    const bool fits =
+        client.first != kNoHost || clients.contains(client) || addresses++ < OwnCalls::kMostAddresses;
+    news |= clients.insert_or_assign(fits ? client : kEveryClient, span).second;
+  }
+  return news;
+}
+
+void Describe(const std::map<Client, SpanId>& clients, pb::OwnClients& described) {
+  described.set_all(clients.contains(kEveryClient));
+  if (described.all()) return;
+  std::vector<Address> addresses;
+  for (const auto& [client, span] : clients)
+    client.first == kNoHost ? addresses.push_back(client.second) : described.add_hosts(client.first);
+  described.set_addresses(PackAddresses(addresses));
 }
 
 }  // namespace
 
 bool OwnCalls::Add(const Catalog& catalog, const HostSpan& span) {
   bool news = false;
-  decltype(last_seen_) kept;
+  decltype(clients_) kept;
   for (const ServiceId service : catalog.ServicesOn(span.host)) {
-    std::map<Client, SpanId> clients = std::move(last_seen_[service]);
-    std::erase_if(clients,
-                  [&](const auto& entry) { return span.span > entry.second + kMemory / kSpanLength; });
+    Clients clients = std::move(clients_[service]);
     std::set<Client> own = OwnClients(service, catalog, span);
-    AddListedProxies(service, catalog, span, returning_, own);
-    for (const Client& client : own) {
-      const bool fits =
-          client.first != kNoHost || clients.contains(client) ||
-          std::distance(clients.lower_bound(kEveryClient), clients.end()) < ptrdiff_t{kMostAddresses};
-      news |= clients.insert_or_assign(fits ? client : kEveryClient, span.span).second;
-    }
-    if (!clients.empty()) kept[service] = std::move(clients);
+    std::set<Client> unsure = UnsureClients(service, catalog, span);
+    AddListedProxies(service, catalog, span, returning_, own, unsure);
+    news |= Remember(own, span.span, clients.own);
+    news |= Remember(unsure, span.span, clients.unsure);
+    if (!clients.own.empty() || !clients.unsure.empty()) kept[service] = std::move(clients);
   }
-  last_seen_ = std::move(kept);
+  clients_ = std::move(kept);
   return news;
 }
 
 void OwnCalls::AddWishes(pb::Wishes& wishes) const {
-  for (const auto& [service, clients] : last_seen_) {
+  for (const auto& [service, clients] : clients_) {
     pb::Wish& wish = *wishes.add_list();
     wish.set_kind(pb::Wish::OWN_CALLS);
     wish.set_caller(service);
     wish.set_service(service);
-    pb::OwnClients& own = *wish.mutable_own_clients();
-    own.set_all(clients.contains(kEveryClient));
-    if (own.all()) continue;
-    std::vector<Address> addresses;
-    for (const auto& [client, span] : clients)
-      client.first == kNoHost ? addresses.push_back(client.second) : own.add_hosts(client.first);
-    own.set_addresses(PackAddresses(addresses));
+    Describe(clients.own, *wish.mutable_own_clients());
+    if (!clients.unsure.empty()) Describe(clients.unsure, *wish.mutable_own_clients()->mutable_unsure());
   }
 }
 

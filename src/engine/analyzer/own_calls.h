@@ -10,7 +10,7 @@ namespace ripplemap {
 
 // Finds the clients through which the calls of one host's services may come back to them. One request would
 // then count as several, and could be held at each, so the planner has the injectors leave those clients
-// alone.
+// alone. Where the records lose sight of a call, the clients at which it may reappear are only unsure.
 class OwnCalls {
  public:
   static constexpr Micros kMemory = 10 * kMinute;
@@ -25,7 +25,13 @@ class OwnCalls {
   // A host, or else an address outside the catalog. With neither, it stands for every client.
   using Client = std::pair<HostId, Address>;
 
-  std::map<ServiceId, std::map<Client, SpanId>> last_seen_;
+  // When each was last seen.
+  struct Clients {
+    std::map<Client, SpanId> own;
+    std::map<Client, SpanId> unsure;
+  };
+
+  std::map<ServiceId, Clients> clients_;
   ReturningCalls returning_;
 };
 

@@ -23,16 +23,20 @@ class FindingOwnCalls : public testing::Test {
   std::string Next() {
     ++span_.span;
     own_calls_.Add(Catalog(data_), span_);
+    return Name(Found());
+  }
+  std::string Unsure() { return Name(Found().unsure()); }
+  pb::OwnClients Found() {
     pb::Wishes wishes;
     own_calls_.AddWishes(wishes);
     const auto wish = std::ranges::find(wishes.list(), kFront, &pb::Wish::service);
-    if (wish == wishes.list().end()) return "";
-    if (wish->own_clients().all()) return "all";
+    return wish == wishes.list().end() ? pb::OwnClients() : wish->own_clients();
+  }
+  std::string Name(const pb::OwnClients& clients) {
+    if (clients.all()) return "all";
     std::vector<std::string> names;
-    for (const HostId host : wish->own_clients().hosts())
-      names.push_back(data_.hosts(static_cast<int>(host)).name());
-    for (const Address& address : UnpackAddresses(wish->own_clients().addresses()))
-      names.push_back(address.ToString());
+    for (const HostId host : clients.hosts()) names.push_back(data_.hosts(static_cast<int>(host)).name());
+    for (const Address& address : UnpackAddresses(clients.addresses())) names.push_back(address.ToString());
     return absl::StrJoin(names, " ");
   }
   void Calls(uint32_t owner, ServiceId service, HostId server) {
@@ -68,9 +72,9 @@ TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
 // `front` calls `store`, and the store's host calls `front`, in every span.
 class CallingEachOther : public FindingOwnCalls {
  protected:
-  std::string WithRequestsAfter(Offset lag, bool for_user = true) {
+  std::string WithRequestsAfter(Offset lag, bool for_user = true, HostId client = kData) {
     Channel calls{.service = kStore, .owner = kFronts, .peers = {{.host = kData}}};
-    Channel requests{.inbound = true, .service = kFront, .owner = kFronts, .peers = {{.host = kData}}};
+    Channel requests{.inbound = true, .service = kFront, .owner = kFronts, .peers = {{.host = client}}};
     requests.peers.push_back({.host = kEdge});
     for (Offset at = 100'000; at < 4'900'000; at += 300'000) {
       calls.requests.push_back({.at = at});
@@ -87,6 +91,13 @@ class CallingEachOther : public FindingOwnCalls {
 
 TEST_F(CallingEachOther, AListedServiceThatCallsBackBeforeItAnswersPassesOwnCalls) {
   EXPECT_EQ(WithRequestsAfter(700), "data");
+}
+
+TEST_F(CallingEachOther, AnyOtherHostThatCallsDuringEachCallIsUnsure) {
+  for (int span = 0; span < 50; ++span) WithRequestsAfter(2500, true, kApp);
+  EXPECT_EQ(Unsure(), "");
+  EXPECT_EQ(WithRequestsAfter(700, true, kApp), "");
+  EXPECT_EQ(Unsure(), "app");
 }
 
 TEST_F(CallingEachOther, AJobsCallsThatComeBackAreOrdinaryRequests) {
@@ -127,6 +138,24 @@ TEST_F(FindingOwnCalls, AnUnlistedServerThatIsAlsoItsClientMayBeABalancer) {
   CallsUnlisted(kData);
   span_.channels.push_back({.inbound = true, .service = kFront, .peers = {{.host = kData, .requests = 1}}});
   EXPECT_EQ(Next(), "data 11.0.0.1");
+}
+
+TEST_F(FindingOwnCalls, UnlistedClientsAreUnsureOnceItCallsAnUnlistedServer) {
+  IsCalledFrom(Address::FromV4(0x0b000002));
+  span_.channels.push_back({.inbound = true, .service = kFront, .peers = {{.host = kData}, {.host = kApp}}});
+  CallsUnlisted(kNoHost, kBalancer, OtherTraffic::Kind::kUdp);  // its resolver
+  Next();
+  EXPECT_EQ(Unsure(), "");
+  CallsUnlisted(kNoHost, kBalancer);
+  EXPECT_EQ(Next(), "");
+  EXPECT_EQ(Unsure(), "11.0.0.2");
+}
+
+TEST_F(FindingOwnCalls, ClientsOnItsHostsAreUnsureOnceItCallsAUnixSocket) {
+  span_.channels.push_back({.inbound = true, .service = kFront, .peers = {{.host = kData}, {.host = kEdge}}});
+  CallsUnlisted(kApp, {}, OtherTraffic::Kind::kUnix);
+  EXPECT_EQ(Next(), "");
+  EXPECT_EQ(Unsure(), "edge");
 }
 
 TEST_F(FindingOwnCalls, ACallToItsSharedAddressMayComeBackFromAnywhere) {

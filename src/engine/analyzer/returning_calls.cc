@@ -45,8 +45,19 @@ bool IsWithinRequest(const Message& call, const Message& reply, const Channel& s
 
 }  // namespace
 
-bool ReturningCalls::Add(const Channel& calls, const Channel& requests) {
-  Counts& counts = counts_[{requests.service, calls.service}];
+void ReturningCalls::Counts::Fade() {
+  if (calls > kRememberedCalls) *this = {calls / 2, with_request / 2, by_chance / 2};
+}
+
+bool ReturningCalls::Counts::ShowExcess() const {
+  const double excess = with_request - by_chance;
+  const double share = (with_request + by_chance + 1) / (2 * calls + 2);
+  return excess > kLeastShare * (calls - by_chance) &&
+         excess > kStandardErrors * std::sqrt(1 + calls * share * (1 - share));
+}
+
+ReturningCalls::Ways ReturningCalls::Add(const Channel& calls, const Channel& requests) {
+  Evidence& evidence = evidence_[{requests.service, calls.service}];
   const Offset end = std::min(calls.recorded_until, requests.recorded_until);
   for (size_t i = 0; i < calls.requests.size(); i += 1 + calls.requests.size() / kCallsInSpan) {
     const Message& call = calls.requests[i];
@@ -55,24 +66,34 @@ bool ReturningCalls::Add(const Channel& calls, const Channel& requests) {
     if (reply == nullptr || server == kNoHost) continue;
     const Offset length = reply->at - call.at;
     if (call.at + kShifts.front() * length < 0 || reply->at + kShifts.back() * length > end) continue;
-    const auto has_request = [&](double shift) {
+    // From any host, for kNoHost.
+    const auto request_from = [&](HostId host, double shift) {
       const auto from = static_cast<Offset>(call.at + shift * length);
-      const auto is_servers = [&](const Message& request) {
-        return requests.peers[request.peer].host == server;
-      };
-      return FirstBetween(requests.requests, from + 1, from + length, is_servers) != nullptr ? 1.0F : 0.0F;
+      return FirstBetween(requests.requests, from + 1, from + length, [&](const Message& request) {
+        const HostId client = requests.peers[request.peer].host;
+        return host == kNoHost ? client != kNoHost : client == host;
+      });
     };
-    ++counts.calls;
+    const auto count = [&](HostId host, Counts& counts) {
+      counts.with_request += request_from(host, 0) != nullptr ? 1 : 0;
+      for (const double shift : kShifts)
+        counts.by_chance += request_from(host, shift) != nullptr ? 1.0F / kShifts.size() : 0;
+    };
+    ++evidence.from_callee.calls;
     if (!IsWithinRequest(call, *reply, requests)) continue;
-    counts.with_request += has_request(0);
-    for (const double shift : kShifts) counts.by_chance += has_request(shift) / kShifts.size();
+    count(server, evidence.from_callee);
+    if (evidence.suspect != kNoHost && request_from(evidence.suspect, 0) != nullptr) {
+      ++evidence.from_suspect.calls;
+      count(evidence.suspect, evidence.from_suspect);
+    } else {
+      const Message* first = request_from(kNoHost, 0);
+      evidence.suspect = first == nullptr ? kNoHost : requests.peers[first->peer].host;
+      evidence.from_suspect = {};
+    }
   }
-  if (counts.calls > kRememberedCalls)
-    counts = {counts.calls / 2, counts.with_request / 2, counts.by_chance / 2};
-  const double excess = counts.with_request - counts.by_chance;
-  const double share = (counts.with_request + counts.by_chance + 1) / (2 * counts.calls + 2);
-  return excess > kLeastShare * (counts.calls - counts.by_chance) &&
-         excess > kStandardErrors * std::sqrt(1 + counts.calls * share * (1 - share));
+  evidence.from_callee.Fade();
+  evidence.from_suspect.Fade();
+  return {evidence.from_callee.ShowExcess(), evidence.from_suspect.ShowExcess() ? evidence.suspect : kNoHost};
 }
 
 }  // namespace ripplemap

@@ -12,9 +12,14 @@ namespace ripplemap {
 // do.
 class ReturningCalls {
  public:
+  struct Ways {
+    bool from_callee = false;   // some calls come back from the callee's host
+    HostId last_hop = kNoHost;  // all have lately come back from this one
+  };
+
   // Takes one span's `calls` of a service to one callee, and the `requests` that the service got. Returns
-  // whether these and the earlier ones show that calls come back.
-  bool Add(const Channel& calls, const Channel& requests);
+  // what these and the earlier ones show.
+  Ways Add(const Channel& calls, const Channel& requests);
 
  private:
   // Of the calls that were looked at. They fade.
@@ -22,9 +27,17 @@ class ReturningCalls {
     float calls = 0;
     float with_request = 0;
     float by_chance = 0;
+
+    void Fade();
+    bool ShowExcess() const;
+  };
+  struct Evidence {
+    Counts from_callee;
+    HostId suspect = kNoHost;  // it has sent a request during each call that `from_suspect` counts
+    Counts from_suspect;
   };
 
-  absl::flat_hash_map<std::pair<ServiceId, ServiceId>, Counts> counts_;
+  absl::flat_hash_map<std::pair<ServiceId, ServiceId>, Evidence> evidence_;
 };
 
 }  // namespace ripplemap

@@ -74,11 +74,9 @@ RIPPLE_INLINE void AccountAdvance(struct Account* account, struct BudgetTime now
   for (uint32_t step = 0; step < kBudgetsOfLoad; ++step) AccountAdvanceOne(account, now, size_class, step);
 }
 
-// Returns what the credit has no room for.
-RIPPLE_INLINE uint32_t CreditEarn(int32_t* credit, uint32_t requests) {
+RIPPLE_INLINE void CreditEarn(int32_t* credit, uint32_t requests) {
   const int64_t sum = (int64_t)*credit + requests;
   *credit = sum < kMaxCredit ? (int32_t)sum : (int32_t)kMaxCredit;
-  return (uint32_t)(sum - *credit);
 }
 
 // A client may have one hold in advance.
@@ -94,16 +92,14 @@ RIPPLE_INLINE void CreditNoteResend(int32_t* credit) {
 
 // For new traffic with the client address whose credit is given. A push is none of the instance's requests,
 // so it adds only to the counts that are its own. To hold it costs as much as to hold a request.
-// Returns what CreditEarn() does.
-RIPPLE_INLINE uint32_t AccountEarn(struct Account* account, int32_t* credit, struct BudgetTime now,
-                                   struct Load load) {
-  const uint32_t unused = CreditEarn(credit, load.requests);
+RIPPLE_INLINE void AccountEarn(struct Account* account, int32_t* credit, struct BudgetTime now,
+                               struct Load load) {
+  CreditEarn(credit, load.requests);
   BudgetEarn(&account->sizes[SizeIndex(load.size_class)], now, load.requests);
-  if (load.size_class == kPushClass) return unused;
+  if (load.size_class == kPushClass) return;
   BudgetEarn(&account->requests, now, load.requests);
   BudgetEarn(&account->messages, now, load.messages);
   BudgetEarn(&account->bytes, now, load.bytes);
-  return unused;
 }
 
 RIPPLE_INLINE bool CountsLeaveSpare(struct BudgetCounts counts, uint32_t ppm, uint32_t more) {

@@ -67,10 +67,12 @@ class Instance {
   uint32_t Receive(const Message& message, bool in_pulses) {
     const BudgetTime now = {message.at, message.at};
     Connection& connection = connections_[message.connection];
+    const uint64_t pause_us = message.at - std::exchange(last_heard_[message.connection], message.at);
+    ConnectionHears(&connection, now.steady, pause_us, longest_request_us_);
     Load load = {ConnectionCounts(&connection, now.steady, longest_request_us_), 1, message.bytes,
                  SizeClassOf(message.bytes)};
     AccountAdvance(&account_, now, load.size_class);
-    ClientEarns(&account_, &credit_, &debt_, now, load);
+    AccountEarn(&account_, &credit_, now, load);
     load.requests = 1;
     return in_pulses ? Pulse(connection, now, load) : Try(connection, now, load);
   }
@@ -92,7 +94,7 @@ class Instance {
     if (!marked_ || !ConnectionIsRested(&connection, now.steady)) return 0;
     SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = cost};
     hold.lane = FindLane(&injector_, &hold, now.steady);
-    const Ride ride = SlotHoldRun(&injector_, &account_, &debt_, now, &hold);
+    const Ride ride = SlotHoldRun(&injector_, &account_, &credit_, now, &hold);
     if (ride.hold_us != 0) ConnectionNoteHold(&connection, now.steady, longest_request_us_);
     return ride.hold_us;
   }
@@ -101,8 +103,8 @@ class Instance {
   Injector injector_{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = kRoomUs};
   Account account_{};
   int32_t credit_ = 0;
-  uint32_t debt_ = 0;
   std::map<int, Connection> connections_;
+  std::map<int, uint64_t> last_heard_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc51-cpp): the test must repeat
   uint64_t slot_ = 0;
   bool marked_ = false;
@@ -167,6 +169,38 @@ TEST(Connection, LongerOnesCountAsSeveralButAreHeldOnceUpToTenTimesTheSetting) {
     EXPECT_GT(found.highest_share, 0.02);
     EXPECT_LE(found.longest_us, uint32_t{kLongestHoldUs} + (kHoldLimitUs - kRoomUs));
   }
+}
+
+// As Requests(), but a connection idles after each, and the pauses within one vary by half.
+std::vector<Message> Conversations(int connections, int messages, uint64_t pause, uint64_t idle) {
+  std::mt19937_64 random(2);  // NOLINT(cert-msc51-cpp): the test must repeat
+  std::vector<Message> all;
+  int request = 0;
+  for (int connection = 0; connection < connections; ++connection) {
+    for (uint64_t at = kMinute + connection * 79193ULL; at < 4 * kMinute; ++request, at += idle) {
+      for (int i = 0; i < messages; ++i, at += pause + random() % (pause / 2))
+        all.push_back({at, connection, request});
+    }
+  }
+  return all;
+}
+
+TEST(Connection, AConversationOfSecondsKeepsBothLimitsWithNoSetting) {
+  for (const bool in_pulses : {false, true}) {
+    for (const auto& [messages, pause] : {std::pair(5, 60), {40, 25}, {200, 25}, {300, 1}}) {
+      SCOPED_TRACE(testing::Message() << messages << " messages, " << pause << " ms apart");
+      const std::vector<Message> all = Conversations(25, messages, pause * kMillisecond, 300 * kMillisecond);
+      ExpectKept(Instance(LongestRequestUs(0)).Play(all, in_pulses));
+    }
+  }
+}
+
+TEST(Connection, APoolIsStillHeldWhetherItsPaceIsEvenOrRandom) {
+  EXPECT_GT(Instance(LongestRequestUs(0)).Play(Requests(10, 1, 60 * kMillisecond)).share, 0.008);
+  std::mt19937_64 random(3);  // NOLINT(cert-msc51-cpp): the test must repeat
+  std::vector<Message> all(60000);
+  for (int i = 0; i < std::ssize(all); ++i) all[i] = {kMinute + random() % (10 * kMinute), i % 10, i};
+  EXPECT_GT(Instance(LongestRequestUs(0)).Play(all).share, 0.007);
 }
 
 TEST(Connection, ShortHeartbeatsPayForNoHoldOnARequest) {
@@ -236,6 +270,7 @@ TEST(Account, EveryWindowKeepsTheBudgetUnlessTrafficFallsByMoreThanIsLeftUnspent
   EXPECT_GT(HighestShareAfterAPause(20), 0.02);
 }
 
+// Nothing parts these requests, so they are the same packets as a pool's. So are those of the next test.
 TEST(KnownIssue, RequestsLongerThanTheSettingAreHeldTooOften) {
   const Findings found = Instance(LongestRequestUs(0)).Play(Requests(10, 40, 25 * kMillisecond));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(found.highest_share, 0.02), "highest_share");
@@ -265,31 +300,26 @@ TEST(KnownIssue, AWindowPassesTheBudgetWhenTrafficFalls) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(HighestShareAfterAPause(20), 0.02), "HighestShareAfterAPause");
 }
 
-// Other clients have earned the instance's budget, and each request of a new one meets a marked slot.
-TEST(KnownIssue, PulsesRunFurtherAheadOfAClientsShareThanSingleHoldsMay) {
+// Other clients have earned the instance's budget, and each request of this one meets a marked slot.
+TEST(Account, PulsesRunNoFurtherAheadOfAClientsShareThanSingleHoldsMay) {
   Injector injector{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = kRoomUs};
   Account account{};
   BudgetTime now = {kMinute + kSecond, kMinute + kSecond};
   int32_t others_credit = 0;
   AccountAdvance(&account, now, 0);
   AccountEarn(&account, &others_credit, now, {.requests = 5000});
-  int32_t credit = 0;
-  uint32_t debt = 0;
+  int32_t credit = kMaxCredit;
   int holds_in_a_row = 0;
   for (int request = 0; request < 10; ++request) {
     now = {now.steady + 2 * kSecond, now.wall + 2 * kSecond};
-    SlotHold hold = {.ppm = kBudgetMaxPpm,
-                     .hold_us = kLongestHoldUs,
-                     .door = 1,
-                     .largest_pulse = 2,
-                     .cost = {.requests = 1}};
+    SlotHold hold = {.ppm = kBudgetMaxPpm, .hold_us = kLongestHoldUs, .door = 1, .cost = {.requests = 1}};
     AccountAdvance(&account, now, 0);
-    ClientEarns(&account, &credit, &debt, now, hold.cost);
+    AccountEarn(&account, &credit, now, hold.cost);
     hold.lane = FindLane(&injector, &hold, now.steady);
-    if (SlotHoldRun(&injector, &account, &debt, now, &hold).hold_us == 0) break;
+    if (SlotHoldRun(&injector, &account, &credit, now, &hold).hold_us == 0) break;
     ++holds_in_a_row;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(holds_in_a_row, int{kSingleHoldsInAdvance}), "holds_in_a_row");
+  EXPECT_EQ(holds_in_a_row, 4);
 }
 
 }  // namespace

@@ -9,14 +9,6 @@
 #include "engine/budget/trial.h"
 
 enum {
-  // Pulses come by chance, so a client's holds of both kinds may run ahead of its 2% by this many of the
-  // largest.
-  kPulsesInAdvance = 7,
-  kSingleHoldsInAdvance = kMaxCredit / kCreditPerHold + 1,
-  // A client that owes more than this repays with one of so many requests, even if single trials want all.
-  kOverdueDebt = 2 * kCreditPerHold,
-  kRequestsForEachRepaid = 4,
-
   kLaneSeats = 8,
   // A request takes a lane of its own, unless riding would come within this much of its hold.
   kWorthALaneUs = 100,
@@ -27,10 +19,9 @@ enum {
 // A request in a marked slot, whose connection is rested.
 struct SlotHold {
   uint32_t ppm;
-  uint32_t hold_us;        // as the coin has it
-  uint32_t door;           // as in Lane; never 0
-  uint32_t largest_pulse;  // in holds, of late
-  uint32_t lane;           // from FindLane()
+  uint32_t hold_us;  // as the coin has it
+  uint32_t door;     // as in Lane; never 0
+  uint32_t lane;     // from FindLane()
   struct Load cost;
 };
 
@@ -90,35 +81,15 @@ RIPPLE_INLINE struct Ride TakeRide(struct Injector* injector, const struct SlotH
   return ride;
 }
 
-RIPPLE_INLINE bool DebtAllowsHold(uint32_t debt, uint32_t largest_pulse) {
-  const uint32_t advance = kPulsesInAdvance * (largest_pulse > 1 ? largest_pulse : 1) - kSingleHoldsInAdvance;
-  return debt <= (advance - 1) * kCreditPerHold;
-}
-
 // Charges for the request if it gets a ride. It gets none if the slot has brought more than was saved or than
 // the line takes, or its client has had too many. That only weakens the pulse: the slot stays a marked trial.
-RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, uint32_t* debt,
+RIPPLE_INLINE struct Ride SlotHoldRun(struct Injector* injector, struct Account* account, int32_t* credit,
                                       struct BudgetTime now, const struct SlotHold* hold) {
   struct Ride ride = {0, 0, 0};
-  if (!InjectorMayHold(injector, now.steady) || !DebtAllowsHold(*debt, hold->largest_pulse) ||
+  if (!InjectorMayHold(injector, now.steady) || !CreditCovers(*credit, hold->cost.requests) ||
       !AccountCovers(account, now, hold->ppm, hold->cost))
     return ride;
   ride = TakeRide(injector, hold, now.steady);
-  if (ride.hold_us == 0) return ride;
-  int32_t credit = 0;
-  AccountCharge(account, &credit, hold->cost);
-  *debt -= credit;
+  if (ride.hold_us != 0) AccountCharge(account, credit, hold->cost);
   return ride;
-}
-
-// As AccountEarn(). A client pays for pulses with the credit that single trials leave unused. Where they
-// leave none, pulses would soon pass over that very client, so an overdue debt takes a share.
-RIPPLE_INLINE void ClientEarns(struct Account* account, int32_t* credit, uint32_t* debt,
-                               struct BudgetTime now, struct Load load) {
-  *debt -= Least(*debt, AccountEarn(account, credit, now, load));
-  if (load.requests == 0 || *debt <= kOverdueDebt ||
-      account->requests.in_minute.seen % kRequestsForEachRepaid != 0)
-    return;
-  --*credit;
-  --*debt;
 }

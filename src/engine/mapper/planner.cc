@@ -42,6 +42,35 @@ std::vector<Address> AddressesOf(std::span<const ServiceId> callers, HostId clie
   return {addresses.begin(), addresses.end()};
 }
 
+// The clients that any of a service's hosts has named.
+struct ClientUnion {
+  bool all = false;
+  absl::btree_set<HostId> hosts;
+  absl::btree_set<std::string> packed_addresses;
+
+  void Add(const pb::OwnClients& clients) {
+    all |= clients.all();
+    hosts.insert(clients.hosts().begin(), clients.hosts().end());
+    if (!clients.addresses().empty()) packed_addresses.insert(clients.addresses());
+  }
+
+  pb::OwnClients AsSeenBy(ServiceId service, HostId server, const Catalog& catalog) const {
+    pb::OwnClients clients;
+    clients.set_all(all);
+    std::vector<Address> addresses;
+    for (const HostId id : hosts) {
+      clients.add_hosts(id);
+      const bool in_pods =
+          RunsInPods(catalog, service) && std::ranges::count(catalog.ServicesOn(id), service) > 0;
+      std::ranges::copy(
+          in_pods ? catalog.CallerAddresses(service, id, server) : catalog.ClientAddresses(id, server),
+          std::back_inserter(addresses));
+    }
+    clients.set_addresses(PackAddresses(addresses) + absl::StrJoin(packed_addresses, ""));
+    return clients;
+  }
+};
+
 }  // namespace
 
 // Addresses and instances may have changed, so every rule is made again.
@@ -201,28 +230,19 @@ void Planner::MakeSiblingsDue(HostId id, const Catalog& catalog) {
 }
 
 pb::OwnClients Planner::OwnClientsOf(ServiceId service, HostId server, const Catalog& catalog) const {
-  pb::OwnClients own;
-  absl::btree_set<HostId> hosts;
-  absl::btree_set<std::string> found_addresses;
+  ClientUnion own;
+  ClientUnion unsure;
   for (const HostId id : catalog.HostsOf(service)) {
-    if (!hosts_[id].reports && id != server) hosts.insert(id);
+    if (!hosts_[id].reports && id != server) own.hosts.insert(id);
     const auto found = hosts_[id].own_clients.find(service);
     if (found == hosts_[id].own_clients.end()) continue;
-    own.set_all(own.all() || found->second.all());
-    hosts.insert(found->second.hosts().begin(), found->second.hosts().end());
-    found_addresses.insert(found->second.addresses());
+    own.Add(found->second);
+    unsure.Add(found->second.unsure());
   }
-  std::vector<Address> addresses;
-  for (const HostId id : hosts) {
-    own.add_hosts(id);
-    const bool in_pods =
-        RunsInPods(catalog, service) && std::ranges::count(catalog.ServicesOn(id), service) > 0;
-    std::ranges::copy(
-        in_pods ? catalog.CallerAddresses(service, id, server) : catalog.ClientAddresses(id, server),
-        std::back_inserter(addresses));
-  }
-  own.set_addresses(PackAddresses(addresses) + absl::StrJoin(found_addresses, ""));
-  return own;
+  pb::OwnClients clients = own.AsSeenBy(service, server, catalog);
+  if (pb::OwnClients others = unsure.AsSeenBy(service, server, catalog); others.ByteSizeLong() > 0)
+    *clients.mutable_unsure() = std::move(others);
+  return clients;
 }
 
 std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {

@@ -91,8 +91,11 @@ TEST_F(Planning, WhatOneHostFindsHoldsForEveryInstance) {
   wish.set_service(kFront);
   for (const HostId host : {kApp, kEdge}) wish.mutable_own_clients()->add_hosts(host);
   wish.mutable_own_clients()->set_addresses(PackAddresses({Address::FromV4(0x0b000001)}));
+  const std::string unsure = PackAddresses({Address::FromV4(0x0b000002)});
+  wish.mutable_own_clients()->mutable_unsure()->set_addresses(unsure);
   planner_.SetWishes(kApp, wishes, catalog_);
   Round({kApp, kEdge});
+  EXPECT_EQ(fronts_[kEdge].own_clients().unsure().addresses(), unsure);
   for (const char* client : {"10.0.0.1", "127.0.0.1", "11.0.0.1"})
     EXPECT_THAT(OwnClientsOn(kEdge), Contains(client));
   planner_.SetWishes(kApp, {}, catalog_);

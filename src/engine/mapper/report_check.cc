@@ -79,6 +79,7 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     service(wish.caller());
     service(wish.service());
     for (const HostId id : wish.own_clients().hosts()) host(id);
+    for (const HostId id : wish.own_clients().unsure().hosts()) host(id);
     for (const HostId id : wish.servers()) {
       if (id != kNoHost) host(id);
     }

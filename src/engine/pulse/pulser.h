@@ -30,13 +30,12 @@ struct PulseRules {
 // All-zero is a valid start.
 struct Pulser {
   uint64_t slot;
-  uint32_t hold_us;        // 0 unless it takes part and the slot is marked
-  uint32_t crowd;          // the connections that have had a request in the slot
-  uint32_t usual_crowd;    // the largest of late, times kCrowdScale
-  uint32_t holds;          // in the slot
-  uint32_t largest_pulse;  // the most in one slot, of late
-  uint32_t owed;           // holds of its share that it has yet to make, times kCrowdScale
-  bool opens_span;         // the slot is the first that it has entered in its span
+  uint32_t hold_us;      // 0 unless it takes part and the slot is marked
+  uint32_t crowd;        // the connections that have had a request in the slot
+  uint32_t usual_crowd;  // the largest of late, times kCrowdScale
+  uint32_t unused[2];    // they keep the layout that agents hand over
+  uint32_t owed;         // holds of its share that it has yet to make, times kCrowdScale
+  bool opens_span;       // the slot is the first that it has entered in its span
   bool takes_part;
 };
 
@@ -82,8 +81,7 @@ RIPPLE_INLINE bool PulserEnters(struct Pulser* pulser, uint64_t slot) {
   pulser->slot = slot;
   pulser->usual_crowd -= pulser->usual_crowd / kCrowdMemorySlots;
   if (pulser->usual_crowd < pulser->crowd * kCrowdScale) pulser->usual_crowd = pulser->crowd * kCrowdScale;
-  if (pulser->holds != 0) pulser->largest_pulse -= pulser->largest_pulse / kCrowdMemorySlots;
-  pulser->crowd = pulser->holds = 0;
+  pulser->crowd = 0;
   return true;
 }
 
@@ -140,14 +138,10 @@ RIPPLE_INLINE void PulserDecide(struct Pulser* pulser, const struct PulseRule* r
 
 // As SlotHoldRun().
 RIPPLE_INLINE struct Ride PulserHolds(struct Pulser* pulser, struct Injector* injector,
-                                      struct Account* account, uint32_t* debt, struct BudgetTime now,
-                                      struct SlotHold* hold) {
-  hold->largest_pulse = pulser->largest_pulse;
-  const struct Ride ride = SlotHoldRun(injector, account, debt, now, hold);
-  if (ride.hold_us == 0) return ride;
-  ++pulser->holds;
-  pulser->owed -= Least(pulser->owed, kCrowdScale);
-  if (pulser->largest_pulse < pulser->holds) pulser->largest_pulse = pulser->holds;
+                                      struct Account* account, int32_t* credit, struct BudgetTime now,
+                                      const struct SlotHold* hold) {
+  const struct Ride ride = SlotHoldRun(injector, account, credit, now, hold);
+  if (ride.hold_us != 0) pulser->owed -= Least(pulser->owed, kCrowdScale);
   return ride;
 }
 

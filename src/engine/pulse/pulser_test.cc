@@ -38,7 +38,7 @@ class PulserTest : public testing::Test {
     while ((PulseHold(&rules_.latest, slot) != 0) != marked) ++slot;
     return slot;
   }
-  // The holds of requests on new connections.
+  // The holds of requests on new connections, each from a client of its own.
   std::vector<uint32_t> Send(uint64_t slot, uint64_t requests = 1, uint64_t gap_us = 5) {
     constexpr Load kOne{.requests = 1, .messages = 1};
     std::vector<uint32_t> holds;
@@ -54,8 +54,9 @@ class PulserTest : public testing::Test {
                     .door = 1,
                     .cost = kOne};
       hold.lane = FindLane(&injector_, &hold, now.steady);
+      int32_t credit = 0;
       const Ride ride =
-          hold.hold_us == 0 ? Ride{} : PulserHolds(&pulser_, &injector_, &account_, &debt_, now, &hold);
+          hold.hold_us == 0 ? Ride{} : PulserHolds(&pulser_, &injector_, &account_, &credit, now, &hold);
       if (ride.hold_us != 0) injector_.lanes[ride.lane].door = hold.door;
       holds.push_back(ride.hold_us);
     }
@@ -73,7 +74,6 @@ class PulserTest : public testing::Test {
   Injector injector_{.lease_until = UINT64_MAX, .longest_hold_us = kLongestHoldUs, .room_us = 4750};
   Account account_{};
   int32_t credit_ = 0;
-  uint32_t debt_ = 0;
   Pulser pulser_{};
 };
 
@@ -106,16 +106,9 @@ TEST_F(PulserTest, HoldsAllOfABurstAndAllOfABusySlot) {
   Earn(1000000);
   const auto held = Each(AllOf(Ge(kShortestPulseHoldUs - int{kMostShortfallUs}), Le(kLongestHoldUs)));
   for (uint64_t slot = kFirstSlot, i = 0; i < 8; ++i) {
-    debt_ = 0;
     EXPECT_THAT(Send(slot = SlotFrom(slot + 2), 80), held);
     EXPECT_THAT(Send(slot = SlotFrom(slot + 2), 40, 500), held);
   }
-}
-
-TEST_F(PulserTest, AClientThatMeetsOnlyMarkedSlotsGetsUnderSevenPulses) {
-  Earn(1000000);
-  for (uint64_t slot = kFirstSlot, i = 0; i < 12; ++i) Send(slot = SlotFrom(slot + 2), 5);
-  EXPECT_EQ(account_.requests.in_window.held, kPulsesInAdvance * 5 - kSingleHoldsInAdvance);
 }
 
 TEST_F(PulserTest, AHostThatBearsOnlyShortHoldsShortensThem) {
@@ -175,20 +168,6 @@ TEST_F(PulserTest, ARequestThatCannotBeHeldMakesATrialOnlyInACrowd) {
   EXPECT_FALSE(CanPay({}));
   pulser_.usual_crowd = kCrowdThatBearsALoss * kCrowdScale;
   EXPECT_TRUE(CanPay({}));
-}
-
-TEST_F(PulserTest, AClientWhoseCreditSingleTrialsUseUpStillMeetsPulsesWithinItsShare) {
-  constexpr int kRequests = 10000;
-  int singles = 0;
-  int pulsed = 0;
-  AccountAdvance(&account_, TimeOf(kFirstSlot), 0);
-  for (int i = 0; i < kRequests; ++i) {
-    ClientEarns(&account_, &credit_, &debt_, TimeOf(kFirstSlot), {.requests = 1});
-    for (; CreditCovers(credit_, 1); ++singles) credit_ -= kCreditPerHold;
-    for (; DebtAllowsHold(debt_, 1); ++pulsed) debt_ += kCreditPerHold;
-  }
-  EXPECT_NEAR(pulsed, 50, 4);
-  EXPECT_LE(singles + pulsed, kRequests / kCreditPerHold + kPulsesInAdvance);
 }
 
 TEST_F(PulserTest, SingleTrialsThatTakeAllTheyCanLeaveRoomForASlot) {

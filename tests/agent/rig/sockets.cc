@@ -4,18 +4,18 @@
 
 #include <bit>
 
-#include "plumbing/base/address.h"
-
 namespace ripplemap {
 namespace {
 
 constexpr timeval kPatience = {.tv_sec = 5};
 
 // With port 0, the kernel picks one when the socket connects.
-Descriptor NewSocket(int type, uint16_t port) {
+Descriptor NewSocket(int type, uint16_t port, const Address& address = {}) {
   Descriptor made(CheckSystem(socket(AF_INET6, type | SOCK_CLOEXEC, 0), "socket"));
-  const sockaddr_in6 name{.sin6_family = AF_INET6, .sin6_port = htons(port)};
-  if (port != 0) CheckSystem(bind(made.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");
+  const sockaddr_in6 name{
+      .sin6_family = AF_INET6, .sin6_port = htons(port), .sin6_addr = std::bit_cast<in6_addr>(address)};
+  if (port != 0 || address != Address())
+    CheckSystem(bind(made.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");
   return made;
 }
 
@@ -27,8 +27,9 @@ Descriptor Listen(uint16_t port, int type) {
   return socket;
 }
 
-Descriptor Connect(const std::string& address, uint16_t port, int type, uint16_t from_port) {
-  Descriptor socket = NewSocket(type, from_port);
+Descriptor Connect(const std::string& address, uint16_t port, int type, uint16_t from_port,
+                   const Address& from) {
+  Descriptor socket = NewSocket(type, from_port, from);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(socket.get(), SOL_SOCKET, option, &kPatience, sizeof kPatience);
   }

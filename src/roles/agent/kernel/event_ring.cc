@@ -5,7 +5,6 @@
 #include <array>
 #include <atomic>
 
-#include "plumbing/base/descriptor.h"
 #include "plumbing/base/kernel_clocks.h"
 
 namespace ripplemap {
@@ -17,10 +16,16 @@ static_assert(sizeof(Event) == 64, "one cache line");
 
 }  // namespace
 
-EventRing::EventRing(int map, std::span<RingCursors> cursors) : cursors_(cursors) {
-  void* start = mmap(nullptr, kBytes, PROT_READ, MAP_SHARED, map, 0);
-  if (start == MAP_FAILED) CheckSystem(-1, "mapping the event rings");
-  slots_.reset(static_cast<Event*>(start), [](Event* mapped) { munmap(mapped, kBytes); });
+EventRing::EventRing(std::span<const Descriptor> pieces, std::span<RingCursors> cursors) : cursors_(cursors) {
+  const auto map = [](void* place, size_t bytes, int flags, int file) {
+    void* start = mmap(place, bytes, PROT_READ, flags, file, 0);
+    if (start == MAP_FAILED) CheckSystem(-1, "mapping the event rings");
+    return static_cast<Event*>(start);
+  };
+  slots_.reset(map(nullptr, kBytes, MAP_PRIVATE | MAP_ANONYMOUS, -1),
+               [](Event* all) { munmap(all, kBytes); });
+  for (size_t i = 0; i < pieces.size(); ++i)
+    map(slots_.get() + i * kEventsInPiece, kBytes / kMapPieces, MAP_SHARED | MAP_FIXED, pieces[i].get());
 }
 
 void EventRing::Read(const std::function<void(const Event&)>& visit) {

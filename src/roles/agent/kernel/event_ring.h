@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "plumbing/base/descriptor.h"
 #include "roles/agent/kernel/bpf/shared.h"
 
 namespace ripplemap {
@@ -12,8 +13,8 @@ namespace ripplemap {
 // The process's end of the programs' rings of events. Not thread-safe.
 class EventRing {
  public:
-  // `cursors` has one entry for each ring, and must outlive this. Throws Error if the map can't be mapped.
-  EventRing(int map, std::span<RingCursors> cursors);
+  // `cursors` has one entry for each ring, and must outlive this. Throws Error if the pieces can't be mapped.
+  EventRing(std::span<const Descriptor> pieces, std::span<RingCursors> cursors);
 
   // Passes on the events that were waiting when the call began, merged by time. So a connection's events come
   // in order, whichever CPUs saw them.

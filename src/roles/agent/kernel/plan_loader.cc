@@ -81,7 +81,7 @@ std::set<uint32_t> Overcounted(const Table<uint32_t, Terms>& terms, const Table<
     if (before && now.longest_request_us > before->longest_request_us) ids.insert(id);
   }
   for (const auto& [key, is_own] : own_clients) {
-    if (!programs.own_clients().Find(key) &&
+    if (is_own && !programs.own_clients().Find(key).value_or(false) &&
         (FromWire(key.client).IsLoopback() || programs.credits().Find(key)))
       ids.insert(key.instance);
   }
@@ -171,13 +171,19 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     const std::vector<Address> own = UnpackAddresses(instance.own_clients().addresses());
     // Leaving an instance alone is as safe as listing its clients, and always fits.
     const bool all = instance.own_clients().all() || own_clients.size() + own.size() > kMaxOwnClients;
+    std::vector<Address> unsure = UnpackAddresses(instance.own_clients().unsure().addresses());
+    const bool all_unsure = instance.own_clients().unsure().all() ||
+                            own_clients.size() + own.size() + unsure.size() > kMaxOwnClients;
+    if (all_unsure) unsure.clear();
     terms[ids.back()] = {.longest_request_us = LongestRequestUs(instance.longest_request_ms()),
-                         .some_clients_are_own = !own.empty(),
+                         .some_clients_are_own = !own.empty() || !unsure.empty(),
                          .all_clients_are_own = all,
+                         .all_clients_are_unsure = all_unsure,
                          .pulses = !instance.pulses().empty(),
                          .is_pod = !instance.leases().empty() && !instance.leases(0).pod_uid().empty(),
                          .pulse_rules = PulseRulesOf(instance)};
     if (all) continue;
+    for (const Address& client : unsure) own_clients[{ToWire(client), ids.back()}] = false;
     for (const Address& client : own) own_clients[{ToWire(client), ids.back()}] = true;
   }
   Table<WireAddress, bool> spared;

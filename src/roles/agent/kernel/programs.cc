@@ -82,6 +82,33 @@ View ViewOf(const bpf_map* map) {
   return {bpf_map__fd(map), bpf_map__name(map)};
 }
 
+// A power of two. Each CPU sets some entries of each piece aside, which must leave most of them to the flows.
+uint32_t CountFlowPieces() {
+  constexpr uint32_t kEntriesForCpu = 4 * 128;
+  const auto cpus = static_cast<uint32_t>(std::max(libbpf_num_possible_cpus(), 1));
+  return std::bit_floor(std::clamp<uint32_t>(kMaxFlows / kEntriesForCpu / cpus, 1, kMapPieces));
+}
+
+// Fills a map of maps, as from DEFINE_PIECES.
+template <typename Key, typename Value>
+std::vector<Descriptor> MakePieces(const bpf_map* whole, bpf_map_type type, uint32_t flags, uint32_t entries,
+                                   uint32_t count) {
+  const bpf_map_create_opts options{.sz = sizeof options, .map_flags = flags};
+  std::vector<Descriptor> pieces;
+  std::vector<uint32_t> places;
+  std::vector<int> numbers;
+  for (uint32_t i = 0; i < count; ++i) {
+    pieces.emplace_back(CheckSystem(
+        bpf_map_create(type, bpf_map__name(whole), sizeof(Key), sizeof(Value), entries / count, &options),
+        "making a piece of a BPF map"));
+    places.push_back(i);
+    numbers.push_back(pieces.back().get());
+  }
+  CheckSystem(bpf_map_update_batch(bpf_map__fd(whole), places.data(), numbers.data(), &count, nullptr),
+              "joining the pieces of a BPF map");
+  return pieces;
+}
+
 }  // namespace
 
 void SendLibbpfToLog() { libbpf_set_print(LogLibbpf); }
@@ -96,6 +123,7 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
       std::min<uint32_t>(std::bit_floor(std::thread::hardware_concurrency() | 1), kMaxEventRings);
   constants.event_rings = rings;
   constants.ring_slots = kEventSlots / rings;
+  constants.flow_pieces = CountFlowPieces();
   constants.flow_seed = absl::Uniform<uint64_t>(absl::BitGen());
   constants.own_network = NamespaceCookie();
   constants.span_us = kSpanLength;
@@ -110,12 +138,16 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
                 "loading the BPF programs (they need Linux 6.1 or later with CONFIG_BPF_SYSCALL and "
                 "CONFIG_DEBUG_INFO_BTF; "
                 "log_level debug shows the kernel's reasons)");
+    flow_pieces_ = MakePieces<uint64_t, Flow>(skeleton_->maps.flows, BPF_MAP_TYPE_LRU_HASH, 0, kMaxFlows,
+                                              CountFlowPieces());
+    ring_.emplace(MakePieces<uint32_t, Event>(skeleton_->maps.events, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE,
+                                              kEventSlots, kMapPieces),
+                  std::span(skeleton_->bss->ring_cursors, rings));
   });
   const auto& programs = skeleton_->progs;
   entries_ = {HandleOf(programs.on_ingress), HandleOf(programs.on_egress), HandleOf(programs.on_line_entry),
               HandleOf(programs.on_line_exit)};
   if (!adopted_) line_state().Set(0, {.layout = kStateLayout});
-  ring_.emplace(bpf_map__fd(skeleton_->maps.events), std::span(skeleton_->bss->ring_cursors, rings));
 }
 
 bool Programs::Adopt(uint32_t predecessor) {
@@ -180,7 +212,8 @@ uint32_t Programs::OwnerOfClient(const Tuple& ends) const {
   const uint64_t seed = skeleton_->rodata->flow_seed;
   const uint64_t key = FlowKey(HashEnd(seed, &ends.client, ends.client_port),
                                HashEnd(seed, &ends.server, ends.server_port), false);
-  const std::optional<Flow> flow = ViewOf<BpfMap<uint64_t, Flow>>(skeleton_->maps.flows).Find(key);
+  const Descriptor& piece = flow_pieces_[PieceOfFlow(key, flow_pieces_.size())];
+  const std::optional<Flow> flow = BpfMap<uint64_t, Flow>(piece.get(), "flows").Find(key);
   return flow ? flow->owner : 0;
 }
 

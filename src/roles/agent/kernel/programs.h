@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "engine/span/message.h"
 #include "plumbing/base/time.h"
@@ -92,6 +93,7 @@ class Programs {
 
   std::unique_ptr<AgentSkeleton, void (*)(AgentSkeleton*)> skeleton_;
   std::optional<EventRing> ring_;
+  std::vector<Descriptor> flow_pieces_;
   Entries entries_;
   bool adopted_ = false;
 };

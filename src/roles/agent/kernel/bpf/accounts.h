@@ -57,14 +57,19 @@ RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) 
   return flow->client_is_here && bpf_map_lookup_elem(&spared_clients, &client);
 }
 
-// Whether the plan says that the client may be passing the instance's own calls back to it.
-RIPPLE_INLINE bool MayBeOwnCall(const struct Visit* visit, const struct Flow* flow, uint32_t instance,
+// Whether the plan says that the client may be passing the instance's own calls back to it. Also notes
+// whether it is unsure of that.
+RIPPLE_INLINE bool MayBeOwnCall(const struct Visit* visit, struct Flow* flow, uint32_t instance,
                                 const struct Terms* its_terms) {
+  flow->unsure = its_terms->all_clients_are_unsure;
   if (its_terms->all_clients_are_own) return true;
   if (!its_terms->some_clients_are_own) return false;
   const struct CreditKey key = {
       flow->client_is_here ? MapV4(bpf_htonl(INADDR_LOOPBACK)) : ClientAddress(visit), instance};
-  return bpf_map_lookup_elem(&own_clients, &key);
+  const bool* is_own = bpf_map_lookup_elem(&own_clients, &key);
+  if (!is_own) return false;
+  flow->unsure = true;
+  return *is_own;
 }
 
 // Returns the instance whose account the flow uses, or 0, and sets the flow's longest request.
@@ -177,7 +182,7 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, bool advanced) {
   if (visit->earned.size_class != kPushClass) state->requests += visit->earned.requests;
   state->unlogged_requests += flow->unlogged_requests;
   flow->unlogged_requests = 0;
-  ClientEarns(&state->account, &client->credit, &client->debt, now, visit->earned);
+  AccountEarn(&state->account, &client->credit, now, visit->earned);
   visit->covered =
       visit->waits && AccountPays(&state->account, &client->credit, now, visit->budget_ppm, visit->cost);
   bpf_spin_unlock(&instance->lock);

@@ -23,11 +23,15 @@ DEFINE_MAP(moment_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Mom
 
 // A message that is `chosen` is a single trial, unless a pulse holds it.
 RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow, bool chosen) {
+  if (!chosen && !visit->pulse_due) return;
+  if (MayShareHold(visit, flow)) chosen = visit->may_be_pulsed = false;
   if (visit->pulse_due) Pulse(skb, visit, flow);
-  if (!chosen || visit->trial.outcome == kTrialMarked) return;
-  struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
-  if (moment && ComesBackUnchanged(skb, visit->hook.ingress) && PrepareMoment(visit, flow, moment))
-    RunTrial(visit, flow, moment);
+  if (chosen && visit->trial.outcome != kTrialMarked) {
+    struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
+    if (moment && ComesBackUnchanged(skb, visit->hook.ingress) && PrepareMoment(visit, flow, moment))
+      RunTrial(visit, flow, moment);
+  }
+  if (visit->trial.outcome == kTrialMarked) NoteNestedHold(visit, flow);
 }
 
 RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
@@ -76,6 +80,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   }
   FollowPlan(visit, flow);
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
+  if (!visit->from_client && flow->held_period != 0) NoteHeldAnswer(flow);
   if (flow->instance != 0 && !ClientIsNewCallee(visit, flow)) {
     NoteJumbo(skb, visit);
     TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
@@ -92,7 +97,7 @@ RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   // A refused SYN may be sent again, and must then be known.
   if (flow->fins == (kClientFin | kServerFin) && flow->phase == kFlowEstablished &&
       flow->holding == kHoldingNothing) {
-    bpf_map_delete_elem(&flows, COPY(visit->key));
+    DeleteFlow(visit->key);
   }
 }
 
@@ -114,7 +119,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   const bool ends = tcp->fin || tcp->rst;
   visit->key = KeyAt(visit, visit->leaving);
-  struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(visit->key));
+  struct Flow* flow = FlowAt(visit->key);
   if (flow) Fetch(flow);
   if (visit->bytes != 0) ReadClock(visit);
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);

@@ -255,7 +255,7 @@ __noinline int AwaitDelivery(const struct Visit* visit, struct Flow* flow) {
 
 RIPPLE_INLINE struct Flow* FlowFrom(uint64_t sender, const struct Tuple* ends) {
   const uint64_t key = FlowKey(HashEnd(flow_seed, &ends->server, ends->server_port), sender, true);
-  return bpf_map_lookup_elem(&flows, &key);
+  return FlowAt(key);
 }
 
 // Whether the receiver of a datagram that leaves is waiting for its first reply from another port here.

@@ -4,7 +4,7 @@
 
 #include "roles/agent/kernel/bpf/maps.h"
 
-DEFINE_MAP(events, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, kEventSlots, uint32_t, struct Event);
+DEFINE_PIECES(events, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, kEventsInPiece, uint32_t, struct Event);
 
 // More than the CPUs that can find room at the same moment.
 enum { kSpareSlots = 1024 };
@@ -18,7 +18,10 @@ RIPPLE_INLINE void Emit(struct Event* event) {
   }
   const uint32_t position = __sync_fetch_and_add(&cursors->written, 1);
   const uint32_t index = ring * ring_slots + (position & (ring_slots - 1));
-  struct Event* slot = bpf_map_lookup_elem(&events, &index);
+  uint32_t key = index / kEventsInPiece;
+  void* piece = bpf_map_lookup_elem(&events, &key);
+  key = index % kEventsInPiece;
+  struct Event* slot = piece ? bpf_map_lookup_elem(piece, &key) : 0;
   if (!slot) return;
   event->turn = 0;
   *slot = *event;

@@ -49,8 +49,10 @@ __noinline int ReportConnection(struct Visit* visit, enum EventKind kind) {
 }
 
 RIPPLE_INLINE struct Flow* NewFlow(struct Visit* visit, bool serves) {
-  bpf_map_update_elem(&flows, COPY(visit->key), &blank_flow, BPF_ANY);
-  struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(visit->key));
+  void* piece = PieceWithFlow(visit->key);
+  if (!piece) return 0;
+  bpf_map_update_elem(piece, COPY(visit->key), &blank_flow, BPF_ANY);
+  struct Flow* flow = bpf_map_lookup_elem(piece, COPY(visit->key));
   if (flow) flow->serves = serves;
   return flow;
 }
@@ -131,7 +133,7 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
 // Returns the flow of a datagram, given the last between its ports, or null if it begins a new one.
 RIPPLE_INLINE struct Flow* CheckUdpFlow(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   if (!GoesOn(skb, visit, flow)) {
-    bpf_map_delete_elem(&flows, COPY(visit->key));
+    DeleteFlow(visit->key);
     return 0;
   }
   // The first datagram that the programs saw may have been a reply to one that came before them.

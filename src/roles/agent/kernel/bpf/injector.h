@@ -61,13 +61,24 @@ RIPPLE_INLINE void OpenAccounting(const struct Visit* visit, struct Flow* flow, 
   flow->size_class = SizeClassOf(bytes);
 }
 
+// It stands alone so that the verifier checks it once.
+__noinline int FollowConversation(const struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  // On a connection that was not counted until now, this may be the middle of a request, or a repeat.
+  if (flow->connection.counts_from == 0) {
+    ConnectionIsFound(&flow->connection, visit->now_us, flow->longest_request_us);
+  } else {
+    const uint32_t pause_us = Least(visit->silence_us, Since(visit, flow->replies.last_us));
+    ConnectionHears(&flow->connection, visit->now_us, pause_us, flow->longest_request_us);
+  }
+  return 0;
+}
+
 // For the start of any later message of the client's. Returns whether it counts as a request.
 RIPPLE_INLINE bool CountsAsRequest(const struct Visit* visit, struct Flow* flow) {
   flow->overlap = flow->open_messages > 0 ? kOverlapMemoryMessages : flow->overlap - (flow->overlap > 0);
   flow->busy = visit->silence_us < kBusyGapUs ? Least(flow->busy + 1, kBusyMessages) : 0;
-  // On a connection that was not counted until now, this may be the middle of a request, or a repeat.
-  if (flow->connection.counts_from == 0)
-    ConnectionIsFound(&flow->connection, visit->now_us, flow->longest_request_us);
+  FollowConversation(visit, flow);
   flow->was_held = !ConnectionIsRested(&flow->connection, visit->now_us);
   const bool counts = (visit->payload == kPayloadTurn || visit->in_stream) && !IsInBulk(visit, flow) &&
                       ConnectionCounts(&flow->connection, visit->now_us, flow->longest_request_us);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "roles/agent/kernel/bpf/accounts.h"
+#include "roles/agent/kernel/bpf/nested_holds.h"
 
 enum {
   kMaxServingProcesses = 4096,
@@ -52,6 +53,8 @@ __noinline int NoteCallee(const struct Visit* visit, struct Flow* flow) {
   const struct CreditKey client = KeyOfDoubt(key.server.address, is_here, key.instance);
   const uint64_t until_us = last_doubt_ends_us = visit->now_us + kCalleeDoubtUs;
   bpf_map_update_elem(&doubted_clients, &client, &until_us, BPF_ANY);
+  struct Nest* nest = NestOf(key.instance);
+  if (nest) nest->new_callee_until_us = until_us;
   bpf_map_update_elem(&callees, &key, COPY(visit->now_us), BPF_ANY);
   return 0;
 }

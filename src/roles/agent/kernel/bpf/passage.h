@@ -66,7 +66,7 @@ RIPPLE_INLINE uint32_t PassageOf(struct __sk_buff* skb, bool ingress) {
 __noinline int IsForHostsServer(const struct Visit* visit) {
   if (!visit || visit->udp || visit->packet.tcp.syn) return false;
   if (!bpf_map_lookup_elem(&local_addresses, COPY(visit->packet.tuple.server))) return false;
-  const struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(KeyAt(visit, false)));
+  const struct Flow* flow = FlowAt(KeyAt(visit, false));
   return flow && flow->serves && flow->phase == kFlowEstablished &&
          (visit->bytes != 0 || flow->holding == kHoldingRequest);
 }

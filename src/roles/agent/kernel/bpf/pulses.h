@@ -23,7 +23,7 @@ RIPPLE_INLINE void MeetSlot(struct Visit* visit, struct Flow* flow, bool holdabl
   if (!flow->pulses) return;
   flow->unlogged_requests += !visit->extra_turn;
   visit->pulse_due = flow->in_pulse || flow->connection.slot != (uint32_t)SlotOf(TimeOf(visit).wall);
-  visit->may_be_pulsed = holdable && !flow->spared;
+  visit->may_be_pulsed = holdable && !flow->spared && !flow->unsure;
 }
 
 // Returns false if the plan has dropped the instance.
@@ -42,10 +42,10 @@ __noinline int PreparePulse(const struct Visit* visit, const struct Flow* flow,
 }
 
 // Whether the request would be held, if it opened a marked slot that the account can pay for.
-__noinline int CouldBePulsed(const struct Visit* visit, const struct Flow* flow, uint32_t largest_pulse) {
+__noinline int CouldBePulsed(const struct Visit* visit, const struct Flow* flow) {
   if (!visit || !flow || !visit->may_be_pulsed) return false;
   const struct Balance* client = BalanceOf(visit, flow);
-  return client && DebtAllowsHold(client->debt, largest_pulse);
+  return client && CreditCovers(client->credit, 1);
 }
 
 // Sets the scratch's hold. The account must have been settled for this visit.
@@ -59,7 +59,7 @@ __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScr
   struct Pulser* pulser = &state->pulser;
   const struct BudgetTime now = TimeOf(visit);
   const uint64_t slot = SlotOf(now.wall);
-  scratch->hold.cost.requests = slot > pulser->slot && CouldBePulsed(visit, flow, pulser->largest_pulse);
+  scratch->hold.cost.requests = slot > pulser->slot && CouldBePulsed(visit, flow);
 
   bpf_spin_lock(&instance->lock);
   visit->sampled = slot / kSlotsForEachSample > pulser->slot / kSlotsForEachSample;
@@ -102,7 +102,7 @@ __noinline int RunSlotHold(struct Visit* visit, struct Flow* flow, struct SlotHo
 
   bpf_spin_lock(&instance->lock);
   const struct Ride ride =
-      PulserHolds(&instance->state.pulser, injector, &instance->state.account, &client->debt, now, hold);
+      PulserHolds(&instance->state.pulser, injector, &instance->state.account, &client->credit, now, hold);
   instance->state.holds += ride.hold_us != 0;
   bpf_spin_unlock(&instance->lock);
 

@@ -28,6 +28,9 @@ enum {
   // The CPUs share these slots for events, in up to this many rings.
   kEventSlots = 1 << 18,
   kMaxEventRings = 4,
+  // The kernel clears a new map without a pause, so the two largest are made of up to this many.
+  kMapPieces = 8,
+  kEventsInPiece = kEventSlots / kMapPieces,
 
   // In the records, a new connection's first few turns are one request while they are this prompt.
   kOpeningTurns = 12,
@@ -171,9 +174,10 @@ struct Instance {
 // What the plan says of an instance, besides its rules.
 struct Terms {
   uint32_t longest_request_us;
-  uint16_t some_clients_are_own;  // the map `own_clients` has them
+  uint16_t some_clients_are_own;  // or unsure; the map `own_clients` has them
   uint16_t all_clients_are_own;
-  uint32_t pulses;  // whether it has any order
+  uint16_t all_clients_are_unsure;
+  uint16_t pulses;  // whether it has any order
   uint32_t is_pod;
   struct PulseRules pulse_rules;
 };
@@ -185,7 +189,7 @@ struct CreditKey {
 
 struct Balance {
   int32_t credit;
-  uint32_t debt;  // for pulses, which may run ahead of what it has earned
+  uint32_t unused;  // it keeps the layout that agents hand over
 };
 
 struct RuleKey {
@@ -238,6 +242,7 @@ struct Flow {
   uint32_t settled_us;  // the low bits of the time at which the flow last went to the account
   struct Connection connection;
   uint32_t unlogged_requests;  // as in InstanceState, and not yet there
+  uint32_t held_period;        // see nested_holds.h; 0 unless a held request is unanswered
   uint8_t lane;                // of its latest hold, like the next
   uint8_t seat;
   uint8_t pulses;    // its instance has an order
@@ -264,6 +269,7 @@ struct Flow {
   uint8_t was_held : 1;           // its latest request may have been, so its reply must not be
   uint8_t had_full_datagram : 1;  // in reply to its latest request
   uint8_t from_old_pod : 1;       // see new_pods.h
+  uint8_t unsure : 1;             // as in OwnClients of plan.proto
   uint8_t asked_bytes;            // of its latest request, up to 255
   uint8_t phase;
   uint8_t fins;           // a bit for each end that has sent one
@@ -296,6 +302,8 @@ RIPPLE_INLINE uint64_t HashEnd(uint64_t seed, const struct WireAddress* address,
 RIPPLE_INLINE uint64_t FlowKey(uint64_t local_end, uint64_t remote_end, bool udp) {
   return MixIn(local_end, udp) + remote_end;
 }
+
+RIPPLE_INLINE uint32_t PieceOfFlow(uint64_t key, uint32_t pieces) { return (uint32_t)key & (pieces - 1); }
 
 // How the packets in a lane get back to where they were taken from.
 struct LaneRoute {
