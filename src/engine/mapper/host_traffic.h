@@ -106,6 +106,8 @@ class HostTraffic {
   void EndSummary(const pb::HostSummary& summary, Listener changed, RateListener moved);
   // Notes that its datagrams reach the service.
   void Confirm(ServiceId service, Listener changed);
+  // Puts the service's name in doubt in the rows that have only just begun.
+  void DoubtNewRows(ServiceId service, Micros now, Listener changed);
   // Erases the witnesses' rows for which `is_spare` is true.
   void EraseWitnesses(ServiceId service, absl::FunctionRef<bool(const Flow&)> is_spare, Listener changed);
   // The same for the rows of programs that are no service.
@@ -124,6 +126,7 @@ class HostTraffic {
   Micros watched = 0;  // its last summary from an agent that sees requests. An exporter may fill in between
   Micros watched_since = 0;
   bool sees_unix = false;
+  bool ignores_interfaces = false;
   uint32_t tick_us = 0;
   Sensor sensor = Sensor::kConnections;
   uint64_t spans = 0;  // complete ones

@@ -43,6 +43,53 @@ TEST_F(Controllers, WithoutEtcdAPauseFromBeforeAResumeIsStillRefused) {
   EXPECT_TRUE(controller.ChangeSettingsOn({.revision = after}, Pause()).policy().paused());
 }
 
+TEST(OldDisk, ThatHasForgottenItsPromiseBacksNoTwoLeaders) {
+  const FakeMachines machines;
+  Archive archive(machines.members, nullptr, [](const std::function<void()>& call) { call(); });
+  pb::ReplicaRecord first;
+  first.mutable_newest()->set_term(1);
+  archive.Write({}, first);
+  EXPECT_TRUE(archive.BackOneTerm(archive.Consult(1)));
+  const auto old = machines[1].disk.files();
+  machines[0].down = true;
+  archive.Promise(2);
+  machines[1].disk.SetFiles(old);
+  for (const size_t i : {1, 2}) machines[i].Restart();
+  EXPECT_TRUE(archive.BackOneTerm(archive.Consult(2)));
+  machines[0].down = false;
+  machines[2].down = true;
+  const Standings standings = archive.Consult(1);
+  EXPECT_EQ(standings[1].value_or(pb::Standing()).term(), 1);
+  EXPECT_FALSE(archive.BackOneTerm(standings));
+}
+
+class OneOldAndOneAway : public Controllers, public testing::WithParamInterface<bool> {};
+
+TEST_P(OneOldAndOneAway, APauseThatOnlyThoseTwoHadHolds) {
+  BarLeaders(true);
+  for (const size_t i : {1, 2}) running_[i].reset();
+  machines_[2].down = true;
+  etcd_.EndAllLeases();
+  const auto old = machines_[0].disk.files();
+  etcd_.down = GetParam();
+  running_[0]->controller.ChangeSettings(Pause());
+  ASSERT_TRUE(Eventually([&] {
+    const pb::Watermark mark = WatermarkFile(site_.disk(0)).Raise({});
+    return !mark.pauses().empty() || mark.stamp().revision() > 0;
+  }));
+  running_[0].reset();
+  machines_[0].disk.SetFiles(old);
+  machines_[0].Restart();
+  machines_[1].down = true;
+  machines_[2].down = false;
+  etcd_.Restore({});
+  etcd_.down = false;
+  for (const size_t i : {0, 2}) running_[i] = std::make_unique<Running>(*this, i);
+  ASSERT_TRUE(Eventually([&] { return registry_.Read().head.exists(); }));
+  EXPECT_TRUE(registry_.Read().head.value.settings().settings().policy().paused());
+}
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutEtcd, OneOldAndOneAway, testing::Bool());
+
 class OneEmptyAndOneAway : public Controllers {
  protected:
   void BeginTerm(const pb::Motion& last_at_the_absent) {
