@@ -34,4 +34,4 @@ It is a test on samples, and no bound.
 Take two hosts' records in which a request reaches instance 2 from a balancer that sends it hundreds a second. In one world it is a user's, and in the other instance 1 made it a millisecond ago. The packets at instance 2 are the same,
 and no message from instance 1 is sure to come first. The same goes for good where the way back is busy at all times, or starts at an address that the caller never saw. To leave all such clients alone is to hold nothing anywhere.
 So docs/agent.md states the assumption.
-`KnownIssue.AnOwnCallThatComesBackFromAnotherAddressIsHeldAgain` shows one request being held twice.
+[Some of these ways have since been closed](bugs/returning-call-held-twice.md).

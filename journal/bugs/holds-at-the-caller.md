@@ -31,4 +31,4 @@ Due calls stayed at 99%. So deleting costs up to 2 points, all in rare calls, an
 **Tests.** The plan has no such rule to test. In the tester's cases, the quiet service had at most 1.8% delayed, no call of the exempt host was delayed in 1,318, and no export of 53 lost over 5 ms.
 The script with the exports also demands some hold, and its only holds were of the deleted kind: no quick request makes a call, so nothing is worth testing. In its replacement each quick request calls the database.
 0.3.0 fails that too (5 of 10 exports, up to 11.3 ms), and the new agent passes with 10 holds.
-`HandoverTest.TheFileOfTheSecondLayoutStillOpens` covers the saved budgets, whose layout changed.
+A test, since deleted with that layout, covered the saved budgets, whose layout changed.

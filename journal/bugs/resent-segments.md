@@ -27,7 +27,7 @@ Linux wakes a real-time thread, as the audit's clients are, on its last CPU if t
 
 Neither reached zero, and the second would keep a CPU from a busy host for the whole start, so both were dropped. Some resends came with no agent on any CPU.
 
-**Cause.** In one profile of a start, four maps kept the CPU for 11 to 80 ms each, and the verifier's table for 11 ms, nearly all of it in clearing new pages. Maps that push out old entries must be allocated whole, so they can't be made in pieces.
+**Cause.** In one profile of a start, four maps kept the CPU for 11 to 80 ms each, and the verifier's table for 11 ms, nearly all of it in clearing new pages.
 
 **Fix.** `RunWithDetour` watches the loading thread with two others. One shares its CPU and wakes every 0.25 ms. If it misses three turns, the other raises the loader to real-time priority, and the scheduler then moves waiting threads elsewhere.
 The first lowers it again as soon as it runs, so the loader outranks others only while they couldn't run anyway.
@@ -85,7 +85,19 @@ The CI's own packets were not kept, so that it had this cause is an inference. T
 | The same, and wait 150 ms | 48 | 636 |
 | Make twice as many and free every other, so that they can't merge | 46 | 553 |
 
-All were dropped. What is left is to make the two large maps in pieces, which for the flows means a table of our own. We didn't build it.
+All were dropped.
 
 So the test was wrong to lay every resend at the agent's door. An audit on one CPU now counts this one kind apart: a segment with data and a FIN, on a connection with no hold, whose client has not yet closed. Its first copy is in the client's capture, so the agent didn't keep it.
 Any other resend still fails, and so does this kind on a held request or with several CPUs. The stall itself is `KnownIssue.AStartingAgentKeepsAPinnedThreadWaiting`.
+
+**The two large maps are now made in pieces.** We had thought that the flows would need a table of our own, but a map of maps does it. A real-time probe on the loader's CPU saw these stalls, in five loads each:
+
+| maps | longest stalls, in ms |
+| --- | --- |
+| whole | two of 39 to 49, and two of 10 to 13 |
+| every large one cut to a 32nd, as a bound on what pieces can give | 3 to 13, in the verifier |
+
+So pieces remove the two longest, and no further pieces can reach 5 ms, since the verifier's tables are cleared in one system call. The known issue stays.
+Hosts with many CPUs get fewer pieces of flows, and one above 64, because each CPU sets entries of each piece aside. Each packet pays for up to two more lookups in an array. `Start.NoMapThatIsMadeWholeIsLarge` guards it.
+
+Adding clsact to an interface with 49 packets in its queue again lost none on our kernel. The cure for older kernels, adding it at boot before the interface is up, was not tried.

@@ -1,7 +1,7 @@
 #include "engine/analyzer/own_calls.h"
 
 #include <absl/strings/str_join.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/analyzer/host_analyzer.h"
 #include "engine/span/test_catalog.h"
@@ -98,6 +98,17 @@ TEST_F(CallingEachOther, AnyOtherHostThatCallsDuringEachCallIsUnsure) {
   EXPECT_EQ(Unsure(), "");
   EXPECT_EQ(WithRequestsAfter(700, true, kApp), "");
   EXPECT_EQ(Unsure(), "app");
+}
+
+using KnownIssueOfOwnCalls = CallingEachOther;
+
+TEST_F(KnownIssueOfOwnCalls, ALastHopThatPassesBackOnlySomeCallsIsNotFound) {
+  WithRequestsAfter(700, true, kApp);
+  own_calls_ = {};
+  std::erase_if(span_.channels[1].requests,
+                [](const Message& request) { return request.peer == 0 && request.at / 300'000 % 2 == 0; });
+  for (int span = 0; span < 20; ++span) Next();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Unsure(), "app"), "Unsure");
 }
 
 TEST_F(CallingEachOther, AJobsCallsThatComeBackAreOrdinaryRequests) {
