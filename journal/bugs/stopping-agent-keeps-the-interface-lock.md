@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Samples of the agent's kernel stack put 490 ms of each stop in `tcx_uninstall`, under the deletion of the delay line. The kernel waits out an RCU grace period for each of 18 devices that has a program, and keeps the lock throughout.
 Starts showed no such hold. We had planned to "delete the line's devices in one request" to spare the lock, and that one request was the cause.
 
-**Fix.** The agent takes the programs off one by one, so the lock is free in between.
+**Fix.** The agent takes the programs off one by one, so the lock is free in between. It gives that 1.5 s, so that a busy lock does not hold up its stop.
 
 | eight starts and stops, beside about 5,000 requests | longest listing in a stop, median | failed | resent |
 | --- | --- | --- | --- |

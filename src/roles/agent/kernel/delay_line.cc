@@ -52,8 +52,8 @@ void Occupy(const Hooks& hooks, int ifindex, Hook hook, ProgramHandle program) {
 
 // The kernel waits tens of milliseconds for each program that it takes off a device, and meanwhile keeps the
 // lock that any listing of the host's interfaces needs. Deleting the line would make one wait of them all.
-void Vacate(const Hooks& hooks, int ifindex) try {
-  if (ifindex == 0) return;
+void Vacate(const Hooks& hooks, int ifindex, Micros deadline) try {
+  if (ifindex == 0 || SystemClock().Steady() > deadline) return;
   hooks.Detach(ifindex, Hook::kEgress, hooks.StateOf(ifindex, Hook::kEgress).first_program);
   SleepFor(kMillisecond);  // for those who want the lock
 } catch (const Error& error) {
@@ -88,8 +88,9 @@ bool DelayLine::HasDevice(std::string_view name) {
 // The other devices go with the exit.
 void DelayLine::Remove() {
   if (!owned_) return;
-  for (const int ifindex : lanes_) Vacate(hooks_, ifindex);
-  Vacate(hooks_, exit_);
+  const Micros deadline = SystemClock().Steady() + kLongestVacating;
+  for (const int ifindex : lanes_) Vacate(hooks_, ifindex, deadline);
+  Vacate(hooks_, exit_, deadline);
   try {
     route_.Execute({RTM_DELLINK, 0, ifinfomsg{.ifi_index = exit_}}, kExitName);
   } catch (const Error& error) {

@@ -18,6 +18,9 @@ namespace ripplemap {
 // device is one end of a veth pair that carries nothing.
 class DelayLine {
  public:
+  // For taking its programs off one by one. If others keep the kernel's lock busy, the rest go with the
+  // devices.
+  static constexpr Micros kLongestVacating = 1500 * kMillisecond;
   static constexpr const char* kExitName = "rmap-exit";
   static constexpr const char* kPeerName = "rmap-peer";
 

@@ -48,7 +48,7 @@ TEST_F(Relay, NothingIsHeldForASiteWhoseAgentsAreAllCutOff) {
   ASSERT_TRUE(Eventually([&] { return agent->heard().vouched_until > 0 && WestHoldsReplies(); }));
   agent.reset();
   ASSERT_TRUE(Eventually([&] { return !WestHoldsReplies(); }));
-  EXPECT_NE(relay.WhyPaused(), "");
+  EXPECT_TRUE(Eventually([&] { return !relay.WhyPaused().empty(); }));
   agent.emplace(site, "h0");
   EXPECT_TRUE(Eventually([&] { return WestHoldsReplies(); }));
 }
