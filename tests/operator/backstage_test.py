@@ -18,6 +18,9 @@ class BackstageTest(CommandCase):
         entities = yaml.safe_load_all(self.run_command("export", "--format=backstage", *options).stdout)
         return {entity["metadata"]["title"]: entity for entity in entities}
 
+    def test_it_begins_with_the_maps_gaps(self) -> None:
+        self.assertRegex(self.run_command("export", "--format=backstage").stdout, "^# .*untested service")
+
     def test_a_service_depends_on_what_it_calls_and_its_team_owns_it(self) -> None:
         entities = self.export(SHOP)
         self.assertEqual(entities["orders"]["apiVersion"], "backstage.io/v1alpha1")

@@ -82,15 +82,18 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
 }
 
 void TrafficSummary::CountSpan(SpanId span) {
-  if (spans_++ == 0) {
-    first_beat_ = span / kSpansOfBeat;
+  const SpanId beat = span / kSpansOfBeat;
+  const bool is_first = spans_++ == 0;
+  if (const auto place = static_cast<size_t>(beat - first_beat_);
+      is_first || place < beat_ || place >= spans_by_beat_.size()) {
+    // Calls from before a gap go in a beat with no spans, where they are seen but give no rate.
+    for (auto& [key, counts] : flows_) {
+      if (!is_first) counts.requests = {std::reduce(counts.requests.begin(), counts.requests.end())};
+    }
+    first_beat_ = is_first ? beat : beat - 1;
     spans_by_beat_ = {};
-    beat_ = 0;
-    has_beats_ = true;
   }
-  const auto beat = static_cast<size_t>(span / kSpansOfBeat - first_beat_);
-  has_beats_ &= beat >= beat_ && beat < spans_by_beat_.size();
-  if (has_beats_) ++spans_by_beat_[beat_ = beat];
+  ++spans_by_beat_[beat_ = beat - first_beat_];
 }
 
 void TrafficSummary::Add(const HostSpan& span) {
@@ -133,7 +136,7 @@ pb::HostSummary TrafficSummary::Take() {
 
   pb::HostSummary summary;
   summary.set_spans(std::exchange(spans_, 0));
-  const size_t beats = has_beats_ ? beat_ + 1 : 0;
+  const size_t beats = beat_ + 1;
   summary.mutable_spans_by_beat()->Assign(spans_by_beat_.begin(), spans_by_beat_.begin() + beats);
   summary.set_sensor(static_cast<uint32_t>(sensor_));
   summary.set_sees_unix(sees_unix_);

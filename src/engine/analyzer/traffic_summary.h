@@ -68,8 +68,7 @@ class TrafficSummary {
   uint32_t spans_ = 0;
   ByBeat spans_by_beat_{};
   SpanId first_beat_ = 0;
-  size_t beat_ = 0;        // the last span's place in a ByBeat
-  bool has_beats_ = true;  // every span has had a place
+  size_t beat_ = 0;  // the last span's place in a ByBeat
   uint32_t summaries_ = 0;
   bool news_ = true;
 };

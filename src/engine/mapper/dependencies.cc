@@ -68,9 +68,9 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
   return (found != services_.end() ? found : services_.emplace(id, Service{Dependent(id)}).first)->second;
 }
 
-void Dependencies::Add(const pb::HostReport& report, Micros now) {
+void Dependencies::Add(const pb::HostReport& report, Micros dated, Micros now) {
   spans_.Add(report, now);
-  calls_.Add(report.host(), report.pulses(), now);
+  calls_.Add(report.host(), report.pulses(), dated);
   demands_.Add(report.pulses());
 }
 
@@ -98,8 +98,9 @@ void Dependencies::ForgetDroppedServices(const Catalog& catalog) {
 }
 
 void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until) {
-  if (SpanStart(spans_.last_taken() + 1) < since) return;
+  // After a failover, a claim may rest on later spans than the tests do.
   for (const ServiceId misnamed : services) {
+    if (SpanStart(spans_.last_taken() + 1) < since) break;
     services_.erase(misnamed);
     for (auto& [id, service] : services_) service.dependent.Forget(misnamed);
   }

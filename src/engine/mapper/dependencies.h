@@ -31,7 +31,7 @@ class Dependencies {
   explicit Dependencies(const MapperOptions& options);
 
   // For each report that counts.
-  void Add(const pb::HostReport& report, Micros now);
+  void Add(const pb::HostReport& report, Micros dated, Micros now);
   // For each piece of evidence on a `depends` that counts.
   void Add(const pb::Evidence& evidence, SpanId span);
   void FollowCatalog(const Catalog& before, const Catalog& after, Micros now);

@@ -57,6 +57,14 @@ bool HostTraffic::IsNeverHeld(ServiceId service, absl::FunctionRef<bool(ServiceI
          });
 }
 
+Micros HostTraffic::DateOf(SpanId span, Micros now) const {
+  if (last_span < 0 || heard == 0) return now;
+  const Micros advance = (span - last_span) * kSpanLength;
+  // A lateness that lasts becomes the usual one, as fast as time passes.
+  const Micros gain = std::clamp<Micros>(now - arrived, 0, kSpanLength);
+  return std::clamp(heard + advance + gain, SpanStart(span + 1), now);
+}
+
 bool HostTraffic::IsCurrent(Micros now) const {
   return summarized != 0 && summarized >= now - kLongestUncounted;
 }

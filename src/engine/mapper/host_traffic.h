@@ -89,6 +89,9 @@ class HostTraffic {
   // Whether the service has long had calls here that `is_unproved`, and all that time no trial on its
   // requests.
   bool IsNeverHeld(ServiceId service, absl::FunctionRef<bool(ServiceId)> is_unproved) const;
+  // The time of a span after `last_span` whose report arrives `now`. A host whose reports are always late, as
+  // by a slow clock, must not seem silent. Yet reports that were held up must not seem new.
+  Micros DateOf(SpanId span, Micros now) const;
   // Whether its counts still come, so that its rates are of now.
   bool IsCurrent(Micros now) const;
   // For RateSum.
@@ -119,7 +122,7 @@ class HostTraffic {
   void Load(const FlowKey& key, const Flow& flow);
 
   SpanId last_span = -1;
-  Micros heard = 0;    // when its last report came, or the time of a late one
+  Micros heard = 0;    // the date of its last report
   Micros arrived = 0;  // when any came
   Micros summarized = 0;
   SpanId counted_until = 0;  // the span after its last summary, by its own clock. It is not saved

@@ -164,22 +164,22 @@ struct Mapper::State {
       last_span = -1;
     }
     const Micros at = SpanStart(report.span() + 1);
-    // Traffic is dated by when it is heard of, so that a host with a slow clock doesn't seem long silent.
-    const Micros heard = std::max(at, last_round.value_or(0));
+    const Micros now = std::max(at, last_round.value_or(0));
     if (report.sightings().retracted()) {  // exports prove only `depends`
       const auto& services = catalog->ServicesOn(host);
       dependencies.Reconsider({services.begin(), services.end()}, SpanStart(report.span()), at);
     }
     if (report.late() || report.span() <= last_span) {
-      const Micros arrived = std::max(heard, inventory.host(host).arrived);
+      const Micros arrived = std::max(now, inventory.host(host).arrived);
       // After a new split, some of the shards that this one came from may not have had it.
       for (const pb::HostSummary* traffic : {&report.sightings(), &report.summary()})
         inventory.AbsorbSightings(*catalog, host, *traffic, {.at = at, .arrived = arrived, .late = true});
       return false;
     }
+    const Micros heard = inventory.host(host).DateOf(report.span(), now);
     last_span = report.span();
-    inventory.AbsorbSightings(*catalog, host, report.sightings(), {.at = heard, .arrived = heard});
-    dependencies.Add(report, heard);
+    inventory.AbsorbSightings(*catalog, host, report.sightings(), {.at = heard, .arrived = now});
+    dependencies.Add(report, heard, now);
     if (report.untested()) return true;
     if (report.has_summary()) Summarize(host, report.summary(), heard);
     AbsorbDoubts(report, at);

@@ -256,5 +256,29 @@ TEST(Rate, FollowsAChangeOnAllHosts) {
   }
 }
 
+TEST(Rate, AfterAnOutageHasNoCountsFromBeforeIt) {
+  for (int down = 120; down < 120 + kSpansOfSummary; ++down) {
+    Published rate([&](HostId, int span) { return span < down ? 100 : span < down + 30 ? -1 : 10; });
+    for (rate.RunTo(down + 30 + kSpansOfSummary); rate.span < down + 90; rate.Step())
+      ASSERT_FALSE(rate.IsWrong(2)) << rate.per_s << " at " << rate.span - down;
+    EXPECT_EQ(rate.per_s, 2);
+  }
+}
+
+TEST(HostTraffic, ReportsThatWereHeldUpAreNotNewButThoseOfASlowClockBecomeSo) {
+  HostTraffic host;
+  const auto age = [&](SpanId span, Micros now) {
+    host.heard = host.DateOf(span, now);
+    host.arrived = now;
+    host.last_span = span;
+    return now - host.heard;
+  };
+  EXPECT_EQ(age(kStart, SpanStart(kStart + 1)), 0);
+  for (SpanId span = kStart + 1; span < kStart + 9; ++span)
+    EXPECT_GT(age(span, SpanStart(kStart + 39)), 2 * kMinute);
+  for (SpanId span = kStart + 9; span < kStart + 50; ++span) age(span, SpanStart(span + 31));
+  EXPECT_EQ(host.heard, host.arrived);
+}
+
 }  // namespace
 }  // namespace ripplemap

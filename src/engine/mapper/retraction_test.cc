@@ -13,7 +13,7 @@ TEST_F(Retraction, DoubtsOnlyWhatWasProvedSinceItsSpan) {
   google::protobuf::Arena arena;
   const auto state = [&] { return DecodeStates({{mapper_->Save()}}, *catalog_, arena).at(0); };
   pb::MapperState& proved = *state();
-  proved.mutable_depends()->set_last_span(span_ + 20);
+  proved.mutable_depends()->set_last_span(span_ - 20);  // it is saved less often than the claims
   pb::MapperState::Claim& claim = *proved.mutable_depends()->add_claims();
   claim.set_key(ClaimOf(kFront, ClaimKind::kDepends, kStore));
   *claim.mutable_edge()->mutable_last_confirmed() = StampOf(SpanStart(span_));

@@ -211,7 +211,7 @@ SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
           const HostSpan records =
               site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span, source);
           pb::HostSummary news = sightings.FindNew(records);
-          news.set_retracted(!has_turn && source == Source::kExporter && found->second.retracted());
+          news.set_retracted(source == Source::kExporter && found->second.retracted());
           workload_.FinishLate(cursor, name_, span, RecordedPortion(found->second, source), std::move(news));
         } catch (const Error& error) {
           failure = error.what();
