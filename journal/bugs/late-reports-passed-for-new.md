@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The mapper dated each report by its arrival, so that a host with a slow clock would not seem silent. And a summary that straddled a gap had its counts spread over the newest seconds.
 
-**Fix.** A report is dated by the one before it, plus the spans between them. Its date gains on its arrival only as fast as time passes, so a backlog keeps its age, and a slow clock is soon allowed for. Counts from before a gap still show that the call was made, but give no rate.
+**Fix.** A report is dated by the one before it, plus the spans between them. Its date gains on its arrival only as fast as time passes, so a backlog keeps its age, and a slow clock is soon allowed for. Counts from before a gap still show that the call was made, but give no rate, and after a minute's gap each rate begins anew. The first version lacked that last step, and its test then read the old 20.
 
 **What failed.** We weighed dropping those counts. A daily job's one call could then go unseen, and its edge be removed.
 

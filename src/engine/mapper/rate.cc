@@ -33,6 +33,7 @@ CountedBeats::CountedBeats(const pb::HostSummary& summary, SpanId before, SpanId
   const SpanId start = told.empty() ? until - std::min<SpanId>(summary.spans(), kMostSpans)
                                     : std::min((first_told + 1) * kSpansOfBeat, until) - told[0];
   goes_on = before <= start && start - before <= kSpansOfBeat;
+  after_outage = before != 0 && start - before > kMinute / kSpanLength;
   for (SpanId from = goes_on ? before : start - start % kSpansOfBeat; from < until;) {
     const SpanId beat = from / kSpansOfBeat;
     const SpanId end = std::min((beat + 1) * kSpansOfBeat, until);
@@ -82,7 +83,16 @@ bool Rate::Leaps() {
 
 Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat) {
   if (counted.seconds <= 0) return Change::kNone;
-  const Average summary = {static_cast<float>(count), counted.seconds};
+  Average summary;
+  for (const CountedBeats::Part& part : counted.parts) {
+    summary.count += static_cast<float>(part.counted > 0 ? by_beat[part.place] : 0);
+    summary.seconds += static_cast<float>(part.counted) * kSpanSeconds;
+  }
+  if (summary.seconds == 0) summary = {static_cast<float>(count), counted.seconds};
+  if (counted.after_outage) {
+    has_beats_ = false;
+    older_ = {};
+  }
   const bool had_calls = CountIn(kBeats) > 0;
   if (!counted.goes_on) open_beat_ = 0;
   if (!std::exchange(has_beats_, true)) {

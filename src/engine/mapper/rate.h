@@ -27,8 +27,9 @@ struct CountedBeats {
   // The host's counts reached up to the span `before`, and now reach up to `until`.
   CountedBeats(const pb::HostSummary& summary, SpanId before, SpanId until);
 
-  float seconds = 0;     // that the summary counted
-  bool goes_on = false;  // from the one before. If not, the first part begins a beat
+  float seconds = 0;          // that the summary counted
+  bool goes_on = false;       // from the one before. If not, the first part begins a beat
+  bool after_outage = false;  // in which any rate may have changed
   absl::InlinedVector<Part, std::tuple_size_v<ByBeat>> parts;
 };
 
