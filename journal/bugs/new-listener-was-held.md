@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The kernel held by port. The agent's process polls for the tenant's end, and learns of the stranger from its first answer.
 
-**Fix.** At a connection's first request, and at each datagram, the kernel looks up the socket that listens. If that has changed, nothing there earns or is held until 2 s after its first answer. A UDP server may never answer, so its doubt ends after 20 s at the latest.
+**Fix.** At a connection's first request, and at each datagram, the kernel looks up the socket that listens. If that has changed, nothing there earns or is held until 2 s after its first answer. The doubt ends after 30 s at the latest. At first that went only for UDP, which would have left a restarted TCP server that never answers, such as a log's, untested for good.
 
 **Rejected.** The tracepoint for a socket's state would cost nothing for each connection, but it misses UDP, and a new container's network.
 

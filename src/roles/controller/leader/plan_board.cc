@@ -89,8 +89,8 @@ std::vector<pb::FoundAddresses> PlanBoard::AddressesToKeep(const Catalog& catalo
     pb::FoundAddresses found;
     found.set_host(host);
     found.set_addresses(PackAddresses(addresses));
+    if (bytes + found.ByteSizeLong() > kMostKeptBytes) continue;
     bytes += found.ByteSizeLong();
-    if (bytes > kMostKeptBytes) break;
     kept.push_back(std::move(found));
   }
   return kept;

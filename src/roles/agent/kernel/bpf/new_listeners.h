@@ -7,8 +7,8 @@
 
 enum {
   kListenerDoubtUs = 2000000,  // after its first answer. An agent that stalls for longer loses its permit
-  kSilentListenerDoubtUs =
-      20000000,  // a UDP server may never answer. By then its predecessor is known to be gone
+  // Some servers never answer. After this long the agent's process knows that the last one has left.
+  kSilentListenerDoubtUs = 30000000,
 };
 
 struct Occupancy {
@@ -35,7 +35,7 @@ __noinline int FollowOccupancy(const struct Visit* visit, const struct Flow* flo
   const struct Listener socket = ServerSocket(visit);
   struct Occupancy* known = bpf_map_lookup_elem(&occupancies, &socket);
   if (inode != 0 && (!known || known->inode != inode)) {
-    const uint64_t until_us = visit->udp ? visit->now_us + kSilentListenerDoubtUs : UINT64_MAX;
+    const uint64_t until_us = visit->now_us + kSilentListenerDoubtUs;
     const struct Occupancy found = {inode, flow->since_us, known ? until_us : 0};
     bpf_map_update_elem(&occupancies, &socket, &found, BPF_ANY);
     return found.doubted_until_us != 0;
@@ -49,7 +49,8 @@ __noinline int FollowOccupancy(const struct Visit* visit, const struct Flow* flo
 
 // For each payload of a flow that an instance serves. A connection keeps its server, and a UDP flow need not.
 RIPPLE_INLINE bool ServerIsNew(struct __sk_buff* skb, const struct Visit* visit, const struct Flow* flow) {
-  const bool may_change = visit->udp || !flow->answered;
-  if (!record_messages || (!may_change && visit->now_us >= last_listener_doubt_ends_us)) return false;
-  return FollowOccupancy(visit, flow, may_change && visit->from_client ? ListeningInode(skb, visit) : 0);
+  if (!record_messages || (!visit->udp && flow->answered && visit->now_us >= last_listener_doubt_ends_us))
+    return false;
+  const bool finds_server = visit->from_client && (visit->udp || visit->first);
+  return FollowOccupancy(visit, flow, finds_server ? ListeningInode(skb, visit) : 0);
 }
