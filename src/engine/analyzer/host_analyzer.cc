@@ -89,6 +89,7 @@ struct HostAnalyzer::State {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary() && !urgent) return;
     pb::Wishes wishes;
     own_calls.AddWishes(wishes);
+    answers.AddWishes(wishes);
     steps.AddWishes(wishes);
     for (const auto& [service, tests] : services) {
       tests.alone.AddWishes(wishes);

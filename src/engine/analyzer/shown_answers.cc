@@ -1,11 +1,19 @@
 #include "engine/analyzer/shown_answers.h"
 
+#include <algorithm>
+#include <cmath>
 #include <cstdlib>
+
+#include "engine/core/market.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr SpanId kLife = kDay / kSpanLength;
+constexpr double kMemory = 0.7;  // for each span
+constexpr double kLeastShareUntried = 0.1;
+// The marks that a test with this information asks for show answers whose times spread over some 10 ms.
+constexpr double kInformation = 0.25;
 
 }  // namespace
 
@@ -21,6 +29,26 @@ void ShownAnswers::Mark(HostSpan& span) {
       if (standings[i] != Standing::kAnswer && name != kNameOfGoodbye) name = kNameOfUnshown;
     }
     served.last_seen = span.span;
+    const double seconds = static_cast<double>(channel.recorded_until + 1) / kSecond;
+    served.messages =
+        std::lerp(static_cast<double>(channel.requests.size()) / seconds, served.messages, kMemory);
+    served.untried = std::lerp(served.pairing.untried() / seconds, served.untried, kMemory);
+    served.calls |= std::ranges::any_of(
+        span.channels, [&](const Channel& other) { return !other.inbound && other.owner == channel.owner; });
+    served.wanted_for += served.WantsHolds() ? kSpanLength : 0;
+  }
+}
+
+bool ShownAnswers::Served::WantsHolds() const { return calls && untried > kLeastShareUntried * messages; }
+
+void ShownAnswers::AddWishes(pb::Wishes& wishes) const {
+  for (const auto& [service, served] : served_) {
+    if (!served.WantsHolds()) continue;
+    const Need need{.claim = ClaimOf(service, ClaimKind::kDepends, service),
+                    .long_information = kInformation,
+                    .age = served.wanted_for};
+    const Demand demand{.input = KeyOf(service, true), .per_s = served.messages, .needs = {need}};
+    ripplemap::AddWishes(service, {&demand, 1}, wishes);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "engine/pairing/pairing.h"
+#include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
@@ -11,11 +12,21 @@ class ShownAnswers {
  public:
   // Gives the others kNameOfUnshown.
   void Mark(HostSpan& span);
+  // Asks for holds on the requests of a service that makes calls, while many of its answers need those to be
+  // shown. Pulses don't do, since they hold only the first message of a handshake.
+  void AddWishes(pb::Wishes& wishes) const;
 
  private:
   struct Served {
     Pairing pairing;
     SpanId last_seen = 0;
+    // These are means over the latest spans, for each second.
+    double messages = 0;  // of its clients
+    double untried = 0;
+    bool calls = false;
+    Micros wanted_for = 0;
+
+    bool WantsHolds() const;
   };
 
   std::map<ServiceId, Served> served_;

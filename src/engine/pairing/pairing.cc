@@ -38,6 +38,7 @@ constexpr float kMemoryOfUsual = 0.9;
 std::vector<Standing> Pairing::Add(const Channel& channel, SpanId span) {
   stretch_ += span == goes_on_in_ ? 0 : 1;
   goes_on_in_ = channel.recorded_until < kWholeSpan ? -1 : span + 1;
+  untried_ = 0;
   const Holds holds = HoldsOn(channel);
   const auto ask = [&](const Message& request) {
     const auto hold = holds.find({request.at, request.name});
@@ -126,6 +127,7 @@ bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
     shown = connection.by_holds > 0 || connection.borrowed < most;
     connection.borrowed += connection.borrowed < most ? 1 : 0;
   }
+  untried_ += shown || kind.MoveAnswers() ? 0 : 1;
   BetOnOwnLatencies(connection, now, kind.Add(connection.asked, now, connection.held_us));
   return shown;
 }

@@ -32,6 +32,8 @@ class Pairing {
  public:
   // Give it the spans in order, with or without gaps. The result has one entry for each of the replies.
   std::vector<Standing> Add(const Channel& channel, SpanId span);
+  // The last span's exchanges that only more holds on the channel's requests could show.
+  uint32_t untried() const { return untried_; }
 
  private:
   // Times are by a clock that runs only while messages are recorded.
@@ -69,6 +71,7 @@ class Pairing {
   std::map<std::pair<int, int>, HeldRequests> kinds_;      // by place in a row, and usual latency
   Micros clock_ = 0;                                       // at the start of the span
   uint32_t stretch_ = 0;                                   // it counts the gaps in the records
+  uint32_t untried_ = 0;
   SpanId goes_on_in_ = -1;
 };
 

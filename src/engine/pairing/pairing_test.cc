@@ -1,6 +1,5 @@
 #include "engine/pairing/pairing.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -46,12 +45,14 @@ class Talk : public testing::Test {
         shown += standings[i] == Standing::kAnswer ? channel.replies[i].name : 0;
       }
     }
+    untried_ = pairing.untried();
     spans_.clear();
     return shown / watched;
   }
 
   bool holds_ = true;
   uint16_t port_ = 1;
+  uint32_t untried_ = 0;
 
  private:
   Channel& ChannelAt(Micros at) {
@@ -151,20 +152,18 @@ TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
   }
 }
 
-using KnownIssueOfTalk = Talk;
-
-TEST_F(KnownIssueOfTalk, FewHoldsShowNoUnsteadyAnswerAfterAHandshake) {
-  const auto share_shown = [&](Micros slowest) {
+TEST_F(Talk, AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt) {
+  for (const Micros held_until : {kSecond, kMinute}) {
     Repeat([&](Micros now) {
-      holds_ = now < 10 * kSecond;
+      holds_ = now < held_until;
       ++port_;
-      const Micros greeted = Server(Client(now + 10'000) + 200, false);
-      return Server(Client(greeted + 100) + Between(1000, slowest));
+      const Micros greeted = Server(Client(now) + 200, false);
+      Server(Client(greeted + 100) + Between(1000, 15'000));
+      return now + 2000;
     });
-    return ShareShown();
-  };
-  EXPECT_GT(share_shown(1500), 0.8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share_shown(15'000), 0.8), "");
+    EXPECT_NEAR(ShareShown(), held_until == kMinute ? 1 : 0, 0.2);
+    EXPECT_EQ(untried_ == 0, held_until == kMinute);
+  }
 }
 
 }  // namespace
