@@ -86,6 +86,20 @@ TEST(Depends, FollowsHeldRepliesUpASlowChainAndAcrossShards) {
   EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.placebo = true}).Edges("depends"), IsEmpty());
 }
 
+// A pulse holds a connection's first message, so only single holds can show that the second is a request.
+TEST(Depends, IsProvedWhereClientsShakeHandsBeforeEachRequest) {
+  Mesh mesh = Load("tests/engine/loop.json");
+  std::get<CallsStep>(mesh.services[0].endpoints[0].steps[0]).calls[0].count = 1;
+  mesh.services[0].handshake_turns = 1;
+  mesh.services[1].endpoints[0].steps = {WorkStep{8, 0.6}};
+  mesh.clients[0].rate = 60;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const Outcome outcome = Pulse(mesh, 5 * kMinute, {.seed = seed});
+    EXPECT_THAT(outcome.Edges("depends"), Not(IsEmpty())) << seed;
+    EXPECT_TRUE(std::ranges::any_of(outcome.map.edges(), &pb::Edge::has_waits)) << seed;
+  }
+}
+
 TEST(Depends, NeedsOnlyFlowRecordsInMilliseconds) {
   const Mesh mesh = WithSensor(Load("tests/engine/chain.json"), ripplemap::Sensor::kConnections, 1000);
   EXPECT_THAT(Pulse(mesh, 30 * kMinute).Edges("depends"), Contains("front depends disk"));
@@ -180,9 +194,15 @@ TEST(Depends, BoundsNoPairOfLoopsInStepWithACommit) {
 
 TEST(Depends, StaysWhileOnlySlowRequestsWait) {
   Mesh mesh = OnlyScenes("meshes/pulse-traps-bounds.json", {"only-reports-wait"});
-  // Held replies prove the first hour's wait only if the answer follows promptly.
-  auto& caller = *std::ranges::find(mesh.services, "only-reports-wait-a", &Service::name);
-  caller.endpoints.at(0).steps.back() = WorkStep{0.3, 0.3};
+  // Held replies prove a wait only if the answer follows promptly, so such requests come too, at first.
+  auto& endpoints = std::ranges::find(mesh.services, "only-reports-wait-a", &Service::name)->endpoints;
+  endpoints.push_back(endpoints.at(0));
+  endpoints.back().name = "prompt";
+  endpoints.back().steps.pop_back();
+  mesh.clients.push_back(mesh.clients.at(0));
+  Call& call = std::get<CallsStep>(mesh.clients.back().steps.at(0)).calls.at(0);
+  call.endpoint = endpoints.size() - 1;
+  call.until_s = 5 * kMinute;
   EXPECT_THAT(Pulse(mesh, 21 * 60 * kMinute).Edges("depends"), Not(IsEmpty()));
 }
 

@@ -38,20 +38,20 @@ pb::Evidence BetsOn(const pb::Tally& first, const std::vector<pb::Tally>& above 
   return evidence;
 }
 
-bool Prove(const std::vector<pb::Evidence>& all) {
+bool Prove(const std::vector<pb::Evidence>& all, double threshold = 14) {
   Steps steps;
   for (const pb::Evidence& evidence : all) steps.Add(evidence, 0);
-  return steps.Prove(kBelow, 14).has_value();
+  return steps.Prove(kBelow, threshold).has_value();
 }
 
 TEST(Steps, AFewClearMarksWin) { EXPECT_TRUE(Prove({BetsOn(TallyOf(6, 0, 90))})); }
 
 TEST(Steps, ShamsCannotWinWhereMarksGoMissing) {
-  EXPECT_FALSE(Prove({BetsOn(TallyOf(0, 0, 1500))}));
-  EXPECT_FALSE(Prove({BetsOn(TallyOf(40, 2, 1500))}));
+  EXPECT_FALSE(Prove({BetsOn(TallyOf(0, 0, 1500))}, 2));
+  EXPECT_FALSE(Prove({BetsOn(TallyOf(40, 2, 1500))}, 2));
 }
 
-TEST(Steps, AMinorityOfMarksCannotWin) { EXPECT_FALSE(Prove({BetsOn(TallyOf(400, 600, 15'000))})); }
+TEST(Steps, AMinorityOfMarksCannotWin) { EXPECT_FALSE(Prove({BetsOn(TallyOf(400, 600, 15'000))}, 2)); }
 
 TEST(Steps, AChainNeedsTheFullThresholdAtEachStep) {
   const pb::Tally won = TallyOf(6, 0, 90);
@@ -64,6 +64,25 @@ TEST(Steps, AChainNeedsTheFullThresholdAtEachStep) {
   pb::Evidence mistakable = BetsOn(won, {won});
   mistakable.clear_traces();
   EXPECT_FALSE(Prove({mistakable}));
+}
+
+TEST(Steps, AnUpperStepFailsIfItsMarksGoOnOrLagByChance) {
+  const pb::Tally won = TallyOf(6, 0, 90);
+  EXPECT_FALSE(Prove({BetsOn(won, {won, TallyOf(4, 2, 90)})}));
+  EXPECT_FALSE(Prove({BetsOn(won, {TallyOf(400, 600, 15'000), won})}, 2));
+
+  Tally by_chance(TallyOf(4, 0, 100));
+  by_chance.Add({.odds = kOdds}, LevelOf(3), 100);
+  pb::Tally stored;
+  by_chance.Store(stored);
+  EXPECT_FALSE(Prove({BetsOn(won, {won, stored})}, 2));
+}
+
+TEST(Steps, RelayedTrialsShowNoDirectStep) {
+  Steps steps;
+  steps.Add(BetsOn(TallyOf(6, 0, 90), {TallyOf(6, 0, 90)}), 0);
+  EXPECT_EQ(steps.Prove(kBelow, 14).value().through, Steps::Through{kCallee});
+  EXPECT_FALSE(steps.IsAhead(kCallee));
 }
 
 TEST(Steps, TwoChainsLendEachOtherNoStep) {
