@@ -1,7 +1,6 @@
 #include "engine/analyzer/host_analyzer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <tbb/task_arena.h>
 
 #include <functional>
@@ -216,15 +215,20 @@ TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
   EXPECT_LT(highest[kDependency], kNoProof);
 }
 
+HostSpan AsFlowRecords(HostSpan span) {
+  span.sensor = Sensor::kConnections;
+  for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
+  for (ReplyTrial& trial : span.reply_trials) trial.after = 800;
+  return span;
+}
+
 // The client asks both services at once, and closes both connections when the neighbour has answered.
 TEST_F(Analyzing, FlowRecordsProveNoWaitWhileANeighbourHasAConnectionOpen) {
   for (const bool has_neighbour : {false, true}) {
     analyzer_ = {};
     traffic_ = {.requests_per_s = 100, .least_gap = 10'000, .server_flips = true, .hold = kLongHold};
     change_ = [&](HostSpan span) {
-      span.sensor = Sensor::kConnections;
-      for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
-      for (ReplyTrial& trial : span.reply_trials) trial.after = 800;
+      span = AsFlowRecords(std::move(span));
       if (!has_neighbour) return span;
       span.channels.push_back(span.channels[0]);
       span.channels.back().service = kSide;
@@ -235,27 +239,76 @@ TEST_F(Analyzing, FlowRecordsProveNoWaitWhileANeighbourHasAConnectionOpen) {
   }
 }
 
-using KnownIssue = Analyzing;
+// The neighbour is unlisted, or is asked over a pool. Or the answer waits at a queue behind a pool.
+TEST_F(Analyzing, FlowRecordsProveNoWaitBesideTrafficThatTheyDoNotTime) {
+  const auto statistic_beside = [&](const OtherTraffic& other) {
+    analyzer_ = {};
+    traffic_ = {.requests_per_s = 100, .least_gap = 10'000, .server_flips = true, .hold = kLongHold};
+    change_ = [other](HostSpan span) {
+      span.other = {other};
+      return AsFlowRecords(std::move(span));
+    };
+    return Run(20)[kDependency];
+  };
+  EXPECT_LT(statistic_beside({.kind = OtherTraffic::Kind::kOutside, .inbound = true, .count = 250}),
+            kNoProof);
+  EXPECT_LT(statistic_beside({.inbound = true, .service = kSide, .count = 1}), kNoProof);
+  EXPECT_LT(statistic_beside({.service = kNames, .peer = kData, .count = 1}), kNoProof);
+  EXPECT_GT(statistic_beside({.inbound = true, .service = kFront, .count = 1}), kProof);
+}
 
-// A timer sends the answer. The reply sets off a background write, which is never held, and ends at that
-// tick.
-TEST_F(KnownIssue, AWriteThatEndsOnTheAnswersTickIsNoWait) {
+// Each reply sets off a write, which ends at the tick of a timer. With `held`, some of its replies are held.
+// Only the requests on connections for which `waits` is true wait for it: that timer answers the others.
+HostSpan WithWrites(HostSpan span, bool held, const std::function<bool(uint16_t)>& waits) {
+  Channel writes = span.channels[1];
+  writes.service = kNames;
+  writes.requests = span.channels[1].replies;
+  for (Message& write : writes.requests) write.at += 100;
+  writes.replies = span.channels[1].requests;
+  span.channels[0].replies.clear();
+  for (Message& reply : writes.replies) {
+    const bool marked = held && reply.name % 32 == 0;
+    const Coin coin{.odds = 2048,
+                    .hold_us = kLongHold,
+                    .marked = marked,
+                    .held_us = static_cast<uint16_t>(marked ? kLongHold : 0)};
+    if (held)
+      span.reply_trials.push_back({.service = kNames, .server = kData, .coin = coin, .name = reply.name});
+    reply.at += 10'000 + coin.held_us;
+    span.channels[0].replies.emplace_back(reply).at += waits(reply.connection) ? 50 : 50 - coin.held_us;
+  }
+  std::ranges::stable_sort(span.reply_trials, {}, &ReplyTrial::service);
+  span.channels.push_back(writes);
+  return span;
+}
+
+TEST_F(Analyzing, AWriteThatEndsOnTheAnswersTickIsNoWait) {
+  const auto statistic = [&](bool held, bool waits) {
+    analyzer_ = {};
+    traffic_ = {.requests_per_s = 100, .least_gap = 20'000, .server_flips = true, .hold = kLongHold};
+    change_ = [=](HostSpan span) {
+      return WithWrites(std::move(span), held, [=](uint16_t) { return waits; });
+    };
+    return Run(100)[kDependency];
+  };
+  EXPECT_LT(statistic(false, false), kNoProof);
+  EXPECT_LT(statistic(true, false), kNoProof);
+  EXPECT_GT(statistic(true, true), kProof);
+}
+
+// Most requests ask no store, and do wait for their write.
+TEST_F(Analyzing, AWriteThatOnlyOtherRequestsWaitForIsNoWait) {
   traffic_ = {.requests_per_s = 100, .least_gap = 20'000, .server_flips = true, .hold = kLongHold};
   change_ = [](HostSpan span) {
-    const auto later = [](std::vector<Message> messages, Offset by) {
-      for (Message& message : messages) message.at += by;
-      return messages;
-    };
-    Channel writes = span.channels[1];
-    writes.service = kNames;
-    writes.requests = later(span.channels[1].replies, 100);
-    writes.replies = later(span.channels[1].requests, 10'000);
-    span.channels[0].replies = later(writes.replies, 50);
-    span.channels.push_back(writes);
+    const auto only_writes = [](uint16_t connection) { return connection % 5 != 0; };
+    span = WithWrites(std::move(span), true, only_writes);
+    for (std::vector<Message>* list : {&span.channels[1].requests, &span.channels[1].replies})
+      std::erase_if(*list, [&](const Message& message) { return only_writes(message.connection); });
     return span;
   };
-  const double statistic = Run(100)[kDependency];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(statistic, kProof), "statistic");
+  auto highest = Run(200);
+  EXPECT_LT(highest[kDependency], kNoProof);
+  EXPECT_GT(highest[ClaimOf(kFront, ClaimKind::kDepends, kNames)], kProof);
 }
 
 // Another request comes on the connection while a timer's answer oversleeps.

@@ -28,7 +28,6 @@ constexpr uint64_t kBlurUs = 512;
 constexpr int kRelayedInFull = 192;
 constexpr uint16_t kRelayedOdds = kTrialChanceScale / 16;
 constexpr SpanId kMostHops = HeldAnswer::kMostSteps;
-constexpr SpanId kTimeToBeTried = 5 * kMinute / kSpanLength;
 constexpr SpanId kLifeOfRelays = 6 * kHour / kSpanLength;
 constexpr SpanId kLifeOfCallee = kDay / kSpanLength;
 
@@ -40,6 +39,19 @@ size_t KindOf(const Sequel& sequel, uint32_t name, uint16_t held_us) {
 bool GoesOn(const Sequel& sequel, const Coin& mark) {
   return mark.held_us + kHoldError < mark.hold_us ||
          sequel.quiet_for < static_cast<float>(mark.held_us + kHoldError);
+}
+
+// Whether a trial shows clearly that the work stopped for its reply, or that it didn't.
+bool IsClearHold(const HeldAnswer& held, const Sequel& sequel) {
+  return held.marked != 0 && held.prompt == 0 && held.held_us + kHoldError >= held.hold_us &&
+         !sequel.disturbed && !sequel.repeated && (sequel.sets_off || GoesOn(sequel, held.coin()));
+}
+
+// With flow records, a connection's end stands for its answer. That fails if the reply can reach the client
+// by a way that no record times, or the answer can wait at a queue behind one.
+bool HasUntimedWays(ServiceId service, std::span<const OtherTraffic> other) {
+  return std::ranges::any_of(other,
+                             [&](const OtherTraffic& one) { return !one.inbound || one.service != service; });
 }
 
 // No service may bet on one coin twice.
@@ -124,7 +136,7 @@ bool PromptBets::Count(SpanId span, std::span<const Channel* const> channels) {
   });
   for (const Channel* channel : channels) {
     if (channel->inbound) continue;
-    Callee& callee = callees_.try_emplace(channel->service, Callee{.first_seen = span}).first->second;
+    Callee& callee = callees_[channel->service];
     callee.last_seen = span;
     callee.in_span = 0;
     callee.begun = 0;
@@ -137,11 +149,6 @@ bool PromptBets::Count(SpanId span, std::span<const Channel* const> channels) {
   return std::ranges::any_of(callees_, [&](const auto& entry) {
     return entry.second.last_relay && std::abs(span - *entry.second.last_relay) < kLifeOfRelays;
   });
-}
-
-Heed PromptBets::HeedOf(const Callee& callee) const {
-  if (callee.stopped != 0) return callee.stopped > 0 ? Heed::kStopped : Heed::kIgnored;
-  return !callee.tried && span_ - callee.first_seen > kTimeToBeTried ? Heed::kNeverHeld : Heed::kUnknown;
 }
 
 void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records, Results& results) {
@@ -157,9 +164,9 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
   std::vector<const TimedChannel*> sources;
   for (const TimedChannel& timed : channels) {
     const Channel& channel = *timed.channel;
-    const Heed heed = channel.inbound ? Heed::kUnknown : HeedOf(callees_[channel.service]);
+    const bool ignored = !channel.inbound && callees_[channel.service].stopped < 0;
     for (const Exchange& exchange : timed.exchanges) {
-      if (exchange.start < until) traced.push_back({&exchange, channel.service, channel.inbound, heed});
+      if (exchange.start < until) traced.push_back({&exchange, channel.service, channel.inbound, ignored});
     }
     sources.resize(traced.size(), &timed);
   }
@@ -173,6 +180,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     for (Sequel& sequel : sequels)
       sequel.hold_needed = sequel.mistakable ? Exchange::kNever : sequel.hold_needed;
   }
+  later_calls_.Judge(traced, sequels);
   std::vector<std::pair<Call, bool>> calls;  // with whether it was held
   for (size_t i = 0; i < traced.size(); ++i) {
     if (traced[i].inbound) continue;
@@ -188,7 +196,8 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     const Exchange& exchange = *traced[i].exchange;
     const TimedChannel::Tried* flip = sources[i]->FlipOn(exchange.reply);
     // A client may keep the connection open until the neighbour has answered, so its end shows no answer.
-    const bool unshown = of_connections_ && shared_ && sequels[i].beside_neighbour;
+    const bool unshown = of_connections_ && ((shared_ && sequels[i].beside_neighbour) ||
+                                             HasUntimedWays(request.service, records.other));
     Call call{.reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
               .answer = unshown ? kNameOfUnshown : answer.name,
               .caller = request.service,
@@ -205,6 +214,11 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
       // What the request did meanwhile must not decide whether the hold counts.
       call.held_us = held.marked != 0 && held.prompt == 0 ? held.held_us : 0;
       held.prompt |= records.of_connections && MayHaveGrown(held, call.sequel) ? 1 : 0;
+      if (IsClearHold(held, call.sequel)) {
+        const bool stopped = !GoesOn(call.sequel, held.coin());
+        callee.stopped = std::clamp(callee.stopped + (stopped ? 1 : -1), -kMostStopped, kMostStopped);
+        later_calls_.AddHold(traced, sequels, i, stopped);
+      }
       Begin(call, held, callee, results);
     }
     calls.emplace_back(call, flip != nullptr && flip->coin.marked);
@@ -233,12 +247,7 @@ HeldAnswer PromptBets::Through(HeldAnswer trial, const Link& link, const Kind& k
 
 void PromptBets::Begin(Call& call, HeldAnswer held, Callee& callee, Results& results) {
   const Coin coin = held.coin();
-  callee.tried = true;
   callee.hold_us = coin.hold_us;
-  if (coin.marked && held.prompt == 0 && coin.held_us + kHoldError >= coin.hold_us &&
-      !call.sequel.disturbed && !call.sequel.repeated && (call.sequel.sets_off || GoesOn(call.sequel, coin)))
-    callee.stopped =
-        std::clamp(callee.stopped + (GoesOn(call.sequel, coin) ? -1 : 1), -kMostStopped, kMostStopped);
   held.calls = callee.since_bet;
   std::optional<HeldAnswer> trial = Bet(held, call, callee, results);
   if (!trial) return;
@@ -400,13 +409,8 @@ PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) 
   for (const Kind& kind : link.kinds)
     sum += kind.calls * Through({.hold_us = kUsualHoldUs}, link, kind).Information();
   const double information = link.belief.Strength(kChanceOfWait) * sum / std::max(found->second.traced, 1.F);
-  const auto is_unproved = [&](const auto& other) {
-    const auto earlier = other.second.links.find(caller);
-    return earlier != other.second.links.end() && earlier->second.unproved > kMostUnproved;
-  };
-  const bool awaited = HeedOf(found->second) == Heed::kUnknown && link.critical > 0 &&
-                       std::ranges::any_of(callees_, is_unproved);
-  return {information, link.checked || (link.relayed && information > kLeastInformationToRelay) || awaited};
+  return {information, link.checked || (link.relayed && information > kLeastInformationToRelay) ||
+                           later_calls_.WantsHoldsOn(callee)};
 }
 
 }  // namespace ripplemap

@@ -9,6 +9,7 @@
 #include "engine/budget/trial.h"
 #include "engine/pulse/connection_ends.h"
 #include "engine/pulse/held_answer.h"
+#include "engine/pulse/later_calls.h"
 #include "engine/pulse/tracer.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/bets.h"
@@ -46,6 +47,7 @@ class PromptBets {
   struct Records {
     bool of_connections = false;
     Offset tick = 0;  // of their clock, unless it is too fine to matter
+    std::span<const OtherTraffic> other;
   };
   struct Prospect {
     double information = 0;  // nats for each mark
@@ -85,10 +87,8 @@ class PromptBets {
   struct Callee {
     std::map<ServiceId, Link> links;  // by caller
     std::map<HostId, ConnectionEnds> ends;
-    SpanId first_seen = 0;
     SpanId last_seen = 0;
     std::optional<SpanId> last_relay;
-    bool tried = false;
     int stopped = 0;                    // marks that stopped the work, less those that didn't
     uint16_t hold_us = kLongestHoldUs;  // of its last trial
     int begun = 0;                      // trials, in this span
@@ -117,7 +117,6 @@ class PromptBets {
     std::vector<Call> calls;  // by reply
   };
 
-  Heed HeedOf(const Callee& callee) const;
   static HeldAnswer Through(HeldAnswer trial, const Link& link, const Kind& kind);
   void Begin(Call& call, HeldAnswer held, Callee& callee, Results& results);
   std::optional<HeldAnswer> Bet(const HeldAnswer& trial, const Call& call, const Callee& callee,
@@ -128,6 +127,7 @@ class PromptBets {
   static void Fade(Callee& callee);
 
   Tracer tracer_;
+  LaterCalls later_calls_;
   SpanId span_ = 0;
   bool of_connections_ = false;  // as in Records
   bool coarse_ = false;          // its records' clock

@@ -34,7 +34,8 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
                         const StreamMaker& maker, Offset tick, pb::HostReport& report) {
   span_ = span.span;
   const PromptBets::Records records{.of_connections = span.sensor == Sensor::kConnections,
-                                    .tick = tick > kHoldError ? tick : 0};
+                                    .tick = tick > kHoldError ? tick : 0,
+                                    .other = span.other};
   std::map<std::vector<ServiceId>, std::vector<const Channel*>> by_process;
   for (const Channel& channel : span.channels) {
     const std::vector<ServiceId>& services = span.owners[channel.owner].services;

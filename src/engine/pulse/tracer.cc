@@ -101,7 +101,6 @@ class Tracer::Sweep {
     float next_output_at = Exchange::kNever;  // likewise, as the sweep goes back
     float least_work = 0;                     // that usually follows its reply
     float work = 0;                           // that did, on the way to the answer
-    bool loose = false;                       // a long gap lies between its thread's start and it
     bool doubted = false;                     // it could have set off a call that was given to another
     bool carries = false;                     // it leads right up to the answer
     // Of the calls that follow from it:
@@ -126,9 +125,8 @@ class Tracer::Sweep {
   }
   bool MayCarry(int call) const {
     const auto found = tracer_.carries_.find(PairOf(call));
-    return traced_[call].heed != Heed::kIgnored &&
-           (found == tracer_.carries_.end() ||
-            found->second.chosen >= kLeastShareToCarry * found->second.all);
+    return !traced_[call].ignored && (found == tracer_.carries_.end() ||
+                                      found->second.chosen >= kLeastShareToCarry * found->second.all);
   }
 
   void Place(size_t place) {
@@ -167,17 +165,13 @@ class Tracer::Sweep {
     if (call.cause == kNone ||
         Chance(ServiceOf(events_[call.cause]), events_[call.cause].role, ServiceOf(call)) < kUnusualCause)
       last_stray_at_ = call.at;
-    if (call.cause == kNone) {
-      call.cause = OnlyIdleInput();
-      node.loose = true;
-    }
+    if (call.cause == kNone) call.cause = OnlyIdleInput();
     node.thread = call.node;
     if (call.cause == kNone) return;
     Event& cause = events_[call.cause];
     cause.used = true;
     node.parent = IsInput(cause) ? cause.node : nodes_[cause.node].parent;
     node.thread = nodes_[cause.node].thread;
-    node.loose |= nodes_[cause.node].loose;
     nodes_[node.thread].last_call_at = call.at;
     const auto may_call = [&](int request) {
       const Event& input = events_[nodes_[nodes_[request].latest].input];
@@ -193,6 +187,7 @@ class Tracer::Sweep {
     if (node.parent == kNone) return;
     Node& parent = nodes_[node.parent];
     ++parent.pending;
+    if (!traced_[node.parent].inbound) sequel.earlier = node.parent;
     if (traced_[node.parent].service == ServiceOf(call))
       node.in_row = std::min(parent.in_row + 1, kLongestRow);
     if (traced_[node.thread].inbound && traced_[node.thread].exchange->end > call.at)
@@ -259,7 +254,7 @@ class Tracer::Sweep {
     float widest = 0;  // gap
     bool broken = false;
     bool coincides = false;
-    Heed heed = Heed::kStopped;  // the least of the later calls'
+    int later = Sequel::kNoCall;
     for (int call = nodes_[request].parent; call != request; call = nodes_[call].parent) {
       const float gap = nodes_[call].work = next_at - InputAt(call);
       widest = std::max(widest, gap);
@@ -270,14 +265,13 @@ class Tracer::Sweep {
       sequel.mistakable = sequel.has_later && (sequel.contested || (sequel.crowd > 1 && coincides));
       coincides |= ComesWithOthers(nodes_[call].input);
       sequel.repeated = next_callee == traced_[call].service;
-      sequel.unproved = heed > (nodes_[call].loose ? Heed::kStopped : Heed::kNeverHeld);
+      sequel.later = std::exchange(later, call);
       if (!broken) sequel.hold_needed = std::max(gap - nodes_[call].least_work + kHasteUs, widest + error_);
       // A commit releases many calls at once, and swallows any hold before it. So the next output may belong
       // to another input, which is then left without any.
       const auto rival = std::ranges::lower_bound(dead_ends, next_at - reach_);
       sequel.rivalled = rival != dead_ends.end() && *rival < next_at;
       broken |= sequel.rivalled || !MayCarry(call);
-      heed = std::max(heed, traced_[call].heed);
       next_at = traced_[call].exchange->start;
       next_callee = traced_[call].service;
     }

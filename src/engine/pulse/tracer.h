@@ -12,22 +12,22 @@
 
 namespace ripplemap {
 
-// What holds on a callee's replies have done to the process's work.
-enum class Heed : uint8_t { kStopped, kNeverHeld, kUnknown, kIgnored };
-
 // A request to a process, or one of its calls.
 struct Traced {
   const Exchange* exchange = nullptr;
   ServiceId service = kNoService;  // that serves it
   bool inbound = false;
-  Heed heed = Heed::kUnknown;
+  bool ignored = false;  // the process's work has gone on during holds on that callee's replies
 };
 
 // What seems to have followed a call's reply. Times are in microseconds.
 struct Sequel {
   static constexpr int kNoRequest = -1;
+  static constexpr int kNoCall = -1;
 
   int request = kNoRequest;  // for which the call was made, as a place among the traced
+  int earlier = kNoCall;     // the call whose reply set it off, likewise
+  int later = kNoCall;       // and the next on the way to the answer
   // The shortest hold that would outlast the next output, and take each later reply past the output that
   // follows it. There is none unless they lead right up to it.
   float hold_needed = Exchange::kNever;
@@ -41,13 +41,13 @@ struct Sequel {
   bool critical = false;                    // it leads to the answer, however slowly
   bool rivalled = false;                    // though the next output may be another input's
   bool repeated = false;                    // by way of another call to the same callee
-  bool unproved = false;                    // by way of a callee that is not known to stop the work
-  bool passed = false;                      // the request may have taken a later step while the call was out
-  bool contested = false;                   // another request could have made the call
-  bool beside_neighbour = false;            // a request to another service was open when it began
-  bool has_later = false;                   // later calls lie between the reply and the answer
-  bool mistakable = false;  // and they may be another request's, which ends together with this one
-  bool overtaken = false;   // the answer may have left before all that it set off had ended
+  bool unproved = false;          // by way of a call that holds have yet to bear out. PromptBets sets it
+  bool passed = false;            // the request may have taken a later step while the call was out
+  bool contested = false;         // another request could have made the call
+  bool beside_neighbour = false;  // a request to another service was open when it began
+  bool has_later = false;         // later calls lie between the reply and the answer
+  bool mistakable = false;        // and they may be another request's, which ends together with this one
+  bool overtaken = false;         // the answer may have left before all that it set off had ended
 };
 
 // Guesses, from the order of one process's messages, which input set off each output. Inputs are requests and

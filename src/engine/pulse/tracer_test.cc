@@ -21,12 +21,12 @@ struct Span {
 
 class Tracing : public testing::Test {
  protected:
-  std::vector<Sequel> Trace(const std::vector<Span>& spans, Heed heed = Heed::kStopped) {
+  std::vector<Sequel> Trace(const std::vector<Span>& spans, bool ignored = false) {
     std::deque<Exchange> exchanges;
     std::vector<Traced> traced;
     for (const auto& [service, start, end] : spans) {
       exchanges.push_back({.start = start, .end = end});
-      traced.push_back({&exchanges.back(), service, service == kOwn, heed});
+      traced.push_back({&exchanges.back(), service, service == kOwn, ignored});
     }
     return tracer_.Trace(traced);
   }
@@ -43,7 +43,7 @@ TEST_F(Tracing, AReplyIsPromptHoweverLongTheLaterCallsLast) {
   const Sequel cache = Learn({{kOwn, 0, 90'000}, {kCache, 300, 1000}, {kStore, 1200, 89'500}})[1];
   EXPECT_EQ(cache.request, 0);
   EXPECT_LT(cache.hold_needed, 1500);
-  EXPECT_FALSE(cache.overtaken || cache.unproved);
+  EXPECT_FALSE(cache.overtaken);
 }
 
 TEST_F(Tracing, SteadyWorkAfterAReplyNeedsNoAllowanceForHaste) {
@@ -59,10 +59,11 @@ TEST_F(Tracing, SlowWorkSpoilsOnlyTheRepliesBeforeIt) {
   EXPECT_LT(sequels[2].hold_needed, kHoldUs);
 }
 
-TEST_F(Tracing, ALaterCalleeMustBeKnownToStopTheWork) {
+TEST_F(Tracing, ALaterCallIsNamedAndCarriesNothingIfItsHoldsAreIgnored) {
   const std::vector<Span> spans = {{kOwn, 0, 9000}, {kCache, 300, 1000}, {kStore, 1200, 8500}};
-  EXPECT_TRUE(Trace(spans, Heed::kUnknown)[1].unproved);
-  EXPECT_GT(Trace(spans, Heed::kIgnored)[1].hold_needed, kHoldUs);
+  EXPECT_EQ(Trace(spans)[1].later, 2);
+  EXPECT_EQ(Trace(spans)[2].earlier, 1);
+  EXPECT_GT(Trace(spans, true)[1].hold_needed, kHoldUs);
 }
 
 TEST_F(Tracing, HabitsTellInterleavedRequestsApart) {
