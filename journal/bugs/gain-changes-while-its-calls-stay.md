@@ -1,6 +1,6 @@
 # A gain that changes while its calls stay keeps its old interval
 
-State: open
+State: fixed
 
 **Found by** a review of the manual's limits (a model), by reading.
 
@@ -8,6 +8,9 @@ State: open
 
 **Cause.** A settled pair rests from pulses, and only its retest or a change in the number of calls wakes it.
 
-**Fix.** None yet.
+**Fix.** A settled edge is pulsed for ten minutes in each hour. That alone left the gain at 0.83, with a lower end of 0.59, because the interval of ten minutes is too wide to rule the old gain out.
+So a stretch is also compared with the earlier ones by plain standard errors. A false alarm only makes the measurement start again.
 
-**Test.** Expected to fail: `KnownIssue.AGainThatFallsWhileItsCallsGoOnKeepsItsOldInterval`.
+**Cost.** A settled dependency pulses for a sixth of the time, where it used to rest. A change that ten minutes of pulses can't show, as at a noisy or quiet service, is still averaged with the past until the retests forget that.
+
+**Test.** `Gains.FallWhileTheirCallsGoOn`, which was seen to fail.

@@ -1,6 +1,6 @@
 # A gain's interval leaves out the wait in a queue
 
-State: open
+State: fixed
 
 **Found by** a review of the manual's limits (a model), by reading.
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** The upper end counts the calls of each request, and so assumes that a hold delays no other request. Intervals have also missed for loops on a group commit and for two queries on one new connection, which have no such test.
 
-**Fix.** None yet.
+**Fix.** Without a queue, a request's latency doesn't depend on how many others are open when it comes. Each instance measures that slope. Times the rate of requests, it is the share `b` of the latency that other requests cause, wherever the queue is.
+The upper end is multiplied by `1 / (1 − b)²`. That is exact for one worker with random arrivals and times, and by calculation too high for steady times or two workers. It is a model, and no theorem for every queue.
 
-**Test.** Expected to fail: `KnownIssue.AGainsIntervalLeavesOutTheWaitInAQueue`.
+**Weighed, and not built.** Dropping the upper end wherever a queue shows. A machine that is short of CPU looks the same, so most real edges would lose it.
+
+**Cost.** Wider intervals where requests queue. The estimate still leaves the queue out, and so does the scorer's truth. The misses for loops on a group commit and for two queries on one new connection were not worked on.
+
+**Test.** `Gains.HaveIntervalsThatAllowForTheWaitInAQueue`, at three loads. The middle one is the test that was expected to fail.

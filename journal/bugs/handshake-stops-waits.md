@@ -1,17 +1,18 @@
 # A plain wait is not proved if clients shake hands first
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the new rules for claims and answers (a model).
 
 **How it showed.** Each client opened a connection, made one exchange as a TLS handshake or a login does, and asked at once. Each request waited for a database, for 1 to 15 ms. 0.4.0 proved the wait in about 40 s. Now it was not proved in 330 s, in two runs, and in 34 s without the handshake.
 
-**Cause,** from reading. A request right after a handshake looks like an acknowledgement, so only holds on such requests can show that the next message answers it. At this spread each hold wins about 0.08 nats, so it takes about 60. We suspect, but did not measure, that the service gets far fewer once its calls are proved.
+**Cause.** A request right after a handshake looks like an acknowledgement, so only holds on such requests can show that the next message answers it. At this spread that takes about 60.
+Single holds on requests ended once the service's calls were proved. We had counted on its pulses, but a pulse holds only the first message of a connection, which is the handshake.
 
-**Weighed, and not built.**
+**Fix.** The detector asks for single holds on a service's requests while over a tenth of its exchanges await them. The rule for what counts as an answer is unchanged.
 
-- Trusting a connection's second exchange. An acknowledged greeting and a first push have the same records, so false waits would come back.
-- Betting on the quickest fiftieth, and not the quickest tenth. By calculation that saves only a third of the holds.
-- Holding a service's requests for as long as most of its answers are unshown. That seems right, but the detectors don't report that share.
+**Weighed, and not built.** Trusting a connection's second exchange, or the last before it closes. An acknowledged greeting and a first push have the same records, so false waits would come back.
 
-**Test.** `KnownIssueOfTalk.FewHoldsShowNoUnsteadyAnswerAfterAHandshake`.
+**Cost.** A service that makes calls and pushes to subscribers never stops wanting these holds. They are within its budget, and fall to about one a minute after a day.
+
+**Test.** `Depends.IsProvedWhereClientsShakeHandsBeforeEachRequest`, which was seen to fail on all four of its seeds. The earlier test of this bug cut off the holds itself, so no sound fix could pass it. `Talk.AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt` replaces it.

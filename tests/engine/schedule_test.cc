@@ -36,7 +36,10 @@ TEST(Schedule, RestsOnceAllIsSettledAndWakesForTheRetest) {
   WatchedMethod method(mesh);
   const Outcome outcome = MapTruthfully(mesh, method, 20 * 60 * kMinute, {});
   EXPECT_GT(method.ChanceAt(5 * kMinute), 0.01);
-  EXPECT_EQ(method.ChanceAt(8 * 60 * kMinute), 0);
+  int pulsed_minutes = 0;
+  for (int minute = 7 * 60; minute < 8 * 60; ++minute)
+    pulsed_minutes += method.ChanceAt(minute * kMinute) > 0 ? 1 : 0;
+  EXPECT_NEAR(pulsed_minutes, 10, 1) << "only to check the gain";
   const auto edge = std::ranges::find(outcome.map.edges(), "depends", &pb::Edge::kind);
   ASSERT_NE(edge, outcome.map.edges().end());
   EXPECT_GT(edge->last_confirmed().seconds(), edge->first_confirmed().seconds() + 12 * 3600);

@@ -17,6 +17,9 @@ constexpr Micros kTimeToMeasureAgain = kHour;
 // Pairs that have shown nothing in a day may never be settled. They then get one hour in so many.
 constexpr Micros kLongestFullSearch = kDay;
 constexpr int kHoursForEachSearch = 4;
+// A gain can change while its calls stay the same, so one that is known is checked for this long in each
+// hour.
+constexpr Micros kTimeToCheck = 10 * kMinute;
 
 // Each change costs a span's trials, so there are only two limits to an octave.
 uint32_t RoundOdds(double chance) {
@@ -39,6 +42,8 @@ void PulseDemands::Follow(ServiceId id, const Dependent& dependent, Micros now) 
   for (const auto& [dependency, need] : dependent.Needs()) {
     const bool its_hour = (now / kHour + dependency) % kHoursForEachSearch == 0;
     if (need == Dependent::Need::kSearch && now - asker.since > kLongestFullSearch && !its_hour) continue;
+    if (need == Dependent::Need::kCheck && (now + dependency * kTimeToCheck) % kHour >= kTimeToCheck)
+      continue;
     const auto level = need == Dependent::Need::kVerdict ? pb::PulseDemand::URGENT : pb::PulseDemand::SPARE;
     // Its own pulses show which of its messages are answers.
     for (const ServiceId pulsed : {dependency, id})

@@ -97,7 +97,8 @@ std::optional<Dependent::Finding> Dependent::Conclude(ServiceId service, Pair& p
     const double bar = std::min(kLargestRemovedGain, kLargestRemovedShare * study.proved_gain);
     const bool gone = study.published && !steps_.IsAhead(service) &&
                       now - study.retested >= kShortestRemoval &&
-                      study.meter.StoreGainBelow(bar, rules.to_remove, removal.record);
+                      study.meter.StoreGainBelow(bar, rules.to_remove,
+                                                 now - study.retested >= rules.retest_after, removal.record);
     return gone ? std::optional(std::move(removal)) : FollowGain(study, now);
   }
   std::optional<Finding> finding = Measure(study, *proof);
@@ -176,8 +177,11 @@ std::vector<std::pair<ServiceId, Dependent::Need>> Dependent::Needs() const {
   for (const auto& [service, pair] : pairs_) {
     if (pair.study && !pair.study->proof) {
       needs.emplace_back(service, Need::kVerdict);
-    } else if (pair.study ? !IsNarrow(pair.study->published.value()) : !pair.bound.is_settled()) {
+    } else if (pair.study ? !IsNarrow(pair.study->published.value()) || pair.study->meter.IsBlank()
+                          : !pair.bound.is_settled()) {
       needs.emplace_back(service, Need::kSearch);
+    } else if (pair.study) {
+      needs.emplace_back(service, Need::kCheck);
     }
   }
   return needs;

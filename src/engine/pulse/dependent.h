@@ -43,7 +43,7 @@ class Dependent {
     std::vector<Finding> list;
     uint32_t opened = 0;  // tests
   };
-  enum class Need { kSearch, kVerdict };
+  enum class Need { kCheck, kSearch, kVerdict };  // the first is of a gain that is known, but may change
 
   explicit Dependent(ServiceId id) : id_(id) {}
 

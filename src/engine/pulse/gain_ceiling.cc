@@ -84,6 +84,7 @@ void GainCeiling::Add(const PairSpan& span) {
   float by_holds = 0;
   double all_calls = 0;
   double most_waits = 0;
+  double followed = 0;
   for (const auto& [callee, view] : span.views) {
     const StreamTotals& totals = view.totals();
     if (callee == kNoService) {
@@ -98,6 +99,8 @@ void GainCeiling::Add(const PairSpan& span) {
     all_calls += totals.turns - totals.extra_turns;
     if (callee != span.dependency && !span.ways.unlisted && !span.is_route(callee)) continue;
     const double awaitable = std::max(totals.turns - totals.unawaited_turns, 0.F);
+    followed += std::max(totals.turns - totals.bypassed_turns, 0.F) *
+                std::max(totals.most_waits / std::max(totals.turns, 1.F), 1.F);
     if (callee == span.dependency) {
       counts.direct_awaitable = awaitable;
       counts.direct = totals.turns - totals.extra_turns;
@@ -120,6 +123,8 @@ void GainCeiling::Add(const PairSpan& span) {
   direct_calls_.Add(counts.direct, counts.seen);
   direct_waits_.Add(most_waits, counts.seen);
   through_calls_.Add(counts.through, counts.seen);
+  followed_calls_.Limit(std::max(followed, counts.direct + counts.through));
+  followed_calls_.Add(followed, counts.seen);
   for (const PulseTrials::Slot& trial : at_d.slots) {
     counts_.marked += trial.requests;
     counts_.held += trial.held;
@@ -135,6 +140,7 @@ GainCeiling& GainCeiling::operator+=(const GainCeiling& other) {
   direct_waits_ += other.direct_waits_;
   direct_calls_ += other.direct_calls_;
   through_calls_ += other.through_calls_;
+  followed_calls_ += other.followed_calls_;
   return *this;
 }
 
@@ -175,27 +181,45 @@ GainTerm GainCeiling::DirectTerm(double error) const {
 }
 
 GainTerms GainCeiling::ThroughTerms(const Ways& ways, double error) const {
+  const double waiters = std::max(counts_.through_waits / counts_.through, 1.0);
   GainTerms counted;
   if (!ways.nests) {
     const double calls = std::max(counts_.from_last_hops, ways.share * counts_.at_d);
     // Requests may share a call here, or further down. However few the last calls are, each may wait for one.
-    const double waits = std::max(calls * std::max(counts_.through_waits / counts_.through, 1.0),
-                                  calls > 0 ? std::min(counts_.through_waits, counts_.seen) : 0);
+    const double waits =
+        std::max(calls * waiters, calls > 0 ? std::min(counts_.through_waits, counts_.seen) : 0);
     counted =
         ListOf({Count("calls from the services that it reaches", waits / counts_.seen / (1 - kGainSlack))});
   }
   if (counts_.through_overdue >= kMostOverdue * counts_.through_timed) return counted;
   return Lower(counted,
-               MakeUpForUnheld(TermOf("time added to other calls", Scale(), through(), error), ways.through));
+               MakeUpForUnheld(TermOf("time added to other calls", waiters * Scale(), through(), error),
+                               ways.through));
 }
 
 // What passes for a request may be an acknowledgement, and all of the waiting may fall on the others.
+double GainCeiling::SeenForEachShown() const {
+  return std::max((1 - kGainSlack) * counts_.seen / counts_.shown, 1.0);
+}
+
+double GainCeiling::LastCallsForEachThrough() const {
+  return counts_.through > 0 ? std::max(counts_.from_last_hops / counts_.through, 1.0) : 1;
+}
+
 GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
   if (counts_.shown == 0 || ways.uncounted) return {};
   GainTerms terms = TermsForEachSeen(what, ways, error);
-  const double for_each_shown = std::max((1 - kGainSlack) * counts_.seen / counts_.shown, 1.0);
-  for (GainTerm& term : terms) term.set_factor(term.factor() * for_each_shown);
+  for (GainTerm& term : terms) term.set_factor(term.factor() * SeenForEachShown());
   return terms;
+}
+
+GainTerms GainCeiling::TermsByOrder(const Ways& ways, double error) const {
+  if (counts_.shown == 0 || ways.uncounted || HasUntimedCalls() ||
+      counts_.seen < kFewestSeen * counts_.requests)
+    return {};
+  return ListOf({TermOf("the count of calls whose replies an answer may have followed",
+                        SeenForEachShown() * LastCallsForEachThrough(), followed_calls_, error),
+                 Count("requests with calls that went untimed", counts_.untimed / counts_.seen)});
 }
 
 GainTerms GainCeiling::TermsForEachSeen(Of what, const Ways& ways, double error) const {
@@ -227,8 +251,7 @@ double GainCeiling::MostWaits() const {
   if (HasUntimedCalls() || counts_.uncounted > 0 ||
       counts_.whole_overdue >= kMostOverdue * counts_.whole_timed)
     return INFINITY;
-  const double for_each_through = std::max(counts_.from_last_hops / std::max(counts_.through, 1e-9), 1.0);
-  return (counts_.direct_awaitable + counts_.through_awaitable * for_each_through) / counts_.seen;
+  return (counts_.direct_awaitable + counts_.through_awaitable * LastCallsForEachThrough()) / counts_.seen;
 }
 
 bool GainCeiling::CallsDiffer(const GainCeiling& other) const {

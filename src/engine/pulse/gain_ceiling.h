@@ -41,6 +41,8 @@ class GainCeiling {
   // The terms of the lowest bound, each with this error. They are chosen from two sums.
   static constexpr double kError = kErrorOfEachEnd / 2;
   GainTerms Terms(Of what, const Ways& ways, double error = kError) const;
+  // A bound for single holds that reads no latency: the calls whose replies an answer may have followed.
+  GainTerms TermsByOrder(const Ways& ways, double error) const;
   // Whether a bound this low shows that most of the calls that could pass a hold on don't.
   bool ShowsNoEffect(double bound) const;
   // The most waits for D that the order of A's messages allows, for each request. A commit, a timer or a
@@ -94,11 +96,14 @@ class GainCeiling {
   EffectSums passed() const { return passed_.Sums(); }
 
   void serialize(auto& archive) {
-    archive(counts_, whole_, through_, passed_, direct_calls_, direct_waits_, through_calls_);
+    archive(counts_, whole_, through_, passed_, direct_calls_, direct_waits_, through_calls_,
+            followed_calls_);
   }
 
  private:
   double Paid() const;
+  double SeenForEachShown() const;
+  double LastCallsForEachThrough() const;
   GainTerms MakeUpForUnheld(GainTerm added, Holdable worst) const;
   GainTerms TermsForEachSeen(Of what, const Ways& ways, double error) const;
   GainTerm DirectTerm(double error) const;
@@ -111,6 +116,7 @@ class GainCeiling {
   EffectSums direct_calls_;  // for each request, span by span
   EffectSums direct_waits_;
   EffectSums through_calls_;
+  EffectSums followed_calls_;
 };
 
 }  // namespace ripplemap

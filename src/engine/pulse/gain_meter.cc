@@ -20,6 +20,26 @@ bool Refutes(const Gain& lately, const Gain& before) {
          lately.high < std::max(before.low, before.estimate * (1 - 2 * kGainSlack));
 }
 
+// Intervals hold at all times, so a short stretch's is too wide to refute much. A false alarm only costs
+// time.
+bool DelaysDiffer(const GainCeiling& lately, const GainCeiling& before) {
+  constexpr double kFewestMarks = 30;
+  constexpr double kStandardErrors = 4;
+  const auto differ = [](const EffectSums& one, double its_scale, const EffectSums& other,
+                         double others_scale) {
+    const auto [less, more] = std::minmax({one.ratio() * its_scale, other.ratio() * others_scale});
+    const double error =
+        std::hypot(std::sqrt(one.Variance()) * its_scale, std::sqrt(other.Variance()) * others_scale);
+    return std::min(one.exposed(), other.exposed()) >= kFewestMarks &&
+           more - less > 2 * kGainSlack * std::abs(more) + kStandardErrors * error;
+  };
+  const auto scale = [](const GainCeiling& sums) {
+    return sums.Scale() / std::max(sums.HeldShare(), kGainSlack);
+  };
+  return differ(lately.passed(), 1, before.passed(), 1) ||
+         differ(lately.whole(), scale(lately), before.whole(), scale(before));
+}
+
 }  // namespace
 
 Gain GainOf(const pb::TestRecord::Gain& stored) {
@@ -64,7 +84,7 @@ bool GainMeter::Advance(Micros now) {
       !before.empty() &&
       (recent_.ceiling().CallsDiffer(before.ceiling()) ||
        (!recent_.empty() &&
-        (Refutes(read(recent_), read(before)) ||
+        (Refutes(read(recent_), read(before)) || DelaysDiffer(recent_.ceiling(), before.ceiling()) ||
          HighEnd(recent_.ceiling().Terms(GainCeiling::Of::kSingleHolds, ways_)) < read(before).low)));
   settled_ += std::exchange(recent_, {});
   recent_since_ = now;
@@ -92,11 +112,12 @@ std::optional<Gain> GainMeter::Measure(double former, pb::TestRecord& record) co
   return GainOf(record.gain());
 }
 
-bool GainMeter::StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const {
+bool GainMeter::StoreGainBelow(double gain, double threshold, bool by_order, pb::TestRecord& record) const {
   GainCeiling retest = settled_.ceiling();
   retest += recent_.ceiling();
-  const GainTerms terms =
-      retest.Terms(GainCeiling::Of::kSingleHolds, ways_, std::min(std::exp(-threshold), GainCeiling::kError));
+  const double error = std::min(std::exp(-threshold), GainCeiling::kError);
+  GainTerms terms = retest.Terms(GainCeiling::Of::kSingleHolds, ways_, error);
+  if (by_order && HighEnd(terms) >= gain) terms = retest.TermsByOrder(ways_, error);
   const double high = HighEnd(terms);
   if (high >= gain || !retest.ShowsNoEffect(high) || std::ranges::none_of(terms, &GainTerm::has_effect))
     return false;

@@ -32,13 +32,15 @@ class GainMeter {
   // Ends the present stretch of time if that is due. If the gain has changed in it, all is forgotten.
   // Otherwise it returns true.
   bool Advance(Micros now);
+  // Whether all has been forgotten, and no stretch has ended since.
+  bool IsBlank() const { return earlier_.empty() && settled_.empty(); }
 
   // Gives `record` its gain and its times. Empty until a span has had requests. Calls that can no longer
   // be timed seem to pass nothing on, so the estimate falls far below `former` only if a bound shows that.
   std::optional<Gain> Measure(double former, pb::TestRecord& record) const;
   // If the retest shows at this threshold that calls are made and pass less than `gain` on, gives `record`
-  // the parts that show it.
-  bool StoreGainBelow(double gain, double threshold, pb::TestRecord& record) const;
+  // the parts that show it. With `by_order`, the order of messages may show it too.
+  bool StoreGainBelow(double gain, double threshold, bool by_order, pb::TestRecord& record) const;
 
   void serialize(auto& archive) {
     archive(earlier_, settled_, recent_, times_, ways_, usual_share_, traced_gain_, steady_since_,

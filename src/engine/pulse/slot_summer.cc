@@ -134,14 +134,21 @@ SlotSums SlotSummer::Sum(const Served& served) {
       std::min(whole.turns - whole.extra_turns,
                whole.turns * static_cast<float>(std::ranges::count_if(requests, is_shown)) /
                    std::max(static_cast<float>(answered), 1.F));
+  queue_.Add(requests, channel.recorded_until);
+  // A connection's end is no reply, and a coarse clock hides the order.
+  const std::vector<float> bypassed =
+      served.sensor == Sensor::kConnections || tick_ > 1
+          ? std::vector<float>(calls.size())
+          : bypasses_.Find(channel, requests, calls, static_cast<float>(recorded_until));
   for (size_t i = 0; i < calls.size(); ++i) {
     StreamTotals& totals = streams[calls[i].callee].totals;
     const StreamTotals before = totals;
     add_times(calls[i].callee, *served.calls[i], calls[i].exchanges);
     const float turns = totals.turns - before.turns;
     totals.unawaited_turns += turns * UnawaitedShare(requests, calls[i].exchanges, until, tick_);
-    totals.most_waits +=
-        (turns - totals.extra_turns + before.extra_turns) * MostWaiters(requests, calls[i].exchanges, until);
+    totals.bypassed_turns += turns * bypassed[i];
+    totals.most_waits += queue_.Factor() * (turns - totals.extra_turns + before.extra_turns) *
+                         MostWaiters(requests, calls[i].exchanges, until);
   }
   for (const Remainder& remainder : remainders) {
     const LatencyLaw* law = remainder.dropped ? nullptr : Learn(remainder);

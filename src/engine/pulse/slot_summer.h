@@ -5,7 +5,9 @@
 #include <memory>
 
 #include "engine/pairing/pairing.h"
+#include "engine/pulse/bypasses.h"
 #include "engine/pulse/latency_law.h"
+#include "engine/pulse/queue_meter.h"
 #include "engine/pulse/remainders.h"
 #include "engine/pulse/slots.h"
 #include "engine/pulse/time_summer.h"
@@ -31,6 +33,8 @@ class SlotSummer {
 
   Pairing pairing_;
   RemainderFinder finder_;
+  QueueMeter queue_;
+  Bypasses bypasses_;
   absl::flat_hash_map<ServiceId, TimeSummer> times_;  // by callee
   absl::flat_hash_map<uint64_t, Kind> kinds_;         // and families
   size_t laws_ = 0;

@@ -104,6 +104,7 @@ struct StreamTotals {
   float unawaited_turns = 0;  // as in unawaited.h
   float most_waits = 0;       // the calls, each times the requests that may have waited for it
   float shown_requests = 0;   // of whole latencies: those whose answers are shown to be such
+  float bypassed_turns = 0;   // as in bypasses.h
 
   StreamTotals& operator+=(const StreamTotals& other);
 };

@@ -74,6 +74,14 @@ TEST(BlastRadius, AShareCountsEveryPath) {
     shares.push_back(fmt::format("{} {}", hit.words().share(), fmt::join(hit.path(), ">")));
   EXPECT_THAT(shares, testing::UnorderedElementsAre("100% orders>db", "100% web>db", "~58% ring>db",
                                                     "~58% back>ring>db", "100% sure>db"));
+  // Half of the ring's requests surely wait. The way round adds a sixth, if `back` uses all of it alike.
+  for (const auto& hit : answer.affected()) {
+    const bool in_ring = hit.service() == "ring" || hit.service() == "back";
+    EXPECT_EQ(hit.dependence(), "waits");
+    EXPECT_EQ(hit.has_share(), !in_ring);
+    EXPECT_NEAR(hit.share_range().low(), in_ring ? 0.5 : 1, 0.005);
+    EXPECT_NEAR(hit.share_range().high(), in_ring ? 2.0 / 3 : 1, 0.005);
+  }
 }
 
 TEST(BlastRadius, AFewRequestsWithManyCallsAreNotTakenForManyWithOne) {

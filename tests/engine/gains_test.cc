@@ -1,4 +1,4 @@
-// Gains that are known to be wrong, in the closed loop.
+// Gains that change, end or pass through a queue, in the closed loop.
 #include <gtest/gtest-spi.h>
 
 #include "tests/engine/closed_loop.h"
@@ -34,42 +34,71 @@ pb::Edge DependencyOn(const std::string& callee, const Mesh& mesh, double second
   return {};
 }
 
-TEST(KnownIssue, AnEndedDependencyOfANoisyServiceStaysOnTheMap) {
+// After two hours it stops waiting for its audit, and begins to call its store.
+Mesh FrontThatStopsWaiting() {
   Mesh mesh = FrontThatCalls(
       {{{.service = kAudit, .until_s = 2 * kHour}, {.service = kAudit, .wait = false, .from_s = 2 * kHour}},
        {{.service = kStore, .from_s = 2 * kHour}}});
   mesh.clients[0].rate = 2;
+  return mesh;
+}
+
+TEST(Gains, AnEndedDependencyLeavesHoweverNoisyTheOtherCallsAre) {
+  Mesh mesh = FrontThatStopsWaiting();
   const auto removals = [&] {
     return std::ranges::count(MapWithPulses(mesh, 48 * kHour).map.removed(), "depends", &pb::Removal::kind);
   };
-  ASSERT_EQ(removals(), 1) << "with steady times";
+  EXPECT_EQ(removals(), 1) << "with steady times";
   mesh.services[kStore].endpoints[0].steps = {WorkStep{100, 1}};
-  const pb::Edge edge = DependencyOn("audit", mesh, 48 * kHour);
+  EXPECT_EQ(removals(), 1);
+}
+
+// After two hours, all requests go to an endpoint where uneven work follows the audit.
+pb::Edge AuditBeforeUnevenWork(bool waits) {
+  Mesh mesh = FrontThatCalls({{{.service = kAudit}}});
+  mesh.clients[0].rate = 2;
+  std::get<CallsStep>(mesh.clients[0].steps[0]).calls = {
+      {.service = kFront, .until_s = 2 * kHour}, {.service = kFront, .endpoint = 1, .from_s = 2 * kHour}};
+  mesh.services[kFront].endpoints.push_back(
+      {.name = "report", .steps = {CallsStep{{{.service = kAudit, .wait = waits}}}, WorkStep{100, 1}}});
+  return DependencyOn("audit", mesh, 48 * kHour);
+}
+
+TEST(Gains, ADependencyThatNoTestCanShowAnyMoreStaysAndIsStale) {
+  EXPECT_TRUE(AuditBeforeUnevenWork(true).stale());
+}
+
+TEST(KnownIssue, AnEndedDependencyStaysIfUnevenWorkFollowsItsCall) {
+  const pb::Edge edge = AuditBeforeUnevenWork(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(edge.to(), ""), "audit");
 }
 
-TEST(KnownIssue, AGainThatFallsWhileItsCallsGoOnKeepsItsOldInterval) {
+TEST(Gains, FallWhileTheirCallsGoOn) {
   std::vector<Call> calls = {{.service = kStore, .until_s = 4 * kHour},
                              {.service = kStore, .probability = 0.25, .from_s = 4 * kHour}};
   ASSERT_NEAR(DependencyOn("store", FrontThatCalls({calls}), 8 * kHour).gain(), 0.25, 0.05)
       << "with fewer calls";
   calls.push_back({.service = kStore, .probability = 0.75, .wait = false, .from_s = 4 * kHour});
   const pb::Edge edge = DependencyOn("store", FrontThatCalls({calls}), 8 * kHour);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(edge.gain_low(), 0.25), "gain_low");
+  EXPECT_LE(edge.gain_low(), 0.25);
+  EXPECT_NEAR(edge.gain(), 0.25, 0.1);
 }
 
 // One worker serves random arrivals, each for the call's time S. The mean latency is then
 // S + rate * S^2 / (2 * (1 - rate * S)), and the gain is its slope in S.
-TEST(KnownIssue, AGainsIntervalLeavesOutTheWaitInAQueue) {
+TEST(Gains, HaveIntervalsThatAllowForTheWaitInAQueue) {
   constexpr double kCallMs = 40;
   Mesh mesh = FrontThatCalls({{{.service = kStore}}});
   mesh.services[kFront].workers = 1;
   mesh.services[kStore].endpoints[0].steps = {WorkStep{kCallMs, 0}};
-  const double busy = mesh.clients[0].rate * kCallMs / 1000;
-  const double gain = 1 + busy * (2 - busy) / (2 * (1 - busy) * (1 - busy));
-  const pb::Edge edge = DependencyOn("store", mesh, 30 * kMinute);
-  ASSERT_TRUE(edge.has_gain());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!edge.has_gain_high() || edge.gain_high() >= gain), "gain_high");
+  for (const double rate : {4, 12, 18}) {
+    mesh.clients[0].rate = rate;
+    const double busy = rate * kCallMs / 1000;
+    const double gain = 1 + busy * (2 - busy) / (2 * (1 - busy) * (1 - busy));
+    const pb::Edge edge = DependencyOn("store", mesh, 30 * kMinute);
+    EXPECT_GE(edge.gain_high(), gain);
+    EXPECT_LT(edge.gain_high(), 5 * gain);
+  }
 }
 
 }  // namespace

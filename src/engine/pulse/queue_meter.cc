@@ -1,0 +1,51 @@
+#include "engine/pulse/queue_meter.h"
+
+#include <algorithm>
+#include <functional>
+#include <queue>
+#include <vector>
+
+namespace ripplemap {
+namespace {
+
+constexpr double kFewestRequests = 100;  // in a sample
+constexpr float kMostShare = 0.95;
+
+}  // namespace
+
+void QueueMeter::Add(std::span<const Exchange> requests, Offset recorded_until) {
+  std::priority_queue<float, std::vector<float>, std::greater<>> ends;
+  double count = 0;
+  double all_open = 0;
+  double all_latency = 0;
+  double products = 0;
+  double squares = 0;
+  for (const Exchange& request : requests) {
+    if (request.end == Exchange::kNever) continue;
+    while (!ends.empty() && ends.top() <= request.start) ends.pop();
+    const auto open = static_cast<double>(ends.size());
+    const double latency = request.end - request.start;
+    ends.push(request.end);
+    ++count;
+    all_open += open;
+    all_latency += latency;
+    products += open * latency;
+    squares += open * open;
+  }
+  if (count < 2) return;
+  const double rate = count / std::max(recorded_until, 1);
+  sums_.requests += count;
+  sums_.products += rate * (products - all_open * all_latency / count);
+  sums_.squares += squares - all_open * all_open / count;
+  if (sums_.requests < kFewestRequests) return;
+  shares_.Add(static_cast<float>(sums_.products / std::max(sums_.squares, 1.0)));
+  sums_ = {};
+}
+
+float QueueMeter::Factor() const {
+  if (shares_.size() == 0 || shares_.Quantile(0.25) <= 0) return 1;
+  const float own = 1 - std::min(shares_.Quantile(0.5), kMostShare);
+  return 1 / (own * own);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "engine/pulse/exchanges.h"
+#include "engine/span/latest.h"
+
+namespace ripplemap {
+
+// Finds how much one instance's requests wait for each other, at its own workers or at any queue below it.
+// There a slower call also delays the requests behind its own. docs/internals/gains.md gives the argument.
+class QueueMeter {
+ public:
+  // One span's, by rising start.
+  void Add(std::span<const Exchange> requests, Offset recorded_until);
+  // About the most by which that multiplies a gain. It is 1 unless they clearly do wait.
+  float Factor() const;
+
+ private:
+  // Sums over the requests since the last sample, of their latencies and the requests open when they came.
+  struct Sums {
+    double requests = 0;
+    double products = 0;  // times the rate of requests
+    double squares = 0;
+  };
+
+  Sums sums_;
+  Latest<float, 32> shares_;  // of the latency, that other requests cause
+};
+
+}  // namespace ripplemap
