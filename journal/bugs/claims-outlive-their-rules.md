@@ -19,3 +19,6 @@ Evidence has a new field number, so an old detector's doesn't count during an up
 
 **Weighed.** Failing a retest only by losing bets would never end most false claims: under the new rules they get no bet at all. So a true claim that is slow to prove can go too, and comes back when it is proved.
 For that reason only doubted claims can fail. Any other that isn't confirmed stays, as stale.
+
+**Why a doubted true edge can still go.** Take a stored `waits` whose answers are no longer shown. One server pushes to a subscriber that acknowledges, and another answers a client that asks again at once. Until holds tell them apart, both send the same packets.
+Keeping both would keep a false claim, so both go after a recorded retest, and the true one returns with its proof.

@@ -254,6 +254,8 @@ TEST_F(Analyzing, FlowRecordsProveNoWaitBesideTrafficThatTheyDoNotTime) {
             kNoProof);
   EXPECT_LT(statistic_beside({.inbound = true, .service = kSide, .count = 1}), kNoProof);
   EXPECT_LT(statistic_beside({.service = kNames, .peer = kData, .count = 1}), kNoProof);
+  EXPECT_LT(statistic_beside({.server_port = 5432, .count = 1}), kNoProof);
+  EXPECT_GT(statistic_beside({.server_port = 7443, .count = 1}), kProof) << "the agent's own";
   EXPECT_GT(statistic_beside({.inbound = true, .service = kFront, .count = 1}), kProof);
 }
 

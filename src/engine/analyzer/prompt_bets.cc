@@ -47,11 +47,22 @@ bool IsClearHold(const HeldAnswer& held, const Sequel& sequel) {
          !sequel.disturbed && !sequel.repeated && (sequel.sets_off || GoesOn(sequel, held.coin()));
 }
 
+// An exporter also sees its own datagrams, and the agent's connections. This knows them by their usual ports.
+bool IsRipplemaps(const OtherTraffic& traffic) {
+  constexpr uint16_t kPortOfExports = 4739;
+  constexpr uint16_t kFirstPort = 7400;
+  constexpr uint16_t kLastPort = 7449;
+  const uint16_t port = traffic.server_port;
+  return traffic.service == kNoService &&
+         (port == kPortOfExports || (port >= kFirstPort && port <= kLastPort));
+}
+
 // With flow records, a connection's end stands for its answer. That fails if the reply can reach the client
 // by a way that no record times, or the answer can wait at a queue behind one.
 bool HasUntimedWays(ServiceId service, std::span<const OtherTraffic> other) {
-  return std::ranges::any_of(other,
-                             [&](const OtherTraffic& one) { return !one.inbound || one.service != service; });
+  return std::ranges::any_of(other, [&](const OtherTraffic& one) {
+    return !(one.inbound && one.service == service) && !IsRipplemaps(one);
+  });
 }
 
 // No service may bet on one coin twice.
