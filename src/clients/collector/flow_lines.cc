@@ -18,12 +18,12 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::array kDirections = {"outbound", "inbound", "local"};
-constexpr std::array kKinds = {"connection", "trial", "pooled_request"};
+constexpr std::array kKinds = {"connection", "trial", "pooled_request", "failure"};
 constexpr std::array kSources = {"agent", "injector", "exporter"};
 constexpr double kOddsScale = 65536;
 
 template <typename Enum>
-const char* NameOf(Enum value, const std::array<const char*, 3>& names) {
+const char* NameOf(Enum value, const auto& names) {
   return names.at(static_cast<size_t>(value));
 }
 
@@ -78,7 +78,9 @@ class LineWriter {
     if (catalog != nullptr && catalog->leases()) {
       const ServiceId caller = catalog->FindLessee(ends.client, reporter_);
       if (caller != kNoService) line["src_service"] = catalog->service(caller).name();
-      if (!catalog->WhyUnvouched(parties.service).empty() || !catalog->WhyUnvouched(caller).empty())
+      if (!catalog->WhyUnvouched(parties.service).empty() || !catalog->WhyUnvouched(caller).empty() ||
+          catalog->IsUnheardOn(parties.service, parties.server) ||
+          catalog->IsUnheardOn(caller, parties.client))
         line["unvouched"] = true;
     }
     line["source"] = NameOf(header_.source, kSources);
@@ -110,7 +112,7 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
       line["duration_us"] = flow.duration_us == FlowRecord::kStillOpen ? Json() : Json(flow.duration_us);
       const bool opening = batch.header.source == Source::kAgent && IsOpening(flow);
       if (flow.refused && !opening) line["refused"] = true;
-      if (opening || unanswered.Has(flow)) line["doubt"] = "HANDSHAKE";
+      if (opening || unanswered.MayHave(flow)) line["doubt"] = "HANDSHAKE";
     });
   }
   if (!options.everything) return std::move(out).Finish();

@@ -16,31 +16,20 @@ namespace {
 constexpr std::array kSystemNamespaces = {"kube-*",       "openshift-*",    "calico-system",
                                           "istio-system", "metallb-system", "tigera-operator"};
 
+constexpr Micros kTimeToMissKubelet = kMinute;
+
+// Beside a server of its name, a Job or a CronJob has its kind at the end of its own.
+constexpr std::array kServerKinds = {"Deployment", "StatefulSet", "DaemonSet"};
+std::string SuffixOf(std::string_view kind) {
+  return kind == "Job" ? ".job" : kind == "CronJob" ? ".cronjob" : "";
+}
+
 std::string Key(std::string_view name_space, const Maker& object) {
   return fmt::format("{}/{}/{}", name_space, object.kind, object.name);
 }
 
 bool IsFollowed(const Maker& maker) {
   return maker.kind != "Pod" && std::ranges::count(kResources, maker.kind, &Resource::kind) > 0;
-}
-
-void KeepCommon(std::optional<Labels>& common, const Labels& labels) {
-  if (!common) common = labels;
-  std::erase_if(*common, [&](const auto& label) {
-    const auto found = labels.find(label.first);
-    return found == labels.end() || found->second != label.second;
-  });
-}
-
-Labels LabelsFixedBy(const Json& selector) {
-  Labels labels = selector["matchLabels"].Pairs();
-  for (const Json& expression : selector["matchExpressions"].Items()) {
-    std::set<std::string> values;
-    for (const Json& value : expression["values"].Items()) values.insert(value.String());
-    if (expression["operator"].Text() == "In" && values.size() == 1)
-      labels.emplace(expression["key"].String(), *values.begin());
-  }
-  return labels;
 }
 
 void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrField<pb::WorkloadPort>& list) {
@@ -89,7 +78,7 @@ std::string MapName(const pb::KubernetesCluster& cluster, std::string_view name)
 
 bool Estate::Workload::Selects(const Labels& labels) const {
   return blueprints.empty() || std::ranges::any_of(blueprints, [&](const auto& blueprint) {
-           return std::ranges::includes(labels, blueprint.second.selector);
+           return std::ranges::includes(labels, blueprint.second.selector.labels);
          });
 }
 
@@ -121,12 +110,14 @@ void Estate::Put(std::string_view kind, const Json& object, Micros now) {
   if (kind == "Namespace") return PutNamespace(object);
   if (kind == "Service") return routes_.PutService(object);
   if (kind == "EndpointSlice") return routes_.PutSlice(object);
+  if (kind == "ReplicaSet" && object["metadata"]["labels"][kRolloutHash].Exists()) return PutRevision(object);
   PutMaker(kind, object);
 }
 
 void Estate::Remove(std::string_view kind, const std::string& uid, Micros now) {
   if (kind == "Pod") return RemovePod(uid, now);
   if (kind == "Service" || kind == "EndpointSlice") return routes_.Remove(uid);
+  if (const auto revision = revisions_.extract(uid)) return RemoveRevision(revision.mapped(), uid);
   const auto name = names_.extract(uid);
   if (!name) return ended_makers_.push_back({now, uid});
   namespace_limits_.erase(uid);
@@ -155,8 +146,10 @@ void Estate::PutNode(const Json& node) {
     }
   }
   AddPodNetwork(node, host);
-  if (ConditionOf(node, "Ready")["status"].Text() == "Unknown")
+  if (const Json ready = ConditionOf(node, "Ready"); ready["status"].Text() == "Unknown") {
     host.set_doubt("its kubelet has stopped reporting");
+    host.set_doubted_since_us(std::max<Micros>(ready["lastTransitionTime"].Time() - kTimeToMissKubelet, 0));
+  }
 }
 
 void Estate::PutNamespace(const Json& name_space) {
@@ -191,7 +184,26 @@ void Estate::PutMaker(std::string_view kind, const Json& object) {
   if (is_new) workload.heritage.limits = {};
   blueprint.labels = metadata["labels"].Pairs();
   blueprint.selector =
-      kind == "ReplicationController" ? spec["selector"].Pairs() : LabelsFixedBy(spec["selector"]);
+      kind == "ReplicationController" ? Selector{spec["selector"].Pairs()} : Selector::Of(spec["selector"]);
+  if (is_new) MoveNamesakes(entry.name_space, entry.own);
+}
+
+// Its template may be an old one, so only its selector is taken.
+void Estate::PutRevision(const Json& replica_set) {
+  const Json metadata = replica_set["metadata"];
+  const std::string name =
+      MapName(cluster_, metadata["namespace"].String() + "/" + MakerOf(replica_set, "ReplicaSet").name);
+  Selector& selector = rollouts_[name][metadata["uid"].String()] =
+      Selector::Of(replica_set["spec"]["selector"]);
+  selector.labels.erase(kRolloutHash);
+  revisions_[metadata["uid"].String()] = name;
+  changed_workloads_.insert(name);
+}
+
+void Estate::RemoveRevision(const std::string& workload, const std::string& uid) {
+  rollouts_[workload].erase(uid);
+  if (rollouts_[workload].empty()) rollouts_.erase(workload);
+  changed_workloads_.insert(workload);
 }
 
 void Estate::RemoveMaker(const std::string& uid) {
@@ -204,6 +216,7 @@ void Estate::RemoveMaker(const std::string& uid) {
   const bool is_one_run =
       entry.workload.kind == "CronJob" && uids_.contains(Key(entry.name_space, entry.workload));
   if (!is_one_run) workload.heritage.limits.Tighten(blueprint.mapped().pods.limits);
+  MoveNamesakes(entry.name_space, entry.own);
 }
 
 void Estate::PutPod(const Json& pod, Micros now) {
@@ -239,8 +252,37 @@ void Estate::RemovePod(const std::string& uid, Micros now) {
   }
 }
 
+std::string Estate::NameOf(const std::string& name_space, const Maker& maker) const {
+  const std::string name = LastingName(maker);
+  const std::string suffix = SuffixOf(maker.kind);
+  const auto exists = [&](const char* kind) { return uids_.contains(Key(name_space, {kind, name})); };
+  const bool is_taken = !suffix.empty() && std::ranges::any_of(kServerKinds, exists);
+  return MapName(cluster_, name_space + "/" + name + (is_taken ? suffix : ""));
+}
+
+void Estate::MoveNamesakes(const std::string& name_space, const Maker& server) {
+  if (std::ranges::count(kServerKinds, server.kind) == 0) return;
+  const std::string plain = NameOf(name_space, server);
+  for (const std::string& name : {plain, plain + SuffixOf("Job"), plain + SuffixOf("CronJob")}) {
+    const auto from = workloads_.find(name);
+    if (from == workloads_.end()) continue;
+    for (auto& [key, blueprint] : std::exchange(from->second.blueprints, {})) {
+      const auto to =
+          SuffixOf(blueprint.kind).empty() ? from : Touch(name_space, {blueprint.kind, server.name});
+      if (to != from) {
+        to->second.kind = blueprint.kind;
+        if (name == plain) from->second.kind = server.kind;
+        if (!from->second.variants.empty())  // those pods stay behind
+          from->second.heritage.Add({blueprint.pods.limits});
+        changed_workloads_.insert(name);
+      }
+      to->second.blueprints[key] = std::move(blueprint);
+    }
+  }
+}
+
 Estate::Workloads::iterator Estate::Touch(const std::string& name_space, const Maker& maker) {
-  const std::string name = MapName(cluster_, name_space + "/" + LastingName(maker));
+  const std::string name = NameOf(name_space, maker);
   changed_workloads_.insert({name, name + kReleased});
   return workloads_.try_emplace(name, Workload{.name_space = name_space, .kind = maker.kind}).first;
 }
@@ -347,11 +389,15 @@ Limits Estate::LimitsIn(const std::string& name_space) const {
 pb::Workload Estate::Describe(const std::string& name, const Workload& workload) const {
   Traits all{.limits = LimitsIn(workload.name_space)};
   std::optional<Labels> pod_labels;
-  std::optional<Labels> selector;
+  std::optional<Selector> selector;
+  const auto select = [&](const Selector& more) {
+    (selector ? *selector : selector.emplace(more)).KeepCommon(more);
+  };
   bool has_own_budget = false;
   const auto add = [&](const Traits& traits) {
     // A pod that was relabelled, to take it out of service, takes no label from the others.
-    if (!pod_labels || workload.Selects(traits.labels)) KeepCommon(pod_labels, traits.labels);
+    if (!pod_labels) pod_labels = traits.labels;
+    if (workload.Selects(traits.labels)) KeepCommon(*pod_labels, traits.labels);
     all.limits.Tighten(traits.limits);
     all.ports.insert(traits.ports.begin(), traits.ports.end());
     all.probe_ports.insert(traits.probe_ports.begin(), traits.probe_ports.end());
@@ -363,8 +409,11 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   for (const auto& [key, blueprint] : workload.blueprints) {
     add(blueprint.pods);
     kinds.insert(blueprint.kind);
-    KeepCommon(selector, blueprint.selector);
+    select(blueprint.selector);
     own_labels.insert(blueprint.labels.begin(), blueprint.labels.end());
+  }
+  if (const auto rollout = rollouts_.find(name); rollout != rollouts_.end()) {
+    for (const auto& revision : rollout->second) select(revision.second);
   }
   for (const Variant& variant : workload.variants) add(variant.traits);
   Heritage makers = {workload.OfMakers(), workload.heritage.origins};
@@ -373,6 +422,10 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
     const std::string origin = name.substr(0, name.rfind(kReleased));
     makers.Add({workloads_.contains(origin) ? workloads_.at(origin).OfMakers() : Limits(), {origin}});
   }
+  // An operator's budget may be from before a server of its name came or went.
+  if (const std::string suffix = SuffixOf(workload.kind); !suffix.empty())
+    makers.origins.insert(name.ends_with(suffix) ? name.substr(0, name.size() - suffix.size())
+                                                 : name + suffix);
   makers.origins.erase(name);
   all.limits.Tighten(makers.limits);
   // One pod's short setting doesn't speak for another that has none.
@@ -408,7 +461,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   details.set_makers_longest_request_ms(makers.limits.longest_request_ms);
   details.set_host_network(all.host_network);
   details.mutable_pod_labels()->insert(pod_labels->begin(), pod_labels->end());
-  if (selector) details.mutable_selector()->insert(selector->begin(), selector->end());
+  if (selector) selector->Describe(details);
   return described;
 }
 
