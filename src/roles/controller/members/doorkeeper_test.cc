@@ -1,7 +1,5 @@
 #include "roles/controller/members/doorkeeper.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <map>
 #include <random>
@@ -121,13 +119,21 @@ TEST_F(Door, ATokenExpiresAndCannotBeAltered) {
 }
 
 // Any default limit of up to 300 hosts would refuse one of these.
-TEST_F(Door, KnownIssueOneTokenAddsAnyNumberOfHosts) {
+TEST_F(Door, ATokenAddsOnlySoManyHosts) {
   const pb::JoinToken token = Invite();
-  Join(token, "first");
-  const auto join_many = [&] {
-    for (int i = 0; i < 300; ++i) Join(token, "host-" + std::to_string(i));
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(join_many()), "join_many");
+  const std::string key = NewKey();
+  for (int i = 1; i < 100; ++i) Join(token, "host-" + std::to_string(i));
+  Join(token, "last", key);
+  door_ = NewDoor();
+  EXPECT_ANY_THROW(Join(token, "more"));
+  Join(token, "last", key);  // its answer was lost
+
+  pb::InviteRequest request;
+  request.set_lifetime_us(kHour);
+  request.set_limit(1);
+  const pb::JoinToken next = door_->Invite(request);
+  Join(next, "more");
+  EXPECT_ANY_THROW(Join(next, "still-more"));
 }
 
 TEST_F(Door, OfACrowdThatWantsOneNameOneGetsIt) {
@@ -388,6 +394,23 @@ TEST_P(Procedures, LeaveEachHostInServiceAndAloneWithItsName) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Procedures, testing::Range(1, 9));
+
+TEST_F(Door, AHostThatJoinedAfterTheBackupIsListedAgain) {
+  const std::vector<std::string> certificates = {Join(Invite(), "late"), Join(Invite(), "stolen"),
+                                                 Issue("never-joined", 1)};
+  Revoke("stolen");
+  const std::string joined = catalog_.hosts(0).DebugString();
+  catalog_.Clear();
+  Doorkeeper restored(config_, {authority_}, revoked_, {.amend = [&](const auto& edit) { edit(catalog_); }});
+  for (const std::string& certificate : certificates) {
+    const Holder holder = HolderOf(certificate).value_or(Holder());
+    for (const char* site : {"nowhere", "east"}) restored.Readmit(holder, certificate, site);
+  }
+  const std::string pod = JoinAsNode("node");
+  door_->Readmit(HolderOf(pod).value_or(Holder()), pod, "east");
+  ASSERT_EQ(catalog_.hosts_size(), 1);
+  EXPECT_EQ(catalog_.hosts(0).DebugString(), joined);
+}
 
 }  // namespace
 }  // namespace ripplemap::controller
