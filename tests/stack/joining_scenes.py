@@ -156,6 +156,16 @@ def etcd_port() -> None:
     print("taken" if "etcdserver" in estate.network.run(MACHINES[1], "sh", "-c", ask) else "refused")
 
 
+def restored() -> None:
+    estate = Estate(["web"])
+    estate.cluster.command("backup", "/run/backup")
+    estate.join("web", estate.token())
+    estate.wait_for("it reports", lambda: estate.reporting() == 1)
+    estate.cluster.lose_disks("controller", "etcd", "collector")
+    estate.cluster.command("restore", "/run/backup", "--replace")
+    estate.wait_for("it is listed, and reports again", lambda: estate.reporting() == 1)
+
+
 def renewal() -> None:
     estate = Estate(["web", "late"], {"certificate_seconds": 60})
     agent = estate.join("web", estate.token())

@@ -18,6 +18,9 @@ class JoiningTest(unittest.TestCase):
     def test_a_name_has_one_key_and_every_role_can_be_revoked(self) -> None:
         play("keys")
 
+    def test_a_host_that_joined_after_the_backup_outlasts_its_restore(self) -> None:
+        play("restored")
+
     def test_agents_and_etcd_members_hear_of_revocations_with_joining_off(self) -> None:
         play("without_joining")
 

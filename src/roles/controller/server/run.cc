@@ -108,11 +108,10 @@ void Run(const Node& node) {
   Controller controller(std::move(parts));
   editor = &controller.editor();
   const ControllerServices services(controller, *replica);
-  Membership membership({.node = node,
-                         .controller = controller,
-                         .archive = archive,
-                         .sites = sites,
-                         .review = std::bind_front(ReviewKubernetesToken, std::cref(config))});
+  std::function<VouchedHost(const std::string&)> review;
+  if (!KubernetesSources(config).empty()) review = std::bind_front(ReviewKubernetesToken, std::cref(config));
+  Membership membership(
+      {.node = node, .controller = controller, .archive = archive, .sites = sites, .review = review});
   std::vector<grpc::Service*> served = services.All();
   const api::Questions questions(controller, /*live=*/true, config.controller().reverse_dns());
   QuestionService question_service(questions);
