@@ -24,7 +24,10 @@ class AgentTable {
   void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
   void NoteLed(const std::string& host, uint64_t first_fence);
   void NoteAcknowledgement() { acknowledged_at_.store(clock_.Steady(), std::memory_order_relaxed); }
-  // These three are as in pb::CollectorState.
+  // For an acknowledgement on a stream on which the agent has heard an earlier one.
+  void NoteServed(const std::string& host);
+  // These four are as in pb::CollectorState.
+  pb::CollectorState::Hosts ServedHosts() const;
   std::string led_host() const;
   uint64_t earliest_fence() const { return earliest_fence_; }
   std::optional<Micros> UnacknowledgedFor() const;
@@ -36,6 +39,7 @@ class AgentTable {
   struct Agent {
     pb::AgentState state;
     Micros heard_at = 0;
+    Micros served_until = 0;
     std::map<SpanId, uint64_t> open_spans;  // flows so far
   };
 
