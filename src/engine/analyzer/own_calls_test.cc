@@ -63,6 +63,13 @@ TEST_F(FindingOwnCalls, TheReplyToACallThatIsOlderThanTheAgentIsNone) {
   EXPECT_EQ(Next(), "app edge");
 }
 
+TEST_F(FindingOwnCalls, NorIsAnOldConnectionToAnUnlistedServerUntilItSends) {
+  span_.other = {{.kind = OtherTraffic::Kind::kOutside, .peer = kApp}, {.peer = kApp, .count = 1}};
+  EXPECT_EQ(Next(), "");
+  span_.other[0].count = 1;
+  EXPECT_EQ(Next(), "app edge");
+}
+
 TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
   Calls(kSides, kFront, kApp);
   Calls(kSides, kFront, kEdge);
