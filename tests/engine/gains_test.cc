@@ -84,6 +84,21 @@ TEST(Gains, FallWhileTheirCallsGoOn) {
   EXPECT_NEAR(edge.gain(), 0.25, 0.1);
 }
 
+TEST(Gains, FollowAChangeInTheLastStepOfAChain) {
+  const auto after_change_to = [](uint32_t calls) {
+    Mesh mesh = FrontThatCalls({{{.service = kStore}}});
+    mesh.clients[0].rate = 60;
+    CallsStep step{{{.service = kAudit, .until_s = 3 * kMinute}}};
+    if (calls > 0) step.calls.push_back({.service = kAudit, .count = calls, .from_s = 3 * kMinute});
+    mesh.services[kStore].endpoints[0].steps = {WorkStep{10, 1}, step};
+    return DependencyOn("audit", mesh, 7 * kMinute);
+  };
+  EXPECT_GE(after_change_to(3).gain_high(), 3);
+  const pb::Edge ended = after_change_to(0);
+  ASSERT_TRUE(ended.has_gain());
+  EXPECT_LT(ended.gain(), 0.1);
+}
+
 // One worker serves random arrivals, each for the call's time S. The mean latency is then
 // S + rate * S^2 / (2 * (1 - rate * S)), and the gain is its slope in S.
 TEST(Gains, HaveIntervalsThatAllowForTheWaitInAQueue) {

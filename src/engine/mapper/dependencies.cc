@@ -303,11 +303,17 @@ Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
   const CallGraph::Chain chain = ChainOf(key, claim.last_seen() - kLongestChain, sources);
   const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
   // Its proof took hundreds of calls, so no chance explains as long a silence.
-  const bool stopped = chain != CallGraph::Chain::kMade &&
-                       claim.silent_for() > std::clamp(claim.proof_took(), kLongestChain, kHour);
+  const Micros long_silence = std::clamp(claim.proof_took(), kLongestChain, kHour);
+  const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > long_silence;
+  const bool named =
+      !sources.identities.HasStranger(ToOf(key)) && sources.catalog.WhyUnvouched(ToOf(key)).empty();
+  if (rounds_ >= kRoundsToTellCalls) {
+    const bool cut_off =
+        named && ChainOf(key, sources.now - long_silence, sources) == CallGraph::Chain::kNone;
+    ServiceAt(FromOf(key)).dependent.SetCutOff(ToOf(key), cut_off);
+  }
   claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
-  const bool recorded = chain == CallGraph::Chain::kNone && !sources.identities.HasStranger(ToOf(key)) &&
-                        sources.catalog.WhyUnvouched(ToOf(key)).empty();
+  const bool recorded = chain == CallGraph::Chain::kNone && named;
   return claims_.AddSilence(key, sources.now, recorded ? kLongestBetweenReviews : 0);
 }
 

@@ -203,6 +203,11 @@ std::vector<ServiceId> Dependent::Settled() const {
   return settled;
 }
 
+void Dependent::SetCutOff(ServiceId dependency, bool cut_off) {
+  const auto found = pairs_.find(dependency);
+  if (found != pairs_.end() && found->second.study) found->second.study->meter.SetCutOff(cut_off);
+}
+
 void Dependent::Forget(ServiceId dependency) {
   steps_.Restart(dependency);
   const auto found = pairs_.find(dependency);

@@ -62,6 +62,8 @@ class Dependent {
   std::vector<std::pair<ServiceId, Need>> Needs() const;
   // Of the pairs without an edge that have shown no effect.
   std::vector<std::pair<ServiceId, double>> Bounds() const;
+  // As in GainMeter.
+  void SetCutOff(ServiceId dependency, bool cut_off);
   // Drops all that is known of the pair.
   void Forget(ServiceId dependency);
 

@@ -8,8 +8,9 @@ namespace {
 
 // A time of seconds is often in no sum, and the few that are so long may have all of the gain.
 constexpr double kMostOverdue = 0.001;
-constexpr double kFewestSeen = 0.7;    // of A's requests
-constexpr double kSignOfEffect = 2.5;  // standard errors
+constexpr double kFewestSeen = 0.7;     // of A's requests
+constexpr double kSignOfEffect = 2.5;   // standard errors
+constexpr double kTellingShare = 0.25;  // of D's requests, from last hops
 constexpr double kSpreadsOfCount = 3.5;
 constexpr double kFewestMissed = 100;  // calls, for them to have ended
 constexpr double kDriftOfMix = 1.02;   // the kinds of requests come in waves that outlast a span
@@ -123,6 +124,8 @@ void GainCeiling::Add(const PairSpan& span) {
   direct_calls_.Add(counts.direct, counts.seen);
   direct_waits_.Add(most_waits, counts.seen);
   through_calls_.Add(counts.through, counts.seen);
+  if (counts.through > 0 && requests_at_d > 0 && span.ways.share >= kTellingShare)
+    last_calls_.Add(requests_at_d, counts.seen);
   followed_calls_.Limit(std::max(followed, counts.direct + counts.through));
   followed_calls_.Add(followed, counts.seen);
   for (const PulseTrials::Slot& trial : at_d.slots) {
@@ -140,6 +143,7 @@ GainCeiling& GainCeiling::operator+=(const GainCeiling& other) {
   direct_waits_ += other.direct_waits_;
   direct_calls_ += other.direct_calls_;
   through_calls_ += other.through_calls_;
+  last_calls_ += other.last_calls_;
   followed_calls_ += other.followed_calls_;
   return *this;
 }
@@ -263,7 +267,9 @@ bool GainCeiling::CallsDiffer(const GainCeiling& other) const {
   const Counts& before = other.counts_;
   if (IsIdle() && (before.direct + before.through) * direct_calls_.exposure() > kFewestMissed * before.seen)
     return true;
-  return differ(direct_calls_, other.direct_calls_) || differ(through_calls_, other.through_calls_);
+  return differ(direct_calls_, other.direct_calls_) || differ(through_calls_, other.through_calls_) ||
+         (last_calls_.exposure() > 0 && other.last_calls_.exposure() > 0 &&
+          differ(last_calls_, other.last_calls_));
 }
 
 bool GainCeiling::IsIdle() const {

@@ -49,7 +49,8 @@ class GainCeiling {
   // slower call can swallow every hold, so no bound on time excludes these.
   double MostWaits() const;
   bool HintsAtEffect() const;
-  // Whether A's requests clearly make more or fewer calls that may lead to D than in the other.
+  // Whether A's requests clearly make more or fewer calls that may lead to D, or that reach it, than in the
+  // other.
   bool CallsDiffer(const GainCeiling& other) const;
 
   // Whether A has had requests, and has made no call that may lead to D.
@@ -96,8 +97,8 @@ class GainCeiling {
   EffectSums passed() const { return passed_.Sums(); }
 
   void serialize(auto& archive) {
-    archive(counts_, whole_, through_, passed_, direct_calls_, direct_waits_, through_calls_,
-            followed_calls_);
+    archive(counts_, whole_, through_, passed_, direct_calls_, direct_waits_, through_calls_, followed_calls_,
+            last_calls_);
   }
 
  private:
@@ -117,6 +118,7 @@ class GainCeiling {
   EffectSums direct_waits_;
   EffectSums through_calls_;
   EffectSums followed_calls_;
+  EffectSums last_calls_;  // all that D gets, if many come by way of others
 };
 
 }  // namespace ripplemap

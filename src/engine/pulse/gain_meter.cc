@@ -54,7 +54,9 @@ void GainMeter::Add(const PairSpan& span) {
     // A service without requests has no trials. Without calls there is nothing to hold, so any odds will do.
     const PulseTrials none{.odds = 1};
     GainSums sums;
-    sums.Add({span.dependency, none, span.at_a, span.logged_at_a, span.views, span.is_route, span.ways});
+    const auto is_route = [&](ServiceId callee) { return !cut_off_ && span.is_route(callee); };
+    ways_.unlisted &= !cut_off_;
+    sums.Add({span.dependency, none, span.at_a, span.logged_at_a, span.views, is_route, ways_});
     recent_ += sums;
     idle_ = sums.ceiling().IsIdle();
     if (idle_) return;
@@ -64,6 +66,12 @@ void GainMeter::Add(const PairSpan& span) {
   for (const auto& [callee, view] : span.views) {
     if (span.is_route(callee)) times_[callee].Add(view.stream(), span.at_d);
   }
+}
+
+void GainMeter::SetCutOff(bool cut_off) {
+  if (std::exchange(cut_off_, cut_off) || !cut_off || std::exchange(idle_, true)) return;
+  earlier_ = settled_ = recent_ = {};
+  recent_since_.reset();
 }
 
 void GainMeter::BeginRetest() {

@@ -26,6 +26,8 @@ class GainMeter {
   void ExpectShare(double share) { usual_share_ = share; }
   // What traces suggest. They miss some chains, so the estimate is at least this, as far as the bounds allow.
   void ExpectGain(double gain) { traced_gain_ = gain; }
+  // Whether complete records show that A's calls no longer lead to D, though they may go on.
+  void SetCutOff(bool cut_off);
   // Forgets all from before the last call of this.
   void BeginRetest();
 
@@ -44,7 +46,7 @@ class GainMeter {
 
   void serialize(auto& archive) {
     archive(earlier_, settled_, recent_, times_, ways_, usual_share_, traced_gain_, steady_since_,
-            recent_since_, idle_);
+            recent_since_, idle_, cut_off_);
   }
 
  private:
@@ -58,6 +60,7 @@ class GainMeter {
   Micros steady_since_ = 0;
   std::optional<Micros> recent_since_;
   bool idle_ = false;  // the calls have ended, and the sums are of the time since
+  bool cut_off_ = false;
 };
 
 }  // namespace ripplemap
