@@ -16,3 +16,6 @@ The upper end is multiplied by `1 / (1 − b)²`. That is exact for one worker w
 **Cost.** Wider intervals where requests queue. The estimate still leaves the queue out, and so does the scorer's truth. The misses for loops on a group commit and for two queries on one new connection were not worked on.
 
 **Test.** `Gains.HaveIntervalsThatAllowForTheWaitInAQueue`, at three loads. The middle one is the test that was expected to fail.
+
+**A wrong guess afterwards.** `Depends.HasIntervalsThatHoldOnScenesAgainstThem` then found a median width of 1.102 for its limit of 1.1. We blamed noise in the slope, and a stricter gate on it only missed light queues.
+The median edge had merely been proved sooner, on fewer requests, and was never stored again. A gain is now also stored when its upper end has come halfway down to it.

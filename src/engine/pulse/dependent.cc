@@ -21,7 +21,11 @@ bool IsNarrow(const Gain& gain) { return gain.high - gain.low < gain.estimate / 
 bool IsNews(const Gain& gain, const Gain& published) {
   const double width = published.high - published.low;
   const auto [less, more] = std::minmax(gain.estimate, published.estimate);
-  return gain.high - gain.low < kNarrower * width - kSlightGain ||
+  // A quick proof has counted few requests, and a lower end of 0 hides how far the upper one has come down
+  // since.
+  const bool tighter =
+      published.high - gain.high > std::max(gain.high - gain.estimate, kGainSlack / 2 * more + kSlightGain);
+  return tighter || gain.high - gain.low < kNarrower * width - kSlightGain ||
          gain.low > published.low + kGainSlack * more || gain.estimate < published.low ||
          gain.estimate > published.high || kNarrower * gain.high > published.high ||
          less < kNarrower * more - kSlightGain;
