@@ -48,7 +48,21 @@ TEST_F(Relay, NothingIsHeldForASiteWhoseAgentsAreAllCutOff) {
   ASSERT_TRUE(Eventually([&] { return agent->heard().vouched_until > 0 && WestHoldsReplies(); }));
   agent.reset();
   ASSERT_TRUE(Eventually([&] { return !WestHoldsReplies(); }));
-  EXPECT_NE(relay.WhyPaused(), "");
+  EXPECT_TRUE(Eventually([&] { return !relay.WhyPaused().empty(); }));
+  agent.emplace(site, "h0");
+  EXPECT_TRUE(Eventually([&] { return WestHoldsReplies(); }));
+}
+
+TEST_F(Relay, NoReplyIsHeldForOneHostThatIsCutOffThoughNoDetectorHasMissedIt) {
+  const TestSite site(authority_, 3, "east");
+  SiteClient client(site.Dial({Role::kController, "c0"}));
+  const TestAgent neighbour(site, "h2");
+  std::optional<TestAgent> agent(std::in_place, site, "h0");
+  const SiteRelay relay = Watch(client);
+  ASSERT_TRUE(Eventually([&] { return WestHoldsReplies(); }));
+  agent.reset();
+  ASSERT_TRUE(Eventually([&] { return !WestHoldsReplies() && relay.WhyPaused().empty(); }));
+  EXPECT_THAT(board_.Unread("east"), testing::IsEmpty());
   agent.emplace(site, "h0");
   EXPECT_TRUE(Eventually([&] { return WestHoldsReplies(); }));
 }
