@@ -1,0 +1,29 @@
+# Counting false claims after the rules changed
+
+The aim was no false claim in 30,000 of each kind, on fresh seeds. **It was reached for `calls` and `depends`, and not for `waits`, for lack of time.**
+The build was the commit "Allow for queues in a gain's interval, check settled gains, and end edges by order". Later commits changed how holds are shared out and how gains are followed.
+
+| meshes | runs | simulated seconds | `calls` | `waits` | `depends` | false |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pooled_mesh.py`, half of them with 4 or 8 workers everywhere | 125 | 150 to 240 | 69,556 | 19,010 | 40,514 | 0 |
+| `ripplemesh generate`, some with churn or `--cloud` | 25 | 150 to 1,500 | 840 | 159 | 283 | 0 |
+| Random deceptive scenes | 20 | 200 to 600 | 1,342 | 202 | 644 | 0 |
+| Generated meshes and scenes, from flow records | 13 | 300 to 400 | 0 | 0 | 117 | 0 |
+| Under `--placebo` | 12 | 200 to 300 | 0 | 0 | 0 | 0 |
+
+Nearly all of the claims come from one family of meshes, and from their first four minutes, because those are the cheapest. So this says little of slow proofs, of deceptive scenes or of flow records.
+Waits are the scarcest kind. At best a core proves eight a second, so 30,000 take from one to two core-hours.
+
+Of 38,960 intervals, 38,958 held the true gain. That truth leaves out queues.
+
+## What the stricter rules cost
+
+These are 42 runs with the same meshes and seeds, before and after the rule on later calls, the holds for handshakes, and a change in how holds are shared out.
+
+| share that is proved | before | after |
+| --- | --- | --- |
+| `calls` | 60.8% | 60.8% |
+| `waits` | 18.4% | 17.7% |
+| `depends` | 25.8% | 23.4% |
+
+The first two changes alone took `depends` from 15.2% to 14.9%, on another set of 36 runs. The hour of 400 services was not run again.
