@@ -96,8 +96,9 @@ Any other resend still fails, and so does this kind on a held request or with se
 | --- | --- |
 | whole | two of 39 to 49, and two of 10 to 13 |
 | every large one cut to a 32nd, as a bound on what pieces can give | 3 to 13, in the verifier |
+| as built, on 32 CPUs; by `strace`, in three loads on a crowded machine | 12 to 22, for the four pieces of flows or another map |
 
 So pieces remove the two longest, and no further pieces can reach 5 ms, since the verifier's tables are cleared in one system call. The known issue stays.
-Hosts with many CPUs get fewer pieces of flows, and one above 64, because each CPU sets entries of each piece aside. Each packet pays for up to two more lookups in an array. `Start.NoMapThatIsMadeWholeIsLarge` guards it.
+Hosts with many CPUs get fewer pieces of flows, and one above 64, because each CPU sets entries of each piece aside. Each packet pays for up to two more lookups in an array. `Start.NoMapThatIsMadeWholeIsLarge` keeps any other map to the 4 MiB of the largest that is left.
 
 Adding clsact to an interface with 49 packets in its queue again lost none on our kernel. The cure for older kernels, adding it at boot before the interface is up, was not tried.

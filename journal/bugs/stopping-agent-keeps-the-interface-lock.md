@@ -18,6 +18,7 @@ Starts showed no such hold. We had planned to "delete the line's devices in one 
 | after | 110 ms | 0 | 2 |
 
 Other agents on the machine took the same lock, so even the control had one listing of 600 ms. The last run shared its three cores with three clusters, and its resends were not traced.
+A repeat at a load of over 300 had no resend or failure, but listings of over 600 ms in half of its stops and most of its starts, so it shows nothing about the lock.
 
 **Cost.** A stop takes about 0.15 s longer.
 

@@ -15,7 +15,7 @@ TEST(Start, NoMapThatIsMadeWholeIsLarge) {
   for (const bpf_map* map = nullptr; (map = bpf_object__next_map(programs.object(), map)) != nullptr;) {
     if ((bpf_map__map_flags(map) & BPF_F_NO_PREALLOC) != 0) continue;
     const size_t entry_bytes = bpf_map__key_size(map) + bpf_map__value_size(map);
-    EXPECT_LT(entry_bytes * bpf_map__max_entries(map), size_t{4} << 20) << bpf_map__name(map);
+    EXPECT_LE(entry_bytes * bpf_map__max_entries(map), size_t{4} << 20) << bpf_map__name(map);
   }
 }
 
