@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 from sandbox import enter_sandbox, run
@@ -11,6 +12,10 @@ ROOT = Path(__file__).resolve().parents[2]
 PATH = f"{os.environ.get('BIN_DIR', ROOT / 'build/bin')}:{os.environ['PATH']}"
 TIMEOUT_S = 420
 READING_S = 20  # by then, every call that the reader has made is on the map
+TRACE = Path("/run/tutorial.trace")
+START_TRACE = f"exec {{trace}}>{TRACE}; BASH_XTRACEFD=$trace; PS4='+ $SECONDS s: '; set -x\n"
+DIAGNOSIS = f"""echo 'Its last commands:'; tail {TRACE}; cd /var/tmp/tutorial; tail -n 30 up.log
+for question in status coverage 'blast-radius stock'; do timeout 5 ripplemap $question; done"""
 
 
 def shell_blocks(page: str) -> list[str]:
@@ -23,4 +28,9 @@ if __name__ == "__main__":
     # The build's programs stand in for the first block, which installs the package.
     script = "".join(f"sleep {READING_S}\n{block}" if "nft -f" in block else block
                      for block in shell_blocks("tutorial.md")[1:])
-    subprocess.run(["bash", "-ec", script], env={"PATH": PATH, "HOME": "/run"}, check=True, timeout=TIMEOUT_S)
+    env = {"PATH": PATH, "HOME": "/run"}
+    try:
+        subprocess.run(["bash", "-ec", START_TRACE + script], env=env, check=True, timeout=TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        subprocess.run(["bash", "-c", DIAGNOSIS], env=env, check=False)
+        sys.exit(f"The tutorial did not end within {TIMEOUT_S} s.")

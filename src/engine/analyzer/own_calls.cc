@@ -73,9 +73,9 @@ std::set<Client> OwnClients(ServiceId service, const Catalog& catalog, const Hos
     if (other.inbound || other.service != kNoService || !MayBe(service, other.owner, span)) continue;
     if (other.kind == OtherTraffic::Kind::kUnix) continue;
     if (other.kind == OtherTraffic::Kind::kUdp && !requests().datagrams) continue;
-    // An old connection has no owner until it sends, and its requests then get an entry of their own.
+    // A connection has no owner until it sends, and its requests then get an entry of their own.
     const bool is_idle = other.kind == OtherTraffic::Kind::kOpen && span.sensor == Sensor::kOwners;
-    if (other.owner == kUnknownOwner && (other.count == 0 || is_idle)) continue;
+    if (other.owner == kUnknownOwner && (other.count == other.silent || is_idle)) continue;
     from_its_hosts |= std::ranges::count(hosts, other.peer) > 0;
     if (requests().clients.contains(PeerOf(other))) own.insert(PeerOf(other));
   }

@@ -74,6 +74,13 @@ TEST_F(FindingOwnCalls, NorIsAnOldConnectionToAnUnlistedServerUntilItSends) {
   EXPECT_EQ(Next(), "app edge");
 }
 
+TEST_F(FindingOwnCalls, NorIsANewOne) {
+  span_.other = {{.kind = OtherTraffic::Kind::kOutside, .peer = kApp, .count = 1, .silent = 1}};
+  EXPECT_EQ(Next(), "");
+  ++span_.other[0].count;
+  EXPECT_EQ(Next(), "app edge");
+}
+
 TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
   Calls(kSides, kFront, kApp);
   Calls(kSides, kFront, kEdge);

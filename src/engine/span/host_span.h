@@ -46,6 +46,7 @@ struct OtherTraffic {
   Destination socket;  // the server's, as in usual_socket.h. Left empty, it is the service's main port
   std::string path;    // of a Unix socket, instead
   Doubt doubt = Doubt::kConfirmed;
+  uint32_t silent = 0;  // of `count`: new connections that carried no message
 };
 
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other

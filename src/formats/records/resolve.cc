@@ -214,7 +214,9 @@ class SpanBuilder {
                         : inbound          ? OtherTraffic::Kind::kOpen
                                            : OtherTraffic::Kind::kProbe;
       const Doubt doubt = kind == OtherTraffic::Kind::kProbe ? Doubt::kNoMessage : Doubt::kConfirmed;
-      AddOther(kind, path, parties, OwnerOfSilent(path), doubt).count += count;
+      OtherTraffic& traffic = AddOther(kind, path, parties, OwnerOfSilent(path), doubt);
+      traffic.count += count;
+      traffic.silent += count;
     });
   }
 

@@ -171,6 +171,16 @@ TEST(Resolve, AConnectionWithNoMessageIsAProbeAtItsClient) {
   EXPECT_EQ(span.other[0].service, 1);
 }
 
+TEST(Resolve, OneToAnUnlistedPortIsCountedAsSilent) {
+  Batch batch = WithOwners({});
+  batch.flows = {{Ends("10.0.0.1", "10.0.0.2", 7777), kStart, 70, Direction::kOutbound}};
+  const HostSpan span = Resolve({batch});
+  ASSERT_EQ(span.other.size(), 1);
+  EXPECT_EQ(span.other[0].kind, OtherTraffic::Kind::kOutside);
+  EXPECT_EQ(span.other[0].count, 1);
+  EXPECT_EQ(span.other[0].silent, 1);
+}
+
 TEST(Resolve, AnExportersDatagramsSayWhetherAnyWasAnswered) {
   const CensusRecord sent = {At("10.0.0.1"), At("10.0.0.2"), 8001, Direction::kOutbound, true, 1};
   Batch batch = {.header = {.source = Source::kExporter}, .census = {sent, sent}};
