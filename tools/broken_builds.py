@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that `ripplemesh faults` catches a system that breaks a promise.
+"""Shows that `ripplemesh faults` or the outside check catches a system that breaks a promise.
 
 It needs root, and scripts/build first.
 
@@ -16,11 +16,14 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
+ONE_OUTSIDE_CHECK = threading.Lock()  # two would pin their traffic to the same CPUs
 
 
 @dataclass(frozen=True)
@@ -36,8 +39,9 @@ class Flaw:
     breach: str  # a pattern for the verdict's words
     edits: tuple[Edit, ...]
     drill: str  # the fault that this flaw needs, if the random ones may not do
-    option: str  # one more for `ripplemesh faults`
+    option: str  # one more for the checker
     seconds: int  # if it needs a long run
+    outside: str  # a pattern for the faults of the outside check, if that is to catch it
 
 
 def flaw(
@@ -47,8 +51,9 @@ def flaw(
     drill: str = "",
     option: str = "",
     seconds: int = 0,
+    outside: str = "",
 ) -> Flaw:
-    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits), drill, option, seconds)
+    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits), drill, option, seconds, outside)
 
 
 DISPATCHER = "src/roles/controller/leader/dispatcher.cc"
@@ -62,7 +67,9 @@ SHORT_DAY = (
     ("src/engine/mapper/host_traffic.h", "ToRemove = kDay + 8 * kMinute", "ToRemove = 80 * kSecond"),
     ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
 )
-UPGRADE_FLAW = "old-records-lost"
+HEALTH = "src/engine/health/health_book.cc"
+NO_SYNC = ("src/roles/collector/store/disk.cc", "fdatasync(file_.get())", "0")
+UPGRADE_FLAW = "old-exports-lost"
 
 FLAWS = {
     "short-day": flaw("", "", *SHORT_DAY, option="--removal-seconds=60", seconds=420),
@@ -164,7 +171,7 @@ FLAWS = {
     "no-sync": flaw(
         "durability",
         "is missing|has 0 copies",
-        ("src/roles/collector/store/disk.cc", "fdatasync(file_.get())", "0"),
+        NO_SYNC,
         drill="no-collectors",
     ),
     "no-restoring": flaw(
@@ -183,12 +190,6 @@ FLAWS = {
             "  numbers_ = NumberMachines(places);",
         ),
         drill="lost-machine",
-    ),
-    UPGRADE_FLAW: flaw(
-        "durability",
-        "was complete, and is no longer",
-        ("src/formats/records/codec.cc", "prefix.version >= '1'", "prefix.version >= '2'"),
-        option="--upgrade-from={older}",
     ),
     "blind-heartbeats": flaw(
         "failed injector",
@@ -310,6 +311,62 @@ FLAWS = {
         ("src/roles/controller/leader/site_health.cc", "problem.set_reason(reason);", ""),
         drill="split-collectors",
     ),
+    "slow-to-miss-detectors": flaw(
+        "B4 B10",
+        "5 s allowed",
+        (
+            "src/roles/controller/leader/dispatcher.h",
+            "kLongestSilence = 3 * kSecond",
+            "kLongestSilence = 7 * kSecond",
+        ),
+        ("src/roles/controller/leader/leader.cc", "if (ready_ && !rounds_->", "if (false && !rounds_->"),
+        outside="all_detectors_killed",
+    ),
+    "unsynced-records": flaw("B5 R1 R10", "missing|refused", NO_SYNC, outside="power_cut_everywhere"),
+    "outages-uncounted": flaw(
+        "X1",
+        "did not count",
+        ("src/formats/netflow/ingest/exporter.cc", "Sequence::MissingSince(earlier->second, message)", "0"),
+        outside="collector_frozen_and_another_killed",
+    ),
+    "lost-disks-uncounted": flaw(
+        "X1",
+        "did not count",
+        ("src/formats/netflow/ingest/account.cc", "kLostDisk, records)", "kLostDisk, 0 * records)"),
+        outside="collectors_emptied_in_turn",
+    ),
+    UPGRADE_FLAW: flaw(
+        "X1",
+        "did not count",
+        ("src/formats/netflow/ingest/waiting_log.cc", 'kSecondFormat = ".v2"', 'kSecondFormat = ".v0"'),
+        option="--upgrade-from={older}",
+        outside="false_rate_changed",
+    ),
+    "unproved-steps": flaw(
+        "B6",
+        "'depends'. is not borne out",
+        ("src/engine/pulse/steps.cc", "(chain.Weakest().statistic <", "(chain.steps[0].statistic <"),
+        ("src/engine/pulse/steps.cc", "step.Stored()).set_threshold(threshold)", "step.Stored())"),
+        outside="agent",
+    ),
+    "unseen-time-is-idle": flaw(
+        "M1",
+        "requests_per_s is",
+        (HEALTH, "if (silent.empty()) out.mutable_now();", "out.mutable_now();"),
+        outside="agent",
+    ),
+    "old-health-is-now": flaw(
+        "M1",
+        "now: requests_per_s is",
+        (HEALTH, "kLongestSilence = kHealthPeriod + kMinute", "kLongestSilence = kHour"),
+        outside="site_lost_for_good",
+    ),
+    "refusals-unseen": flaw(
+        "M1",
+        "refusals_per_s is 0.00",
+        ("src/formats/records/refusals.h", "return flow.refused && !(", "return false && !("),
+        outside="false_rate_changed",
+    ),
 }
 
 
@@ -349,21 +406,29 @@ def build(sources: Path, broken: Flaw, programs: Path) -> None:
         path.write_text(text)
 
 
+def command_for(broken: Flaw, folder: Path, given: argparse.Namespace) -> list[str]:
+    options = [f"--seed={given.seed}", f"--out={folder}/out"]
+    if broken.option:
+        options.append(broken.option.format(older=given.upgrade_from))
+    if broken.outside:
+        options += ["--scale=0.1", f"--only={broken.outside}"]
+        return [f"{ROOT}/tests/outside/check.py", f"{folder}/bin", *options]
+    if broken.drill:
+        options.append(f"--drills={broken.drill}")
+    return [f"{folder}/bin/ripplemesh", "faults", f"--seconds={broken.seconds or given.seconds}", *options]
+
+
 def is_caught(name: str, folder: Path, given: argparse.Namespace) -> bool:
-    seconds = FLAWS[name].seconds or given.seconds
-    options = [f"--seconds={seconds}", f"--seed={given.seed}", f"--out={folder}/out"]
-    if FLAWS[name].option:
-        options.append(FLAWS[name].option.format(older=given.upgrade_from))
-    if FLAWS[name].drill:
-        options.append(f"--drills={FLAWS[name].drill}")
-    command = [f"{folder}/bin/ripplemesh", "faults", *options]
-    done = subprocess.run(command, check=False, capture_output=True, text=True)
+    with ONE_OUTSIDE_CHECK if FLAWS[name].outside else nullcontext():
+        command = command_for(FLAWS[name], folder, given)
+        done = subprocess.run(command, check=False, capture_output=True, text=True)
     shutil.rmtree(folder)
     if not FLAWS[name].promise:
         kept = done.returncode in (0, 3) and "removals: " in done.stdout
         print(f"{'passed' if kept else 'FAILED'} {name}\n{done.stdout}{done.stderr}", flush=True)
         return kept
-    section = re.search(rf"^BROKEN {FLAWS[name].promise}.*\n((?: .*\n)+)", done.stdout, re.MULTILINE)
+    heading = 'BREACH of "' if FLAWS[name].outside else "BROKEN "
+    section = re.search(rf"^{heading}{FLAWS[name].promise}.*\n((?: .*\n)+)", done.stdout, re.MULTILINE)
     breach = section and re.search(rf".*(?:{FLAWS[name].breach}).*", section[1])
     if done.returncode != 0 and breach:
         print(f"caught {name:<22}{breach[0].strip()}", flush=True)
@@ -378,7 +443,8 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4, help="labs at once")
-    parser.add_argument("--upgrade-from", type=Path, help="0.2.0's ripplemap, for the flaw in an upgrade")
+    parser.add_argument("--upgrade-from", type=Path, help="the folder of 0.4.0's ripplemap, for one flaw")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each flaw fits the sources")
     options = parser.parse_args()
     if unknown := set(options.flaws) - set(FLAWS):
         parser.error(f"no such flaw: {', '.join(unknown)}")
@@ -387,6 +453,9 @@ def main() -> int:
         print(f"skipping {UPGRADE_FLAW}, which needs --upgrade-from")
         names.remove(UPGRADE_FLAW)
     require_up_to_date(names)
+    if options.dry_run:
+        print(f"all {len(names)} flaws fit the sources")
+        return 0
     with tempfile.TemporaryDirectory(dir=ROOT / "build") as scratch, ThreadPoolExecutor(options.jobs) as labs:
         shutil.copytree(ROOT / "build/bin", Path(scratch) / "bin")
         sources = Path(scratch) / "sources"

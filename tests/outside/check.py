@@ -58,13 +58,12 @@ names = [n for n in FAULTS if re.search(options.only, n) and ("x_" in options.on
 names *= options.rounds
 if not options.in_order:
     random.shuffle(names)
-if options.upgrade_from:  # its controllers let nobody join, and its backup needs all three sites
-    names = [n for n in names if "join" not in n]
-elif re.search(options.only, "site_lost_for_good"):  # nothing undoes it, so it comes last
+# Nothing undoes the loss of a site, so it comes last. An upgrade's backup needs all three sites.
+if not options.upgrade_from and re.search(options.only, "site_lost_for_good"):
     FAULTS["site_lost_for_good"] = lose_site
     names.append("site_lost_for_good")
 
-lab = Lab(first, options.collectors.split(","), options.round_trip, old=bool(options.upgrade_from))
+lab = Lab(first, options.collectors.split(","), options.round_trip)
 if problems := lab.settle()[1]:
     sys.exit(f"the cluster did not start: {problems}")
 lab.start_traffic(options.scale, options.turns)
@@ -89,9 +88,14 @@ for name in names:
     seconds, problems = lab.settle()
     lab.log("fault", name=name, began=began, undone=undone, unwell=problems)
     print(f'{name}: {undone - began:.0f} s, well {seconds:.1f} s later {problems or ""}', flush=True)
-    for name in problems.keys() & lab.procs.keys():
-        lab.kill(name)
-        lab.start(name)  # so that it is blamed only once
+    if unwell := problems.keys() & lab.procs.keys():  # so that they are blamed only once
+        lab.kill(*unwell)
+        lab.start(*unwell)
+        problems = lab.settle()[1]
+        lab.log("revived", began=began)
+        if problems:
+            print("no more faults, since they would meet a cluster that is still unwell", flush=True)
+            break
     status = lab.https("controller-1", "status") or {}
     if status.get("policy", {}).get("paused"):  # or the faults that follow would meet no holds
         lab.log("left_paused", problems=status.get("problems"))

@@ -15,6 +15,7 @@ from typing import Any
 
 import yaml
 
+from disk import Disk
 from exporters import SERVED_PORT, Exporters, plan_exporters
 from history import Json
 from joining import JOINED, RULED_OUT, WATCHED, adoption_rules, begin_join, finish_join
@@ -28,6 +29,7 @@ HOW = {
 }  # to front, mid, sink, db and cache: new, pooled or UDP
 STALLED = re.compile("timers run too late|resting, since a stall")  # the machine's doing, and no fault's
 BUDGETS = {"spared": 0, "frugal": 0.005}  # the shares that these keep to for the whole run
+SHUT = "shut"  # a service that nothing runs, so each call to it is refused
 SINKS = 45  # each front calls a new sink every 20 s, so that experiments never run out
 
 
@@ -44,9 +46,8 @@ def family(pid: int) -> list[int]:
 
 
 class Cluster:
-    def __init__(self, binary: str, collectors: list[str], round_trip: float, old: bool) -> None:
-        """An `old` release has no joined hosts, since it lets nobody join."""
-        self.joined, exporters = () if old else JOINED, plan_exporters(SITES)
+    def __init__(self, binary: str, collectors: list[str], round_trip: float) -> None:
+        exporters, self.disks = plan_exporters(SITES), {}
         self.machines, self.gone, self.closed_sites = 0, set(), set()
         self.round_trip, self.command_line = round_trip, binary
         self.binary, self.history, self.lock = (
@@ -55,7 +56,7 @@ class Cluster:
             threading.RLock(),
         )
         self.cpus = cpus = sorted(os.sched_getaffinity(0))
-        self.traffic_cpus = cpus[: 3 if len(cpus) > 4 else 1]
+        self.traffic_cpus = cpus[: 3 if len(cpus) >= 8 else 1]
         os.sched_setaffinity(0, cpus[len(self.traffic_cpus):])
         self.uptimes, self.procs, self.traffic, self.bodies, self.tests, self.versions = (
             {},
@@ -79,6 +80,8 @@ class Cluster:
             "frugal": ("north2", 8012, []),
             WATCHED: ("west1", 8014, []),
             RULED_OUT: ("west1", 8015, []),
+            "hopeful": ("east2", 8016, [(SHUT, 1, "n", 0)]),
+            SHUT: ("west3", 8017, []),
         }
         for s, (_, to_mid, to_sink, to_db, to_cache) in HOW.items():
             self.services |= {
@@ -91,7 +94,7 @@ class Cluster:
                 f"decoy-{s}": (f"{s}3", 8008, []),
             }
             self.services |= {f"sink-{s}-{k}": (f"{s}3", 9000 + k, []) for k in range(SINKS)}
-        listed = {h: a for h, a in self.hosts.items() if h not in self.joined}
+        listed = {h: a for h, a in self.hosts.items() if h not in JOINED}
         self.catalog = {
             "hosts": [{"name": h, "site": h[:-1], "addresses": [a]} for h, a in listed.items()]
             + [{"name": f"witness-{s}", "site": s, "addresses": [f"10.{n}.9.1"]} for s, n in SITES.items()],
@@ -102,9 +105,7 @@ class Cluster:
         for e in exporters:
             self.catalog["hosts"].append({"name": e.host, "site": e.site, "addresses": [e.address]})
             self.catalog["services"].append({"name": f"on-{e.host}", "port": SERVED_PORT, "hosts": [e.host]})
-        if self.joined:
-            self.catalog["adopt"] = adoption_rules(self.services)
-            self.catalog["never"] = RULES
+        self.catalog |= {"adopt": adoption_rules(self.services), "never": RULES}
         json.dump(self.catalog, open("catalog.json", "w"))
 
         def at(*ends: Any) -> str:
@@ -114,6 +115,8 @@ class Cluster:
             f"{binary} init --catalog catalog.json --out cl --metrics-address 0.0.0.0 --etcd"
             f" {at(1)} --controller {at(1)} --collector {at(*collectors)} --detector {at(21, 22)}"
         )
+        # Running nodes must let go of a disk that loses power, so their mounts follow these.
+        sh("mount --make-rshared /; mkdir images; mount -t tmpfs none images")
         self.nodes = {}
         self.read_nodes()
         self.nodes |= {
@@ -145,9 +148,9 @@ class Cluster:
                     if a != b
                 )
             )
-        self.start(*(name for name in self.nodes if name not in self.joined))
+        self.start(*(name for name in self.nodes if name not in JOINED))
         for step in (begin_join, finish_join):
-            for host in self.joined:
+            for host in JOINED:
                 step(self, host)
 
     def read_nodes(self) -> list[str]:
@@ -155,7 +158,7 @@ class Cluster:
         described = yaml.safe_load(open("cl/cluster.yaml"))["nodes"]
         new = {n["name"]: n for n in described if n["name"] not in self.nodes.keys() - self.gone}
         for name in new:
-            sh(f"mkdir {self.disk(name)} && mount -t tmpfs -o size=500m none {self.disk(name)}")
+            self.disks[name] = Disk(f"images/{uuid.uuid4()}", self.disk(name))
         self.nodes = self.nodes | new  # other threads are reading the old one
         self.gone = self.gone - new.keys()  # a removed node's name is used again
         self.write_views()
@@ -238,10 +241,11 @@ class Cluster:
             folder, address, own = "agents" if self.is_agent(n) else "nodes", self.nodes[n]["address"], []
             if folder == "nodes":  # each machine has a boot ID and an uptime of its own
                 if address not in self.uptimes:
-                    self.reboot(n, uptime=random.uniform(100, 1e7))
+                    self.boot(address, uptime=random.uniform(100, 1e7))
                 own = [
                     "unshare",
                     "-mT",
+                    "--propagation=slave",
                     *[f"--{c}={self.uptimes[address]}" for c in ("boottime", "monotonic")],
                     "--fork",
                     "sh",
@@ -255,11 +259,20 @@ class Cluster:
                 address, [*own, self.binary, "serve", f"cl/{folder}/{n}/config.yaml"], f"logs/{n}.log"
             )
 
-    def reboot(self, *names: str, uptime: float = 8) -> None:
-        """Gives the machines of these stopped nodes a new boot ID, and starts their steady clocks again."""
-        for address in {self.nodes[n]["address"] for n in names}:
-            self.uptimes[address] = int(uptime - time.monotonic())
-            open(f"boots/{address}", "w").write(f"{uuid.uuid4()}\n")
+    def boot(self, address: str, uptime: float) -> None:
+        self.uptimes[address] = int(uptime - time.monotonic())
+        open(f"boots/{address}", "w").write(f"{uuid.uuid4()}\n")
+
+    def reboot(self, *names: str) -> None:
+        """These stopped nodes lose their unsynced writes, and get new boot IDs and steady clocks."""
+        for n in names:
+            self.disks[n].lose_power()
+            self.boot(self.nodes[n]["address"], uptime=8)
+
+    def sync(self, *names: str) -> None:
+        """Keeps a later power cut from undoing what a fault did to these nodes' files."""
+        for n in names:
+            self.disks[n].sync()
 
     def signal(self, number: int, *names: str) -> None:
         """Signals each node's processes. Only a kill also goes to its `unshare`."""

@@ -81,7 +81,8 @@ def collectors_emptied_in_turn(lab: Lab) -> None:
         sleep(0.5)
         lab.start(n)
         sleep(2)
-        lab.settle()
+        if problems := lab.settle()[1]:  # no promise covers the loss of a second disk before then
+            raise TimeoutError(f"the cluster did not recover from the loss of {n}'s disk: {problems}")
 
 
 @fault
@@ -258,7 +259,7 @@ def site_cut_off(lab: Lab) -> None:
 @fault
 def all_detectors_killed(lab: Lab) -> None:
     lab.kill(*lab.role("detector"))
-    quiet(lab, list(lab.hosts), 6, 11)
+    quiet(lab, list(lab.hosts), 5, 11)
     lab.start(*lab.role("detector"))
 
 
@@ -332,8 +333,8 @@ def power_cut_everywhere(lab: Lab) -> None:
     nodes = [n for n in lab.nodes if not lab.is_agent(n)]
     mid_publish(lab)
     lab.kill(*nodes)
-    lab.reboot(*nodes)
     quiet(lab, list(lab.hosts), 2, 4)
+    lab.reboot(*nodes)
     for n in random.sample(nodes, len(nodes)):
         lab.start(n)
         sleep(random.uniform(0, 0.3))
@@ -346,9 +347,9 @@ def power_cut_of_controllers_and_one_old_disk(lab: Lab) -> None:
     sleep(4)
     mid_publish(lab)
     lab.kill(*nodes)
+    quiet(lab, list(lab.hosts), 2, 3)
     lab.reboot(*nodes)
     roll_back(lab, *old)
-    quiet(lab, list(lab.hosts), 2, 3)
     for n in random.sample(nodes, len(nodes)):
         lab.start(n)
         sleep(random.uniform(0, 1))
@@ -507,6 +508,8 @@ def waiting_exports_cut_short_or_removed(lab: Lab) -> None:
     for n, share in zip(one_in_each, (0, 0.5, 0.99)):
         for f in files(lab, n, "exporters/waiting/*")[-1:]:
             os.truncate(f, int(f.stat().st_size * share)) if share else f.unlink()
+            lab.log("damaged", node=n, files=[str(f)])
+    lab.sync(*one_in_each)
     lab.start(*one_in_each)
     sleep(4)  # so that their counts are read
 
@@ -544,7 +547,7 @@ def x_leader_changed_without_detectors(lab: Lab) -> None:
         lab.kill(leader)
         lab.start(leader)
         sleep(8)
-    lab.log("quiet", hosts=list(lab.hosts), began=began, grace=6, port=None)
+    lab.log("quiet", hosts=list(lab.hosts), began=began, grace=5, port=None)
     lab.start(*lab.role("detector"))
 
 
@@ -580,7 +583,7 @@ def x_late_https_resume(lab: Lab) -> None:
 @fault
 def x_detectors_cut_from_collectors(lab: Lab) -> None:
     lab.cut(lab.role("detector"), lab.role("collector"))
-    quiet(lab, list(lab.hosts), 10, 45)
+    quiet(lab, list(lab.hosts), 5, 45)
     lab.heal()
 
 
@@ -680,8 +683,8 @@ def x_site_rolling_reboot_of_everything(lab: Lab) -> None:
 def x_site_all_collectors_restarted(lab: Lab) -> None:
     nodes = lab.role("collector")
     lab.kill(*nodes)
-    lab.reboot(*nodes)
     quiet(lab, list(lab.hosts), 2, 20)
+    lab.reboot(*nodes)
     lab.start(*nodes)
 
 

@@ -11,13 +11,16 @@ from typing import Any
 import numpy as np
 
 from history import ROW, Holds, Json, breach, breaches, events, figures
+from judge_amounts import judge_amounts
 from judge_delays import judge_delays
 from judge_exports import judge_exports
+from judge_health import judge_health
 from judge_joining import judge_joining
-from judge_maps import judge_maps, judge_seen_calls, report_gains
+from judge_maps import judge_maps, judge_seen_calls
 from judge_monitoring import judge_monitoring
 from judge_records import judge_records
 from judge_settings import judge_settings
+from truth import calls_of
 
 
 def report_recovery(holds: Holds) -> None:
@@ -75,15 +78,13 @@ def judge_lost_site(holds: Holds) -> None:
                 breach("S1 the cluster goes on without a site", e["t"], f"no {what}")
 
 
-def judge_upgrade(rows: np.ndarray) -> None:
+def judge_upgrade() -> None:
     for e in events["kept"]:
         figures["compared_across_releases"] += 1
         if not e["same"]:
             breach("O an upgrade keeps everything", e["t"], f'{e["what"]}: {e["before"]} became {e["after"]}')
     for e in events["upgraded"]:
         figures["upgraded_records"] = e["records"]
-        for delay in ("syn", "request", "reply", "below"):  # the older release held by other rules
-            rows[delay][rows["start"] < e["paused"] * 1e6 + 2e6] = 0
 
 
 def main() -> int:
@@ -92,7 +93,7 @@ def main() -> int:
     mesh, rows = events["mesh"][0], np.fromfile("rows", ROW)
     hosts = {int.from_bytes(socket.inet_aton(a), "big"): h for h, a in mesh["hosts"].items()}
     figures["faults"] = len(events["fault"])
-    judge_upgrade(rows)
+    judge_upgrade()
     holds = judge_delays(rows, hosts)
     complete = judge_records(rows, hosts)
     judge_seen_calls(mesh, rows, hosts, complete)
@@ -100,9 +101,11 @@ def main() -> int:
     judge_settings()
     judge_exports()
     judge_joining(mesh)
-    judge_monitoring(mesh, rows, hosts)
+    calls = calls_of(mesh, rows, hosts)
+    judge_health(mesh, calls)
+    judge_monitoring(mesh, calls)
+    judge_amounts(mesh, calls)
     judge_lost_site(holds)
-    report_gains(mesh)
     report_recovery(holds)
     for name in (
         "holds",
@@ -118,12 +121,19 @@ def main() -> int:
         "depends",
         "reads",
         "confirmed_changes",
+        "records_shown_before",
         "health_rates",
+        "health_refusals",
+        "health_latencies",
+        "map_rates",
+        "radius_shares",
+        "ends_of_gains",
         "edge_counters",
         "diffs",
         "exports_stored",
         "export_drops_due_to_be_counted",
-        *["adopted_services", "verdicts_on_rules"] * (not events["upgraded"]),
+        "adopted_services",
+        "verdicts_on_rules",
     ):
         if not figures[name]:
             breach("the run looked at something", 0, f"no {name}")

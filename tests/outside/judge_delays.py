@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from cluster import SHUT
 from history import ROW, Holds, breach, events, figures
 
 MINUTE = 60_000_000
@@ -42,7 +43,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
         (hosts[int(w) >> 16], int(w) & 65535): np.sort(rows["start"][(where == w) & (rows["turn"] == 0)])
         for w in np.unique(where)
     }
-    for r in rows[rows["ok"] == 0]:
+    for r in rows[(rows["ok"] == 0) & (rows["port"] != events["mesh"][0]["services"][SHUT][1])]:
         breach(
             "A12 holds break nothing", r["start"] / 1e6, f'a call to {hosts[int(r["dst"])], r["port"]} failed'
         )

@@ -1,70 +1,77 @@
-"""Judges that each exported record is stored once, is counted as dropped, or is lost as the manual allows."""
+"""Judges that each exported record is stored once, or was lost to a fault and counted as the manual says."""
 import collections
 import glob
 import math
+from dataclasses import dataclass, field
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from exporters import DELAY, IN_MESSAGE, number_of
 from history import Json, breach, events, figures
 
-UNSYNCED = 0.25  # seconds: the manual's tenth, and the collector's wait for a crowded CPU
-UNSYNCED_IN_OLDER = 1.15  # 0.3.1 wrote once a second
-WAITING = DELAY + 15  # seconds until a healthy site has stored a record on two machines
-COUNTED_WITHIN = 2  # seconds
-ON_DISK = 'cause="damaged log"', 'cause="crash"'  # losses that only a later process can find
+KEPT, ONCE = "X1 an exported record is kept or counted", "X2 an exported record is shown once"
+UNSYNCED = 0.1  # seconds
+WAITING = 5 + DELAY + 5  # seconds until queries show a record: its span, the delay, and the manual's 5
+COUNTED_WITHIN = 2  # seconds. The peers' count of what waits on a disk may be as old
+AFTER_A_CRASH = "crash", "collector down"
 
 
-def allowed_losses(name: str) -> list[tuple[float, float, str]]:
-    """The periods in which this collector may lose what it is sent, and not count it."""
-    periods, frozen = [], math.inf
-    for e in (e for e in events["signal"] if name in e["nodes"]):
-        if e["number"] in (SIGSTOP, SIGCONT):
-            frozen = min(frozen, e["t"]) if e["number"] == SIGSTOP else math.inf
-            continue
-        back = min(
-            (s["t"] for s in events["start"] if s["node"] == name and s["t"] > e["t"]), default=math.inf
-        )
-        unsynced = UNSYNCED_IN_OLDER if events["upgraded"] and not periods else UNSYNCED
-        periods.append((min(frozen, e["t"]) - unsynced * (e["number"] == SIGKILL), back, "in_a_crash"))
-        frozen = math.inf
-    for e in (e for e in events["wiped"] if name in e["nodes"]):
-        well = max((f["began"] for f in events["fault"] if f["began"] < e["t"]), default=0)
-        periods.append((well - WAITING, e["t"], "with_a_disk"))
-    return periods
+@dataclass
+class Run:
+    """One process of a collector, with what became of it and its disk before the next one opened its port."""
+
+    began: float
+    asked: float = 0  # for its counts, for the last time
+    counts: dict[str, float] = field(default_factory=dict)
+    ended: float = math.inf
+    crashed: bool = False
+    wiped: bool = False
+    damaged: bool = False
+    heir: "Run | None" = None  # the next process, if no other started between them
+
+    def spend(self, due: float, address: str, causes: tuple[str, ...]) -> float:
+        """Returns what is still due. Each count stands for one lost record, so none is used twice."""
+        for cause in causes:
+            for key, count in self.counts.items():
+                if f'cause="{cause}"' in key and (f'"{address}"' in key or 'exporter=""' in key):
+                    self.counts[key], due = max(0, count - due), max(0, due - count)
+        return due
 
 
-def spend(counts: dict[str, float], due: float, *labels: str) -> float:
-    """Takes up to `due` from the counts with any of these labels, and returns what is still due."""
-    for key in counts:
-        if any(label in key for label in labels):
-            taken = min(due, counts[key])
-            counts[key], due = counts[key] - taken, due - taken
-    return due
+def runs_of(name: str) -> dict[int, Run]:
+    runs = {}
+    for e in events["export"]:
+        for node, process, _ in e["copies"]:
+            if node == name and process:
+                runs.setdefault(process, Run(e["t"]))
+    for e in events["drops"]:
+        if e["node"] == name and e["process"] in runs:
+            runs[e["process"]].asked, runs[e["process"]].counts = e["began"], dict(e["counts"])
+    for run, later in zip(runs.values(), [*runs.values(), Run(math.inf)][1:]):
+        def between(kind: str) -> list[Json]:
+            own = (e for e in events[kind] if name in e.get("nodes", [e.get("node")]))
+            return [e for e in own if run.began < e["t"] < later.began]
+
+        for e in between("signal"):
+            run.ended = math.inf if e["number"] == SIGCONT else min(run.ended, e["t"])
+            if e["number"] not in (SIGSTOP, SIGCONT):
+                run.crashed = e["number"] == SIGKILL
+                break
+        run.wiped, run.damaged = bool(between("wiped")), bool(between("damaged"))
+        run.heir = later if len(between("start")) == 1 else None
+    return runs
 
 
-def judge_counts(
-    owed: dict[tuple[str, str, int], list[tuple[bool, float]]], counts: dict[tuple[str, int], Json]
-) -> None:
-    """Each count stands for one lost record, so none is used twice."""
-    addresses = {e["host"]: e["address"] for e in events["exporter"]}
-    for (host, name, process), records in owed.items():
-        delivered, last = sum(was for was, _ in records), max((t for _, t in records), default=0)
-        own = counts.get((name, process), {}).get("counts", {})
-        due = spend(own, len(records), f'"{addresses[host]}"', 'exporter=""')
-        on_disk = min(due, delivered)
-        due -= on_disk
-        for (node, later), e in counts.items():
-            if node == name and later != process and e["began"] > last:
-                on_disk = spend(e["counts"], on_disk, *ON_DISK)
-                break  # the first that lived until it was asked
-        figures["export_drops_due_to_be_counted"] += len(records)
-        if due + on_disk:
-            breach(
-                "X1 an exported record is kept or counted",
-                last,
-                f"{name} did not count {due + on_disk:.0f} of {len(records)} from {host}; "
-                f"{delivered} were sent to it",
-            )
+def who_counts(run: Run, t: float) -> tuple[Run | None, tuple[str, ...]]:
+    """Which process must count a lost record that was sent at `t`, and under which causes. None can't."""
+    well = max((f["began"] for f in events["fault"] if f["began"] < run.ended < f["t"]), default=run.ended)
+    heir = run.heir if run.heir and run.heir.asked > run.heir.began + COUNTED_WITHIN else None
+    if t > well - WAITING and run.wiped:  # the sequence numbers went with the disk
+        return heir if t < run.ended - COUNTED_WITHIN else None, ("lost disk", *AFTER_A_CRASH)
+    if t > well - WAITING and run.damaged:
+        return heir, ("damaged log", *AFTER_A_CRASH)
+    if t > run.ended - UNSYNCED * run.crashed or t > well - WAITING and run.crashed and heir:
+        return heir, AFTER_A_CRASH
+    return run, ("loss", "disk full")
 
 
 def judge_exports() -> None:
@@ -74,35 +81,33 @@ def judge_exports() -> None:
         for text in open(path)
         if '"connection","host":"exporter-' in text
     )
-    periods = {name: allowed_losses(name) for e in events["exporter"] for name in e["collectors"]}
-    counts = {(e["node"], e["process"]): e for e in events["drops"]}  # the last of each process
-    upgraded = max((e["t"] for e in events["upgraded"]), default=0)  # the older release counted no drops
-    heard, owed = set(), collections.defaultdict(list)
-    firsts = {e["host"]: e["number"] for e in events["first_export"]}
-    for e in (e for e in events["export"] if e["first"] >= firsts.get(e["host"], 0)):
+    runs = {name: runs_of(name) for name in {name for e in events["exporter"] for name in e["collectors"]}}
+    heard, withheld, lost = set(), [], []
+    for e in events["export"]:
         found = [stored.pop((e["host"], e["first"] + i), 0) for i in range(IN_MESSAGE)]
-        missing = found.count(0)
-        figures.update(exported_records=IN_MESSAGE, exports_stored=IN_MESSAGE - missing)
+        figures.update(exported_records=IN_MESSAGE, exports_stored=IN_MESSAGE - found.count(0))
         if max(found) > 1:
-            breach(
-                "X2 an exported record is shown once", e["t"], f'{e["host"]}: {e["first"]} on, {found} times'
-            )
-        fates = set()
-        for name, process, withheld in e["copies"]:
-            stream = e["host"], name, process
-            excuse = next((why for a, b, why in periods[name] if a <= e["t"] <= b), None)
-            if not process:
-                fates.add("while_down")
-            elif withheld:
-                fates.add("on_the_way")
-                asked = counts.get(stream[1:], {}).get("began", 0)
-                if stream in heard and upgraded < e["t"] < asked - COUNTED_WITHIN:
-                    owed[stream] += [(False, e["t"])] * IN_MESSAGE
-            else:
-                heard.add(stream)
-                fates.add(excuse or "otherwise")
-                owed[stream] += [(True, e["t"])] * (0 if excuse else missing)
-        figures[f"exports_lost_{min(fates)}"] += missing
-    judge_counts(owed, counts)
+            breach(ONCE, e["t"], f'{e["host"]}: {e["first"]} on, {found} times')
+        if any(found) and not all(found):
+            breach(KEPT, e["t"], f'{e["host"]}: no fault takes part of a message, as from {e["first"]} on')
+        for name, process, is_withheld in e["copies"]:
+            run = max((r for r in runs[name].values() if r.began <= e["t"]), key=lambda r: r.began)
+            if process and is_withheld:
+                if (e["host"], process) in heard:
+                    withheld.append((e, name, run, ("loss",), e["t"] < run.asked - COUNTED_WITHIN))
+                continue
+            heard.add((e["host"], process))
+            if not any(found):
+                counter, causes = who_counts(run, e["t"])
+                lost += [(e, name, counter, causes, True)] * bool(counter)
+                figures["exports_lost_beyond_counting"] += IN_MESSAGE * (not counter)
+    addresses = {e["host"]: e["address"] for e in events["exporter"]}
+    uncounted = collections.defaultdict(list)
+    for e, name, run, causes, is_due in withheld + lost:  # the withheld first, so that they leave no room
+        figures["export_drops_due_to_be_counted"] += IN_MESSAGE * is_due
+        if (rest := run.spend(IN_MESSAGE, addresses[e["host"]], causes)) and is_due:
+            uncounted[name, run.began, e["host"], causes] += [e["t"]] * int(rest)
+    for (name, _, host, causes), times in uncounted.items():
+        breach(KEPT, times[0], f'{name} did not count {len(times)} from {host} as {" or ".join(causes)}')
     for record in stored:
-        breach("X2 an exported record is shown once", 0, f"{record} was never sent")
+        breach(ONCE, 0, f"{record} was never sent")

@@ -11,6 +11,7 @@ import numpy as np
 
 from history import Json, breach, events, figures
 from joining import NEWCOMERS
+from truth import pair_of
 
 HELD_REPLIES = "answers that are due don't leave while a reply is held"
 
@@ -86,6 +87,17 @@ def marks_agree(part: Json) -> bool:
     return high >= 3 and low <= forecast / 2
 
 
+def has_every_step(test: Json, mesh: Json) -> bool:
+    """A `depends` names a chain of calls that are waited for, and each step reaches the full threshold."""
+    chain = [test["from"], *reversed(test["through"]), test["to"]]
+    steps = [pair_of(a, re.sub(r"-\d+$", "-0", b)) for a, b in itertools.pairwise(chain)]
+    return (
+        all(any(b == callee and wait for callee, _, _, wait in mesh["services"][a][2]) for a, b in steps)
+        and len(test["parts"]) >= len(steps)
+        and all(statistic(part) >= test["threshold"] - 1e-6 for part in test["parts"][:len(steps)])
+    )
+
+
 def gain_is_borne_out(edge: Json, gain: Json) -> bool:
     """An interval that may be read at any time can't be narrower than a normal one that is read once."""
 
@@ -127,6 +139,12 @@ def truths(mesh: Json) -> dict[str, set[tuple[str, str]]]:
     while longer := {(a, d) for a, b in depends for c, d in depends if b == c} - depends:
         depends = depends | longer
     return {"calls": calls, "reaches": calls, "waits": waits, "depends": depends}
+
+
+def needs_steps(read: Json, claim: Json) -> bool:
+    """0.4.0 stored only a chain's first step, so an upgrade must make its `depends` stale."""
+    is_older = any(read["t"] < e["t"] or claim["stale"] for e in events["upgraded"])
+    return claim["kind"] == "depends" and not is_older
 
 
 def judge_maps(mesh: Json) -> None:
@@ -189,11 +207,10 @@ def judge_maps(mesh: Json) -> None:
         for outcome, claim in [("confirmed", e) for e in edges.values()] + [
             ("removed", e) for e in removed.values()
         ]:
-            if (identity := (key(claim), claim["experiment"], claim["statistic"])) in judged:
+            stepwise = outcome == "confirmed" and needs_steps(r, claim)
+            if (identity := (key(claim), claim["experiment"], claim["statistic"], stepwise)) in judged:
                 continue
             judged.add(identity)
-            if any(r["t"] < e["t"] for e in events["upgraded"]):  # the older release claimed by other rules
-                continue
             figures["claims"] += 1
             figures[claim["kind"]] += 1
             if outcome == "confirmed" and tuple(
@@ -215,6 +232,7 @@ def judge_maps(mesh: Json) -> None:
                 and math.isclose(combined(test), claim["statistic"], rel_tol=1e-6)
                 and claim["statistic"] >= claim["threshold"] >= 11.5
                 and all(marks_agree(part) for part in test["parts"] if part["name"] == HELD_REPLIES)
+                and (not stepwise or has_every_step(test, mesh))
                 and ("gain" not in claim or gain_is_borne_out(claim, test["gain"]))
                 and all(
                     e in tests and combined(tests[e]) >= tests[e]["threshold"] - 1e-6
@@ -227,26 +245,6 @@ def judge_maps(mesh: Json) -> None:
                     "B6 E1 E2 E4 evidence", r["t"], f'{key(claim)} is not borne out by {claim["experiment"]}'
                 )
     figures.update(reads=len(newest), versions=len(versions))
-
-
-def report_gains(mesh: Json) -> None:
-    """Prints the last map's gains. One interval in 20 may miss, so a miss is no breach."""
-
-    def calls(a: str, d: str) -> float:
-        return sum(chance * (b == d or calls(b, d)) for b, chance, _, wait in mesh["services"][a][2] if wait)
-
-    for e in (events["last"][0]["map"] or {}).get("edges", []):
-        if e["kind"] != "depends" or re.search("sink|gone|renamed", e["from"] + e["to"]):  # those change
-            continue
-        gain, low, high = e["gain"], e["gain_low"], e.get("gain_high", math.inf)
-        truth = calls(e["from"], e["to"])
-        figures["gains"] += 1
-        figures["gains_outside_their_interval"] += not low <= truth <= high
-        print(f'{e["from"]} on {e["to"]}: a gain of {gain:.2f} ({low:.2f} to {high:.2f}), truly {truth}')
-    for bound in (events["last"][0]["map"] or {}).get("gain_bounds", []):
-        if not re.search("sink|gone|renamed", bound["from"] + bound["to"]):
-            figures["bounds"] += 1
-            figures["bounds_below_the_truth"] += bound["gain_high"] < calls(bound["from"], bound["to"])
 
 
 def judge_seen_calls(

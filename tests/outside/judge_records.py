@@ -7,16 +7,39 @@ import json
 import re
 import socket
 import time
+from signal import SIGCONT
 
 import numpy as np
 
 from history import breach, events, figures
 
 
+def judge_shown() -> None:
+    """Whatever any query has shown, of any kind and in any span, the site's last query shows too."""
+    for last in events["remaining"]:
+        shown = collections.Counter()
+        for e in events["shown"]:
+            if e["site"] == last["site"] and e["t"] < last["began"]:
+                shown |= collections.Counter(e["counts"])
+        figures["records_shown_before"] += shown.total()
+        for key, lost in (shown - collections.Counter(last["counts"])).items():
+            breach("R1 a record that was shown stays", int(key.split()[2]) * 5, f"{lost} are gone from {key}")
+
+
+def outages(host: str) -> list[tuple[float, float]]:
+    """When its agent may have lost records that were not yet acknowledged: in the faults that stopped it."""
+    stops = [e["t"] for e in events["signal"] if host in e["nodes"] and e["number"] != SIGCONT]
+    periods = events["fault"] + events["revived"] + events["upgraded"]
+    hit = [p for p in periods if any(p["began"] <= t <= p["t"] for t in stops)]
+    # The open span is lost, and the one before may not have been sealed.
+    return [((p["began"] // 5 - 1) * 5e6, p["t"] * 1e6) for p in hit]
+
+
 def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int]]:
+    judge_shown()
     for q in events["query"]:
-        if any(e["site"] == q["site"] and e["t"] < q["t"] for e in events["site_lost"]):
-            continue  # the operator has removed the site. Until then, its queries must fail or be whole
+        if any(e["site"] == q["site"] and e["t"] < q["t"] for e in events["site_removed"]):
+            continue  # until then, a lost site's queries must fail or be whole
         figures["queries"] += 1
         due = [a["batch"] for a in events["ack"] if a["site"] == q["site"] and a["t"] < q["began"]]
         if lost := [b for b in due if not q["intact"].get(str(b[0]), 0) >> b[1] & 1]:
@@ -55,25 +78,25 @@ def judge_records(rows: np.ndarray, hosts: dict[int, str]) -> set[tuple[str, int
             ] += c["requests"]
             figures["logged_marks"] += c["marks"]
     made, tcp = collections.Counter(), rows[(rows["opened"] == 1) & (rows["how"] != ord("u"))]
-    restarted = {h for q in events["quiet"] if q["grace"] < 1 or q["port"] for h in q["hosts"]}
+    away = {host: outages(host) for host in hosts.values()}
     closed = {e["site"]: e["t"] * 1e6 for e in events["closed"]}
     # The last query of a site that was then lost ends within a span.
     complete = {(host, span) for host, span in complete if span * 5e6 < closed.get(host[:-1], 0) + 30e6}
-    closed |= {e["host"]: e["began"] * 1e6 for e in reversed(events["agent_restarted"])}
     for start, replied, src, dst, sport, port, ok in tcp[
         ["start", "replied", "src", "dst", "sport", "port", "ok"]
     ].tolist():
-        host, ends = hosts[dst], (hosts[dst], src, port, sport)
-        made[ends] += 1
-        whole = (host, start // 5_000_000) in complete and (host, replied // 5_000_000) in complete
-        if ok and (whole or host not in restarted and replied < closed.get(host, closed[host[:-1]])):
-            figures["connections_compared"] += 1
-            if not any(start - 200 <= t <= replied + 200 for t in stored.get(ends, ())):
-                breach(
-                    "R2 complete spans are whole" if whole else "B5 a live agent's records survive",
-                    start / 1e6,
-                    f"{host}:{port} has no record",
-                )
+        for host in {hosts[dst], hosts.get(src, hosts[dst])}:
+            made[ends := (host, src, port, sport)] += 1
+            whole = (host, start // 5_000_000) in complete and (host, replied // 5_000_000) in complete
+            alive = not any(a <= replied and start <= b for a, b in away[host])
+            if ok and (whole or alive and replied < closed[host[:-1]]):
+                figures["connections_compared"] += 1
+                if not any(start - 200 <= t <= replied + 200 for t in stored.get(ends, ())):
+                    breach(
+                        "R2 complete spans are whole" if whole else "B5 a live agent's records survive",
+                        start / 1e6,
+                        f"{host} has no record of a connection to {hosts[dst]}:{port}",
+                    )
     last = int(rows["start"][-1])
     for ends, times in stored.items():  # but for those cut short when the traffic was ended
         if made[ends] and sum(t < last - 2e6 for t in times) > made[ends]:

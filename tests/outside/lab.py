@@ -13,12 +13,20 @@ from typing import Any
 import grpc
 
 from batch import make_batch, varint
-from cluster import BUDGETS, HOW, SINKS, SITES, Cluster, sh
+from cluster import BUDGETS, HOW, SHUT, SINKS, SITES, Cluster, sh
 from history import Json
-from joining import NEW_CALL, NEWCOMERS, RULED_OUT, WATCHED
+from joining import JOINED, NEW_CALL, NEWCOMERS, RULED_OUT, WATCHED
 from monitoring import monitor
 
 LOAD = {"east": (1100, 1100, 1), "west": (700, 20, 25), "north": (120, 120, 1)}  # high rate, low rate, period
+
+
+def count_records(command: str) -> dict[str, int]:
+    """How many lines a query prints for each kind, host and span. Python would stall the other clients."""
+    tally = """awk -F'"' 'match($0, /"span":[0-9]+/) {n[$4 " " $8 " " substr($0, RSTART + 7, RLENGTH - 7)]++}
+        END {for (key in n) print key "=" n[key]}'"""
+    text = subprocess.run(f"{command} | {tally}", shell=True, capture_output=True, text=True).stdout
+    return {key: int(count) for key, count in re.findall(r"(.*)=(\d+)", text)}
 
 
 class Lab(Cluster):
@@ -26,7 +34,7 @@ class Lab(Cluster):
         for name, share in BUDGETS.items():
             self.insist("budget", name, f"{share:.1%}" if share else "exempt")
             self.log("lowered", place=self.services[name][:2], share=share)
-        for name in (WATCHED, RULED_OUT) if self.joined else ():
+        for name in (WATCHED, RULED_OUT):
             self.log("lowered", place=self.services[name][:2], share=0)
         self.epoch = time.time()
         self.log(
@@ -54,6 +62,8 @@ class Lab(Cluster):
         self.traffic.append(subprocess.Popen(["./traffic", "tap", "calls/left"]))
         processes = {}  # one for each service, but one for a site's sinks, and one for all of north1
         for name, (host, port, calls) in self.services.items():
+            if name == SHUT:
+                continue
             shared = "sink" in name or host == "north1"
             processes.setdefault((host, shared or name), []).append(
                 f"{port}=" + ",".join(call(*c) for c in calls)
@@ -65,6 +75,7 @@ class Lab(Cluster):
         run("north0", "load", "calls/rows", self.hosts["north2"], 8010, 40, 40, 1, "p", turns)
         run("west0", "load", "calls/rows", self.hosts["west3"], 8011, 60, 60, 1, "n", 1)
         run("north0", "load", "calls/rows", self.hosts["west2"], 8013, 150, 150, 1, "n", 1)
+        run("east0", "load", "calls/rows", self.hosts["east2"], 8016, 20, 20, 1, "p", 1)
         for name in (WATCHED, RULED_OUT):
             run("west0", "load", "calls/rows", self.hosts["west1"], self.services[name][1], 25, 25, 1, "n", 1)
         for s in SITES:
@@ -91,7 +102,7 @@ class Lab(Cluster):
                 time.sleep(pause)
 
         jobs = [(1, self.relabel), (1, self.set_budget), (2, monitor, self)] + [
-            (p, f, s) for s in SITES for p, f in ((0, self.witness), (4, self.query))
+            (p, f, s) for s in SITES for p, f in ((0, self.witness), (4, self.query), (30, self.count))
         ]
         jobs += [
             (p / scale, f, c)
@@ -102,8 +113,8 @@ class Lab(Cluster):
         if self.exporters.exporters:
             jobs += [(0.25, self.exporters.send)]
             jobs += [(1, self.exporters.read_drops, c) for c in self.role("collector")]
-        adopted = [name for name, (host, _, _) in self.services.items() if host in self.joined]
-        self.unlisted = {*self.joined, *adopted, *NEWCOMERS, *NEW_CALL}
+        adopted = [name for name, (host, _, _) in self.services.items() if host in JOINED]
+        self.unlisted = {*JOINED, *adopted, *NEWCOMERS, *NEW_CALL}
         self.unsent = {s: [] for s in SITES}
         self.indexes, self.budget = {}, 1000
         self.threads = [threading.Thread(target=repeat, args=job, daemon=True) for job in jobs]
@@ -121,7 +132,7 @@ class Lab(Cluster):
         ended = time.time()
         if not found:
             return
-        text = json.dumps([found.get(k) or [] for k in ("edges", "removed")], sort_keys=True)
+        text = json.dumps([found.get(k) or [] for k in ("edges", "removed", "gain_bounds")], sort_keys=True)
         digest = hashlib.sha1(text.encode()).hexdigest()[:12]
         entries = found["catalog"]["services"] + found["catalog"]["hosts"]
         stamp = max(int(entry.get("labels", {}).get("stamp", 0)) for entry in entries)
@@ -270,12 +281,18 @@ class Lab(Cluster):
         time.sleep(45 if self.exporters.exporters else 8)  # a collector that was frozen has raised its delay
 
     def read_out(self, site: str) -> None:
+        self.count(site, "2h")
         self.kill(self.role("collector", site)[0])  # all must be readable with a collector gone
         self.query(site)
-        sh(
-            f"{self.binary} flows query --all --from 2h --config cl/clients/operator/{site}.yaml | grep -v"
-            f' \'"connection",[^,]*,"direction":"outbound"\' > flows-{site}.jsonl || true'
-        )
+        began = time.time()
+        sh(f"{self.all_records(site, '2h')} > flows-{site}.jsonl || true")
+        self.log("remaining", site=site, began=began, counts=count_records(f"cat flows-{site}.jsonl"))
+
+    def all_records(self, site: str, age: str) -> str:
+        return f"{self.command_line} flows query --all --from {age} --config cl/clients/operator/{site}.yaml"
+
+    def count(self, site: str, age: str = "70s") -> None:
+        self.log("shown", site=site, counts=count_records(self.all_records(site, age)))
 
     def query(self, site: str) -> None:
         began, answer, found = (

@@ -23,7 +23,6 @@ def change(lab: Lab, options: str) -> None:
         lab.kill(name, how=SIGTERM)
         lab.start(name)
         if lab.is_agent(name):  # it may be resting after a stall, so it is awaited only at the end
-            lab.log("agent_restarted", host=name, began=began)
             continue
         while (why := lab.sick(name)) and time.time() < began + 60:
             time.sleep(0.1)
@@ -56,6 +55,7 @@ def lose_site(lab: Lab) -> None:
     began = time.time()
     quiet(lab, [name for name in doomed if name in lab.hosts], 2, 20)
     lab.log("site_lost", site=SITE, began=began)
+    lab.log("site_removed", site=SITE)
     change(lab, f"--remove-site {SITE}")
     watch(lab)
     lab.add_machine(SPARE)

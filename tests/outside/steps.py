@@ -23,6 +23,7 @@ def followers(lab: Lab) -> list[str]:
 def wipe(lab: Lab, *names: str) -> None:
     lab.log("wiped", nodes=names)
     sh("find " + " ".join(map(lab.disk, names)) + " -mindepth 1 -delete")
+    lab.sync(*names)
 
 
 def fill(lab: Lab, *names: str) -> None:
@@ -31,6 +32,7 @@ def fill(lab: Lab, *names: str) -> None:
 
 def unfill(lab: Lab, *names: str) -> None:
     sh("rm " + " ".join(f"{lab.disk(n)}/filler" for n in names))
+    lab.sync(*names)
 
 
 def quiet(lab: Lab, hosts: list[str], grace: float, seconds: float, port: int | None = None) -> None:
@@ -67,6 +69,7 @@ def roll_back(lab: Lab, *names: str) -> None:
     wipe(lab, *names)
     for n in names:
         sh(f"cp -a disks/{n}/. {lab.disk(n)}")
+    lab.sync(*names)
 
 
 def mid_publish(lab: Lab) -> str:
@@ -105,6 +108,7 @@ def damage(lab: Lab, *names: str) -> None:
             with open(f, "r+b") as out:
                 out.seek(random.randrange(f.stat().st_size))
                 out.write(os.urandom(8))
+    lab.sync(*names)
 
 
 def storm(lab: Lab, roles: list[str], seconds: float) -> None:

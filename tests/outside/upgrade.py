@@ -5,7 +5,6 @@ import time
 from signal import SIGKILL, SIGTERM
 
 from cluster import SITES
-from exporters import number_of
 from history import Json
 from lab import Lab
 from steps import damage, stands, wipe
@@ -28,24 +27,14 @@ def records(lab: Lab, last_span: int) -> list[Json]:
     return [r for r in found if r["span"] <= last_span and not r["host"].startswith("exporter-")]
 
 
-def log_first_exports(lab: Lab) -> None:
-    """0.3.1 drops the first span of each exporter, which is no fault of the upgrade."""
-    for e in lab.exporters.exporters:
-        lines = lab.answer("flows", "query", "--from", "2h", "--host", e.host, view=e.site).splitlines()
-        lab.log("first_export", host=e.host, number=min(map(number_of, lines))[1])
-
-
 def filled(fields: Json) -> Json:
     """A later release prints the fields that it adds, though they are empty."""
     return {name: value for name, value in fields.items() if value and value != "0"}
 
 
 def contents(lab: Lab, version: int) -> Json:
-    """All of a version but the words and doubts of its seen calls, which a release may restate."""
     found = json.loads(lab.cli("map", "--at", str(version), state=None).stdout or "{}", object_hook=filled)
-    fields = "host", "from", "client_address", "to", "server_address", "port"
-    seen = sorted(str([u.get(f) for f in fields]) for u in found.get("unexplained", []))
-    return {f: found.get(f) for f in ("edges", "removed", "published", "catalog")} | {"seen": seen}
+    return {f: found.get(f) for f in ("edges", "removed", "published", "catalog", "unexplained")}
 
 
 def same_versions(lab: Lab, when: str, versions: dict[int, Json]) -> None:
@@ -54,21 +43,23 @@ def same_versions(lab: Lab, when: str, versions: dict[int, Json]) -> None:
             same(lab, f"{field} of version {version} after the {when}", before[field], after)
 
 
-def restart(lab: Lab, *names: str, crash: bool, damaged: str | None = None) -> None:
+def restart(lab: Lab, name: str, crash: bool, damaged: bool = False) -> None:
     """With `crash`, the older release is killed, and so is the newer one while it converts its files."""
-    lab.kill(*names, how=SIGKILL if crash else SIGTERM)
-    if damaged in names:
-        damage(lab, damaged)
+    lab.kill(name, how=SIGKILL if crash else SIGTERM)
+    if damaged:
+        damage(lab, name)
     for _ in range(3 * crash):
-        lab.start(*names)
+        lab.start(name)
         time.sleep(random.uniform(0.05, 0.6))
-        lab.kill(*names)
-    lab.start(*names)
-    if crash and lab.is_agent(names[0]):  # it may wait a minute for its budget, so it is awaited at the end
+        lab.kill(name)
+    lab.start(name)
+    if lab.is_agent(name):  # no other node needs it, so it is awaited at the end
         return
-    deadline = time.time() + 15
-    while any(map(lab.sick, names)) and time.time() < deadline:
+    deadline = time.time() + 60
+    while (why := lab.sick(name)) and time.time() < deadline:
         time.sleep(0.1)
+    if why:
+        lab.log("unwell", problems={name: why})
 
 
 def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
@@ -78,19 +69,18 @@ def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
     newest, last_span = max(lab.versions), int(time.time() // 5) - 2
     versions = {v: contents(lab, v) for v in range(newest, 0, -5)}
     old_settings, old_records = settings(lab), records(lab, last_span)
-    log_first_exports(lab)
     lab.insist("backup", "older-backup")
     lab.binary = binary
-    collector, controller = (random.choice(lab.role(role)) for role in ("collector", "controller"))
-    for i, name in enumerate(lab.role("etcd") + lab.role("collector")):
-        restart(lab, name, crash=i % 2 == 1, damaged=collector)
-    restart(lab, *lab.role("controller"), *lab.role("detector"), crash=True, damaged=controller)
+    unlucky = [random.choice(lab.role(role)) for role in ("collector", "controller")]
+    servers = [name for role in ("etcd", "collector", "controller", "detector") for name in lab.role(role)]
+    for i, name in enumerate(servers):
+        restart(lab, name, crash=i % 2 == 1, damaged=name in unlucky)
+    lab.command_line = binary
     for i, host in enumerate(lab.hosts):
         began = time.time()
         restart(lab, host, crash=i % 2 == 1)
         lab.log("quiet", hosts=[host], began=began, grace=0, port=None)
-    lab.command_line = binary
-    if problems := lab.settle(75)[1]:
+    if problems := lab.settle()[1]:
         lab.log("unwell", problems=problems)
     same(lab, "the settings after the upgrade", old_settings, settings(lab))
     same_versions(lab, "upgrade", versions)
@@ -100,14 +90,14 @@ def upgrade(lab: Lab, binary: str) -> tuple[Json, dict[int, Json]]:
     )
     same(lab, f"{len(before)} records after the upgrade", before, after)
     stands(lab, paused, paused=True)
-    lab.log("upgraded", paused=paused, records=len(before))
+    lab.log("upgraded", began=paused, records=len(before))
     lab.insist("resume")
     return old_settings, versions
 
 
 def restore(lab: Lab, old_settings: Json, versions: dict[int, Json]) -> None:
     """Starts the stopped servers on empty disks, and gives them the older release's backup."""
-    servers = [n for n in lab.nodes if n not in lab.hosts]
+    servers = [n for n in lab.nodes if not lab.is_agent(n)]
     wipe(lab, *servers)
     lab.start(*servers)
     lab.insist("restore", "older-backup")
