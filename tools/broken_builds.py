@@ -18,7 +18,7 @@ import sys
 import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -419,7 +419,9 @@ def command_for(broken: Flaw, folder: Path, given: argparse.Namespace) -> list[s
 
 
 def is_caught(name: str, folder: Path, given: argparse.Namespace) -> bool:
-    with ONE_OUTSIDE_CHECK if FLAWS[name].outside else nullcontext():
+    with ExitStack() as locks:
+        if FLAWS[name].outside:
+            locks.enter_context(ONE_OUTSIDE_CHECK)
         command = command_for(FLAWS[name], folder, given)
         done = subprocess.run(command, check=False, capture_output=True, text=True)
     shutil.rmtree(folder)
