@@ -16,7 +16,7 @@ MINUTE = 60_000_000
 LIMIT_US = 5000
 HELD_US = 900  # the shortest hold is 1 ms, and a packet that isn't held takes tens of microseconds
 SLOT_US = 20_080  # a pulse holds all of an instance's requests for this long
-ADVANCE = 5.5  # holds beyond a fiftieth of one client's requests: the promised four, and one that waits behind
+ADVANCE = 5.5  # holds beyond 2% of one client's requests: the promised four, and one that waits behind
 REST = 30  # seconds without holds after one over the limit
 
 
