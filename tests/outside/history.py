@@ -7,6 +7,7 @@ import numpy as np
 
 Json = dict[str, Any]
 Holds = dict[tuple[str, int], list[int]]  # when each host and port held, in microseconds
+CLAIMS = "edges", "removed", "gain_bounds"  # the fields of a map that its digest covers
 ROW = np.dtype(
     [
         (n, t)

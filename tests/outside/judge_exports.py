@@ -65,11 +65,14 @@ def who_counts(run: Run, t: float) -> tuple[Run | None, tuple[str, ...]]:
     """Which process must count a lost record that was sent at `t`, and under which causes. None can't."""
     well = max((f["began"] for f in events["fault"] if f["began"] < run.ended < f["t"]), default=run.ended)
     heir = run.heir if run.heir and run.heir.asked > run.heir.began + COUNTED_WITHIN else None
+    was_gone = t > run.ended - UNSYNCED * run.crashed
+    if was_gone and any(run.began < e["began"] for e in events["upgraded"]):
+        return None, ()  # 0.4.0 saved no sequence numbers, as its manual says
     if t > well - WAITING and run.wiped:  # the sequence numbers went with the disk
         return heir if t < run.ended - COUNTED_WITHIN else None, ("lost disk", *AFTER_A_CRASH)
     if t > well - WAITING and run.damaged:
         return heir, ("damaged log", *AFTER_A_CRASH)
-    if t > run.ended - UNSYNCED * run.crashed or t > well - WAITING and run.crashed and heir:
+    if was_gone or t > well - WAITING and run.crashed and heir:
         return heir, AFTER_A_CRASH
     return run, ("loss", "disk full")
 

@@ -9,7 +9,7 @@ from statistics import NormalDist
 
 import numpy as np
 
-from history import Json, breach, events, figures
+from history import CLAIMS, Json, breach, events, figures
 from joining import NEWCOMERS
 from truth import pair_of
 
@@ -147,6 +147,24 @@ def needs_steps(read: Json, claim: Json) -> bool:
     return claim["kind"] == "depends" and not is_older
 
 
+def agree(a: object, b: object) -> bool:
+    """In all fields that both have."""
+    if isinstance(a, dict) and isinstance(b, dict):
+        return all(agree(a[field], b[field]) for field in a.keys() & b.keys())
+    if isinstance(a, list) and isinstance(b, list):
+        return len(a) == len(b) and all(map(agree, a, b))
+    return a == b
+
+
+def same_claims(first: Json, later: Json) -> bool:
+    """Until an upgrade ends, a version may be printed by a program that doesn't know its newer fields."""
+    if first["digest"] == later["digest"]:
+        return True
+    a, b = (json.load(open(f'maps/{r["digest"]}.json')) for r in (first, later))
+    mixed = any(first["t"] < e["t"] for e in events["upgraded"])
+    return mixed and all(agree(a.get(field, []), b.get(field, [])) for field in CLAIMS)
+
+
 def judge_maps(mesh: Json) -> None:
     newest = sorted((r for r in events["read"] if r["via"] != "old"), key=lambda r: r["t"])
     ends, highest = [r["t"] for r in newest], [0, *itertools.accumulate((r["version"] for r in newest), max)]
@@ -166,7 +184,7 @@ def judge_maps(mesh: Json) -> None:
     versions, tests = {}, {}
     for r in events["read"]:
         first = versions.setdefault(r["version"], r)
-        if any(first[k] != r[k] for k in ("digest", "published", "stamp")):
+        if any(first[k] != r[k] for k in ("published", "stamp")) or not same_claims(first, r):
             breach("C12 versions stay", r["t"], f'version {r["version"]} has two contents')
     for e in events["test"]:
         if tests.setdefault(e["test"]["experiment"], e["test"]) != e["test"]:

@@ -14,7 +14,7 @@ import grpc
 
 from batch import make_batch, varint
 from cluster import BUDGETS, HOW, SHUT, SINKS, SITES, Cluster, sh
-from history import Json
+from history import CLAIMS, Json
 from joining import JOINED, NEW_CALL, NEWCOMERS, RULED_OUT, WATCHED
 from monitoring import monitor
 
@@ -132,7 +132,7 @@ class Lab(Cluster):
         ended = time.time()
         if not found:
             return
-        text = json.dumps([found.get(k) or [] for k in ("edges", "removed", "gain_bounds")], sort_keys=True)
+        text = json.dumps([found.get(k) or [] for k in CLAIMS], sort_keys=True)
         digest = hashlib.sha1(text.encode()).hexdigest()[:12]
         entries = found["catalog"]["services"] + found["catalog"]["hosts"]
         stamp = max(int(entry.get("labels", {}).get("stamp", 0)) for entry in entries)
