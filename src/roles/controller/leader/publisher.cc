@@ -65,7 +65,10 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
   TakePauses(estate.pauses, *draft.head.mutable_settings());
   draft.head.set_term(term);
   draft.head.mutable_settings()->set_term(term);
+  // A takeover brings no news, so it must not make a map that has stopped look fresh.
+  const google::protobuf::Timestamp written = draft.head.written();
   Stamp(time, draft.head);
+  if (written.seconds() != 0) *draft.head.mutable_written() = std::min(written, draft.head.written());
 
   Propose(draft.head, std::move(draft.blobs), before.head.value.version(), archive_, hooks_.reserve);
   head_ = Registered<pb::Head>::Of(draft.head);

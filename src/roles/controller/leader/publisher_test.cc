@@ -6,6 +6,7 @@
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/keeper.h"
 #include "roles/controller/archive/map_writer.h"
+#include "roles/controller/archive/rate_writer.h"
 #include "roles/controller/testing/fakes.h"
 
 namespace ripplemap::controller {
@@ -76,6 +77,20 @@ TEST_F(Succession, ANewLeaderStartsFromThePublishedState) {
   const Term second = Elect(1);
   EXPECT_EQ(second.state, "v2");
   EXPECT_GT(second.publisher->head().term(), first.publisher->head().term());
+}
+
+TEST_F(Succession, AMapThatNoLeaderAddsToHasStopped) {
+  const auto has_stopped = [&] {
+    return CurrentMapAt(registry_.Read().head.value, clock_.Now()).has_stopped_since();
+  };
+  Elect(0).Publish();
+  clock_.Advance(kMinute);
+  EXPECT_FALSE(has_stopped());
+  Elect(1);
+  clock_.Advance(kMinute);
+  EXPECT_TRUE(has_stopped());
+  Elect(2).Publish();
+  EXPECT_FALSE(has_stopped());
 }
 
 TEST_F(Succession, TheNumberOfShardsMayChangeInAVersionWithNewLeases) {

@@ -472,6 +472,20 @@ TEST_F(Sharding, ANewSplitKeepsAllEvidence) {
   ExpectEveryReportCountedOnce(/*exactly=*/false);
 }
 
+TEST_F(Sharding, ANewSplitSavesTheDaysHealthAtOnce) {
+  const auto has_health = [&](int shards) {
+    const pb::Head saved = head();
+    return saved.shards_size() == shards && std::ranges::all_of(saved.shards(), &pb::SavedShard::health_size);
+  };
+  ASSERT_TRUE(ComesTo([&] {
+    clock_.Advance(kSpanLength);
+    return has_health(3);
+  }));
+  Elect(2);
+  ASSERT_TRUE(ComesTo([&] { return head().shards_size() == 2; }));
+  EXPECT_TRUE(has_health(2));
+}
+
 TEST_F(Sharding, NoSequenceOfFaultsLosesAReportOrCountsOneTwice) {
   std::mt19937 random(1);
   for (int step = 0; step < 18; ++step) {

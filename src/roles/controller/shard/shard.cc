@@ -22,7 +22,7 @@ constexpr size_t kBytesPerList = 16 * kMebibyte;
 // Enough for most, once parsed, which then need no allocation.
 constexpr size_t kBytesPerReport = kMebibyte / 4;
 // The day's sums are large, and losing their last ten minutes does little harm.
-constexpr uint32_t kCheckpointsPerHealth = 20;
+constexpr uint32_t kCheckpointsPerHealth = 15;  // they come a little late, and it must be within ten minutes
 
 void MoveSome(std::map<HostId, std::string>& from, pb::PiecesByHost& to) {
   for (; !from.empty() && to.pieces().data().size() < kBytesPerList; from.erase(from.begin())) {
@@ -60,7 +60,9 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
     std::ranges::move(ReadState(archive_, shard), std::back_inserter(states));
   StartMapper(states);
   for (const pb::SavedShard& shard : from) {
-    if (!shard.health().empty()) health_->Load(ReadPieces(archive_, shard.health()));
+    if (shard.health().empty()) continue;
+    health_->Load(ReadPieces(archive_, shard.health()));
+    inherited_health_ = true;
   }
   writer_ = reading.get();
   rates_ = RateWriter(archive_, saved_.rates());
@@ -177,7 +179,8 @@ pb::ShardRelease Shard::Save(bool checkpoint) {
   *saved_.mutable_summary() = writer_.Summary(rates_);
   *release.mutable_packs() = AddTests(std::exchange(tests_, {}), blobs);
   SaveEvidence(checkpoint, blobs);
-  if (checkpoint && ++checkpoints_ % kCheckpointsPerHealth == 0)
+  if ((checkpoint && ++checkpoints_ % kCheckpointsPerHealth == 0) ||
+      (inherited_health_ && saved_.health().empty()))
     *saved_.mutable_health() = AddState(health_->Save(), blobs);
   archive_.Write(std::move(blobs));
   *release.mutable_saved() = saved_;

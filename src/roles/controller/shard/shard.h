@@ -52,6 +52,7 @@ class Shard {
   pb::SavedShard saved_;  // but with the catalog now in use
   std::shared_ptr<HealthBook> health_ = std::make_shared<HealthBook>(options_.shard, options_.shards);
   uint32_t checkpoints_ = 0;
+  bool inherited_health_ = false;
   MapWriter writer_;
   RateWriter rates_;
   size_t state_bytes_ = 0;
