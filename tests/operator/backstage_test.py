@@ -19,7 +19,8 @@ class BackstageTest(CommandCase):
         return {entity["metadata"]["title"]: entity for entity in entities}
 
     def test_it_begins_with_the_maps_gaps(self) -> None:
-        self.assertRegex(self.run_command("export", "--format=backstage").stdout, "^# .*untested service")
+        text = self.run_command("export", "--format=backstage", SHOP).stdout
+        self.assertRegex(text, "^# .*untested service")
 
     def test_a_service_depends_on_what_it_calls_and_its_team_owns_it(self) -> None:
         entities = self.export(SHOP)

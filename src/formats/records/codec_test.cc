@@ -35,6 +35,8 @@ class WildRecords {
                                .kind = static_cast<StartKind>(random_() % 3),
                                .coin = AnyCoin(),
                                .refused = Flip()});
+        if (FlowRecord& flow = batch.flows.back(); flow.refused && flow.kind == StartKind::kPooledRequest)
+          flow.kind = StartKind::kFailure;
       } else if (i % 5 == 1) {
         batch.replies.push_back({ends, Any<Micros>(), Any<uint32_t>(), AnyCoin(), Any<uint32_t>()});
       } else if (i % 5 == 2) {

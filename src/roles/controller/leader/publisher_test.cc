@@ -83,13 +83,13 @@ TEST_F(Succession, AMapThatNoLeaderAddsToHasStopped) {
   const auto has_stopped = [&] {
     return CurrentMapAt(registry_.Read().head.value, clock_.Now()).has_stopped_since();
   };
-  Elect(0).Publish();
+  Elect(0).Publish({.time = clock_.Now()});
   clock_.Advance(kMinute);
   EXPECT_FALSE(has_stopped());
   Elect(1);
   clock_.Advance(kMinute);
   EXPECT_TRUE(has_stopped());
-  Elect(2).Publish();
+  Elect(2).Publish({.time = clock_.Now()});
   EXPECT_FALSE(has_stopped());
 }
 
