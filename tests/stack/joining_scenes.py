@@ -167,6 +167,16 @@ def etcd_port() -> None:
     estate.wait_for("only they are refused", lambda: answers(2) == {False} and answers(3) == {True})
 
 
+def restored() -> None:
+    estate = Estate(["web"])
+    estate.cluster.command("backup", "/run/backup")
+    estate.join("web", estate.token())
+    estate.wait_for("it reports", lambda: estate.reporting() == 1)
+    estate.cluster.lose_disks("controller", "etcd", "collector")
+    estate.cluster.command("restore", "/run/backup", "--replace")
+    estate.wait_for("it is listed, and reports again", lambda: estate.reporting() == 1)
+
+
 def renewal() -> None:
     estate = Estate(["web", "late"], {"certificate_seconds": 60})
     agent = estate.join("web", estate.token())
