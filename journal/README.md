@@ -15,9 +15,11 @@ The files beside this one each record a design decision, with the options that l
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
 - [The controllers' cost with pulses](controllers-with-pulses.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
+- [Counting false claims after the rules changed](counting-false-claims.md)
 - [`depends` from flow records and on real servers](depends-from-flows.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
+- [The figures of 0.4.0](figures-of-0.4.0.md)
 - [Calls in the first minute](first-minute.md)
 - [Ten times Kestrel, on one mesh](full-size.md)
 - [Edges' health, and rules of what should never happen](health-and-rules.md)
@@ -68,67 +70,54 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
-- [A span that is sealed whole has one connection too many](bugs/a-whole-span-has-a-connection-too-many.md)
-- [Calls to a stranger are listed under the catalog's name](bugs/calls-to-a-stranger-keep-the-catalogs-name.md)
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
-- [One generated name in five becomes a service of its own](bugs/drawn-suffix-without-a-digit.md)
 - [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
-- [etcd's own ports take a revoked key](bugs/etcd-takes-revoked-keys.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
 - [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
 - [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
-- [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
-- [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
-- [Workloads that are long gone fill the catalog](bugs/gone-workloads-fill-the-catalog.md)
-- [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
 - [A TLS server that hangs can look fast](bugs/hung-tls-server-looks-fast.md)
-- [One long list in JSON grows a controller by 2 GiB](bugs/json-list-passes-yaml-bound.md)
-- [The Kubernetes lab sometimes needs over five minutes for its last call](bugs/lab-proves-its-last-call-late.md)
-- [One lost release cuts off all versions and tests before it](bugs/lost-release-cuts-off-the-past.md)
 - [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
-- [A limit is not passed on if the leader changes while an old and a new process both run](bugs/new-leader-forgets-an-overlap.md)
-- [One join token adds any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
-- [A request with many pauses is held for over 5 ms in all](bugs/paused-request-held-over-5-ms.md)
-- [Pulses let a client's holds run far ahead of its share](bugs/pulses-run-ahead-of-a-clients-share.md)
-- [While no version can be published, answers pass for current](bugs/rates-freeze-without-collectors.md)
-- [A rule is kept though its service's host ignores an interface](bugs/rule-kept-with-an-ignored-interface.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
-- [Calls to a silent host keep their adopted service's name](bugs/silent-hosts-ports-keep-their-names.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
-- [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
-- [Four tests fail now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
-- [Unrelated programs with one name become one service](bugs/unrelated-programs-share-a-name.md)
+- [Three tests fail now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
-- [A background write that ends on the answer's tick gives a false `depends`](bugs/write-that-ends-on-the-answers-tick.md)
 
 ## Partly fixed
 
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
-- [Other sites went on holding replies for a site that had lost its collectors](bugs/replies-held-for-a-site-without-collectors.md)
+- [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
+- [A restore dropped the hosts that had joined since the backup](bugs/restore-drops-joined-hosts.md)
+- [A call that comes back by an unseen way is held twice](bugs/returning-call-held-twice.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 
 ## Closed as a stated limit
 
+- [With its callees' holds, over 2% of a service's requests are delayed](bugs/callees-holds-add-up.md)
 - [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
+- [Rules on addresses can't tell some callers apart](bugs/limits-of-rules-on-addresses.md)
+- [A controller's folder, or the chart's Secrets, give the whole cluster](bugs/one-folder-gives-the-cluster.md)
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
 
 ## Fixed
 
+- [A chain's gain ignored a change in its last step](bugs/a-chains-gain-ignores-its-last-step.md)
 - [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
+- [A port that was used again passed for a pool](bugs/a-reused-port-passes-for-a-pool.md)
+- [A span that was sealed whole had one connection too many](bugs/a-whole-span-has-a-connection-too-many.md)
 - [A command with a letter outside ASCII never matched](bugs/accented-command-never-matched.md)
 - [Collectors that had lost nothing were taken for two lost disks](bugs/added-collectors-taken-for-lost-disks.md)
 - [An address was placed by the catalog alone, against the host's own records](bugs/address-of-another-host.md)
@@ -140,7 +129,9 @@ The files beside this one each record a design decision, with the options that l
 - [With the leader cut from one collector, its agents got no plans, and `status` gave a false reason](bugs/agents-stay-where-no-plans-come.md)
 - [A port's other name passed to whoever had the socket next](bugs/aliases-outlive-owners.md)
 - [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
+- [An exception in a background task ended its process, or was only logged](bugs/an-exception-in-a-task-ends-the-process.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
+- [The export for Backstage told of no gap](bugs/backstage-export-hides-gaps.md)
 - [The Backstage export gave services the wrong owners](bugs/backstage-owner-mangled.md)
 - [A routine backup put its folder's old versions out of reach](bugs/backup-cannot-give-expired-versions.md)
 - [A backup said that it held everything when it did not, and deleted files that were not its own](bugs/backup-trusts-its-folder.md)
@@ -151,9 +142,11 @@ The files beside this one each record a design decision, with the options that l
 - [A service whose caller shares a host with its standby gets no holds](bugs/caller-on-a-siblings-host-earns-nothing.md)
 - [The calls for each request were taken for a bound on the gain](bugs/calls-for-each-request-bounded-the-gain.md)
 - [Agents' calls to a moved collector were listed as unexplained](bugs/calls-to-a-moved-node-unexplained.md)
+- [Calls to a stranger were listed under the catalog's name](bugs/calls-to-a-stranger-keep-the-catalogs-name.md)
 - [Canal's nodes were taken to have no range of pods](bugs/canal-taken-for-calico.md)
 - [A catalog's aliases filled the memory](bugs/catalog-aliases-fill-memory.md)
 - [One controller's fast clock dated a catalog in the future](bugs/catalog-dated-by-one-clock.md)
+- [Some catalog input was silently widened, dropped or drafted](bugs/catalog-input-was-silently-changed.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
 - [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
@@ -180,6 +173,7 @@ The files beside this one each record a design decision, with the options that l
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
 - [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
+- [A controller's crash lost a retraction](bugs/crash-loses-a-retraction.md)
 - [A collector's crash lost the exported calls of UDP clients on low ports](bugs/crash-loses-low-port-clients.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
 - [An exemption on a custom resource was ignored](bugs/custom-resources-exemption-ignored.md)
@@ -202,6 +196,7 @@ The files beside this one each record a design decision, with the options that l
 - [A script was drafted as `command: python3`](bugs/discover-drafts-interpreter.md)
 - [A listed service's second port was drafted as another service](bugs/discover-splits-listed-service.md)
 - [A disk error could end a collector, or leave its ledger unsaved](bugs/disk-errors-in-upkeep.md)
+- [One generated name in five became a service of its own](bugs/drawn-suffix-without-a-digit.md)
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
 - [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
 - [`status` said "dropped records" until the agent restarted](bugs/dropped-records-warning-stays.md)
@@ -221,6 +216,7 @@ The files beside this one each record a design decision, with the options that l
 - [A script that set many budgets filled etcd, and nothing could be paused again](bugs/etcd-quota-fills-for-good.md)
 - [A reboot of one etcd member and a lost disk on another stopped the cluster](bugs/etcd-reboot-then-one-lost-disk.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
+- [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
 - [An evicted pod got its address back at a failover](bugs/evicted-pod-got-its-address-back.md)
 - [An exempt unit was held if it ran its program in a container](bugs/exempt-units-container-was-held.md)
@@ -244,6 +240,7 @@ The files beside this one each record a design decision, with the options that l
 - [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
+- [A failed write or deletion was never made up for](bugs/failed-calls-that-were-swallowed.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
 - [A new leader forgot that a relabelled pod is exempt](bugs/failover-forgot-a-pods-exemption.md)
 - [A failover took a new client off the map](bugs/failover-unlists-new-client.md)
@@ -251,19 +248,27 @@ The files beside this one each record a design decision, with the options that l
 - [A replaced controller in another site takes minutes to refill](bugs/far-controller-refills-slowly.md)
 - [One controller's fast clock leaves nodes with certificates that have not begun](bugs/fast-clock-renews-into-future.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
+- [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A service whose first instance calls the others had over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
+- [A disk that forgot its promise let two leaders send plans](bugs/forgotten-promise-lets-two-lead.md)
 - [A forgotten value left the servers' data behind](bugs/forgotten-values-left-data-behind.md)
 - [Joining forked settings ended a renamed service's exemption](bugs/forked-rename-ends-exemption.md)
 - [A failed formula was taken for a command](bugs/formula-error-as-command.md)
 - [Controllers whose disks filled together stayed healthy](bugs/full-controllers-stay-healthy.md)
+- [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
+- [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
 - [A gain stayed after the last calls had ended](bugs/gain-stayed-after-the-last-call.md)
+- [Workloads that were long gone filled the catalog](bugs/gone-workloads-fill-the-catalog.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
 - [A goodbye to a closed connection passed for an answer](bugs/goodbye-to-a-closed-connection.md)
+- [With GRO, dropped datagrams counted as delivered](bugs/gro-lookup-taken-for-delivery.md)
 - [A stranger became a client by sending to a group](bugs/group-stranger-becomes-client.md)
 - [Guessed servers pushed out a real one's clients](bugs/guessed-servers-push-out-real-ones.md)
 - [Half-closed connections were not listed](bugs/half-closed-connections-unlisted.md)
+- [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
+- [`health` added up different times, and called them now](bugs/health-added-up-different-times.md)
 - [The day's health was divided by the wrong time](bugs/health-day-counted-unseen-time.md)
 - [`health` forgot a silent host](bugs/health-forgot-silent-hosts.md)
 - [`health` hid the calls that timed out](bugs/health-hid-timeouts.md)
@@ -293,7 +298,9 @@ The files beside this one each record a design decision, with the options that l
 - [After an authority is replaced, no joined host can join again](bugs/join-again-after-new-authority.md)
 - [`join` shows its token to a server of another authority](bugs/join-trusts-appended-authority.md)
 - [Joined agents lose controllers that move](bugs/joined-agents-lose-moved-controllers.md)
+- [A list of JSON passed the bound on YAML](bugs/json-list-passes-yaml-bound.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
+- [A caller's tests could keep a quiet service's own call unproved for good](bugs/lab-proves-its-last-call-late.md)
 - [A detector that was far behind reported a few seconds of lag](bugs/lag-counts-only-what-was-listed.md)
 - [One lagging member had a healthy etcd founded anew](bugs/lagging-member-erases-etcd.md)
 - [A stopped agent's last calls stayed off the map for ten minutes](bugs/last-span-unlisted.md)
@@ -302,6 +309,7 @@ The files beside this one each record a design decision, with the options that l
 - [A restart could take the calls of a host with only late records off the map](bugs/late-only-host-forgotten.md)
 - [Without etcd, an outdated pause undid a resume](bugs/late-pause-without-etcd.md)
 - [A long outage of etcd lost the calls that had been read out of turn](bugs/late-reports-dropped-unsaved.md)
+- [Old counts passed for new after an outage](bugs/late-reports-passed-for-new.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
 - [A failed uninstall left a DaemonSet that erased the next install's data at each reboot](bugs/leftover-sweeper-wiped-servers.md)
 - [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
@@ -322,6 +330,7 @@ The files beside this one each record a design decision, with the options that l
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
 - [The cure for one lost file discarded all later versions](bugs/lost-file-procedure-discards-map.md)
 - [One machine that lost large packets left the cluster without a leader](bugs/lost-large-packets-stop-etcd.md)
+- [One lost release cuts off all versions and tests before it](bugs/lost-release-cuts-off-the-past.md)
 - [Spans that an outdated template had misread stayed complete](bugs/lost-template-misreads-exports.md)
 - [A UDP client on a low port was listed as its server's server](bugs/low-port-client-turned-around.md)
 - [One host's calls to many addresses stopped the map](bugs/many-addresses-hang-controller.md)
@@ -339,9 +348,13 @@ The files beside this one each record a design decision, with the options that l
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [A new caller on a retired service's port passed for the old one](bugs/new-caller-on-a-reused-port.md)
+- [Adding a controller lost the saved day of health](bugs/new-controller-loses-the-days-health.md)
+- [A new controller could delete the history that the others kept](bugs/new-controller-shortens-history.md)
 - [Replacing the key of a host set up by `init` adopted all its programs](bugs/new-key-adopted-everything.md)
+- [An exempt program's new process was held while the old one ran, and for good after a failover](bugs/new-leader-forgets-an-overlap.md)
 - [A new leader gave a dead host's old rate for another minute](bugs/new-leader-keeps-dead-hosts-rate.md)
 - [After 410 Gone, the watch vouched for time that it had missed](bugs/new-list-vouched-for-an-outage.md)
+- [A program that took a listed port at once had its first requests held](bugs/new-listener-was-held.md)
 - [A program that changed its name, unit or port lost its exemption](bugs/new-name-dropped-an-exemption.md)
 - [A rule with `new_since` stopped being checked after 90 days](bugs/new-since-dies-with-expiry.md)
 - [`new_since` took an old caller for a new one](bugs/new-since-flags-old-caller.md)
@@ -349,6 +362,7 @@ The files beside this one each record a design decision, with the options that l
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
 - [A returning controller's old pause undid a resume](bugs/old-pause-undoes-resume.md)
+- [One reply that was older than the agent stopped a service's holds for ten minutes](bugs/old-reply-stops-all-local-holds.md)
 - [A version from 0.3.1 prints its one-way senders as confirmed](bugs/old-versions-call-doubts-confirmed.md)
 - [Reads of old versions multiplied a controller's memory](bugs/old-versions-fill-memory.md)
 - [One answered query made the rules cut a group's true clients](bugs/one-answer-cuts-groups-clients.md)
@@ -356,29 +370,36 @@ The files beside this one each record a design decision, with the options that l
 - [One node's address could stop all new names](bugs/one-clash-stopped-new-names.md)
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
 - [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
+- [One join token added any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
 - [A retired host kept its old rule file](bugs/out-keeps-retired-hosts-rules.md)
 - [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [An exemption did not follow a new process that started before the old one stopped](bugs/overlapping-deploy-dropped-an-exemption.md)
+- [A node's calls from its overlay's address were an outside client's](bugs/overlay-address-was-an-outsider.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [The page differed from the commands, and from its own controls](bugs/page-differs-from-commands.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
 - [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
+- [A new pause lapsed if one disk was put back while another controller was away](bugs/pause-lapses-on-an-old-disk.md)
 - [`pause` failed while the cluster waited for `restore`](bugs/pause-refused-before-a-restore.md)
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [An agent's Kubernetes token is shown to other clusters](bugs/pod-token-shown-to-other-clusters.md)
+- [The calls of pods that might be exempt were held](bugs/pods-that-might-be-exempt-were-held.md)
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
+- [Policies assumed today's labels, today's nodes and one network plugin](bugs/policies-assume-todays-cluster.md)
 - [Policies cut a pod that called an external address or a hostPort](bugs/policy-cuts-masqueraded-pod.md)
 - [Policies ignored a selector's expressions](bugs/policy-ignores-match-expressions.md)
 - [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
+- [A power cut just after `init` emptied its files](bugs/power-cut-empties-inits-files.md)
 - [A detector presumed that records had been read](bugs/presumed-read.md)
 - [The rules' priority tags were lost to other firewalls, or left on packets](bugs/priority-tags-met-other-rules.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
 - [The agent could not start on Debian 12's own kernel](bugs/programs-refused-by-linux-6.1.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
+- [Pulses let a client's holds run far ahead of its share](bugs/pulses-run-ahead-of-a-clients-share.md)
 - [A push after an acknowledgement passed for an answer](bugs/push-taken-for-an-answer.md)
 - [`flows query --service` missed the records from before a rename](bugs/query-by-service-misses-renamed.md)
 - [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
@@ -387,6 +408,7 @@ The files beside this one each record a design decision, with the options that l
 - [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
 - [A renamed or newly listed service had too low a rate](bugs/rate-of-a-newly-listed-service.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
+- [Rates froze, and rules stayed kept, while no version could be published](bugs/rates-freeze-without-collectors.md)
 - [A passing read error made a collector forget records](bugs/read-error-forgets-records.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)
 - [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
@@ -398,6 +420,7 @@ The files beside this one each record a design decision, with the options that l
 - [An agent that joins again in another site never starts](bugs/rejoined-agent-never-starts.md)
 - [A removal stored a constant for its evidence](bugs/removal-stored-a-constant.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [Other sites went on holding replies for a site that had lost its collectors](bugs/replies-held-for-a-site-without-collectors.md)
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
 - [A health check's time passed for the service's](bugs/request-time-is-the-monitors.md)
@@ -410,6 +433,7 @@ The files beside this one each record a design decision, with the options that l
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
 - [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
 - [A restore took expired records for read ones](bugs/restore-ignores-expired-records.md)
+- [After a restore, `new_since` called an old caller new](bugs/restore-makes-old-caller-new.md)
 - [A restore that renamed a service ended its exemption](bugs/restore-renames-past-exemption.md)
 - [`restore` replaced a live map that had no proved edge, without `--replace`](bugs/restore-replaces-seen-calls.md)
 - [One clash between two catalogs made `restore` retire all that only the backup had](bugs/restore-retires-on-one-clash.md)
@@ -422,6 +446,7 @@ The files beside this one each record a design decision, with the options that l
 - [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
+- [A retired host's job was cut without a word](bugs/retired-hosts-job-is-cut.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
 - [A local port that was used again passed for an open connection](bugs/reused-local-port-passes-for-a-pool.md)
 - [Reverse lookups that did not finish passed for addresses without names](bugs/reverse-dns-cut-short.md)
@@ -432,11 +457,14 @@ The files beside this one each record a design decision, with the options that l
 - [`revoke tokens` misses a token that was made while the clock was fast](bugs/revoked-token-survives-fast-clock.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
 - [A rule was kept while nobody watched](bugs/rule-kept-while-host-is-silent.md)
+- [A rule was kept though calls through an ignored interface broke it](bugs/rule-kept-with-an-ignored-interface.md)
 - [A dependency through an unlisted proxy was no suspect](bugs/rule-misses-unlisted-proxy.md)
 - [The rules cut the replies to a service's own UDP subscription](bugs/rules-cut-udp-subscription.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
+- [Rules were written though they warned that they were wrong](bugs/rules-written-despite-their-warnings.md)
 - [The runbook waited for a full collector that could not get healthy](bugs/runbook-waits-for-a-full-collector.md)
 - [Adding controllers to a cluster of one, in `init`'s order, never ended](bugs/second-controller-never-healthy.md)
+- [A server's records could fill its Kubernetes node](bugs/server-folder-has-no-bound.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
 - [A share was "measured" though only a part of it was](bugs/share-measured-in-part.md)
@@ -446,10 +474,12 @@ The files beside this one each record a design decision, with the options that l
 - [A short connection is assumed to carry one call](bugs/short-connection-used-again.md)
 - [One host's short longest request replaced another's default](bugs/short-longest-request-won.md)
 - [Connections that timed out just after a span's end lost their caller](bugs/short-timeouts-lost-their-caller.md)
+- [A change that `status` had shown could vanish](bugs/shown-change-vanishes.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
 - [A silent exporter's last records are missing from queries for 5 minutes](bugs/silent-exporters-last-records-wait.md)
 - [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
 - [Any silent host inflated other services' gains](bugs/silent-host-inflated-gains.md)
+- [Calls to a silent host kept their adopted service's name](bugs/silent-hosts-ports-keep-their-names.md)
 - [Restarted collectors took their own short retention for the site's](bugs/silent-peers-retention-guessed.md)
 - [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
 - [A collector that changed only its site was listed after the peers that wait for it](bugs/site-move-rollout-hangs.md)
@@ -464,6 +494,7 @@ The files beside this one each record a design decision, with the options that l
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
+- [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
 - [An exempt pod's calls were held while its postStart hook ran](bugs/starting-exempt-pod-was-held.md)
 - [Controllers that were all short of CPU passed the lead round](bugs/starved-controllers-pass-the-lead.md)
 - [An etcd that was starved of CPU was founded anew for ever](bugs/starved-etcd-is-founded-for-ever.md)
@@ -471,6 +502,7 @@ The files beside this one each record a design decision, with the options that l
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
 - [The stored evidence of a `depends` didn't prove it](bugs/steps-of-a-chain-were-not-proved.md)
+- [A stopping agent keeps the kernel's lock on interfaces for half a second](bugs/stopping-agent-keeps-the-interface-lock.md)
 - [Clients with no token made the API refuse every large answer](bugs/strangers-block-large-answers.md)
 - [A stray comma filled a controller's memory](bugs/stray-comma-fills-controller.md)
 - [Strict egress rules spared a limited host's own container](bugs/strict-egress-spared-a-container.md)
@@ -499,8 +531,11 @@ The files beside this one each record a design decision, with the options that l
 - [A server that every request needs was "under 0.1%"](bugs/unknown-rate-taken-for-zero.md)
 - [A leader that nobody could connect to kept the lead](bugs/unreachable-leader-keeps-leading.md)
 - [One failed read of `head` destroyed a lone controller's map](bugs/unread-head-is-overwritten.md)
+- [An interpreter whose script was unread passed for any other](bugs/unread-script-passed-for-any-other.md)
 - [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
 - [A file of waiting exports that could not be read was deleted](bugs/unread-waiting-exports-deleted.md)
+- [One unreadable file stopped a whole restore, or a whole collector](bugs/unreadable-file-stops-too-much.md)
+- [Unrelated programs with one name became one service](bugs/unrelated-programs-share-a-name.md)
 - [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
 - [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
@@ -517,3 +552,4 @@ The files beside this one each record a design decision, with the options that l
 - [A pod that waited to start was given its address for the wait](bugs/waiting-pod-took-past-records.md)
 - [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
 - [An interpreter's options hid which script had a port](bugs/workload-read-from-arguments.md)
+- [A background write that ends on the answer's tick gives a false `depends`](bugs/write-that-ends-on-the-answers-tick.md)
