@@ -81,6 +81,7 @@ The files beside this one each record a design decision, with the options that l
 - [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
 - [A TLS server that hangs can look fast](bugs/hung-tls-server-looks-fast.md)
 - [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
+- [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)

@@ -46,7 +46,7 @@ A collector's sync took 7 ms, but its writes 200 to 600. Nearly all of a span's 
 
 ## The second run
 
-This was 9a1d71c0, on machines of the same sizes, with Kestrel's size beside it on 21 more. [The figures](../docs/internals/real-machines.md#kestrels-size-and-ten-times-that) are in the docs.
+This was 9a1d71c0, on machines of the same sizes, with Kestrel's size beside it on 21 more. [The figures](figures-of-0.4.0.md#kestrels-size-and-ten-times-that) are in the docs.
 A detector now had up to 128 reads in flight, and its analysis was cheaper. We did not measure those two apart.
 
 | question | answer |

@@ -28,7 +28,7 @@ So the product did what it should, and left their services out of the pulses, bu
 
 ## The second run
 
-This was f84114b6, with the same mesh and faults. [Its figures](../docs/internals/real-machines.md#a-run-on-22-machines) are in the docs. **The 2% budget held in both runs, and no request was held twice,** so the old breach did not recur, though on only 12 hosts.
+This was f84114b6, with the same mesh and faults. [Its figures](figures-of-0.4.0.md#a-run-on-22-machines) are in the docs. **The 2% budget held in both runs, and no request was held twice,** so the old breach did not recur, though on only 12 hosts.
 The checker did report seven holds over 5 ms, each in a stall of its machine that explains the excess. Acknowledgements and publishing resumed within 0.61 and 3.5 s.
 
 Setting the clocks once was not enough. No clock was named at 360 s, but by the end they had drifted by up to 18 ms, and `coverage` named four hosts. chrony's own measurements then agreed with its offsets to within 3 ms.

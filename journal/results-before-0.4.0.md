@@ -31,7 +31,7 @@ Each run is a simulated hour of 0.3.1, and no claim was false in any version of 
 
 With the default sensor and 95% confidence, that puts the false rate of `calls` at about 0.4 in 10,000 at most, and that of `waits` under 1.4 in 10,000, on these simulated networks.
 The count of `waits` is too small to show 1 in 10,000.
-[Known issues](../docs/known-issues.md#wrong-answers) and [the limits of owners](../docs/owners.md#limits) list the set-ups that can still get a wrong answer.
+[Known issues](../README.md#known-issues) and [the limits of owners](../docs/owners.md#limits) list the set-ups that can still get a wrong answer.
 
 ## Real machines
 
