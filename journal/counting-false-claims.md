@@ -18,8 +18,8 @@ Of 38,960 intervals, 38,958 held the true gain. That truth leaves out queues.
 
 ## A second count
 
-The same families of meshes ran again on a later build, which also follows a change in a chain's last step. The manual has these figures. In 151 runs, none of 60,636 `calls`, 15,082 `waits` and 31,112 `depends` was false, and no true edge was removed.
-Of those runs, 106 were of `pooled_mesh.py`, nearly all with `--client-rate 5` for 240 s. Ten were from flow records, and gave 92 `depends`. Nine more runs under `--placebo` made no claim.
+The same families of meshes ran again on a later build, which also follows a change in a chain's last step. The manual has these figures. In 186 runs, none of 73,103 `calls`, 18,122 `waits` and 37,627 `depends` was false, and no true edge was removed.
+Of those runs, 128 were of `pooled_mesh.py`, nearly all with `--client-rate 5` for 240 s. Another 13 were from flow records, and gave 138 `depends`. Twelve more runs under `--placebo` made no claim.
 
 ## What the stricter rules cost
 
