@@ -101,6 +101,7 @@ Estate::Estate(pb::KubernetesCluster cluster, const pb::Leases& known) : cluster
     const auto& workload = workloads[pod.workload()];
     if (workload && workload->kubernetes().cluster() == cluster_.name())
       known_pods_[pod.pod_uid()] = workload;
+    if (pod.end_us() == 0 && pod.id().starts_with(pod.pod_uid() + "@")) later_leases_[pod.pod_uid()] = pod;
   }
 }
 
@@ -155,7 +156,11 @@ void Estate::PutNode(const Json& node) {
 void Estate::PutNamespace(const Json& name_space) {
   NoteName("Namespace", name_space);
   namespace_limits_[name_space["metadata"]["uid"].String()] = LimitsOf(name_space);
-  const std::string prefix = MapName(cluster_, name_space["metadata"]["name"].String() + "/");
+  TouchNamespace(name_space["metadata"]["name"].String());
+}
+
+void Estate::TouchNamespace(const std::string& name) {
+  const std::string prefix = MapName(cluster_, name + "/");
   for (auto in = workloads_.lower_bound(prefix); in != workloads_.end() && in->first.starts_with(prefix);
        ++in)
     changed_workloads_.insert(in->first);
@@ -240,6 +245,8 @@ void Estate::PutPod(const Json& pod, Micros now) {
   // A pod that has ended may no longer show the addresses that it had.
   const std::vector<std::string> addresses = OwnAddressesOf(pod);
   if (!addresses.empty()) instance.mutable_addresses()->Assign(addresses.begin(), addresses.end());
+  news.awaits_sandbox = AwaitsSandbox(pod);
+  if (news.awaits_sandbox) instance.clear_addresses();
 }
 
 void Estate::RemovePod(const std::string& uid, Micros now) {
@@ -339,7 +346,9 @@ bool Estate::Settle(const std::string& uid, PodNews& news, Micros vouched) {
   pod.instance = std::move(news.instance);
   pod.instance.set_id(uid);
   pod.instance.set_workload(pod.workload->first);
-  if (!is_new) Continue(before.instance, pod.instance, news.first_heard);
+  if (!is_new) Continue(before.instance, pod.instance, news);
+  if (const auto known = later_leases_.extract(pod.instance.pod_uid()))
+    Continue(known.mapped(), pod.instance, news);
   if (is_new || pod.instance.SerializeAsString() != before.instance.SerializeAsString())
     *report_.add_instances() = pod.instance;
   if (news.deleted) reported_dead_.push_back(uid);
@@ -364,11 +373,12 @@ void Estate::Inherit(const PodNews& news, Workloads::iterator workload) {
   changed_workloads_.insert(workload->first);
 }
 
-void Estate::Continue(const pb::WorkloadInstance& before, pb::WorkloadInstance& after, Micros now) {
+void Estate::Continue(const pb::WorkloadInstance& before, pb::WorkloadInstance& after, const PodNews& news) {
+  const Micros now = news.first_heard;
   if (before.id() != after.id() || !before.addresses().empty()) after.set_start_us(before.start_us());
   after.set_id(before.id());
   if (before.end_us() != 0) after.set_end_us(before.end_us());
-  if (after.addresses().empty()) *after.mutable_addresses() = before.addresses();
+  if (after.addresses().empty() && !news.awaits_sandbox) *after.mutable_addresses() = before.addresses();
   if (before.addresses().empty() || std::ranges::equal(before.addresses(), after.addresses())) return;
   // Its sandbox was made anew, as after a reboot, so this is another lease.
   report_.add_gone_instances(before.id());
@@ -449,7 +459,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   described.set_longest_request_ms(all.limits.longest_request_ms);
   described.mutable_origins()->Assign(makers.origins.begin(), makers.origins.end());
   described.set_watched_only(all.limits.has_custom_owner && !has_own_budget);
-  routes_.Describe(described, all.ports);
+  routes_.Describe(workload.name_space, *pod_labels, described, all.ports);
   AddPorts(all.ports, *described.mutable_ports());
   described.mutable_probe_ports()->Assign(all.probe_ports.begin(), all.probe_ports.end());
   pb::Workload::Kubernetes& details = *described.mutable_kubernetes();
@@ -476,6 +486,7 @@ pb::SourceReport Estate::TakeChanges(Micros vouched) {
     const auto pod = pods_.find(uid);
     return pod == pods_.end() ? nullptr : &pod->second.workload->first;
   }));
+  for (const std::string& name_space : routes_.TakeChangedNamespaces()) TouchNamespace(name_space);
   for (const std::string& name : std::exchange(changed_workloads_, {})) {
     const auto workload = workloads_.find(name);
     if (workload == workloads_.end()) continue;

@@ -100,6 +100,7 @@ class Estate {
     Maker maker;
     Traits traits;
     pb::WorkloadInstance instance;
+    bool awaits_sandbox = false;
     bool deleted = false;
   };
   struct MakerEntry {
@@ -110,6 +111,7 @@ class Estate {
 
   void NoteName(std::string_view kind, const Json& object);
   void PutNode(const Json& node);
+  void TouchNamespace(const std::string& name);
   void PutNamespace(const Json& name_space);
   void PutPod(const Json& pod, Micros now);
   void PutMaker(std::string_view kind, const Json& object);
@@ -126,7 +128,7 @@ class Estate {
   bool AwaitsMaker(const PodNews& news) const;
   // Returns false to keep the news back.
   bool Settle(const std::string& uid, PodNews& news, Micros vouched);
-  void Continue(const pb::WorkloadInstance& before, pb::WorkloadInstance& after, Micros now);
+  void Continue(const pb::WorkloadInstance& before, pb::WorkloadInstance& after, const PodNews& news);
   void Inherit(const PodNews& news, Workloads::iterator workload);
   void Leave(const Pod& pod);
   pb::Workload Describe(const std::string& name, const Workload& workload) const;
@@ -148,6 +150,8 @@ class Estate {
   // The ReplicaSets of Argo's Rollouts: their workloads by UID, and their selectors by workload and UID.
   absl::flat_hash_map<std::string, std::string> revisions_;
   absl::flat_hash_map<std::string, std::map<std::string, Selector>> rollouts_;
+  absl::flat_hash_map<std::string, pb::WorkloadInstance>
+      later_leases_;  // of those not in their first sandbox
   Routes routes_;
   std::map<std::string, std::optional<pb::SourceHost>> changed_hosts_;
   std::set<std::string> changed_workloads_;

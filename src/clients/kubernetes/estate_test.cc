@@ -407,6 +407,65 @@ TEST_F(EstateTest, OnePodsShortLongestRequestDoesNotReplaceAnothersDefault) {
   EXPECT_EQ(workloads_["shop/orders"].longest_request_ms(), 0);
 }
 
+TEST_F(EstateTest, APodWhoseSandboxHasDiedHasNoAddressUntilItTellsItsNext) {
+  Object pod = SamplePod("db");
+  Put("Pod", pod);
+  Take(0);
+  pod["status"]["conditions"][0] = {{"type", "PodReadyToStartContainers"}, {"status", "False"}};
+  Put("Pod", pod);
+  const pb::SourceReport lost = Take(0);
+  EXPECT_THAT(lost.gone_instances(), ElementsAre("db"));
+  ASSERT_EQ(lost.instances_size(), 1);
+  EXPECT_THAT(lost.instances(0).addresses(), IsEmpty());
+  now_ += kMinute;
+  Put("Pod", SamplePod("db", "10.1.0.3"));
+  Take(0);
+  EXPECT_THAT(instances_[lost.instances(0).id()].addresses(), ElementsAre("10.1.0.3"));
+  EXPECT_EQ(instances_[lost.instances(0).id()].start_us(), lost.instances(0).start_us());
+}
+
+TEST_F(EstateTest, ANewWatchGoesOnWithTheLeaseOfAPodsLatestSandbox) {
+  for (const char* address : {"10.1.0.2", "10.1.0.3", "10.1.0.4"}) {
+    Put("Pod", SamplePod("db", address));
+    Take(0);
+    now_ += kMinute;
+  }
+  pb::Leases known;
+  *known.add_workloads() = workloads_.at("shop/db");
+  std::string open;
+  for (const auto& [id, instance] : instances_) {
+    *known.add_instances() = instance;
+    if (instance.end_us() == 0) open = instance.DebugString();
+  }
+  estate_.emplace(Cluster(), known);
+  Put("Pod", SamplePod("db", "10.1.0.4"));
+  EXPECT_EQ(Take(0).instances().at(0).DebugString(), open);
+}
+
+TEST_F(EstateTest, AServiceWithNoEndpointsLeadsToTheWorkloadsThatItSelects) {
+  for (const char* name : {"orders", "other"}) Put("Deployment", SampleDeployment(name));
+  Take(0);
+  Object service = Named("front");
+  service["spec"] = Object::parse(
+      R"({"selector": {"app": "orders"}, "clusterIPs": ["10.96.0.9"], "ports": [{"port": 80, "targetPort": 8080}]})");
+  Put("Service", service);
+  EXPECT_THAT(RoutesTo("shop/orders"), ElementsAre("10.96.0.9:80>8080"));
+  EXPECT_THAT(RoutesTo("shop/other"), IsEmpty());
+
+  Object slice = Named("front-1");
+  slice["metadata"]["labels"]["kubernetes.io/service-name"] = "front";
+  Object filled = slice;
+  filled["ports"][0]["port"] = 8080;
+  filled["endpoints"][0]["targetRef"] = {{"kind", "Pod"}, {"uid", "stand-in"}};
+  Put("Pod", SamplePod("stand-in"));
+  Put("EndpointSlice", filled);
+  EXPECT_THAT(RoutesTo("shop/orders"), IsEmpty());
+  Put("EndpointSlice", slice);
+  EXPECT_THAT(RoutesTo("shop/orders"), ElementsAre("10.96.0.9:80>8080"));
+  Remove("Service", "front");
+  EXPECT_THAT(RoutesTo("shop/orders"), IsEmpty());
+}
+
 TEST(StartOf, IsWhenAPodThatWaitedFirstRan) {
   Object pod = SamplePod("db");
   const auto start = [&] { return StartOf(JsonParser().Parse(pod.dump())) / kSecond; };

@@ -189,6 +189,13 @@ Json ConditionOf(const Json& object, std::string_view type) {
 
 bool IsReady(const Json& object) { return ConditionOf(object, "Ready")["status"].Text() == "True"; }
 
+bool AwaitsSandbox(const Json& pod) {
+  const std::string_view phase = pod["status"]["phase"].Text();
+  return ConditionOf(pod, kHasSandbox)["status"].Text() == "False" &&
+         (phase == "Running" || phase == "Pending") && pod["spec"]["restartPolicy"].Text() != "Never" &&
+         !pod["metadata"]["deletionTimestamp"].Exists();
+}
+
 std::vector<std::string> OwnAddressesOf(const Json& pod) {
   std::vector<std::string> addresses;
   if (pod["spec"]["hostNetwork"].IsTrue()) return addresses;

@@ -68,6 +68,8 @@ Json ConditionOf(const Json& object, std::string_view type);
 
 // As its containers have it. Empty if that is its node's.
 std::string HostNameOf(const Json& pod);
+// Whether it is to get a new sandbox. It shows the last one's addresses until it has started again.
+bool AwaitsSandbox(const Json& pod);
 std::vector<std::string> OwnAddressesOf(const Json& pod);
 std::set<Port> HostPortsOf(const Json& pod);
 // No later than its first packet.

@@ -1,5 +1,6 @@
 #include "clients/kubernetes/routes.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "plumbing/base/address.h"
@@ -28,13 +29,16 @@ void Routes::PutService(const Json& service) {
   entry.uid = metadata["uid"].String();
   service_names_[entry.uid] = name;
   entry.fronts.clear();
+  entry.selector = service["spec"]["selector"].Pairs();
+  changed_services_.insert(name);
   const std::vector<std::string> addresses = AddressesOf(service);
   for (const Json& port : service["spec"]["ports"].Items()) {
     if (port["protocol"].Text() == "SCTP") continue;
+    const auto target = static_cast<uint32_t>(port["targetPort"].Number());
     for (const std::string& address : addresses)
-      entry.fronts.push_back({port["name"].String(), address, PortIn(port, "port")});
+      entry.fronts.push_back({port["name"].String(), address, PortIn(port, "port"), target});
     if (port["nodePort"].Number() > 0)
-      entry.fronts.push_back({port["name"].String(), "", PortIn(port, "nodePort")});
+      entry.fronts.push_back({port["name"].String(), "", PortIn(port, "nodePort"), target});
   }
   Touch(entry);
 }
@@ -53,6 +57,7 @@ void Routes::PutSlice(const Json& slice) {
   }
   services_[entry.service].slices.insert(uid);
   unsettled_slices_.insert(uid);
+  changed_services_.insert(entry.service);
 }
 
 void Routes::Remove(const std::string& uid) {
@@ -65,6 +70,7 @@ void Routes::Remove(const std::string& uid) {
   }
   const auto found = services_.find(name);
   if (found == services_.end()) return;
+  changed_services_.insert(name);
   Service& service = found->second;
   service.slices.erase(uid);
   if (service.uid == uid) {  // a list gives its successor first
@@ -91,7 +97,24 @@ void Routes::Unlink(const std::string& uid, Slice& slice) {
   changed_workloads_.merge(slice.workloads);
 }
 
+void Routes::NoteWhetherVacant(const std::string& name) {
+  const auto has_pods = [this](const std::string& uid) {
+    return !slices_.at(uid).workloads.empty() || !slices_.at(uid).unsettled_pods.empty();
+  };
+  const auto found = services_.find(name);
+  bool changed = false;
+  if (found == services_.end() || found->second.fronts.empty() || found->second.selector.empty() ||
+      std::ranges::any_of(found->second.slices, has_pods)) {
+    changed = vacant_.erase(name) > 0;
+  } else {
+    const std::pair now(found->second.selector, found->second.fronts);
+    changed = std::exchange(vacant_[name], now) != now;
+  }
+  if (changed) changed_namespaces_.insert(name.substr(0, name.find('/')));
+}
+
 std::set<std::string> Routes::Settle(const WorkloadOfPod& workload_of) {
+  for (const std::string& name : std::exchange(changed_services_, {})) NoteWhetherVacant(name);
   std::erase_if(unsettled_slices_, [&](const std::string& uid) {
     Slice& slice = slices_.at(uid);
     std::erase_if(slice.unsettled_pods, [&](const std::string& pod) {
@@ -108,11 +131,19 @@ std::set<std::string> Routes::Settle(const WorkloadOfPod& workload_of) {
   return std::exchange(changed_workloads_, {});
 }
 
-void Routes::Describe(pb::Workload& workload, std::set<Port>& ports) const {
-  const auto uids = slices_of_workload_.find(workload.name());
-  if (uids == slices_of_workload_.end()) return;
+void Routes::Describe(const std::string& name_space, const Labels& pod_labels, pb::Workload& workload,
+                      std::set<Port>& ports) const {
   std::set<std::tuple<std::string, Port, uint32_t>> routes;
-  for (const std::string& uid : uids->second) {
+  const std::string prefix = name_space + "/";
+  for (auto next = vacant_.lower_bound(prefix); next != vacant_.end() && next->first.starts_with(prefix);
+       ++next) {
+    const auto& [selector, fronts] = next->second;
+    if (!std::ranges::includes(pod_labels, selector)) continue;
+    for (const Front& front : fronts) routes.emplace(front.address, front.port, front.target);
+  }
+  static const std::set<std::string> kNone;
+  const auto uids = slices_of_workload_.find(workload.name());
+  for (const std::string& uid : uids == slices_of_workload_.end() ? kNone : uids->second) {
     const Slice& slice = slices_.at(uid);
     for (const Front& front : services_.at(slice.service).fronts) {
       const auto target = slice.ports.find(front.port_name);
@@ -126,7 +157,7 @@ void Routes::Describe(pb::Workload& workload, std::set<Port>& ports) const {
     shared.set_port(port.number);
     shared.set_udp(port.udp);
     shared.set_target_port(target);
-    ports.insert({target, port.udp});
+    if (target != 0) ports.insert({target, port.udp});
   }
 }
 

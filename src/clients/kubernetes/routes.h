@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <set>
+#include <utility>
 
 #include "clients/kubernetes/objects.h"
 #include "proto/lease.pb.h"
@@ -11,7 +13,8 @@
 namespace ripplemap::kubernetes {
 
 // Which cluster IPs, external addresses and NodePorts lead to which workloads, by the Services and their
-// EndpointSlices. Not thread-safe.
+// EndpointSlices. One with no endpoints goes by its selector, since its clients' refusals are that
+// workload's. Not thread-safe.
 class Routes {
  public:
   // A pod's workload by its UID, or null while that is unknown.
@@ -24,18 +27,24 @@ class Routes {
 
   // Brings the routes up to date, and returns the workloads whose routes may have changed.
   std::set<std::string> Settle(const WorkloadOfPod& workload_of);
+  // Those in which any workload's routes may have changed too.
+  std::set<std::string> TakeChangedNamespaces() { return std::exchange(changed_namespaces_, {}); }
   // Fills in `shared`, and adds the ports that those sockets lead to.
-  void Describe(pb::Workload& workload, std::set<Port>& ports) const;
+  void Describe(const std::string& name_space, const Labels& pod_labels, pb::Workload& workload,
+                std::set<Port>& ports) const;
 
  private:
   struct Front {
     std::string port_name;
     std::string address;  // empty for a NodePort
     Port port;
+    uint32_t target = 0;  // 0 if it has only a name
+    friend bool operator==(const Front&, const Front&) = default;
   };
   struct Service {
     std::string uid;  // empty while only its slices are known
     std::vector<Front> fronts;
+    Labels selector;
     std::set<std::string> slices;
   };
   struct Slice {
@@ -46,6 +55,7 @@ class Routes {
   };
 
   void Touch(const Service& service);
+  void NoteWhetherVacant(const std::string& name);
   void Unlink(const std::string& uid, Slice& slice);
 
   absl::flat_hash_map<std::string, Service> services_;           // by NAMESPACE/NAME
@@ -53,7 +63,10 @@ class Routes {
   absl::flat_hash_map<std::string, Slice> slices_;               // by UID
   absl::flat_hash_map<std::string, std::set<std::string>> slices_of_workload_;
   std::set<std::string> unsettled_slices_;
+  std::map<std::string, std::pair<Labels, std::vector<Front>>> vacant_;  // the Services with no endpoints
+  std::set<std::string> changed_services_;
   std::set<std::string> changed_workloads_;
+  std::set<std::string> changed_namespaces_;
 };
 
 }  // namespace ripplemap::kubernetes

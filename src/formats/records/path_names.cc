@@ -1,10 +1,27 @@
 #include "formats/records/path_names.h"
 
+#include <algorithm>
+
+#include "engine/catalog/pod_network.h"
 #include "engine/catalog/pods.h"
 #include "engine/catalog/probes.h"
 #include "engine/catalog/usual_socket.h"
 
 namespace ripplemap {
+namespace {
+
+// Whether an address that nobody has lies among those of the node's pods, at a time that their source missed.
+bool MayBeUnknownPod(const Catalog& catalog, HostId node, const Address& address) {
+  const InstanceLeases pods = catalog.InstancesOn(node);
+  if (!IsNode(catalog, node) || pods.empty() || catalog.WhyUnvouched(pods.front()->service).empty() ||
+      catalog.FindHost(address, node) != kNoHost)
+    return false;
+  return std::ranges::any_of(pods, [network = PodNetworkOf(address)](const auto& pod) {
+    return std::ranges::count(pod->addresses, network, PodNetworkOf) > 0;
+  });
+}
+
+}  // namespace
 
 // Whether the catalog has the address nowhere or as a container's, so that the records may show it here.
 bool PathNames::MayBeHere(const Address& address, HostId listed_on) const {
@@ -17,7 +34,11 @@ bool PathNames::IsToUnnamedPod(const Path& path, const Parties& parties) const {
 
 // A server's own agent knows who answered. Its clients have only the lease.
 Doubt PathNames::WithLeasesDoubt(Doubt doubt, const Path& path, const Parties& parties) const {
-  if (!catalog_.leases() || path.inbound || doubt != Doubt::kConfirmed) return doubt;
+  if (!catalog_.leases() || doubt != Doubt::kConfirmed) return doubt;
+  const bool is_outsider = path.inbound ? parties.client == kNoHost : parties.service == kNoService;
+  if (is_outsider && MayBeUnknownPod(catalog_, host_, path.inbound ? path.client : path.server))
+    return Doubt::kName;
+  if (path.inbound) return doubt;
   const bool unvouched = !catalog_.WhyUnvouched(parties.service).empty() ||
                          catalog_.IsUnheardOn(parties.service, parties.server);
   return unvouched || IsToUnnamedPod(path, parties) ? Doubt::kName : doubt;

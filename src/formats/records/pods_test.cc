@@ -183,5 +183,25 @@ TEST(Pods, ACallIsInDoubtOnceItsCalleesHostIsUnheard) {
   }
 }
 
+TEST(Pods, AnUnleasedAddressAmongThemIsNoConfirmedOutsiderWhileTheirSourceWasAway) {
+  const auto doubt = [](const char* text, bool inbound, int second) {
+    const Address other = Address::Parse(text).value();
+    const Batch batch{.header = {.sensor = Sensor::kOwners},
+                      .channels = {{.client = inbound ? other : kReused,
+                                    .server = inbound ? kReused : other,
+                                    .server_port = 8080,
+                                    .inbound = inbound,
+                                    .request_count = 1}}};
+    const Catalog then = Catalog(PodCatalog()).During(second * kSecond, second * kSecond + kSpanLength);
+    return ResolveHostSpan(then, kN2, SpanOf(second * kSecond), {&batch, 1}).other.at(0).doubt;
+  };
+  for (const bool inbound : {false, true}) {
+    EXPECT_EQ(doubt("10.244.3.9", inbound, 2000), Doubt::kName);
+    EXPECT_EQ(doubt("10.244.3.9", inbound, 1500), Doubt::kConfirmed);
+    EXPECT_EQ(doubt("192.0.2.9", inbound, 2000), Doubt::kConfirmed);
+  }
+  EXPECT_EQ(doubt("10.244.1.99", false, 2000), Doubt::kName) << "in a node's range";
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -399,7 +399,7 @@ class SpanBuilder {
         {without_own_address, kind, traffic.service, traffic.owner}, result_.other.size());
     if (added) result_.other.push_back(traffic);
     OtherTraffic& other = result_.other[entry->second];
-    other.doubt = Surer(other.doubt, doubt);
+    other.doubt = Surer(other.doubt, traffic.doubt);
     return other;
   }
 

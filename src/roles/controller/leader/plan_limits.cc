@@ -4,6 +4,7 @@
 
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/lease_index.h"
+#include "engine/catalog/pod_network.h"
 #include "engine/catalog/pods.h"
 #include "plumbing/base/packed_addresses.h"
 #include "roles/controller/registry/settings.h"
@@ -110,10 +111,7 @@ std::vector<Address> PodNetworks(const Catalog& catalog) {
       return !lease->addresses.empty() && !lease->data.pod_uid().empty();
     });
     if (pod == leases.end()) continue;
-    for (Address address : (*pod)->addresses) {
-      std::fill(address.bytes.begin() + (address.IsV4() ? 14 : 6), address.bytes.end(), 0);
-      networks.insert(address);
-    }
+    for (const Address& address : (*pod)->addresses) networks.insert(PodNetworkOf(address));
   }
   return {networks.begin(), networks.end()};
 }
