@@ -192,7 +192,9 @@ TEST(Pods, AnUnleasedAddressAmongThemIsNoConfirmedOutsiderWhileTheirSourceWasAwa
                                     .server_port = 8080,
                                     .inbound = inbound,
                                     .request_count = 1}}};
-    const Catalog then = Catalog(PodCatalog()).During(second * kSecond, second * kSecond + kSpanLength);
+    pb::Catalog data = PodCatalog();
+    data.mutable_leases()->mutable_hosts(kN2)->set_kubernetes(true);
+    const Catalog then = Catalog(data).During(second * kSecond, second * kSecond + kSpanLength);
     return ResolveHostSpan(then, kN2, SpanOf(second * kSecond), {&batch, 1}).other.at(0).doubt;
   };
   for (const bool inbound : {false, true}) {
