@@ -35,8 +35,8 @@ bool PathNames::IsToUnnamedPod(const Path& path, const Parties& parties) const {
 // A server's own agent knows who answered. Its clients have only the lease.
 Doubt PathNames::WithLeasesDoubt(Doubt doubt, const Path& path, const Parties& parties) const {
   if (!catalog_.leases() || doubt != Doubt::kConfirmed) return doubt;
-  const bool is_outsider = path.inbound ? parties.client == kNoHost : parties.service == kNoService;
-  if (is_outsider && MayBeUnknownPod(catalog_, host_, path.inbound ? path.client : path.server))
+  if ((parties.client == kNoHost && MayBeUnknownPod(catalog_, host_, path.client)) ||
+      (parties.service == kNoService && MayBeUnknownPod(catalog_, host_, path.server)))
     return Doubt::kName;
   if (path.inbound) return doubt;
   const bool unvouched = !catalog_.WhyUnvouched(parties.service).empty() ||

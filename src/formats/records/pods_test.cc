@@ -205,5 +205,18 @@ TEST(Pods, AnUnleasedAddressAmongThemIsNoConfirmedOutsiderWhileTheirSourceWasAwa
   EXPECT_EQ(doubt("10.244.1.99", false, 2000), Doubt::kName) << "in a node's range";
 }
 
+TEST(Pods, NorIsItAConfirmedServerOfAKnownPod) {
+  const Batch batch{.header = {.sensor = Sensor::kOwners},
+                    .channels = {{.client = Address::Parse("10.244.1.5").value(),
+                                  .server = Address::Parse("10.244.3.9").value(),
+                                  .server_port = 8080,
+                                  .inbound = true,
+                                  .request_count = 1}}};
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->mutable_hosts(kN2)->set_kubernetes(true);
+  const Catalog then = Catalog(data).During(2000 * kSecond, 2005 * kSecond);
+  EXPECT_EQ(ResolveHostSpan(then, kN2, SpanOf(2000 * kSecond), {&batch, 1}).other.at(0).doubt, Doubt::kName);
+}
+
 }  // namespace
 }  // namespace ripplemap
