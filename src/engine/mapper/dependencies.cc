@@ -68,9 +68,9 @@ Dependencies::Service& Dependencies::ServiceAt(ServiceId id) {
   return (found != services_.end() ? found : services_.emplace(id, Service{Dependent(id)}).first)->second;
 }
 
-void Dependencies::Add(const pb::HostReport& report, Micros now) {
+void Dependencies::Add(const pb::HostReport& report, Micros dated, Micros now) {
   spans_.Add(report, now);
-  calls_.Add(report.host(), report.pulses(), now);
+  calls_.Add(report.host(), report.pulses(), dated);
   demands_.Add(report.pulses());
 }
 
@@ -98,8 +98,9 @@ void Dependencies::ForgetDroppedServices(const Catalog& catalog) {
 }
 
 void Dependencies::Reconsider(const absl::btree_set<ServiceId>& services, Micros since, Micros until) {
-  if (SpanStart(spans_.last_taken() + 1) < since) return;
+  // After a failover, a claim may rest on later spans than the tests do.
   for (const ServiceId misnamed : services) {
+    if (SpanStart(spans_.last_taken() + 1) < since) break;
     services_.erase(misnamed);
     for (auto& [id, service] : services_) service.dependent.Forget(misnamed);
   }
@@ -303,11 +304,17 @@ Micros Dependencies::FollowSilence(ClaimKey key, const Sources& sources) {
   const CallGraph::Chain chain = ChainOf(key, claim.last_seen() - kLongestChain, sources);
   const Micros last_seen = chain == CallGraph::Chain::kMade ? sources.now : claim.last_seen();
   // Its proof took hundreds of calls, so no chance explains as long a silence.
-  const bool stopped = chain != CallGraph::Chain::kMade &&
-                       claim.silent_for() > std::clamp(claim.proof_took(), kLongestChain, kHour);
+  const Micros long_silence = std::clamp(claim.proof_took(), kLongestChain, kHour);
+  const bool stopped = chain != CallGraph::Chain::kMade && claim.silent_for() > long_silence;
+  const bool named =
+      !sources.identities.HasStranger(ToOf(key)) && sources.catalog.WhyUnvouched(ToOf(key)).empty();
+  if (rounds_ >= kRoundsToTellCalls) {
+    const bool cut_off =
+        named && ChainOf(key, sources.now - long_silence, sources) == CallGraph::Chain::kNone;
+    ServiceAt(FromOf(key)).dependent.SetCutOff(ToOf(key), cut_off);
+  }
   claims_.Review(key, last_seen, claim.doubted() || stopped, sources.now);
-  const bool recorded = chain == CallGraph::Chain::kNone && !sources.identities.HasStranger(ToOf(key)) &&
-                        sources.catalog.WhyUnvouched(ToOf(key)).empty();
+  const bool recorded = chain == CallGraph::Chain::kNone && named;
   return claims_.AddSilence(key, sources.now, recorded ? kLongestBetweenReviews : 0);
 }
 
