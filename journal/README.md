@@ -252,6 +252,7 @@ The files beside this one each record a design decision, with the options that l
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A service whose first instance calls the others had over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
+- [After a restore, pods that had lived since the backup were confirmed outsiders](bugs/forgotten-pods-were-confirmed-outsiders.md)
 - [A disk that forgot its promise let two leaders send plans](bugs/forgotten-promise-lets-two-lead.md)
 - [A forgotten value left the servers' data behind](bugs/forgotten-values-left-data-behind.md)
 - [Joining forked settings ended a renamed service's exemption](bugs/forked-rename-ends-exemption.md)
@@ -352,6 +353,7 @@ The files beside this one each record a design decision, with the options that l
 - [Adding a controller lost the saved day of health](bugs/new-controller-loses-the-days-health.md)
 - [A new controller could delete the history that the others kept](bugs/new-controller-shortens-history.md)
 - [Replacing the key of a host set up by `init` adopted all its programs](bugs/new-key-adopted-everything.md)
+- [A new leader gave a restarted pod its address for a time when another had it](bugs/new-leader-backdated-a-pods-address.md)
 - [An exempt program's new process was held while the old one ran, and for good after a failover](bugs/new-leader-forgets-an-overlap.md)
 - [A new leader gave a dead host's old rate for another minute](bugs/new-leader-keeps-dead-hosts-rate.md)
 - [After 410 Gone, the watch vouched for time that it had missed](bugs/new-list-vouched-for-an-outage.md)
@@ -428,6 +430,7 @@ The files beside this one each record a design decision, with the options that l
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [Restarting the agent ended its rest](bugs/restart-ended-a-rest.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
+- [An exempt pod was held while it started again in a new sandbox](bugs/restarted-exempt-pod-was-held.md)
 - [A restore dropped the backup's rules](bugs/restore-drops-exemption-rules.md)
 - [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
 - [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
@@ -466,6 +469,7 @@ The files beside this one each record a design decision, with the options that l
 - [The runbook waited for a full collector that could not get healthy](bugs/runbook-waits-for-a-full-collector.md)
 - [Adding controllers to a cluster of one, in `init`'s order, never ended](bugs/second-controller-never-healthy.md)
 - [A server's records could fill its Kubernetes node](bugs/server-folder-has-no-bound.md)
+- [A Service with no endpoints looked idle](bugs/service-with-no-endpoints-looked-idle.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
 - [A share was "measured" though only a part of it was](bugs/share-measured-in-part.md)
