@@ -8,15 +8,13 @@
 #include <vector>
 
 #include "formats/netflow/ingest/exporter.h"
+#include "formats/netflow/ingest/filer.h"
 #include "formats/netflow/ingest/open_spans.h"
 #include "formats/netflow/ingest/orienter.h"
-#include "formats/netflow/ingest/parts.h"
-#include "formats/netflow/ingest/placement.h"
-#include "formats/netflow/ingest/resets.h"
 
 namespace ripplemap::netflow {
 
-// Works out which connection each exported record tells of, and files it under its watched hosts and spans.
+// Takes the exporters' messages, works out which end of each record is the client, and has it filed.
 // Not thread safe, but for its Account.
 class Assembler {
  public:
@@ -62,43 +60,13 @@ class Assembler {
   std::vector<std::string> ExportedHosts(Micros now) const;
 
  private:
-  struct Way {
-    bool from_client = true;
-    bool or_back = false;
-    bool guessed = false;  // from the ports
-  };
-  struct Era {
-    Micros since;
-    Placement placement;
-  };
-
-  static Half HalfOf(size_t exporter, const Flow& flow, bool from_client, Micros now);
-  const Era& EraAt(Micros time) const;
-  const Placement& PlacementAt(Micros time) const { return EraAt(time).placement; }
-  const Placement& PlacementOf(size_t exporter, const Flow& flow, Micros now) const;
-  uint8_t WatcherOf(HostId host, size_t exporter) const;
-  StartMarks MarksOf(const Half& half, HostId host) const;
-  void AddAttempt(const Flow& flow, const Half& half, const Placed& placed, Micros now);
-  void AddWithoutData(const Half& half, const Placed& placed);
-  void AddByEachCatalog(const Flow& flow, bool from_client, const Half& half, Parts::Part part, Micros now);
-  void NoteLate(size_t exporter, const Placed& placed, Micros from, Micros end, Micros now);
   void SealAll(Micros now);
   void NoteMemory(Exporter& exporter);
   void NoteAccount(const std::map<std::string, uint64_t>& untold);
   void Add(size_t exporter, Flow& flow, Micros now);
   void AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
-  bool AddWhole(size_t exporter, const Flow& flow);
   bool AddPair(size_t exporter, Flow& first, Flow& second, Micros now);
-  void AddOriented(size_t exporter, const Flow& flow, Way way, Micros now);
   void AddUnoriented(size_t exporter, const Flow& flow, Micros now);
-  bool AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed);
-  bool Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
-  bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
-  bool AddStart(const Half& half, const Placed& placed);
-  bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);
-  bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed);
-  template <typename Change>
-  bool ChangePieces(const Placed& placed, SpanId span, Change change);
   void AddWaiting(Micros now, bool all);
   void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
   void Maintain(Micros now);
@@ -113,11 +81,10 @@ class Assembler {
   Account account_;
   std::vector<Flow> flows_;                        // of the message at hand
   std::vector<std::pair<size_t, Flow>> unplaced_;  // with their exporters, until there is a catalog
-  std::deque<Era> eras_;
+  Eras eras_;
   Orienter orienter_;
   OpenSpans spans_;
-  Parts parts_;
-  Resets resets_;
+  Filer filer_;
   Micros maintained_at_ = 0;
   SpanId pruned_at_ = 0;
 };

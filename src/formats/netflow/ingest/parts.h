@@ -4,23 +4,10 @@
 
 #include <utility>
 
+#include "formats/netflow/ingest/half.h"
 #include "formats/netflow/ingest/piece.h"
 
 namespace ripplemap::netflow {
-
-// The direction of a record that tells most: the client's, if the record has it.
-struct Half {
-  bool of_client = false;
-  bool udp = false;
-  Senders senders;
-  uint8_t flags = 0;
-  bool pushed = false;  // either end sent data, by the record's flags
-  bool closed = false;  // by its flags or by the exporter's word
-  bool has_end = false;
-  size_t exporter = 0;
-  Micros start = 0;
-  Micros end = 0;
-};
 
 // Exporters cut a long connection into parts. Some give each part its own start and flags, some repeat the
 // first part's, and some export no flags at all. This tells which part a record is. Not thread safe.

@@ -1,0 +1,277 @@
+#include "formats/netflow/ingest/filer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "formats/netflow/decode/handshake.h"
+
+namespace ripplemap::netflow {
+namespace {
+
+constexpr const char* kTooMany = "too many connections";
+
+// Whether a later part is more than the tail of a short connection.
+bool CarriedData(const Half& half) { return half.pushed || (half.of_client && half.flags == 0); }
+
+// Whether it ends too late for the record of its start to tell of that.
+bool Outlasts(const Half& half) { return half.end >= SpanStart(SpanOf(half.start) + 1) + kSealGrace; }
+
+// Without flags, a record's end is the best guess at its connection's.
+uint32_t DurationOf(const Half& half) {
+  if (!half.of_client) return kOnlyAnswered;
+  const bool closed = half.has_end && (half.flags == 0 || half.closed);
+  return closed && !Outlasts(half) ? half.end - half.start : FlowRecord::kStillOpen;
+}
+
+bool HaveSameHosts(const Placed& a, const Placed& b) {
+  return a.client == b.client && a.server == b.server && a.guessed == b.guessed &&
+         std::ranges::equal(a.possible_servers, b.possible_servers);
+}
+
+// A router may see only the replies of a connection, which must not make its own span untimed.
+bool Concerns(const Half& half, const Placed& placed) {
+  return placed.watched() && (!placed.guessed || half.udp || half.of_client);
+}
+
+}  // namespace
+
+// Calls `change` with the piece of each watched end. Returns false if one's span is already sealed.
+template <typename Change>
+bool Filer::ChangePieces(const Placed& placed, SpanId span, Change change) {
+  bool in_time = true;
+  placed.ForEachHost([&](HostId host, Direction direction, bool sure) {
+    WaitingPiece* piece = spans_.PieceOf(host, span);
+    in_time &= piece != nullptr;
+    if (piece == nullptr) return;
+    change(*piece, direction, host);
+    if (!sure) piece->MarkUntimed();
+  });
+  return in_time;
+}
+
+uint8_t Filer::WatcherOf(HostId host, size_t exporter) const {
+  const std::vector<size_t>& watchers = eras_.newest().placement.WatchersOf(host);
+  if (watchers.size() == 1) return 0;
+  return (std::ranges::find(watchers, exporter) - watchers.begin()) % StartMarks::kWatchers;
+}
+
+StartMarks Filer::MarksOf(const Half& half, HostId host) const {
+  return {.watcher = WatcherOf(host, half.exporter),
+          .answered = half.senders.server,
+          .may_be_tail = half.flags == 0 && !half.closed && half.end == half.start};
+}
+
+// A seal is final, so the record goes into a further piece of the first span that lacks it. If that is long
+// ago, it goes into the last. Returns false for what ended a day ago, which is of no use to the map.
+bool Filer::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed) {
+  bool kept = true;
+  placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
+    const SpanId first_open = spans_.FirstOpen(id);
+    if (spans_.PieceOf(id, SpanOf(from)) != nullptr) return;
+    if (half.end < SpanStart(first_open) - kDay) {
+      kept = false;
+      return;
+    }
+    const bool recent = SpanOf(from) >= first_open - kMaxOpenSpans;
+    const SpanId span = recent ? SpanOf(from) : std::min(SpanOf(half.end), first_open - 1);
+    WaitingPiece& piece = spans_.LatePiece(id, span);
+    if (is_start && sure && span == SpanOf(half.start)) {
+      piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
+                     MarksOf(half, id));
+      if (!timed) piece.MarkUntimed();
+    } else {
+      piece.AddActive(placed.ends, direction, half.udp, half.senders);
+    }
+  });
+  return kept;
+}
+
+// Returns false if it came too late.
+bool Filer::AddStart(const Half& half, const Placed& placed) {
+  const SpanId span = SpanOf(half.start);
+  return ChangePieces(placed, span, [&](WaitingPiece& piece, Direction direction, HostId host) {
+    piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
+                   MarksOf(half, host));
+  });
+}
+
+// Returns false if it came too late for some span.
+bool Filer::AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed) {
+  bool in_time = true;
+  for (SpanId span = std::max(first, last - kMaxOpenSpans); span <= last; ++span) {
+    in_time &= ChangePieces(placed, span, [&](WaitingPiece& piece, Direction direction, HostId) {
+      piece.AddActive(placed.ends, direction, half.udp, half.senders);
+      if (untimed) piece.MarkUntimed();
+    });
+  }
+  return in_time;
+}
+
+// The seal finds out whether it belongs to a connection, and counts it if not.
+void Filer::AddWithoutData(const Half& half, const Placed& placed) {
+  uint8_t marks = RefusedRecord::kNoData | (half.senders.server ? RefusedRecord::kAnswer : 0);
+  if (!half.closed && (half.flags & TH_SYN) == 0) {
+    if (half.of_client) marks |= RefusedRecord::kClientStays;
+    if (half.senders.server) marks |= RefusedRecord::kServerStays;
+  }
+  bool kept = false;
+  placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
+    WaitingPiece* piece = sure ? spans_.PieceOf(id, SpanOf(half.end)) : nullptr;
+    if (piece != nullptr) piece->AddRefused({placed.ends, static_cast<uint16_t>(direction), marks});
+    kept |= piece != nullptr;
+  });
+  if (!kept) Count(half.exporter, Drop::kNoConnection);
+}
+
+// For a client's record of a handshake that failed, or may have.
+void Filer::AddAttempt(const Flow& flow, const Half& half, const Placed& placed, Micros now) {
+  const Micros start = half.start < now - kDay ? half.end : half.start;
+  const SpanId span = SpanOf(start);
+  if (half.end < now - kDay) return Count(half.exporter, Drop::kTooOld);
+  bool in_time = true;
+  placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
+    WaitingPiece* piece = spans_.PieceOf(id, span);
+    in_time &= piece != nullptr;
+    if (piece != nullptr && !sure) piece->MarkUntimed();
+    (piece != nullptr ? *piece : spans_.LatePiece(id, span))
+        .AddRefused({placed.ends, static_cast<uint16_t>(direction),
+                     Refused(flow) ? uint8_t{0} : RefusedRecord::kUnclear, WatcherOf(id, half.exporter),
+                     start});
+  });
+  if (!in_time && !flow.waited) NoteLate(half.exporter, placed, half.start, half.end, now);
+}
+
+void Filer::NoteLate(size_t exporter, const Placed& placed, Micros from, Micros end, Micros now) {
+  const std::optional<Micros> since = exporters_[exporter].NoteLate(from, end, now);
+  if (!since) return;
+  const SpanId first = SpanOf(*since);
+  placed.ForEachHost([&](HostId id, Direction, bool) { spans_.Retract(id, first, SpanOf(end)); });
+}
+
+// For a timed TCP record. Returns false if it came too late for some span.
+bool Filer::AddConnection(const Half& half, const Placed& placed, Parts::Part part) {
+  using enum Parts::Kind;
+  const SpanId first = SpanOf(half.start);
+  const SpanId last = SpanOf(half.end);
+  bool in_time = part.kind == kLater || AddStart(half, placed) || part.kind == kFirstAgain;
+  const bool was_open = part.kind == kLater || part.kind == kFirstOrLater;
+  if (was_open && CarriedData(half))
+    return AddActive(half, placed, SpanOf(part.news_from), last, false) && in_time;
+  if (part.kind == kLater) AddWithoutData(half, placed);
+  // The span in which it ends must show it, unless its start's record tells of that end.
+  const SpanId last_open = !was_open && Outlasts(half) ? last : last - 1;
+  return AddActive(half, placed, std::max(first + 1, SpanOf(part.news_from)), last_open, false) && in_time;
+}
+
+// Returns false if it came too late for some span.
+bool Filer::AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed) {
+  const size_t exporter = half.exporter;
+  // An untimed piece keeps no start, but counts them.
+  const bool is_start =
+      part.kind == Parts::Kind::kFirst && (timed || (half.of_client && (half.flags & TH_SYN) != 0));
+  if (is_start && !timed && SpanOf(half.end) - SpanOf(half.start) < kMaxOpenSpans) AddStart(half, placed);
+  const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
+                              : AddConnection(half, placed, part);
+  if (in_time) return true;
+  if (!half.of_client && !half.udp && !(half.pushed && part.kind == Parts::Kind::kLater)) {
+    Count(exporter, Drop::kNoConnection);  // the client's record tells of it
+  } else if (!KeepLate(half, placed, part.news_from, is_start, timed)) {
+    Count(exporter, Drop::kTooOld);
+  }
+  return false;
+}
+
+[[gnu::flatten, gnu::noinline]] bool Filer::AddWhole(size_t exporter, const Flow& flow) {
+  const Placed placed = eras_.newest().placement.Place(exporter, flow, true);
+  if (!placed.watched() || !placed.possible_servers.empty() || parts_.full()) return false;
+  const Micros start = flow.start.value_or(0);
+  const SpanId span = SpanOf(start);
+  struct End {
+    WaitingPiece* piece;
+    Direction direction;
+    uint8_t watcher;
+  };
+  std::array<End, 2> ends{};
+  size_t count = 0;
+  placed.ForEachHost([&](HostId id, Direction direction, bool) {
+    ends[count++] = {spans_.PieceOf(id, span), direction, WatcherOf(id, exporter)};
+  });
+  if (ends[0].piece == nullptr || ends[count - 1].piece == nullptr) return false;
+  const Micros duration = std::max<Micros>(flow.end.value_or(0) - start, 0);
+  for (const auto& [piece, direction, watcher] : std::span(ends).first(count))
+    piece->AddStart(placed.ends, direction, start - SpanStart(span), duration,
+                    {.watcher = watcher, .answered = true});
+  return true;
+}
+
+// Returns false if it came too late.
+bool Filer::Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now) {
+  return ChangePieces(placed, span, [&](WaitingPiece& piece, Direction, HostId) {
+    if (!piece.incomplete()) exporters_[exporter].CountDoubt(cause, now);
+    piece.MarkIncomplete();
+  });
+}
+
+// A connection may outlast a change of the catalog. Its time before that is filed under the hosts that had
+// its addresses then, and the rest under those that have them now.
+[[gnu::noinline]] void Filer::AddByEachCatalog(const Flow& flow, bool from_client, const Half& half,
+                                               Parts::Part part, Micros now) {
+  const bool timed = !half.udp && Exporter::Times(flow);
+  const auto add = [&](const Half& some, const Placed& placed, Parts::Part its) {
+    if (!Concerns(some, placed) || AddPart(some, placed, its, timed)) return;
+    // A part that repeats its start doesn't say how long the connection was idle.
+    const bool was_idle =
+        its.news_from > some.start && now - its.news_from > Exporter::kLongestDelay - kSpanLength;
+    if (!flow.waited && !was_idle) NoteLate(some.exporter, placed, its.news_from, some.end, now);
+  };
+  const Eras::Era& first = eras_.At(part.news_from);
+  const Eras::Era& last = eras_.At(std::max(part.news_from, half.end));
+  const Placed after = last.placement.Place(half.exporter, flow, from_client);
+  const Placed before = &first == &last ? after : first.placement.Place(half.exporter, flow, from_client);
+  if (!Concerns(half, before) && !Concerns(half, after)) return Count(half.exporter, Drop::kUnwatched);
+  if (HaveSameHosts(before, after)) return add(half, after, part);
+  Half earlier = half;
+  earlier.end = last.since;
+  earlier.closed = earlier.has_end = false;
+  add(earlier, before, part);
+  Half later = half;
+  later.pushed = true;  // no start tells of it there
+  add(later, after, {Parts::Kind::kLater, last.since});
+}
+
+[[gnu::flatten, gnu::noinline]] void Filer::Add(size_t exporter, const Flow& flow, Way way, Micros now) {
+  Half half = HalfOf(exporter, flow, way.from_client, now);
+  const Placed placed = eras_.PlacementOf(exporter, flow, now).Place(exporter, flow, way.from_client);
+  if (!Concerns(half, placed)) return Count(exporter, Drop::kUnwatched);
+  Exporter& source = exporters_[exporter];
+  if (!half.udp && !way.guessed && (!half.of_client || half.senders.server || flow.reverse_tcp_flags))
+    source.NoteAnswer();
+  // One packet is no handshake, whatever its flags.
+  const bool lone_syn = flow.one_packet && way.from_client && (half.flags & TH_SYN) != 0 && half.of_client;
+  if (Refused(flow) || flow.unclear || lone_syn) {
+    if (half.udp || !half.of_client) return Count(exporter, Drop::kNoConnection);
+    return AddAttempt(flow, half, placed, now);
+  }
+  if (!ShowsEstablished(half.flags, half.of_client))
+    return half.senders.server ? AddWithoutData(half, placed) : Count(exporter, Drop::kNoConnection);
+  if (parts_.full()) Spoil(exporter, placed, SpanOf(half.start), kTooMany, now);
+  if (!half.udp && Exporter::Times(flow)) half.end = resets_.EndOf(half, placed.ends);
+  const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
+  AddByEachCatalog(flow, way.from_client, half, part, now);
+  if (way.or_back)
+    AddByEachCatalog(flow, !way.from_client, HalfOf(exporter, flow, !way.from_client, now), part, now);
+}
+
+void Filer::AddUnknownStart(size_t exporter, const Flow& flow, const Placed& placed, Micros now) {
+  const Micros start = flow.start.value_or(now);
+  if (!Spoil(exporter, placed, SpanOf(start), Exporter::kUnknownClient, now) && !flow.waited)
+    NoteLate(exporter, placed, start, flow.end.value_or(now), now);
+  Count(exporter, Drop::kUnknownClient);
+}
+
+void Filer::Prune(Micros now, Micros delay) {
+  parts_.Prune(now, delay);
+  resets_.ForgetBefore(now - delay);
+}
+
+}  // namespace ripplemap::netflow

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "formats/netflow/ingest/eras.h"
+#include "formats/netflow/ingest/open_spans.h"
+#include "formats/netflow/ingest/parts.h"
+#include "formats/netflow/ingest/resets.h"
+
+namespace ripplemap::netflow {
+
+// Files each record whose client is known under its watched hosts and spans, or counts why it doesn't. Not
+// thread safe.
+class Filer {
+ public:
+  struct Way {
+    bool from_client = true;
+    bool or_back = false;
+    bool guessed = false;  // from the ports
+  };
+
+  // The references must outlive it.
+  Filer(std::deque<Exporter>& exporters, const Eras& eras, OpenSpans& spans)
+      : exporters_(exporters), eras_(eras), spans_(spans) {}
+
+  void Add(size_t exporter, const Flow& flow, Way way, Micros now);
+  // All that Add would do with the client's record of a short connection and with its answer, if both ends
+  // are certain and their spans open. Otherwise it does nothing, and returns false.
+  bool AddWhole(size_t exporter, const Flow& flow);
+  // A connection's start can't be recorded without its client, so this makes its span incomplete.
+  void AddUnknownStart(size_t exporter, const Flow& flow, const Placed& placed, Micros now);
+
+  // Forgets the connections of which no more can come. `delay` is the longest of any exporter.
+  void Prune(Micros now, Micros delay);
+
+ private:
+  uint8_t WatcherOf(HostId host, size_t exporter) const;
+  StartMarks MarksOf(const Half& half, HostId host) const;
+  void AddAttempt(const Flow& flow, const Half& half, const Placed& placed, Micros now);
+  void AddWithoutData(const Half& half, const Placed& placed);
+  void AddByEachCatalog(const Flow& flow, bool from_client, const Half& half, Parts::Part part, Micros now);
+  void NoteLate(size_t exporter, const Placed& placed, Micros from, Micros end, Micros now);
+  bool AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed);
+  bool Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
+  bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
+  bool AddStart(const Half& half, const Placed& placed);
+  bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);
+  bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed);
+  template <typename Change>
+  bool ChangePieces(const Placed& placed, SpanId span, Change change);
+  void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
+
+  std::deque<Exporter>& exporters_;
+  const Eras& eras_;
+  OpenSpans& spans_;
+  Parts parts_;
+  Resets resets_;
+};
+
+}  // namespace ripplemap::netflow

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "formats/netflow/decode/flow.h"
+#include "formats/netflow/ingest/news.h"
+
+namespace ripplemap::netflow {
+
+// The direction of a record that tells most: the client's, if the record has it.
+struct Half {
+  bool of_client = false;
+  bool udp = false;
+  Senders senders;
+  uint8_t flags = 0;
+  bool pushed = false;  // either end sent data, by the record's flags
+  bool closed = false;  // by its flags or by the exporter's word
+  bool has_end = false;
+  size_t exporter = 0;
+  Micros start = 0;
+  Micros end = 0;
+};
+
+// `from_client` says whether the record's source is the client.
+Half HalfOf(size_t exporter, const Flow& flow, bool from_client, Micros now);
+
+}  // namespace ripplemap::netflow
