@@ -8,6 +8,9 @@ using testing::IsEmpty;
 
 constexpr uint32_t kStranger = 0x0b000001;
 constexpr uint8_t kData = TH_ACK | TH_PUSH;
+// A client's flags, and its server's.
+const std::vector<std::pair<uint8_t, uint8_t>> kExchanges = {
+    {kWhole, kWhole}, {kData, TH_ACK}, {kData, kData}, {TH_SYN | TH_ACK, TH_SYN | TH_ACK}};
 
 // The doubt of each record that is no refusal.
 std::vector<Doubt> DoubtsOf(const Batch& batch, uint32_t client) {
@@ -52,8 +55,7 @@ TEST_F(Assembly, AnyAnswerConfirmsAClientEvenInTheNextSpan) {
   RunUntil(kT + 10 * kSecond);
   uint32_t client = kStranger;
   for (const Micros start : {kT + 1003 * kMillisecond, kT + kSpanLength - 3000}) {
-    for (const auto& [asks, answers] : std::vector<std::pair<uint8_t, uint8_t>>{
-             {kWhole, kWhole}, {kData, TH_ACK}, {kData, kData}, {TH_SYN | TH_ACK, TH_SYN | TH_ACK}}) {
+    for (const auto& [asks, answers] : kExchanges) {
       Send(0, {{.start = start, .flags = asks, .client = ++client}});
       Send(1, {{.start = start + 4000, .flags = answers, .reverse = true, .client = client}});
     }
@@ -80,6 +82,70 @@ TEST_F(Assembly, AcknowledgementsAloneAreStoredIfBothEndsSendThemAndOtherwiseCou
   EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger), IsEmpty());
   EXPECT_EQ(Counted("ignored_records", "no connection"), 1);
 }
+
+TEST_F(Assembly, AnAnswerFromAnUnlistedAddressConfirmsItsClient) {
+  RunUntil(kT + 10 * kSecond);
+  for (const bool reverse : {false, true})
+    Send(0, {{.reverse = reverse, .client = kStranger, .server = 0x0a090002}});
+  EXPECT_THAT(DoubtsOf(Sealed("b", kSpan), kStranger), ElementsAre(Doubt::kConfirmed));
+}
+
+// The span is not open, since the collector has restarted or else since the delay has passed.
+class LateAnswers : public Assembly, public testing::WithParamInterface<bool> {
+ protected:
+  void CloseTheSpan() {
+    RunUntil(kT + (GetParam() ? 10 : 40) * kSecond);
+    if (!GetParam()) return;
+    Close();
+    NoteStored();
+    Start(true);
+  }
+
+  std::vector<Doubt> AllDoubtsOf(uint32_t client) {
+    RunUntil(kT + 2 * kMinute);
+    std::vector<Doubt> doubts;
+    for (const auto& [key, batch] : batches_)
+      std::ranges::copy(DoubtsOf(batch, client), std::back_inserter(doubts));
+    for (const Batch& batch : further_)
+      std::ranges::copy(DoubtsOf(batch, client), std::back_inserter(doubts));
+    return doubts;
+  }
+};
+
+TEST_P(LateAnswers, ConfirmTheirClientsAndNoOthers) {
+  CloseTheSpan();
+  uint32_t client = kStranger;
+  Send(0, {{.client = client}, {.flags = TH_RST | TH_ACK, .reverse = true, .client = client}});
+  for (const Micros start : {kT + 1003 * kMillisecond, kT + kSpanLength - 3000}) {
+    for (const auto& [asks, answers] : kExchanges) {
+      Send(0, {{.start = start, .flags = asks, .client = ++client},
+               {.start = start + 4000, .flags = answers, .reverse = true, .client = client}});
+    }
+  }
+  for (; client > kStranger; --client)
+    EXPECT_THAT(AllDoubtsOf(client), AllOf(Not(IsEmpty()), testing::Each(Doubt::kConfirmed)))
+        << client - kStranger;
+  EXPECT_THAT(AllDoubtsOf(kStranger), ElementsAre(Doubt::kHandshake));
+}
+
+TEST_P(LateAnswers, ConfirmAClientThatIsStoredAlready) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.client = kStranger}});
+  CloseTheSpan();
+  Send(0, {{.reverse = true, .client = kStranger}});
+  EXPECT_THAT(AllDoubtsOf(kStranger), ElementsAre(Doubt::kHandshake, Doubt::kConfirmed));
+}
+
+TEST_P(LateAnswers, MakeNoPieceIfTheyAreOfNoConnection) {
+  CloseTheSpan();
+  batches_.erase({"b", kSpan});
+  Send(0, {{.flags = TH_ACK, .reverse = true}});
+  RunUntil(kT + kMinute);
+  EXPECT_FALSE(batches_.contains({"b", kSpan}));
+  EXPECT_EQ(Counted("ignored_records", "no connection"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarted, LateAnswers, testing::Bool());
 
 }  // namespace
 }  // namespace ripplemap::netflow

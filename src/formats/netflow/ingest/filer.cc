@@ -61,14 +61,19 @@ StartMarks Filer::MarksOf(const Half& half, HostId host) const {
           .may_be_tail = half.flags == 0 && !half.closed && half.end == half.start};
 }
 
+// What ended a day ago is of no use to the map.
+bool Filer::IsTooOld(const Half& half, HostId host) const {
+  return half.end < SpanStart(spans_.FirstOpen(host)) - kDay;
+}
+
 // A seal is final, so the record goes into a further piece of the first span that lacks it. If that is long
-// ago, it goes into the last. Returns false for what ended a day ago, which is of no use to the map.
+// ago, it goes into the last. Returns false if it is too old.
 bool Filer::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed) {
   bool kept = true;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
     const SpanId first_open = spans_.FirstOpen(id);
     if (spans_.PieceOf(id, SpanOf(from)) != nullptr) return;
-    if (half.end < SpanStart(first_open) - kDay) {
+    if (IsTooOld(half, id)) {
       kept = false;
       return;
     }
@@ -116,9 +121,11 @@ void Filer::AddWithoutData(const Half& half, const Placed& placed) {
   }
   bool kept = false;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
-    WaitingPiece* piece = sure ? spans_.PieceOf(id, SpanOf(half.end)) : nullptr;
-    if (piece != nullptr) piece->AddRefused({placed.ends, static_cast<uint16_t>(direction), marks});
-    kept |= piece != nullptr;
+    if (!sure || IsTooOld(half, id)) return;
+    WaitingPiece* piece = spans_.PieceOf(id, SpanOf(half.end));
+    (piece != nullptr ? *piece : spans_.LatePiece(id, SpanOf(half.end)))
+        .AddRefused({placed.ends, static_cast<uint16_t>(direction), marks});
+    kept = true;
   });
   if (!kept) Count(half.exporter, Drop::kNoConnection);
 }
@@ -165,7 +172,6 @@ bool Filer::AddConnection(const Half& half, const Placed& placed, Parts::Part pa
 
 // Returns false if it came too late for some span.
 bool Filer::AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed) {
-  const size_t exporter = half.exporter;
   // An untimed piece keeps no start, but counts them.
   const bool is_start =
       part.kind == Parts::Kind::kFirst && (timed || (half.of_client && (half.flags & TH_SYN) != 0));
@@ -173,11 +179,7 @@ bool Filer::AddPart(const Half& half, const Placed& placed, Parts::Part part, bo
   const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
                               : AddConnection(half, placed, part);
   if (in_time) return true;
-  if (!half.of_client && !half.udp && !(half.pushed && part.kind == Parts::Kind::kLater)) {
-    Count(exporter, Drop::kNoConnection);  // the client's record tells of it
-  } else if (!KeepLate(half, placed, part.news_from, is_start, timed)) {
-    Count(exporter, Drop::kTooOld);
-  }
+  if (!KeepLate(half, placed, part.news_from, is_start, timed)) Count(half.exporter, Drop::kTooOld);
   return false;
 }
 
@@ -242,7 +244,9 @@ bool Filer::Spoil(size_t exporter, const Placed& placed, SpanId span, const char
 [[gnu::flatten, gnu::noinline]] void Filer::Add(size_t exporter, const Flow& flow, Way way, Micros now) {
   Half half = HalfOf(exporter, flow, way.from_client, now);
   const Placed placed = eras_.PlacementOf(exporter, flow, now).Place(exporter, flow, way.from_client);
-  if (!Concerns(half, placed)) return Count(exporter, Drop::kUnwatched);
+  if (!Concerns(half, placed))
+    return placed.watched() && half.senders.server ? AddWithoutData(half, placed)
+                                                   : Count(exporter, Drop::kUnwatched);
   Exporter& source = exporters_[exporter];
   if (!half.udp && !way.guessed && (!half.of_client || half.senders.server || flow.reverse_tcp_flags))
     source.NoteAnswer();

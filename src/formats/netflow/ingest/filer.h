@@ -45,6 +45,7 @@ class Filer {
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
   bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);
+  bool IsTooOld(const Half& half, HostId host) const;
   bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed);
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);

@@ -68,10 +68,13 @@ void OpenSpans::SealAll() {
 void OpenSpans::SealLate() {
   for (const auto& [key, piece] : late_) {
     const auto [id, span] = key;
+    const auto next = late_.find({id, span + 1});
     sealer_.Add({.id = {span, NameOf(id), late_boot_},
                  .chain = piece.chain(),
+                 .next = next == late_.end() ? std::nullopt : std::optional(next->second.chain()),
                  .untimed = piece.untimed(),
-                 .incomplete = true});
+                 .incomplete = true,
+                 .further = true});
   }
   late_.clear();
   late_boot_ = RandomBoot();

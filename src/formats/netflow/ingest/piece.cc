@@ -209,9 +209,12 @@ Carry OpenPiece::Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter
   for (const FlowRecord& refusal : refusals) writer.Add(refusal);
   AddIdleConnections();
   WriteCensus(writer, carry);
+  const bool empty =
+      active_.empty() && unclear_.empty() && refusals.empty() &&
+      std::ranges::all_of(channels, [](const FlowChannel& channel) { return channel.starts.empty(); });
   if (marks.preview) {
     writer.Flush();
-  } else {
+  } else if (!marks.further || !empty) {
     writer.Close({.gap = marks.incomplete});
   }
   carry.channels = std::move(signs_);

@@ -45,6 +45,7 @@ class OpenPiece {
     bool untimed = false;
     bool incomplete = false;
     bool preview = false;  // the writer is only flushed, so readers still wait for the span
+    bool further = false;  // it only adds to a sealed span, so it is left out if it is empty
   };
 
   void Inherit(const Carry& carry);

@@ -74,10 +74,12 @@ void Sealer::Seal(const Order& order, const PieceWriter::Sink& sink) {
     return log_.Read(order.next.value_or(Chain()), [&](const News& news) { piece_.Foresee(news); }) == 0;
   };
   PieceWriter writer(order.id, Source::kExporter, sink);
-  Carry carry =
-      piece_.Seal(order.id.span,
-                  {.untimed = order.untimed, .incomplete = incomplete || lost > 0, .preview = order.preview},
-                  sorter_, writer, read_next);
+  Carry carry = piece_.Seal(order.id.span,
+                            {.untimed = order.untimed,
+                             .incomplete = incomplete || lost > 0,
+                             .preview = order.preview,
+                             .further = order.further},
+                            sorter_, writer, read_next);
   if (!order.preview) {
     drops_.Add(Drop::kDamagedLog, lost);
     drops_.Add(Drop::kNoConnection, piece_.strays());

@@ -29,6 +29,7 @@ class Sealer {
     bool untimed = false;
     bool incomplete = false;
     bool preview = false;  // the piece gets no seal, and its records stay in the log for a later order
+    bool further = false;  // as in OpenPiece::Marks
   };
 
   // The references must outlive it.
