@@ -153,7 +153,7 @@ bool Sequence::Describe(pb::ExportAccount::Place& place) const {
 uint32_t Sequence::MissingSince(const pb::ExportAccount::Place& place, const Message& message) {
   uint32_t step = message.header.sequence;
   Message last;
-  if (message.header.session == place.session() && step >= place.sequence()) {
+  if (Continues(place, message.header)) {
     if (place.uncountable()) return 0;
     step -= place.sequence();
     last = {.flows = place.flows(), .other_records = place.other_records()};

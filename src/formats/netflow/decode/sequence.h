@@ -38,8 +38,12 @@ class Sequence {
 
   // Fills in the last message's numbers. Returns false if there has been none.
   bool Describe(pb::ExportAccount::Place& place) const;
-  // As TakeMissing, between such a place and a later message. One from another port, or with a lower
-  // number, is taken to be of a process that has started since.
+  // A later message from another port, or with a lower number, is taken to be of a process that has started
+  // since.
+  static bool Continues(const pb::ExportAccount::Place& place, const Header& header) {
+    return header.session == place.session() && header.sequence >= place.sequence();
+  }
+  // As TakeMissing, from such a place or else from the start of the new process, until a later message.
   static uint32_t MissingSince(const pb::ExportAccount::Place& place, const Message& message);
 
  private:

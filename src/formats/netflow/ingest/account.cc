@@ -9,9 +9,12 @@ namespace ripplemap::netflow {
 namespace {
 
 constexpr uint32_t kFormat = 1;
+constexpr const char* kFile = "account";
 
-pb::ExportAccount Recall(const std::filesystem::path& file) {
+pb::ExportAccount Recall(const std::filesystem::path& file, Drops& drops) {
   auto account = RecallMessage<pb::ExportAccount>(file);
+  // A damaged one has lost its places.
+  if (account.log() == 0 && ReadIfPresent(file)) drops.Add(Drop::kGapWhileDown, 1);
   account.set_format(kFormat);
   if (account.log() == 0) account.set_log(RandomBoot());
   return account;
@@ -19,9 +22,14 @@ pb::ExportAccount Recall(const std::filesystem::path& file) {
 
 }  // namespace
 
-Account::Account(const std::filesystem::path& folder, Drops& drops, Metrics& metrics)
-    : file_(folder / "account"),
-      earlier_(Recall(file_)),
+std::optional<WaitingTally> Account::SavedTally(const std::filesystem::path& folder) {
+  return WaitingTally::FromBytes(RecallMessage<pb::ExportAccount>(folder / kFile).tally());
+}
+
+Account::Account(const std::filesystem::path& folder, WaitingLog& log, Drops& drops, Metrics& metrics)
+    : file_(folder / kFile),
+      earlier_(Recall(file_, drops)),
+      log_(log),
       drops_(drops),
       metrics_(metrics),
       account_(earlier_) {
@@ -32,11 +40,6 @@ Account::Account(const std::filesystem::path& folder, Drops& drops, Metrics& met
   }
 }
 
-void Account::NoteChange() {
-  std::string content = account_.SerializeAsString();
-  if (content != noted_) unsaved_[file_] = noted_ = std::move(content);
-}
-
 void Account::Note(Places places, const std::map<std::string, uint64_t>& untold) {
   const absl::MutexLock lock(&mutex_);
   *account_.mutable_places() = std::move(places);
@@ -44,7 +47,6 @@ void Account::Note(Places places, const std::map<std::string, uint64_t>& untold)
   for (const auto& [name, count] : untold) {
     if (count > 0) (*account_.mutable_untold())[name] = count;
   }
-  NoteChange();
 }
 
 void Account::NoteMemory(const std::filesystem::path& file, std::string content) {
@@ -57,13 +59,15 @@ void Account::NoteLostLog(uint64_t log, uint64_t records) {
   if (log == account_.log() || std::ranges::count(account_.counted_logs(), log) > 0) return;
   account_.add_counted_logs(log);
   drops_.Add(Drop::kLostDisk, records);
-  NoteChange();
 }
 
 void Account::Save() {
   std::map<std::filesystem::path, std::string> files;
   {
     const absl::MutexLock lock(&mutex_);
+    account_.set_tally(std::string(log_.Tally().bytes()));
+    std::string content = account_.SerializeAsString();
+    if (content != noted_) unsaved_[file_] = noted_ = std::move(content);
     files.swap(unsaved_);
   }
   std::string problem;

@@ -5,9 +5,11 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "formats/netflow/ingest/drops.h"
+#include "formats/netflow/ingest/waiting_log.h"
 #include "proto/netflow.pb.h"
 
 namespace ripplemap::netflow {
@@ -18,8 +20,12 @@ class Account {
  public:
   using Places = google::protobuf::RepeatedPtrField<pb::ExportAccount::Place>;
 
+  // For the log's next run. What came before a saved place is in this tally, even if the log's own files
+  // never got it. Throws Unreadable.
+  static std::optional<WaitingTally> SavedTally(const std::filesystem::path& folder);
+
   // Counts what the last run left untold. The references must outlive it. Throws Unreadable.
-  Account(const std::filesystem::path& folder, Drops& drops, Metrics& metrics);
+  Account(const std::filesystem::path& folder, WaitingLog& log, Drops& drops, Metrics& metrics);
 
   // Differs from that of any folder which the collector has lost.
   uint64_t log() const { return earlier_.log(); }
@@ -36,10 +42,9 @@ class Account {
   void Save();
 
  private:
-  void NoteChange() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-
   const std::filesystem::path file_;
   const pb::ExportAccount earlier_;
+  WaitingLog& log_;
   Drops& drops_;
   Metrics& metrics_;
   absl::Mutex mutex_;

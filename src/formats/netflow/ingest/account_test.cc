@@ -20,12 +20,12 @@ class Accounting : public Assembly, public testing::WithParamInterface<std::tupl
   uint32_t Below(uint32_t end) { return random_() % end; }
   static std::string Uptime(Micros time) { return Bytes((time - kT + kHour) / kMillisecond, 4); }
 
-  // A connection or a refusal, from one of a few ports.
+  // A connection or a refusal, from one of a few ports. Each has ended, so the next is no resend of it.
   std::string Record(Micros start) {
     const bool refused = Below(5) == 0;
     const std::string addresses = Bytes(kA, 4) + Bytes(kB, 4);
     const std::string ports = Bytes(40000 + Below(4), 2) + Bytes(kService + refused, 2);
-    const std::string flags = Bytes(refused ? TH_SYN : kWhole, 1);
+    const std::string flags = Bytes(refused ? TH_SYN | TH_RST : kWhole, 1);
     const Micros end = start + 2 * kMillisecond;
     if (protocol_ == kNetflow5) {
       return addresses + Bytes(0, 8) + Bytes(refused ? 1 : 5, 4) + Bytes(refused ? 60 : 901, 4) +
@@ -173,6 +173,23 @@ TEST_P(Accounting, CountsWhatAnExporterSentAfterItRestartedWhileTheCollectorWasD
             lost_);
 }
 
+TEST_P(Accounting, AHostWithIpv6HasNoCompleteSpanByNetflow5) {
+  now_ = kT;
+  StartQuietly(kDelaySeconds);
+  const auto is_complete = [&](const std::string& addresses, const std::string& service) {
+    SetCatalog(addresses, service);
+    const SpanId span = SpanOf(now_) + 2;
+    Run(80);
+    Seal();
+    return !batches_.at({"b", span}).header.seal.value_or(ripplemap::Seal{.gap = true}).lossy();
+  };
+  EXPECT_TRUE(is_complete("10.0.0.2", ""));
+  EXPECT_EQ(is_complete("10.0.0.2, 'fd00::2'", ""), protocol_ != kNetflow5);
+  EXPECT_EQ(is_complete("10.0.0.2", ", {name: t, hosts: [b], listeners: [{address: 'fd00::7', port: 81}]}"),
+            protocol_ != kNetflow5);
+  EXPECT_EQ(metrics_.OutsideProblems()["exporter 10.0.0.2"].ends_with("no IPv6"), protocol_ == kNetflow5);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Accounting,
                          testing::Combine(testing::Values(Transport{kNetflow5, 0}, Transport{kNetflow9, 0},
                                                           Transport{kIpfix, 0}, Transport{kIpfix, kOverTcp}),
@@ -183,7 +200,8 @@ TEST(Account, CountsALostLogOnceHoweverManyPeersRecallIt) {
   Metrics metrics;
   Drops drops(metrics);
   for (int run = 0; run < 2; ++run) {
-    Account account(folder.path(), drops, metrics);
+    WaitingLog waiting(folder.path(), metrics);
+    Account account(folder.path(), waiting, drops, metrics);
     for (const uint64_t log : {uint64_t{7}, uint64_t{7}, account.log()}) account.NoteLostLog(log, 200);
     account.Save();
   }

@@ -66,7 +66,7 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
       drops_(outputs.drops),
       log_(outputs.log),
       exporters_(MakeExporters(config, folder, metrics_, drops_)),
-      account_(folder, drops_, metrics_),
+      account_(folder, log_, drops_, metrics_),
       spans_(exporters_, log_, outputs.sealer),
       filer_(exporters_, eras_, spans_) {
   std::map<std::string, Exporter*> by_address;
@@ -223,7 +223,10 @@ void Assembler::Advance(Micros now) {
     exporter.CountLosses(now);
     if (exporter.has_waiting_sets() && ++memories <= kMostMemoriesEachRound) NoteMemory(exporter);
   }
-  NoteAccount({{Drops::NameOf(Drop::kCrash), orienter_.size() + unplaced_.size()}});
+  // A new TCP connection numbers afresh, so nothing would tell how much had come after the last save.
+  const uint64_t over_tcp = std::ranges::count_if(exporters_, &Exporter::SendsOverTcp);
+  NoteAccount({{Drops::NameOf(Drop::kCrash), orienter_.size() + unplaced_.size()},
+               {Drops::NameOf(Drop::kGapAtCrash), over_tcp}});
 }
 
 std::vector<std::string> Assembler::ExportedHosts(Micros now) const {

@@ -62,7 +62,7 @@ class Assembly : public testing::Test {
       exporter.set_generation(generation_);
     }
     Crash();
-    log_.emplace(folder_.path(), metrics_);
+    log_.emplace(folder_.path(), metrics_, Account::SavedTally(folder_.path()));
     sealer_.emplace(*log_, drops_);
     assembler_.emplace(config, folder_.path(), Assembler::Outputs{metrics_, drops_, *log_, *sealer_},
                        std::set{kCollectorPort});

@@ -17,6 +17,9 @@ constexpr Family kRecords = {"export_dropped_records_total", "Exported records t
 constexpr Family kMessages = {"export_dropped_messages_total",
                               "Exporters' messages that were lost, with an unknown number of records.",
                               "message"};
+constexpr Family kGaps = {"export_dropped_gaps_total",
+                          "Times that exports may have been lost, with nothing to tell how many.",
+                          "uncounted gap"};
 constexpr Family kIgnored = {"export_ignored_records_total",
                              "Exported records that tell of no call of a watched host.", nullptr};
 
@@ -41,6 +44,8 @@ constexpr std::array<std::pair<const Family*, const char*>, kDropCauses> kCauses
     {&kMessages, "no template"},
     {&kMessages, "collector down"},
     {&kMessages, "connection closed"},
+    {&kGaps, "crash"},
+    {&kGaps, "collector down"},
     {&kIgnored, "not TCP or UDP"},
     {&kIgnored, "no watched host"},
     {&kIgnored, "no connection"},

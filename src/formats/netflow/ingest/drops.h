@@ -35,6 +35,9 @@ enum class Drop : uint8_t {
   kNoTemplate,
   kMessageWhileDown,
   kConnectionClosed,
+  // Gaps, in which any number of records may be lost.
+  kGapAtCrash,
+  kGapWhileDown,
   // Records that tell of no watched host's call, and so are left out on purpose.
   kOtherProtocol,
   kUnwatched,

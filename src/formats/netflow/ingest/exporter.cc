@@ -83,8 +83,15 @@ void Exporter::AddPlaces(Account::Places& places) const {
     pb::ExportAccount::Place place;
     if (!IsOverUdp(std::get<1>(key)) || !stream.sequence.Describe(place)) continue;
     place.set_exporter(address());
+    place.set_ended(!stream.awaited || streams_.IsReplaced(place.domain(), stream));
     places.Add(std::move(place));
   }
+}
+
+bool Exporter::SendsOverTcp() const {
+  return std::ranges::any_of(streams_.all(), [](const auto& entry) {
+    return entry.second.awaited && (std::get<1>(entry.first) & kOverTcp) != 0;
+  });
 }
 
 void Exporter::EndSession(Session session) {
@@ -131,13 +138,25 @@ void Exporter::CountLosses(Micros now) {
   for (auto& [key, stream] : streams_.all()) CountMissing(key, stream.sequence.TakeMissing(now));
 }
 
+// No later message has the numbers of what a process sent last.
+void Exporter::CountUnheardEnd(pb::ExportAccount::Place& place) {
+  if (!place.ended()) Count(Drop::kGapWhileDown);
+  place.set_ended(true);
+}
+
 void Exporter::CountMissedWhileDown(const Message& message) {
   const Header& header = message.header;
   auto earlier = earlier_places_.find(Streams::KeyOf(header));
-  if (earlier == earlier_places_.end()) earlier = earlier_places_.lower_bound({header.domain, 0, 0});
+  if (earlier == earlier_places_.end()) {
+    earlier = std::ranges::min_element(earlier_places_, {}, [&](const auto& entry) {
+      return std::pair(entry.second.domain() != header.domain, entry.second.ended());
+    });
+  }
   if (earlier == earlier_places_.end() || earlier->second.domain() != header.domain) return;
   Count(header.protocol == kNetflow9 ? Drop::kMessageWhileDown : Drop::kCollectorDown,
         Sequence::MissingSince(earlier->second, message));
+  if (earlier->second.uncountable() || !Sequence::Continues(earlier->second, header))
+    CountUnheardEnd(earlier->second);
   earlier_places_.erase(Streams::KeyOf(header));
 }
 
@@ -306,7 +325,9 @@ void Exporter::Settle() {
 
 void Exporter::Maintain(Micros now) {
   if (watched_since_ == 0) watched_since_ = now;
-  if (now - watched_since_ > kLongestSilence) earlier_places_.clear();
+  if (now - watched_since_ > kLongestSilence) {
+    for (auto& [key, place] : std::exchange(earlier_places_, {})) CountUnheardEnd(place);
+  }
   while (!gaps_.empty() && now - gaps_.front().until > kLongestDoubt) gaps_.pop_front();
   if (const std::optional<Micros> missing_until = streams_.RetireSilent(now, delay_)) {
     CountDoubt(kSilence, now);

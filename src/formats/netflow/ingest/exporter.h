@@ -47,6 +47,7 @@ class Exporter {
   // Where one of its streams stood as the last run ended, and where they stand now.
   void Resume(const pb::ExportAccount::Place& place);
   void AddPlaces(Account::Places& places) const;
+  bool SendsOverTcp() const;
 
   // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of
   // its template have shown a fine clock, or are its first.
@@ -113,6 +114,7 @@ class Exporter {
   };
 
   void CountMissing(const Streams::Key& key, uint64_t missing);
+  void CountUnheardEnd(pb::ExportAccount::Place& place);
   void CountMissedWhileDown(const Message& message);
   void DoubtSealedSpans(Micros exported_after);
   const char* Follow(Stream& stream, const Message& message, Continuity continuity, Micros now);

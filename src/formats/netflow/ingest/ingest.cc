@@ -31,7 +31,7 @@ Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folde
       sink_(std::move(sink)),
       all_stored_(std::move(all_stored)),
       drops_(metrics),
-      log_(folder, metrics),
+      log_(folder, metrics, Account::SavedTally(folder)),
       sealer_(log_, drops_),
       assembler_(config, folder, {metrics, drops_, log_, sealer_}, std::move(own_ports)),
       receiver_(std::in_place, config.listen(), AddressesIn(config), clock, metrics, drops_),

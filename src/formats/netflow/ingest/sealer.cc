@@ -58,9 +58,7 @@ void Sealer::Recover() {
 std::optional<Sealer::Order> Sealer::Next() {
   const absl::MutexLock lock(&mutex_);
   if (orders_.empty()) return std::nullopt;
-  const Order& order = orders_.front();
-  if (!log_.IsWritten(order.chain) || !log_.IsWritten(order.next.value_or(Chain()))) return std::nullopt;
-  return order;
+  return orders_.front();
 }
 
 // If it throws, the sink has got nothing of the piece.

@@ -49,6 +49,8 @@ class Streams {
   // until when their traffic may be missing, if there were any.
   std::optional<Micros> RetireSilent(Micros now, Micros delay);
 
+  // Whether streams that were heard later stand for each process of its domain.
+  bool IsReplaced(uint32_t domain, const Stream& stream) const;
   // Whether some process that has sent flows has no awaited stream, so its share of the traffic is missing.
   bool LacksAProcess() const;
   // The domain of each such process, heard or not, in order.
@@ -71,7 +73,6 @@ class Streams {
  private:
   template <typename Fits>
   size_t CountIn(uint32_t domain, Fits fits) const;
-  bool IsReplaced(uint32_t domain, const Stream& stream) const;
 
   std::map<Key, Stream> all_;
   std::map<uint32_t, size_t> processes_;  // by domain

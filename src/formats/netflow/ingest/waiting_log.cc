@@ -162,10 +162,10 @@ class WaitingLog::Scan {
   uint64_t intact_bytes_ = 0;
 };
 
-WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics)
+WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics, std::optional<WaitingTally> saved_tally)
     : folder_(parent / "waiting"),
       tally_path_(parent / "waiting.tally"),
-      earlier_tally_(WaitingTally::Load(tally_path_)),
+      earlier_tally_(WaitingTally::Later(WaitingTally::Load(tally_path_), saved_tally)),
       metrics_(metrics),
       waiting_bytes_(metrics.Gauge("export_waiting_bytes", "The size of the log of unsealed exports.")) {
   CreateFolderDurably(folder_);
@@ -252,6 +252,10 @@ bool WaitingLog::Attempt(const std::string& part, const std::function<void()>& s
 }
 
 bool WaitingLog::Write() {
+  Attempt("counting exports", [this] {
+    const absl::MutexLock writing(&writing_);
+    WriteTally();
+  });
   return Attempt("writing exports", [this] {
     const absl::MutexLock writing(&writing_);
     if (!taken_.empty()) WriteTaken();  // what an earlier call left
@@ -265,21 +269,22 @@ bool WaitingLog::Write() {
   });
 }
 
-// It is written before the entries that it tells of, and in place, so that a full disk does not stop it.
+WaitingTally WaitingLog::Tally() {
+  const absl::MutexLock lock(&mutex_);
+  Mark first = {end_, next_record_};
+  if (!unstored_.empty()) first = {unstored_.begin()->first, unstored_.begin()->second};
+  if (!recovered_ && earlier_tally_)
+    first = {earlier_tally_->first, -static_cast<int64_t>(earlier_tally_->records)};
+  return {.first = first.position,
+          .synced = synced_mark_.position,
+          .end = end_,
+          .records = static_cast<uint64_t>(next_record_ - first.record),
+          .unsynced_records = static_cast<uint64_t>(next_record_ - synced_mark_.record)};
+}
+
+// It is written in place, so that a full disk does not stop it.
 void WaitingLog::WriteTally() {
-  WaitingTally tally;
-  {
-    const absl::MutexLock lock(&mutex_);
-    Mark first = {end_, next_record_};
-    if (!unstored_.empty()) first = {unstored_.begin()->first, unstored_.begin()->second};
-    if (!recovered_ && earlier_tally_)
-      first = {earlier_tally_->first, -static_cast<int64_t>(earlier_tally_->records)};
-    tally = {.first = first.position,
-             .synced = synced_mark_.position,
-             .end = end_,
-             .records = static_cast<uint64_t>(next_record_ - first.record),
-             .unsynced_records = static_cast<uint64_t>(next_record_ - synced_mark_.record)};
-  }
+  const WaitingTally tally = Tally();
   if (tally_in_doubt_.exchange(false)) tally_ = {};
   if (tally == tally_) return;
   if (!tally_file_)
@@ -292,7 +297,6 @@ void WaitingLog::WriteTally() {
 }
 
 void WaitingLog::WriteTaken() {
-  WriteTally();
   if (taken_.empty()) return;
   if (!uses_reserve_) CheckRoom(folder_);
   if (!newest_ || written_ - newest_start_ >= kFileBytes) {
@@ -367,6 +371,16 @@ WaitingLog::Recovered WaitingLog::Recover() {
   return recovered;
 }
 
+// Returns false if the entry is written by now.
+bool WaitingLog::ReadUnwritten(uint64_t position, std::span<char> bytes) {
+  const absl::MutexLock writing(&writing_);
+  if (position < written_) return false;
+  const absl::MutexLock lock(&mutex_);
+  const uint64_t offset = position - written_;
+  if (offset < taken_.size()) return taken_.copy(bytes.data(), bytes.size(), offset) == bytes.size();
+  return appended_.copy(bytes.data(), bytes.size(), offset - taken_.size()) == bytes.size();
+}
+
 bool WaitingLog::ReadAt(uint64_t position, std::span<char> bytes) {
   uint64_t start = 0;
   {
@@ -403,8 +417,8 @@ uint64_t WaitingLog::Read(const Chain& chain, const std::function<void(const New
   Chain rest = chain;
   while (!rest.empty()) {
     const std::span bytes(&read_[rest.bytes - rest.last_bytes], rest.last_bytes);
-    const std::optional<Entry> entry =
-        ReadAt(rest.last, bytes) ? Parse({bytes.data(), bytes.size()}, rest.last) : std::nullopt;
+    const bool found = (!IsWritten(rest) && ReadUnwritten(rest.last, bytes)) || ReadAt(rest.last, bytes);
+    const std::optional<Entry> entry = found ? Parse({bytes.data(), bytes.size()}, rest.last) : std::nullopt;
     if (entry) {
       entries.push_back(entry->news);
       lost -= entry->news.records();

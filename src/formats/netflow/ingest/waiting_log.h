@@ -59,7 +59,9 @@ class WaitingLog {
   };
 
   // Takes over the files of the first format. Throws Error if it can't make or list its folder in `parent`.
-  WaitingLog(const std::filesystem::path& parent, Metrics& metrics);
+  // `saved_tally` is what Tally last gave, if that was saved elsewhere.
+  WaitingLog(const std::filesystem::path& parent, Metrics& metrics,
+             std::optional<WaitingTally> saved_tally = {});
 
   // Adds an entry in memory, and moves `chain` on. A leftover is untimed if its last entry was.
   void Append(const PieceId& id, const News& news, bool untimed, Chain& chain);
@@ -77,12 +79,14 @@ class WaitingLog {
   }
   // Of the pieces that are not stored.
   uint64_t records() const { return records_; }
+  // Of all that has been appended, written or not.
+  WaitingTally Tally();
   bool IsWritten(const Chain& chain) const { return chain.last + chain.last_bytes <= written_; }
 
   // Reads all the files of earlier runs. Throws Error if one is there but can't be read. Call it until it
   // succeeds: nothing is deleted before then.
   Recovered Recover();
-  // Visits the entries of a written chain in order. Returns how many records damage has put out of reach.
+  // Visits the entries of a chain in order. Returns how many records damage has put out of reach.
   // Throws Error if a file is there but can't be read.
   uint64_t Read(const Chain& chain, const std::function<void(const News&)>& visit);
   // Notes that the pieces are stored, and deletes the files that no other piece needs.
@@ -108,6 +112,7 @@ class WaitingLog {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void WriteTally() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writing_);
   void WriteTaken() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writing_);
+  bool ReadUnwritten(uint64_t position, std::span<char> bytes);
   bool ReadAt(uint64_t position, std::span<char> bytes);
   bool HasUnneededFile();
   bool Attempt(const std::string& part, const std::function<void()>& step);

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 
 namespace ripplemap::netflow {
 
@@ -20,6 +21,11 @@ struct WaitingTally {
   static std::optional<WaitingTally> Load(const std::filesystem::path& file);
   // The file's content, which always has the same length.
   std::string Encode() const;
+
+  std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
+  static std::optional<WaitingTally> FromBytes(std::string_view bytes);
+  // Of two tallies of one log.
+  static std::optional<WaitingTally> Later(std::optional<WaitingTally> a, std::optional<WaitingTally> b);
 
   bool operator==(const WaitingTally&) const = default;
 };
