@@ -135,6 +135,10 @@ void Filer::AddAttempt(const Flow& flow, const Half& half, const Placed& placed,
   const Micros start = half.start < now - kDay ? half.end : half.start;
   const SpanId span = SpanOf(start);
   if (half.end < now - kDay) return Count(half.exporter, Drop::kTooOld);
+  const bool resent = Refused(flow) && attempts_.Continues(half, placed.ends);
+  if (((flow.tcp_flags | flow.reverse_tcp_flags.value_or(0)) & TH_RST) != 0)
+    attempts_.NoteReset(placed.ends, half.end);
+  if (resent) return Count(half.exporter, Drop::kNoConnection);
   bool in_time = true;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
     WaitingPiece* piece = spans_.PieceOf(id, span);
@@ -256,6 +260,7 @@ bool Filer::Spoil(size_t exporter, const Placed& placed, SpanId span, const char
     if (half.udp || !half.of_client) return Count(exporter, Drop::kNoConnection);
     return AddAttempt(flow, half, placed, now);
   }
+  if (OnlyReset(half.flags)) attempts_.NoteReset(placed.ends, half.end);
   if (!ShowsEstablished(half.flags, half.of_client))
     return half.senders.server ? AddWithoutData(half, placed) : Count(exporter, Drop::kNoConnection);
   if (parts_.full()) Spoil(exporter, placed, SpanOf(half.start), kTooMany, now);
@@ -276,6 +281,7 @@ void Filer::AddUnknownStart(size_t exporter, const Flow& flow, const Placed& pla
 void Filer::Prune(Micros now, Micros delay) {
   parts_.Prune(now, delay);
   resets_.ForgetBefore(now - delay);
+  attempts_.ForgetBefore(now - delay);
 }
 
 }  // namespace ripplemap::netflow

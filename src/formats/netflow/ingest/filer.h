@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "formats/netflow/ingest/attempts.h"
 #include "formats/netflow/ingest/eras.h"
 #include "formats/netflow/ingest/open_spans.h"
 #include "formats/netflow/ingest/parts.h"
@@ -56,6 +57,7 @@ class Filer {
   OpenSpans& spans_;
   Parts parts_;
   Resets resets_;
+  Attempts attempts_;
 };
 
 }  // namespace ripplemap::netflow

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <utility>
+
+#include "formats/netflow/ingest/half.h"
+#include "formats/netflow/ingest/piece.h"
+
+namespace ripplemap::netflow {
+
+// A client whose SYN gets no answer sends it again for up to two minutes, and exporters cut that into several
+// records. This tells those from new attempts by their rhythm, for a limited number at a time. Not thread
+// safe.
+class Attempts {
+ public:
+  // Notes a client's record of SYNs alone, and returns whether it only goes on with an earlier one's attempt.
+  bool Continues(const Half& half, const Endpoints& ends);
+  // After a reset, the next SYN begins another attempt.
+  void NoteReset(const Endpoints& ends, Micros time);
+  // Forgets what no record that starts after `instant` can continue.
+  void ForgetBefore(Micros instant);
+
+ private:
+  struct Known {
+    Micros first;  // its SYNs
+    Micros last;
+  };
+
+  absl::flat_hash_map<std::pair<Endpoints, size_t>, Known> known_;  // with the exporter
+  absl::flat_hash_map<Endpoints, Micros> last_resets_;
+};
+
+}  // namespace ripplemap::netflow
