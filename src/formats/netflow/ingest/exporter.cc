@@ -94,6 +94,12 @@ bool Exporter::SendsOverTcp() const {
   });
 }
 
+bool Exporter::CanSendIpv6() const {
+  return std::ranges::any_of(streams_.all(), [](const auto& entry) {
+    return entry.second.awaited && std::get<2>(entry.first) != kNetflow5;
+  });
+}
+
 void Exporter::EndSession(Session session) {
   decoder_.ForgetTemplates(session);
   for (auto& [key, stream] : streams_.all()) {

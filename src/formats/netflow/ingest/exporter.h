@@ -47,7 +47,10 @@ class Exporter {
   // Where one of its streams stood as the last run ended, and where they stand now.
   void Resume(const pb::ExportAccount::Place& place);
   void AddPlaces(Account::Places& places) const;
+
   bool SendsOverTcp() const;
+  // Not if it sends only NetFlow v5.
+  bool CanSendIpv6() const;
 
   // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of
   // its template have shown a fine clock, or are its first.

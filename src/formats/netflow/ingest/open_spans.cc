@@ -133,6 +133,11 @@ void OpenSpans::SealDueSpans(HostId id, Micros now) {
       for (const size_t exporter : placement.WatchersOf(id))
         exporters_[exporter].CountDoubt("catalog out of reach", now);
     }
+    for (const size_t exporter : placement.WatchersOf(id)) {
+      if (!whole || !placement.HasIpv6(id) || exporters_[exporter].CanSendIpv6()) continue;
+      whole = false;
+      exporters_[exporter].CountDoubt("NetFlow v5 has no IPv6", now);
+    }
     SealFirstSpan(id, whole);
   }
 }

@@ -5,7 +5,10 @@
 namespace ripplemap::netflow {
 
 Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExports& config)
-    : catalog_(std::move(catalog)), watchers_(catalog_->host_count()), seen_within_(catalog_->host_count()) {
+    : catalog_(std::move(catalog)),
+      watchers_(catalog_->host_count()),
+      seen_within_(catalog_->host_count()),
+      has_ipv6_(catalog_->host_count()) {
   for (ServiceId service = 0; service < catalog_->service_count(); ++service) {
     for (const HostId host : catalog_->HostsOf(service)) {
       for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host))
@@ -33,10 +36,17 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
 }
 
 void Placement::Watch(View& view, HostId host, HostId own) {
-  for (const std::string& address : catalog_->host(host).addresses())
-    view.watched.emplace(*Address::Parse(address), host);
+  const auto note_family = [&](const Address& address) {
+    if (!address.IsV4() && !address.IsLoopback()) has_ipv6_[host] = true;
+  };
+  for (const std::string& text : catalog_->host(host).addresses()) {
+    const Address address = *Address::Parse(text);
+    view.watched.emplace(address, host);
+    note_family(address);
+  }
   for (const ServiceId service : catalog_->ServicesOn(host)) {
     for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) {
+      note_family(socket.address);
       if (socket.shared) {
         view.shared_addresses.insert(socket.address);
         for (const Destination& to : DestinationsOf(socket)) view.sharers[to].push_back(host);

@@ -49,6 +49,8 @@ class Placement {
   bool SeesEveryDoor(HostId host) const {
     return seen_within_[host] || catalog_->ServicesOn(host).size() <= 1;
   }
+  // Whether the catalog gives it or its services an IPv6 address, other than loopback.
+  bool HasIpv6(HostId host) const { return has_ipv6_[host]; }
   // What the config names and the catalog lacks.
   const std::vector<std::string>& unknown_hosts() const { return unknown_hosts_; }
 
@@ -132,6 +134,7 @@ class Placement {
   std::vector<std::vector<size_t>> watchers_;  // by host
   std::vector<View> views_;                    // by exporter
   std::vector<bool> seen_within_;              // by host
+  std::vector<bool> has_ipv6_;                 // by watched host
   std::bitset<1 << 16> service_ports_;
   // Answers of Serves that hold for every exporter. The catalog takes four look-ups for each.
   mutable absl::flat_hash_map<uint64_t, bool> served_;
