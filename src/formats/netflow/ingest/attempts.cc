@@ -18,7 +18,7 @@ Micros LongestPauseAfter(Micros asking) {
   return std::min(asking + asking / 8 + kLongestFirstPause, kLongestPause);
 }
 
-Micros ShortestPauseAfter(Micros asking) { return std::max(kShortestPause, (asking - kEvenPauses) / 2); }
+Micros ShortestPauseAfter(Micros asking) { return std::max(kShortestPause, (asking - kEvenPauses) * 7 / 8); }
 
 }  // namespace
 

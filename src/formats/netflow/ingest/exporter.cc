@@ -316,7 +316,7 @@ std::string Exporter::Problem(Micros now) const {
   }
   if (has_waiting_sets()) return "some of its records wait for their template";
   if (now < doubted_until_) return fmt::format("its spans are incomplete: {}", kTooLate);
-  if (break_cause_ != kNewStream && now - last_break_ < delay_)
+  if (break_cause_ != kNewStream && now - last_break_ < std::max(delay_, 2 * kSpanLength))
     return "its spans are incomplete: " + break_cause_;
   if (now - last_untimed_ < delay_ && now - last_break_ > delay_) {
     return "its start times are missing, wrongly scaled or coarser than 1 ms, so they can't time a hold";
