@@ -469,6 +469,13 @@ TEST_F(KnownIssue, ACrashLosesTheRecordsOfItsLastRound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(batches_.contains({"b", kSpan})), "contains");
 }
 
+TEST_F(KnownIssue, AHandshakeThatOutlastsItsExportersTimeoutIsAlsoARefusal) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.start = kT, .length = 3 * kSecond, .flags = TH_SYN}, {.start = kT + 7 * kSecond}});
+  const auto refusals = std::ranges::count(Sealed("b", kSpan).flows, true, &FlowRecord::refused);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusals, 0), "refusals");
+}
+
 // The second address is b's too. Its own exporter would record both calls, and its rules would admit both.
 TEST_F(KnownIssue, ARoutersExporterMissesAHostsUnlistedAddress) {
   RunUntil(kT + 10 * kSecond);
