@@ -21,7 +21,11 @@ bool IsNarrow(const Gain& gain) { return gain.high - gain.low < gain.estimate / 
 bool IsNews(const Gain& gain, const Gain& published) {
   const double width = published.high - published.low;
   const auto [less, more] = std::minmax(gain.estimate, published.estimate);
-  return gain.high - gain.low < kNarrower * width - kSlightGain ||
+  // A quick proof has counted few requests, and a lower end of 0 hides how far the upper one has come down
+  // since.
+  const bool tighter =
+      published.high - gain.high > std::max(gain.high - gain.estimate, kGainSlack / 2 * more + kSlightGain);
+  return tighter || gain.high - gain.low < kNarrower * width - kSlightGain ||
          gain.low > published.low + kGainSlack * more || gain.estimate < published.low ||
          gain.estimate > published.high || kNarrower * gain.high > published.high ||
          less < kNarrower * more - kSlightGain;
@@ -97,7 +101,8 @@ std::optional<Dependent::Finding> Dependent::Conclude(ServiceId service, Pair& p
     const double bar = std::min(kLargestRemovedGain, kLargestRemovedShare * study.proved_gain);
     const bool gone = study.published && !steps_.IsAhead(service) &&
                       now - study.retested >= kShortestRemoval &&
-                      study.meter.StoreGainBelow(bar, rules.to_remove, removal.record);
+                      study.meter.StoreGainBelow(bar, rules.to_remove,
+                                                 now - study.retested >= rules.retest_after, removal.record);
     return gone ? std::optional(std::move(removal)) : FollowGain(study, now);
   }
   std::optional<Finding> finding = Measure(study, *proof);
@@ -176,8 +181,11 @@ std::vector<std::pair<ServiceId, Dependent::Need>> Dependent::Needs() const {
   for (const auto& [service, pair] : pairs_) {
     if (pair.study && !pair.study->proof) {
       needs.emplace_back(service, Need::kVerdict);
-    } else if (pair.study ? !IsNarrow(pair.study->published.value()) : !pair.bound.is_settled()) {
+    } else if (pair.study ? !IsNarrow(pair.study->published.value()) || pair.study->meter.IsBlank()
+                          : !pair.bound.is_settled()) {
       needs.emplace_back(service, Need::kSearch);
+    } else if (pair.study) {
+      needs.emplace_back(service, Need::kCheck);
     }
   }
   return needs;
@@ -197,6 +205,11 @@ std::vector<ServiceId> Dependent::Settled() const {
     if (pair.study && pair.study->proof && pair.routes.contains(service)) settled.push_back(service);
   }
   return settled;
+}
+
+void Dependent::SetCutOff(ServiceId dependency, bool cut_off) {
+  const auto found = pairs_.find(dependency);
+  if (found != pairs_.end() && found->second.study) found->second.study->meter.SetCutOff(cut_off);
 }
 
 void Dependent::Forget(ServiceId dependency) {
