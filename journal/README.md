@@ -78,15 +78,19 @@ The files beside this one each record a design decision, with the options that l
 - [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
 - [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
+- [`health` adds the handshake to a call's latency](bugs/health-adds-the-handshake.md)
 - [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
 - [A TLS server that hangs can look fast](bugs/hung-tls-server-looks-fast.md)
 - [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
+- [A measured share stays when more requests wait](bugs/measured-share-never-rises.md)
 - [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
+- [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [Three tests fail now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
+- [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
@@ -222,6 +226,7 @@ The files beside this one each record a design decision, with the options that l
 - [An evicted pod got its address back at a failover](bugs/evicted-pod-got-its-address-back.md)
 - [An exempt unit was held if it ran its program in a container](bugs/exempt-units-container-was-held.md)
 - [A lost datagram passed for another way of numbering](bugs/export-loss-fits-other-numbering.md)
+- [A loss of exports that could not be counted was not shown](bugs/export-losses-of-unknown-size.md)
 - [After an exporter reconnected, no span was complete again](bugs/export-reconnect-ends-complete-spans.md)
 - [An exporter's call to its host's own container was tested as one to another host's](bugs/exported-call-to-own-container.md)
 - [Exported calls to published ports and shared addresses were dropped](bugs/exported-calls-to-unwatched-addresses.md)
@@ -243,6 +248,7 @@ The files beside this one each record a design decision, with the options that l
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [A failed write or deletion was never made up for](bugs/failed-calls-that-were-swallowed.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
+- [A write error on one small file lost exports uncounted](bugs/failed-tally-loses-exports.md)
 - [A new leader forgot that a relabelled pod is exempt](bugs/failover-forgot-a-pods-exemption.md)
 - [A failover took a new client off the map](bugs/failover-unlists-new-client.md)
 - [An answer that leaves just before a reply is taken to wait for it](bugs/false-wait-of-seed-9403.md)
@@ -307,6 +313,7 @@ The files beside this one each record a design decision, with the options that l
 - [One lagging member had a healthy etcd founded anew](bugs/lagging-member-erases-etcd.md)
 - [A stopped agent's last calls stayed off the map for ten minutes](bugs/last-span-unlisted.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
+- [After a collector's restart, an answered call was only in doubt](bugs/late-exported-answer-dropped.md)
 - [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [A restart could take the calls of a host with only late records off the map](bugs/late-only-host-forgotten.md)
 - [Without etcd, an outdated pause undid a resume](bugs/late-pause-without-etcd.md)
@@ -347,6 +354,7 @@ The files beside this one each record a design decision, with the options that l
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
 - [A second program on an adopted port was taken for the first](bugs/neighbour-on-the-same-port.md)
 - [Nested jumps took all of the API's threads](bugs/nested-jumps-hang-api.md)
+- [A host with IPv6 had complete spans by NetFlow v5](bugs/netflow-v5-hides-ipv6.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [A new caller on a retired service's port passed for the old one](bugs/new-caller-on-a-reused-port.md)
@@ -427,6 +435,7 @@ The files beside this one each record a design decision, with the options that l
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
 - [A health check's time passed for the service's](bugs/request-time-is-the-monitors.md)
+- [With flow records, each resent SYN was another refusal](bugs/resent-syns-multiply-refusals.md)
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [Restarting the agent ended its rest](bugs/restart-ended-a-rest.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
