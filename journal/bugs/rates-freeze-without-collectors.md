@@ -10,8 +10,8 @@ State: fixed
 
 **Fix.** The controller that serves the current map compares the head's time with the cluster's agreed time. After 90 s it serves the map with `stopped_since`, every host silent and no rates. That covers any cause of a stop, and needs no leader.
 
-**What failed.** With only that, the tester's script still failed. A leader that can't publish resigns, and each takeover gave the head a new time, which would also have kept the alert on a stale map silent. A takeover now keeps the time.
+**What failed.** With only that, the tester's script still failed. A leader that can't publish resigns, and each takeover gave the head a new time, which would also have kept the alert on a stale map silent. A takeover now keeps the time, and `Recovery.ATakeoverGoesByTheVoteOfClocks` expects that. An independent tester of the change (a model) then found that `check FILE` and `diff` read the newest stored version. They now read the current map too.
 
 **Cost.** The map has one more field, which no stored version has.
 
-**Test.** `MapAssembler.AMapThatHasStoppedHasNoRatesAndOnlySilentHosts`.
+**Test.** `MapAssembler.AMapThatHasStoppedHasNoRatesAndOnlySilentHosts` and `Succession.AMapThatNoLeaderAddsToHasStopped`.

@@ -17,7 +17,8 @@ struct Options : QuestionOptions {
 pb::RuleCheck CheckFile(const Options& options) {
   const pb::Catalog file = LoadCatalogFile(options.rules);
   const std::unique_ptr<Control> control = options.source.Open();
-  const query::Graph graph(KeepUntilExit(control->GetMap(options.version)));
+  const query::Graph graph(KeepUntilExit(
+      options.version == kNewestVersion ? control->GetCurrentMap() : control->GetMap(options.version)));
   const auto earlier = [&](const std::string& moment) {
     return std::make_shared<const query::Graph>(
         control->GetMap(monitor::VersionToCompare(*control, moment, SystemClock().Now())));

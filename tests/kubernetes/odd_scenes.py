@@ -105,7 +105,8 @@ class OddScenes(unittest.TestCase):
         self.assertTrue(self.policies("api").allow(pod(app="web", version="v2"), pod(app="api"), 8080))
 
     def test_a_policy_admits_a_pods_call_through_a_node_port(self) -> None:
-        self.assertTrue(self.policies("portal", "--accept=cluster,nodes").allow(NODE2, pod(app="portal"), 8080))
+        accepted = self.policies("portal", "--accept=cluster,nodes")
+        self.assertTrue(accepted.allow(NODE2, pod(app="portal"), 8080))
 
     def test_two_workloads_of_one_name_admit_no_stranger(self) -> None:
         policies, config = self.policies("config"), pod(app="config")

@@ -90,6 +90,18 @@ bool MayHaveGrown(const HeldAnswer& trial, const Sequel& sequel) {
   return trial.marked != 0 && sequel.passed && sequel.hold_needed > static_cast<float>(trial.hold_us);
 }
 
+float TracedUntil(std::span<const TimedChannel> channels) {
+  float until = kWholeSpan;
+  for (const TimedChannel& timed : channels)
+    until = std::min(until, static_cast<float>(timed.channel->recorded_until));
+  float per_us = 0;
+  for (const TimedChannel& timed : channels)
+    per_us +=
+        static_cast<float>(timed.exchanges.size()) / static_cast<float>(timed.channel->recorded_until + 1);
+  if (until * per_us > kMostTraced) until = kMostTraced / per_us;
+  return until;
+}
+
 }  // namespace
 
 void PromptBets::Results::Report(pb::HostReport& report) && {
@@ -163,14 +175,7 @@ bool PromptBets::Count(SpanId span, std::span<const Channel* const> channels) {
 }
 
 void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records, Results& results) {
-  float until = kWholeSpan;
-  for (const TimedChannel& timed : channels)
-    until = std::min(until, static_cast<float>(timed.channel->recorded_until));
-  float per_us = 0;
-  for (const TimedChannel& timed : channels)
-    per_us +=
-        static_cast<float>(timed.exchanges.size()) / static_cast<float>(timed.channel->recorded_until + 1);
-  if (until * per_us > kMostTraced) until = kMostTraced / per_us;
+  const float until = TracedUntil(channels);
   std::vector<Traced> traced;
   std::vector<const TimedChannel*> sources;
   for (const TimedChannel& timed : channels) {

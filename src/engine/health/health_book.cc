@@ -65,7 +65,7 @@ void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts) {
 
 bool HealthBook::IsCurrent(const Host& host) const {
   return host.report != 0 && std::abs(now_ - host.heard) <= kLongestSilence &&
-         now_ - host.until <= (host.exported ? kLongestLag : kLongestSilence);
+         now_ - host.until <= host.longest_lag;
 }
 
 bool HealthBook::IsListed(HostId host) const {
@@ -209,7 +209,7 @@ void HealthBook::Advance(Micros now, std::shared_ptr<const Catalog> catalog,
     Forget(blocks_.extract(blocks_.begin()).mapped());
 }
 
-void HealthBook::Add(HostId id, const pb::HealthPeriod& period) {
+void HealthBook::Add(HostId id, const pb::HealthPeriod& period, Micros lateness) {
   if (period.covered_us() <= 0) return;
   const absl::MutexLock lock(&mutex_);
   Host& host = hosts_[id];
@@ -222,7 +222,7 @@ void HealthBook::Add(HostId id, const pb::HealthPeriod& period) {
           .until = until,
           .report = reports_,
           .resumed = goes_on ? host.resumed : reports_,
-          .exported = period.exported(),
+          .longest_lag = period.exported() ? kLongestLag : kLongestSilence + lateness,
           .periods = std::move(host.periods)};
   std::erase_if(host.periods,
                 [&](const auto& old) { return old.first >= until || old.first < until - kLongestLag; });

@@ -38,8 +38,8 @@ class HealthBook {
   // Call it once a span. `last_span` gives a host's newest that was ever read, by any shard before this too.
   void Advance(Micros now, std::shared_ptr<const Catalog> catalog,
                absl::FunctionRef<SpanId(HostId)> last_span);
-  // Takes this shard's edges.
-  void Add(HostId id, const pb::HealthPeriod& period);
+  // Takes this shard's edges. `lateness` is the host's usual one.
+  void Add(HostId id, const pb::HealthPeriod& period, Micros lateness = 0);
   pb::HealthCounts Read(const pb::HealthRequest& request) const;
 
   // The day's sums.
@@ -74,7 +74,7 @@ class HealthBook {
     Micros until = 0;      // the end of its last period
     uint64_t report = 0;   // the number of its last, among all hosts'
     uint64_t resumed = 0;  // and of its first after a silence
-    bool exported = false;
+    Micros longest_lag = 0;
     std::map<Micros, std::string> periods;  // by their ends: the last few that were mostly counted
   };
   // How far all of an edge's hosts have reported.

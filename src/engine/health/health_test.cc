@@ -431,5 +431,13 @@ TEST_F(HealthBookTest, APeriodThatIsReadAgainAfterAFailoverIsInNoCounterTwice) {
   EXPECT_EQ(Read(next).edges(0).total().requests(), 300);
 }
 
+TEST_F(HealthBookTest, AHostWhoseClockIsSlowHasANow) {
+  Pass(kMinute, 10);
+  now_ += 2 * kMinute;
+  Advance(book_);
+  for (const HostId host : {0, 1}) book_.Add(host, last_, 70 * kSecond);
+  EXPECT_EQ(Read(book_).edges(0).now().requests(), 20 * kSecondsInDay);
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -145,7 +145,10 @@ TEST_F(Term, PausesASiteThatItsDetectorCannotReadUntilAnotherTakesOver) {
   (*cut_off.mutable_unreadable_sites())["east"] = "reaches 0 of its 3 collectors";
   leader_->Sync("d1", cut_off);
   EXPECT_TRUE(ComesToSay("experiments paused: detector d1 reaches 0 of its 3 collectors"));
-  clock_.Advance(Dispatcher::kDetectorTimeout + 1);
+  // In one step, d1 could be forgotten for its silence, and its outage would begin again.
+  clock_.Advance(Dispatcher::kDetectorTimeout / 2);
+  leader_->Sync("d1", cut_off);
+  clock_.Advance(Dispatcher::kDetectorTimeout / 2 + 1);
   EXPECT_TRUE(Eventually([&] {
     Vouch();
     leader_->Sync("d1", cut_off);

@@ -512,8 +512,9 @@ TEST_F(Recovery, ATakeoverGoesByTheVoteOfClocks) {
   clock_.Advance(kMinute + kDay);
   Archive archive(machines_.members, nullptr);
   Publisher publisher(registry_, archive, clock_, registry_.Campaign("c").value_or(Claim()), {});
+  const int64_t written = registry_.Read().head.value.written().seconds();
   publisher.TakeOver(nullptr, {.correction = -kDay});
-  EXPECT_EQ(publisher.head().written().seconds(), truth / kSecond);
+  EXPECT_EQ(publisher.head().written().seconds(), written);
   EXPECT_EQ(publisher.head().term(), truth / kSecond);
 }
 

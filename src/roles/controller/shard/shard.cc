@@ -123,7 +123,8 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
       try {
         if (!report.ParseFromArray(share.data(), static_cast<int>(share.size())))
           throw Error("it is malformed");
-        if (mapper_->Absorb(report) && report.has_health()) health_->Add(report.host(), report.health());
+        if (mapper_->Absorb(report) && report.has_health())
+          health_->Add(report.host(), report.health(), mapper_->Lateness(report.host()));
       } catch (const Error& error) {
         metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
         LogWarning("report refused",
