@@ -43,3 +43,18 @@ Times are in nanoseconds a packet, with the cost of timing (140 to 150 ns) taken
 | After 3 | 682 | 64 | 171 | 706 | 311 | 173 |
 
 Every median but the reply's rose, and a request's went from 596 to 706 ns. The ranges overlap for every kind of packet, so three runs do not settle whether the agent became slower.
+
+## After the fixes to the budget, names and perimeters
+
+We ran the same `bench pipeline` again, with `f642b7c1` as the later commit. The cluster's median CPU rose by 10%, from 1.92 to 2.11 cores. The report was cut short before its count of lost records, and `bench exports` printed nothing, so neither was read.
+
+| Run | Collectors | Controllers | Detectors | etcd | All | Mean round, ms | Slowest acknowledgement, ms | Detectors' peak, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 0.580 | 0.201 | 0.624 | 0.455 | 1.860 | 17 | 177 | 1,193 |
+| After 1 | 0.610 | 0.288 | 0.693 | 0.515 | 2.106 | 104 | 38 | 1,394 |
+| Before 2 | 0.583 | 0.202 | 0.659 | 0.476 | 1.920 | 19 | 35 | 1,239 |
+| After 2 | 0.584 | 0.270 | 0.679 | 0.522 | 2.056 | 102 | 37 | 1,389 |
+| Before 3 | 0.614 | 0.210 | 0.669 | 0.503 | 1.997 | 21 | 37 | 1,179 |
+| After 3 | 0.641 | 0.303 | 0.716 | 0.520 | 2.180 | 134 | 38 | 1,397 |
+
+With the priority for new calls and the stricter rules for claims together, simulated recall went from 60.8% to 60.8% for `calls`, from 18.4% to 17.7% for `waits`, and from 25.8% to 23.4% for `depends`. They were not measured apart.

@@ -12,6 +12,8 @@ State: fixed
 
 **Fix.** A rule is urgent if it serves a call that is under half an hour old and within three minutes of a verdict. While an instance has an urgent rule, its other rules stop at half of their limit.
 
+**Since.** Three runs beside compilers proved that call by 127, 126 and 133 s. Before, three had taken 121, 195 and over 300 s, the last two side by side.
+
 **Cost.** Waits on such an instance are tested later. [The cost of the fixes](../cost-of-the-fixes.md) has the recall.
 
 **Test.** `Planning.ACallersTestOfDependenceGivesWayToAnUnprovedCall`.
