@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <gtest/gtest-spi.h>
 #include <random>
 #include <set>
 
@@ -344,6 +345,15 @@ TEST(BlastRadius, MatchesTheTransitiveClosureOfRandomCyclicGraphs) {
     }
     EXPECT_EQ(found, expected);
   }
+}
+
+// At the proof, three requests in ten made the call. Now each does.
+TEST(KnownIssue, AMeasuredShareStaysThoughItsCallsHaveTripled) {
+  pb::Map map;
+  AddWait(map, "web", "db", 1);
+  map.mutable_edges(0)->mutable_waits()->set_share(0.3);
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "db");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer.affected(0).share_range().high(), 1), "share_range");
 }
 
 }  // namespace

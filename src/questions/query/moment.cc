@@ -61,14 +61,14 @@ uint32_t PublishedVersionAt(Control& control, const std::string& text, Micros no
   return RequirePublished(VersionAt(control, text, now), text);
 }
 
-// A restored version skips numbers, and says when its map was saved.
+// Lost versions leave a gap in the numbers. A restored one says until when the map before the gap held.
 uint32_t ExactVersionAt(Control& control, const std::string& text, Micros now) {
   const Neighbours found = FindVersion(control, text, now);
   if (found.at != 0 && found.after_gap != 0) {
     const auto next = control.GetMap(found.after_gap);
     const Micros saved = google::protobuf::util::TimeUtil::TimestampToMicroseconds(next->unread_since());
-    if (next->has_unread_since() && saved < Moment::Parse(text, now).time)
-      throw NotFound("the map of {:?} may have been lost, since an earlier one was restored", text);
+    if (saved < Moment::Parse(text, now).time)
+      throw NotFound("the map of {:?} may be among the versions that were lost", text);
   }
   return RequirePublished(found.at, text);
 }

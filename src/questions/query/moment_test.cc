@@ -70,5 +70,16 @@ TEST(VersionAt, RefusesAMapWithNoTime) {
   EXPECT_THROW(VersionAt(saved, "1h", kDay), Error);
 }
 
+TEST(VersionAt, IsNotExactWhereAVersionWasGivenUp) {
+  std::vector<pb::Map> maps;
+  for (const int64_t version : {1, 2, 4}) {
+    maps.emplace_back().set_version(version);
+    maps.back().mutable_published()->set_seconds(10 * version);
+  }
+  SavedMaps saved(maps, {});
+  EXPECT_EQ(ExactVersionAt(saved, "now", 15 * kSecond), 1);
+  EXPECT_THROW(ExactVersionAt(saved, "now", 35 * kSecond), NotFound);
+}
+
 }  // namespace
 }  // namespace ripplemap::query

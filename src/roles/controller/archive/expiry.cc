@@ -109,9 +109,9 @@ Compared FindCompared(Archive& archive, const pb::Head& head, const std::stop_to
     if (stop.stop_requested()) throw Error("the term has ended");
     if (!release.has_map()) return;
     pb::VersionSummary summary = release.summary();
-    const bool was_restored = next.has_unread_since() && next.version() > summary.version() + 1;
+    const bool some_are_lost = next.version() > summary.version() + 1;
     if (!summary.has_replaced())
-      *summary.mutable_replaced() = was_restored ? next.unread_since() : next.published();
+      *summary.mutable_replaced() = some_are_lost ? next.unread_since() : next.published();
     next = release.map();
     *next.mutable_published() = summary.published();
     const auto names_it = [&](const Moment& since) {
