@@ -89,6 +89,7 @@ TEST(EngineTest, MapsEveryCallOfTheDemo) {
   }
   std::ranges::sort(waits);
   EXPECT_GE(waits[waits.size() / 2], 0.7);  // 14 of 20
+  EXPECT_GE(waits.front(), 0.65);
 }
 
 TEST(EngineTest, AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake) {

@@ -57,5 +57,11 @@ TEST_F(RiskTest, HostsShareNoFileThatWouldCutAnUnlistedProgramOfOne) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("an unlisted program on port 5432")));
 }
 
+TEST_F(RiskTest, SoDoesAContainerWithNoListedAddress) {
+  Merge(R"(catalog { services { name: "open" hosts: "app1" port: 81 program { container: "a" } } })");
+  question_.request.services = {"open"};
+  ExpectToNeed("containers");
+}
+
 }  // namespace
 }  // namespace ripplemap::perimeter

@@ -356,5 +356,12 @@ TEST(KnownIssue, AMeasuredShareStaysThoughItsCallsHaveTripled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer.affected(0).share_range().high(), 1), "share_range");
 }
 
+TEST(BlastRadius, WarnsThatTheMapHasStopped) {
+  pb::Map map = ShopMap();
+  map.mutable_stopped_since()->set_seconds(100);
+  EXPECT_THAT(FindBlastRadius(GraphOf(map), "auth").unknowns().warnings(),
+              testing::Contains(testing::HasSubstr("has not moved")));
+}
+
 }  // namespace
 }  // namespace ripplemap::query
