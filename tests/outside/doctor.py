@@ -119,7 +119,7 @@ LIES = {
     "intervals begin too high": ("G1", gains("gain_low", 1.1)),
     "refusals are hidden": ("M1", scaled(health_of("hopeful"), "refusals_per_s", 0)),
     "refusals are doubled": ("M1", scaled(health_of("hopeful"), "refusals_per_s", 2)),
-    "a median is too low": ("M1", scaled(health_of("patron"), "p50_ms", 0.4)),
+    "a median is too low": ("M1", scaled(health_of("patron"), "p50_ms", 0.6)),
     "a median is too high": ("M1", scaled(health_of("patron"), "p50_ms", 1.6)),
     "a rate is too low": ("M6", scaled(rates, "frugal", 0.8)),
     "a rate is too high": ("M6", scaled(rates, "frugal", 1.2)),

@@ -148,9 +148,10 @@ def needs_steps(read: Json, claim: Json) -> bool:
 
 
 def agree(a: object, b: object) -> bool:
-    """In all fields that both have."""
+    """In all fields, except that 0.4.0 doesn't print `few_calls`."""
     if isinstance(a, dict) and isinstance(b, dict):
-        return all(agree(a[field], b[field]) for field in a.keys() & b.keys())
+        lone = a.keys() ^ b.keys()
+        return lone <= {"few_calls"} and all(agree(a[field], b[field]) for field in a.keys() - lone)
     if isinstance(a, list) and isinstance(b, list):
         return len(a) == len(b) and all(map(agree, a, b))
     return a == b
