@@ -71,19 +71,23 @@ The files beside this one each record a design decision, with the options that l
 ## Open
 
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
+- [A damaged `account` passes for a lost disk](bugs/damaged-account-passes-for-a-lost-disk.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
+- [etcd takes a key that was revoked before its folders were lost, or under 0.4.0](bugs/etcd-forgets-revoked-keys.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
 - [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
 - [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
-- [`health` adds the handshake to a call's latency](bugs/health-adds-the-handshake.md)
+- [`health` counts the TCP handshake in a latency](bugs/health-counts-the-handshake.md)
 - [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
 - [A TLS server that hangs can look fast](bugs/hung-tls-server-looks-fast.md)
 - [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
 - [A measured share stays when more requests wait](bugs/measured-share-never-rises.md)
+- [During an upgrade, `health` counts no connection that times out](bugs/old-agents-timeouts-are-no-refusals.md)
 - [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
+- [`status` forgets an overrun when collectors' disks are replaced in turn](bugs/overrun-count-lost-with-disks.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
@@ -340,6 +344,7 @@ The files beside this one each record a design decision, with the options that l
 - [The cure for one lost file discarded all later versions](bugs/lost-file-procedure-discards-map.md)
 - [One machine that lost large packets left the cluster without a leader](bugs/lost-large-packets-stop-etcd.md)
 - [One lost release cuts off all versions and tests before it](bugs/lost-release-cuts-off-the-past.md)
+- [After a lost release was given up, `new_since` called an old caller new](bugs/lost-release-makes-old-caller-new.md)
 - [Spans that an outdated template had misread stayed complete](bugs/lost-template-misreads-exports.md)
 - [A UDP client on a low port was listed as its server's server](bugs/low-port-client-turned-around.md)
 - [One host's calls to many addresses stopped the map](bugs/many-addresses-hang-controller.md)
@@ -384,6 +389,7 @@ The files beside this one each record a design decision, with the options that l
 - [One join token added any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
 - [A retired host kept its old rule file](bugs/out-keeps-retired-hosts-rules.md)
+- [The outside check allowed more than the manual promises](bugs/outside-check-was-looser-than-the-promises.md)
 - [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [An exemption did not follow a new process that started before the old one stopped](bugs/overlapping-deploy-dropped-an-exemption.md)
 - [A node's calls from its overlay's address were an outside client's](bugs/overlay-address-was-an-outsider.md)
@@ -523,6 +529,7 @@ The files beside this one each record a design decision, with the options that l
 - [systemd-resolved passed for a listed DNS server on its host](bugs/stub-resolver-taken-for-dns-server.md)
 - [A subscriber won its bets by being slower than another client](bugs/subscriber-slower-than-a-loop.md)
 - [A term could begin without a confirmed pause or exemption](bugs/term-begins-without-a-pause.md)
+- [The test of a detector that is cut off had a race](bugs/test-of-a-cut-off-detector-had-a-race.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
 - [Any token takes the name of a host whose key was revoked and replaced](bugs/token-takes-rekeyed-name.md)

@@ -10,4 +10,4 @@ State: open
 
 **Fix.** None has been tried.
 
-**Test.** None.
+**Test.** Expected to fail: `KnownIssue.AMeasuredShareStaysThoughItsCallsHaveTripled`.
