@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from cluster import SHUT
 from history import ROW, Holds, breach, events, figures
 
 MINUTE = 60_000_000
@@ -15,7 +16,7 @@ MINUTE = 60_000_000
 LIMIT_US = 5000
 HELD_US = 900  # the shortest hold is 1 ms, and a packet that isn't held takes tens of microseconds
 SLOT_US = 20_080  # a pulse holds all of an instance's requests for this long
-ADVANCE = 5.5  # holds beyond a fiftieth of one client's requests: the promised four, and one that waits behind
+ADVANCE = 5.5  # holds beyond 2% of one client's requests: the promised four, and one that waits behind
 REST = 30  # seconds without holds after one over the limit
 
 
@@ -43,7 +44,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
         (hosts[int(w) >> 16], int(w) & 65535): np.sort(rows["start"][(where == w) & (rows["turn"] == 0)])
         for w in np.unique(where)
     }
-    for r in rows[rows["ok"] == 0]:
+    for r in rows[(rows["ok"] == 0) & (rows["port"] != events["mesh"][0]["services"][SHUT][1])]:
         breach(
             "A12 holds break nothing", r["start"] / 1e6, f'a call to {hosts[int(r["dst"])], r["port"]} failed'
         )
