@@ -1,0 +1,15 @@
+# A service whose only client keeps a quick, steady pace may get no proof
+
+State: open
+
+**Found by** twelve copies of the tutorial, with a print of each step's bets.
+
+**How it showed.** In four, the bets at `shop` nearly stopped while those at `orders` went on, so `shop` stayed inferred. Its one client sent 1,000 requests on each connection, in about 3.7 s.
+
+**Cause.** This is from reading the code and the records. An answer on an open connection is shown either by the client's pauses of over 5 ms, or by holds on its requests. This client pauses that long only when it is short of CPU. Each of its connections counts as one conversation, which earns almost no holds. So only a connection's first answer is shown.
+
+**Fix.** None yet, for lack of time.
+
+**What failed.** We first took the stall for the slow tail of a loaded machine.
+
+**Test.** None yet.
