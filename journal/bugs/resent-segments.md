@@ -102,3 +102,15 @@ So pieces remove the two longest, and no further pieces can reach 5 ms, since th
 Hosts with many CPUs get fewer pieces of flows, and one above 64, because each CPU sets entries of each piece aside. Each packet pays for up to two more lookups in an array. `Start.NoMapThatIsMadeWholeIsLarge` keeps any other map to the 4 MiB of the largest that is left.
 
 Adding clsact to an interface with 49 packets in its queue again lost none on our kernel. The cure for older kernels, adding it at boot before the interface is up, was not tried.
+
+**The traffic tests can fail CI too, and this is open.** `RecordsEachConnectionOnceAndHoldsWithoutHarm/OwnAddressV6` failed once with one tail-loss probe, whose first copy had arrived. Its local cases then passed 90 times on quiet CPUs.
+We added captures and a timer probe, which load the test's CPU themselves, and made about 100 runs for each cell, half over Ethernet and half to the host's own IPv6 address:
+
+| beside | resends with an agent | with none |
+| --- | --- | --- |
+| no load of ours | 24 | not run |
+| two processes that fill memory, in the first runs only | 95 | 22 |
+| a real-time thread that takes the CPU, in the first runs only | 73 | 2 |
+
+Each count equals that of tail-loss probes. So Linux resends here with no agent, and zero can't be required. Many resends met a stalled CPU, but not all. No agent starts or stops during this traffic.
+The higher counts with an agent are unexplained; each cell had its own CPU of a shared machine. The audit recognized no hold in the IPv6 run that we read, so it doesn't clear the holds. The test is unchanged.
