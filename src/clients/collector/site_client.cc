@@ -227,6 +227,14 @@ std::vector<pb::AgentState> SiteClient::Agents() {
   return agents;
 }
 
+std::vector<pb::Overruns> SiteClient::Overruns() {
+  std::vector<pb::Overruns> logs;
+  for (const auto& answer : fleet_->AskAll(&Stub::AsyncGetAgents, pb::AgentsRequest())) {
+    if (answer.status.ok()) logs.push_back(answer.reply.overruns());
+  }
+  return logs;
+}
+
 std::vector<CollectorStatus> SiteClient::Collectors(const pb::StateRequest& request) {
   std::vector<CollectorStatus> statuses;
   for (auto& answer : fleet_->AskAll(&Stub::AsyncGetState, request)) {

@@ -81,6 +81,8 @@ class SiteClient {
 
   // The latest word from each agent that some collector has heard from, by host name.
   std::vector<pb::AgentState> Agents();
+  // The log of each collector that answers.
+  std::vector<pb::Overruns> Overruns();
 
   // In the order given to the constructor.
   std::vector<CollectorStatus> Collectors(const pb::StateRequest& request = {});

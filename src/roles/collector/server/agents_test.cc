@@ -234,6 +234,43 @@ TEST(OverrunLog, KeepsARunForADayAfterItWasLastHeard) {
   EXPECT_EQ(log.List().runs_size(), 1);
 }
 
+TEST(OverrunLog, PassingARunBetweenPeersDoesNotProlongIt) {
+  MemoryDisk disk;
+  ManualClock clock;
+  OverrunLog first(disk, clock);
+  OverrunLog second(disk, clock);
+  pb::AgentHealth health;
+  health.set_overruns(1);
+  first.Note("h1", health);
+  clock.Advance(23 * kHour);
+  second.Learn(first.List());
+  EXPECT_EQ(second.List().runs_size(), 1);
+  clock.Advance(2 * kHour);
+  EXPECT_EQ(second.List().runs_size(), 0);
+}
+
+TEST_F(Agents, OverrunsOutliveTheReplacementOfEachDiskInTurn) {
+  site_.Crash(2);
+  OverrunLog log(site_.disk(2), SystemClock());
+  pb::AgentHealth health;
+  health.set_overruns(1);
+  log.Note("h1", health);
+  log.Save();
+  site_.Start(2);
+  ASSERT_TRUE(AllCaughtUp());
+  for (size_t i = 0; i < site_.size(); ++i) {
+    site_.Crash(i);
+    site_.disk(i).Restore({});
+    site_.Start(i);
+    SiteClient refilled({site_.Dial({Role::kDetector, "d"})[i]});
+    ASSERT_TRUE(Eventually([&] {
+      const std::vector<pb::Overruns> logs = refilled.Overruns();
+      return !logs.empty() && logs[0].runs_size() == 1 && logs[0].runs(0).overruns() == 1;
+    }));
+    ASSERT_TRUE(AllCaughtUp());
+  }
+}
+
 TEST_F(Agents, OverrunsOutliveARestartOfTheAgentAndItsCollector) {
   const auto shown_after_start = [&](uint64_t boot, uint64_t overruns) {
     pb::AgentHealth health;

@@ -259,6 +259,35 @@ TEST(Machines, ThoseThatAreWrittenOffAreNotWaitedFor) {
   EXPECT_TRUE(client.List(0, 1).worth_waiting);
 }
 
+// Peer a is lost, and then b. Returns how many of them are written off.
+int WrittenOffAfterTwoLosses(bool b_did_without_a, bool a_returned) {
+  MemoryDisk disk;
+  PeerView view({.name = "own"}, Machines({"own", "1"}, {{.machine = "a"}, {.machine = "b"}}, disk), kSecond, 0);
+  std::vector<CollectorStatus> peers = {{.name = "a"}, {.name = "b"}};
+  for (CollectorStatus& peer : peers) {
+    peer.state.set_caught_up(true);
+    peer.state.set_settled(true);
+    (*peer.state.mutable_restored_for())["own"] = 7;
+  }
+  view.Update(peers, 7, 0);
+  peers[0].error = "silent";
+  if (b_did_without_a) peers[1].state.add_done_without("a");
+  view.Update(peers, 7, kMinute);
+  peers[1].error = "silent";
+  if (a_returned) peers[0].error.clear();
+  view.Update(peers, 7, 2 * kMinute);
+  peers[0].error = "silent";
+  view.Update(peers, 7, 3 * kMinute);
+  view.NoteCopiedAgain(view.TakeSurvey().value_or(PeerView::Survey{}), 7);
+  return view.sharers().written_off_size();
+}
+
+TEST(PeerView, ALostPeersLastWordCountsTowardsAWriteOff) {
+  EXPECT_EQ(WrittenOffAfterTwoLosses(/*b_did_without_a=*/true, /*a_returned=*/false), 2);
+  EXPECT_EQ(WrittenOffAfterTwoLosses(/*b_did_without_a=*/false, /*a_returned=*/false), 0);
+  EXPECT_EQ(WrittenOffAfterTwoLosses(/*b_did_without_a=*/true, /*a_returned=*/true), 0);
+}
+
 grpc::Status StoreNothing(const CollectorLink& link) {
   const auto context = Within(link.patience);
   link.badge.Show(*context);

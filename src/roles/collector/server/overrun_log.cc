@@ -23,17 +23,34 @@ OverrunLog::OverrunLog(Disk& disk, const Clock& clock) : disk_(disk), clock_(clo
 
 void OverrunLog::Note(const std::string& host, const pb::AgentHealth& health) {
   if (health.overruns() == 0) return;
-  const Micros now = clock_.Now();
-  const std::scoped_lock lock(mutex_);
-  if (!runs_.contains({host, health.boot()}) &&
-      std::distance(runs_.lower_bound({host, 0}), runs_.upper_bound({host, UINT64_MAX})) >= kRunsOfOneHost)
-    return;
-  pb::Overruns::Run& run = runs_[{host, health.boot()}];
-  if (health.overruns() <= run.overruns() && now - run.heard_at() < kHour) return;
+  pb::Overruns::Run run;
   run.set_host(host);
   run.set_boot(health.boot());
-  run.set_overruns(std::max(run.overruns(), health.overruns()));
-  run.set_heard_at(now);
+  run.set_overruns(health.overruns());
+  run.set_heard_at(clock_.Now());
+  Raise(run);
+}
+
+void OverrunLog::Learn(const pb::Overruns& log) {
+  const Micros now = clock_.Now();
+  for (pb::Overruns::Run run : log.runs()) {
+    run.set_heard_at(std::min<Micros>(run.heard_at(), now));
+    if (run.heard_at() >= now - kDay) Raise(run);
+  }
+}
+
+void OverrunLog::Raise(const pb::Overruns::Run& heard) {
+  const std::string& host = heard.host();
+  const std::scoped_lock lock(mutex_);
+  if (!runs_.contains({host, heard.boot()}) &&
+      std::distance(runs_.lower_bound({host, 0}), runs_.upper_bound({host, UINT64_MAX})) >= kRunsOfOneHost)
+    return;
+  pb::Overruns::Run& run = runs_[{host, heard.boot()}];
+  if (heard.overruns() <= run.overruns() && heard.heard_at() - run.heard_at() < kHour) return;
+  run.set_host(host);
+  run.set_boot(heard.boot());
+  run.set_overruns(std::max(run.overruns(), heard.overruns()));
+  run.set_heard_at(std::max(run.heard_at(), heard.heard_at()));
   changed_ = true;
 }
 

@@ -18,11 +18,15 @@ class OverrunLog {
   OverrunLog(Disk& disk, const Clock& clock);
 
   void Note(const std::string& host, const pb::AgentHealth& health);
+  // Takes in a peer's log, so that the counts outlive any one disk.
+  void Learn(const pb::Overruns& log);
   pb::Overruns List();
   // If it has changed. For one thread. A failure is left for the next call to mend.
   void Save();
 
  private:
+  void Raise(const pb::Overruns::Run& heard);
+
   Disk& disk_;
   const Clock& clock_;
   std::mutex mutex_;

@@ -60,6 +60,9 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
     if (status.state.disk() != peer.state.disk()) peer.lost_exports.Clear();
     peer.state = status.state;
+    peer.done_without.clear();
+    if (peer.state.caught_up() && peer.state.settled())
+      peer.done_without.insert(peer.state.done_without().begin(), peer.state.done_without().end());
     if (const pb::WaitingExports& exports = peer.state.waiting_exports(); exports.log() != 0) {
       if (exports.log() != peer.exports.log()) peer.lost_exports = peer.exports;
       peer.exports = exports;
@@ -91,7 +94,7 @@ void PeerView::ReviewSharers(uint64_t own_epoch) {
   for (size_t i = 0; i < peers_.size(); ++i) {
     if (!peers_[i].answering) continue;
     const pb::CollectorState& state = peers_[i].state;
-    if (!state.unsound()) written_off_.erase(peers_[i].name);
+    if (!state.unsound()) NoteReturned(peers_[i].name);
     if (!state.unsound() && !state.sharers().refilling() && !HasLostBatches(peers_[i]))
       relied_on_.insert(peers_[i].name);
     pb::Sharers::Sighting& seen = generations_[peers_[i].name];
@@ -100,13 +103,18 @@ void PeerView::ReviewSharers(uint64_t own_epoch) {
     seen.set_collector(peers_[i].name);
     seen.set_disk(state.disk());
     for (const auto& [name, epoch] : state.restored_for()) {
-      if (epoch != 0 && !Lists(state.done_without(), name)) written_off_.erase(name);
+      if (epoch != 0 && !Lists(state.done_without(), name)) NoteReturned(name);
     }
     for (Peer& other : peers_) {
       if (machines_.Apart(i) && Lists(state.sharers().written_off(), other.name))
         other.restored_for = own_epoch;
     }
   }
+}
+
+void PeerView::NoteReturned(const std::string& name) {
+  written_off_.erase(name);
+  for (Peer& peer : peers_) peer.done_without.erase(name);
 }
 
 bool PeerView::IsReliedOn(const std::string& name) const {
@@ -148,7 +156,7 @@ void PeerView::NoteCaller(const pb::StateRequest::Caller& caller, Micros now) {
   const auto peer = std::ranges::find(peers_, caller.name(), &Peer::name);
   if (peer == peers_.end()) return;
   peer->called_at = now;
-  if (!peer->answering) written_off_.erase(peer->name);
+  if (!peer->answering) NoteReturned(peer->name);
 }
 
 bool PeerView::CanStoreLocked(size_t peer) const {
@@ -248,6 +256,7 @@ bool PeerView::OthersHaveDoneWithout(size_t lost) const {
   for (size_t i = 0; i < peers_.size(); ++i) {
     const Peer& peer = peers_[i];
     if (machines_.NumberOf(i) == machines_.NumberOf(lost) && IsLost(peer)) continue;
+    if (!peer.answering && IsLost(peer) && peer.done_without.contains(peers_[lost].name)) continue;
     const bool done = peer.answering && peer.state.caught_up() && peer.state.settled() &&
                       Lists(peer.state.done_without(), peers_[lost].name);
     if (!done && !written_off_.contains(peer.name)) return false;

@@ -94,6 +94,7 @@ class PeerView {
     Micros answered_at = 0;
     std::optional<Micros> called_at;
     uint64_t restored_for = 0;
+    std::set<std::string> done_without;  // by its last answer, less those that have returned since
     pb::WaitingExports exports;  // the last that it told of
     pb::WaitingExports lost_exports;
   };
@@ -102,6 +103,7 @@ class PeerView {
   bool CanStoreLocked(size_t peer) const;
   bool RestoredForLocked(uint64_t epoch) const;
   void ReviewSharers(uint64_t own_epoch);
+  void NoteReturned(const std::string& name);
   bool IsReliedOn(const std::string& name) const;
   uint64_t HighestGeneration(const std::string& name, uint64_t disk) const;
   bool HasLostBatches(const Peer& peer) const;

@@ -58,7 +58,7 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
   tasks_.emplace_back(kScrubPeriod, [this](const std::stop_token& stop) { Scrub(stop); });
 }
 
-// The ledgers come first, so that a collector that has caught up knows of the minutes that it missed.
+// The ledgers and overruns come first, so that a collector that has caught up knows what it missed.
 void Upkeep::WatchPeers() {
   const uint64_t epoch = parts_.store.epoch();
   const bool with_ledger = looks_++ % kLooksPerWholeLedger == 0 || !parts_.view.RestoredFor(epoch);
@@ -80,6 +80,9 @@ void Upkeep::WatchPeers() {
     parts_.ledger.Learn(peer.state.ledger());
     parts_.ledger.NoteDoubt(peer.state.doubted_end_span());
     peer.state.clear_ledger();
+  }
+  if (with_ledger) {
+    for (const pb::Overruns& log : parts_.peers.Overruns()) parts_.overruns.Learn(log);
   }
   parts_.view.Update(statuses, epoch, parts_.clock.Steady(), [this] {
     if (std::exchange(double_loss_noted_, true)) return;

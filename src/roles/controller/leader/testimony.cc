@@ -20,6 +20,13 @@ bool Lists(const google::protobuf::RepeatedField<uint64_t>& ids, uint64_t id) {
   return std::ranges::count(ids, id) > 0;
 }
 
+// The commands reach further back than the list of pauses does.
+bool Recalls(const pb::StoredSettings& settings, uint64_t pause) {
+  return Lists(settings.pauses(), pause) || std::ranges::any_of(settings.commands(), [&](const auto& command) {
+    return command.pauses() && command.id() == pause;
+  });
+}
+
 void AddPause(uint64_t id, std::vector<pb::PauseFlag>& pauses) {
   if (std::ranges::count(pauses, id, &pb::PauseFlag::id) == 0) pauses.emplace_back().set_id(id);
 }
@@ -49,7 +56,7 @@ bool Testimony::NoteConfirmed(const pb::StoredSettings& settings) {
   if (!IsLater(settings, *seen_.settings)) return false;
   seen_.settings = std::make_shared<pb::StoredSettings>(settings);
   Learn(settings);
-  const auto is_taken = [&](const pb::PauseFlag& pause) { return HasTaken(settings, pause); };
+  const auto is_taken = [&](const pb::PauseFlag& pause) { return Recalls(settings, pause.id()); };
   std::erase_if(seen_.pauses, is_taken);
   std::erase_if(heard_pauses_, is_taken);
   return true;
@@ -77,7 +84,7 @@ pb::Watermark Testimony::NewsFor(const std::string& site) const {
   for (const pb::PauseFlag& pause : seen_.pauses) news.add_pauses(pause.id());
   for (const pb::Watermark& mark : sites_.at(site).synced) {
     for (const uint64_t id : mark.pauses()) {
-      if (Lists(seen_.settings->pauses(), id)) news.add_taken_pauses(id);
+      if (Recalls(*seen_.settings, id)) news.add_taken_pauses(id);
     }
   }
   return news;
@@ -104,7 +111,7 @@ bool Testimony::Hear(const std::string& site, std::span<const CollectorStatus> a
     known_.term = std::max(known_.term, answer.state.fence());
     Learn(settings);
     for (const uint64_t id : mark.pauses()) {
-      if (!Lists(seen_.settings->pauses(), id)) AddPause(id, heard_pauses_);
+      if (!Recalls(*seen_.settings, id)) AddPause(id, heard_pauses_);
     }
     if (answer.state.earliest_fence() > 0)
       earliest_fence_ = std::min(earliest_fence_, answer.state.earliest_fence());
@@ -135,7 +142,7 @@ std::vector<pb::PauseFlag> Testimony::Pauses() const {
   const pb::StoredSettings& settings = *known_.settings;
   std::vector<pb::PauseFlag> pauses = heard_pauses_;
   if (earliest_fence_ < settings.founded_term()) pauses.push_back(PauseForLostCluster(settings));
-  std::erase_if(pauses, [&](const pb::PauseFlag& pause) { return HasTaken(settings, pause); });
+  std::erase_if(pauses, [&](const pb::PauseFlag& pause) { return Recalls(settings, pause.id()); });
   return pauses;
 }
 
