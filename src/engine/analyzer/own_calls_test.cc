@@ -1,7 +1,7 @@
 #include "engine/analyzer/own_calls.h"
 
 #include <absl/strings/str_join.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/analyzer/host_analyzer.h"
 #include "engine/span/test_catalog.h"
@@ -23,16 +23,20 @@ class FindingOwnCalls : public testing::Test {
   std::string Next() {
     ++span_.span;
     own_calls_.Add(Catalog(data_), span_);
+    return Name(Found());
+  }
+  std::string Unsure() { return Name(Found().unsure()); }
+  pb::OwnClients Found() {
     pb::Wishes wishes;
     own_calls_.AddWishes(wishes);
     const auto wish = std::ranges::find(wishes.list(), kFront, &pb::Wish::service);
-    if (wish == wishes.list().end()) return "";
-    if (wish->own_clients().all()) return "all";
+    return wish == wishes.list().end() ? pb::OwnClients() : wish->own_clients();
+  }
+  std::string Name(const pb::OwnClients& clients) {
+    if (clients.all()) return "all";
     std::vector<std::string> names;
-    for (const HostId host : wish->own_clients().hosts())
-      names.push_back(data_.hosts(static_cast<int>(host)).name());
-    for (const Address& address : UnpackAddresses(wish->own_clients().addresses()))
-      names.push_back(address.ToString());
+    for (const HostId host : clients.hosts()) names.push_back(data_.hosts(static_cast<int>(host)).name());
+    for (const Address& address : UnpackAddresses(clients.addresses())) names.push_back(address.ToString());
     return absl::StrJoin(names, " ");
   }
   void Calls(uint32_t owner, ServiceId service, HostId server) {
@@ -63,6 +67,13 @@ TEST_F(FindingOwnCalls, TheReplyToACallThatIsOlderThanTheAgentIsNone) {
   EXPECT_EQ(Next(), "app edge");
 }
 
+TEST_F(FindingOwnCalls, NorIsAnOldConnectionToAnUnlistedServerUntilItSends) {
+  span_.other = {{.kind = OtherTraffic::Kind::kOutside, .peer = kApp}, {.peer = kApp, .count = 1}};
+  EXPECT_EQ(Next(), "");
+  span_.other[0].count = 1;
+  EXPECT_EQ(Next(), "app edge");
+}
+
 TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
   Calls(kSides, kFront, kApp);
   Calls(kSides, kFront, kEdge);
@@ -75,9 +86,9 @@ TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
 // `front` calls `store`, and the store's host calls `front`, in every span.
 class CallingEachOther : public FindingOwnCalls {
  protected:
-  std::string WithRequestsAfter(Offset lag, bool for_user = true) {
+  std::string WithRequestsAfter(Offset lag, bool for_user = true, HostId client = kData) {
     Channel calls{.service = kStore, .owner = kFronts, .peers = {{.host = kData}}};
-    Channel requests{.inbound = true, .service = kFront, .owner = kFronts, .peers = {{.host = kData}}};
+    Channel requests{.inbound = true, .service = kFront, .owner = kFronts, .peers = {{.host = client}}};
     requests.peers.push_back({.host = kEdge});
     for (Offset at = 100'000; at < 4'900'000; at += 300'000) {
       calls.requests.push_back({.at = at});
@@ -94,6 +105,24 @@ class CallingEachOther : public FindingOwnCalls {
 
 TEST_F(CallingEachOther, AListedServiceThatCallsBackBeforeItAnswersPassesOwnCalls) {
   EXPECT_EQ(WithRequestsAfter(700), "data");
+}
+
+TEST_F(CallingEachOther, AnyOtherHostThatCallsDuringEachCallIsUnsure) {
+  for (int span = 0; span < 50; ++span) WithRequestsAfter(2500, true, kApp);
+  EXPECT_EQ(Unsure(), "");
+  EXPECT_EQ(WithRequestsAfter(700, true, kApp), "");
+  EXPECT_EQ(Unsure(), "app");
+}
+
+using KnownIssueOfOwnCalls = CallingEachOther;
+
+TEST_F(KnownIssueOfOwnCalls, ALastHopThatPassesBackOnlySomeCallsIsNotFound) {
+  WithRequestsAfter(700, true, kApp);
+  own_calls_ = {};
+  std::erase_if(span_.channels[1].requests,
+                [](const Message& request) { return request.peer == 0 && request.at / 300'000 % 2 == 0; });
+  for (int span = 0; span < 20; ++span) Next();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Unsure(), "app"), "Unsure");
 }
 
 TEST_F(CallingEachOther, AJobsCallsThatComeBackAreOrdinaryRequests) {
@@ -134,6 +163,24 @@ TEST_F(FindingOwnCalls, AnUnlistedServerThatIsAlsoItsClientMayBeABalancer) {
   CallsUnlisted(kData);
   span_.channels.push_back({.inbound = true, .service = kFront, .peers = {{.host = kData, .requests = 1}}});
   EXPECT_EQ(Next(), "data 11.0.0.1");
+}
+
+TEST_F(FindingOwnCalls, UnlistedClientsAreUnsureOnceItCallsAnUnlistedServer) {
+  IsCalledFrom(Address::FromV4(0x0b000002));
+  span_.channels.push_back({.inbound = true, .service = kFront, .peers = {{.host = kData}, {.host = kApp}}});
+  CallsUnlisted(kNoHost, kBalancer, OtherTraffic::Kind::kUdp);  // its resolver
+  Next();
+  EXPECT_EQ(Unsure(), "");
+  CallsUnlisted(kNoHost, kBalancer);
+  EXPECT_EQ(Next(), "");
+  EXPECT_EQ(Unsure(), "11.0.0.2");
+}
+
+TEST_F(FindingOwnCalls, ClientsOnItsHostsAreUnsureOnceItCallsAUnixSocket) {
+  span_.channels.push_back({.inbound = true, .service = kFront, .peers = {{.host = kData}, {.host = kEdge}}});
+  CallsUnlisted(kApp, {}, OtherTraffic::Kind::kUnix);
+  EXPECT_EQ(Next(), "");
+  EXPECT_EQ(Unsure(), "edge");
 }
 
 TEST_F(FindingOwnCalls, ACallToItsSharedAddressMayComeBackFromAnywhere) {

@@ -31,7 +31,7 @@ TEST_F(RiskTest, RulesWithNoneNeedNoAcceptance) {
 }
 
 TEST_F(RiskTest, ASilentHostInsideMayHaveClientsThatTheMapLacks) {
-  for (const char* list : {"silent_hosts", "unheard_hosts"}) {
+  for (const char* list : {"silent_hosts", "unheard_hosts", "partly_watched_hosts"}) {
     Merge(fmt::format(R"({}: "db1")", list));
     ExpectToNeed("silent");
   }
@@ -55,6 +55,12 @@ TEST_F(RiskTest, HostsShareNoFileThatWouldCutAnUnlistedProgramOfOne) {
                     address));
   EXPECT_THAT([&] { Write(graph_, question_, "nftables"); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("an unlisted program on port 5432")));
+}
+
+TEST_F(RiskTest, SoDoesAContainerWithNoListedAddress) {
+  Merge(R"(catalog { services { name: "open" hosts: "app1" port: 81 program { container: "a" } } })");
+  question_.request.services = {"open"};
+  ExpectToNeed("containers");
 }
 
 }  // namespace

@@ -83,8 +83,21 @@ void Exporter::AddPlaces(Account::Places& places) const {
     pb::ExportAccount::Place place;
     if (!IsOverUdp(std::get<1>(key)) || !stream.sequence.Describe(place)) continue;
     place.set_exporter(address());
+    place.set_ended(!stream.awaited || streams_.IsReplaced(place.domain(), stream));
     places.Add(std::move(place));
   }
+}
+
+bool Exporter::SendsOverTcp() const {
+  return std::ranges::any_of(streams_.all(), [](const auto& entry) {
+    return entry.second.awaited && (std::get<1>(entry.first) & kOverTcp) != 0;
+  });
+}
+
+bool Exporter::CanSendIpv6() const {
+  return std::ranges::any_of(streams_.all(), [](const auto& entry) {
+    return entry.second.awaited && std::get<2>(entry.first) != kNetflow5;
+  });
 }
 
 void Exporter::EndSession(Session session) {
@@ -131,13 +144,25 @@ void Exporter::CountLosses(Micros now) {
   for (auto& [key, stream] : streams_.all()) CountMissing(key, stream.sequence.TakeMissing(now));
 }
 
+// No later message has the numbers of what a process sent last.
+void Exporter::CountUnheardEnd(pb::ExportAccount::Place& place) {
+  if (!place.ended()) Count(Drop::kGapWhileDown);
+  place.set_ended(true);
+}
+
 void Exporter::CountMissedWhileDown(const Message& message) {
   const Header& header = message.header;
   auto earlier = earlier_places_.find(Streams::KeyOf(header));
-  if (earlier == earlier_places_.end()) earlier = earlier_places_.lower_bound({header.domain, 0, 0});
+  if (earlier == earlier_places_.end()) {
+    earlier = std::ranges::min_element(earlier_places_, {}, [&](const auto& entry) {
+      return std::pair(entry.second.domain() != header.domain, entry.second.ended());
+    });
+  }
   if (earlier == earlier_places_.end() || earlier->second.domain() != header.domain) return;
   Count(header.protocol == kNetflow9 ? Drop::kMessageWhileDown : Drop::kCollectorDown,
         Sequence::MissingSince(earlier->second, message));
+  if (earlier->second.uncountable() || !Sequence::Continues(earlier->second, header))
+    CountUnheardEnd(earlier->second);
   earlier_places_.erase(Streams::KeyOf(header));
 }
 
@@ -291,7 +316,7 @@ std::string Exporter::Problem(Micros now) const {
   }
   if (has_waiting_sets()) return "some of its records wait for their template";
   if (now < doubted_until_) return fmt::format("its spans are incomplete: {}", kTooLate);
-  if (break_cause_ != kNewStream && now - last_break_ < delay_)
+  if (break_cause_ != kNewStream && now - last_break_ < std::max(delay_, 2 * kSpanLength))
     return "its spans are incomplete: " + break_cause_;
   if (now - last_untimed_ < delay_ && now - last_break_ > delay_) {
     return "its start times are missing, wrongly scaled or coarser than 1 ms, so they can't time a hold";
@@ -306,7 +331,9 @@ void Exporter::Settle() {
 
 void Exporter::Maintain(Micros now) {
   if (watched_since_ == 0) watched_since_ = now;
-  if (now - watched_since_ > kLongestSilence) earlier_places_.clear();
+  if (now - watched_since_ > kLongestSilence) {
+    for (auto& [key, place] : std::exchange(earlier_places_, {})) CountUnheardEnd(place);
+  }
   while (!gaps_.empty() && now - gaps_.front().until > kLongestDoubt) gaps_.pop_front();
   if (const std::optional<Micros> missing_until = streams_.RetireSilent(now, delay_)) {
     CountDoubt(kSilence, now);
