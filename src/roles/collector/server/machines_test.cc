@@ -262,7 +262,8 @@ TEST(Machines, ThoseThatAreWrittenOffAreNotWaitedFor) {
 // Peer a is lost, and then b. Returns how many of them are written off.
 int WrittenOffAfterTwoLosses(bool b_did_without_a, bool a_returned) {
   MemoryDisk disk;
-  PeerView view({.name = "own"}, Machines({"own", "1"}, {{.machine = "a"}, {.machine = "b"}}, disk), kSecond, 0);
+  PeerView view({.name = "own"}, Machines({"own", "1"}, {{.machine = "a"}, {.machine = "b"}}, disk), kSecond,
+                0);
   std::vector<CollectorStatus> peers = {{.name = "a"}, {.name = "b"}};
   for (CollectorStatus& peer : peers) {
     peer.state.set_caught_up(true);

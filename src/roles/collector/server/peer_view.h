@@ -95,7 +95,7 @@ class PeerView {
     std::optional<Micros> called_at;
     uint64_t restored_for = 0;
     std::set<std::string> done_without;  // by its last answer, less those that have returned since
-    pb::WaitingExports exports;  // the last that it told of
+    pb::WaitingExports exports;          // the last that it told of
     pb::WaitingExports lost_exports;
   };
 

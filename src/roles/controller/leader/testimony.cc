@@ -22,9 +22,9 @@ bool Lists(const google::protobuf::RepeatedField<uint64_t>& ids, uint64_t id) {
 
 // The commands reach further back than the list of pauses does.
 bool Recalls(const pb::StoredSettings& settings, uint64_t pause) {
-  return Lists(settings.pauses(), pause) || std::ranges::any_of(settings.commands(), [&](const auto& command) {
-    return command.pauses() && command.id() == pause;
-  });
+  return Lists(settings.pauses(), pause) ||
+         std::ranges::any_of(settings.commands(),
+                             [&](const auto& command) { return command.pauses() && command.id() == pause; });
 }
 
 void AddPause(uint64_t id, std::vector<pb::PauseFlag>& pauses) {
