@@ -87,7 +87,6 @@ The files beside this one each record a design decision, with the options that l
 - [A measured share stays when more requests wait](bugs/measured-share-never-rises.md)
 - [During an upgrade, `health` counts no connection that times out](bugs/old-agents-timeouts-are-no-refusals.md)
 - [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
-- [`status` forgets an overrun when collectors' disks are replaced in turn](bugs/overrun-count-lost-with-disks.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
@@ -100,6 +99,7 @@ The files beside this one each record a design decision, with the options that l
 
 ## Partly fixed
 
+- [A returning collector's old pause undoes a resume](bugs/collectors-old-pause-undoes-resume.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
@@ -393,6 +393,7 @@ The files beside this one each record a design decision, with the options that l
 - [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [An exemption did not follow a new process that started before the old one stopped](bugs/overlapping-deploy-dropped-an-exemption.md)
 - [A node's calls from its overlay's address were an outside client's](bugs/overlay-address-was-an-outsider.md)
+- [`status` forgets an overrun when collectors' disks are replaced in turn](bugs/overrun-count-lost-with-disks.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [The page differed from the commands, and from its own controls](bugs/page-differs-from-commands.md)
@@ -573,4 +574,5 @@ The files beside this one each record a design decision, with the options that l
 - [A pod that waited to start was given its address for the wait](bugs/waiting-pod-took-past-records.md)
 - [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
 - [An interpreter's options hid which script had a port](bugs/workload-read-from-arguments.md)
+- [Two lost collectors were never written off](bugs/write-off-never-comes.md)
 - [A background write that ends on the answer's tick gives a false `depends`](bugs/write-that-ends-on-the-answers-tick.md)

@@ -1,6 +1,6 @@
 # `status` forgets an overrun when collectors' disks are replaced in turn
 
-State: open
+State: fixed
 
 **Found by** the outside check (by a model), in one run.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause,** by reading. Collectors learn of overruns only from agents, and a refilled one gets no copy from its peers.
 
-**Fix.** None has been tried.
+**Fix.** A collector takes in its peers' logs until it has caught up, and then once a minute. A copy keeps the time at which the agent was heard, so it still expires after a day.
 
-**Test.** There is no quick test yet.
+**Cost.** One more call to each peer a minute.
+
+**Test.** `Agents.OverrunsOutliveTheReplacementOfEachDiskInTurn`. It failed before the fix.
