@@ -12,6 +12,8 @@ State: fixed
 
 **What failed.** We weighed dropping those counts. A daily job's one call could then go unseen, and its edge be removed.
 
+The ended edge still turned fresh after this fix, since a date may gain five seconds, and any gain passed for a new call. A call's date now moves only by over a quarter of its age (`CallGraph.AnOldCallThatIsToldALittleLaterIsNoNewOne`).
+
 **Cost.** If a host's reports become five minutes later for good, its rates are unknown for about three and a half.
 
 **Test.** `HostTraffic.ReportsThatWereHeldUpAreNotNewButThoseOfASlowClockBecomeSo` and `Rate.AfterAnOutageHasNoCountsFromBeforeIt`.

@@ -72,8 +72,9 @@ void CallGraph::Add(HostId host, const pb::HostPulses& pulses, Micros now) {
         if (added) callers_[calls.callees(i)].insert(caller);
         Link& link = entry->second;
         link.told = now;
-        link.made = std::max(link.made,
-                             now - (i < calls.quiet_spans_size() ? calls.quiet_spans(i) * kSpanLength : 0));
+        // An old call's date wavers with its reports' lateness, which must not pass for a new call.
+        const Micros quiet = i < calls.quiet_spans_size() ? calls.quiet_spans(i) * kSpanLength : 0;
+        if (now - quiet > link.made + quiet / 4) link.made = now - quiet;
         if (IsCounted(calls, i)) {
           const Counts each = {1, HoldableShare(calls, i),
                                HoldableShare(calls, i) * favours[calls.callees(i)], 1};

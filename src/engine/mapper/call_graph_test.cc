@@ -46,5 +46,23 @@ TEST(CallGraph, AClientOfTheDependencyAloneIsNoWayToIt) {
   EXPECT_EQ(ways.share, 0);
 }
 
+TEST(CallGraph, AnOldCallThatIsToldALittleLaterIsNoNewOne) {
+  pb::HostPulses pulses;
+  pb::HostPulses::Calls& calls = *pulses.add_calls();
+  calls.add_callers(kWeb);
+  calls.add_callees(kDatabase);
+  calls.add_quiet_spans(0);
+  CallGraph graph;
+  const auto is_new = [&](Micros now, Micros quiet) {
+    calls.set_quiet_spans(0, quiet / kSpanLength);
+    graph.Add(0, pulses, now);
+    return graph.ChainSince(kWeb, kDatabase, kDay + kSecond, [](auto...) { return true; }) ==
+           CallGraph::Chain::kMade;
+  };
+  EXPECT_FALSE(is_new(kDay, 0));
+  EXPECT_FALSE(is_new(kDay + 5 * kMinute + 10 * kSecond, 5 * kMinute));
+  EXPECT_TRUE(is_new(kDay + 6 * kMinute, kMinute));
+}
+
 }  // namespace
 }  // namespace ripplemap
