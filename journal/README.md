@@ -497,6 +497,7 @@ The files beside this one each record a design decision, with the options that l
 - [Connections that timed out just after a span's end lost their caller](bugs/short-timeouts-lost-their-caller.md)
 - [A change that `status` had shown could vanish](bugs/shown-change-vanishes.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
+- [The agent's own connection stopped the holds on a host's local calls for ten minutes](bugs/silent-connection-stops-all-local-holds.md)
 - [A silent exporter's last records are missing from queries for 5 minutes](bugs/silent-exporters-last-records-wait.md)
 - [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
 - [Any silent host inflated other services' gains](bugs/silent-host-inflated-gains.md)
