@@ -96,3 +96,7 @@ To win those back, move the listing out of the agent's loop, and delete the line
 
 `ABudgetUndoesNoExemptionMadeMeanwhile` failed once under ThreadSanitizer, and then crashed, since its frozen controller was still making the exemption when the test ended.
 The client waits half a second for that controller, and the exemption had taken longer. So the budget was not the later change, and was rightly accepted. The list now has eleven frozen controllers, each of which holds the client until the other change is done.
+
+## The tutorial runs with the timed tests
+
+Its test waits for a chain to be proved. With twelve copies on ten cores that mostly took 70 to 147 s, but once 232 s and once 490 s, against a limit of 420 s. It now runs on the quiet cores, with the same limit and steps. That adds about two minutes to a full run, and no test follows the tutorial on a crowded machine any longer.

@@ -4,4 +4,5 @@ ripple_python_test(identity CORES 2)
 ripple_python_test(workloads CORES 2)
 ripple_python_test(joining CORES 2)
 ripple_python_test(monitoring CORES 2)
-ripple_python_test(manual CORES 2)
+# Beside compilers each hold tells less, and the tutorial waits for a chain to be proved.
+ripple_python_test(manual TIMED)
