@@ -214,7 +214,9 @@ class SpanBuilder {
                         : inbound          ? OtherTraffic::Kind::kOpen
                                            : OtherTraffic::Kind::kProbe;
       const Doubt doubt = kind == OtherTraffic::Kind::kProbe ? Doubt::kNoMessage : Doubt::kConfirmed;
-      AddOther(kind, path, parties, OwnerOfSilent(path), doubt).count += count;
+      OtherTraffic& traffic = AddOther(kind, path, parties, OwnerOfSilent(path), doubt);
+      traffic.count += count;
+      traffic.silent += count;
     });
   }
 
@@ -399,7 +401,7 @@ class SpanBuilder {
         {without_own_address, kind, traffic.service, traffic.owner}, result_.other.size());
     if (added) result_.other.push_back(traffic);
     OtherTraffic& other = result_.other[entry->second];
-    other.doubt = Surer(other.doubt, doubt);
+    other.doubt = Surer(other.doubt, traffic.doubt);
     return other;
   }
 

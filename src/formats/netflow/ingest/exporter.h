@@ -48,6 +48,10 @@ class Exporter {
   void Resume(const pb::ExportAccount::Place& place);
   void AddPlaces(Account::Places& places) const;
 
+  bool SendsOverTcp() const;
+  // Not if it sends only NetFlow v5.
+  bool CanSendIpv6() const;
+
   // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of
   // its template have shown a fine clock, or are its first.
   void Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows);
@@ -113,6 +117,7 @@ class Exporter {
   };
 
   void CountMissing(const Streams::Key& key, uint64_t missing);
+  void CountUnheardEnd(pb::ExportAccount::Place& place);
   void CountMissedWhileDown(const Message& message);
   void DoubtSealedSpans(Micros exported_after);
   const char* Follow(Stream& stream, const Message& message, Continuity continuity, Micros now);
