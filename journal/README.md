@@ -92,6 +92,7 @@ The files beside this one each record a design decision, with the options that l
 - [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
+- [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 - [Three tests fail now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)

@@ -8,8 +8,12 @@ State: open
 
 **Cause.** This is from reading the code and the records. An answer on an open connection is shown either by the client's pauses of over 5 ms, or by holds on its requests. This client pauses that long only when it is short of CPU. Each of its connections counts as one conversation, which earns almost no holds. So only a connection's first answer is shown.
 
-**Fix.** None yet, for lack of time.
+The fix for long conversations caused this.
 
-**What failed.** We first took the stall for the slow tail of a loaded machine.
+**Fix.** It is partial. A conversation now ends after 300 messages too, which is the longest that its own test has. A steady client whose connections each carry fewer, and last under 10 s, still earns one request for each.
 
-**Test.** None yet.
+**Cost.** A conversation of over 300 messages counts as several requests again, as in 0.4.0.
+
+**What failed.** We first took the stall for the slow tail of a loaded machine. Giving each of the tutorial's requests its own connection made eight of eight copies pass, but would only have hidden the bug.
+
+**Test.** `Connection.AThousandQuickRequestsInARowAreNoConversation`. What is left has none.

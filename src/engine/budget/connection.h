@@ -24,8 +24,9 @@ enum {
   // A pause ends a conversation if it is this many times the one before, and this much more.
   kPausesInBreak = 2,
   kPauseJitterUs = 10000,
-  // A connection that has been busy for longer is taken for a pool's.
+  // A connection that has been busy for longer, or for more messages, is taken for a pool's.
   kLongestConversationUs = 10000000,
+  kMostConversationTurns = 300,
 };
 
 // Times are BudgetTime::steady.
@@ -35,6 +36,7 @@ struct Connection {
   uint64_t busy_since;  // the end of its last pause of a whole longest request
   uint32_t pause_us;    // before the client's latest message
   uint32_t slot;        // the low bits of the last in which it met a Pulser
+  uint16_t turns;       // the client's messages since `busy_since`
   bool counted;         // its latest conversation has been, like the next
   bool held;
 };
@@ -52,9 +54,13 @@ RIPPLE_INLINE void ConnectionHears(struct Connection* connection, uint64_t now, 
                                    uint32_t longest_request_us) {
   const bool keeps_pace = pause_us <= (uint64_t)kPausesInBreak * connection->pause_us + kPauseJitterUs;
   connection->pause_us = pause_us;
-  if (pause_us >= longest_request_us) connection->busy_since = now;
+  if (pause_us >= longest_request_us) {
+    connection->busy_since = now;
+    connection->turns = 0;
+  }
+  connection->turns += connection->turns <= kMostConversationTurns;
   if (!keeps_pace || pause_us >= longest_request_us || longest_request_us < LongestRequestUs(0) ||
-      now >= connection->busy_since + kLongestConversationUs) {
+      now >= connection->busy_since + kLongestConversationUs || connection->turns > kMostConversationTurns) {
     connection->counted = connection->held = false;
   }
   if (connection->counted && connection->counts_from <= now) connection->counts_from = now + 1;

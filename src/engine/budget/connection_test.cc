@@ -195,6 +195,18 @@ TEST(Connection, AConversationOfSecondsKeepsBothLimitsWithNoSetting) {
   }
 }
 
+TEST(Connection, AThousandQuickRequestsInARowAreNoConversation) {
+  const uint32_t longest = LongestRequestUs(0);
+  Connection connection{};
+  ConnectionOpens(&connection, kMinute, longest);
+  int counted = 0;
+  for (uint64_t i = 1; i < 1000; ++i) {
+    ConnectionHears(&connection, kMinute + i * 3300, 3000, longest);
+    counted += ConnectionCounts(&connection, kMinute + i * 3300, longest) ? 1 : 0;
+  }
+  EXPECT_GT(counted, 20);
+}
+
 TEST(Connection, APoolIsStillHeldWhetherItsPaceIsEvenOrRandom) {
   EXPECT_GT(Instance(LongestRequestUs(0)).Play(Requests(10, 1, 60 * kMillisecond)).share, 0.008);
   std::mt19937_64 random(3);  // NOLINT(cert-msc51-cpp): the test must repeat
