@@ -89,6 +89,7 @@ The files beside this one each record a design decision, with the options that l
 - [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
+- [One host's slow clock makes `health` give `?`](bugs/slow-clock-ends-health.md)
 - [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** All hosts' periods end on the half minute, and an edge's now is the last period that all of its hosts have reported. An agent's period is current for 90 s, and an exporter's for as long as the longest delay. A period that ended before the book was opened is in no counter.
 
-**What failed.** An independent tester of the change (a model) got `?` for good from a host whose clock was 70 s slow. The 90 s now begin after the host's usual lateness, which the mapper knows (`AHostWhoseClockIsSlowHasANow`).
+**What failed.** An independent tester of the change (a model) got `?` for good from a host whose clock was 70 s slow. The 90 s now begin after the host's usual lateness, which the mapper knows (`AHostWhoseClockIsSlowHasANow`). [That was not enough](slow-clock-ends-health.md).
 
 **Cost.** The book keeps ten minutes of each host's periods. A host that has under half of a period makes its edges `?`. Counters leave out what is read late after a failover.
 
