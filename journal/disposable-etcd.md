@@ -61,8 +61,8 @@ The last but one is cruder than 0.3.1, whose members could also resume from thei
 ## The price
 
 - Two members that restart together now cost a founding and a new term, about 3 s, where they used to resume.
-- A cluster of one member is disturbed every 10 s by a new member that can take a seat but can't run.
-- etcd 3.7 has removed `--experimental-peer-skip-client-san-verification`, so the supervisor takes the name that `etcd --help` lists. Our other flags are all in etcd's source at 3.8.0-alpha. Only Debian's 3.4.23 was run, as neither it nor conda-forge offered a later one.
+- A cluster of one member was disturbed every 10 s by a new member that could take a seat but not run. [That is fixed](bugs/etcd-disturbed-by-a-member-that-cannot-run.md).
+- etcd 3.7 has removed `--experimental-peer-skip-client-san-verification`, which we no longer use. Our other flags are all in etcd's source at 3.8.0-alpha. Only Debian's 3.4.23 was run, as neither it nor conda-forge offered a later one.
 
 ## Deleted
 

@@ -1,6 +1,6 @@
 # etcd's own ports took a revoked key
 
-State: fixed for new connections
+State: partly fixed
 
 **Found by** a review of the documented limits (a model).
 
@@ -8,12 +8,12 @@ State: fixed for new connections
 
 **Cause.** etcd checked only that its authority had signed the certificate. Its `--client-crl-file` and `--peer-crl-file` go by serial numbers, a revocation names a holder, and nobody kept the numbers.
 
-**Fix.** Members and controllers tell the supervisors the numbers of their first certificate and of each renewal. The supervisors keep them on disk and tell each other, and each writes a list of the revoked ones. etcd's source shows that it reads the list for each connection and checks no signature, so no authority's key is needed.
+**Fix.** The supervisor ends TLS on both ports (`Gate`), and checks the caller's key before it passes any bytes, either way. etcd listens only on Unix sockets. A member that is revoked, and has shown no good key since, loses its seat, so etcd no longer calls its address.
 
-**What failed.** Numbers that follow from the holder would need no register, but would miss every certificate that exists. Restarting etcd would end its open connections, but with the revoked member gone, that costs the quorum. Neither was built.
+**What failed.** The first fix kept a register of serial numbers, and wrote etcd a list of the revoked ones. It left open connections alone, and missed a renewal that a thief had asked for, and [any certificate that it had not been told of](etcd-forgets-revoked-keys.md). The register is deleted.
 
-**What is left.** etcd keeps a connection that was open, and checks no list when it calls the revoked member's address. A renewal that a thief has asked for is not in the register. So the manual still says to replace etcd's authority after a leak.
+**What is left.** When etcd calls another member, it takes any key of its authority that names that address. That helps only a thief who can answer at the address after its member has come back with a new key. Closing it needs a gate on outgoing calls too, and so other URLs for the seats, which members of 0.4.0 could not call during an upgrade. It was not built.
 
-**Cost.** Each controller calls the supervisors every 20 s.
+**Cost.** Each message to etcd passes through the supervisor, so a frozen supervisor now cuts its etcd off. A member's data folder must be on a file system that can hold a Unix socket.
 
-**Test.** `test_etcds_own_port_refuses_a_revoked_key`, which was an expected failure, and certificate_register_test.cc.
+**Tests.** `EtcdMembers.ARevokedKeyIsRefusedOnOpenAndNewConnectionsAndWithAnyRenewal` and `ARevokedMemberLosesItsSeatAndGetsNoMoreEntries`, which both failed before, and `test_etcds_own_port_refuses_a_revoked_key`. `KnownIssueEtcdCallsARevokedKeyAtTheAddressOfARekeyedMember` shows what is left.

@@ -1,1 +1,1 @@
-ripple_system_test(etcd CORES 2 DEPS cluster)
+ripple_system_test(etcd CORES 2 DEPS cluster http)

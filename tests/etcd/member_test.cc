@@ -2,6 +2,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 
 #include <csignal>
@@ -13,7 +14,9 @@
 #include "plumbing/base/testing.h"
 #include "plumbing/config/config.h"
 #include "plumbing/config/yaml.h"
-#include "plumbing/rpc/rpc.h"
+#include "plumbing/http/http_server.h"
+#include "plumbing/pki/authority.h"
+#include "plumbing/rpc/notice_board.h"
 #include "proto/etcd.grpc.pb.h"
 #include "roles/cluster/layout.h"
 #include "roles/cluster/local.h"
@@ -119,6 +122,44 @@ class EtcdMembers : public testing::Test {
     }
   }
 
+  void ShrinkToOne() {
+    Kill({1, 2, 3});
+    pb::Config config;
+    ParseYaml(ReadFile(File(1)), File(1), config);
+    config.mutable_etcd_members()->DeleteSubrange(1, 2);
+    WriteFile(File(1), ToYaml(config));
+    StartHealthy(1);
+  }
+
+  Credentials KeyOf(const std::string& node) const {
+    return LoadCredentials(LoadConfig(NodeConfigFile(folder_.path(), node)).etcd_tls());
+  }
+
+  // Tells the supervisors as a controller would. This process is left unaware, as a thief's would be.
+  void Revoke(const Credentials& key, std::initializer_list<int> members = {1, 2, 3}) const {
+    RevocationList list;
+    *list.Add() = RevocationOf(HolderOf(key.certificate).value());
+    Revocations revoked;
+    revoked.Add(list);
+    Notices notices(revoked);
+    const Credentials own = KeyOf("controller-1");
+    notices.SignWith(own);
+    const Channels supervisors = DialSupervisors(config_, own);
+    for (const int member : members)
+      CheckRpc(SwapNotices(notices, supervisors.at(member - 1), own.authority, kPatience, {}), "revoking");
+  }
+
+  Authority EtcdsAuthority() const {
+    return {KeyOf("controller-1").authority, ReadFile(folder_.path() / "authority/ripplemap-etcd.key")};
+  }
+
+  void GiveThirdNewKey() const {
+    const Credentials fresh = EtcdsAuthority().Issue({Role::kEtcd, "etcd-3"}, {"127.0.0.1"});
+    const pb::TlsFiles files = LoadConfig(File(3)).etcd_tls();
+    WriteFile(files.certificate(), fresh.certificate);
+    WriteFile(files.key(), fresh.key);
+  }
+
   RunFolder folder_;
   pb::Config config_;
   LocalNodes nodes_{BIN_DIR "/ripplemap"};
@@ -204,7 +245,7 @@ TEST_F(EtcdMembers, RecoverFromALossWhileAnotherMemberCannotJoin) {
   Kill({3});
   Descriptor raft_port = OccupyRaftPort(3);
   Start({3});
-  AwaitProblem(3, "ended with code");
+  AwaitProblem(3, "can't listen");
   Put("head", "before");
   Kill({1, 3});
   raft_port = {};
@@ -240,12 +281,7 @@ TEST_F(EtcdMembers, AllCanMoveAtOnce) {
 
 TEST_F(EtcdMembers, ShrinkToOneAndGrowAgain) {
   const std::string whole = ReadFile(File(1));
-  Kill({1, 2, 3});
-  pb::Config config;
-  ParseYaml(whole, File(1), config);
-  config.mutable_etcd_members()->DeleteSubrange(1, 2);
-  WriteFile(File(1), ToYaml(config));
-  StartHealthy(1);
+  ShrinkToOne();
   EXPECT_EQ(client_->Members().size(), 1);
 
   StartHealthy(2);
@@ -256,6 +292,74 @@ TEST_F(EtcdMembers, ShrinkToOneAndGrowAgain) {
   Put("head", "after");
   ExpectOnEveryMember("head", "after");
   EXPECT_EQ(client_->Members().size(), 3);
+}
+
+TEST_F(EtcdMembers, AnOnlyMemberIsNotDisturbedByOneThatCannotRunAndStillGrows) {
+  ShrinkToOne();
+  Put("head", "kept");
+  Descriptor raft_port = OccupyRaftPort(2);
+  Start({2});
+  Await("its seat, or a founding", [&] { return Head().empty() || client_->Members().size() == 2; });
+  Put("other", "meanwhile");
+  ASSERT_EQ(Head(), "kept");
+  StartHealthy(3);
+  raft_port = {};
+  ExpectOnEveryMember("head", "kept");
+}
+
+// No controller runs, so the members have never seen the certificates.
+TEST_F(EtcdMembers, ARevokedKeyIsRefusedOnOpenAndNewConnectionsAndWithAnyRenewal) {
+  Put("head", "kept");
+  Credentials stolen = KeyOf("controller-2");
+  EtcdClient open(config_.etcd_members(), stolen, 10 * kSecond);
+  ASSERT_TRUE(open.Get("head"));
+  Revoke(stolen);
+  EXPECT_THROW(open.Commit(Transaction().Put("head", "forged")), Error);
+  EXPECT_THROW(EtcdClient(config_.etcd_members(), stolen).Get("head"), Error);
+
+  stolen.certificate = EtcdsAuthority().Renew(stolen.certificate);
+  EXPECT_THROW(EtcdClient(config_.etcd_members(), stolen).Get("head"), Error);
+  EtcdClient replacement(config_.etcd_members(), EtcdsAuthority().Issue({Role::kController, "controller-2"}),
+                         10 * kSecond);
+  EXPECT_EQ(replacement.Get("head").value().value(), "kept");
+}
+
+// It is not told, so it runs on, like a thief at its address.
+TEST_F(EtcdMembers, ARevokedMemberLosesItsSeatAndGetsNoMoreEntries) {
+  Put("head", "before");
+  Revoke(KeyOf("etcd-3"), {1, 2});
+  Await("two seats", [&] { return client_->Members().size() == 2; });
+  Put("head", "after");
+  const pb::Peer& third = config_.etcd_members(2);
+  EXPECT_THROW(EtcdClient({&third, &third + 1}, KeyOf("controller-1")).Get("head"), Error);
+}
+
+TEST_F(EtcdMembers, OneThatHasANewKeyAfterARevocationGetsASeatAgain) {
+  Put("head", "kept");
+  const Credentials old = KeyOf("etcd-3");
+  Kill({3});
+  Revoke(old, {1, 2});
+  Await("two seats", [&] { return client_->Members().size() == 2; });
+  GiveThirdNewKey();
+  Start({3});
+  ExpectOnEveryMember("head", "kept");
+}
+
+TEST_F(EtcdMembers, KnownIssueEtcdCallsARevokedKeyAtTheAddressOfARekeyedMember) {
+  const Credentials old = KeyOf("etcd-3");
+  Kill({3});
+  Revoke(old, {1, 2});
+  Await("two seats", [&] { return client_->Members().size() == 2; });
+  std::atomic<bool> called = false;
+  const HttpServer stand_in(
+      {.listen = Endpoint::Parse(config_.etcd_members(2).raft_address()).value(), .tls = old},
+      [&](const HttpRequest&) {
+        called = true;
+        return HttpResponse{.status = 404};
+      });
+  GiveThirdNewKey();
+  Start({3});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(Await("a call", [&] { return called.load(); }), Error), "");
 }
 
 // To its supervisor, a frozen etcd looks like one that its leader floods in vain.

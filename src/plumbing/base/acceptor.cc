@@ -19,6 +19,8 @@ using asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
 
 constexpr std::chrono::milliseconds kPauseAfterFailure(100);
+constexpr int kClientSilenceSeconds = 20;
+constexpr int kKeepaliveSeconds = 5;
 
 // A new descriptor is the lowest that is free, so this keeps a quarter of them for other uses.
 bool LeavesRoom(int socket) {
@@ -112,6 +114,16 @@ Endpoint InBothFamilies(Endpoint listen) {
   tcp::socket(io).open(tcp::v6(), no_ipv6);
   if (listen.host == "0.0.0.0" && !no_ipv6) listen.host = "::";
   return listen;
+}
+
+void WatchClient(int socket) {
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kClientSilenceSeconds * 1000);
 }
 
 Acceptor::Acceptor(const Endpoint& listen) : impl_(std::make_unique<Impl>(listen)) {}

@@ -11,6 +11,9 @@ namespace ripplemap {
 // Widens 0.0.0.0 to IPv6 too, if the kernel has it. Nodes that are known by DNS names listen there.
 Endpoint InBothFamilies(Endpoint listen);
 
+// Has the kernel end the connection once the client's machine is gone.
+void WatchClient(int socket);
+
 // Takes TCP connections on a thread of its own until it is destroyed. A crowd of them can neither end that,
 // nor take the last of the process's descriptors from its files.
 class Acceptor {

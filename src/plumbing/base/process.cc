@@ -39,14 +39,15 @@ std::vector<std::string> WithOwnEnvironment(std::vector<std::string> variables) 
 }
 
 // Runs between fork and exec, so it may only make system calls. Writes errno to `failure` if exec fails.
-[[noreturn]] void Execute(char* const* arguments, char* const* environment, int log, int failure,
-                          pid_t parent) {
+[[noreturn]] void Execute(char* const* arguments, char* const* environment, const char* folder, int log,
+                          int failure, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (log >= 0) {
     dup2(log, STDOUT_FILENO);
     dup2(log, STDERR_FILENO);
   }
-  if (getppid() == parent) execvpe(arguments[0], arguments, environment);
+  if (getppid() == parent && (*folder == '\0' || chdir(folder) == 0))
+    execvpe(arguments[0], arguments, environment);
   const int cause = errno;
   _exit(write(failure, &cause, sizeof cause) < 0 ? 2 : 1);
 }
@@ -67,7 +68,8 @@ Process::Process(const Options& options) : own_group_(options.own_group) {
     const pid_t parent = getpid();
     pid_ = CheckSystem(fork(), "fork");
     if (pid_ == 0 && own_group_) setsid();
-    if (pid_ == 0) Execute(arguments.data(), environment.data(), log.get(), report.get(), parent);
+    if (pid_ == 0)
+      Execute(arguments.data(), environment.data(), options.folder.c_str(), log.get(), report.get(), parent);
   }
   if (int cause = 0; read(failure.get(), &cause, sizeof cause) > 0) {
     waitpid(pid_, nullptr, 0);

@@ -20,7 +20,8 @@ class Process {
     std::vector<std::string> arguments;    // the first is looked up in PATH
     std::vector<std::string> environment;  // NAME=VALUE, on top of this process's
     std::filesystem::path log;             // stdout and stderr are appended here; empty to share ours
-    bool own_group = true;  // so that Ctrl-C reaches only its parent, and Signal reaches its children
+    bool own_group = true;         // so that Ctrl-C reaches only its parent, and Signal reaches its children
+    std::filesystem::path folder;  // to work in; empty for ours
   };
   static constexpr Micros kDefaultGrace = 5 * kSecond;
 

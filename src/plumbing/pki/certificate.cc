@@ -47,32 +47,6 @@ std::optional<Identity> IdentityIn(std::string_view certificate) {
   return holder ? std::optional(holder->identity) : std::nullopt;
 }
 
-std::string SerialOf(std::string_view certificate) {
-  const auto number =
-      Own(ASN1_INTEGER_to_BN(X509_get0_serialNumber(ParseCertificate(certificate).get()), nullptr), BN_free);
-  return Own(BN_bn2hex(number.get()), [](char* text) { OPENSSL_free(text); }).get();
-}
-
-std::string ListOfRevoked(const std::vector<std::string>& serials, const Credentials& signer) {
-  const auto issuer = ParseCertificate(signer.certificate);
-  const auto list = Own(X509_CRL_new(), X509_CRL_free);
-  ASN1_TIME* date = X509_getm_notBefore(issuer.get());
-  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
-  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(issuer.get()));
-  X509_CRL_set1_lastUpdate(list.get(), date);
-  X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer.get()));
-  for (const std::string& serial : serials) {
-    const auto number =
-        Own(s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()), ASN1_INTEGER_free, "not a serial number");
-    const auto entry = Own(X509_REVOKED_new(), X509_REVOKED_free);
-    X509_REVOKED_set_serialNumber(entry.get(), number.get());
-    X509_REVOKED_set_revocationDate(entry.get(), date);
-    Check(X509_CRL_add0_revoked(list.get(), X509_REVOKED_dup(entry.get())), "can't list a serial number");
-  }
-  Check(X509_CRL_sign(list.get(), openssl::ParseKey(signer.key).get(), EVP_sha256()), "can't sign");
-  return openssl::ToPem([&](BIO* out) { return i2d_X509_CRL_bio(out, list.get()); });
-}
-
 Micros Validity::begins() const { return issued - openssl::kBackdating; }
 
 Micros Validity::nearly_spent() const { return expires - std::min(kLongestNotice, lifetime() / 4); }

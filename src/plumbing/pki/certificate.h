@@ -33,11 +33,6 @@ Validity ValidityOf(std::string_view certificate);
 // The SHA-256 of its public key.
 std::string KeyDigest(std::string_view certificate);
 
-// In hexadecimal.
-std::string SerialOf(std::string_view certificate);
-// An X.509 list that revokes those serial numbers, in DER.
-std::string ListOfRevoked(const std::vector<std::string>& serials, const Credentials& signer);
-
 // Only the first of the text's certificates. TLS would trust them all.
 std::string FirstCertificate(std::string_view text);
 

@@ -4,8 +4,6 @@
 #include <grpc/support/log.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/impl/service_type.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <limits>
@@ -24,8 +22,6 @@ namespace {
 // gRPC 1.51 crashes if one of its threads stalls from one keepalive ping to the next, so none is ever due. It
 // sets TCP_USER_TIMEOUT only while they are on.
 constexpr int kNeverMs = std::numeric_limits<int>::max() - 1;
-constexpr int kClientSilenceSeconds = 20;
-constexpr int kKeepaliveSeconds = 5;
 constexpr int kFirstReconnectMs = 100;
 constexpr int kSlowestReconnectMs = 250;
 // Fixed, because gRPC's own tuning of the window answers most messages with a ping.
@@ -45,17 +41,6 @@ void PrepareGrpc() {
 
 std::chrono::system_clock::time_point After(Micros duration) {
   return std::chrono::system_clock::now() + std::chrono::microseconds(duration);
-}
-
-// Has the kernel end the connection once the client's machine is gone.
-void WatchClient(int socket) {
-  const auto set = [&](int level, int option, int value) {
-    setsockopt(socket, level, option, &value, sizeof value);
-  };
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kClientSilenceSeconds * 1000);
 }
 
 }  // namespace

@@ -247,14 +247,24 @@ void EtcdClient::MoveLeader(uint64_t id) {
   });
 }
 
-std::vector<EtcdMember> EtcdClient::AddMember(const std::string& peer_url) {
+std::vector<EtcdMember> EtcdClient::AddMember(const std::string& peer_url, bool as_learner) {
   wire::MemberAddRequest request;
   request.add_peer_urls(peer_url);
+  request.set_is_learner(as_learner);
   wire::MemberAddResponse response;
   Call(Repeat::kUnsafe, [&](const auto& channel, auto* context) {
     return wire::Cluster::Stub(channel).MemberAdd(context, request, &response);
   });
   return {response.members().begin(), response.members().end()};
+}
+
+void EtcdClient::PromoteMember(uint64_t id) {
+  wire::MemberPromoteRequest request;
+  request.set_id(id);
+  wire::MemberPromoteResponse response;
+  Call(Repeat::kUnsafe, [&](const auto& channel, auto* context) {
+    return wire::Cluster::Stub(channel).MemberPromote(context, request, &response);
+  });
 }
 
 void EtcdClient::RemoveMember(uint64_t id) {

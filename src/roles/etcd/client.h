@@ -76,7 +76,9 @@ class EtcdClient {
   // Only the leader takes this.
   void MoveLeader(uint64_t id);
   // Returns all members, the new one among them.
-  std::vector<EtcdMember> AddMember(const std::string& peer_url);
+  std::vector<EtcdMember> AddMember(const std::string& peer_url, bool as_learner);
+  // Gives a learner its vote. etcd refuses until it has caught up.
+  void PromoteMember(uint64_t id);
   void RemoveMember(uint64_t id);
 
  private:

@@ -9,11 +9,9 @@
 #include "plumbing/pki/notices.h"
 #include "plumbing/rpc/notice_board.h"
 #include "plumbing/rpc/tls.h"
-#include "proto/etcd_member.grpc.pb.h"
 #include "proto/membership.grpc.pb.h"
 #include "roles/controller/members/adopter.h"
 #include "roles/controller/server/serve.h"
-#include "roles/etcd/member/certificate_register.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -24,7 +22,6 @@ using grpc::Status;
 
 // After this long without the settings, a controller sends nodes to another for their revocations.
 constexpr Micros kFreshFor = 5 * kSecond;
-constexpr Micros kShowingPause = 20 * kSecond;
 constexpr int kMostRenewals = 8;
 constexpr int kMaxJoinPortBytes = 1 << 20;
 
@@ -129,7 +126,6 @@ Membership::Membership(Parts parts)
       }) {
   KnownRevocations().Add(parts_.controller.SavedSettings().revocations());
   HeldNotices().SignWith(parts_.node.credentials);
-  introducer_.emplace(kServersCheckInPeriod, [this](const std::stop_token& stop) { ShowCertificates(stop); });
   if (!config_.controller().has_joining()) {
     etcd_notices_.SignWith(parts_.node.keyring.Follow(config_.etcd_tls()));
     etcd_teller_.emplace(kServersCheckInPeriod,
@@ -188,21 +184,6 @@ void Membership::TellEtcdMembers(const std::stop_token& stop) {
   const Credentials credentials = parts_.node.keyring.Follow(config_.etcd_tls());
   const Channels members = DialSupervisors(config_, credentials);
   SwapWithAll(etcd_notices_, members, members.size(), credentials.authority, kSecond, stop);
-}
-
-// etcd can refuse only the certificates that its supervisors know of. They keep them, and tell each other.
-void Membership::ShowCertificates(const std::stop_token& stop) {
-  if (config_.etcd_members().empty() || SystemClock().Steady() < next_showing_) return;
-  const Credentials credentials = parts_.node.keyring.Follow(config_.etcd_tls());
-  pb::SupervisorRequest request;
-  *request.mutable_certificates() = OwnCertificates(config_.etcd_tls().certificate(), credentials);
-  for (const auto& member : DialSupervisors(config_, credentials)) {
-    const auto context = Within(kSecond);
-    const std::stop_callback cancel(stop, [&] { context->TryCancel(); });
-    pb::SupervisorState state;
-    if (pb::EtcdSupervisor::Stub(member).Describe(context.get(), request, &state).ok())
-      next_showing_ = SystemClock().Steady() + kShowingPause;
-  }
 }
 
 void Membership::KeepRenewals(const Identity& caller, const pb::Certificates& renewals) {

@@ -46,7 +46,6 @@ class Membership {
                            const pb::CheckInRequest& request);
   void KeepRenewals(const Identity& caller, const pb::Certificates& renewals);
   pb::Certificates RecallRenewals(const pb::Certificates& expired) const;
-  void ShowCertificates(const std::stop_token& stop);
   void TellEtcdMembers(const std::stop_token& stop);
 
   const Parts parts_;
@@ -67,8 +66,6 @@ class Membership {
   std::optional<RpcServer> join_port_;
   Repeater refresher_;
   std::optional<Repeater> etcd_teller_;
-  Micros next_showing_ = 0;  // by the steady clock; only for the thread below
-  std::optional<Repeater> introducer_;
 };
 
 }  // namespace ripplemap::controller

@@ -8,20 +8,15 @@ constexpr const char* kScheme = "https://";
 
 std::string RaftUrl(const pb::Peer& member) { return kScheme + member.raft_address(); }
 
-std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start,
-                                     std::string_view help) {
-  // A member may connect from any of its addresses. etcd 3.6 renamed this flag, and 3.7 refuses the old name.
-  std::string any_address = "--peer-skip-client-san-verification";
-  if (help.find(any_address) == std::string_view::npos)
-    any_address = "--experimental-peer-skip-client-san-verification";
+std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start) {
   const pb::TlsFiles& tls = config.etcd_tls();
   return {
       "etcd",
       "--name=" + config.name(),
       "--data-dir=" + start.folder.native(),
-      "--listen-client-urls=https://" + config.listen(),
+      std::string("--listen-client-urls=unix://") + kClientsSocket,
       "--advertise-client-urls=https://" + start.self.address(),
-      "--listen-peer-urls=https://" + config.etcd().raft_listen(),
+      std::string("--listen-peer-urls=unix://") + kMembersSocket,
       "--initial-advertise-peer-urls=" + RaftUrl(start.self),
       "--initial-cluster=" + absl::StrJoin(start.members, ",", absl::PairFormatter("=")),
       std::string("--initial-cluster-state=") + (start.founding.empty() ? "existing" : "new"),
@@ -29,18 +24,9 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
           start.founding,               // so that generations refuse each other's messages
       "--strict-reconfig-check=false",  // a quorum that is lost is founded anew
       "--unsafe-no-fsync",              // no etcd ever starts from these files
-      "--client-cert-auth",
-      "--trusted-ca-file=" + tls.authority(),
-      "--cert-file=" + tls.certificate(),
-      "--key-file=" + tls.key(),
-      "--client-crl-file=" + start.revoked.native(),
-      "--peer-crl-file=" + start.revoked.native(),
-      "--peer-client-cert-auth",
       "--peer-trusted-ca-file=" + tls.authority(),
       "--peer-cert-file=" + tls.certificate(),
       "--peer-key-file=" + tls.key(),
-      std::string("--peer-cert-allowed-hostname=") + kEtcdMemberHost,
-      any_address,
       "--enable-grpc-gateway=false",
       "--pre-vote",
       // An election then takes 0.5 to 1 s, and ends within the lease of the leading controller.

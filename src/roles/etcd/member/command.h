@@ -9,20 +9,23 @@
 
 namespace ripplemap {
 
-// The name in every member's certificate that lets it speak raft. etcd's clients don't have it.
+// The name in every member's certificate without which a member of release 0.4.0 refuses its raft.
 inline constexpr const char* kEtcdMemberHost = "members.etcd.ripplemap";
 
+// Where etcd listens, in its working folder. It takes only names that look like a host and a port.
+inline constexpr const char* kClientsSocket = "clients:0";
+inline constexpr const char* kMembersSocket = "members:0";
+
 struct EtcdStart {
-  std::filesystem::path folder;  // empty
+  std::filesystem::path folder;  // absolute
   pb::Peer self;
   std::map<std::string, std::string> members;  // raft URLs by name
   std::string founding;                        // names the generation that it founds; empty if it joins one
-  std::filesystem::path revoked;               // a list of the certificates to refuse
 };
 
 std::string RaftUrl(const pb::Peer& member);
 
-// The command line that runs etcd with mutual TLS. `help` is what `etcd --help` prints.
-std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start, std::string_view help);
+// The command line that runs etcd behind gates. It calls other members with mutual TLS.
+std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start);
 
 }  // namespace ripplemap

@@ -11,6 +11,7 @@ constexpr Micros kRollCall = 300 * kMillisecond;     // for the members that sta
 constexpr Micros kTurn = kSecond;                    // for each earlier name to found it first
 constexpr Micros kLongestWait = 20 * kSecond;
 constexpr Micros kJoinPause = kSecond;
+constexpr Micros kUnseatPause = kSecond;
 constexpr Micros kLongestJoinPause = 8 * kSecond;
 constexpr Micros kLongestCatchUp = Helm::kLongestPatience;
 constexpr Micros kSettled = 10 * kMinute;
@@ -93,6 +94,13 @@ Helm::Order Helm::WhileServing(const Sightings& sightings, Micros step) {
   if (served_for_ > kElection) patience_ = std::min(patience_, kLongestPatience);
   if (served_for_ > kSettled) joins_to_catch_up_ = 0;
 
+  const auto is_revoked = [](const auto& member) { return member.second.revoked; };
+  beside_revoked_for_ = std::ranges::any_of(sightings, is_revoked) ? beside_revoked_for_ + step : 0;
+  if (beside_revoked_for_ >= kUnseatPause) {
+    beside_revoked_for_ = 0;
+    return {Order::kUnseat};
+  }
+
   const pb::SupervisorState& own = sightings.at(self_).state.value();
   std::string nearest;
   Micros to_beat = own.quorum_round_trip_us() / 2;
@@ -158,7 +166,7 @@ void Helm::EndOutage() {
   without_quorum_for_ = too_few_for_ = 0;
 }
 
-// Every member gets a seat, so that a quorum of etcd is a majority of the supervisors.
+// Every member that is not revoked gets a seat, so that a quorum of etcd is a majority of the supervisors.
 Helm::Order Helm::Found(const Sightings& sightings) {
   pb::Generation generation;
   generation.set_number(std::max(Newest(sightings).number(), highest_.number()) + 1);
@@ -166,6 +174,7 @@ Helm::Order Helm::Found(const Sightings& sightings) {
   generation.mutable_members()->insert(members_.begin(), members_.end());
   for (const auto& [name, sighting] : sightings) {
     if (sighting.state) generation.add_invited(sighting.state->run());
+    if (sighting.revoked) generation.mutable_members()->erase(name);
   }
   return TakeSeat(std::move(generation));
 }

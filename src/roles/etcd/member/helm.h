@@ -20,6 +20,9 @@ bool IsLater(const pb::Generation& a, const pb::Generation& b);
 struct Sighting {
   std::optional<pb::SupervisorState> state;  // nothing if its supervisor doesn't answer
   bool serves = false;                       // its etcd has a quorum, and is not stalled
+  // A key of its name is revoked, and its supervisor has shown no good one since. etcd calls every seat's
+  // address and takes any key there, so such a member gets no seat.
+  bool revoked = false;
 };
 using Sightings = std::map<std::string, Sighting>;  // by name, for all members
 
@@ -40,6 +43,7 @@ class Helm {
       kJoin,      // have `member` replace this one's seat, and start an empty etcd in the new one
       kLeave,     // end its etcd, so that the others elect another leader
       kHandOver,  // make `member` etcd's leader
+      kUnseat,    // remove the seats that revoked members have
     };
     Kind kind = kCarryOn;
     std::string member;
@@ -76,6 +80,7 @@ class Helm {
   Micros without_quorum_for_ = 0;
   Micros too_few_for_ = 0;  // members are known to run
   Micros slow_for_ = 0;
+  Micros beside_revoked_for_ = 0;
   Micros patience_ = kElection;
   Micros until_next_join_ = 0;
   int joins_in_vain_ = 0;

@@ -48,6 +48,15 @@ class Steering : public testing::Test {
 
 TEST_F(Steering, LeavesASoundEtcdAlone) { EXPECT_EQ(Next().kind, Order::kCarryOn); }
 
+TEST_F(Steering, ARevokedMemberLosesItsSeatAndGetsNoneInANewGeneration) {
+  sightings_["c"] = {.revoked = true};
+  EXPECT_EQ(Next().kind, Order::kUnseat);
+  LoseQuorum();
+  ASSERT_EQ(Next().kind, Order::kFound);
+  EXPECT_EQ(helm_.generation().members_size(), 2);
+  EXPECT_FALSE(helm_.generation().members().contains("c"));
+}
+
 TEST_F(Steering, GivesAnElectionItsTimeAndThenFoundsAnewWithSeatsForAll) {
   LoseQuorum();
   sightings_["a"] = {};

@@ -4,6 +4,7 @@
 
 #include "plumbing/base/clock.h"
 #include "plumbing/base/error.h"
+#include "plumbing/pki/revocations.h"
 #include "plumbing/rpc/rpc.h"
 
 namespace ripplemap {
@@ -19,7 +20,8 @@ constexpr size_t kWriteBytes = 2000;
 }  // namespace
 
 Lookout::Lookout(const pb::Peer& member, const Node& node)
-    : is_own_(member.name() == node.config.name()),
+    : name_(member.name()),
+      is_own_(member.name() == node.config.name()),
       etcd_({&member, &member + 1}, node.credentials, kCallTimeout),
       supervisor_(Dial(member.supervisor_address(), {Role::kEtcd, member.name()}, node.credentials)),
       supervisor_thread_(kPollPause, [this](const std::stop_token&) { AskSupervisor(); }),
@@ -38,12 +40,15 @@ void Lookout::Forget() {
 }
 
 void Lookout::AskSupervisor() {
+  const Micros revoked_through = KnownRevocations().Through(RoleName(Role::kEtcd), name_);
   pb::SupervisorState state;
   const Micros asked_at = SystemClock().Steady();
   const bool answers = supervisor_.Describe(Within(kCallTimeout).get(), {}, &state).ok();
   round_trips_.push_back(SystemClock().Steady() - asked_at);
   if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
+  if (answers) cleared_of_ = revoked_through;
   const absl::MutexLock lock(&mutex_);
+  report_.sighting.revoked = cleared_of_ < revoked_through;
   report_.sighting.state = answers ? std::optional(std::move(state)) : std::nullopt;
   report_.round_trip = answers ? std::ranges::min(round_trips_) : 0;
 }

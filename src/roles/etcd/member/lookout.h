@@ -37,7 +37,10 @@ class Lookout {
   void AskSupervisor();
   void AskEtcd();
 
+  const std::string name_;
   const bool is_own_;
+  Micros cleared_of_ =
+      0;  // the revocation that its supervisor last answered in spite of; AskSupervisor's alone
   Micros next_write_ = 0;  // AskEtcd's alone
   EtcdClient etcd_;
   pb::EtcdSupervisor::Stub supervisor_;

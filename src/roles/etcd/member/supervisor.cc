@@ -8,15 +8,13 @@
 #include "plumbing/base/log.h"
 #include "plumbing/base/process.h"
 #include "plumbing/rpc/rpc.h"
-#include "roles/etcd/member/certificate_register.h"
-#include "roles/etcd/member/command.h"
+#include "roles/etcd/member/gated_etcd.h"
 #include "roles/etcd/member/lookout.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr Micros kStepPause = 50 * kMillisecond;
-constexpr Micros kRegisterPause = 500 * kMillisecond;
 constexpr Micros kStopGrace = 2 * kSecond;  // in which a leader hands over
 
 std::map<std::string, std::string> RaftUrls(const pb::Config& config) {
@@ -38,19 +36,14 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     for (const pb::Peer& member : node.config.etcd_members())
       lookouts_.try_emplace(member.name(), member, node);
     Publish();
-    KeepRegister();
-    registrar_.emplace(kRegisterPause, [this](const std::stop_token&) { KeepRegister(); });
   }
 
-  grpc::Status Describe(grpc::ServerContext* context, const pb::SupervisorRequest* request,
+  grpc::Status Describe(grpc::ServerContext* context, const pb::SupervisorRequest* /*request*/,
                         pb::SupervisorState* state) override {
     if (grpc::Status status = Authorize(*context, {Role::kEtcd, Role::kController}); !status.ok())
       return status;
-    certificates_.Add(request->certificates());
-    const SeenList seen = certificates_.List();
     const absl::MutexLock lock(&mutex_);
     *state = state_;
-    *state->mutable_certificates() = seen;
     return grpc::Status::OK;
   }
 
@@ -62,12 +55,18 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         failure_ = error.what();
       }
     } while (SleepFor(kStepPause, node_.stop));
-    if (etcd_) etcd_->Stop(kStopGrace);
+    if (etcd_) etcd_->process().Stop(kStopGrace);
   }
 
  private:
+  // A seat that has no vote yet.
+  struct Learner {
+    uint64_t seat = 0;
+    std::string sponsor;
+  };
+
   void Step() {
-    if (const std::optional<int> code = etcd_ ? etcd_->Wait() : std::nullopt) {
+    if (const std::optional<int> code = etcd_ ? etcd_->process().Wait() : std::nullopt) {
       failure_ = fmt::format("etcd ended with code {}", *code);
       EndEtcd();
     }
@@ -81,24 +80,12 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
 
     const Helm::Order order = helm_.Decide(sightings, SystemClock().Steady());
     if (order.kind == Helm::Order::kFound) Found();
-    if (order.kind == Helm::Order::kJoin) Join(lookouts_.at(order.member).etcd());
+    if (order.kind == Helm::Order::kJoin) Join(order.member);
     if (order.kind == Helm::Order::kLeave) Leave();
     if (order.kind == Helm::Order::kHandOver) HandOver(order.member);
-  }
-
-  // It has a thread of its own, so that a slow disk doesn't hold up the helm.
-  void KeepRegister() {
-    certificates_.Add(OwnCertificates(node_.config.etcd_tls().certificate(), node_.credentials));
-    for (const auto& [name, lookout] : lookouts_) {
-      if (const auto state = lookout.report().sighting.state) certificates_.Add(state->certificates());
-    }
-    std::string problem;
-    try {
-      certificates_.Save(KnownRevocations(), node_.credentials, SystemClock().Now());
-    } catch (const std::exception& error) {
-      problem = error.what();
-    }
-    node_.metrics.SetProblem("revoked certificates", problem);
+    if (order.kind == Helm::Order::kUnseat) UnseatRevoked(sightings);
+    if (etcd_) etcd_->OpenGates();
+    if (order.kind == Helm::Order::kCarryOn) ClaimVote(sightings);
   }
 
   Lookout& own() { return lookouts_.at(self_.name()); }
@@ -125,24 +112,16 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   }
 
   void EndEtcd() {
-    if (etcd_) etcd_->Stop(/*grace=*/0);
+    if (etcd_) etcd_->process().Stop(/*grace=*/0);
     etcd_.reset();
+    learner_.reset();
     own().Forget();
   }
 
   void StartEtcd(EtcdStart start) {
-    start.folder = std::filesystem::path(node_.config.data_dir()) / "etcd";
+    start.folder = std::filesystem::absolute(node_.config.data_dir()) / "etcd";
     start.self = self_;
-    start.revoked = certificates_.revoked_file();
-    std::filesystem::remove_all(start.folder);
-    // etcd reads its certificate for each connection, and so follows renewals.
-    pb::Config config = node_.config;
-    if (const auto& files = node_.credentials.followed) {
-      config.mutable_etcd_tls()->set_authority(files->authority);
-      config.mutable_etcd_tls()->set_certificate(files->certificate);
-      config.mutable_etcd_tls()->set_key(files->key);
-    }
-    etcd_.emplace(Process::Options{.arguments = EtcdCommand(config, start, help_), .own_group = false});
+    etcd_.emplace(node_.config, node_.credentials, start);
   }
 
   void Found() {
@@ -155,22 +134,58 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
 
   // The seats of members that an operator has moved or removed go too. If this config is the outdated one,
   // their members just join again.
-  void Join(EtcdClient& other) {
+  void Join(const std::string& sponsor) {
     LogInfo("joining again with an empty disk", {{"generation", helm_.generation().number()}});
     EndEtcd();
+    EtcdClient& other = lookouts_.at(sponsor).etcd();
+    int voters = 0;
     for (const EtcdMember& seat : other.Members()) {
       const std::string& url = seat.peer_urls(0);
-      if (url == RaftUrl(self_) || std::ranges::count(node_.config.etcd_members(), url, RaftUrl) == 0)
+      if (url == RaftUrl(self_) || std::ranges::count(node_.config.etcd_members(), url, RaftUrl) == 0) {
         other.RemoveMember(seat.id());
+      } else if (!seat.is_learner()) {
+        ++voters;
+      }
     }
-    // An only member has no quorum from now until this one has started, so it can't be asked anything more.
+    // With a second vote, an only member would have no quorum until this one runs, which may be never.
+    const bool learns = voters == 1;
+    if (learns) DisplaceLearner(other);
     EtcdStart start;
-    for (const EtcdMember& seat : other.AddMember(RaftUrl(self_))) {
-      const std::string& url = seat.peer_urls(0);
-      start.members[url == RaftUrl(self_) ? self_.name() : std::to_string(seat.id())] = url;
+    for (const EtcdMember& seat : other.AddMember(RaftUrl(self_), learns)) {
+      const bool is_own = seat.peer_urls(0) == RaftUrl(self_);
+      start.members[is_own ? self_.name() : std::to_string(seat.id())] = seat.peer_urls(0);
+      if (is_own && learns) learner_ = {seat.id(), sponsor};
     }
     replacements_.Increment();
     StartEtcd(std::move(start));
+  }
+
+  // etcd admits one learner. That one gets until the next try, so that one that can't run keeps nobody out.
+  void DisplaceLearner(EtcdClient& other) {
+    for (const EtcdMember& seat : other.Members()) {
+      if (!seat.is_learner()) continue;
+      if (!std::exchange(gave_way_, true)) throw Error("another member is joining");
+      other.RemoveMember(seat.id());
+    }
+    gave_way_ = false;
+  }
+
+  // etcd refuses until the learner has caught up. Only a voter serves.
+  void ClaimVote(const Sightings& sightings) {
+    if (sightings.at(self_.name()).serves) learner_.reset();
+    if (!etcd_ || !learner_ || !sightings.at(learner_->sponsor).serves) return;
+    lookouts_.at(learner_->sponsor).etcd().PromoteMember(learner_->seat);
+    learner_.reset();
+  }
+
+  void UnseatRevoked(const Sightings& sightings) {
+    const auto& members = node_.config.etcd_members();
+    for (const EtcdMember& seat : own().etcd().Members()) {
+      const auto member = std::ranges::find(members, seat.peer_urls(0), RaftUrl);
+      if (member == members.end() || !sightings.at(member->name()).revoked) continue;
+      LogWarning("removing the seat of a member whose key is revoked", {{"member", member->name()}});
+      own().etcd().RemoveMember(seat.id());
+    }
   }
 
   void Leave() {
@@ -211,10 +226,10 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   const uint64_t run_ = absl::Uniform<uint64_t>(absl::BitGen());
   Helm helm_{RaftUrls(node_.config), self_.name(), run_};
   std::map<std::string, Lookout> lookouts_;
-  CertificateRegister certificates_{node_.config.data_dir()};
-  const std::string help_ = RunProgram({"etcd", "--help"});
-  std::optional<Process> etcd_;
-  std::string failure_;  // the last, since its etcd last served
+  std::optional<GatedEtcd> etcd_;
+  std::optional<Learner> learner_;
+  bool gave_way_ = false;  // to another learner, in its last try to join
+  std::string failure_;    // the last, since its etcd last served
   std::string problem_ = "starting";
   absl::Mutex mutex_;
   pb::SupervisorState state_ ABSL_GUARDED_BY(mutex_);
@@ -222,7 +237,6 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       "etcd_generation", "It rises when etcd is founded anew, unless all members restart.");
   prometheus::Counter& replacements_ = node_.metrics.Counter(
       "etcd_replacements_total", "Times that this member joined again with an empty disk.");
-  std::optional<Repeater> registrar_;
 };
 
 }  // namespace
