@@ -10,7 +10,7 @@ State: partly fixed
 
 **Fix.** The supervisor ends TLS on both ports (`Gate`), and checks the caller's key before it passes any bytes, either way. etcd listens only on Unix sockets. A member that is revoked, and has shown no good key since, loses its seat, so etcd no longer calls its address.
 
-**What failed.** The first fix kept a register of serial numbers, and wrote etcd a list of the revoked ones. It left open connections alone, and missed a renewal that a thief had asked for, and [any certificate that it had not been told of](etcd-forgets-revoked-keys.md). The register is deleted.
+**What failed.** The first fix kept a register of serial numbers, and wrote etcd a list of the revoked ones. It left open connections alone, and missed a renewal that a thief had asked for, and [any certificate that it had not been told of](etcd-forgets-revoked-keys.md). Its file also had the name of the folder of renewals, so a member that had fetched a lost renewal was unhealthy for good. The register is deleted.
 
 **What is left.** When etcd calls another member, it takes any key of its authority that names that address. That helps only a thief who can answer at the address after its member has come back with a new key. Closing it needs a gate on outgoing calls too, and so other URLs for the seats, which members of 0.4.0 could not call during an upgrade. It was not built.
 

@@ -1,6 +1,6 @@
 # The API's description lacks one operation and one status
 
-State: open
+State: fixed
 
 **Found by** a comparison of the manual's pages (a model).
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** `DescribeAsOpenApi` gives each route one method, and the list of failures is a fixed text.
 
-**Fix.** None has been tried.
+**Fix.** A route that takes a form gets a second operation. The list of failures now has 307, 405, 413, 431 and 500 too.
 
-**Test.** None.
+**Test.** `ServerTest.TheDescriptionHasEveryMethodThatAPathTakesAndTheStatusOfALongAddress`.

@@ -18,6 +18,7 @@
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
+#include "plumbing/base/request_scope.h"
 #include "plumbing/http/allowance.h"
 
 namespace ripplemap {
@@ -256,6 +257,7 @@ std::optional<asio::ssl::context> MakeTlsContext(const std::optional<Credentials
 std::multimap<std::string, std::string> ParseQuery(const std::string& text) {
   std::multimap<std::string, std::string> query;
   for (const absl::string_view pair : absl::StrSplit(text, '&', absl::SkipEmpty())) {
+    RequestScope::Check();
     const Halves parameter = absl::StrSplit(pair, absl::MaxSplits('=', 1));
     query.emplace(Unescape(parameter.first), Unescape(parameter.second));
   }

@@ -2,12 +2,34 @@
 
 #include <fmt/format.h>
 #include <algorithm>
-#include <sstream>
+#include <array>
+#include <istream>
 #include <utility>
 
 #include "plumbing/base/request_scope.h"
 
 namespace ripplemap {
+namespace {
+
+// yaml-cpp may read far ahead before it reports anything, so an abandoned request ends between two pieces.
+class CheckedText final : std::streambuf, public std::istream {
+ public:
+  explicit CheckedText(std::string_view text) : std::istream(this), rest_(text) { exceptions(badbit); }
+
+ private:
+  std::streambuf::int_type underflow() override {
+    RequestScope::Check();
+    const size_t bytes = rest_.copy(piece_.data(), piece_.size());
+    rest_.remove_prefix(bytes);
+    setg(piece_.data(), piece_.data(), piece_.data() + bytes);
+    return bytes == 0 ? EOF : static_cast<unsigned char>(piece_[0]);
+  }
+
+  std::string_view rest_;
+  std::array<char, 1024> piece_{};
+};
+
+}  // namespace
 
 // At a stray comma, yaml-cpp reports empty documents for ever, and LoadAll would fill the memory with them.
 void YamlReader::OnDocumentStart(const YAML::Mark& mark) {
@@ -70,7 +92,7 @@ void YamlReader::Name(const YAML::Mark& mark, YAML::anchor_t anchor, Size size) 
 }
 
 void YamlReader::Parse(const std::string& text) {
-  std::istringstream in(text);
+  CheckedText in(text);
   YAML::Parser parser(in);
   while (parser.HandleNextDocument(*this)) {
   }
@@ -98,7 +120,8 @@ std::vector<YAML::Node> LoadYamlDocuments(const std::string& text) {
   // A node takes some hundred bytes, and a text that people write has over six for each.
   constexpr YamlReader::Size kAlways = {.values = 500'000, .bytes = 8 << 20};
   YamlReader().Read(text, {kAlways.values + text.size() / 6, kAlways.bytes + 2 * text.size()});
-  return YAML::LoadAll(text);
+  CheckedText in(text);
+  return YAML::LoadAll(in);
 }
 
 }  // namespace ripplemap

@@ -48,9 +48,7 @@ uint32_t Arguments::Number(const std::string& name, uint32_t otherwise) const {
 
 std::vector<std::string> Arguments::List(const std::string& name) const {
   std::vector<std::string> values;
-  for (const auto& [key, value] : query_) {
-    if (key == name) values.push_back(value);
-  }
+  for (auto [entry, end] = query_.equal_range(name); entry != end; ++entry) values.push_back(entry->second);
   return values;
 }
 

@@ -56,7 +56,10 @@ std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
   if (version == kNewestVersion) return Find(version);
   if (auto graph = Kept(version)) return graph;
   const std::scoped_lock admitting(admitting_);
-  while (CountEvictedInUse() >= kMostEvictedInUse) SleepFor(kRoomPoll);
+  while (CountEvictedInUse() >= kMostEvictedInUse) {
+    RequestScope::Check();
+    SleepFor(kRoomPoll);
+  }
   malloc_trim(0);  // or each thread's arena keeps the room of the last version that it loaded
   return Find(version);
 }
@@ -72,6 +75,7 @@ std::shared_ptr<const query::Graph> GraphCache::GetCurrent() {
 }
 
 std::shared_ptr<const query::Graph> GraphCache::FindCurrent() {
+  const RequestScope::SharedWork shared;
   const pb::VersionList list = control_.ListVersions(kNewestVersion, 1);
   if (list.versions().empty() || list.rates_id().empty()) return Find(kNewestVersion);
   const std::scoped_lock lock(current_mutex_);
@@ -100,6 +104,7 @@ size_t GraphCache::CountEvictedInUse() {
 }
 
 std::shared_ptr<const query::Graph> GraphCache::Find(uint32_t version) {
+  const RequestScope::SharedWork shared;
   if (auto graph = Kept(version)) return graph;
   std::unique_lock fetching(fetching_, std::defer_lock);
   if (version != kNewestVersion) {

@@ -89,6 +89,20 @@ Json Describe(const Route& route, Schemas& schemas) {
             {"default", {{"$ref", "#/components/responses/Failure"}}}}}};
 }
 
+// The same operation, with its parameters in a form.
+Json AsForm(Json operation) {
+  Json form = {{"type", "object"}};
+  for (const Json& parameter : operation["parameters"]) {
+    Json& field = form["properties"][parameter["name"].get<std::string>()] = parameter["schema"];
+    field["description"] = parameter["description"];
+    if (parameter["required"]) form["required"].push_back(parameter["name"]);
+  }
+  operation.erase("parameters");
+  operation["operationId"] = operation["operationId"].get<std::string>() + "-by-form";
+  operation["requestBody"]["content"]["application/x-www-form-urlencoded"]["schema"] = form;
+  return operation;
+}
+
 }  // namespace
 
 std::string DescribeAsOpenApi(const std::vector<Route>& routes) {
@@ -101,13 +115,15 @@ std::string DescribeAsOpenApi(const std::vector<Route>& routes) {
               {"security", Json::array({{{"token", Json::array()}}})}};
   for (const Route& route : routes) {
     api["paths"][route.path][route.access == Access::kOperator ? "post" : "get"] = Describe(route, schemas);
+    if (route.takes_form) api["paths"][route.path]["post"] = AsForm(Describe(route, schemas));
   }
   Json& components = api["components"];
   components["securitySchemes"]["token"] = {{"type", "http"}, {"scheme", "bearer"}};
   Json& failure = components["responses"]["Failure"];
   failure["description"] =
-      "400: a bad request. 401: no valid token. 403: needs the operator's token. "
-      "404: no such name or version. 409: the settings have changed. "
+      "307: send it again. 400: a bad request. 401: no valid token. 403: needs the operator's token. "
+      "404: no such name or version. 405: the wrong method. 409: the settings have changed. "
+      "413: the body is too long. 431: the header or the address is too long. 500: the server failed. "
       "503: ask again, or ask another controller.";
   failure["content"][kJson]["schema"] = schemas.Refer(*pb::Failure::descriptor());
   components["schemas"] = schemas.all();

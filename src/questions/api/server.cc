@@ -60,6 +60,15 @@ HttpResponse ResponseOf(const HttpRequest& request, Reply reply) {
   return response;
 }
 
+Query WithoutBody(const HttpRequest& request) { return request.query; }
+
+Query WithForm(const HttpRequest& request) {
+  Query query = ParseQuery(request.body);
+  for (auto first = request.query.rbegin(); first != request.query.rend(); ++first)
+    query.insert(query.lower_bound(first->first), *first);
+  return query;
+}
+
 // A client may put the revision in a JSON or a form body. Ignoring it there would drop its guard.
 Query WithBodysRevision(const HttpRequest& request) {
   constexpr const char* kName = "revision";
@@ -154,22 +163,19 @@ class Server::Impl {
     if (!access) return Fail(401, "send a valid token in the header \"Authorization: Bearer TOKEN\"");
     const auto route = std::ranges::find(routes_, request.path, &Route::path);
     if (route == routes_.end()) return Fail(404, "there is no such path; see /api/v1/openapi.json");
-    if (IsForm(request)) {
-      Query query = request.query;
-      query.merge(ParseQuery(request.body));
-      return Run(*route, query, {.access = *access});
-    }
+    if (IsForm(request)) return Run(*route, request, WithForm, {.access = *access});
     const bool operates = route->access == Access::kOperator;
     if (operates ? request.method != "POST" : !reads) return Fail(405, operates ? "use POST" : "use GET");
     if (*access < route->access) return Fail(403, "this needs the operator's token");
     if (operates) LogInfo("operator request", {{"path", request.path}, {"from", request.client_address}});
-    return Run(*route, operates ? WithBodysRevision(request) : request.query,
+    return Run(*route, request, operates ? WithBodysRevision : WithoutBody,
                {.access = *access, .revision_before = request.counter_before});
   }
 
-  Reply Run(const Route& route, const Query& query, const Caller& caller) {
+  Reply Run(const Route& route, const HttpRequest& request, Query (*query_of)(const HttpRequest&),
+            const Caller& caller) {
     try {
-      return route.handle(Arguments(route.parameters, query, caller));
+      return route.handle(Arguments(route.parameters, query_of(request), caller));
     } catch (const query::UnknownName& error) {
       return Fail(404, error.what(), error.suggestions());
     } catch (const NotFound& error) {

@@ -11,6 +11,7 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
+#include "plumbing/base/request_scope.h"
 #include "plumbing/http/testing.h"
 #include "plumbing/pki/authority.h"
 #include "questions/query/saved_maps.h"
@@ -102,10 +103,12 @@ TEST_F(ServerTest, EveryRouteNeedsATokenAndOnlyOperatorsOperate) {
   const json paths = json::parse(Ask("/api/v1/openapi.json", "").body)["paths"];
   ASSERT_TRUE(paths.contains("/api/v1/pause"));
   for (const auto& path : paths.items()) {
-    const char* method = path.value().contains("post") ? "POST" : "GET";
-    EXPECT_EQ(Ask(path.key(), "", method).status, 401);
-    EXPECT_EQ(Ask(path.key(), kReader + "x", method).status, 401);
-    EXPECT_EQ(Ask(path.key(), kReader, method).status == 403, path.value().contains("post"));
+    for (const auto& operation : path.value().items()) {
+      const char* method = operation.key() == "post" ? "POST" : "GET";
+      EXPECT_EQ(Ask(path.key(), "", method).status, 401);
+      EXPECT_EQ(Ask(path.key(), kReader + "x", method).status, 401);
+      EXPECT_EQ(Ask(path.key(), kReader, method).status == 403, !path.value().contains("get"));
+    }
   }
   EXPECT_EQ(Ask("/api/v1/pause", kOperator).status, 405);
   EXPECT_FALSE(control_.paused);
@@ -257,6 +260,39 @@ TEST_F(ServerTest, ALongRequestIsToldWhyItFails) {
 TEST_F(ServerTest, ThePublishedDescriptionIsCurrent) {
   EXPECT_EQ(Ask("/api/v1/openapi.json").body, ReadFile(SOURCE_DIR "/docs/openapi.json"))
       << "save /api/v1/openapi.json from `ripplemap web` as docs/openapi.json";
+}
+
+TEST_F(ServerTest, TheDescriptionHasEveryMethodThatAPathTakesAndTheStatusOfALongAddress) {
+  const json api = json::parse(Ask("/api/v1/openapi.json").body);
+  for (const auto& path : api["paths"].items()) {
+    EXPECT_EQ(Ask(path.key()).status != 405, path.value().contains("get")) << path.key();
+    EXPECT_EQ(Ask(path.key(), kReader, "POST").status != 405, path.value().contains("post")) << path.key();
+  }
+  EXPECT_THAT(api["components"]["responses"]["Failure"]["description"].get<std::string>(),
+              HasSubstr("431: "));
+}
+
+TEST(Questions, ThoseThatWalkTheMapEndOnceTheirClientHasLeft) {
+  PausableMaps maps;
+  const Questions questions(maps, /*live=*/false, "");
+  const std::map<std::string, Query> all = {{"blast-radius", {{"name", "ledger"}}},
+                                            {"dependencies", {{"name", "web"}}},
+                                            {"why", {{"from", "web"}, {"to", "orders"}}},
+                                            {"perimeter", {{"label", "team=pay"}}},
+                                            {"search", {{"q", "web"}}},
+                                            {"service", {{"name", "web"}}},
+                                            {"diff", {{"since", "0"}}},
+                                            {"suggested-perimeters", {}},
+                                            {"outside", {}},
+                                            {"coverage", {}},
+                                            {"overview", {}},
+                                            {"export", {}}};
+  for (const auto& [name, query] : all) {
+    ManualClock clock;
+    const RequestScope scope([] { return true; }, clock);
+    clock.Advance(kMinute);
+    EXPECT_THROW(questions.Ask(name, query), Abandoned) << name;
+  }
 }
 
 TEST_F(ServerTest, RefusesOptionsThatWouldExposeTheMap) {

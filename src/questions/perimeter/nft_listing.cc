@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/request_scope.h"
 
 namespace ripplemap::perimeter::nft {
 namespace {
@@ -17,6 +18,7 @@ constexpr size_t kWordsQuoted = 16;
 std::vector<std::string_view> Split(std::string_view text) {
   std::vector<std::string_view> words;
   for (size_t at = 0; at < text.size();) {
+    RequestScope::Check();
     const char c = text[at];
     size_t end = at + 1;
     if (c == '#') {
@@ -63,6 +65,7 @@ ListedTable ReadTable(Words body) {
 }  // namespace
 
 std::vector<Words> Parts(Words words, std::string_view separator) {
+  RequestScope::Check();
   std::vector<Words> parts;
   int depth = 0;
   for (size_t start = 0, i = 0; i <= words.size(); ++i) {

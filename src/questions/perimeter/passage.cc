@@ -123,6 +123,7 @@ ReviewedList ReadReviewedList(const query::Graph& graph, const std::vector<std::
   ReviewedList list;
   std::map<std::string, bool> denying;  // by line
   for (size_t i = 0; i < lines.size(); ++i) {
+    RequestScope::Check();
     const std::string line(absl::StripAsciiWhitespace(lines[i]));
     if (line.empty() || line.starts_with('#')) continue;
     try {

@@ -404,6 +404,7 @@ std::span<const HostId> Graph::HostsOf(ServiceId id) const {
 }
 
 ServiceId Graph::Find(const std::string& name) const {
+  RequestScope::Check();
   const auto found = by_name_.find(name);
   return found == by_name_.end() ? kNoService : found->second;
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "plumbing/base/request_scope.h"
 #include "proto/controller.pb.h"
 #include "proto/map.pb.h"
 #include "questions/query/call_rate.h"
@@ -105,7 +106,7 @@ class Graph {
   const pb::ClusterStatus::MapSummary& summary() const;
   size_t size() const { return nodes_.size(); }
   // Every service that Find finds, by name.
-  std::span<const ServiceId> services() const { return services_; }
+  std::span<const ServiceId> services() const { return Walked(services_); }
 
   const std::string& name(ServiceId id) const { return nodes_[id].entry->name(); }
   const pb::Catalog::Service& entry(ServiceId id) const { return *nodes_[id].entry; }
@@ -116,15 +117,15 @@ class Graph {
   bool TakesRequests(ServiceId id) const {
     return RequestsTo(id).bounded() || !StepsInto(id).empty() || !UnexplainedInto(id).empty();
   }
-  std::span<const Arc> Incoming(ServiceId id) const { return nodes_[id].incoming; }
-  std::span<const Arc> Outgoing(ServiceId id) const { return nodes_[id].outgoing; }
+  std::span<const Arc> Incoming(ServiceId id) const { return Walked(nodes_[id].incoming); }
+  std::span<const Arc> Outgoing(ServiceId id) const { return Walked(nodes_[id].outgoing); }
   std::span<const Call> Callers(ServiceId id) const { return StepsInto(id).first(nodes_[id].caller_count); }
   std::span<const Call> Callees(ServiceId id) const { return StepsFrom(id).first(nodes_[id].callee_count); }
   // The calls, and then the leaps.
-  std::span<const Call> StepsInto(ServiceId id) const { return nodes_[id].steps_into; }
-  std::span<const Call> StepsFrom(ServiceId id) const { return nodes_[id].steps_from; }
-  std::span<const Ceiling> CeilingsInto(ServiceId id) const { return nodes_[id].ceilings_into; }
-  std::span<const Ceiling> CeilingsFrom(ServiceId id) const { return nodes_[id].ceilings_from; }
+  std::span<const Call> StepsInto(ServiceId id) const { return Walked(nodes_[id].steps_into); }
+  std::span<const Call> StepsFrom(ServiceId id) const { return Walked(nodes_[id].steps_from); }
+  std::span<const Ceiling> CeilingsInto(ServiceId id) const { return Walked(nodes_[id].ceilings_into); }
+  std::span<const Ceiling> CeilingsFrom(ServiceId id) const { return Walked(nodes_[id].ceilings_from); }
   // Whether a good part of its requests come from clients that are no service, or may.
   bool IsEntryPoint(ServiceId id) const { return nodes_[id].entry_point; }
   // Sorted.
@@ -144,10 +145,12 @@ class Graph {
   // Whether each of its hosts has an agent that reports the datagrams that arrive.
   bool IsWatched(ServiceId id) const;
   // The busiest first.
-  std::span<const Channel> unexplained() const { return unexplained_; }
-  std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
+  std::span<const Channel> unexplained() const { return Walked(unexplained_); }
+  std::span<const Channel* const> UnexplainedInto(ServiceId id) const {
+    return Walked(nodes_[id].unexplained);
+  }
   // To servers that are no service, without the cluster's own traffic. The busiest first.
-  std::span<const Channel* const> outside_calls() const { return outside_calls_; }
+  std::span<const Channel* const> outside_calls() const { return Walked(outside_calls_); }
   // Traffic to one of the service's ports, at a private address that the catalog lacks, or has only as a
   // container's elsewhere. It may be a floating one.
   // A public address counts too if it is one of the service's possible listeners.
@@ -176,6 +179,13 @@ class Graph {
     bool untested = false;
     bool entry_point = false;
   };
+
+  // Every question walks these lists, so this is where one that is abandoned ends.
+  template <typename Entry>
+  static std::span<const Entry> Walked(const std::vector<Entry>& list) {
+    RequestScope::Check();
+    return list;
+  }
 
   ServiceId Intern(const std::string& name);
   void IndexEdges();

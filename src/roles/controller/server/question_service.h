@@ -17,7 +17,10 @@ class QuestionService final : public pb::Questions::Service {
     return Serve(context, {Role::kReader, Role::kOperator}, answer, [&] {
       const RequestScope scope([&] { return context->IsCancelled(); });
       api::Query query;
-      for (const auto& argument : question->arguments()) query.emplace(argument.name(), argument.value());
+      for (const auto& argument : question->arguments()) {
+        RequestScope::Check();
+        query.emplace(argument.name(), argument.value());
+      }
       const api::Reply reply = questions_.Ask(question->name(), std::move(query));
       pb::Answer packed;
       packed.set_body(Pack(reply.body));
