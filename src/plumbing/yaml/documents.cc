@@ -14,15 +14,17 @@ namespace {
 // yaml-cpp may read far ahead before it reports anything, so an abandoned request ends between two pieces.
 class CheckedText final : std::streambuf, public std::istream {
  public:
-  explicit CheckedText(std::string_view text) : std::istream(this), rest_(text) { exceptions(badbit); }
+  // The stream would swallow an exception, and yaml-cpp reads only its first few bytes through that.
+  explicit CheckedText(std::string_view text) : std::istream(this), rest_(text) { underflow(); }
 
  private:
   std::streambuf::int_type underflow() override {
+    if (rest_.empty()) return EOF;
     RequestScope::Check();
     const size_t bytes = rest_.copy(piece_.data(), piece_.size());
     rest_.remove_prefix(bytes);
     setg(piece_.data(), piece_.data(), piece_.data() + bytes);
-    return bytes == 0 ? EOF : static_cast<unsigned char>(piece_[0]);
+    return static_cast<unsigned char>(piece_[0]);
   }
 
   std::string_view rest_;

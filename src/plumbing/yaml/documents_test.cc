@@ -22,5 +22,10 @@ TEST(YamlReader, RefusesAListThatBeginsALineBeforeItIsScanned) {
   EXPECT_THAT(Refusal("["), testing::HasSubstr("over 10 values"));
 }
 
+TEST(YamlDocuments, AreReadWholeAtAnyLength) {
+  for (const size_t length : {1, 2, 3, 1023, 1024, 1025, 5000})
+    EXPECT_EQ(LoadYamlDocuments(std::string(length, 'a')).at(0).Scalar().size(), length);
+}
+
 }  // namespace
 }  // namespace ripplemap
