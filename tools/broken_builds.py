@@ -311,6 +311,18 @@ FLAWS = {
         ("src/roles/controller/leader/site_health.cc", "problem.set_reason(reason);", ""),
         drill="split-collectors",
     ),
+    "unreachable-leader-stays": flaw(
+        "recovery",
+        "no status showed all sites running",
+        ("src/roles/controller/leader/leader.cc", "stood_still_for_ > kLongestStandstill", "false"),
+        drill="unreachable-leader",
+    ),
+    "stalled-etcd-serves": flaw(
+        "recovery",
+        "nothing was published",
+        ("src/roles/etcd/member/lookout.cc", "is_own_ && asked_at >= next_write_", "false"),
+        drill="stalled-etcd",
+    ),
     "slow-to-miss-detectors": flaw(
         "B4 B10",
         "5 s allowed",

@@ -102,6 +102,7 @@ Verdict Check(const History& events, const Mesh& mesh) {
   CheckPartialData(events, verdict.findings[kNoPartialData]);
   CheckStatus(events, verdict.findings[kNoPartialData]);
   CheckRecovery(events, verdict.findings[kRecovery]);
+  CheckProgress(events, verdict.findings[kRecovery]);
   for (const Event& event : EventsOf(events, Event::kFault)) {
     ++verdict.faults[absl::AsciiStrToLower(Fault::Kind_Name(event.fault().kind()))];
   }

@@ -68,6 +68,7 @@ void CheckVersions(const History& events, Finding& finding);
 void CheckSettings(const History& events, Finding& finding);
 void CheckPartialData(const History& events, Finding& finding);
 void CheckStatus(const History& events, Finding& finding);
+void CheckProgress(const History& events, Finding& finding);
 std::vector<Outage> FindOutages(const History& events);
 
 }  // namespace ripplemesh

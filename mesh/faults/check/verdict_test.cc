@@ -70,6 +70,20 @@ class VerdictTest : public testing::Test {
   History events_;
 };
 
+TEST_F(VerdictTest, FindsAMinuteInWhichOneMachinesFaultStopsPublishingOrTheSites) {
+  Add(1, "node { name: 'leader' role: 'controller' site: 'east' }");
+  Add(80'000'000,
+      "fault { kind: TAKES_NO_CALLS nodes: 'leader' alone: true began: 1 in_force: 2 until: 80000000 }");
+  Add(1'000'000, "publication { began: 5 }");
+  Add(1'000'000, "status { sites { name: 'east' running: true } }");
+  ExpectBreach(kRecovery, "nothing was published");
+  Add(40'000'000, "publication { began: 21000000 }");
+  Add(40'000'000, "status { sites { name: 'east' } }");
+  ExpectBreach(kRecovery, "no status showed all sites running");
+  Add(61'000'000, "status { sites { name: 'east' running: true } }");
+  EXPECT_TRUE(Judge().findings[kRecovery].breaches.empty());
+}
+
 TEST_F(VerdictTest, PassesWhatIsAtEachLimit) {
   Add(100, "hold { host: 'app1' from: 100 until: 5100 }");
   Add(50100, "hold { host: 'app1' from: 50100 until: 55100 }");

@@ -6,6 +6,8 @@ namespace {
 // For the holds to begin again after the last drill.
 constexpr Micros kRest = 6 * ripplemap::kSecond;
 constexpr Micros kLength = 14 * ripplemap::kSecond;
+// The cluster has a minute to do without one machine, and may seem well for the first seconds.
+constexpr Micros kLengthForLeader = 80 * ripplemap::kSecond;
 
 PlannedFault Strike(Fault::Kind kind, std::vector<std::string> nodes) {
   PlannedFault fault{.kind = kind, .nodes = std::move(nodes)};
@@ -50,6 +52,11 @@ Round PowerLoss(const Deployment& deployment, const std::string& role) {
   return {.faults = {fault}};
 }
 
+Round OnLeader(const std::string& role, Fault::Kind kind) {
+  return {.faults = {{.kind = kind, .after = kRest, .lasts = kLengthForLeader, .leader_of = role}},
+          .alone = true};
+}
+
 }  // namespace
 
 std::map<std::string, Round> Drills(const Deployment& deployment) {
@@ -61,6 +68,8 @@ std::map<std::string, Round> Drills(const Deployment& deployment) {
           {"split-collectors", Cut(deployment, "collector", "collector")},
           {"blind-detectors", Cut(deployment, "detector", "collector")},
           {"blind-site", CutOwnDetectors(deployment)},
+          {"unreachable-leader", OnLeader("controller", Fault::TAKES_NO_CALLS)},
+          {"stalled-etcd", OnLeader("etcd", Fault::LOSES_LARGE_PACKETS)},
           {"lost-machine", {.faults = {Strike(Fault::EMPTY_DISK, ShareMachines(deployment).front())}}}};
 }
 

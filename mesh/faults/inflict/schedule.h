@@ -19,6 +19,7 @@ struct PlannedFault {
   uint64_t seed = 0;                                       // for the damage that it does
   std::vector<std::pair<std::string, std::string>> links;  // of a partial cut: from and to
   bool whole_site = false;
+  std::string leader_of;  // a role. In the place of `nodes`, it strikes the one that leads when it begins
 };
 
 // Faults that begin on a cluster that is well.

@@ -6,8 +6,11 @@
 #include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
 #include "plumbing/base/clock.h"
+#include "plumbing/config/config.h"
 #include "plumbing/tasks/in_parallel.h"
 #include "questions/client/control_client.h"
+#include "roles/cluster/setup.h"
+#include "roles/etcd/client.h"
 
 namespace ripplemesh {
 namespace {
@@ -138,6 +141,17 @@ bool Clients::SetPaused(bool paused) {
   } catch (const ripplemap::Unavailable&) {
     return false;
   }
+}
+
+std::string Clients::LeaderOf(const std::string& role) {
+  const pb::Config config =
+      ripplemap::LoadConfig(ripplemap::NodeConfigFile(access_.folder, access_.config.controllers(0).name()));
+  std::string leader = role == "etcd" ? ripplemap::EtcdClient(config.etcd_members(),
+                                                              ripplemap::LoadCredentials(config.etcd_tls()))
+                                            .LeadingMember()
+                                      : control_->GetStatus().leader();
+  if (leader.empty()) throw Error("no {} leads", role);
+  return leader;
 }
 
 void Clients::RequireWell() {

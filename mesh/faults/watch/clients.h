@@ -29,6 +29,8 @@ class Clients {
   // Returns whether the cluster confirmed it.
   bool SetPaused(bool paused);
 
+  // The name of the controller or the etcd member that leads. Throws Error if none does.
+  std::string LeaderOf(const std::string& role);
   // Throws Error unless a controller leads, and every collector takes records and has caught up.
   void RequireWell();
   // Once the faults are over, reads back all that the cluster has ever confirmed.
