@@ -10,4 +10,6 @@ State: fixed
 
 **Wrong guess.** We first meant to run every step again. But one that places exported records or bets on a span could then lose or count something twice, where a restart is known to be safe. Those steps are `noexcept`.
 
-**Test.** `Repeater.AStepThatThrowsRunsAgainAndIsReportedWhileItFails`.
+**The sources** of pods, and the adoption of their names, kept a `catch` of their own for longer. Just deleting it would have left a leader unhealthy for good, since a source that works never returns. Each report of a source now ends its failure.
+
+**Tests.** `RunningSources.OneThatKeepsFailingIsReportedUntilItReportsAgain` and `Repeater.AStepThatThrowsRunsAgainAndIsReportedWhileItFails`.

@@ -9,6 +9,7 @@
 
 #include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
+#include "plumbing/tasks/progress.h"
 
 namespace ripplemap {
 namespace {
@@ -30,18 +31,26 @@ void NoteLastingFailure(const Repeater* repeater, const std::optional<std::strin
   if (cause) all.lasting[repeater] = *cause;
 }
 
+// This thread's repeater, and why its step failed if it has not worked since.
+thread_local const Repeater* running = nullptr;
+thread_local std::optional<std::string> failure;
+
 }  // namespace
+
+void NoteStepWorks() {
+  if (std::exchange(failure, std::nullopt)) NoteLastingFailure(running, std::nullopt);
+}
 
 Repeater::Repeater(Micros pause, Step step)
     : thread_(
           [this, pause, step = std::move(step)](const std::stop_token& stop) { Run(pause, step, stop); }) {}
 
 void Repeater::Run(Micros pause, const Step& step, const std::stop_token& stop) {
-  std::optional<std::string> failure;
+  running = this;
   while (!stop.stop_requested()) {
     try {
       step(stop);
-      if (std::exchange(failure, std::nullopt)) NoteLastingFailure(this, std::nullopt);
+      NoteStepWorks();
     } catch (const std::exception& error) {
       if (failure) NoteLastingFailure(this, error.what());
       if (std::exchange(failure, error.what()) != error.what())

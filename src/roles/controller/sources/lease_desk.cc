@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "plumbing/tasks/progress.h"
 #include "roles/controller/sources/adoption.h"
 #include "roles/controller/sources/report_changes.h"
 
@@ -51,6 +52,7 @@ void LeaseDesk::Report(pb::SourceReport report) {
   for (const pb::Workload& workload : changes.workloads()) source.unlisted_workloads.insert(workload.name());
   if (!changes.hosts().empty()) next_adoption_ = 0;
   Apply(std::move(changes), now);
+  NoteStepWorks();
 }
 
 void LeaseDesk::Step() {

@@ -1,7 +1,6 @@
 #include "roles/controller/sources/running_sources.h"
 
 #include "plumbing/base/clock.h"
-#include "plumbing/base/log.h"
 #include "roles/controller/sources/adoption.h"
 
 namespace ripplemap::controller {
@@ -10,31 +9,20 @@ namespace {
 // Names that come together share a version of the catalog.
 constexpr Micros kPause = 2 * kSecond;
 
-Repeater::Step Logging(const char* failure, Repeater::Step step) {
-  return [failure, step = std::move(step)](const std::stop_token& stop) {
-    try {
-      step(stop);
-    } catch (const std::exception& error) {
-      LogWarning(failure, {{"error", error.what()}});
-    }
-  };
-}
-
 }  // namespace
 
 std::list<Repeater> RunSources(std::span<const LeaseSource> sources, LeaseDesk& desk,
                                const AmendCatalog& amend) {
   std::list<Repeater> threads;
   for (const LeaseSource& source : sources)
-    threads.emplace_back(
-        kPause, Logging("a source failed, and starts again", std::bind_front(source, std::ref(desk))));
+    threads.emplace_back(kPause, std::bind_front(source, std::ref(desk)));
   const auto adopt = [&, began = desk.Now(), steady = SystemClock().Steady()](const std::stop_token&) {
     const pb::Catalog entries = desk.EntriesToAdopt();
     if (entries.ByteSizeLong() == 0) return;
     const Micros forgotten = ForgottenBefore(began, SystemClock().Steady() - steady, desk.Now());
     amend([&](pb::Catalog& catalog) { AdoptEntries(entries, catalog, forgotten); });
   };
-  threads.emplace_back(kPause, Logging("the catalog did not take the sources' names", adopt));
+  threads.emplace_back(kPause, adopt);
   return threads;
 }
 
