@@ -33,8 +33,8 @@ class Account {
 
   // `untold` is what would be dropped, and never shown, if the run ended now. It goes by Drops::NameOf.
   void Note(Places places, const std::map<std::string, uint64_t>& untold);
-  void NoteMemory(const std::filesystem::path& file, std::string content);
-  // A peer says that so many records waited in that log. They count once, if the log is not this one.
+  void NoteMemory(const std::filesystem::path& file, std::string_view content);
+  // A peer says that so many records waited in that log. They count once, unless it may be this one.
   void NoteLostLog(uint64_t log, uint64_t records);
 
   // Syncs what has changed. A failure is the node's problem, and the next call tries again. One thread at a

@@ -246,7 +246,7 @@ std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
 
 void Assembler::NoteMemory(Exporter& exporter) {
   if (std::optional<std::string> memory = exporter.TakeChangedMemory())
-    account_.NoteMemory(exporter.memory_file(), *std::move(memory));
+    account_.NoteMemory(exporter.memory_file(), *memory);
 }
 
 void Assembler::NoteAccount(const std::map<std::string, uint64_t>& untold) {

@@ -145,5 +145,33 @@ TEST_F(Outage, SoDoesADamagedAccount) {
   EXPECT_EQ(Shown(), "1 uncounted gap (collector down)");
 }
 
+TEST_F(Outage, DamageToOnePlaceInTheAccountCostsNoCount) {
+  const fs::path file = folder_.path() / "account";
+  const uint64_t log = assembler_->account().log();
+  double missed = 0;
+  for (const bool at_the_end : {false, true}) {
+    Stop();
+    std::string bytes = ReadFile(file);
+    WriteFile(file, bytes.replace(at_the_end ? bytes.size() - 8 : 0, 8, "damaged!"));
+    sequences_[0] += 4;
+    MendAndStart();
+    EXPECT_EQ(assembler_->account().log(), log);
+    EXPECT_EQ(Shown(), fmt::format("{} records (collector down)", missed += 4));
+  }
+}
+
+TEST_F(Outage, ALogThatOutlivesItsAccountIsNoLostDisk) {
+  SendThree();
+  const uint64_t log = assembler_->account().log();
+  fs::remove(folder_.path() / "account");
+  for (int run = 0; run < 2; ++run) {
+    MendAndStart();
+    assembler_->account().NoteLostLog(log, 3);
+  }
+  EXPECT_EQ(Stored(), 3);
+  EXPECT_EQ(Counted("dropped_records", "lost disk"), 0);
+  EXPECT_EQ(Shown(), "1 uncounted gap (collector down)");
+}
+
 }  // namespace
 }  // namespace ripplemap::netflow

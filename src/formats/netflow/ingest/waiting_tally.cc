@@ -3,27 +3,21 @@
 #include <cstring>
 #include <tuple>
 
-#include "plumbing/base/durable_file.h"
+#include "formats/netflow/ingest/twin_frames.h"
 
 namespace ripplemap::netflow {
 namespace {
 
-constexpr size_t kSecondCopyAt = 4096;                           // in another block of the disk
 constexpr size_t kFirstFrameLength = 40 + sizeof(WaitingTally);  // RMX1
-
-std::string OneCopy(const WaitingTally& tally) { return Framed(tally.bytes()); }
 
 }  // namespace
 
 std::optional<WaitingTally> WaitingTally::Load(const std::filesystem::path& file) {
   const std::string content = ReadIfPresent(file).value_or("");
-  for (size_t at = 0; at < content.size(); at += kSecondCopyAt) {
-    for (const size_t length : {OneCopy({}).size(), kFirstFrameLength}) {
-      const auto copy = Unframed(std::string_view(content).substr(at, length));
-      if (auto tally = FromBytes(copy.value_or(""))) return tally;
-    }
-  }
-  return std::nullopt;
+  std::optional<std::string_view> copy = EitherCopy(content);
+  for (size_t at = 0; !copy && at < content.size(); at += kBlockBytes)
+    copy = Unframed(std::string_view(content).substr(at, kFirstFrameLength));
+  return FromBytes(copy.value_or(""));
 }
 
 std::optional<WaitingTally> WaitingTally::FromBytes(std::string_view bytes) {
@@ -39,10 +33,6 @@ std::optional<WaitingTally> WaitingTally::Later(std::optional<WaitingTally> a,
   return std::tie(a->end, a->first, a->synced) < std::tie(b->end, b->first, b->synced) ? b : a;
 }
 
-std::string WaitingTally::Encode() const {
-  std::string content = OneCopy(*this);
-  content.resize(kSecondCopyAt);
-  return content + OneCopy(*this);
-}
+std::string WaitingTally::Encode() const { return FramedTwice(bytes()); }
 
 }  // namespace ripplemap::netflow
