@@ -10,7 +10,7 @@ State: fixed
 **Fix.** The hook finds the servers' volumes by their claims' names, and clears a UID that no claim has. That also serves another namespace, and a storage class. An uninstall sets a class's
 volumes to `Retain`, since most classes would delete them with the namespace, and `servers.deleteData` gives them back to the class's policy.
 
-**Not done.** A class's volumes don't exist yet when the install's hook runs. So deleting the namespace of a release that was never upgraded or uninstalled leaves them to the class.
+**Since then** an install [keeps a class's volumes too](namespace-takes-volumes.md).
 
 **Cost.** With a storage class, the hooks now need rights on PersistentVolumes too, and the disks outlast their claims.
 

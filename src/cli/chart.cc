@@ -28,6 +28,7 @@ void RunHook(const HookOptions& options) {
   values.eraser = ReadFile(options.files / "eraser.yaml");
   values.sweeper = ReadFile(options.files / "sweeper.yaml");
   if (options.hook == "prepare") return Prepare(release, values);
+  if (options.hook == "keep") return KeepVolumes(release, values);
   if (options.hook == "roll") return Roll(release, values);
   if (options.hook == "clear") return Clear(release, values);
   throw Error("the chart has no hook {:?}", options.hook);
@@ -38,7 +39,7 @@ void RunHook(const HookOptions& options) {
 void AddChartCommand(CLI::App& app) {
   auto options = std::make_shared<HookOptions>();
   CLI::App* command = app.add_subcommand("chart-hook", "Run one of the Helm chart's hooks")->group("");
-  command->add_option("hook", options->hook, "prepare, roll or clear; or unpack, on a server's node")
+  command->add_option("hook", options->hook, "prepare, keep, roll or clear; or unpack, on a server's node")
       ->required();
   command->add_option("--namespace", options->name_space, "The release's")->required();
   command

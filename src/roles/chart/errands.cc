@@ -98,7 +98,7 @@ void SweepNodes(Release& release, const std::string& manifest) {
 
 void EndLeftovers(Release& release, std::string_view own_hook) {
   // One whose node is silent doesn't go. It can do no more, since Helm has replaced its service account.
-  for (const std::string hook : {"prepare", "roll", "clear"}) {
+  for (const std::string hook : {"prepare", "keep", "roll", "clear"}) {
     if (hook != own_hook)
       DeleteWithPods(release, release.Path("jobs", "ripplemap-" + hook, "apis/batch/v1"), kJobPatience);
   }

@@ -32,6 +32,17 @@ std::vector<Volume> OwnVolumes(Release& release) {
   return volumes;
 }
 
+// Has those that a storage class has made outlast their claims. Returns how many of the servers have one.
+size_t KeepNewVolumes(Release& release, const Size& size) {
+  size_t kept = 0;
+  for (const Volume& volume : OwnVolumes(release)) {
+    if (!volume.claimed || volume.server > size.servers) continue;
+    Keep(release, volume, volume.holding);
+    ++kept;
+  }
+  return kept;
+}
+
 // Each server's folder, in order. It gives each of the cluster's nodes its machine.
 std::vector<Folder> PlaceFolders(const std::map<size_t, Volume>& volumes, const std::vector<Candidate>& nodes,
                                  const std::string& node_folder, pb::Cluster& cluster) {
@@ -153,9 +164,24 @@ void Prepare(Release& release, const Values& values) {
   if (!release.Get(AgentsPath(release))) release.WriteSecret(kAgentSettings, AgentSettings(values.cluster));
 }
 
+void KeepVolumes(Release& release, const Values& values) {
+  const Layout layout = LayoutOf(values.cluster);
+  if (release.WaitUntil(kHookPatience, [&] { return KeepNewVolumes(release, layout) == layout.servers; }))
+    return;
+  throw Error(
+      "a server has no volume yet: see `kubectl -n {} describe pvc,pods`, and then upgrade. Until then, "
+      "deleting the namespace may delete that server's data",
+      release.name_space());
+}
+
 void Roll(Release& release, const Values& values) {
   const Layout layout = LayoutOf(values.cluster);
-  RestartServers(release, layout);
+  try {
+    RestartServers(release, layout);
+  } catch (const Error&) {
+    KeepNewVolumes(release, layout);
+    throw;
+  }
   // Only now is it known that the others have copied what a removed server held.
   for (const Volume& volume : OwnVolumes(release)) Keep(release, volume, HoldingOf(volume.server, layout));
   UpdateAgents(release, values.cluster);

@@ -22,6 +22,9 @@ struct Values {
 // servers, and makes their keys.
 void Prepare(Release& release, const Values& values);
 
+// After an install with a storage class: waits for the servers' volumes, and has them outlast the namespace.
+void KeepVolumes(Release& release, const Values& values);
+
 // After an upgrade: restarts the servers in turn, and then the agents if their settings have changed.
 void Roll(Release& release, const Values& values);
 

@@ -131,6 +131,40 @@ TEST_F(HooksTest, SoDoAStorageClassesVolumesUntilTheyAreToBeDeleted) {
   EXPECT_EQ(cluster_.Destroyed(), 6U);
 }
 
+TEST_F(HooksTest, TheyNeedNoUninstallForThat) {
+  Deploy({.storage_class = "fast"});
+  cluster_.DeleteNamespace();
+  EXPECT_EQ(cluster_.Destroyed(), 0U);
+  Deploy({.storage_class = "fast"});
+}
+
+TEST_F(HooksTest, NorDoThoseThatAFailedUpgradeHasAdded) {
+  Deploy({.storage_class = "fast"});
+  cluster_.StopNode("node1");
+  ExpectRefusal({.count = 5, .storage_class = "fast"}, "is away");
+  cluster_.TakeRecords();
+  cluster_.DeleteNamespace();
+  EXPECT_EQ(cluster_.Destroyed(), 0U);
+}
+
+TEST_F(HooksTest, AnInstallWhoseVolumesNeverComeFails) {
+  ExpectRefusal({.storage_class = "fast", .unschedulable = true}, "has no volume yet");
+  Deploy({.storage_class = "fast"});
+  cluster_.DeleteNamespace();
+  EXPECT_EQ(cluster_.Destroyed(), 0U);
+}
+
+TEST_F(HooksTest, KnownIssueAVolumeThatIsReplacedByHandIsKeptBeforeTheNextUpgrade) {
+  Deploy({.storage_class = "fast"});
+  release_.Delete(cluster_.PathsWith("/persistentvolumes/").at(0));
+  release_.Delete(release_.Path("persistentvolumeclaims", "data-" + PodName(1)));
+  release_.Delete(release_.Path("pods", PodName(1)));
+  cluster_.Pass(kMinute);
+  ASSERT_TRUE(cluster_.Serves());
+  cluster_.DeleteNamespace();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.PathsWith("/persistentvolumes/").size(), 3U), "Which is: 2");
+}
+
 TEST_F(HooksTest, AForgottenSiteIsRefused) {
   Deploy({.site = "east"});
   ExpectRefusal({}, "set site=\"east\"");

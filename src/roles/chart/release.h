@@ -10,6 +10,8 @@
 
 namespace ripplemap::chart {
 
+inline constexpr Micros kHookPatience = 4 * kMinute;  // Helm gives a hook five by default
+
 using Files = std::map<std::string, std::string>;  // contents, by name
 
 // The chart's objects in Kubernetes, as its hooks read and change them. Each request outlasts a restart of

@@ -7,7 +7,6 @@
 namespace ripplemap::chart {
 namespace {
 
-constexpr Micros kPatience = 4 * kMinute;  // Helm gives a hook five by default
 // Readiness is probed every 2 s, so what it says must last longer than that.
 constexpr Micros kSteadyTime = 4 * kSecond;
 // Servers that have all run for so long, and are still not healthy, are waiting for a broken one.
@@ -27,13 +26,13 @@ class Restarts {
 
   void Run() {
     while (!old_.empty()) {
-      if (release_.WaitUntil(kPatience, [&] { return RestartOne(); })) continue;
+      if (release_.WaitUntil(kHookPatience, [&] { return RestartOne(); })) continue;
       throw Error(
           "{0} is away or not healthy, so no further server is restarted: see its log and /healthz, and "
           "upgrade again. If only the new values can mend it, run `kubectl -n {1} delete pod {0}`",
           PodName(awaited_), release_.name_space());
     }
-    if (!release_.WaitUntil(kPatience, [&] { return AllAreHealthy(); }))
+    if (!release_.WaitUntil(kHookPatience, [&] { return AllAreHealthy(); }))
       throw Error("{} is away or not healthy: see its log and /healthz", PodName(awaited_));
   }
 

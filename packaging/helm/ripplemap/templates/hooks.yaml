@@ -3,6 +3,9 @@
 {{- $servers := not .Values.join.controllers }}
 {{- if $servers }}
 {{- $hooks = merge $hooks (dict "roll" "post-upgrade,post-rollback") }}
+{{- if .Values.servers.storageClass }}
+{{- $hooks = merge $hooks (dict "keep" "post-install") }}
+{{- end }}
 {{- end }}
 {{- $policy := dict "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
 {{- $annotations := merge (dict "helm.sh/hook" (values $hooks | sortAlpha | join ",") "helm.sh/hook-weight" "-1") $policy | toJson }}
@@ -23,7 +26,7 @@ rules:
   - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [list, delete]}
   - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-sweeper], verbs: [create, patch]}
   - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-agent], verbs: [get, patch]}
-  - {apiGroups: [batch], resources: [jobs], resourceNames: [ripplemap-prepare, ripplemap-roll, ripplemap-clear], verbs: [get, delete]}
+  - {apiGroups: [batch], resources: [jobs], resourceNames: [ripplemap-prepare, ripplemap-keep, ripplemap-roll, ripplemap-clear], verbs: [get, delete]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole

@@ -82,7 +82,8 @@ void FakeCluster::Deploy(const Choices& choices) {
   applied_ = choices;
   if (!upgrade) Put(DaemonSetPath(choices.name_space, "agent"), Object::object());
   Pause();
-  if (upgrade) Roll(release, ValuesFor(choices));
+  if (upgrade) return Roll(release, ValuesFor(choices));
+  if (!choices.storage_class.empty()) KeepVolumes(release, ValuesFor(choices));
 }
 
 void FakeCluster::Scale(size_t count) {

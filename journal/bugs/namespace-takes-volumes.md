@@ -1,0 +1,19 @@
+# Deleting the namespace deleted a storage class's volumes
+
+State: partly fixed
+
+**Found by** the author of [an earlier fix](reinstall-hung-after-namespace-deleted.md) (a model), by reading.
+
+**How it showed.** Install with a class whose policy is `Delete`, and delete the namespace with no upgrade or uninstall. Every record and the map are gone.
+
+**Cause.** Only hooks set the volumes to `Retain`, and an install's only hook ran before they existed. A failed upgrade left its new servers' volumes likewise.
+
+**Fix.** With a storage class, a hook after the install waits for the volumes and keeps each as it comes. An upgrade keeps the new ones even if it fails.
+
+**Still open.** A volume that the class makes while no hook runs has the class's policy until the next upgrade. That takes a claim that was deleted by hand, or a Helm command that has failed and said so. One such volume loses no data, but two can.
+
+**Rejected.** Something that always runs could keep it, but would need the right to change any of the cluster's volumes, for good. A class of the chart's own would change the StatefulSets' claims, which Kubernetes refuses in an upgrade.
+
+**Cost.** `helm install` waits for the volumes, and fails after four minutes without them.
+
+**Tests.** `HooksTest.TheyNeedNoUninstallForThat`, `NorDoThoseThatAFailedUpgradeHasAdded` and `AnInstallWhoseVolumesNeverComeFails`, which failed before the fix. `KnownIssueAVolumeThatIsReplacedByHandIsKeptBeforeTheNextUpgrade` shows what is left.
