@@ -1,6 +1,6 @@
 # A restore dropped the hosts that had joined since the backup
 
-State: partly fixed
+State: fixed
 
 **Found by** a review of the manual's limits (a model).
 
@@ -12,8 +12,8 @@ State: partly fixed
 
 Our first version passed its unit test and did nothing on real processes, where controllers had a reviewer of pods' tokens even with no cluster to watch.
 
-**Still open.** A pod's certificate looks the same, so controllers that watch Kubernetes list nobody this way.
+A pod's certificate looked the same, so at first controllers that watch Kubernetes listed nobody this way. A certificate now says in its subject if a token earned it. One from 0.4.0 doesn't, but the backup that an upgrade begins with has those hosts. The agent's own word would have let a pod make its node a plain host.
 
 **Cost.** The certificate names no site, so the host's word is taken for that.
 
-**Test.** `Door.AHostThatJoinedAfterTheBackupIsListedAgain`. It fails with the fix undone. The scene `restored` in `joining_scenes.py` checks it on real processes.
+**Test.** `Door.AHostThatJoinedAfterTheBackupIsListedAgain`. It fails with the fix undone, and so does `SoIsItBesideKubernetesButNoPodsNode`. The scene `restored` in `joining_scenes.py` checks the first on real processes.

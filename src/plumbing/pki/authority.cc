@@ -82,7 +82,7 @@ Authority::Authority(const std::string& certificate, const std::string& key)
 }
 
 std::string Authority::CertifyKey(const Holder& holder, EVP_PKEY* key, const std::vector<std::string>& hosts,
-                                  Micros lifetime, Micros now) const {
+                                  Micros lifetime, Micros now, std::string_view remark) const {
   const Identity& identity = holder.identity;
   const auto certificate = NewCertificate(key, identity.name);
   const auto add = [&](int id, const std::string& value) {
@@ -90,6 +90,7 @@ std::string Authority::CertifyKey(const Holder& holder, EVP_PKEY* key, const std
   };
   AddToSubject(certificate.get(), NID_organizationalUnitName, RoleName(identity.role));
   AddToSubject(certificate.get(), openssl::kSinceField, std::to_string(holder.since));
+  if (!remark.empty()) AddToSubject(certificate.get(), openssl::kRemarkField, remark);
   add(NID_basic_constraints, "critical,CA:FALSE");
   add(NID_key_usage, "critical,digitalSignature");
   add(NID_ext_key_usage, Serves(identity.role) ? "clientAuth,serverAuth" : "clientAuth");
@@ -108,14 +109,14 @@ Credentials Authority::Issue(const Identity& identity, const std::vector<std::st
 }
 
 std::string Authority::Certify(const Holder& holder, std::string_view key_request, Micros lifetime,
-                               Micros now) const {
+                               Micros now, std::string_view remark) const {
   const auto request =
       Own(PEM_read_bio_X509_REQ(openssl::Reader(key_request).get(), nullptr, openssl::NoPassword, nullptr),
           X509_REQ_free, "not a PEM certificate request");
   EVP_PKEY* key = Check(X509_REQ_get0_pubkey(request.get()), "the request has no key");
   Check(EVP_PKEY_parameters_eq(key, key_.get()) == 1, "the request's key is not on P-256");
   Check(X509_REQ_verify(request.get(), key) == 1, "the request is not signed by its key");
-  return CertifyKey(holder, key, {}, lifetime, now);
+  return CertifyKey(holder, key, {}, lifetime, now, remark);
 }
 
 bool Authority::HasSigned(std::string_view certificate) const {

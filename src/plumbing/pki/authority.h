@@ -29,8 +29,9 @@ class Authority {
   Credentials Issue(const Identity& identity, const std::vector<std::string>& hosts = {},
                     Micros lifetime = kCertificateLifetime, Micros after = 0) const;
   // Makes a certificate for the key in a KeyRequest(). Nothing else that the request asks for is heeded.
+  // Renewals keep the remark.
   std::string Certify(const Holder& holder, std::string_view key_request, Micros lifetime,
-                      Micros now = SystemClock().Now()) const;
+                      Micros now = SystemClock().Now(), std::string_view remark = "") const;
 
   bool HasSigned(std::string_view certificate) const;
   // The same certificate, with its lifetime begun afresh. It must be one that this authority signed. If it is
@@ -46,7 +47,7 @@ class Authority {
 
  private:
   std::string CertifyKey(const Holder& holder, EVP_PKEY* key, const std::vector<std::string>& hosts,
-                         Micros lifetime, Micros now) const;
+                         Micros lifetime, Micros now, std::string_view remark = "") const;
 
   std::shared_ptr<EVP_PKEY> key_;
   std::shared_ptr<X509> certificate_;

@@ -47,6 +47,10 @@ std::optional<Identity> IdentityIn(std::string_view certificate) {
   return holder ? std::optional(holder->identity) : std::nullopt;
 }
 
+std::string RemarkIn(std::string_view certificate) {
+  return SubjectField(*ParseCertificate(certificate), openssl::kRemarkField);
+}
+
 Micros Validity::begins() const { return issued - openssl::kBackdating; }
 
 Micros Validity::nearly_spent() const { return expires - std::min(kLongestNotice, lifetime() / 4); }

@@ -13,6 +13,8 @@ namespace ripplemap {
 // Whom a certificate names, or nothing if it is not one of ours. Neither checks the signature.
 std::optional<Identity> IdentityIn(std::string_view certificate);
 std::optional<Holder> HolderOf(std::string_view certificate);
+// What Authority::Certify was told of the holder, or "".
+std::string RemarkIn(std::string_view certificate);
 
 inline constexpr Micros kLongestNotice = 60 * kDay;
 

@@ -16,6 +16,8 @@ namespace ripplemap::openssl {
 inline constexpr Micros kBackdating = kDay;  // for hosts whose clocks are behind
 // The part of a subject that has Holder::since.
 inline constexpr int kSinceField = NID_dnQualifier;
+// The part that has RemarkIn().
+inline constexpr int kRemarkField = NID_description;
 
 template <typename Result>
 Result Check(Result result, std::string_view what) {

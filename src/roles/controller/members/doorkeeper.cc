@@ -15,6 +15,7 @@ constexpr Micros kLongestToken = 90 * kDay;
 constexpr uint32_t kDefaultTokenLimit = 100;
 constexpr size_t kKeyDigestBytes = 32;
 constexpr size_t kLongestName = 253;
+constexpr std::string_view kByToken = "joined by token";  // the remark in such a host's certificate
 // etcd's requests are limited to 8 MiB, and a takeover's holds these and the policy four times.
 constexpr size_t kMaxRevocationBytes = 1 << 20;
 
@@ -167,7 +168,8 @@ pb::JoinReply Doorkeeper::Join(const pb::JoinRequest& request) {
   *reply.mutable_config() = ConfigFor(host);
   const Micros now = hooks_.now();
   const auto certify = [&](const Holder& holder) {
-    return authority().Certify(holder, request.key_request(), JoinedLifetime(config_), now);
+    return authority().Certify(holder, request.key_request(), JoinedLifetime(config_), now,
+                               invitation ? kByToken : "");
   };
   const std::shared_ptr<const Catalog> catalog = hooks_.catalog();
   const HostId id = catalog->FindHost(host.name);
@@ -212,10 +214,12 @@ void Doorkeeper::NoteKey(const pb::Catalog::Host& host, const Holder& caller,
   LogWarning("can't record an agent's key yet", {{"host", caller.identity.name}, {"cause", error.what()}});
 }
 
-// A pod's certificate looks the same, and its node must not become a plain host.
+// A pod's node must not become a plain host. The certificates of 0.4.0 have no remark, and so look like
+// pods'.
 void Doorkeeper::Readmit(const Holder& caller, std::string_view certificate, const std::string& site) try {
-  if (authorities_.empty() || hooks_.review || revoked_.Covers(caller) ||
-      ValidityOf(certificate).lifetime() != JoinedLifetime(config_) ||
+  const bool had_token = RemarkIn(certificate) == kByToken ||
+                         (!hooks_.review && ValidityOf(certificate).lifetime() == JoinedLifetime(config_));
+  if (authorities_.empty() || !had_token || revoked_.Covers(caller) ||
       !authority().HasSigned(std::string(certificate)))
     return;
   pb::Invitation invitation;

@@ -412,5 +412,14 @@ TEST_F(Door, AHostThatJoinedAfterTheBackupIsListedAgain) {
   EXPECT_EQ(catalog_.hosts(0).DebugString(), joined);
 }
 
+TEST_F(Door, SoIsItBesideKubernetesButNoPodsNode) {
+  const std::string renewed = authority_.Renew(Join(Invite(), "late"));
+  const std::string joined = catalog_.DebugString();
+  catalog_.clear_hosts();
+  for (const std::string& certificate : {renewed, JoinAsNode("node")})
+    door_->Readmit(HolderOf(certificate).value_or(Holder()), certificate, "east");
+  EXPECT_EQ(catalog_.DebugString(), joined);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller
