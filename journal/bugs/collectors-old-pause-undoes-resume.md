@@ -1,6 +1,6 @@
 # A returning collector's old pause undoes a resume
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model).
 
@@ -8,10 +8,11 @@ State: partly fixed
 
 **Cause.** The settings list their last 100 pauses, and any other pause that a collector had passed for a new one.
 
-**Fix.** The settings' last 500 commands, which have the pauses' IDs, count too. An older pause still can't be told from one that was never taken in, so it pauses the cluster, which is the safe side.
+**Fix.** The settings' last 500 commands, which have the pauses' IDs, count too. An older pause is dated by the settings that its collector has beside it. It has ended if those are older than the whole list and than the last resume.
+The collector drops it in the step in which it takes newer settings, since it would look new afterwards. A controller that is cut from the others stops sending its pause once the collectors' settings have it.
 
 **Rejected.** The replicas' test for forgotten pauses needs settings that took the pause in, and this collector died before it got any.
 
-**Cost.** A search of the commands for each pause that a collector has.
+**Cost.** Settings travel to the collectors with up to 4 KB of pauses' IDs.
 
-**Test.** `Testimony.APauseThatOnlyTheCommandsStillListIsNotNew`, which failed before the fix. `KnownIssueAPauseThatTheCommandsNoLongerListIsNotNew` shows what is left.
+**Tests.** `Testimony.APauseThatOnlyTheCommandsStillListIsNotNew` and four of `ReturningCollector.*` failed before their fixes. The fifth shows that an old pause with no later resume still counts.

@@ -9,6 +9,10 @@ bool IsLater(const pb::Watermark::Stamp& a, const pb::Watermark::Stamp& b) {
   return std::pair(a.term(), a.revision()) > std::pair(b.term(), b.revision());
 }
 
+bool HavePausesEnded(const pb::Watermark::Stamp& beside, uint64_t origin, uint64_t ended_before) {
+  return beside.term() > 0 && beside.origin() == origin && beside.revision() < ended_before;
+}
+
 static void RaisePauses(const pb::Watermark& news, pb::Watermark& mark) {
   constexpr int kMostPauses = 32;  // any one of them keeps the cluster paused
   auto& pauses = *mark.mutable_pauses();
@@ -28,6 +32,8 @@ pb::Watermark RaiseWatermark(const pb::Watermark& news, pb::Watermark& mark) {
   const bool may_replace = mark.settings().empty() || news.stamp().origin() == mark.stamp().origin() ||
                            news.version() >= mark.version();
   if (is_later && may_replace && !news.settings().empty()) {
+    // Only the old stamp shows their age.
+    if (HavePausesEnded(mark.stamp(), news.stamp().origin(), news.pauses_ended_before())) mark.clear_pauses();
     *mark.mutable_stamp() = news.stamp();
     mark.set_settings(news.settings());
   }

@@ -27,6 +27,17 @@ bool Recalls(const pb::StoredSettings& settings, uint64_t pause) {
                              [&](const auto& command) { return command.pauses() && command.id() == pause; });
 }
 
+// Of a pause from before this revision, they no longer tell whether it was taken in. A resume has followed
+// it.
+uint64_t PausesEndedBefore(const pb::StoredSettings& settings) {
+  if (settings.commands_size() < kCommandsKept) return 0;
+  return std::min(settings.commands(0).revision(), settings.settings().resumed_revision());
+}
+
+bool IsPast(uint64_t pause, const pb::Watermark::Stamp& beside, const pb::StoredSettings& settings) {
+  return Recalls(settings, pause) || HavePausesEnded(beside, settings.origin(), PausesEndedBefore(settings));
+}
+
 void AddPause(uint64_t id, std::vector<pb::PauseFlag>& pauses) {
   if (std::ranges::count(pauses, id, &pb::PauseFlag::id) == 0) pauses.emplace_back().set_id(id);
 }
@@ -56,9 +67,9 @@ bool Testimony::NoteConfirmed(const pb::StoredSettings& settings) {
   if (!IsLater(settings, *seen_.settings)) return false;
   seen_.settings = std::make_shared<pb::StoredSettings>(settings);
   Learn(settings);
-  const auto is_taken = [&](const pb::PauseFlag& pause) { return Recalls(settings, pause.id()); };
-  std::erase_if(seen_.pauses, is_taken);
-  std::erase_if(heard_pauses_, is_taken);
+  std::erase_if(seen_.pauses, [&](const pb::PauseFlag& pause) { return Recalls(settings, pause.id()); });
+  std::erase_if(heard_pauses_,
+                [&](const auto& heard) { return IsPast(heard.first, heard.second, settings); });
   return true;
 }
 
@@ -79,8 +90,14 @@ pb::Watermark Testimony::NewsFor(const std::string& site) const {
   news.set_version(seen_.version);
   news.set_next_version(seen_.next_version);
   *news.mutable_stamp() = StampOf(*seen_.settings);
-  if (ripplemap::IsLater(news.stamp(), sites_.at(site).delivered))
+  if (ripplemap::IsLater(news.stamp(), sites_.at(site).delivered)) {
     news.set_settings(seen_.settings->SerializeAsString());
+    // An old pause must go in the same step, or it would look as new as these settings.
+    news.set_pauses_ended_before(PausesEndedBefore(*seen_.settings));
+    for (const Command& command : seen_.settings->commands()) {
+      if (command.pauses()) news.add_taken_pauses(command.id());
+    }
+  }
   for (const pb::PauseFlag& pause : seen_.pauses) news.add_pauses(pause.id());
   for (const pb::Watermark& mark : sites_.at(site).synced) {
     for (const uint64_t id : mark.pauses()) {
@@ -111,7 +128,9 @@ bool Testimony::Hear(const std::string& site, std::span<const CollectorStatus> a
     known_.term = std::max(known_.term, answer.state.fence());
     Learn(settings);
     for (const uint64_t id : mark.pauses()) {
-      if (!Recalls(*seen_.settings, id)) AddPause(id, heard_pauses_);
+      if (IsPast(id, mark.stamp(), *seen_.settings)) continue;
+      pb::Watermark::Stamp& beside = heard_pauses_[id];
+      if (ripplemap::IsLater(mark.stamp(), beside)) beside = mark.stamp();
     }
     if (answer.state.earliest_fence() > 0)
       earliest_fence_ = std::min(earliest_fence_, answer.state.earliest_fence());
@@ -119,6 +138,7 @@ bool Testimony::Hear(const std::string& site, std::span<const CollectorStatus> a
   }
   heard_ = heard_ || answered * 2 >= answers.size();
   if (HaveSynced(*known_.settings)) witnessed_ = known_.settings;
+  std::erase_if(seen_.pauses, [&](const pb::PauseFlag& pause) { return Recalls(*witnessed_, pause.id()); });
   if (lacks_settings) state.delivered.Clear();
   return lacks_settings && told.settings().empty();
 }
@@ -140,7 +160,10 @@ std::optional<Precedent> Testimony::Find() const {
 
 std::vector<pb::PauseFlag> Testimony::Pauses() const {
   const pb::StoredSettings& settings = *known_.settings;
-  std::vector<pb::PauseFlag> pauses = heard_pauses_;
+  std::vector<pb::PauseFlag> pauses;
+  for (const auto& [id, beside] : heard_pauses_) {
+    if (!IsPast(id, beside, settings)) AddPause(id, pauses);
+  }
   if (earliest_fence_ < settings.founded_term()) pauses.push_back(PauseForLostCluster(settings));
   std::erase_if(pauses, [&](const pb::PauseFlag& pause) { return Recalls(settings, pause.id()); });
   return pauses;
@@ -181,7 +204,7 @@ bool Testimony::HaveSynced(const pb::StoredSettings& settings) const {
 }
 
 bool Testimony::HaveSynced(const pb::PauseFlag& pause) const {
-  if (HasTaken(*witnessed_, pause)) return true;
+  if (Recalls(*witnessed_, pause.id())) return true;
   return HalfOfASite([&](const Site& site) {
     return std::ranges::count_if(site.synced,
                                  [&](const auto& mark) { return Lists(mark.pauses(), pause.id()); });

@@ -81,8 +81,9 @@ class Testimony {
   Precedent seen_;
   std::map<std::string, Site> sites_;
   std::shared_ptr<const pb::StoredSettings> witnessed_ = known_.settings;
-  std::vector<pb::PauseFlag> heard_pauses_;  // until `seen_` has taken them in
-  uint64_t earliest_fence_ = UINT64_MAX;     // that any agent has had
+  // By ID, until `seen_` has taken them in. Each has the latest settings beside which a collector had it.
+  std::map<uint64_t, pb::Watermark::Stamp> heard_pauses_;
+  uint64_t earliest_fence_ = UINT64_MAX;  // that any agent has had
   bool heard_;
 };
 

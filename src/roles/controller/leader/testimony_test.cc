@@ -1,7 +1,6 @@
 #include "roles/controller/leader/testimony.h"
 
-#include <gtest/gtest-spi.h>
-
+#include "clients/collector/watermark.h"
 #include "plumbing/base/testing.h"
 #include "roles/controller/registry/commands.h"
 
@@ -18,6 +17,7 @@ Testimony AfterAReturn(uint64_t taken, uint64_t id) {
   testimony.NoteConfirmed(settings);
   std::vector<CollectorStatus> answers(1);
   answers[0].state.mutable_watermark()->add_pauses(id);
+  *answers[0].state.mutable_watermark()->mutable_stamp() = testimony.NewsFor("east").stamp();
   testimony.Hear("east", answers, testimony.NewsFor("east"));
   return testimony;
 }
@@ -34,9 +34,96 @@ TEST(Testimony, APauseThatWasNeverTakenInCountsHoweverOld) {
   EXPECT_TRUE(testimony.NewsFor("east").taken_pauses().empty());
 }
 
-TEST(Testimony, KnownIssueAPauseThatTheCommandsNoLongerListIsNotNew) {
-  const Testimony testimony = AfterAReturn(/*taken=*/kCommandsKept + 1, /*id=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(testimony.Objections().empty()), "Objections");
+// A collector dies with pause 1, which the settings have yet to take in.
+class ReturningCollector : public testing::Test {
+ protected:
+  ReturningCollector() {
+    settings_.set_term(1);
+    Command();
+    Testimony first = Controller();
+    first.NotePause(Flag(1));
+    Exchange(first);
+  }
+
+  static pb::PauseFlag Flag(uint64_t id) {
+    pb::PauseFlag pause;
+    pause.set_id(id);
+    return pause;
+  }
+  void Command(int times = 1) {
+    for (int i = 0; i < times; ++i) NoteCommand(settings_, {}, {}, settings_);
+  }
+  // So many that only the commands still list the first.
+  void PauseAndResume() {
+    for (uint64_t id = 1; id < 200; ++id) TakePauses(std::array{Flag(id)}, settings_);
+    Command();
+    settings_.mutable_settings()->set_resumed_revision(settings_.settings().revision());
+  }
+  Testimony Controller() const {
+    Testimony testimony({"east"});
+    testimony.NoteConfirmed(settings_);
+    return testimony;
+  }
+  // Returns how many pauses the controller then finds.
+  size_t Exchange(Testimony& testimony) {
+    const pb::Watermark news = testimony.NewsFor("east");
+    std::vector<CollectorStatus> answers(1);
+    *answers[0].state.mutable_watermark() = RaiseWatermark(news, collector_);
+    testimony.Hear("east", answers, news);
+    return testimony.Objections().size();
+  }
+  size_t PausesThatAControllerFinds() {
+    Testimony testimony = Controller();
+    return Exchange(testimony);
+  }
+
+  pb::StoredSettings settings_;
+  pb::Watermark collector_;
+};
+
+TEST_F(ReturningCollector, APauseThatTheCommandsNoLongerListIsNotNew) {
+  PauseAndResume();
+  Command(kCommandsKept);
+  Testimony starting({"east"});
+  Exchange(starting);
+  starting.NoteConfirmed(settings_);
+  EXPECT_THAT(starting.Objections(), testing::IsEmpty());
+  EXPECT_EQ(PausesThatAControllerFinds(), 0);
+  EXPECT_THAT(collector_.pauses(), testing::IsEmpty());
+}
+
+TEST_F(ReturningCollector, NorIsItAfterAReturnForOneMessage) {
+  PauseAndResume();
+  EXPECT_EQ(PausesThatAControllerFinds(), 0);
+  Command(kCommandsKept);
+  EXPECT_EQ(PausesThatAControllerFinds(), 0);
+}
+
+TEST_F(ReturningCollector, NorDoesAControllerThatIsCutFromTheOthersKeepItAlive) {
+  Testimony cut_off = Controller();
+  cut_off.NotePause(Flag(1));
+  PauseAndResume();
+  for (const int commands : {1, 1, kCommandsKept}) {
+    EXPECT_EQ(PausesThatAControllerFinds(), 0);
+    Exchange(cut_off);
+    Command(commands);
+  }
+  EXPECT_EQ(PausesThatAControllerFinds(), 0);
+}
+
+TEST_F(ReturningCollector, APauseThatNoResumeHasFollowedCountsHoweverOld) {
+  Command(kCommandsKept + 1);
+  EXPECT_EQ(PausesThatAControllerFinds(), 1);
+}
+
+TEST_F(ReturningCollector, ANewPauseCountsThoughItComesWithTheFirstMessage) {
+  PauseAndResume();
+  Command(kCommandsKept);
+  Testimony pausing = Controller();
+  pausing.NotePause(Flag(999));
+  Exchange(pausing);
+  EXPECT_EQ(PausesThatAControllerFinds(), 1);
+  EXPECT_THAT(collector_.pauses(), testing::ElementsAre(999));
 }
 
 }  // namespace
