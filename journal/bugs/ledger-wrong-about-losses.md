@@ -25,11 +25,15 @@ Two such disks on different machines wait for each other, so the first to finish
 Each disk now has a generation, which rises every 2 s while it is caught up and the site stores batches. At first it rose only with the disk's own batches, and the same case still failed: one of the two was idle until the third went down. Peers remember the highest. A disk that shows a lower one counts as an empty one does, until it has caught up.
 Whoever looks works that out from what all remember, since the disk's own word could come too late.
 
-**Still open.** If no collector with a good disk has heard of the later generation, nothing is left that differs from a history without the batches. That is so if all disks are lost or put back, or the third was down from the time of the copies on.
+**Agents are witnesses too.** Each tells its collector which of its spans were acknowledged, but both kept that in memory alone, and a power cut ends both. On real processes, with the third collector down, two disks put back and the agent restarted, a query exited with 0 and no records.
+The agent now keeps its latest run of spans in the file `receipt-CLUSTER`, and the ledger saves the agents' word as counts. The same query then failed and named the lost time, also after every collector had restarted. With one disk put back it answered.
+The file costs one small write in each span. It is not synced, so after a power cut it may vouch for half a minute less.
+
+**Still open.** If no collector with a good disk has heard of the later generation, and no agent returns with its file, as with exported records or a pod's agent, nothing is left that differs from a history without the batches. That is so if all disks are lost or put back, or the third was down from the time of the copies on.
 Copies from the last 3 s before a crash, and two damaged copies of one batch, show only in the counts.
 
 **Tests.** `Restoring.ACollectorLearnsTheCountsOfMinutesThatItMissed`, `ALongerRetentionTakesNothingThatExpiredForLost`, `ALossShowsUntilTheRecordsExpire`, `ALateBatchDoesNotHideALostOne`,
-`ALossRightAfterTheAcknowledgementIsNoticed`, `TwoEmptyDisksAreNoLossIfOneWasWrittenOffFirst`. `ALateBatchDoesNotHideOneThatTwoOldDisksLack`, `OneOldDiskInAPowerCutIsNoLoss`.
+`ALossRightAfterTheAcknowledgementIsNoticed`, `TwoEmptyDisksAreNoLossIfOneWasWrittenOffFirst`. `ALateBatchDoesNotHideOneThatTwoOldDisksLack`, `OneOldDiskInAPowerCutIsNoLoss`. `SpanLedger.AnAgentsWordOutlastsItsNextRunAndARestart`, `Spooling.ARestartedAgentTellsThemWhatTheyHadAcknowledged`.
 `KnownIssue.TwoOldDisksAreNoticedThoughNoGoodDiskHeardOfTheirBatches` shows what is open.
 
 **Cost.** Each collector syncs `sharers` up to three times a second. After two disks are lost or put back at once, every query of the time before needs `--partial`, even if they shared nothing of it. The ledger file has two more fields, and older ones open unchanged. A collector that is catching up fetches its peers' 17,280 counts three times a second.

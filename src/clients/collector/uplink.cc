@@ -59,8 +59,12 @@ void Close(std::shared_ptr<ReportStream>& stream) {
 class Uplink::Sender {
  public:
   Sender(EventLoop& event_loop, std::string name, CollectorSet collectors, Listener listener,
-         std::optional<uint64_t> first_fence)
-      : loop(event_loop), host(std::move(name)), listener_(std::move(listener)), first_fence_(first_fence) {
+         std::optional<uint64_t> first_fence, Spans acknowledged)
+      : loop(event_loop),
+        host(std::move(name)),
+        listener_(std::move(listener)),
+        spans_(acknowledged),
+        first_fence_(first_fence) {
     if (collectors.empty()) throw Error("{} has no collectors to report to", host);
     for (const size_t position : RankCollectors(collectors, host)) ranked_.push_back(collectors[position]);
   }
@@ -208,8 +212,8 @@ class Uplink::Sender {
     if (health_ && !std::exchange(health_sent_, true)) *message.mutable_health() = *health_;
     message.set_has_had_leader(first_fence_.has_value());
     message.set_first_fence(first_fence_.value_or(0));
-    message.set_first_acknowledged_span(first_acknowledged_span_);
-    message.set_end_acknowledged_span(end_acknowledged_span_);
+    message.set_first_acknowledged_span(spans_.first);
+    message.set_end_acknowledged_span(spans_.end);
     stream_->Write(message, {sent_, sent_ < end ? queue_[sent_ - acknowledged_].given_at : now});
   }
 
@@ -237,8 +241,9 @@ class Uplink::Sender {
 
   // Keeps the latest unbroken run of spans.
   void NoteAcknowledged(SpanId span) {
-    if (span > end_acknowledged_span_) first_acknowledged_span_ = span;
-    end_acknowledged_span_ = std::max(end_acknowledged_span_, span + 1);
+    if (span < spans_.end) return;
+    spans_ = {span == spans_.end ? spans_.first : span, span + 1};
+    listener_.on_spans(spans_);
   }
 
   // A collector that the controller can't reach may hold an older push than the last collector did.
@@ -284,8 +289,7 @@ class Uplink::Sender {
     std::string name;
     uint64_t sent = 0;
   } left_;  // the last collector that it left for being slow
-  SpanId first_acknowledged_span_ = 0;
-  SpanId end_acknowledged_span_ = 0;
+  Spans spans_;
   std::optional<pb::AgentHealth> health_;
   bool health_sent_ = false;
 
@@ -297,8 +301,9 @@ class Uplink::Sender {
 };
 
 Uplink::Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener,
-               std::optional<uint64_t> first_fence)
-    : sender_(std::make_shared<Sender>(loop, host, std::move(collectors), std::move(listener), first_fence)) {
+               std::optional<uint64_t> first_fence, Spans acknowledged)
+    : sender_(std::make_shared<Sender>(loop, host, std::move(collectors), std::move(listener), first_fence,
+                                       acknowledged)) {
   loop.Repeat([sender = sender_] { return sender->Tick(); });
 }
 

@@ -24,12 +24,22 @@ class Uplink {
   static constexpr size_t kWindow = 8;
   static constexpr size_t kMaxMessageBytes = 4 << 20;
 
+  // Each span from `first` to `end` - 1 has an acknowledged batch.
+  struct Spans {
+    SpanId first;
+    SpanId end;
+
+    bool operator==(const Spans&) const = default;
+  };
+
   // Called on the loop's thread, and never after the destructor has returned. Times are by
   // SystemClock().Steady().
   struct Listener {
     // The first `batches` given to Send are durable. So is every batch given to it before `sent_at`, which
     // heartbeats move on too.
     std::function<void(uint64_t batches, Micros sent_at)> on_acknowledged = [](uint64_t, Micros) {};
+    // The latest unbroken run of them has changed.
+    std::function<void(Spans)> on_spans = [](Spans) {};
     // The plan has changed. Plans from a controller with a lower fencing number than one seen are dropped.
     std::function<void(const pb::HostPlan& plan)> on_plan = [](const pb::HostPlan&) {};
     // The last plan is fresh until then, and no longer. It may move back.
@@ -43,9 +53,9 @@ class Uplink {
   };
 
   // `loop` must outlive the uplink, and may serve many. `first_fence` is set if the agent's earlier runs had
-  // a leader, and is 0 if they didn't note which.
+  // a leader, and is 0 if they didn't note which. `acknowledged` is from those runs too.
   Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener,
-         std::optional<uint64_t> first_fence = {});
+         std::optional<uint64_t> first_fence = {}, Spans acknowledged = {});
   ~Uplink();
 
   // Throws Error unless `batch` is an intact batch of this host.

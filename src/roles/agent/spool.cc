@@ -34,11 +34,12 @@ std::optional<uint64_t> ReadMark(const std::filesystem::path& file) try {
 
 }  // namespace
 
-Spool::Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes,
-             std::filesystem::path led_mark)
+Spool::Spool(const std::string& host, const std::string& site, CollectorSet collectors, size_t limit_bytes,
+             std::filesystem::path led_mark, std::filesystem::path receipt)
     : limit_bytes_(limit_bytes),
       led_mark_(std::move(led_mark)),
-      uplink_(loop_, host, std::move(collectors), Listen(), ReadMark(led_mark_)) {}
+      receipt_(std::move(receipt), host, site),
+      uplink_(loop_, host, std::move(collectors), Listen(), ReadMark(led_mark_), receipt_.spans()) {}
 
 Uplink::Listener Spool::Listen() {
   Uplink::Listener listener;
@@ -46,6 +47,7 @@ Uplink::Listener Spool::Listen() {
     const std::scoped_lock lock(mutex_);
     news_.acknowledged_send = sent_at;
   };
+  listener.on_spans = [this](Uplink::Spans spans) { receipt_.Note(spans); };
   listener.on_plan = [this](const pb::HostPlan& plan) {
     const std::scoped_lock lock(mutex_);
     news_.plan = plan;

@@ -8,6 +8,7 @@
 
 #include "clients/collector/event_loop.h"
 #include "clients/collector/uplink.h"
+#include "roles/agent/receipt_file.h"
 
 namespace ripplemap {
 
@@ -23,8 +24,9 @@ class Spool {
   };
 
   // The file `led_mark` is made once a leader has been heard from. It lets a later run tell empty servers
-  // that their cluster is not new.
-  Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes, std::filesystem::path led_mark);
+  // that their cluster is not new. `receipt` is a ReceiptFile.
+  Spool(const std::string& host, const std::string& site, CollectorSet collectors, size_t limit_bytes,
+        std::filesystem::path led_mark, std::filesystem::path receipt);
 
   // Once full() the caller should send only seals, which say what was dropped. At twice the limit even
   // those are discarded, and their spans stay unsealed.
@@ -46,6 +48,7 @@ class Spool {
   size_t limit_bytes_;
   const std::filesystem::path led_mark_;
   std::jthread marker_;  // so that the uplink never waits for the disk
+  ReceiptFile receipt_;
   std::mutex mutex_;
   News news_;  // by the uplink's clock
   std::optional<Micros> leader_lead_;

@@ -36,7 +36,7 @@ void SpanLedger::RaiseFirstKept(SpanId span) {
   if (span <= first_kept_ || IsToCome(span)) return;
   first_kept_ = span;
   batches_.erase(batches_.begin(), batches_.lower_bound(span));
-  std::erase_if(acknowledged_, [&](const auto& entry) { return entry.second.second <= span; });
+  std::erase_if(acknowledged_, [&](const auto& entry) { return entry.second.end <= span; });
   changed_ = true;
 }
 
@@ -85,11 +85,41 @@ void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId 
   end = std::min(end, SpanOf(clock_.Now()) + 1);
   if (first >= end) return;
   const std::scoped_lock lock(mutex_);
-  acknowledged_[host] = {first, end};
+  Acknowledged& spans = acknowledged_[host];
+  if (!spans.counted && first > spans.first) CountAcknowledged();
+  spans = {.first = first, .end = end, .counted = false};
+}
+
+void SpanLedger::CountHosts(SpanId first, SpanId end,
+                            const std::function<void(SpanId, uint32_t)>& take) const {
+  std::map<SpanId, int> steps;
+  for (const auto& [host, spans] : acknowledged_) {
+    ++steps[std::max(first, spans.first)];
+    --steps[std::max(first, spans.end)];
+  }
+  uint32_t hosts = 0;
+  for (SpanId span = first; span < end; ++span) {
+    if (const auto step = steps.find(span); step != steps.end()) hosts += step->second;
+    take(span, hosts);
+  }
+}
+
+// A run may be months long, and a new disk doesn't know yet what has expired.
+void SpanLedger::CountAcknowledged() {
+  bool has_news = false;
+  for (auto& [host, spans] : acknowledged_) has_news |= !std::exchange(spans.counted, true);
+  if (!has_news) return;
+  const Micros now = clock_.Now();
+  CountHosts(SpanOf(now - kDay), SpanOf(now) + 1,
+             [this](SpanId span, uint32_t hosts) { Raise(span, hosts); });
 }
 
 void SpanLedger::Save() try {
-  if (const std::scoped_lock lock(mutex_); !std::exchange(changed_, false)) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    CountAcknowledged();
+    if (!std::exchange(changed_, false)) return;
+  }
   SaveDurably(disk_, kLedgerFile, Whole().SerializeAsString());
 } catch (const Error&) {
   const std::scoped_lock lock(mutex_);
@@ -103,19 +133,12 @@ void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& invento
   inventory.set_doubted_end_span(doubted_end_);
   if (request.has_only()) return;
   inventory.set_next_span(std::min(inventory.next_span(), first_kept_));
-  const SpanId first = std::max(request.first_span(), first_kept_);
-  std::map<SpanId, int> steps;  // in the number of hosts with an acknowledged batch
-  for (const auto& [host, spans] : acknowledged_) {
-    ++steps[std::max(first, spans.first)];
-    --steps[std::max(first, spans.second)];
-  }
-  uint32_t hosts = 0;
-  for (SpanId span = first; span < request.end_span(); ++span) {
-    const auto counted = batches_.find(span);
-    if (const auto step = steps.find(span); step != steps.end()) hosts += step->second;
-    const uint32_t count = std::max(hosts, counted == batches_.end() ? 0 : counted->second);
-    if (count > 0) (*inventory.mutable_site_batches())[span] = count;
-  }
+  CountHosts(std::max(request.first_span(), first_kept_), request.end_span(),
+             [&](SpanId span, uint32_t hosts) {
+               const auto counted = batches_.find(span);
+               const uint32_t count = std::max(hosts, counted == batches_.end() ? 0 : counted->second);
+               if (count > 0) (*inventory.mutable_site_batches())[span] = count;
+             });
 }
 
 void SpanLedger::Describe(pb::CollectorState& state) const {
@@ -128,7 +151,7 @@ void SpanLedger::Describe(pb::CollectorState& state) const {
   const std::scoped_lock lock(mutex_);
   if (doubted_end_ > first_kept_) state.set_doubted_end_span(doubted_end_);
   if (!batches_.empty()) widen(batches_.begin()->first, batches_.rbegin()->first + 1);
-  for (const auto& [host, spans] : acknowledged_) widen(spans.first, spans.second);
+  for (const auto& [host, spans] : acknowledged_) widen(spans.first, spans.end);
 }
 
 }  // namespace ripplemap

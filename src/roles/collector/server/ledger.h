@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
@@ -41,7 +42,17 @@ class SpanLedger {
   void Describe(pb::CollectorState& state) const;
 
  private:
+  struct Acknowledged {
+    SpanId first = 0;
+    SpanId end = 0;
+    bool counted = true;
+  };
+
   // All need the mutex.
+  // Gives each span's number of hosts with an acknowledged batch.
+  void CountHosts(SpanId first, SpanId end, const std::function<void(SpanId, uint32_t)>& take) const;
+  // Raises the counts to the agents' word, so that it is saved, and reaches the peers.
+  void CountAcknowledged();
   bool IsToCome(SpanId span) const;
   void Raise(SpanId span, uint32_t count);
   void RaiseFirstKept(SpanId span);
@@ -50,7 +61,7 @@ class SpanLedger {
   const Clock& clock_;
   mutable std::mutex mutex_;
   std::map<SpanId, uint32_t> batches_;
-  std::map<std::string, std::pair<SpanId, SpanId>> acknowledged_;  // by host
+  std::map<std::string, Acknowledged> acknowledged_;  // by host
   SpanId first_kept_ = 0;
   Micros agreed_time_ = 0;
   SpanId doubted_end_ = 0;
