@@ -21,7 +21,7 @@ times, or their ledgers, shows nothing, as those are the same too. Only an opera
 **A lead that was no bug.** An emptied collector that can't dial one peer stays "catching up" while that lasts, as only that peer's state shows that it has restored all and lost nothing itself.
 On real processes `status` named the link, `flows query` answered, and the collector was healthy 2 s after the link was mended.
 
-**Tests.** `Restoring.ARestartAfterAPeerWasWrittenOffCatchesUpWithoutIt` and `AnEmptyDiskWritesOffNoPeerThatMayHaveItsRecords`. `KnownIssue.TwoCollectorsCatchUpAfterAPowerCutThatTheThirdDoesNotSurvive` shows what is left.
+**Tests.** `Restoring.ARestartAfterAPeerWasWrittenOffCatchesUpWithoutIt` and `AnEmptyDiskWritesOffNoPeerThatMayHaveItsRecords`. `PeerView.KnownIssueACollectorCatchesUpAfterAPowerCutThatAPeerDoesNotSurvive` shows what is left.
 
 **Cost.** One small file, `sharers`.
 

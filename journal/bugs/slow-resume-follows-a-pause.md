@@ -34,4 +34,5 @@ No rule can mend that: the controller finds the same in etcd whether the pause c
 
 **Now the client asks every controller** when one is in doubt, and takes the greatest age, since none can be too great (`Controllers.AResumeThatReachesOneWhichHasJustStarted...`). So the refusal needs all of them to have restarted or frozen while the command waited.
 After their machines' reboot, no steady clock is left that spans both commands. After a restart of the processes alone one is, and 0.3.1 used it, but naming that clock went wrong twice, in the unsafe direction. We keep the refusal, which changes nothing and says what to do.
+No rule can do without it. In one run a pause comes just before the resume begins, and in another just after, while the resume's client is cut off. Then every controller's machine reboots. The client and the disks hold the same in both, but for dates by clocks that may differ by more than that gap. The second must be refused, so the first is too.
 The expected failure is now `AResumeThatWaitsForEveryControllerToStartEndsAnEarlierPause`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/testing.h"
 #include "roles/collector/testing/site_fixture.h"
 
@@ -287,6 +289,25 @@ TEST(PeerView, ALostPeersLastWordCountsTowardsAWriteOff) {
   EXPECT_EQ(WrittenOffAfterTwoLosses(/*b_did_without_a=*/true, /*a_returned=*/false), 2);
   EXPECT_EQ(WrittenOffAfterTwoLosses(/*b_did_without_a=*/false, /*a_returned=*/false), 0);
   EXPECT_EQ(WrittenOffAfterTwoLosses(/*b_did_without_a=*/true, /*a_returned=*/true), 0);
+}
+
+// The survivor has heard just the same if the two stored a last record between them.
+TEST(PeerView, KnownIssueTwoPeersThatDieInTurnAreWrittenOff) {
+  const int written_off = WrittenOffAfterTwoLosses(/*b_did_without_a=*/false, /*a_returned=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(written_off, 2), "written_off");
+}
+
+// It would hear just the same if its disk had been put back after it shared records with the dead one.
+TEST(PeerView, KnownIssueACollectorCatchesUpAfterAPowerCutThatAPeerDoesNotSurvive) {
+  MemoryDisk disk;
+  PeerView view({.name = "own"}, Machines({"own", "1"}, {{.machine = "a"}, {.machine = "b"}}, disk), kSecond,
+                0);
+  std::vector<CollectorStatus> peers = {{.name = "a", .error = "silent"}, {.name = "b"}};
+  peers[1].state.set_settled(true);
+  peers[1].state.add_done_without("a");
+  (*peers[1].state.mutable_restored_for())["own"] = 7;
+  view.Update(peers, 7, kHour);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(view.RestoredFor(7)), "RestoredFor");
 }
 
 grpc::Status StoreNothing(const CollectorLink& link) {
