@@ -10,8 +10,9 @@ State: fixed
 
 **Fix.** Each release names the five before it, and the chain passes over those that a restore has given up. Older releases have one link. For them the restore asks its controller's index, and keeps the answer in the head.
 
-We weighed searching the folder for a release that nothing names. An unfinished one that was never in force looks the same, and would give a version's number another map. A second copy of each file on each disk would double the folder, and whatever removes a file everywhere may remove its twin.
+If no index has it, the restore searches the backup's folder or its controller's. A release that nothing names may be an unfinished one, which would give a version's number another map. But no leader builds on such a one, so the chain goes on at the last release that another names.
+That must be within eight versions of the loss, and no two may have one number, or it could be of a map that was replaced. A second copy of each file on each disk would double the folder, and whatever removes a file everywhere may remove its twin.
 
-**Cost.** About 150 bytes in each release. The lost release's own version and tests stay lost. A release of 0.4.0 still cuts the chain if no index has it, as in a restore from a damaged backup onto empty disks.
+**Cost.** About 150 bytes in each release. The lost release's own version and tests stay lost. The search reads every release, and also gives up the one just before the lost one. It finds nothing if the lost release was a restore's under 0.4.0, since only that file said from which map the restore went on.
 
-**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`. The first two fail with the fix undone.
+**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`. The first two fail with the fix undone. `ChainOf040.*` and `Recovery.SoDoesTheControllersFolderWithNoIndex` test the search.

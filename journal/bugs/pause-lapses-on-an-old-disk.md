@@ -1,6 +1,6 @@
 # A new pause lapsed if one disk was put back while another controller was away
 
-State: fixed, as far as it can be
+State: fixed
 
 **Found by** a review of the manual's limits (a model).
 
@@ -12,8 +12,9 @@ State: fixed, as far as it can be
 
 Distrusting every restarted controller while another is away would also work, but then each restart during the loss of a site would need an operator.
 
-**What is left.** A pause must work with no collector, and then it may have two copies. If one is put back and the other is away, all that is in reach has the bytes of a history with no pause.
+That left a pause with two copies while no collector and no third controller was in reach. On real processes such a pause exited with 0, and the next term began unpaused. No rule at the takeover can help, since all that is in reach has the bytes of a history with no pause.
+So a pause is now confirmed as a change is: with a copy at the collectors, or else on every controller. With two copies it acts at once, and the command fails and says so. The simulation no longer excuses a pause that goes with one lost disk.
 
-**Cost.** A collector that has the flag, misses the settings, and returns after a hundred more pauses causes one pause too many.
+**Cost.** `pause` exits with 1 while a controller is away and no site has half of its collectors in reach.
 
-**Test.** `OneOldAndOneAway.APauseThatOnlyThoseTwoHadHolds`. It fails with the fix undone.
+**Tests.** `OneOldAndOneAway.APauseThatOnlyThoseTwoHadHolds` and `Controllers.APauseWithTwoCopiesActsButIsConfirmedOnlyWithAThird`. Each fails without its fix.

@@ -109,7 +109,7 @@ void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backu
 }
 
 void GiveUpLostReleases(Archive& archive, pb::Head& head) {
-  SearchChain(head, "", [&](const std::string& id) -> std::optional<pb::Release> {
+  SearchChain(head, /*disk=*/nullptr, "", [&](const std::string& id) -> std::optional<pb::Release> {
     try {
       return ReadRelease(archive, id);
     } catch (const BlobLost&) {
@@ -162,7 +162,7 @@ pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers) {
   Archive cluster(std::move(controllers), nullptr);
   for (const std::string& id : WorkingBlobsOf(head)) source.Read(id);
   ReadNewestMap(source, head);
-  SearchChain(head, "", [&](const std::string& id) {
+  SearchChain(head, &backup, "", [&](const std::string& id) {
     const std::optional<pb::Blob> blob = ReadOrGiveUp(source, id, head);
     return blob ? std::optional(UnpackMessage<pb::Release>(blob->data())) : std::nullopt;
   });

@@ -1,5 +1,6 @@
 #include "roles/controller/archive/chain.h"
 
+#include "roles/controller/archive/chain_search.h"
 #include "roles/controller/archive/release.h"
 
 namespace ripplemap::controller {
@@ -32,12 +33,21 @@ std::string WalkChain(Archive& archive, const pb::Head& head, std::string from, 
   return from;
 }
 
-std::string SearchChain(const pb::Head& head, const std::string& until,
+std::string SearchChain(pb::Head& head, Disk* disk, const std::string& until,
                         const std::function<std::optional<pb::Release>(const std::string&)>& read) {
+  pb::VersionSummary next;
+  next.set_version(head.version() + 1);
+  *next.mutable_published() = head.written();
   for (pb::Release later = LinksTo(head);;) {
     std::string id = Before(later, head);
     if (id.empty() || id == until) return id;
-    if (std::optional<pb::Release> release = read(id)) later = *std::move(release);
+    if (std::optional<pb::Release> release = read(id)) {
+      later = *std::move(release);
+      if (later.has_summary()) next = later.summary();
+    } else if (disk != nullptr && id != head.horizon().remnant() && Before(later, head).empty()) {
+      const std::string before = SearchBefore(next, head.horizon(), *disk);
+      if (!before.empty()) (*head.mutable_bridges())[id] = before;
+    }
   }
 }
 
@@ -61,10 +71,13 @@ Chain& Chain::Follow(const pb::Head& head) {
       return std::nullopt;
     }
   };
-  if (SearchChain(searched, newest_, read).empty()) {
+  if (SearchChain(searched, disk_, newest_, read).empty()) {
     releases_.clear();
     lost_.clear();
     first_version_.Clear();
+  }
+  for (auto& [id, before] : lost) {
+    if (searched.bridges().contains(id)) before = searched.bridges().at(id);
   }
   releases_.merge(added);
   lost_.merge(lost);

@@ -22,8 +22,9 @@ std::string WalkChain(Archive& archive, const pb::Head& head, std::string from, 
                       const std::function<void(const std::string&, const pb::Release&)>& visit);
 
 // The same from the newest, for a chain that may have more losses than `head` lists. If `read` gives nothing,
-// it must have given that release up in `head`.
-std::string SearchChain(const pb::Head& head, const std::string& until,
+// it must have given that release up in `head`. Where that cuts the chain, it adds the bridge that `disk`
+// shows, if there is one.
+std::string SearchChain(pb::Head& head, Disk* disk, const std::string& until,
                         const std::function<std::optional<pb::Release>(const std::string&)>& read);
 
 // Gives the release before a lost one, or "" if it doesn't know.
@@ -32,8 +33,9 @@ using RecallBefore = std::function<std::string(const std::string& release)>;
 // A head's releases, whether or not it has given them up. Not thread-safe.
 class Chain {
  public:
-  // `archive` must outlive it.
-  Chain(Archive& archive, RecallBefore recall) : archive_(archive), recall_(std::move(recall)) {}
+  // `archive` must outlive it, and so must `disk`, which is as for SearchChain.
+  Chain(Archive& archive, Disk* disk, RecallBefore recall)
+      : archive_(archive), disk_(disk), recall_(std::move(recall)) {}
 
   // Makes it the chain of `head`. If that descends from the last head, only the new releases are read.
   Chain& Follow(const pb::Head& head);
@@ -47,6 +49,7 @@ class Chain {
 
  private:
   Archive& archive_;
+  Disk* const disk_;
   const RecallBefore recall_;
   std::string newest_;
   absl::flat_hash_set<std::string> releases_;

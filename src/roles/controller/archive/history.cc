@@ -22,6 +22,7 @@ std::string GivenUpReleases(const pb::Head& head) {
   std::string all;
   for (const std::string& id : head.given_up()) {
     if (id.starts_with(kReleaseBlob)) all += id;
+    if (head.bridges().contains(id)) all += head.bridges().at(id);
   }
   return all;
 }

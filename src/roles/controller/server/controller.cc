@@ -53,18 +53,19 @@ Controller::Controller(Parts parts)
     : parts_(std::move(parts)),
       registry_(parts_.leader.registry),
       archive_(parts_.leader.archive),
-      editor_(
-          registry_, archive_,
-          {.current = [this] { return Current(); },
-           .announce =
-               [this](const pb::StoredSettings& stored, Micros patience) {
-                 elector_.ages().Note(stored);
-                 return elector_.witnesses().Announce(stored, patience);
-               },
-           .agreed_time = [this] { return elector_.witnesses().clocks().Now(); },
-           .own_settings = [this] { return NewestSettings(parts_.replica.Describe()); },
-           .announce_pause = [this](const pb::PauseFlag& pause,
-                                    Micros patience) { elector_.witnesses().Announce(pause, patience); }}),
+      editor_(registry_, archive_,
+              {.current = [this] { return Current(); },
+               .announce =
+                   [this](const pb::StoredSettings& stored, Micros patience) {
+                     elector_.ages().Note(stored);
+                     return elector_.witnesses().Announce(stored, patience);
+                   },
+               .agreed_time = [this] { return elector_.witnesses().clocks().Now(); },
+               .own_settings = [this] { return NewestSettings(parts_.replica.Describe()); },
+               .announce_pause =
+                   [this](const pb::PauseFlag& pause, Micros patience) {
+                     return elector_.witnesses().Announce(pause, patience);
+                   }}),
       history_(archive_, &parts_.replica.disk()),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
@@ -302,6 +303,7 @@ RestoreParts Controller::PartsForRestore() {
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
   RestoreParts parts = PartsForRestore();
   parts.recall_before = [this](const std::string& release) { return history_.RecallBefore(release); };
+  parts.disk = &parts_.replica.disk();
   try {
     parts.founding = parts_.leader.found().catalog;
   } catch (const Error& error) {

@@ -90,6 +90,21 @@ TEST_P(OneOldAndOneAway, APauseThatOnlyThoseTwoHadHolds) {
 }
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutEtcd, OneOldAndOneAway, testing::Bool());
 
+TEST_F(Controllers, APauseWithTwoCopiesActsButIsConfirmedOnlyWithAThird) {
+  BarLeaders(true);
+  for (const size_t i : {1, 2}) running_[i].reset();
+  machines_[2].down = true;
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  Controller& controller = running_[0]->controller;
+  for (const bool without_etcd : {false, true}) {
+    etcd_.down = without_etcd;
+    EXPECT_THAT([&] { controller.ChangeSettings(Pause()); }, FailsWith("only two copies"));
+  }
+  for (const size_t i : {0, 1}) EXPECT_FALSE(machines_[i].Describe().pauses().empty());
+  machines_[2].down = false;
+  EXPECT_TRUE(controller.ChangeSettings(Pause()).policy().paused());
+}
+
 class OneEmptyAndOneAway : public Controllers {
  protected:
   void BeginTerm(const pb::Motion& last_at_the_absent) {

@@ -199,8 +199,8 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
   CheckFormat(backup);
   if (request.has_head() && (!backup.has_map() || !backup.has_settings()))
     throw Error("the backup has no map");
-  Chains chains{.own = Chain(parts.archive, parts.recall_before),
-                .backup = Chain(parts.archive, parts.recall_before)};
+  Chains chains{.own = Chain(parts.archive, parts.disk, parts.recall_before),
+                .backup = Chain(parts.archive, parts.disk, parts.recall_before)};
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     Remains remains = Survey(parts);
     const bool keeps_map = KeepsOwnMap(request, remains, parts.archive, chains);

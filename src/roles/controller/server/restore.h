@@ -16,6 +16,7 @@ struct RestoreParts {
   Reserve reserve = [](uint32_t) {};
   pb::Catalog founding;  // the one in the controller's config
   RecallBefore recall_before = [](const std::string&) { return std::string(); };
+  Disk* disk = nullptr;  // the controller's own, which is searched where nothing is recalled
 };
 
 // Makes the cluster carry on from a backup whose blobs are all in the archive, or from its own map if that is

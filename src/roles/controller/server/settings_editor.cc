@@ -100,18 +100,29 @@ std::optional<pb::StoredSettings> SettingsEditor::PauseInEtcd(const Basis& basis
   return std::nullopt;
 }
 
-// The flag alone makes it last, and stops any leader. etcd only orders it among the resumes.
+// It needs a third copy for the same reason as a change does.
 pb::Settings SettingsEditor::Pause(const Basis& basis) {
   pb::Motion motion;
   pb::PauseFlag& pause = *motion.add_pauses();
   pause.set_id(basis.command != 0 ? basis.command : absl::Uniform<uint64_t>(absl::BitGen()));
+  pb::Settings paused = MakePauseSafe(basis, motion);
+  try {
+    if (!hooks_.announce_pause(pause, kPausesWaitForCollectors)) archive_.AgreeEverywhere(motion);
+  } catch (const Unavailable& error) {
+    throw Unavailable("the pause acts, but has only two copies: {}", error.what());
+  }
+  return paused;
+}
+
+// The flag alone makes it last, and stops any leader. etcd only orders it among the resumes.
+pb::Settings SettingsEditor::MakePauseSafe(const Basis& basis, const pb::Motion& motion) {
+  const pb::PauseFlag& pause = motion.pauses(0);
   const std::optional<pb::StoredSettings> stored = PauseInEtcd(basis, pause);
   if (stored) {
     pb::Motion both = motion;
     *both.mutable_settings() = *stored;
     try {
       archive_.Agree(both);
-      hooks_.announce_pause(pause, kPausesWaitForCollectors);
       return stored->settings();
     } catch (const Unavailable& error) {
       LogDebug("a pause is confirmed without a revision, if at all", {{"cause", error.what()}});
@@ -124,7 +135,6 @@ pb::Settings SettingsEditor::Pause(const Basis& basis) {
   } catch (const Unavailable& error) {
     throw Unavailable("the pause may not outlive a crash: {}", error.what());
   }
-  hooks_.announce_pause(pause, kPausesWaitForCollectors);
   pb::Settings paused;
   paused.mutable_policy()->set_paused(true);
   return paused;

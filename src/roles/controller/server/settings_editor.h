@@ -24,7 +24,9 @@ class SettingsEditor {
     // The newest on this controller's disk.
     std::function<pb::StoredSettings()> own_settings = [] { return pb::StoredSettings(); };
     // Like `announce`, for a safe pause.
-    std::function<void(const pb::PauseFlag&, Micros patience)> announce_pause = [](const auto&, Micros) {};
+    std::function<bool(const pb::PauseFlag&, Micros patience)> announce_pause = [](const auto&, Micros) {
+      return false;
+    };
   };
 
   // All must outlive the editor.
@@ -47,6 +49,7 @@ class SettingsEditor {
                           const std::function<void(pb::StoredSettings&)>& edit);
   pb::StoredSettings Confirm(const pb::StoredSettings& stored);
   pb::Settings Pause(const Basis& basis);
+  pb::Settings MakePauseSafe(const Basis& basis, const pb::Motion& motion);
   // Returns what etcd then has, or nothing if it can't take the pause.
   std::optional<pb::StoredSettings> PauseInEtcd(const Basis& basis, const pb::PauseFlag& pause);
 

@@ -122,6 +122,7 @@ ControllerModel::ControllerModel(Cluster& cluster, size_t machine)
                    [this](const pb::PauseFlag& pause, Micros) {
                      testimony_.NotePause(pause);
                      Exchange();
+                     return testimony_.HaveSynced(pause);
                    }}) {}
 
 void ControllerModel::Exchange() {

@@ -119,8 +119,7 @@ class Schedule {
     change.set_paused(choice == 0);
     if (choice == 0) {
       const uint64_t begun = promises_.Begin();
-      const int losses = disk_losses_;
-      if (Command(change) && losses == disk_losses_) promises_.NotePause(begun);
+      if (Command(change)) promises_.NotePause(begun);
     } else if (choice == 1) {
       promises_.BeginResume();
       Command(change);
@@ -177,13 +176,7 @@ class Schedule {
   void LoseDisk(size_t machine, Files files) {
     Crash(machine);
     cluster_.disks[machine].SetFiles(std::move(files));
-    ++disk_losses_;
     promises_.ForgetRevisions();  // a change is shown with two copies, and confirmed with three
-    // A pause is confirmed with two copies, so it may be out of reach once one of those is lost.
-    for (size_t other = 0; other < cluster_.sites.size(); ++other) {
-      if (other != machine && !NewestSettings(RecordOf(other)).settings().policy().paused())
-        promises_.ForgetPause();
-    }
   }
 
   void Fault() {
@@ -246,7 +239,6 @@ class Schedule {
   std::optional<size_t> damaged_;
   Micros calm_at_ = 0;
   Micros recovery_within_ = kMinute;
-  int disk_losses_ = 0;
   int exemptions_ = 0;
   bool rolled_back_ = false;
 };
