@@ -79,6 +79,7 @@ void Scanner::Scan(const std::stop_token& stop) {
   if (newest == scanned_ && !behind_) return;
   // Once a minute, silent hosts are searched for all the way back, in case their spans have come very late.
   if (newest / Pass::kWindowSpans != scanned_ / Pass::kWindowSpans) SearchAgain(newest);
+  if (newest != scanned_) workload_.ForgetSearchesOfLiveHosts();
   Workload::View view = workload_.view();
   const SpanId held_back = view.held_back;
   if (view.cursors.empty()) {

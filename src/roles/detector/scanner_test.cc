@@ -88,6 +88,15 @@ TEST_F(Detecting, AHostWithASlowClockIsAnalysed) {
   EXPECT_EQ(counted_[1], AllThrough(40));
 }
 
+TEST_F(Detecting, AHostWithASlowClockIsReadSpanBySpanThoughSomeLooksFindNothing) {
+  RunThrough(5);
+  for (SpanId span = 6; span < 90; ++span) {
+    site("west").sealed_after = (span % 7 == 0 ? 75 : 70) * kSecond;
+    RunThrough(span);
+    ASSERT_GE(counted_[1].back(), span < 40 ? 5 : span - 15);
+  }
+}
+
 TEST_F(Detecting, ALateSpanIsStillTaken) {
   site("east").unsealed.insert({"h0", kStart + 1});
   RunThrough(1);

@@ -246,4 +246,13 @@ void Workload::ForgetSearches() {
   for (auto& [id, host] : hosts_) host.searched = 0;
 }
 
+void Workload::ForgetSearchesOfLiveHosts() {
+  constexpr Micros kLately = 4 * kSpanLength;
+  const std::scoped_lock lock(mutex_);
+  const Micros now = clock_.Steady();
+  for (auto& [id, host] : hosts_) {
+    if (host.next > 0 && now - host.recorded_at <= kLately) host.searched = 0;
+  }
+}
+
 }  // namespace ripplemap::detector

@@ -85,6 +85,8 @@ class Workload {
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
   void ForgetSearches();
+  // Only those for the hosts that were read lately. One look that finds nothing doesn't make a host silent.
+  void ForgetSearchesOfLiveHosts();
 
  private:
   struct Host {
