@@ -210,13 +210,15 @@ TEST_F(Assembly, AConnectionWhoseFirstRecordEndsInItsHandshakeIsNotRefused) {
   Send(0, {{.flags = TH_SYN, .client_port = 1},
            {.start = later, .flags = TH_ACK | TH_PUSH | TH_FIN, .client_port = 1},
            {.flags = TH_SYN, .client_port = 2},
-           {.start = later, .length = 7 * kSecond, .client_port = 2}});  // a second attempt
+           {.start = later, .length = 7 * kSecond, .client_port = 2}});  // a second attempt, or a resent SYN
   std::set<std::tuple<uint16_t, Micros, bool>> flows;
   for (const FlowRecord& flow : Sealed("b", kSpan).flows)
     flows.emplace(flow.ends.client_port, flow.start, flow.refused);
   using testing::FieldsAre;
-  EXPECT_THAT(flows, testing::ElementsAre(FieldsAre(1, kT + kSecond, false), FieldsAre(2, kT + kSecond, true),
-                                          FieldsAre(2, later, false)));
+  EXPECT_THAT(flows, testing::ElementsAre(FieldsAre(1, kT + kSecond, false), FieldsAre(2, later, false)));
+  EXPECT_TRUE(std::ranges::any_of(Sealed("b", kSpan).census, [](const CensusRecord& one) {
+    return one.doubt == Doubt::kHandshake && one.count > 0;
+  }));
 }
 
 TEST_F(Assembly, AnAgentsConnectionToItsCollectorIsNotListed) {

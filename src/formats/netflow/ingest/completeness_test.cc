@@ -469,9 +469,25 @@ TEST_F(KnownIssue, ACrashLosesTheRecordsOfItsLastRound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(batches_.contains({"b", kSpan})), "contains");
 }
 
-TEST_F(KnownIssue, AHandshakeThatOutlastsItsExportersTimeoutIsAlsoARefusal) {
+TEST_F(Assembly, SynsThatAConnectionFollowsFromTheirPortAreNoSureRefusal) {
   RunUntil(kT + 10 * kSecond);
-  Send(0, {{.start = kT, .length = 3 * kSecond, .flags = TH_SYN}, {.start = kT + 7 * kSecond}});
+  Send(0, {{.start = kT, .length = 3 * kSecond, .flags = TH_SYN},
+           {.start = kT + 7 * kSecond},
+           {.start = kT, .flags = TH_SYN, .client_port = 2},
+           {.start = kT + 3 * kSecond, .client_port = 2},
+           {.start = kT, .client_port = 3},
+           {.start = kT + 3 * kSecond, .flags = TH_SYN, .client_port = 3}});
+  const Batch batch = Sealed("b", kSpan);
+  ASSERT_EQ(std::ranges::count(batch.flows, true, &FlowRecord::refused), 1);
+  EXPECT_EQ(std::ranges::find(batch.flows, true, &FlowRecord::refused)->ends.client_port, 3);
+  EXPECT_THAT(batch.census,
+              testing::Contains(testing::AllOf(testing::Field(&CensusRecord::doubt, Doubt::kHandshake),
+                                               testing::Field(&CensusRecord::count, 2))));
+}
+
+TEST_F(KnownIssue, AHandshakeThatOutlastsTheNextSpanIsAlsoARefusal) {
+  RunUntil(kT + 12 * kSecond);
+  Send(0, {{.start = kT, .length = 7 * kSecond, .flags = TH_SYN}, {.start = kT + 11 * kSecond}});
   const auto refusals = std::ranges::count(Sealed("b", kSpan).flows, true, &FlowRecord::refused);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusals, 0), "refusals");
 }

@@ -69,6 +69,7 @@ void OpenPiece::Foresee(const News& news) {
   StartList starts;
   starts.Add(news);
   starts.ForEachAnswer(note_answer);
+  NoteSequels(starts, kSpanLength);
   ForEachItem<ActiveRecord>(news.active, [&](const ActiveRecord& record) {
     if (record.udp) return;
     const Attempt attempt = {record.ends, record.direction};
@@ -98,6 +99,17 @@ void OpenPiece::FinishHandshakes(SpanId span, StartSorter& sorter) {
     refused_.erase(attempt);
     starts_.Add(attempt.first, attempt.second, start - SpanStart(span), FlowRecord::kStillOpen);
   }
+}
+
+// A connection that follows from a refused one's port may have begun with its resent SYN.
+void OpenPiece::NoteSequels(const StartList& starts, Micros after_span_start) {
+  if (refused_.empty()) return;
+  starts.ForEach([&](const Endpoints& ends, Direction direction, Micros offset) {
+    const auto found = refused_.find({ends, direction});
+    if (found != refused_.end() &&
+        after_span_start + offset > found->second[0].start % kSpanLength + kSameStart)
+      started_later_.insert(found->first);
+  });
 }
 
 void OpenPiece::NoteSigns(std::span<const StartSorter::Channel> channels) {
@@ -193,6 +205,10 @@ Carry OpenPiece::Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter
   const bool has_refused = !refused_.empty();
   if (has_refused) marks.incomplete |= !read_next();
   FinishHandshakes(span, sorter);
+  NoteSequels(starts_, 0);
+  for (const Attempt& attempt : started_later_) {
+    if (refused_.erase(attempt) > 0) unclear_.insert(attempt);
+  }
   const std::vector<FlowRecord> refusals = Refusals(span, sorter);
   Carry carry;
   const std::span<const StartSorter::Channel> channels = sorter.Sort(starts_, span, &carry.starts);

@@ -78,6 +78,7 @@ class OpenPiece {
   };
 
   void FinishHandshakes(SpanId span, StartSorter& sorter);
+  void NoteSequels(const StartList& starts, Micros after_span_start);
   void NoteSigns(std::span<const StartSorter::Channel> channels);
   bool IsAnswered(const ChannelKey& channel) const;
   bool LacksItsStart(const FlowChannel& channel, const FlowChannel::Start& start) const;
@@ -92,7 +93,8 @@ class OpenPiece {
   absl::flat_hash_map<Attempt, std::vector<RefusedRecord>> refused_;
   absl::flat_hash_set<Attempt> unclear_;
   std::vector<RefusedRecord> without_data_;
-  absl::flat_hash_set<Attempt> active_later_;  // of the refused ones
+  absl::flat_hash_set<Attempt> active_later_;  // of the refused ones, like the next
+  absl::flat_hash_set<Attempt> started_later_;
   absl::flat_hash_map<ChannelKey, ChannelSigns> signs_;
   absl::flat_hash_map<ChannelKey, ChannelSigns> signs_beside_;  // in the spans before and after
   bool shows_answers_ = false;

@@ -54,6 +54,14 @@ ChannelKey StartList::KeyOf(const PackedStart& start) const {
   return {{client, server, 0, start.server_port}, static_cast<Direction>(start.offset_and_flags % kV6Flag)};
 }
 
+void StartList::ForEach(const std::function<void(const Endpoints&, Direction, Micros)>& visit) const {
+  for (const PackedStart& start : starts_) {
+    auto [ends, direction] = KeyOf(start);
+    ends.client_port = start.client_port;
+    visit(ends, direction, Micros{start.offset_and_flags % kAnsweredFlag >> kFlagBits} - kSameStart);
+  }
+}
+
 void StartList::ForEachAnswer(const std::function<void(const ChannelKey&)>& visit) const {
   for (const PackedStart& start : starts_) {
     if (ShowsAnswer(start)) visit(KeyOf(start));

@@ -58,6 +58,8 @@ class StartList {
   void Add(const News& news);
   // Visits the channel of each start that shows a server's answer.
   void ForEachAnswer(const std::function<void(const ChannelKey&)>& visit) const;
+  // Visits each start, with its offset.
+  void ForEach(const std::function<void(const Endpoints&, Direction, Micros)>& visit) const;
 
  private:
   friend class StartSorter;
