@@ -98,6 +98,7 @@ TEST(EngineTest, AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake) {
   ASSERT_NE(call, outcome.map.edges().end());
   EXPECT_NEAR(call->calls_per_request(), 0.5, 0.1);
   EXPECT_NEAR(call->waits().share(), 0.1, 0.03);
+  EXPECT_NEAR(call->waits().calls_per_request(), 0.5, 0.1);
 }
 
 TEST(EngineTest, ALookupBeforeTheCallDoesNotMakeIt) {

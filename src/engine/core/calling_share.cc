@@ -5,18 +5,26 @@
 #include "engine/core/times.h"
 
 namespace ripplemap {
+namespace {
 
-void CallingShare::Learn(const Stream& calls, const Stream& answers, size_t most) {
-  constexpr double kEnoughRequests = 1e6;  // a float still counts that many
-  if (requests_ > kEnoughRequests) return;
-  const Channel& channel = *answers.channel;
+// The others only open or close a connection.
+double ShareOfRequests(const Channel& channel) {
   double exchanges = 0;
   double extra_turns = 0;
   for (const Channel::Peer& peer : channel.peers) {
     exchanges += peer.requests;
     extra_turns += peer.extra_turns;
   }
-  const double request_share = 1 - extra_turns / std::max(exchanges, 1.0);
+  return 1 - extra_turns / std::max(exchanges, 1.0);
+}
+
+}  // namespace
+
+void CallingShare::Learn(const Stream& calls, const Stream& answers, size_t most) {
+  constexpr double kEnoughRequests = 1e6;  // a float still counts that many
+  if (requests_ > kEnoughRequests) return;
+  const double request_share = ShareOfRequests(*answers.channel);
+  const double call_share = ShareOfRequests(*calls.channel);
 
   Offset next_asked = Asked::kNever;  // the earliest request that is answered later
   most = std::min(most, answers.outputs.size());
@@ -37,6 +45,8 @@ void CallingShare::Learn(const Stream& calls, const Stream& answers, size_t most
     counts.with_call += with_call ? 1 : 0;
     counts.alone += alone ? 1 : 0;
     counts.alone_with_call += alone && with_call ? 1 : 0;
+    if (alone && with_call)
+      alone_calls_ += call_share * static_cast<double>(CountBefore(calls.outputs, answered) - call);
     requests_ += request_share;
     extra_turns_ += 1 - request_share;
     busy_us_ += answered - asked;
@@ -44,6 +54,12 @@ void CallingShare::Learn(const Stream& calls, const Stream& answers, size_t most
     idle_us_ += asked - answers.outputs[i - 1];
     idle_calls_ += static_cast<double>(Between(calls.outputs, answers.outputs[i - 1], asked).size());
   }
+}
+
+double CallingShare::CallsOfEach() const {
+  double calling = 0;
+  for (const Counts& counts : by_length_) calling += counts.alone_with_call;
+  return std::max(alone_calls_ / std::max(calling, 1.0), 1.0);
 }
 
 double CallingShare::Estimate() const {

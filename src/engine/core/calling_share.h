@@ -17,6 +17,8 @@ class CallingShare {
   // 0 if too few requests were alone to tell, too many calls are made with no request, or too many exchanges
   // may be handshakes.
   double Estimate() const;
+  // How many calls each of those makes, on average.
+  double CallsOfEach() const;
 
  private:
   // Of the requests that take about one length of time.
@@ -32,6 +34,7 @@ class CallingShare {
   double requests_ = 0;     // less the exchanges that only open or close a connection
   double extra_turns_ = 0;  // those exchanges
   double busy_us_ = 0;      // the sum of the lengths of both
+  double alone_calls_ = 0;  // of the requests that were alone
   // While no request was in hand.
   double idle_us_ = 0;
   double idle_calls_ = 0;

@@ -36,8 +36,8 @@ class PairTester {
   const LagLaw& law() const { return *law_; }
   // Evidence to expect from one mark, in nats, given how its bets have gone.
   double Information(Offset hold, pb::Reading reading = pb::WHOLE) const;
-  // As CallingShare::Estimate(), if the input is a reply and the output is an answer.
-  double calling_share() const { return calling_share_.Estimate(); }
+  // It learns only if the input is a reply and the output is an answer.
+  const CallingShare& calling_share() const { return calling_share_; }
 
  private:
   struct Bets {

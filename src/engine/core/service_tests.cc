@@ -66,8 +66,12 @@ void ServiceTests::Report(SpanId span, const Questions::Streams& streams, pb::Ho
       } else if (pb::Evidence* evidence =
                      AddEvidence(ClaimFor(service_, key), input->first, output->first, test.tally, report)) {
         evidence->set_reading(test.reading);
-        if (key.second == Ask::kWaits)
-          evidence->set_calls_per_request(static_cast<float>(test.tester->calling_share()));
+        if (key.second == Ask::kWaits) {
+          const CallingShare& share = test.tester->calling_share();
+          evidence->set_calls_per_request(static_cast<float>(share.Estimate()));
+          evidence->set_all_calls_per_request(evidence->calls_per_request() *
+                                              static_cast<float>(share.CallsOfEach()));
+        }
         if (&test == &question.best.front())
           DescribeTest(input->second, output->second, law.likeliest(), *evidence);
       }

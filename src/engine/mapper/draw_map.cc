@@ -205,6 +205,7 @@ void AddWaits(const pb::Edge& test, pb::Edge& call) {
   *waits.mutable_last_confirmed() = test.last_confirmed();
   waits.set_stale(test.stale());
   waits.set_share(test.calls_per_request());
+  if (test.waits().calls_per_request() > 0) waits.set_calls_per_request(test.waits().calls_per_request());
 }
 
 void ListClaims(const MapSources& sources, const Claims& claims, ServiceId service, pb::Map& map) {

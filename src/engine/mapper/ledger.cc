@@ -79,7 +79,10 @@ void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Cla
     question.hosts.push_back(host);
   question.timing.Add(evidence.timing());
   if (evidence.lag_us() != 0) question.lag_us = evidence.lag_us();
-  if (evidence.calls_per_request() != 0) question.calls_per_request = evidence.calls_per_request();
+  if (evidence.calls_per_request() != 0) {
+    question.calls_per_request = evidence.calls_per_request();
+    question.all_calls_per_request = evidence.all_calls_per_request();
+  }
 }
 
 void Ledger::Update(Question& question, Micros now) {
@@ -137,6 +140,8 @@ void Ledger::Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& c
   claim.mutable_hosts()->Assign(question.hosts.begin(), question.hosts.end());
   claim.mutable_edge()->set_lag_ms(Rounded(static_cast<double>(question.lag_us) / kMillisecond));
   claim.mutable_edge()->set_calls_per_request(Rounded(question.calls_per_request));
+  if (KindOf(key) == ClaimKind::kWaits)
+    claim.mutable_edge()->mutable_waits()->set_calls_per_request(Rounded(question.all_calls_per_request));
   if (KindOf(key) != ClaimKind::kCalls) return;
   // A caller reaches its callee.
   claims.Confirm(WithKind(key, ClaimKind::kReaches), record);
@@ -216,6 +221,7 @@ void Ledger::Store(pb::MapperState& state) const {
     StoreProgress(question.progress, *stored.mutable_progress());
     stored.set_lag_us(question.lag_us);
     stored.set_calls_per_request(question.calls_per_request);
+    stored.set_all_calls_per_request(question.all_calls_per_request);
   }
 }
 
@@ -225,7 +231,8 @@ void Ledger::Load(const pb::MapperState::Question& stored) {
                                                      .timing = Tally(stored.timing()),
                                                      .hosts = {stored.hosts().begin(), stored.hosts().end()},
                                                      .lag_us = stored.lag_us(),
-                                                     .calls_per_request = stored.calls_per_request()};
+                                                     .calls_per_request = stored.calls_per_request(),
+                                                     .all_calls_per_request = stored.all_calls_per_request()};
   for (const auto& part : stored.parts()) {
     question.parts.push_back({.input = part.input(),
                               .output = part.output(),

@@ -64,6 +64,7 @@ class Ledger {
     std::vector<std::pair<Micros, double>> progress;
     uint32_t lag_us = 0;
     float calls_per_request = 0;
+    float all_calls_per_request = 0;
     double statistic = 0;
     bool changed = true;
   };

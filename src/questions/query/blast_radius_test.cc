@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <gtest/gtest-spi.h>
 #include <random>
 #include <set>
 
@@ -89,6 +88,7 @@ TEST(BlastRadius, AFewRequestsWithManyCallsAreNotTakenForManyWithOne) {
   pb::Map map;
   pb::Edge::Waits& waits = *AddWait(map, "web", "db", 0.05 * 10).mutable_waits();
   waits.set_share(0.05);
+  waits.set_calls_per_request(0.5);
   EXPECT_EQ(FindBlastRadius(GraphOf(map), "db").affected(0).share(), 0.05);
   waits.clear_share();
   EXPECT_FALSE(FindBlastRadius(GraphOf(map), "db").affected(0).has_share());
@@ -347,13 +347,18 @@ TEST(BlastRadius, MatchesTheTransitiveClosureOfRandomCyclicGraphs) {
   }
 }
 
-// At the proof, three requests in ten made the call. Now each does.
-TEST(KnownIssue, AMeasuredShareStaysThoughItsCallsHaveTripled) {
-  pb::Map map;
-  AddWait(map, "web", "db", 1);
-  map.mutable_edges(0)->mutable_waits()->set_share(0.3);
-  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "db");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer.affected(0).share_range().high(), 1), "share_range");
+TEST(BlastRadius, AShareIsMeasuredOnlyWhileItsCallsAreAsManyAsTheyWere) {
+  for (const double then : {0.3, 1.0}) {
+    for (const double now : {0.0, 0.3, 1.0}) {
+      pb::Map map;
+      pb::Edge::Waits& waits = *AddWait(map, "web", "db", now).mutable_waits();
+      waits.set_share(0.3);
+      waits.set_calls_per_request(then);
+      const pb::BlastRadius::Hit hit = FindBlastRadius(GraphOf(map), "db").affected(0);
+      EXPECT_EQ(hit.has_share(), now == then);
+      EXPECT_DOUBLE_EQ(hit.share_range().high(), now > 0 && now <= then ? 0.3 : 1);
+    }
+  }
 }
 
 TEST(BlastRadius, WarnsThatTheMapHasStopped) {

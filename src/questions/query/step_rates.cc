@@ -11,6 +11,7 @@ constexpr double kOddsKept = 0.7;
 constexpr double kLowGain = 0.5;
 constexpr double kLowGainOfACall = 0.7;
 constexpr double kFew = 1e-6;
+constexpr double kMostRise = 1.2;
 
 // Leaves room for the error of a share, which is least near none and all.
 double Discounted(double share) {
@@ -21,6 +22,14 @@ Interval CallsPerRequest(const Call& step, Interval requests_per_s) {
   if (step.edge != nullptr && step.edge->calls_per_request() > 0)
     return Interval::Exactly(step.edge->calls_per_request());
   return step.calls_per_s / requests_per_s;
+}
+
+// A share is measured once, so it stands only while the calls are known to be about as many as they were
+// then.
+bool StillHolds(const pb::Edge::Waits& waits, Interval calls) {
+  const double then = std::max(waits.calls_per_request(), waits.share());
+  const bool may_have_risen = kMostRise * waits.share() < 1 && calls.high > kMostRise * then;
+  return !may_have_risen && Interval{calls.low, then}.narrow();
 }
 
 // No rate gives this a floor, since a few requests may make all of the calls. Even a measured share is of the
@@ -44,8 +53,7 @@ StepRates RatesOfStep(const Call& step, Interval requests_per_s, double callees_
   const Interval calls = CallsPerRequest(step, requests_per_s);
   const double measured = step.edge == nullptr ? 0 : std::min(step.edge->waits().share(), 1.0);
   StepRates rates = {.gain = calls, .share = Min(calls, kOne), .of_caller = kFew, .of_callee = kFew};
-  // A share that today's calls are too few for is out of date.
-  if (measured > 0 && Interval{calls.high, measured}.narrow()) {
+  if (measured > 0 && StillHolds(step.edge->waits(), calls)) {
     rates.share = Interval::Exactly(measured);
     rates.share_measured = true;
     rates.gain.low = std::clamp(measured, calls.low, calls.high);
