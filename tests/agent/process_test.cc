@@ -162,16 +162,38 @@ TEST(AgentProcessTest, RecordsAFailedConnectionWhoseSynNeverLeft) {
   EXPECT_EQ(owned, 1);
 }
 
-TEST(KnownIssue, AConnectionWithNoRouteIsNotRecorded) {
+// The servers of the failures that are recorded for one attempt.
+std::vector<Address> FailuresWithNoRoute(const std::string& server) {
   Rig rig;
   rig.StartAgent();
-  ShellIn(kServer, "ip route add unreachable 10.9.0.77");
-  ShellIn(kServer, "! bash -c ': </dev/tcp/10.9.0.77/83'");
+  ShellIn(kServer, "ip route add unreachable " + server);
+  ShellIn(kServer, fmt::format("! bash -c ': </dev/tcp/{}/83'", server));
+  VisitNode(kServer, [] {
+    Connect(TestNetwork::kServerV4, Rig::kPort);
+    Listen(84);
+  });
   rig.AwaitSeal();
-  int failures = 0;
+  std::vector<Address> failed;
+  size_t owned = 0;
   for (const Batch& batch : rig.collector().batches()) {
-    for (const FlowRecord& flow : batch.flows) failures += flow.ends.server_port == 83 ? 1 : 0;
+    for (const FlowRecord& flow : batch.flows) {
+      if (flow.kind != StartKind::kFailure) continue;
+      EXPECT_EQ(flow.ends.server_port, 83);
+      failed.push_back(flow.ends.server);
+    }
+    for (const CensusRecord& entry : batch.census)
+      owned += entry.server_port == 83 && entry.owner != 0 ? 1 : 0;
   }
+  EXPECT_EQ(owned, failed.size());
+  return failed;
+}
+
+TEST(AgentProcessTest, RecordsAConnectionWithNoRouteAsFailed) {
+  EXPECT_EQ(FailuresWithNoRoute("10.9.0.77"), std::vector{Address::FromV4(0x0a09004d)});
+}
+
+TEST(KnownIssue, AnIpv6ConnectionWithNoRouteIsNotRecorded) {
+  const size_t failures = FailuresWithNoRoute("fd09::1:1:1:77").size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failures, 1), "");
 }
 

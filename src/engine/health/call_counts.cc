@@ -62,6 +62,7 @@ void AddCounts(const pb::CallCounts& part, pb::CallCounts& sum, double scale) {
   sum.set_untimed(sum.untimed() + scaled(part.untimed()));
   sum.set_unsure_requests(sum.unsure_requests() + scaled(part.unsure_requests()));
   sum.set_unsure_refusals(sum.unsure_refusals() + scaled(part.unsure_refusals()));
+  sum.set_blind_periods(sum.blind_periods() + scaled(part.blind_periods()));
   sum.set_latency_s(sum.latency_s() + part.latency_s() * scale);
   const uint64_t end = uint64_t{part.first_bucket()} + part.buckets_size();
   if (part.buckets().empty() || end > kLatencyBuckets) return;
@@ -80,6 +81,10 @@ uint64_t TimedRequests(const pb::CallCounts& counts) {
 }
 
 bool IsSure(uint64_t count, uint64_t unsure) { return unsure <= count / kSureForEachUnsure; }
+
+bool AreRefusalsKnown(const pb::CallCounts& counts) {
+  return counts.blind_periods() == 0 && IsSure(counts.refusals(), counts.unsure_refusals());
+}
 
 bool AreAllTimed(const pb::CallCounts& counts) {
   return AreMostTimed(counts) && counts.untimed() <= TimedRequests(counts) / kTimedForEachUntimed;

@@ -18,6 +18,11 @@ constexpr Micros kSameReply = 5 * kMillisecond;
 // A client that pauses for less than both of these may only acknowledge.
 constexpr Micros kAtOnce = kMillisecond;
 constexpr int kLatencyForEachPause = 4;
+constexpr int kSureOfBeat = 12;
+// The rest of a TLS handshake, or its tickets, take at most this many times as long as its hello.
+constexpr int kHellosInHandshake = 2;
+constexpr uint32_t kShortestHello = 128;  // in bytes, like the next
+constexpr std::array<uint32_t, 2> kEndsOfTls13 = {64, 80};
 constexpr Micros kLongestLatency = 16 * kSecond;  // that the buckets hold
 constexpr size_t kTimedForEachSlow = 100;
 
@@ -54,10 +59,29 @@ pb::CallCounts Histogram(std::vector<Micros>& latencies, size_t dropped) {
 
 // An opening exchange in a place where none has ever been answered is taken for the client's goodbye.
 void CallTimer::GiveUp(Connection& connection, Outcomes& outcomes) const {
-  if (connection.open_requests == 0 || connection.answered != 0 || connection.overdue) return;
-  connection.overdue =
-      connection.place == 0 || !outcomes.has_extra_turns || answered_places_[connection.place];
+  const bool waits = connection.unproved || (connection.open_requests > 0 && connection.answered == 0);
+  if (!waits || connection.overdue) return;
+  connection.overdue = connection.place == 0 || connection.unproved || !outcomes.has_extra_turns ||
+                       answered_places_[connection.place];
   outcomes.unanswered += connection.overdue ? 1 : 0;
+}
+
+// A name less the one before it is the length of the client's last message.
+void CallTimer::FollowHandshake(Connection& connection, const Message& request, Outcomes& outcomes) {
+  const uint32_t last_bytes = request.name - connection.request_name;
+  if (request.turn == TurnKind::kRequest) {
+    connection.hello = 0;
+    connection.in_handshake = false;
+    if (std::exchange(connection.unproved, false) && !std::exchange(connection.overdue, false))
+      ++outcomes.unpaired;
+  } else if (connection.place == 0 && connection.answered != 0 && last_bytes >= kShortestHello) {
+    connection.hello = std::max<Micros>(connection.answered - connection.asked, 1);
+    connection.in_handshake = connection.unproved = true;
+    if (connection.timed_as != 0) outcomes.latencies[connection.timed_as - 1] = 0;
+  } else if (connection.answered != 0) {
+    // Under TLS 1.3, a request may leave between two tickets.
+    connection.in_handshake &= std::ranges::count(kEndsOfTls13, last_bytes) > 0;
+  }
 }
 
 void CallTimer::Ask(Connection& connection, Micros now) {
@@ -65,6 +89,7 @@ void CallTimer::Ask(Connection& connection, Micros now) {
   const Micros busy = connection.answered - connection.asked;
   if (std::exchange(connection.answered, 0) != 0) {
     if (pause > kDrainedAfter * busy) connection.open_requests = 0;
+    connection.pause = pause;
     const bool at_once = pause < std::min(kAtOnce, busy / kLatencyForEachPause);
     connection.in_row = at_once ? std::min<uint8_t>(connection.in_row + 1, kLongestRow) : 0;
     connection.place = std::min<uint8_t>(connection.place + 1, kOpeningExchanges);
@@ -74,30 +99,41 @@ void CallTimer::Ask(Connection& connection, Micros now) {
   if (!connection.overlapped) connection.asked = now;
 }
 
+// A reply comes later if its request does. A push doesn't.
+bool CallTimer::KeepsOwnPace(Connection& connection, Micros latency) {
+  const Micros cycle = connection.pause + latency;
+  const Micros clients_change =
+      std::abs(connection.pause - std::exchange(connection.last_pause, connection.pause));
+  const Micros servers_change = std::abs(cycle - std::exchange(connection.last_cycle, cycle));
+  connection.on_beat =
+      std::clamp(connection.on_beat + (2 * servers_change < clients_change ? 1 : -1), 0, 2 * kSureOfBeat);
+  return connection.on_beat >= kSureOfBeat;
+}
+
 void CallTimer::Reply(Connection& connection, Micros now, Outcomes& outcomes) {
   const Micros latency = std::max<Micros>(now - connection.asked, 1);
   connection.answered = now;
-  // TLS tickets come in the second exchange, however soon the true reply follows.
-  const bool may_be_tickets = connection.place == 1 && outcomes.has_extra_turns;
   if (connection.open_requests == 0) {
-    connection.had_tickets |= connection.place == 1;
-    const Micros slack = std::max(connection.latency / kLatencyForEachMore, may_be_tickets ? 0 : kSameReply);
+    // Late tickets are no reply either, however soon the true one follows.
+    const Micros slack =
+        std::max(connection.latency / kLatencyForEachMore, connection.in_handshake ? 0 : kSameReply);
     if (connection.latency == 0 || latency <= connection.latency + slack) return;
     connection.latency = 0;
     ++outcomes.unpaired;
-    if (may_be_tickets) outcomes.signs_of_tickets += 2;  // its first message was counted against
     return;
   }
-  if (may_be_tickets) --outcomes.signs_of_tickets;
-  outcomes.went_on_without_tickets |= connection.place == 2 && !connection.had_tickets;
   --connection.open_requests;
   answered_places_[connection.place] = true;
   outcomes.unanswered -= std::exchange(connection.overdue, false) ? 1 : 0;
-  if (connection.overlapped || connection.in_row == kLongestRow || latency > kLongestLatency ||
-      (may_be_tickets && signs_of_tickets_ == kSureOfTickets)) {
+  connection.unproved =
+      connection.in_handshake && latency <= kHellosInHandshake * connection.hello + kSameReply;
+  if (connection.unproved) return;
+  if (KeepsOwnPace(connection, latency) || connection.overlapped || connection.in_row == kLongestRow ||
+      latency > kLongestLatency) {
     ++outcomes.unpaired;
   } else {
     connection.latency = outcomes.latencies.emplace_back(latency);
+    connection.timed_as = outcomes.latencies.size();
   }
 }
 
@@ -111,8 +147,14 @@ void CallTimer::Follow(const Channel& channel, Micros start, Outcomes& outcomes)
       GiveUp(connection, outcomes);
       connection = {};
     }
+    if (request.turn == TurnKind::kGoodbye && connection.hello != 0) {
+      GiveUp(connection, outcomes);
+      connections_.erase(key_of(request));
+      return;
+    }
+    FollowHandshake(connection, request, outcomes);
     connection.request_name = request.name;
-    Ask(connection, start + request.at);
+    Ask(connection, start + request.at + request.handshake_us);
   };
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
@@ -128,6 +170,7 @@ void CallTimer::Follow(const Channel& channel, Micros start, Outcomes& outcomes)
     Reply(connection, start + reply.at, outcomes);
   }
   std::for_each(request, channel.requests.end(), ask);
+  std::erase(outcomes.latencies, 0);
 }
 
 void CallTimer::EndSpan(const Channel& channel, Micros start, Outcomes& outcomes) {
@@ -140,12 +183,8 @@ void CallTimer::EndSpan(const Channel& channel, Micros start, Outcomes& outcomes
     overdue_before += channel.recorded_until - *slow;
   }
   for (auto& [key, connection] : connections_) {
+    connection.timed_as = 0;
     if (connection.asked < overdue_before) GiveUp(connection, outcomes);
-  }
-  if (signs_of_tickets_ < kSureOfTickets) {
-    signs_of_tickets_ = std::clamp<int64_t>(signs_of_tickets_ + outcomes.signs_of_tickets, 0, kSureOfTickets);
-  } else if (outcomes.went_on_without_tickets) {
-    signs_of_tickets_ = 0;
   }
   absl::erase_if(connections_, [&](const auto& entry) {
     return std::max(entry.second.asked, entry.second.answered) < start + kSpanLength - kLongestLatency;

@@ -64,8 +64,7 @@ void RankEdges(const pb::HealthRequest& request, pb::HealthCounts& counts) {
 }
 
 bool HealthBook::IsCurrent(const Host& host) const {
-  return host.report != 0 && std::abs(now_ - host.heard) <= kLongestSilence &&
-         now_ - host.until <= host.longest_lag;
+  return host.report != 0 && std::abs(now_ - host.heard) <= kLongestSilence;
 }
 
 bool HealthBook::IsListed(HostId host) const {
@@ -86,6 +85,7 @@ HealthBook::Cover HealthBook::CoverOf(Pair pair, const Edge& edge) const {
       cover.until = cover.until == 0 ? host.until : std::min(cover.until, host.until);
       cover.report = std::min(cover.report, host.report);
       cover.resumed = std::max(cover.resumed, host.resumed);
+      cover.blind = std::max(cover.blind, host.blind);
     } else if (cover.silent.size() < kMostSilentHosts && std::ranges::count(cover.silent, id) == 0) {
       cover.silent.push_back(id);
     }
@@ -109,6 +109,7 @@ void HealthBook::Settle(Pair pair, Edge& edge) {
   const bool covered = cover.silent.empty() && cover.until != 0;
   if (covered && edge.pending_from != 0 && cover.resumed <= edge.pending_after) {
     if (cover.report <= edge.pending_after || cover.until <= edge.pending_from) return;
+    edge.pending.set_blind_periods(cover.blind > edge.pending_after ? 1 : 0);
     for (Sum* sum : {&edge.block, &edge.day}) {
       AddCounts(edge.pending, sum->counts);
       sum->covered += cover.until - edge.pending_from;
@@ -209,7 +210,7 @@ void HealthBook::Advance(Micros now, std::shared_ptr<const Catalog> catalog,
     Forget(blocks_.extract(blocks_.begin()).mapped());
 }
 
-void HealthBook::Add(HostId id, const pb::HealthPeriod& period, Micros lateness) {
+void HealthBook::Add(HostId id, const pb::HealthPeriod& period, Micros heard) {
   if (period.covered_us() <= 0) return;
   const absl::MutexLock lock(&mutex_);
   Host& host = hosts_[id];
@@ -218,11 +219,11 @@ void HealthBook::Add(HostId id, const pb::HealthPeriod& period, Micros lateness)
   const bool goes_on = until > host.until && until - host.until <= kLongestSilence;
   const Micros length = goes_on ? until - host.until : period.covered_us();
   ++reports_;
-  host = {.heard = now_,
+  host = {.heard = heard,
           .until = until,
           .report = reports_,
           .resumed = goes_on ? host.resumed : reports_,
-          .longest_lag = period.exported() ? kLongestLag : kLongestSilence + lateness,
+          .blind = period.misses_timeouts() ? reports_ : host.blind,
           .periods = std::move(host.periods)};
   std::erase_if(host.periods,
                 [&](const auto& old) { return old.first >= until || old.first < until - kLongestLag; });
@@ -277,6 +278,9 @@ pb::HealthCounts HealthBook::Read(const pb::HealthRequest& request) const {
   }
   for (const auto& [place, edges] : wanted) {
     const pb::HealthPeriod period = Parsed(hosts_.at(place.first).periods.at(place.second));
+    for (const auto& [pair, out] : edges) {
+      if (period.misses_timeouts() && out->has_now()) out->mutable_now()->set_blind_periods(1);
+    }
     for (const pb::EdgeCounts& edge : period.edges()) {
       const auto found = edges.find({edge.caller(), edge.callee()});
       if (found == edges.end()) continue;

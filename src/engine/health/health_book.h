@@ -38,8 +38,9 @@ class HealthBook {
   // Call it once a span. `last_span` gives a host's newest that was ever read, by any shard before this too.
   void Advance(Micros now, std::shared_ptr<const Catalog> catalog,
                absl::FunctionRef<SpanId(HostId)> last_span);
-  // Takes this shard's edges. `lateness` is the host's usual one.
-  void Add(HostId id, const pb::HealthPeriod& period, Micros lateness = 0);
+  // Takes this shard's edges. `heard` is the period's end by the shard's clock, as Mapper::LastHeard gives
+  // it.
+  void Add(HostId id, const pb::HealthPeriod& period, Micros heard);
   pb::HealthCounts Read(const pb::HealthRequest& request) const;
 
   // The day's sums.
@@ -71,10 +72,10 @@ class HealthBook {
   };
   struct Host {
     Micros heard = 0;
-    Micros until = 0;      // the end of its last period
-    uint64_t report = 0;   // the number of its last, among all hosts'
-    uint64_t resumed = 0;  // and of its first after a silence
-    Micros longest_lag = 0;
+    Micros until = 0;                       // the end of its last period
+    uint64_t report = 0;                    // the number of its last, among all hosts'
+    uint64_t resumed = 0;                   // and of its first after a silence
+    uint64_t blind = 0;                     // and of its last that misses timeouts
     std::map<Micros, std::string> periods;  // by their ends: the last few that were mostly counted
   };
   // How far all of an edge's hosts have reported.
@@ -84,6 +85,7 @@ class HealthBook {
     Micros until = 0;
     uint64_t report = UINT64_MAX;
     uint64_t resumed = 0;
+    uint64_t blind = 0;
   };
 
   bool IsCurrent(const Host& host) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -77,7 +77,8 @@ void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const
   caller.called = span.span;
   // A connection's length is no latency, and a resting channel's sample may end before its slower replies.
   const bool is_sample = channel.recorded_until < kWholeSpan && channel.requests.size() < kChannelLimit / 10;
-  if (span.sensor != Sensor::kConnections) {
+  // An old agent's times include handshakes.
+  if (span.sensor != Sensor::kConnections && !span.old_agent) {
     if (const pb::CallCounts* whole = agents_times ? agents_times(channel) : nullptr) {
       counts = *whole;
     } else if (!is_sample || span.routes.empty()) {
@@ -125,6 +126,7 @@ std::optional<pb::HealthPeriod> HealthMeter::Add(const HostSpan& span, const Age
   }
   for (const auto& [callee, refusals] : span.refusals) AddRefusals(span, callee, refusals);
   covered_ += kSpanLength;
+  misses_timeouts_ |= span.old_agent;
   if (unfinished || SpanStart(span.span + 1) < until) return unfinished;
   return Take(span);
 }
@@ -135,7 +137,7 @@ pb::HealthPeriod HealthMeter::Take(const HostSpan& span) {
   pb::HealthPeriod period;
   period.set_covered_us(std::exchange(covered_, 0));
   period.set_start_us(until_ - period.covered_us());
-  period.set_exported(span.sensor == Sensor::kConnections);
+  period.set_misses_timeouts(std::exchange(misses_timeouts_, false));
   for (auto& [pair, edge] : std::exchange(edges_, {})) *period.add_edges() = std::move(edge);
   return period;
 }

@@ -48,6 +48,7 @@ class HealthMeter {
   absl::btree_map<std::pair<ServiceId, ServiceId>, pb::EdgeCounts> edges_;  // by caller and callee
   Micros covered_ = 0;
   Micros until_ = 0;  // the end of their period
+  bool misses_timeouts_ = false;
 };
 
 }  // namespace ripplemap

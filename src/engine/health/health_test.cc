@@ -114,56 +114,68 @@ TEST(CallTimer, AReplyAfterTwelveSecondsIsTimed) {
   EXPECT_DOUBLE_EQ(CountOn(first, third).latency_s(), 12);
 }
 
-TEST(CallTimer, TlsTicketsAreNoReplyAndAGoodbyeIsNoRequest) {
-  for (const bool tickets : {false, true}) {
-    Channel channel = Calls();
-    for (uint16_t i = 0; i < 20; ++i) {
-      AddCall(channel, i * 200'000, 3000, i);
-      if (tickets) channel.replies.push_back({.at = i * 200'000 + 4000, .connection = i});
-      AddCall(channel, i * 200'000 + 3500, 100'000, i);
-      AddCall(channel, i * 200'000 + 104'000, std::nullopt, i);
-    }
-    channel.peers[0].extra_turns = 40;
-    for (const double share : {0.5, 0.99})
-      EXPECT_NEAR(LatencyInSeconds(CountOn(channel), share).value_or(-1), tickets ? -1 : 0.1, 0.02);
-  }
-}
-
-// Twenty connections, each with exchanges of these lengths, which make one request. They are new to a timer
-// that has skipped a span.
-Channel Openings(const std::vector<std::optional<Offset>>& exchanges, int with_tickets = 0) {
+TEST(CallTimer, TheTcpHandshakeIsNoPartOfALatency) {
   Channel channel = Calls();
-  for (uint16_t i = 0; i < 20; ++i) {
-    Offset at = i * 200'000;
-    if (i < with_tickets) channel.replies.push_back({.at = at + 4000, .connection = i});
-    for (const std::optional<Offset>& latency : exchanges) {
-      AddCall(channel, at, latency, i);
-      at += latency.value_or(0) + 500;
+  AddCall(channel, 0, 30'000, 7);
+  channel.requests[0].handshake_us = 10'000;
+  EXPECT_DOUBLE_EQ(CallTimer().Count(channel, 1).latency_s(), 0.02);
+}
+
+// A client's message, and how long after it each of the server's comes.
+struct Turn {
+  uint32_t bytes = 0;
+  std::vector<Offset> replies;
+};
+constexpr uint32_t kHello = 517;
+constexpr uint32_t kAlert = 24;
+
+// Of twenty new connections, whose turns make one request each.
+pb::CallCounts CountOpenings(const std::vector<Turn>& turns) {
+  Channel channel = Calls();
+  for (uint16_t port = 0; port < 20; ++port) {
+    Message request = {.at = port * 200'000, .name = 1, .connection = port};
+    for (const Turn& turn : turns) {
+      if (turn.bytes == kAlert) request.turn = TurnKind::kGoodbye;
+      channel.requests.push_back(request);
+      for (const Offset after : turn.replies)
+        channel.replies.push_back({.at = request.at + after, .connection = port});
+      request.at += (turn.replies.empty() ? 0 : turn.replies.back()) + 500;
+      request.name += turn.bytes;
+      request.turn = TurnKind::kExtra;
     }
   }
-  channel.peers[0].extra_turns = channel.peers[0].requests - 20;
-  return channel;
+  channel.peers[0].requests = channel.requests.size();
+  channel.peers[0].extra_turns = channel.requests.size() - 20;
+  return CountOn(channel);
 }
 
-TEST(CallTimer, TicketsAreStillNoReplyOnceTheServerHangs) {
-  CallTimer timer;
-  SpanId span = 1;
-  timer.Count(Openings({3000, 50'000}, 20), span);
-  while (span < 10) EXPECT_FALSE(LatencyInSeconds(timer.Count(Openings({3000, 500}), span += 2), 0.5));
-  const Channel older_tls = Openings({3000, 500, 50'000});
-  timer.Count(older_tls, span += 2);
-  EXPECT_NEAR(LatencyUs(timer.Count(older_tls, span += 2), 0.5), 50'000, 10'000);
+TEST(CallTimer, TlsTicketsAreNoReplyAndAGoodbyeIsNoRequest) {
+  for (const double share : {0.5, 0.99}) {
+    for (const Turn& goodbye : {Turn{kAlert}, Turn{kAlert, {100}}, Turn{5}}) {
+      EXPECT_NEAR(LatencyUs(CountOpenings({{kHello, {3000}}, {200, {100'000}}, goodbye}), share), 1e5, 2e4);
+      for (const Offset tickets : {500, 20'000})
+        EXPECT_FALSE(
+            LatencyInSeconds(CountOpenings({{kHello, {3000}}, {200, {tickets, 100'000}}, goodbye}), share));
+    }
+  }
 }
 
-TEST(CallTimer, AFewRepliesInPartsAreNoSignOfTickets) {
-  CallTimer timer;
-  for (SpanId span = 1; span < 40; span += 2)
-    EXPECT_EQ(timer.Count(Openings({3000, 50'000}, 2), span).untimed(), 2);
+TEST(CallTimer, AServerThatHasAlwaysHungIsNotTimedByItsHandshake) {
+  for (std::vector<Turn> turns : {std::vector<Turn>{{kHello, {3000}}, {93, {500}}, {200}},  // TLS 1.2
+                                  {{kHello, {3000}}, {280, {500}}},                         // with tickets
+                                  {{kHello, {3000}}, {80, {500}}, {200, {100}}},            // one at a time
+                                  {{kHello, {3000}}, {280}}}) {
+    EXPECT_EQ(TimedRequests(CountOpenings(turns)), 0);
+    turns.push_back({kAlert, {100}});
+    EXPECT_EQ(TimedRequests(CountOpenings(turns)), 0);
+    EXPECT_EQ(CountOpenings(turns).untimed(), 20);
+  }
 }
 
-TEST(KnownIssue, AServerThatHasAlwaysHungIsTimedByItsHandshake) {
-  const pb::CallCounts counts = CountOn(Openings({3000, 500, std::nullopt}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(LatencyInSeconds(counts, 0.5)), "");
+TEST(CallTimer, ARequestThatIsQuickerThanItsTlsHelloIsTimed) {
+  const pb::CallCounts counts = CountOpenings({{kHello, {3000}}, {93, {500}}, {200, {300}}, {kAlert, {900}}});
+  EXPECT_DOUBLE_EQ(counts.latency_s(), 20 * 300e-6);
+  EXPECT_TRUE(AreAllTimed(counts));
 }
 
 TEST(CallTimer, APushAfterAnAcknowledgementIsNoReply) {
@@ -174,10 +186,25 @@ TEST(CallTimer, APushAfterAnAcknowledgementIsNoReply) {
   }
 }
 
-TEST(KnownIssue, ASlowSubscribersPushPassesForAReply) {
+TEST(CallTimer, ASlowSubscribersPushIsNoReply) {
+  std::mt19937 random(1);
+  for (const bool pushed : {false, true}) {
+    Channel channel = Calls();
+    for (Offset now = 0; now < 4'000'000;) {
+      const auto pause = static_cast<Offset>(2000 + random() % 3000);
+      const auto latency =
+          static_cast<Offset>(pushed ? 20'000 - pause + random() % 200 : 15'000 + random() % 3000);
+      AddCall(channel, now + pause, latency, 7);
+      now += pause + latency;
+    }
+    EXPECT_EQ(LatencyInSeconds(CountOn(channel), pushed ? 0.5 : 0.99).has_value(), !pushed);
+  }
+}
+
+// These are also the records of a client that rests for 5 ms after each reply.
+TEST(KnownIssue, ASteadySubscribersPushPassesForAReply) {
   Channel channel = Calls();
-  // A push comes every 20 ms, and is acknowledged after 2 to 5 ms.
-  for (int i = 0; i < 200; ++i) AddCall(channel, i * 20'000 + (2 + i % 4) * 1000, (18 - i % 4) * 1000, 7);
+  for (int i = 0; i < 200; ++i) AddCall(channel, i * 20'000 + 5000, 15'000, 7);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(LatencyInSeconds(CountOn(channel), 0.5)), "");
 }
 
@@ -267,7 +294,7 @@ class HealthBookTest : public testing::Test {
         edge.mutable_counts()->set_first_bucket(per_s);
         edge.mutable_counts()->add_buckets(edge.counts().requests());
       }
-      for (HostId host = 0; host < hosts; ++host) book_.Add(host, period);
+      for (HostId host = 0; host < hosts; ++host) book_.Add(host, period, now_);
       last_ = period;
     }
     Advance(book_);
@@ -344,7 +371,7 @@ TEST_F(HealthBookTest, ANewEdgesDayHasTheTimeBeforeItsFirstCall) {
   Pass(kHour - kHealthPeriod, 12);
   last_.set_start_us(std::exchange(now_, now_ + kHealthPeriod));
   last_.mutable_edges(0)->set_callee(1);
-  for (const HostId host : {0, 1}) book_.Add(host, last_);
+  for (const HostId host : {0, 1}) book_.Add(host, last_, now_);
   Pass(kHour, 12);
   EXPECT_EQ(Read(book_).edges(2).day().requests(), kSecondsInDay / 10);
 }
@@ -356,10 +383,10 @@ TEST_F(HealthBookTest, AfterAFailoverARateWaitsForEveryHost) {
   for (int i = 0; i < 30; ++i) {
     last_.set_start_us(std::exchange(now_, now_ + kHealthPeriod));
     Advance(next);
-    next.Add(0, last_);
+    next.Add(0, last_, now_);
     for (const int edge : {0, 1}) EXPECT_FALSE(Read(next).edges(edge).has_now());
   }
-  next.Add(1, last_);
+  next.Add(1, last_, now_);
   Advance(next);
   for (const int edge : {0, 1}) EXPECT_EQ(Read(next).edges(edge).now().requests(), 20 * kSecondsInDay);
 }
@@ -398,7 +425,7 @@ TEST_F(HealthBookTest, ACallerThatMovesToAnotherHostCountsOnce) {
     last_.set_start_us(now_ - kHealthPeriod);
     for (pb::EdgeCounts& edge : *last_.mutable_edges()) edge.mutable_counts()->set_requests(30 * per_s);
     Advance(book_);
-    book_.Add(host, last_);
+    book_.Add(host, last_, now_);
     return Read(book_).edges(0).now().requests();
   };
   now_ += kHealthPeriod;
@@ -409,34 +436,39 @@ TEST_F(HealthBookTest, ACallerThatMovesToAnotherHostCountsOnce) {
   EXPECT_EQ(report(0, 0), 40 * kSecondsInDay);
 }
 
-TEST_F(HealthBookTest, OnlyFlowRecordsAreOfNowThoughTheyAreMinutesLate) {
+TEST_F(HealthBookTest, ALatePeriodIsOfNowOnlyIfItsHostIsUsuallyThatLate) {
   Pass(kMinute, 10);
   now_ += 7 * kMinute;
   Advance(book_);
-  for (const bool exported : {false, true}) {
-    last_.set_exported(exported);
-    for (const HostId host : {0, 1}) book_.Add(host, last_);
-    EXPECT_EQ(Read(book_).edges(0).has_now(), exported);
+  for (const Micros heard : {now_ - 7 * kMinute, now_}) {
+    for (const HostId host : {0, 1}) book_.Add(host, last_, heard);
+    EXPECT_EQ(Read(book_).edges(0).has_now(), heard == now_);
   }
+}
+
+TEST_F(HealthBookTest, RefusalsAreUnknownWhileAnAgentMissesTimeouts) {
+  Pass(10 * kMinute, 10);
+  HealthMeter meter;
+  for (const bool old_agent : {false, true, true, false}) {
+    std::optional<pb::HealthPeriod> idle;
+    for (; !idle; now_ += kSpanLength) idle = meter.Add({.span = SpanOf(now_), .old_agent = old_agent});
+    for (const HostId host : {0, 1}) book_.Add(host, idle.value(), now_);
+    Advance(book_);
+    ASSERT_TRUE(Read(book_).edges(0).has_now());
+    EXPECT_EQ(AreRefusalsKnown(Read(book_).edges(0).now()), !old_agent);
+  }
+  EXPECT_FALSE(AreRefusalsKnown(Read(book_).edges(0).day()));
 }
 
 TEST_F(HealthBookTest, APeriodThatIsReadAgainAfterAFailoverIsInNoCounterTwice) {
   Pass(kMinute, 10);
   HealthBook next(0, 1);
   Advance(next);
-  next.Add(0, last_);
+  next.Add(0, last_, now_);
   EXPECT_EQ(Read(next).edges(0).total().requests(), 0);
   last_.set_start_us(now_);
-  next.Add(0, last_);
+  next.Add(0, last_, now_);
   EXPECT_EQ(Read(next).edges(0).total().requests(), 300);
-}
-
-TEST_F(HealthBookTest, AHostWhoseClockIsSlowHasANow) {
-  Pass(kMinute, 10);
-  now_ += 2 * kMinute;
-  Advance(book_);
-  for (const HostId host : {0, 1}) book_.Add(host, last_, 70 * kSecond);
-  EXPECT_EQ(Read(book_).edges(0).now().requests(), 20 * kSecondsInDay);
 }
 
 }  // namespace

@@ -333,10 +333,7 @@ void Mapper::BetBetweenRounds() {
     state.dependencies.BetBetweenRounds(*state.catalog, state.identities, *state.last_round);
 }
 
-Micros Mapper::Lateness(HostId host) const {
-  const HostTraffic& traffic = state_->inventory.host(host);
-  return std::max<Micros>(traffic.heard - SpanStart(traffic.last_span + 1), 0);
-}
+Micros Mapper::LastHeard(HostId host) const { return state_->inventory.host(host).heard; }
 
 SpanId Mapper::LastAbsorbed(HostId host) const {
   return host < state_->inventory.host_count() ? state_->inventory.host(host).last_span : -1;

@@ -89,8 +89,8 @@ class Mapper {
   void BetBetweenRounds();
   // -1 if nothing of this host has been counted.
   SpanId LastAbsorbed(HostId host) const;
-  // How late its reports usually are, as by a slow clock.
-  Micros Lateness(HostId host) const;
+  // When that span ended, allowing for how late the host usually is, as by a slow clock.
+  Micros LastHeard(HostId host) const;
 
   // Draws conclusions, and schedules.
   RoundResult Decide(Micros now);

@@ -45,7 +45,7 @@ pb::HealthPeriod ShareOf(const pb::HealthPeriod& whole, Shard shard) {
   pb::HealthPeriod share;
   share.set_start_us(whole.start_us());
   share.set_covered_us(whole.covered_us());
-  share.set_exported(whole.exported());
+  share.set_misses_timeouts(whole.misses_timeouts());
   for (const pb::EdgeCounts& edge : whole.edges()) {
     if (HealthShardOf(edge, shard.count) == shard.index) *share.add_edges() = edge;
   }

@@ -131,6 +131,7 @@ struct HostSpan {
   std::vector<ServiceId> services;  // that the catalog has on the host
   std::set<ServiceId> unvouched;    // of those and of the services that refused, as by Catalog::WhyUnvouched
   std::set<IdentityDoubt> doubts;
+  bool old_agent = false;  // as in Batch
   bool sees_unix = false;  // `other` has the calls over Unix sockets
   std::set<UnlistedListener> unlisted_listeners;
   // The services elsewhere that it called from addresses that the catalog lacks, with those addresses.

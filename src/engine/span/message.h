@@ -31,6 +31,13 @@ struct Coin {
   bool flipped() const { return odds != 0; }
 };
 
+// What its agent makes of a client's message.
+enum class TurnKind : uint8_t {
+  kRequest,
+  kExtra,    // it belongs to the request before it, as after a handshake
+  kGoodbye,  // the same, and it has the length of a TLS alert
+};
+
 // The start of a request (client to server) or of a reply (server to client): the first bytes after a turn of
 // direction, or after a silence. Handshakes, greetings and pushed messages look the same.
 struct Message {
@@ -42,6 +49,9 @@ struct Message {
   uint32_t name = 0;
   uint16_t connection = 0;  // the client's port, as this host sees it
   uint16_t peer = 0;        // the other end's place in Channel::peers; 0 in a batch
+  // These two are only of a request at its client. Agents of 0.4.0 and earlier tell neither.
+  uint32_t handshake_us : 24 = 0;  // from `at` until it left
+  TurnKind turn : 8 = TurnKind::kRequest;
 };
 
 // At the server, a reply that nobody asked for, or that only closes its connection, has this for a name. Its

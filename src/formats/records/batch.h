@@ -200,6 +200,9 @@ struct Batch {
   std::vector<CensusRecord> counted_flows;
   std::vector<CensusRecord> counted_refusals;  // likewise
   std::string pulses;  // a serialized pb::HostPulses. Those of a piece's batches are read end to end
+  // Set in reading a batch of an agent from 0.4.0 or earlier. Such a one marks no requests, and records no
+  // connection as failed unless it is reset.
+  bool old_agent = false;
 };
 
 inline constexpr SpanId kMaxSpan = SpanId{1} << 40;

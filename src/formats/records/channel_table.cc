@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <utility>
 
 #include "formats/records/coin_codes.h"
-#include "formats/records/outline.h"
 #include "formats/records/packed.h"
 #include "formats/records/routes.h"
 
@@ -15,6 +15,10 @@ namespace {
 constexpr uint8_t kInboundTag = 1;
 constexpr uint8_t kUdpTag = 2;
 constexpr size_t kPorts = 65536;
+// The table ends with this byte and the marks of its outbound requests, even if it has no channel. Releases
+// up to 0.4.0 wrote no such part, and skip it.
+constexpr char kMarksVersion = 1;
+constexpr int kTurnBits = 2;
 
 // The packed columns, in their stored order. All differences wrap, so any value survives.
 enum Packed : uint8_t {
@@ -58,6 +62,10 @@ class ChannelWriter {
     PutMessages(channel.requests, 1);
     PutMessages(channel.replies, 2);
     PutTrials(channel);
+    if (!channel.inbound) {
+      for (const Message& request : channel.requests)
+        marks_.Put(request.handshake_us << kTurnBits | static_cast<uint32_t>(request.turn));
+    }
     const auto requests = static_cast<uint32_t>(channel.requests.size());
     for (const size_t value : {size_t{requests}, channel.replies.size(), channel.trials.size(),
                                connections_.size(), size_t{channel.owner}}) {
@@ -83,7 +91,7 @@ class ChannelWriter {
     out.Put(until_);
     coins_.Put(out);
     out.Put(lengths);
-    return std::move(out).Finish() + packed;
+    return std::move(out).Finish() + packed + kMarksVersion + std::move(marks_).Finish();
   }
 
  private:
@@ -139,6 +147,7 @@ class ChannelWriter {
   }
 
   std::array<PackedWriter, kPackedColumns> columns_;
+  PackedWriter marks_;
   Column left_out_;
   Column extra_turns_;
   Column until_;
@@ -147,6 +156,12 @@ class ChannelWriter {
   std::vector<uint16_t> places_ = std::vector<uint16_t>(kPorts);  // by port; only a hint
 };
 
+std::optional<PackedReader> MarksIn(std::string_view rest) {
+  if (rest.empty()) return std::nullopt;
+  if (rest[0] != kMarksVersion) throw Error("a batch has marks of an unknown version");
+  return PackedReader(rest.substr(1));
+}
+
 class ChannelReader {
  public:
   // `in` has been read as far as the coins.
@@ -154,6 +169,7 @@ class ChannelReader {
     const Column lengths = in.Get(kPackedColumns);
     std::string_view rest = in.Rest();
     for (size_t i = 0; i < kPackedColumns; ++i) columns_[i] = PackedReader(TakeBytes(rest, lengths[i]));
+    marks_ = MarksIn(rest);
   }
 
   void GetChannel(ChannelRecord& channel) {
@@ -172,6 +188,12 @@ class ChannelReader {
     GetMessages(channel.requests, 1);
     GetMessages(channel.replies, 2);
     GetTrials(channel);
+    if (channel.inbound || !marks_) return;
+    for (Message& request : channel.requests) {
+      const uint32_t mark = marks_->Get();
+      request.handshake_us = mark >> kTurnBits;
+      request.turn = static_cast<TurnKind>(mark % (1 << kTurnBits));
+    }
   }
 
   void GetOutline(ChannelRecord& channel) {
@@ -182,6 +204,7 @@ class ChannelReader {
     channel.owner = columns_[kShapes].Get();
   }
 
+  bool has_marks() const { return marks_.has_value(); }
   size_t messages_left() const { return messages_left_; }
 
  private:
@@ -231,12 +254,13 @@ class ChannelReader {
   CoinCodes coins_;
   size_t messages_left_;
   std::array<PackedReader, kPackedColumns> columns_;
+  std::optional<PackedReader> marks_;
   std::vector<ConnectionState> connections_;
 };
 
-std::vector<ChannelRecord> ReadChannels(std::string_view bytes, size_t count, size_t messages, bool outline) {
+ChannelTable ReadChannels(std::string_view bytes, size_t count, size_t messages, bool outline) {
   std::vector<ChannelRecord> channels(count);
-  if (count == 0) return channels;
+  if (count == 0) return {.has_marks = MarksIn(bytes).has_value()};
   ColumnReader in(bytes);
   const std::vector<Route> routes = GetRoutes(in, count);
   if (routes.size() != count) throw Error("a batch has fewer channels than its header says");
@@ -258,13 +282,13 @@ std::vector<ChannelRecord> ReadChannels(std::string_view bytes, size_t count, si
     channel.extra_turns = std::min<uint64_t>(extra_turns[i], channel.request_count);
   }
   if (reader.messages_left() != 0) throw Error("a batch has fewer messages than its header says");
-  return channels;
+  return {std::move(channels), reader.has_marks()};
 }
 
 }  // namespace
 
 std::string EncodeChannels(std::span<const ChannelRecord> channels) {
-  if (channels.empty()) return {};
+  if (channels.empty()) return {kMarksVersion};
   std::vector<const ChannelRecord*> sorted;
   for (const ChannelRecord& channel : channels) sorted.push_back(&channel);
   std::ranges::stable_sort(sorted, {},
@@ -278,11 +302,11 @@ std::string EncodeChannels(std::span<const ChannelRecord> channels) {
   return std::move(writer).Finish(routes);
 }
 
-std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, size_t messages) {
+ChannelTable DecodeChannels(std::string_view bytes, size_t count, size_t messages) {
   return ReadChannels(bytes, count, messages, /*outline=*/false);
 }
 
-std::vector<ChannelRecord> OutlineChannels(std::string_view bytes, size_t count, size_t messages) {
+ChannelTable OutlineChannels(std::string_view bytes, size_t count, size_t messages) {
   return ReadChannels(bytes, count, messages, /*outline=*/true);
 }
 

@@ -17,7 +17,14 @@ inline size_t MessageCount(const ChannelRecord& channel) {
 
 std::string EncodeChannels(std::span<const ChannelRecord> channels);
 
+struct ChannelTable {
+  std::vector<ChannelRecord> channels;
+  bool has_marks = false;  // as in Message. Releases up to 0.4.0 wrote none
+};
+
 // Throws Error unless `bytes` hold `count` channels whose MessageCount adds up to `messages`.
-std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, size_t messages);
+ChannelTable DecodeChannels(std::string_view bytes, size_t count, size_t messages);
+// The same, for an Outline.
+ChannelTable OutlineChannels(std::string_view bytes, size_t count, size_t messages);
 
 }  // namespace ripplemap

@@ -216,8 +216,10 @@ Batch Decode(std::string_view bytes, bool for_analysis, std::vector<FlowCount>* 
   }
   batch.census = DecodeCensus(head.Rows(TakeBytes(body, head.census_table_bytes), summary.census));
   batch.owners = DecodeOwners(TakeBytes(body, head.owner_table_bytes), summary.owners);
-  batch.channels =
+  ChannelTable table =
       (outline != nullptr ? OutlineChannels : DecodeChannels)(body, summary.channels, summary.messages);
+  batch.channels = std::move(table.channels);
+  batch.old_agent = summary.header.source == Source::kAgent && !table.has_marks;
   CheckOwners(batch);
   return batch;
 }
@@ -238,12 +240,13 @@ EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> mo
   CheckLimits(batch.header, counts);
   CheckOwners(batch);
   const SpanId span = batch.header.piece.span;
+  const bool has_channel_table = batch.header.source == Source::kAgent || !batch.channels.empty();
   return {.counts = counts,
           .reply_tables = EncodeReplyTables(batch.replies, span),
           .flow_table = EncodeFlows(batch.flows, more_flows, span),
           .census_table = EncodeCensus(batch.census),
           .owner_table = EncodeOwners(batch.owners),
-          .channel_table = EncodeChannels(batch.channels),
+          .channel_table = has_channel_table ? EncodeChannels(batch.channels) : "",
           .pulses = batch.pulses};
 }
 

@@ -161,6 +161,23 @@ TEST(Codec, APooledMessageTakesUnderFourBytes) {
   EXPECT_TRUE(SameBatch(batch, DecodeBatch(bytes)));
 }
 
+TEST(Codec, KeepsTheMarksOfRequestsAndKnowsAnAgentThatWroteNone) {
+  Batch batch = {.header = kHeader, .channels = {PooledChannel(50)}};
+  batch.channels[0].inbound = false;
+  batch.channels[0].requests[0].handshake_us = 499'000;
+  batch.channels[0].requests[20].turn = TurnKind::kGoodbye;
+  EXPECT_TRUE(SameBatch(batch, DecodeBatch(EncodeBatch(batch))));
+  for (const Batch& unmarked :
+       {Batch{.header = kHeader}, {.header = kHeader, .channels = {PooledChannel(50)}}}) {
+    EncodedRecords records = EncodeRecords(unmarked);
+    EXPECT_FALSE(DecodeBatch(AssembleBatch(kHeader, records)).old_agent);
+    records.channel_table.pop_back();
+    const Batch old = DecodeBatch(AssembleBatch(kHeader, records));
+    EXPECT_TRUE(old.old_agent);
+    EXPECT_TRUE(SameBatch(unmarked, old));
+  }
+}
+
 TEST(Codec, CountsCompletedFlowsForAnalysisWhereThereAreRequests) {
   Batch batch = {.header = kHeader, .flows = {{.start = 1}, {.start = 2}, {.refused = true}}};
   EXPECT_EQ(DecodeForAnalysis(EncodeBatch(batch)).flows.size(), 3);

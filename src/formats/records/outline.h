@@ -21,6 +21,5 @@ struct Outline {
 // These throw Error as the full decoders do.
 Outline DecodeOutline(std::string_view bytes);
 std::vector<FlowCount> OutlineFlows(const StoredRows& table);
-std::vector<ChannelRecord> OutlineChannels(std::string_view bytes, size_t count, size_t messages);
 
 }  // namespace ripplemap

@@ -12,6 +12,7 @@ void AddRefusals(const Catalog& catalog, const HostOwners& owners, std::span<con
     if (service != kNoService) span.refusals[service] += count;
   };
   for (const Batch& batch : batches) {
+    span.old_agent |= batch.old_agent;
     for (const CensusRecord& entry : batch.counted_refusals) add(entry, entry.direction, entry.count);
     for (const FlowRecord& flow : batch.flows) {
       if (HasFailed(flow, batch.header.source)) add(flow.ends, flow.direction, 1);

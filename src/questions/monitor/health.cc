@@ -25,7 +25,7 @@ Figures FiguresOf(const pb::CallCounts& daily) {
   constexpr double kSecondsInDay = 86'400;
   Figures figures;
   figures.set_requests_per_s(static_cast<double>(daily.requests()) / kSecondsInDay);
-  if (IsSure(daily.refusals(), daily.unsure_refusals()))
+  if (AreRefusalsKnown(daily))
     figures.set_refusals_per_s(static_cast<double>(daily.refusals()) / kSecondsInDay);
   for (const auto& [share, set] : {std::pair(0.5, &Figures::set_p50_ms), std::pair(0.9, &Figures::set_p90_ms),
                                    std::pair(0.99, &Figures::set_p99_ms)}) {
@@ -60,12 +60,13 @@ void NoteUnknownRates(const query::Graph& graph, const pb::HealthCounts& counts,
   std::set<std::string> failing;
   std::set<std::string> silent;
   std::set<std::string> unsure;
+  std::set<std::string> blind;
   for (const pb::HealthCounts::Edge& edge : counts.edges()) {
     const pb::CallCounts& now = edge.now();
-    if (edge.failing() &&
-        !(edge.has_now() && HasFigures(now) && IsSure(now.refusals(), now.unsure_refusals())))
+    if (edge.failing() && !(edge.has_now() && HasFigures(now) && AreRefusalsKnown(now)))
       failing.insert(graph.name(edge.callee()));
     if (!IsSure(now.requests(), now.unsure_requests())) unsure.insert(graph.name(edge.callee()));
+    if (now.blind_periods() + edge.day().blind_periods() > 0) blind.insert(graph.name(edge.callee()));
     for (const HostId host : edge.silent_hosts())
       silent.insert(host < graph.catalog().host_count() ? graph.catalog().host(host).name() : "a new host");
   }
@@ -76,6 +77,9 @@ void NoteUnknownRates(const query::Graph& graph, const pb::HealthCounts& counts,
   };
   note("Connections to ", failing, " seem to be failing, but the records don't tell whose, or how many.");
   note("Calls from ", silent, " are not being counted: no complete records have come lately.");
+  note("Some calls to ", blind,
+       " were recorded by agents of 0.4.0 or earlier, which can't time them and miss connections that time "
+       "out.");
   note("Some calls to ", unsure,
        " can't be counted: an end's name is in doubt, or flow records show only an open connection.");
 }

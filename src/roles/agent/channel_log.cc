@@ -66,9 +66,13 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   }
   if (listed) {
     const bool goodbye = !request && record.inbound && event.extra_turn != 0;
-    (request ? record.requests : record.replies)
-        .push_back(
-            {.at = at, .name = goodbye ? kNameOfGoodbye : event.name, .connection = tuple.client_port});
+    Message message = {
+        .at = at, .name = goodbye ? kNameOfGoodbye : event.name, .connection = tuple.client_port};
+    if (request && !record.inbound && !record.udp) {
+      message.handshake_us = event.handshake_steps * kHandshakeStepUs;
+      if (event.extra_turn != 0) message.turn = event.alert != 0 ? TurnKind::kGoodbye : TurnKind::kExtra;
+    }
+    (request ? record.requests : record.replies).push_back(message);
   }
   if (has_trial) {
     if (event.marked != 0) entry.marks.emplace_back(record.trials.size(), event.time_ns);

@@ -92,6 +92,17 @@ TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
   for (const FlowRecord& flow : batch.flows) EXPECT_EQ(flow.refused, flow.start == kStart + 100);
 }
 
+TEST_F(RecorderTest, MarksAClientsRequestsWithTheirHandshakeAndTheirKind) {
+  for (const Event& event : {Event{.time_ns = Stamp(100), .handshake_steps = 50, .kind = kEventRequest},
+                             {.time_ns = Stamp(900), .kind = kEventRequest, .extra_turn = 1},
+                             {.time_ns = Stamp(990), .kind = kEventRequest, .extra_turn = 1, .alert = 1}})
+    recorder_.Add(event, clocks_);
+  const std::vector<Message> requests = Sealed().channels.at(0).requests;
+  EXPECT_EQ(requests.at(0).handshake_us, 400);
+  EXPECT_EQ(requests.at(1).turn, TurnKind::kExtra);
+  EXPECT_EQ(requests.at(2).turn, TurnKind::kGoodbye);
+}
+
 class ConnectingTest : public RecorderTest {
  protected:
   void Note(EventKind kind, Micros at, uint32_t sequence = 7, const Tuple& tuple = kTuple) {

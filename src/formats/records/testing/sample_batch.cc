@@ -8,7 +8,10 @@ namespace ripplemap {
 namespace {
 
 auto Fields(const Coin& coin) { return std::tuple(coin.odds, coin.hold_us, coin.marked, coin.held_us); }
-auto Fields(const Message& message) { return std::tuple(message.at, message.name, message.connection); }
+auto Fields(const Message& message) {
+  return std::tuple(message.at, message.name, message.connection, uint32_t{message.handshake_us},
+                    TurnKind{message.turn});
+}
 auto Fields(const Trial& trial) { return std::tuple(trial.at, trial.name, Fields(trial.coin)); }
 auto Fields(const CensusRecord& entry) { return entry; }
 

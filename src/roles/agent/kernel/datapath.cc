@@ -64,7 +64,7 @@ Datapath::Datapath(const Options& options)
       overruns_(programs_, handover_.FileFor("overruns")),
       deliveries_(options.record_flows ? programs_.WatchDeliveries() : Descriptor()),
       drops_(options.record_flows ? programs_.WatchDrops() : Descriptor()),
-      failures_(options.record_flows ? programs_.WatchFailures() : Descriptor()),
+      failures_(options.record_flows ? programs_.WatchFailures() : decltype(failures_)()),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
     SleepFor(kLease + kHoldLimitUs);  // its programs hold until its lease ends

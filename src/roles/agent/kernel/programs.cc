@@ -77,6 +77,11 @@ void RunOnBlankFrame(const bpf_program* program) {
   bpf_prog_test_run_opts(bpf_program__fd(program), &run);
 }
 
+Descriptor Trace(const bpf_program* program) {
+  const std::string what = fmt::format("attaching to the tracepoint {}", bpf_program__section_name(program));
+  return Descriptor(CheckSystem(bpf_raw_tracepoint_open(nullptr, bpf_program__fd(program)), what));
+}
+
 template <typename View>
 View ViewOf(const bpf_map* map) {
   return {bpf_map__fd(map), bpf_map__name(map)};
@@ -224,15 +229,10 @@ Descriptor Programs::WatchDeliveries() const {
                                 "attaching to the network namespace's socket lookups"));
 }
 
-Descriptor Programs::WatchDrops() const {
-  return Descriptor(CheckSystem(bpf_raw_tracepoint_open(nullptr, bpf_program__fd(skeleton_->progs.on_drop)),
-                                "attaching to the tracepoint kfree_skb"));
-}
+Descriptor Programs::WatchDrops() const { return Trace(skeleton_->progs.on_drop); }
 
-Descriptor Programs::WatchFailures() const {
-  return Descriptor(
-      CheckSystem(bpf_raw_tracepoint_open(nullptr, bpf_program__fd(skeleton_->progs.on_socket_state)),
-                  "attaching to the tracepoint inet_sock_set_state"));
+std::array<Descriptor, 2> Programs::WatchFailures() const {
+  return {Trace(skeleton_->progs.on_socket_state), Trace(skeleton_->progs.on_socket_end)};
 }
 
 std::optional<Descriptor> Programs::WatchUnixCalls() const {

@@ -124,7 +124,7 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
         if (!report.ParseFromArray(share.data(), static_cast<int>(share.size())))
           throw Error("it is malformed");
         if (mapper_->Absorb(report) && report.has_health())
-          health_->Add(report.host(), report.health(), mapper_->Lateness(report.host()));
+          health_->Add(report.host(), report.health(), mapper_->LastHeard(report.host()));
       } catch (const Error& error) {
         metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
         LogWarning("report refused",

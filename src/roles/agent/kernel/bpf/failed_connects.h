@@ -22,12 +22,11 @@ RIPPLE_INLINE void ReadEnds(const struct sock* sk, struct Tuple* ends) {
   }
 }
 
-// Only as it begins does the socket's own process run.
-__noinline int NoteConnecting(uint64_t socket, uint64_t network) {
-  const uint32_t owner = OwnerOfCurrentProcess(network);
-  bpf_map_update_elem(&connecting, &socket, &owner, BPF_ANY);
-  return 0;
+RIPPLE_INLINE bool IsWatchedNetwork(uint64_t network) {
+  return network == own_network || bpf_map_lookup_elem(&container_networks, &network);
 }
+
+__noinline uint32_t OwnerOfCaller(uint64_t network) { return OwnerOfCurrentProcess(network); }
 
 __noinline int ReportFailure(uint64_t socket) {
   const struct sock* sk = (const struct sock*)socket;
@@ -52,13 +51,38 @@ SEC("tp_btf/inet_sock_set_state") int on_socket_state(const uint64_t* arguments)
   bpf_probe_read_kernel(&socket, sizeof socket, &pointer);
   const struct sock* sk = (const struct sock*)socket;
   const uint64_t network = NetworkOf(sk);
-  if (network != own_network && !bpf_map_lookup_elem(&container_networks, &network)) return 0;
+  if (!IsWatchedNetwork(network)) return 0;
   if (BPF_CORE_READ(sk, sk_protocol) != IPPROTO_TCP) return 0;
   if (begins) {
-    if (record_messages) NoteConnecting(socket, network);
+    // Only as it begins does the socket's own process run.
+    if (record_messages) bpf_map_update_elem(&connecting, &socket, COPY(OwnerOfCaller(network)), BPF_ANY);
     return 0;
   }
   if ((int)arguments[2] == BPF_TCP_CLOSE) ReportFailure(socket);
   bpf_map_delete_elem(&connecting, &socket);
+  return 0;
+}
+
+// With no route, a socket never changes its state and never gets its server's address. But it keeps the key
+// of an IPv4 route's lookup until it is closed. This skips the same sockets as the last.
+SEC("tp_btf/tcp_destroy_sock") int on_socket_end(const uint64_t* arguments) {
+  const struct sock* sk = (const struct sock*)arguments[0];
+  if (sk->__sk_common.skc_daddr != 0) return 0;
+  const uint64_t network = NetworkOf(sk);
+  if (!IsWatchedNetwork(network)) return 0;
+  const struct inet_sock* inet = (const struct inet_sock*)sk;
+  const uint16_t port = bpf_ntohs(BPF_CORE_READ(inet, cork.fl.u.ip4.uli.ports.dport));
+  if (port == 0) return 0;
+  struct Event event = {0};
+  ReadEnds(sk, &event.tuple);
+  const struct WireAddress server = MapV4(BPF_CORE_READ(inet, cork.fl.u.ip4.daddr));
+  if (event.tuple.server.words[0] != 0 || event.tuple.server.words[2] != server.words[2]) return 0;  // IPv6
+  event.tuple.server = server;
+  event.tuple.server_port = port;
+  event.time_ns = bpf_ktime_get_ns();
+  event.kind = kEventFailure;
+  event.name = bpf_get_prandom_u32();
+  if (record_messages) event.detail = OwnerOfCaller(network);
+  Emit(&event);
   return 0;
 }

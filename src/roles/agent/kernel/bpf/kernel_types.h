@@ -55,8 +55,24 @@ struct sock {
   uint8_t sk_userlocks;
 };
 
+struct flowi4 {
+  uint32_t daddr;
+  union flowi_uli {
+    struct {
+      uint16_t dport;
+    } ports;
+  } uli;
+};
+
 struct inet_sock {
   uint16_t inet_sport;
+  struct inet_cork_full {
+    struct flowi {
+      union {
+        struct flowi4 ip4;
+      } u;
+    } fl;
+  } cork;
 };
 
 struct tcp_sock {

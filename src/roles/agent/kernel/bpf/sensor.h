@@ -171,10 +171,12 @@ __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
     event.detail = (visit->now_ns - flow->start_ns) / 1000;
   } else if (!flow->serves) {
     event.detail = flow->owner;
+    event.alert = IsInTls(visit->bytes, kTlsAlert);
     if (visit->from_client && visit->first && !visit->udp && flow->replies.last_us == 0 &&
         Since(visit, flow->since_us) < kAfterHandshakeUs &&
         Since(visit, flow->start_ns / 1000) < kLongestHandshakeUs) {
       event.time_ns = flow->start_ns;
+      event.handshake_steps = Since(visit, flow->start_ns / 1000) / kHandshakeStepUs;
     }
   }
   Emit(&event);

@@ -36,6 +36,8 @@ enum {
   kOpeningTurns = 12,
   kOpeningPromptUs = 50000,
 
+  kHandshakeStepUs = 8,
+
   kBulkBytes = 8192,
   kFlowControlBytes = 64,
   // Messages that go one way for this long are requests, or pushes, in their own right.
@@ -102,7 +104,11 @@ struct Event {
   uint32_t name;
   uint32_t detail;
   uint16_t odds;  // 0 if there was no trial, as for a request that a pulse has marked
-  uint16_t hold_us;
+  union {
+    uint16_t hold_us;
+    // Of a request at its client, which has no trial: from `time_ns` until it left, in kHandshakeStepUs.
+    uint16_t handshake_steps;
+  };
   uint8_t kind;
   uint8_t side;
   uint8_t marked;
@@ -112,6 +118,7 @@ struct Event {
   uint8_t doubted : 1;      // its UDP flow may run the other way
   uint8_t fresh_doubt : 1;  // as in Flow
   uint8_t undone : 1;       // it takes back the same event, whose datagram the firewall then dropped
+  uint8_t alert : 1;        // it has the length of a TLS alert
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 
