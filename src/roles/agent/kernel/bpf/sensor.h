@@ -3,6 +3,7 @@
 #pragma once
 
 #include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/split_requests.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum {
@@ -20,7 +21,7 @@ enum {
 
 // gRPC exchanges HTTP/2 pings around each call, with window updates. They would look like requests.
 enum { kPing = 17, kWindowUpdate = 13, kTls13Record = 22, kTls12Record = 29 };
-enum { kTlsAlert = 2 };
+enum { kTlsAlert = 2, kHttpContinue = 25 };
 enum { kClientFin = 1, kServerFin = 2 };
 
 RIPPLE_INLINE bool IsInTls(uint32_t bytes, uint32_t content) {
@@ -100,6 +101,18 @@ RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   return prompt && visit->bytes != visit->previous_bytes;
 }
 
+// For the start of a message over TCP. It stands alone so that the verifier checks it once.
+__noinline int FollowRound(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  if (visit->from_client) {
+    visit->extra_turn |= IsBody(visit, &flow->round);
+  } else {
+    NoteServersMessage(&flow->round,
+                       HasLength(visit->bytes, kHttpContinue) && visit->bytes != visit->previous_bytes);
+  }
+  return 0;
+}
+
 // For a packet with a payload. Fills in what the sensor makes of the visit.
 __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
@@ -145,6 +158,7 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   if (visit->udp && !visit->from_client && visit->bytes >= kFullDatagramBytes) flow->had_full_datagram = true;
   if (visit->from_client && StartsMessage(visit) && !flow->doubted)
     visit->extra_turn = IsExtraTurn(visit, flow);
+  if (StartsMessage(visit) && !visit->udp) FollowRound(visit, flow);
   return 0;
 }
 

@@ -224,6 +224,13 @@ struct Stream {
   uint8_t varies : 1;    // some payload could not have been one
 };
 
+// See split_requests.h.
+struct Round {
+  uint8_t asked;    // the client's messages
+  uint8_t answers;  // the server's since then
+  uint8_t split;    // up for each earlier round of two messages and one answer, and down for any other
+};
+
 enum FlowPhase { kFlowSynSeen, kFlowSynAnswered, kFlowEstablished };
 
 // One end of a TCP connection, or of an exchange of datagrams.
@@ -250,7 +257,8 @@ struct Flow {
   struct Connection connection;
   uint32_t unlogged_requests;  // as in InstanceState, and not yet there
   uint32_t held_period;        // see nested_holds.h; 0 unless a held request is unanswered
-  uint8_t lane;                // of its latest hold, like the next
+  struct Round round;
+  uint8_t lane;  // of its latest hold, like the next
   uint8_t seat;
   uint8_t pulses;    // its instance has an order
   uint8_t in_pulse;  // its latest request came in a marked slot
