@@ -12,6 +12,9 @@ State: fixed
 
 **Rejected.** The tracepoint for a socket's state would cost nothing for each connection, but it misses UDP, and a new container's network.
 
-**Cost.** One socket lookup for each new connection or request datagram of a planned instance, and 2 s without holds after a restart. Behind a redirect to another port the lookup finds no socket, so nothing changes there.
+**Cost.** One socket lookup for each new connection or request datagram of a planned instance, and 2 s without holds after a restart.
 
-**Test.** `NewListenersTest.NoRequestIsATrialUntilTheAgentCanHaveSeenWhoAnswers`. It failed before the fix.
+**Behind a redirect** that lookup found no socket, so the bug stayed there at first. Now each SYN-ACK and each reply datagram tells where the dialed socket leads, and the kernel looks there too. That also notices a rule that turns to another port.
+A rule may spread calls over several ports, which would then never have been held. So a socket that comes back within 10 s is not new.
+
+**Test.** `NewListenersTest.NoRequestIsATrialUntilTheAgentCanHaveSeenWhoAnswers`, `OneThatTakesAPortBehindARedirectIsLeftAloneAtFirst` and `SoIsOneToWhichTheRedirectTurnsButNotSeveralThatTakeTurns`. Each failed before its fix, the last over TCP.

@@ -9,11 +9,37 @@ class NewListenersTest : public testing::TestWithParam<int> {
  protected:
   void ListenAnew() {
     listener_ = Descriptor();
-    VisitNode(kServer, [&] { listener_ = Listen(Rig::kPort, GetParam()); });
+    VisitNode(kServer, [&] { listener_ = Listen(port_, GetParam()); });
+  }
+  void RedirectTo(uint16_t port) {
+    port_ = port;
+    ShellIn(kServer,
+            fmt::format("nft 'flush ruleset; table ip n {{ chain c {{ type nat hook prerouting priority 0; "
+                        "meta l4proto {{ tcp, udp }} th dport {} redirect to {}; }}; }}'",
+                        Rig::kPort, port));
+  }
+  // Returns the old listener, which stays open.
+  Descriptor RedirectToNewListener() {
+    Descriptor old = std::move(listener_);
+    RedirectTo(port_ + 1);
+    ListenAnew();
+    return old;
+  }
+  bool CallIsTrial(BareDatapath& path) const {
+    const uint64_t before = path.instance().trials;
+    Call();
+    return path.instance().trials > before;
+  }
+  void AwaitTrial(BareDatapath& path) const {
+    path.Plan(1, 0);
+    path.Earn(1000000);
+    AwaitCount([&] { return CallIsTrial(path) ? path.instance().trials : 0; }, 1);
   }
   void Call() const {
+    // A redirected datagram can be held only once its flow has had an answer, and a flow keeps its server.
+    const uint16_t from_port = GetParam() == SOCK_DGRAM && port_ != Rig::kPort ? 40000 + port_ : 0;
     Descriptor client;
-    VisitNode(kClient, [&] { client = Connect(TestNetwork::kServerV4, Rig::kPort, GetParam()); });
+    VisitNode(kClient, [&] { client = Connect(TestNetwork::kServerV4, Rig::kPort, GetParam(), from_port); });
     const Descriptor server(CheckSystem(
         GetParam() == SOCK_STREAM ? accept(listener_.get(), nullptr, nullptr) : dup(listener_.get()),
         "accept"));
@@ -30,6 +56,7 @@ class NewListenersTest : public testing::TestWithParam<int> {
 
   TestNetwork network_;
   Descriptor listener_;
+  uint16_t port_ = Rig::kPort;
 };
 INSTANTIATE_TEST_SUITE_P(TcpAndUdp, NewListenersTest, testing::Values(SOCK_STREAM, SOCK_DGRAM));
 
@@ -49,6 +76,32 @@ TEST_P(NewListenersTest, NoRequestIsATrialUntilTheAgentCanHaveSeenWhoAnswers) {
         return path.instance().trials;
       },
       2);
+}
+
+TEST_P(NewListenersTest, OneThatTakesAPortBehindARedirectIsLeftAloneAtFirst) {
+  RedirectToNewListener();
+  BareDatapath path;
+  AwaitTrial(path);
+  ListenAnew();
+  EXPECT_FALSE(CallIsTrial(path));
+  AwaitTrial(path);
+}
+
+TEST_P(NewListenersTest, SoIsOneToWhichTheRedirectTurnsButNotSeveralThatTakeTurns) {
+  RedirectToNewListener();
+  BareDatapath path;
+  AwaitTrial(path);
+  Descriptor other = RedirectToNewListener();
+  for (int call = 0; call < 3; ++call) {
+    EXPECT_FALSE(CallIsTrial(path));
+    SleepFor(2 * kMillisecond);  // over the plan's longest request
+  }
+  AwaitTrial(path);
+  for (const int step : {-1, 1}) {
+    std::swap(listener_, other);
+    RedirectTo(port_ + step);
+    EXPECT_TRUE(CallIsTrial(path));
+  }
 }
 
 }  // namespace

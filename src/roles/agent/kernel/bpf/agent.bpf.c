@@ -131,6 +131,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
     const uint32_t in_syn = BytesTakenWithSyn(visit, flow);
     if (in_syn != 0 && OnRequestInSyn(visit, flow, in_syn)) EarnRequestInSyn(visit, flow);
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);
+    if (tcp->syn && visit->leaving) NoteRedirect(skb, visit);
   }
   const bool has_payload = visit->bytes != 0 && !tcp->syn && !tcp->rst;
   if (!flow && visit->leaving && (tcp->syn || has_payload) && LearnAddress(visit) && tcp->syn)

@@ -32,6 +32,7 @@ struct sock_common {
   uint16_t skc_family;
   uint8_t skc_state;
   unsigned long skc_flags;
+  struct sock* skc_listener;  // only during a handshake
   possible_net_t skc_net;
   struct in6_addr skc_v6_daddr;
   struct in6_addr skc_v6_rcv_saddr;

@@ -203,12 +203,7 @@ __noinline int InspectFile(uint64_t address) {
 
   struct HeldSocket held = {.socket = {.port = BPF_CORE_READ(sk, __sk_common.skc_num), .udp = udp}};
   held.use = accepted ? kSocketAccepted : udp && !IsUdpServer(sk) ? kSocketIsBound : kSocketListens;
-  const uint32_t v4 = BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr);
-  if (family == kFamilyV4) {
-    if (v4 != 0) held.socket.address = MapV4(v4);
-  } else if (bpf_core_field_exists(sk->__sk_common.skc_v6_rcv_saddr)) {
-    BPF_CORE_READ_INTO(&held.socket.address, sk, __sk_common.skc_v6_rcv_saddr);
-  }
+  ReadBoundAddress(sk, &held.socket.address);
   answer->sockets[answer->socket_count++ % kFilesInPage] = held;
   return 0;
 }

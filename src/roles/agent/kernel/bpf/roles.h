@@ -81,6 +81,16 @@ RIPPLE_INLINE bool IsOpenToAll(const struct sock* sk) { return RoleOfUdp(sk) == 
 // An accepted socket is a copy of its listener, and keeps that one's backlog.
 RIPPLE_INLINE bool WasAccepted(const struct sock* sk) { return BPF_CORE_READ(sk, sk_max_ack_backlog) != 0; }
 
+// `address` must be all zero, and stays so for a socket that is bound to every address.
+RIPPLE_INLINE void ReadBoundAddress(const struct sock* sk, struct WireAddress* address) {
+  const uint32_t v4 = BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr);
+  if (BPF_CORE_READ(sk, __sk_common.skc_family) == kFamilyV4) {
+    if (v4 != 0) *address = MapV4(v4);
+  } else if (bpf_core_field_exists(sk->__sk_common.skc_v6_rcv_saddr)) {
+    BPF_CORE_READ_INTO(address, sk, __sk_common.skc_v6_rcv_saddr);
+  }
+}
+
 // One end of a packet.
 struct End {
   const struct WireAddress* address;
