@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** A limit passed on only from a program that had stopped, and only the leader's memory said which came first.
 
-**Fix.** A later process that differs from a limited one in nothing but its port has that limit at once. For one in another unit or container, the footprint stores which limited services it may yet replace.
+**Fix.** A later program with a limited one's command has that limit at once, in any unit or container of the host. Programs that start together may be adopted a step apart, so one that the agent had already seen is no successor. Nor is one whose port, unit or container a rule allows. For those, the footprint stores which limited services they may yet replace.
 
-**Rejected.** Passing the limit on at once to every later program with that command needs no stored field, but one exempt nginx would exempt each container that runs one. Programs that start together may be adopted a step apart, so one that the agent had already seen is no successor.
+**What failed.** At first a program in another unit or container was no successor either, so that one exempt nginx would not exempt each later container that runs one. But a new version has the same survey, and was held until a minute after the old one stopped.
 
-**Cost.** A second server with the same command, which starts later and has no unit of its own, is not held until it gets a budget or a rule allows its port. Its survey is the same as a new version's.
+**Cost.** A second server with the same command, which starts later on that host, is not held until it gets a budget. A rule that names it beforehand avoids that.
 
-**Test.** `Overlapping.TheNewProcessIsExemptAtOnceAndUntilItGetsABudget` and `OverlappingUnits.ANewLeaderKnowsWhichCameFirst`. They failed before the fix.
+**Test.** `Overlapping.TheNewProcessIsExemptAtOnceAndUntilItGetsABudget`, `Adopting.AnExemptProgramsNewUnitOrContainerIsExemptAtOnceUnlessItCameWithItOrARuleNamesIt` and `OverlappingUnits.ANewLeaderKnowsWhichCameFirst`. They failed before the fix.

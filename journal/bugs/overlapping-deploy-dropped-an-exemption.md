@@ -14,6 +14,6 @@ State: fixed
 
 **What failed.** The first draft believed only a settled survey. It passed its unit test and failed on real processes, since an agent takes ten minutes to settle.
 
-**Cost.** A later, unrelated server with the same command takes the limit when the exempt one stops or goes unseen, until it gets a budget of its own. The new process can be held while both run and for about a minute more, and [a new leader forgets the note](new-leader-forgets-an-overlap.md).
+**Cost.** A later, unrelated server with the same command takes the limit when the exempt one stops or goes unseen, until it gets a budget of its own. [A later fix](new-leader-forgets-an-overlap.md) covers the time while both run, and a new leader.
 
 **Test.** `OverlappingUnits.TheExemptionFollowsOnceTheOldProcessStops` and `OverlappingUnits.ANewAgentThatSawItStopIsBelieved`.

@@ -116,9 +116,9 @@ void Survey::NoteTraces(Entry& entry, const std::set<OwnerRecord>& owners,
     return owner.container == entry.owner.container &&
            (!owner.container.empty() || (has_unit && owner.unit == entry.owner.unit));
   };
+  const auto is_its = [&](const ListenerRecord& socket) { return entry.sockets.contains(socket); };
   Traces found;
   for (const OwnerRecord& owner : owners) {
-    const auto is_its = [&](const ListenerRecord& socket) { return entry.sockets.contains(socket); };
     if (!is_within(owner) && (owner.container != entry.owner.container || owner.unit != entry.owner.unit ||
                               std::ranges::none_of(owner.listeners, is_its)))
       continue;
@@ -129,7 +129,8 @@ void Survey::NoteTraces(Entry& entry, const std::set<OwnerRecord>& owners,
     }
   }
   for (const auto& [owner, more] : traces) {
-    if (is_within(owner) || IsSameProgram(owner, entry.owner)) found.Add(more);
+    const bool may_be_it = owner.listeners.empty() || std::ranges::any_of(owner.listeners, is_its);
+    if (is_within(owner) || (IsSameProgram(owner, entry.owner) && may_be_it)) found.Add(more);
   }
   // The controllers remember those that an exemption has fitted.
   const Traces& known = entry.traces;

@@ -33,7 +33,7 @@ class Surveying : public testing::Test {
                                   .inbound = true});
     }
     for (const Micros end = now_ + time; now_ < end; now_ += kSpanLength)
-      survey_.Add({&batch, 1}, {kOwn, kSecondOwn}, now_);
+      survey_.Add({&batch, 1}, {kOwn, kSecondOwn}, now_, traces_);
     std::vector<std::string> lines;
     for (const pb::Sighted& program : survey_.Programs()) {
       lines.push_back(program.name());
@@ -46,6 +46,7 @@ class Surveying : public testing::Test {
 
   Survey survey_{"h"};
   Micros now_ = 0;
+  std::map<OwnerRecord, Traces> traces_;
 };
 
 TEST_F(Surveying, AProgramIsANewcomerFromItsFirstSpanUntilItIsReported) {
@@ -110,6 +111,13 @@ TEST_F(Surveying, AUnitHasTheTracesOfAllItsProcesses) {
                   {.unit = "a.service", .command = "signer"},
                   Server("b.service", "node", 81)});
   EXPECT_THAT(survey_.Programs().at(0).traces().commands(), ElementsAre("java", "signer"));
+}
+
+TEST_F(Surveying, EachOfAnInterpretersServersHasItsOwnScript) {
+  const std::vector servers = {Server("", "python3", 81), Server("", "python3", 82)};
+  traces_ = {{servers[0], {.commands = {"python pay.py"}}}, {servers[1], {.commands = {"python shop.py"}}}};
+  Watch(kMinute, servers);
+  EXPECT_THAT(survey_.Programs().at(0).traces().commands(), ElementsAre("python pay.py", "python3"));
 }
 
 }  // namespace

@@ -196,8 +196,10 @@ std::vector<OwnerRecord> Owners::TakeOthers() {
 
 std::map<OwnerRecord, Traces> Owners::TracesByOwner() const {
   std::map<const OwnerRecord*, Traces> by_record;
+  std::set<std::pair<const OwnerRecord*, std::string>> programs;
   for (const auto& [id, entry] : entries_) {
     if (entry.owner == nullptr) continue;
+    programs.emplace(entry.owner, entry.program);
     Traces& traces = by_record[entry.owner];
     traces.units.insert(entry.place.outer_units.begin(), entry.place.outer_units.end());
     traces.containers.insert(entry.place.container_ids.begin(), entry.place.container_ids.end());
@@ -207,6 +209,15 @@ std::map<OwnerRecord, Traces> Owners::TracesByOwner() const {
   for (auto& [owner, traces] : by_record)
     by_name[{.unit = owner->unit, .container = owner->container, .command = owner->command}].Add(
         std::move(traces));
+  // Only their listeners tell an interpreter's servers apart.
+  for (const auto& [owner, program] : programs) {
+    if (Workload{.program = program}.Script().empty()) continue;
+    by_name[{.unit = owner->unit,
+             .container = owner->container,
+             .command = owner->command,
+             .listeners = owner->listeners}]
+        .commands.insert(program);
+  }
   return by_name;
 }
 
@@ -259,6 +270,7 @@ void Owners::Resolve(Entry& entry, Micros now) {
   NameListeners(*owner, entry.sender, record);
   const bool serves =
       !record.listeners.empty() && (record.unit != kSystemdUnit || entry.sender.over_unix == 0);
+  entry.program = serves || owner->is_main ? owner->program : "";
   if (serves) {
     listening_.insert(entry.id);
     // It takes some regular expressions to work out.

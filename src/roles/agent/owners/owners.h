@@ -77,6 +77,7 @@ class Owners {
     ProcessTree::Handle process;
     Place place;
     std::string command;  // its own, which may be a helper's
+    std::string program;  // its owner's, if that serves or is its unit's main process
     Micros last_asked = 0;
     Micros resolved_at = 0;
     const OwnerRecord* owner = nullptr;

@@ -19,9 +19,18 @@ bool Meet(const std::set<Item>& a, const std::set<Item>& b) {
   return std::ranges::any_of(a, [&](const Item& item) { return b.contains(item); });
 }
 
+// An agent gives an interpreter's script as one more command, such as "python pay.py".
+std::set<std::string> ScriptsAmong(std::set<std::string> commands) {
+  std::erase_if(commands, [](const std::string& command) {
+    const size_t space = command.find(' ');
+    return space == std::string::npos || !IsInterpreter(command.substr(0, space));
+  });
+  return commands;
+}
+
 // Those that may also fit its next run, with only the ports that it has on its host's addresses.
 Traces LastingTraces(const pb::Sighted& program) {
-  Traces traces;
+  Traces traces = {.commands = ScriptsAmong(Traces::Of(program.traces()).commands)};
   traces.Add({.containers = {program.program().container()}, .commands = {program.command()}});
   if (IsLastingUnit(program.unit())) traces.units.insert(program.unit());
   if (!program.container().empty() && traces.containers.empty()) traces.containers.insert(kUnnamedContainer);
@@ -59,17 +68,25 @@ struct Likeness {
   bool port = false;
   bool command = false;
   bool telling_command = false;
+  bool surroundings = false;  // all its units and containers, or the lack of any
+  bool script = false;        // within the same surroundings, an unknown one may be any
 };
 
 Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprint::Key& earlier_key,
                  const Traces& earlier) {
   const bool command = Meet(traces.commands, earlier.commands);
+  const bool surroundings = traces.units == earlier.units && traces.containers == earlier.containers;
+  const std::set<std::string> scripts = ScriptsAmong(traces.commands);
+  const std::set<std::string> earlier_scripts = ScriptsAmong(earlier.commands);
+  const bool lacks_script = scripts.empty() || earlier_scripts.empty();
   return {.place = !(key.unit + key.container).empty() && key.unit == earlier_key.unit &&
                    key.container == earlier_key.container,
           .within = traces.units.contains(earlier_key.unit),
           .port = Meet(traces.ports, earlier.ports),
           .command = command,
-          .telling_command = command && std::ranges::none_of(traces.commands, IsInterpreter)};
+          .telling_command = command && std::ranges::none_of(traces.commands, IsInterpreter),
+          .surroundings = surroundings,
+          .script = Meet(scripts, earlier_scripts) || (command && surroundings && lacks_script)};
 }
 
 // Without their versions.
@@ -132,10 +149,10 @@ HostFootprints TracePrograms(const std::string& host, std::span<const Naming> na
         footprint.former_names.insert(other.service);
       }
       if (!limits.contains(other.service) || footprint.former_names.contains(other.service)) continue;
-      const bool may_replace = (is_first || is_elder) && (like.within || like.telling_command);
-      // Nothing but their ports tells them apart, as when a new version starts before the old one stops.
-      const bool is_twin = is_first && !naming.stands_apart && traces.units == earlier.traces.units &&
-                           traces.containers == earlier.traces.containers;
+      const bool is_akin = like.within || like.telling_command;
+      const bool may_replace = (is_first || is_elder) && (is_akin || like.script);
+      // A new version may start before the old one stops. But many an unrelated container runs an app.jar.
+      const bool is_twin = is_first && !naming.stands_apart && (is_akin || like.surroundings);
       if ((follows && like.port) || (may_replace && (follows || is_twin))) {
         footprint.possible_names.insert(other.service);
       } else if (may_replace) {

@@ -13,8 +13,8 @@ struct Naming {
   std::string service;
   std::set<std::string> other_names;  // that it would have but for a rule, or for a namesake
   bool is_new = false;                // under this name, or at one of its ports
-  // It came together with its host's other programs, or a rule allows its port. So it is no new version of
-  // one.
+  // It came together with its host's other programs, or a rule allows its port, unit or container. So it is
+  // no new version of one.
   bool stands_apart = false;
 
   Footprint::Key key() const { return {service, program.program().unit(), program.program().container()}; }

@@ -45,6 +45,19 @@ bool HasNewPort(const pb::WorkloadInstance& before, const pb::Sighted& program) 
   });
 }
 
+// A pattern may be meant for other programs.
+bool AllowsByName(const Rule& rule, const pb::Catalog::Program& place) {
+  const auto names = [](const std::string& pattern, const std::string& own) {
+    return !own.empty() && !pattern.empty() && pattern.find('*') == std::string::npos;
+  };
+  return rule.holds() == Rule::ALLOW &&
+         (rule.port() != 0 || names(rule.unit(), place.unit()) || names(rule.container(), place.container()));
+}
+
+std::string PlaceOf(const pb::Sighted& program) {
+  return fmt::format("{}/{}/{}", program.unit(), program.container(), program.command());
+}
+
 // Whether one of the host's programs with that command is under a limit.
 bool LimitsCommand(const std::string& host, const std::string& command, const HostFootprints& known,
                    const Orders& orders) {
@@ -204,7 +217,7 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   const std::string wanted = rule.name().empty() ? NameOn(host.name(), program) : rule.name();
   const ServiceId namesake = catalog_.FindService(wanted);
   const bool is_taken = namesake != kNoService && catalog_.service(namesake).source() != kAgentsSource;
-  Placed placed = {.wanted_name = wanted, .allowed_by_port = rule.port() != 0 && rule.holds() == Rule::ALLOW};
+  Placed placed = {.wanted_name = wanted, .allowed_by_name = AllowsByName(rule, program.program())};
   pb::Workload& wish = placed.wish;
   wish.set_name(is_taken ? wanted + "-adopted" : wanted);
   *wish.mutable_labels() = rule.labels();
@@ -249,7 +262,7 @@ void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, p
            .service = placed->wish.name(),
            .other_names = {program.name(), placed->wanted_name},
            .is_new = before == host.placed.end() || HasNewPort(before->second.instance, program),
-           .stands_apart = placed->allowed_by_port});
+           .stands_apart = placed->allowed_by_name});
       wanted[placed->instance.id()] = *placed;
     }
   }
@@ -268,15 +281,18 @@ void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& s
   }
   host.reported.clear();
   const std::set<uint32_t> early = std::exchange(host.early_ports, {});
+  const std::set<std::string> early_places = std::exchange(host.early_places, {});
   const auto is_early = [&](uint32_t port) { return early.contains(port); };
   for (Naming& naming : namings) {
     host.reported.insert(naming.service);
-    naming.stands_apart |= std::ranges::any_of(naming.program.ports(), is_early, &pb::WorkloadPort::port);
+    naming.stands_apart |= std::ranges::any_of(naming.program.ports(), is_early, &pb::WorkloadPort::port) ||
+                           (naming.program.has_program() && early_places.contains(PlaceOf(naming.program)));
   }
   for (const pb::Sighted& newcomer : survey.newcomers()) {
-    if (std::ranges::any_of(newcomer.own_ports(), is_early) ||
-        !LimitsCommand(name, newcomer.command(), known, orders))
+    const bool is_free = !LimitsCommand(name, newcomer.command(), known, orders);
+    if (is_free || std::ranges::any_of(newcomer.own_ports(), is_early))
       host.early_ports.insert(newcomer.own_ports().begin(), newcomer.own_ports().end());
+    if (is_free || early_places.contains(PlaceOf(newcomer))) host.early_places.insert(PlaceOf(newcomer));
   }
   Remember(name, TracePrograms(name, namings, known, orders, unseen));
 }

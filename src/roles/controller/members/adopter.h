@@ -48,9 +48,9 @@ class Adopter {
   struct Placed {
     pb::WorkloadInstance instance;
     pb::Workload wish;
-    std::string wanted_name;  // empty while it is known only from its lease
-    bool allowed_by_port = false;
-    Micros unseen_since = 0;  // set when its host falls silent, until its agent reports it again
+    std::string wanted_name;       // empty while it is known only from its lease
+    bool allowed_by_name = false;  // a rule has its port, unit or container
+    Micros unseen_since = 0;       // set when its host falls silent, until its agent reports it again
   };
   struct Host {
     std::optional<pb::HostSurvey> report;
@@ -65,6 +65,7 @@ class Adopter {
     std::set<std::string> reported;        // the services in its last survey
     // The ports of the newcomers that it had while no program with their command was under a limit.
     std::set<uint32_t> early_ports;
+    std::set<std::string> early_places;  // their units and containers
 
     Micros last_heard() const { return report || doubted_before == 0 ? heard_at : doubted_before; }
   };

@@ -335,18 +335,66 @@ TEST_F(Adopting, AnExemptProgramsTwinIsHeldIfItCameWithItOrARuleAllowsItsPort) {
   EXPECT_EQ(Budget("redis-6382"), 0U);
 }
 
-// The same, but each process has a unit of its own.
+std::string Pay(const std::string& unit, int port) {
+  std::string program = Unit(unit, port);
+  return program.insert(program.rfind('}'), R"(command: "pay")");
+}
+
+std::string PayInContainer(const std::string& name, int address) {
+  return fmt::format(R"(programs {{ id: "{0}" name: "{0}" container: "{0}" program {{ container: "{0}" }}
+                                    command: "pay" addresses: "172.17.0.{1}" own_ports: 80 }})",
+                     name, address);
+}
+
+TEST_F(Adopting, AnExemptProgramsNewUnitOrContainerIsExemptAtOnceUnlessItCameWithItOrARuleNamesIt) {
+  Apply(kAllow + R"(adopt { unit: "blue" holds: EXEMPT } adopt { unit: "trial" holds: ALLOW })");
+  RunOnA(Pay("blue", 8080) + R"(newcomers { command: "pay" container: "peer" own_ports: 80 })");
+  RunOnA(Pay("blue", 8080) + Pay("green", 8081) + Pay("trial", 8082) + PayInContainer("peer", 2) +
+         PayInContainer("next", 3) + Unit("shop", 81));
+  for (const char* name : {"blue", "green", "next"}) EXPECT_EQ(Budget(name), 0U) << name;
+  Choose("green", kFullBudgetPpm);
+  for (const char* name : {"green", "trial", "peer", "shop"}) EXPECT_EQ(Budget(name), kFullBudgetPpm) << name;
+}
+
+std::string WithScript(std::string program, const std::string& script) {
+  return program.insert(program.rfind('}'), fmt::format(R"(traces {{ commands: "python {}" }})", script));
+}
+
+TEST_F(Adopting, AnExemptScriptIsKnownOnAnotherPortUnlessItIsSeenToBeAnother) {
+  Apply(kAllow);
+  RunOnA(WithScript(Command("python3", 9000), "pay.py"));
+  Choose("python3-9000", 0);
+  RunOnA(WithScript(Command("python3", 9001), "pay.py") + WithScript(Command("python3", 9002), "shop.py") +
+         Command("python3", 9003));
+  EXPECT_EQ(Budget("python3-9001"), 0U);
+  EXPECT_EQ(Budget("python3-9002"), kFullBudgetPpm);
+  EXPECT_EQ(Budget("python3-9003"), 0U);
+}
+
+// Unrelated units and containers often have scripts of one name.
+TEST_F(Adopting, KnownIssueAnExemptScriptsNewUnitIsHeldUntilTheOldOneStops) {
+  const auto app = [](const std::string& unit, int port) {
+    std::string program = WithScript(Unit(unit, port), "app.py");
+    return program.insert(program.rfind('}'), R"( command: "python3")");
+  };
+  Apply(kAllow);
+  RunOnA(app("blue", 8080));
+  Choose("blue", 0);
+  RunOnA(app("blue", 8080) + app("green", 8081));
+  const uint32_t while_both_run = Budget("green");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(while_both_run, 0U), "while_both_run");
+  RunOnA(app("green", 8081));
+  EXPECT_EQ(Budget("green"), 0U);
+}
+
+// As Overlapping, but each process has a unit of its own, and a rule allows the new one.
 class OverlappingUnits : public Adopting {
  protected:
   OverlappingUnits() {
-    Apply(kAllow);
+    Apply(kAllow + R"(adopt { unit: "green" holds: ALLOW })");
     RunOnA(Pay("other", 7000) + Pay("blue", 8080));
     Choose("blue", 0);
     RunOnA(rest_ + Pay("blue", 8080));
-  }
-  static std::string Pay(const std::string& unit, int port) {
-    std::string program = Unit(unit, port);
-    return program.insert(program.rfind('}'), R"(command: "pay")");
   }
   const std::string rest_ = Pay("other", 7000) + Pay("green", 8081) + Command("shop", 81);
 };
