@@ -1,4 +1,4 @@
-"""Edges' health and the rules of what should never happen, with a real Prometheus. Needs root."""
+"""Edges' health, rules and the page's pause, with a real Prometheus and a real browser. Needs root."""
 
 import subprocess
 import sys
@@ -10,6 +10,9 @@ from stack import SOURCE
 class MonitoringTest(unittest.TestCase):
     def test_figures_match_the_callers_own_and_a_broken_rule_alerts(self) -> None:
         subprocess.run([sys.executable, "-B", SOURCE / "monitoring_scene.py"], check=True)
+
+    def test_the_pages_pause_stops_real_holds(self) -> None:
+        subprocess.run([sys.executable, "-B", SOURCE / "page_scene.py"], check=True)
 
 
 if __name__ == "__main__":
