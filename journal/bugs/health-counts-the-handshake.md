@@ -1,6 +1,6 @@
-# `health` counts the TCP handshake in a latency
+# `health` counted the TCP handshake in a latency
 
-State: open
+State: fixed
 
 **Found by** the outside check (by a model), once it judged latencies.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** A client's agent gives a connection's first request the time of its SYN, and `CallTimer` times from that.
 
-**Fix.** None has been tried.
+**Fix.** The request keeps its SYN's time, since that is when its caller began the call, and the tests of claims need that. The agent now also records how much later the request left, and `CallTimer` times from then. An older agent's calls have no latency.
 
-**Test.** The outside check fails with "p50 ... is too high". There is no quick test yet.
+**Cost.** A message takes 16 bytes of memory in place of 12. A batch has one more column for outbound requests, at its end, where 0.4.0 doesn't read. We measured neither.
+
+**Test.** `CallTimer.TheTcpHandshakeIsNoPartOfALatency`, `RecorderTest.MarksAClientsRequestsWithTheirHandshakeAndTheirKind` and `Codec.KeepsTheMarksOfRequestsAndKnowsAnAgentThatWroteNone`.

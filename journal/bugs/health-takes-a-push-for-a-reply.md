@@ -1,6 +1,6 @@
 # `health` takes a slow subscriber's push for a reply
 
-State: open
+State: partly fixed
 
 **Found by** reading the code.
 
@@ -8,10 +8,12 @@ State: open
 
 **Cause.** At the client, that looks just like a request and its reply.
 
-**Fix.** It is partial. A connection is untimed if its server speaks twice in a row, or if its client has followed sixteen messages within a millisecond each. A subscriber that takes longer is still timed.
+**Fix.** A connection is untimed if its server speaks twice in a row, or if its client has followed sixteen messages within a millisecond each. So is one whose server keeps its own pace however late the client speaks.
 
-**What failed.** The [pairing](../../docs/internals/pairing.md) that claims use would refuse it. But a caller's records have no holds, so it would also refuse every client with a steady pace, and every request after a handshake. A cure needs the server's verdict to reach the caller's host.
+**What is left.** If pushes come every 20 ms and each is acknowledged after just 5 ms, the client's records are those of a client that rests for 5 ms after each reply of 15 ms. No rule on them can be right for both. Random pushes that seldom come before the acknowledgement look like random latencies too.
 
-**Cost.** A client that calls in a tight loop on one connection has no latency.
+**What failed.** The [pairing](../../docs/internals/pairing.md) that claims use would refuse those. But a caller's records have no holds, so it would also refuse every client with a steady pace, and every request after a handshake. A cure needs the server's verdict to reach the caller's host.
 
-**Test.** `CallTimer.APushAfterAnAcknowledgementIsNoReply`, and `KnownIssue.ASlowSubscribersPushPassesForAReply` for what is left.
+**Cost.** A client that calls in a tight loop on one connection has no latency. Nor has one whose server answers on each tick of a timer.
+
+**Test.** `CallTimer.APushAfterAnAcknowledgementIsNoReply` and `ASlowSubscribersPushIsNoReply`. `KnownIssue.ASteadySubscribersPushPassesForAReply` shows what is left.

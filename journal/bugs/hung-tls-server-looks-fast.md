@@ -1,6 +1,6 @@
-# A TLS server that hangs can look fast
+# A TLS server that hung could look fast
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the changes to health and the chart (a model).
 
@@ -8,10 +8,10 @@ State: open
 
 **Cause.** Under TLS 1.3, [tickets](health-timed-tls-tickets.md) were known only by the reply that followed them, and a hung server sends none. Under TLS 1.2, a request in a place where none has been answered is taken for a goodbye.
 
-**Fix.** It is partial. Once most of an edge's second exchanges have had tickets, by a margin of sixteen, the timer remembers that. It forgets when a connection without them has a third exchange answered, even if that is only a goodbye. A server that has hung since the timer began is still timed by its handshake.
+**Fix.** The agent marks each of a client's extra turns, and those with the length of a TLS alert. A first message of 128 bytes or more that such a turn follows may be a hello, and is not timed. Nor is the next exchange, unless it takes over twice as long and 5 ms more. Until something else is answered, the request counts as untimed.
 
-**What failed.** The records have only the times of messages, in which such a server looks like a quick one. A cure needs the agent to mark goodbyes and tickets.
+**What failed.** The first fix remembered which edges had had tickets, so it missed a server that had hung from the start. It is deleted.
 
-**Cost.** If a server stops sending tickets and its connections have no third exchange, its edge has no latency until the timer begins again.
+**Cost.** A quick first request has no latency under TLS 1.3, even with no tickets, or after a long plain login of one exchange. Tickets that are far slower than their hello would still pass for replies if four in five were.
 
-**Test.** `CallTimer.TicketsAreStillNoReplyOnceTheServerHangs`, and `KnownIssue.AServerThatHasAlwaysHungIsTimedByItsHandshake` for what is left.
+**Test.** `CallTimer.AServerThatHasAlwaysHungIsNotTimedByItsHandshake`. `ARequestThatIsQuickerThanItsTlsHelloIsTimed` shows a second fault that this mends: such a request was given its hello's latency.
