@@ -15,4 +15,4 @@ That must be within eight versions of the loss, and no two may have one number, 
 
 **Cost.** About 150 bytes in each release. The lost release's own version and tests stay lost. The search reads every release, and also gives up the one just before the lost one. It finds nothing if the lost release was a restore's under 0.4.0, since only that file said from which map the restore went on.
 
-**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`. The first two fail with the fix undone. `ChainOf040.*` and `Recovery.SoDoesTheControllersFolderWithNoIndex` test the search.
+**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`. The first two fail with the fix undone. `ChainOf040.*` and `Recovery.SoDoesTheControllersFolderWithNoIndex` test the search, and `KnownIssueTheReleaseBeforeALostOneComesBack` shows its cost.

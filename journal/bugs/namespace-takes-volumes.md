@@ -17,3 +17,4 @@ State: partly fixed
 **Cost.** `helm install` waits for the volumes, and fails after four minutes without them.
 
 **Tests.** `HooksTest.TheyNeedNoUninstallForThat`, `NorDoThoseThatAFailedUpgradeHasAdded` and `AnInstallWhoseVolumesNeverComeFails`, which failed before the fix. `KnownIssueAVolumeThatIsReplacedByHandIsKeptBeforeTheNextUpgrade` shows what is left.
+In the Kubernetes lab, three volumes of a class with the policy `Delete` outlasted the namespace, and the next install took them up. They were made by hand, as the lab has no provisioner.

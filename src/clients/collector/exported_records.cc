@@ -1,6 +1,10 @@
 #include "clients/collector/exported_records.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "formats/records/export_boot.h"
+#include "formats/records/unanswered.h"
 
 namespace ripplemap {
 namespace {
@@ -26,19 +30,33 @@ bool ExportedRecords::KeepNew(std::vector<Batch>& batches) {
       });
     }
   }
-  for (Batch& batch : batches) {
-    std::erase_if(batch.census, [&](const CensusRecord& record) {
-      return census_.contains(ChannelOf(record, Doubt::kConfirmed)) ||
-             census_.contains(ChannelOf(record, record.doubt));
-    });
-  }
   bool any = std::exchange(first_, false);
-  for (const Batch& batch : batches) {
+  for (Batch& batch : batches) {
+    for (CensusRecord& record : std::exchange(batch.census, {})) {
+      const bool is_mark = Unanswered::IsMark(record);
+      record.count = CountNew(record, batch.header.piece.boot);
+      if (is_mark || record.count > 0) batch.census.push_back(record);
+      any |= record.count > 0;
+    }
     for (const FlowRecord& flow : batch.flows) flows_.emplace(flow.ends, flow.direction, flow.start);
-    for (const CensusRecord& record : batch.census) census_.insert(ChannelOf(record, record.doubt));
-    any |= !batch.flows.empty() || !batch.census.empty();
+    any |= !batch.flows.empty();
   }
   return any;
+}
+
+uint32_t ExportedRecords::CountNew(const CensusRecord& record, uint64_t boot) {
+  const uint64_t log = boot & kBitsOfLog;
+  Counts& counts = census_[ChannelOf(record, record.doubt)];
+  uint32_t& share = counts.of_share[boot & kBitsOfShare];
+  if (record.count > share) counts.of_log[log] += record.count - std::exchange(share, record.count);
+  int64_t more = counts.of_log[log] - counts.given;
+  if (record.doubt != Doubt::kConfirmed) {  // another collector may have confirmed the same ones
+    Counts& confirmed = census_[ChannelOf(record, Doubt::kConfirmed)];
+    more -= confirmed.given - confirmed.of_log[log];
+  }
+  more = std::clamp<int64_t>(more, 0, record.count);
+  counts.given += more;
+  return more;
 }
 
 }  // namespace ripplemap

@@ -7,6 +7,7 @@
 
 #include "formats/records/piece_writer.h"
 #include "formats/records/testing/sample_batch.h"
+#include "formats/records/unanswered.h"
 #include "plumbing/base/testing.h"
 
 namespace ripplemap {
@@ -285,6 +286,19 @@ TEST(PieceWriter, CutsAChannelAcrossBatchesBesideOtherFlows) {
   writer.Add(FlowChannel{ends.client, ends.server, ends.server_port, Direction::kInbound, starts});
   writer.Close({});
   EXPECT_TRUE(SameBatch(expected, read));
+}
+
+TEST(PieceWriter, EachBatchOfAnUnansweredChannelHasItsMark) {
+  const FlowRecord flow;
+  size_t marked = 0;
+  PieceWriter writer({0, "h0", 1}, Source::kExporter, [&](const std::string& bytes) {
+    const Batch batch = DecodeBatch(bytes);
+    marked += Unanswered(std::span(&batch, 1)).Has(flow) ? batch.flows.size() : 0;
+  });
+  writer.Add(Unanswered::MarkOf(flow.ends, flow.direction));
+  for (size_t i = 0; i < 2 * kMaxBatchRecords; ++i) writer.Add(flow);
+  writer.Close({});
+  EXPECT_EQ(marked, 2 * kMaxBatchRecords);
 }
 
 TEST(PieceWriter, KeepsTheWildestRecordsWithinTheLimits) {

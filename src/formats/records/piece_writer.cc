@@ -5,6 +5,7 @@
 
 #include "formats/records/channel_table.h"
 #include "formats/records/codec.h"
+#include "formats/records/unanswered.h"
 
 namespace ripplemap {
 namespace {
@@ -108,11 +109,13 @@ void PieceWriter::Flush() {
   if (reserved_ == 0 || index_is_the_seals) return;
   sink_(EncodeBatch(batch_, more_flows_));
   ++batch_.header.index;
-  reserved_ = 0;
   more_flows_.clear();
   batch_.flows.clear();
   batch_.replies.clear();
-  batch_.census.clear();
+  // The flows of the last channel that was marked may go on in the next batch.
+  const size_t kept = !batch_.census.empty() && Unanswered::IsMark(batch_.census.back()) ? 1 : 0;
+  batch_.census.erase(batch_.census.begin(), batch_.census.end() - static_cast<ptrdiff_t>(kept));
+  reserved_ = kept * kRecordBytes;
   batch_.owners.clear();
   batch_.channels.clear();
   batch_.pulses.clear();

@@ -9,7 +9,7 @@ namespace ripplemap {
 
 // The channels whose exported connections no server was seen to answer. A flow can't carry a doubt, so its
 // piece has a mark for each such channel: a census record in doubt, which counts nothing. Its `answered` says
-// that an answer may have gone unseen, as the host's exporters have never shown any.
+// that an answer may have gone unseen, as the host's exporters have never shown any. So does that of a count.
 class Unanswered {
  public:
   static CensusRecord MarkOf(const Endpoints& ends, Direction direction, bool may_be_answered = false) {

@@ -36,7 +36,7 @@ class Adder {
 
   // A container's idle call has no record at its own end, and nor has a datagram that nobody took.
   void Add(const CensusRecord& census) {
-    const bool open = census.doubt != Doubt::kHandshake;
+    const bool open = census.doubt != Doubt::kHandshake || census.answered;
     const bool would_show = census.udp == (census.direction == Direction::kInbound);
     const uint32_t call = kCall | kOwnAddress | If(would_show, kWouldShow) | CalledBy(census.owner);
     Add({census.client, census.server, census.server_port, census.udp, census.direction},

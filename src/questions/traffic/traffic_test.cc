@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "formats/catalog_file/catalog_file.h"
+#include "formats/records/unanswered.h"
 #include "plumbing/base/error.h"
 #include "questions/query/saved_maps.h"
 #include "questions/traffic/catalog_history.h"
@@ -173,6 +174,29 @@ TEST_F(Collected, ExportedRecordsThatSeveralPiecesHoldCountOnceAndAreSifted) {
   ASSERT_TRUE(send(span_ - 1, 1, Seal(), 2) && send(span_ - 1, 2, Seal{.gap = true}, 3));
   EXPECT_EQ(
       ReadCollectors({{"site", links_}}, SpanStart(span_ - 1), SpanStart(span_ + 1)).outbound.at(channel), 5);
+}
+
+TEST_F(Collected, SiftedFlowsKeepTheirDoubt) {
+  const FlowRecord flow = {{At("10.0.0.1"), At("10.0.0.2"), 1, 80}, SpanStart(span_)};
+  agent_.uplink().Send(
+      EncodeBatch({.header = {.piece = {span_, "h0", 1}, .source = Source::kExporter, .seal = Seal()},
+                   .flows = {flow},
+                   .census = {Unanswered::MarkOf(flow.ends, flow.direction)}}));
+  ASSERT_TRUE(Eventually([&] { return agent_.uplink().unacknowledged_bytes() == 0; }) && AllCaughtUp());
+  const auto any = [](const std::string&, const Destination&, bool) { return true; };
+  EXPECT_TRUE(
+      Unanswered(Query({.from = SpanStart(span_), .until = SpanStart(span_ + 1), .sockets = any})).Has(flow));
+}
+
+TEST(AddBatch, APoolCountsIfNoExporterWouldHaveShownItsAnswer) {
+  for (const bool may_be_answered : {false, true}) {
+    CensusRecord pool =
+        Unanswered::MarkOf({At("10.0.0.1"), At("10.0.0.2"), 0, 80}, Direction::kInbound, may_be_answered);
+    pool.count = 3;
+    Traffic traffic;
+    AddBatch("site", {.header = {.source = Source::kExporter}, .census = {pool}}, traffic);
+    EXPECT_EQ(traffic.connections.size(), may_be_answered ? 1 : 0);
+  }
 }
 
 TEST(Discover, AddsOnlyWhatTheCatalogLacks) {

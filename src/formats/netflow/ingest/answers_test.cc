@@ -51,6 +51,14 @@ TEST_F(Assembly, AnExporterThatNeverShowsAnAnswerConfirmsNobodyButItsCallsAreTes
   EXPECT_FALSE(Unanswered(std::span(&batch, 1)).Has(batch.flows.at(0)));
 }
 
+TEST_F(Assembly, APoolSaysWhetherItsAnswerCouldHaveGoneUnseen) {
+  RunUntil(kT + 10 * kSecond);
+  Send(2, {{.flags = kData}});
+  Send(0, {{.flags = kData, .client = kStranger}, {}, {.reverse = true}});
+  EXPECT_TRUE(Sealed("a", kSpan).census.at(0).answered);
+  EXPECT_FALSE(Sealed("b", kSpan).census.at(0).answered);
+}
+
 TEST_F(Assembly, AnyAnswerConfirmsAClientEvenInTheNextSpan) {
   RunUntil(kT + 10 * kSecond);
   uint32_t client = kStranger;

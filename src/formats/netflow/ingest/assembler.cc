@@ -67,7 +67,7 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
       log_(outputs.log),
       exporters_(MakeExporters(config, folder, metrics_, drops_)),
       account_(folder, log_, drops_, metrics_),
-      spans_(exporters_, log_, outputs.sealer),
+      spans_(exporters_, log_, outputs.sealer, account_.log()),
       filer_(exporters_, eras_, spans_) {
   std::map<std::string, Exporter*> by_address;
   std::vector<std::string> undeclared;

@@ -1,5 +1,6 @@
 // Records are kept on disk however long they wait, and each one that isn't is counted.
 #include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/records/export_boot.h"
 #include "plumbing/base/test_heap.h"
 
 namespace ripplemap::netflow {
@@ -336,6 +337,23 @@ TEST(StartList, NumbersTheIpv6PairsOfEachEntryAfresh) {
   for (const FlowChannel& channel : sorter.Sort(all, kSpan))
     starts[channel.client.ToString()] = channel.starts.size();
   EXPECT_EQ(starts, (std::map<std::string, size_t>{{"fd00::1", 2}, {"fd00::2", 1}}));
+}
+
+TEST_F(Assembly, ItsBootTellsAPiecesFurtherRecordsFromACopy) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  const uint64_t first = Sealed("b", kSpan).header.piece.boot;
+  const auto difference_of_the_last = [&] {
+    std::erase_if(further_, [](const Batch& batch) { return batch.header.piece.span != kSpan; });
+    return further_.at(further_.size() - 1).header.piece.boot ^ first;
+  };
+  Start(true);
+  EXPECT_NE(difference_of_the_last(), 0);
+  EXPECT_EQ(difference_of_the_last() & kBitsOfShare, 0);
+  further_.clear();
+  Send(0, {{.client_port = 7}});
+  RunUntil(now_ + 2 * kSpanLength);
+  EXPECT_EQ(difference_of_the_last() & kBitsOfLog, 0);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "formats/netflow/ingest/open_spans.h"
 
+#include "formats/records/export_boot.h"
 #include "formats/records/retraction.h"
 
 namespace ripplemap::netflow {
@@ -9,6 +10,8 @@ namespace {
 constexpr Micros kCatalogPatience = 6 * OpenSpans::kCatalogPeriod;
 
 }  // namespace
+
+uint64_t OpenSpans::NewBoot() const { return WithBitsOf(log_number_, kBitsOfLog, RandomBoot()); }
 
 void OpenSpans::Follow(const Placement& placement, Micros now) {
   const Placement* before = std::exchange(placement_, &placement);
@@ -61,7 +64,7 @@ void OpenSpans::SealAll() {
   hosts_.clear();
   placement_ = nullptr;
   // A host's span may be sealed a second time, which must be another piece.
-  boot_ = RandomBoot();
+  boot_ = NewBoot();
   preview_boot_ = RandomBoot();
 }
 
@@ -77,7 +80,7 @@ void OpenSpans::SealLate() {
                  .further = true});
   }
   late_.clear();
-  late_boot_ = RandomBoot();
+  late_boot_ = NewBoot();
 }
 
 bool OpenSpans::TimesEveryStart(HostId id, SpanId span) const {

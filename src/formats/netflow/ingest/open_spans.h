@@ -22,9 +22,9 @@ class OpenSpans {
  public:
   static constexpr Micros kCatalogPeriod = 5 * kSecond;
 
-  // The references must outlive it.
-  OpenSpans(std::deque<Exporter>& exporters, WaitingLog& log, Sealer& sealer)
-      : exporters_(exporters), log_(log), sealer_(sealer) {}
+  // The references must outlive it. `log_number` is the Account's.
+  OpenSpans(std::deque<Exporter>& exporters, WaitingLog& log, Sealer& sealer, uint64_t log_number)
+      : exporters_(exporters), log_(log), sealer_(sealer), log_number_(log_number) {}
 
   // These two are as Assembler::SetCatalog and ConfirmCatalog say. `placement` must last until the next has
   // been given, or until SealAll.
@@ -63,6 +63,7 @@ class OpenSpans {
     std::bitset<kMaxRetracted> incomplete;  // of the spans that it has sealed or retracted, latest first
   };
 
+  uint64_t NewBoot() const;
   bool TimesEveryStart(HostId id, SpanId span) const;
   const std::string& NameOf(HostId id) const { return placement_->catalog().host(id).name(); }
   bool ShowsAnswers(HostId id) const;
@@ -75,10 +76,11 @@ class OpenSpans {
   std::deque<Exporter>& exporters_;
   WaitingLog& log_;
   Sealer& sealer_;
+  const uint64_t log_number_;
   const Placement* placement_ = nullptr;
-  uint64_t boot_ = RandomBoot();
+  uint64_t boot_ = NewBoot();
   uint64_t preview_boot_ = RandomBoot();
-  uint64_t late_boot_ = RandomBoot();
+  uint64_t late_boot_ = NewBoot();
   std::vector<Host> hosts_;
   absl::btree_map<std::pair<HostId, SpanId>, WaitingPiece> late_;  // what came after its span's seal
   Micros late_sealed_at_ = 0;

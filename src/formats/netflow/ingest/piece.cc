@@ -265,6 +265,7 @@ void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
     const bool accepted = udp || IsAnswered(ChannelOf(ends, direction));
     const Doubt doubt = both_ways ? Doubt::kDirection : accepted ? Doubt::kConfirmed : Doubt::kHandshake;
     CensusRecord& record = count(flow, doubt, std::max(activity.starts, 1U));
+    record.answered |= doubt == Doubt::kHandshake && !shows_answers_;
     if (!udp) continue;
     if (senders.client && !senders.server) carry.asked.insert(flow);
     // What a port sends to a peer that has not asked, as a relay does, is no reply.

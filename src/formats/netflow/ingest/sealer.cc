@@ -1,5 +1,6 @@
 #include "formats/netflow/ingest/sealer.h"
 
+#include "formats/records/export_boot.h"
 #include "formats/records/retraction.h"
 
 namespace ripplemap::netflow {
@@ -9,6 +10,12 @@ constexpr size_t kRecordsAtATime = 2'000'000;
 constexpr int kTriesInTurn = 3;
 constexpr size_t kPiecesAtATime = 16384;
 constexpr SpanId kSpansCarried = kHour / kSpanLength;  // a host that has gone never takes its carry
+
+uint64_t BootOfCopy(uint64_t boot) {
+  uint64_t copy = boot;
+  while (copy == boot) copy = WithBitsOf(boot, kBitsOfShare, RandomBoot());
+  return copy;
+}
 
 }  // namespace
 
@@ -39,9 +46,10 @@ void Sealer::Recover() {
       continue;
     }
     const auto [boot, added] = boots.try_emplace(leftover.id.boot);
-    if (added) boot->second = RandomBoot();
+    if (added) boot->second = BootOfCopy(leftover.id.boot);
     leftover.id.boot = boot->second;
-    if (leftovers.contains(leftover.id)) leftover.id.boot = RandomBoot();  // a migration was cut short
+    if (leftovers.contains(leftover.id))
+      leftover.id.boot = BootOfCopy(leftover.id.boot);  // a migration was cut short
     leftovers.emplace(leftover.id, leftover);
   }
   for (const auto& [id, leftover] : leftovers) {

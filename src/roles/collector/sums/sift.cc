@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "formats/records/outline.h"
+#include "formats/records/unanswered.h"
 #include "roles/collector/sums/sum_store.h"
 
 namespace ripplemap {
@@ -13,6 +14,9 @@ std::string SiftBatch(std::string_view bytes, const std::set<std::pair<Address, 
     return EncodeBatch(sifted);
   sifted.flows = DecodeBatch(bytes).flows;
   std::erase_if(sifted.flows, [&](const FlowRecord& flow) { return other(flow.ends); });
+  for (const CensusRecord& record : outline.batch.census) {
+    if (Unanswered::IsMark(record) && !other(record)) sifted.census.push_back(record);
+  }
   return EncodeBatch(sifted);
 }
 

@@ -1,5 +1,7 @@
 #include "roles/controller/archive/backup.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "roles/controller/archive/chain_fixture.h"
 
 namespace ripplemap::controller {
@@ -154,6 +156,13 @@ TEST_F(ChainOf040, NoUnfinishedReleaseTakesTheLostOnesPlace) {
   backup_.Write(unfinished, archive_.Read(unfinished).data());
   backup_.Remove(lost);
   EXPECT_THAT(Restore(), testing::ElementsAre("1", "2", "5"));
+}
+
+TEST_F(ChainOf040, KnownIssueTheReleaseBeforeALostOneComesBack) {
+  const std::vector<std::string> ids = {Append(), Append(), Append(/*with_map=*/false), Append()};
+  WriteBackup(head_, machines_.members, backup_);
+  backup_.Remove(ids[2]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Restore(), testing::Contains("2")), "Restore");
 }
 
 TEST_F(ChainOf040, NorDoesAnotherClusters) {
