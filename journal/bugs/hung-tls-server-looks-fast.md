@@ -1,6 +1,6 @@
 # A TLS server that hung could look fast
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of the changes to health and the chart (a model).
 
@@ -9,6 +9,8 @@ State: fixed
 **Cause.** Under TLS 1.3, [tickets](health-timed-tls-tickets.md) were known only by the reply that followed them, and a hung server sends none. Under TLS 1.2, a request in a place where none has been answered is taken for a goodbye.
 
 **Fix.** The agent marks each of a client's extra turns, and those with the length of a TLS alert. A first message of 128 bytes or more that such a turn follows may be a hello, and is not timed. Nor is the next exchange, unless it takes over twice as long and 5 ms more. Until something else is answered, the request counts as untimed.
+
+**What is left.** On real processes, a TLS 1.2 server that never answered had a median of 947 ms, for a timeout of a second. Probably its alert at the client's close passes for the reply. The agent knows such an alert, but a batch has no marks on replies, and we have not tried to add them. `RecorderTest.KnownIssueAnAlertAfterATimeoutPassesForAReply` shows it.
 
 **What failed.** The first fix remembered which edges had had tickets, so it missed a server that had hung from the start. It is deleted.
 

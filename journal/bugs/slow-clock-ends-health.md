@@ -11,7 +11,7 @@ And a detector took a host that was over a minute behind for silent as soon as o
 
 **Fix.** A detector looks for the next span of each host that it has read in the last 20 s. `health` dates a period as the map dates its rates, which allows for the host's usual lateness. That one rule replaces a limit for agents and another for exporters.
 
-**What failed.** Mending the limit alone left 17 and then 30 of 30 answers unknown. Two runs with libfaketime showed nothing, because an agent dates its spans by a system call. With that call shifted, a clock that went back by 70 s left 21 of the last 29 answers unknown.
+**What failed.** Mending the limit alone left 17 and then 30 of 30 answers unknown. Two runs with libfaketime showed nothing, because an agent dates its spans by a system call. With that call shifted, a clock that went back by 70 s left 22 of the last 29 answers unknown. With the fix it left the first 3.
 
 **Cost.** A clock that goes back still gives `?` while [its spans repeat](clock-set-back-hides-a-host.md), and for up to as long again. So does an exporter whose records suddenly come minutes later.
 

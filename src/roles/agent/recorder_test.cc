@@ -1,7 +1,9 @@
 #include "roles/agent/recorder.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "engine/health/call_counts.h"
 #include "engine/pulse/wire.h"
 #include "formats/records/codec.h"
 #include "formats/records/refusals.h"
@@ -101,6 +103,16 @@ TEST_F(RecorderTest, MarksAClientsRequestsWithTheirHandshakeAndTheirKind) {
   EXPECT_EQ(requests.at(0).handshake_us, 400);
   EXPECT_EQ(requests.at(1).turn, TurnKind::kExtra);
   EXPECT_EQ(requests.at(2).turn, TurnKind::kGoodbye);
+}
+
+// The client has given up and closed, and only then does the server send a TLS alert.
+TEST_F(RecorderTest, KnownIssueAnAlertAfterATimeoutPassesForAReply) {
+  recorder_.Add({.time_ns = Stamp(100), .kind = kEventRequest}, clocks_);
+  recorder_.Add({.time_ns = Stamp(kSecond), .kind = kEventReply, .extra_turn = 1, .alert = 1}, clocks_);
+  const ChannelRecord record = Sealed().channels.at(0);
+  const Channel calls = {.peers = {{.requests = 1}}, .requests = record.requests, .replies = record.replies};
+  const uint64_t timed = TimedRequests(CallTimer().Count(calls, kSpan));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timed, 0), "timed");
 }
 
 class ConnectingTest : public RecorderTest {
