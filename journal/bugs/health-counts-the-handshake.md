@@ -13,3 +13,4 @@ State: fixed
 **Cost.** A message takes 16 bytes of memory in place of 12. A batch has one more column for outbound requests, at its end, where 0.4.0 doesn't read. We measured neither.
 
 **Test.** `CallTimer.TheTcpHandshakeIsNoPartOfALatency`, `RecorderTest.MarksAClientsRequestsWithTheirHandshakeAndTheirKind` and `Codec.KeepsTheMarksOfRequestsAndKnowsAnAgentThatWroteNone`.
+The outside check, at a tenth of its load with 15 faults, then found none of 2,277 latencies wrong. It failed on two other counts: a cluster that did not recover from one fault in time while other tests shared its three cores, and no pulse of five requests.
