@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Each such warning is now a `Risk` with a kind, and the check that waits for doubts also waits for `--accept`. There are eight kinds, so that a script which accepts one still stops at the next. A comparison fails on any change. Hosts no longer share a file if one has a called, unlisted program on a port that another guards.
 
-**What is left.** A map that is under a day old, or whose agent was down for some hours and is back, may lack a nightly job. The map doesn't record that, so it is no risk of its own.
+**What is left.** [A map that is under a day old](young-map-cuts-a-daily-client.md) may lack a nightly job.
 
 **Cost.** Scripts that write such rules must say `--accept`.
 

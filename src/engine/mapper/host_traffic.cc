@@ -13,6 +13,8 @@ constexpr float kHoldsMemorySeconds = 45;
 constexpr Micros kOldestCounts = 5 * kMinute;
 constexpr uint64_t kTicksKept = kSilenceToRemove / kSpanLength;
 constexpr uint64_t kTicksAhead = kMinute / kSpanLength;  // that a client's reports may be of its server's
+// How early or late a daily job may be, so that two runs are within kSilenceToRemove.
+constexpr Micros kJobsJitter = (kSilenceToRemove - kDay) / 2;
 // Two summaries.
 constexpr Micros kLongestUncounted = 90 * kSecond;
 constexpr uint64_t kLongestUnheldSpans = 3 * kMinute / kSpanLength;
@@ -270,12 +272,26 @@ void HostTraffic::BoundClients() {
   }
 }
 
-void HostTraffic::ForgetOld(Micros now, Listener changed) {
+void HostTraffic::BeginSummary(uint64_t complete_spans, Micros at) {
+  const Micros before = std::exchange(summarized, at);
+  spans += complete_spans;
+  if (before == 0 || at - before - static_cast<Micros>(complete_spans) * kSpanLength <= kLongestUncounted)
+    return;
+  for (auto& [key, flow] : flows_) {
+    const Micros due = flow.last_seen + (at + kJobsJitter - flow.last_seen) / kDay * kDay;
+    if (key.side == Side::kWitness || due <= flow.last_seen || due < before - kJobsJitter) continue;
+    const uint64_t tick = std::max(flow.seen_tick, TickOf(key.side, at));
+    flow.confirmed_tick += tick - std::exchange(flow.seen_tick, tick);
+  }
+}
+
+void HostTraffic::ForgetOld(Micros now, absl::FunctionRef<bool(ServiceId)> is_here, Listener changed) {
   usage_.clear();
   rows_of_programs_ = 0;
   for (auto row = flows_.begin(); row != flows_.end();) {
     auto& [key, flow] = *row;
-    const uint64_t tick = TickOf(key.side, now);
+    const bool unwatched = key.side == Side::kClient && !IsCurrent(now) && is_here(key.service);
+    const uint64_t tick = TickOf(key.side, unwatched ? summarized : now);
     if (tick >= flow.seen_tick + kTicksKept) {
       changed(key);
       row = flows_.erase(row);

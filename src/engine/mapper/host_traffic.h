@@ -22,7 +22,8 @@ inline constexpr Micros kSilenceToRemove = kDay + 8 * kMinute;
 
 // A row stays for a day after its last record arrived. For the host's own calls that is a day of its complete
 // spans, since their silence removes edges. For the others it is a day on the clock. So a row's age is kept
-// in ticks, which are spans of the one kind or the other.
+// in ticks, which are spans of the one kind or the other. The day begins again if the host has no records of
+// the time of day at which the row was last seen, since a daily job would have called just then.
 class HostTraffic {
  public:
   // Beyond these, an owner's calls to further servers outside the catalog add up in one row. Tunnels and
@@ -117,7 +118,10 @@ class HostTraffic {
   void ErasePrograms(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed);
   // Brings the rows of clients within their limits. Call it after adding some.
   void BoundClients();
-  void ForgetOld(Micros now, Listener changed);
+  // Notes a summary of that many complete spans, which is dated `at`.
+  void BeginSummary(uint64_t complete_spans, Micros at);
+  // While the host is silent, it forgets no client of a service that `is_here`.
+  void ForgetOld(Micros now, absl::FunctionRef<bool(ServiceId)> is_here, Listener changed);
   // Of two with one key, the one that was seen later stays.
   void Load(const FlowKey& key, const Flow& flow);
 

@@ -188,7 +188,7 @@ void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSum
 
 void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
   HostTraffic& host = hosts_[id];
-  host.summarized = at;
+  host.BeginSummary(summary.spans(), at);
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
   if (std::exchange(host.ignores_interfaces, summary.ignores_interfaces()) != summary.ignores_interfaces())
@@ -198,7 +198,6 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
     if (!IsWatched({&id, 1}, at)) host.watched_since = at - summary.spans() * kSpanLength;
     host.watched = at;
   }
-  host.spans += summary.spans();
   AddTraffic(catalog, id, summary, {.at = at, .arrived = at}, /*counted=*/true);
   host.EndSummary(
       summary, [&](const FlowKey& key) { Note(key.SectionOn(id)); },
@@ -252,11 +251,15 @@ void Inventory::DoubtNewClients(ServiceId service, Micros now) {
   }
 }
 
-void Inventory::ForgetOld(Micros now) {
+void Inventory::ForgetOld(const Catalog& catalog, Micros now) {
   unlisted_sources_.ForgetBefore(now - kSilenceToRemove);
   std::vector<bool> changed(hosts_.size());
   for (HostId id = 0; id < hosts_.size(); ++id) {
-    hosts_[id].ForgetOld(now, [&](const FlowKey& key) {
+    const auto is_here = [&](ServiceId service) {
+      return !catalog.host(id).retired() &&
+             (service == kNoService || std::ranges::count(catalog.ServicesOn(id), service) > 0);
+    };
+    hosts_[id].ForgetOld(now, is_here, [&](const FlowKey& key) {
       changed[id] = true;
       Note(key.SectionOn(id));
     });

@@ -55,7 +55,7 @@ class Inventory {
                        const Arrival& arrival);
   // For the news of a stranger at the service's socket. Its own clients' reports may have come first.
   void DoubtNewClients(ServiceId service, Micros now);
-  void ForgetOld(Micros now);
+  void ForgetOld(const Catalog& catalog, Micros now);
   // Notes what depends on the hosts whose agents or counts have come or gone since the last call.
   void FollowHosts(const Catalog& catalog, Micros now);
   // This shard's sections whose rows have changed since the last call.

@@ -206,7 +206,7 @@ struct Mapper::State {
     last_review = now;
     // What is forgotten can't be got back, so the hosts' own clocks must show that the time has passed.
     const Micros reached = std::min(now, inventory.NewestRecord());
-    inventory.ForgetOld(reached);
+    inventory.ForgetOld(*catalog, reached);
     ledger.DropFruitless(reached);
     ReviewClaims({.catalog = *catalog,
                   .policy = policy,

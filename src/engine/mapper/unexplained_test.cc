@@ -69,6 +69,47 @@ TEST_F(Clients, WhoseAgentHasDiedAreListedFromTheServersRecords) {
   EXPECT_THAT(map_.unexplained(0).candidates(), ElementsAre("front", "side"));
 }
 
+// A daily job, which calls at the start. Its next call falls in an outage of the only host that records it.
+class DailyClients : public Clients {
+ protected:
+  void ExpectKeptThroughOutage(HostId recorder, const pb::HostSummary::Flow& call, const std::string& line) {
+    flows_ = {{kApp, {}}, {kData, {}}};
+    flows_[recorder] = {call};
+    Pass(kMinute);
+    flows_[recorder].clear();
+    Pass(23 * kHour);
+    flows_.erase(recorder);
+    Pass(2 * kHour);
+    Restart();
+    flows_[recorder] = {};
+    Pass(kHour);
+    Restart();
+    Pass(22 * kHour);
+    EXPECT_THAT(Seen(), ElementsAre(line)) << "it is due again just now";
+    Pass(2 * kHour);
+    EXPECT_THAT(Seen(), IsEmpty()) << "this time its host would have seen it";
+  }
+};
+
+TEST_F(DailyClients, StayListedIfTheirOwnAgentWasDownAtTheirHour) {
+  ExpectKeptThroughOutage(kApp, CallsBy({kFront}, kStore), "app > store");
+}
+
+TEST_F(DailyClients, StayListedIfTheirServersAgentWasDownAtTheirHour) {
+  ExpectKeptThroughOutage(kData, VisitTo(kStore), "11.0.0.1 > store");
+}
+
+TEST_F(DailyClients, GoInTimeIfTheOutageWasAtAnotherHour) {
+  flows_[kApp].clear();
+  SeeOnce(VisitTo(kStore));
+  Pass(5 * kHour);
+  flows_.erase(kData);
+  Pass(2 * kHour);
+  flows_[kData] = {};
+  Pass(17 * kHour + 15 * kMinute);
+  EXPECT_THAT(Seen(), IsEmpty());
+}
+
 TEST_F(Clients, WhoseAgentMissedTheirDailyCallStayListed) {
   Pass(kMinute);
   flows_[kApp].clear();

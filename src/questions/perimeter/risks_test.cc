@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/file.h"
 #include "questions/perimeter/test_fixture.h"
 
@@ -35,6 +37,12 @@ TEST_F(RiskTest, ASilentHostInsideMayHaveClientsThatTheMapLacks) {
     Merge(fmt::format(R"({}: "db1")", list));
     ExpectToNeed("silent");
   }
+}
+
+TEST_F(RiskTest, KnownIssueAClustersFirstMapNeedsNoAcceptance) {
+  Merge("format: 3 version: 1");
+  ASSERT_EQ(graph_.map().version(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(Write(graph_, question_, "nftables"), Undecided), "throws nothing");
 }
 
 TEST_F(RiskTest, ADenialThatCannotTakeEffectStopsTheRules) {
