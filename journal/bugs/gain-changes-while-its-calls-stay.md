@@ -1,6 +1,6 @@
 # A gain that changes while its calls stay keeps its old interval
 
-State: fixed
+State: partly fixed
 
 **Found by** a review of the manual's limits (a model), by reading.
 
@@ -11,6 +11,9 @@ State: fixed
 **Fix.** A settled edge is pulsed for ten minutes in each hour. That alone left the gain at 0.83, with a lower end of 0.59, because the interval of ten minutes is too wide to rule the old gain out.
 So a stretch is also compared with the earlier ones by plain standard errors. A false alarm only makes the measurement start again.
 
+**A smaller fall,** from 1 to 0.7, still had an interval from 0.86 three hours later, at 12 requests a second. The comparison asked for a fifth of the gain plus four standard errors, and now asks for the larger of the two.
+At two requests a second the gain stays at 1.00, and did so with three standard errors too. Ten minutes bring about a dozen holds there, which can't show such a change.
+
 **Cost.** A settled dependency pulses for a sixth of the time, where it used to rest. A change that ten minutes of pulses can't show, as at a noisy or quiet service, is still averaged with the past until the retests forget that.
 
-**Test.** `Gains.FallWhileTheirCallsGoOn`, which was seen to fail.
+**Test.** `Gains.FallWhileTheirCallsGoOn`, and `Gains.FollowASmallFall`, whose scenes were seen to fail. Expected to fail: `KnownIssue.AQuietServicesSmallChangeOfGainIsAveragedWithThePast`.

@@ -155,12 +155,18 @@ void ExpectIntervalsToHold(const Mesh& mesh, const Outcome& outcome) {
 TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
   for (const auto sensor : {ripplemap::Sensor::kOwners, ripplemap::Sensor::kConnections}) {
     for (const std::string file : {"intervals", "gains"}) {
-      const Mesh mesh = WithSensor(Load("meshes/pulse-traps-" + file + ".json"), sensor, 1);
+      Mesh mesh = WithSensor(Load("meshes/pulse-traps-" + file + ".json"), sensor, 1);
       const Outcome outcome = Pulse(mesh, 30 * kMinute);
       ExpectIntervalsToHold(mesh, outcome);
       EXPECT_GE(outcome.score.gains.covered.whole, 15);
-      // Flow records don't tell whose calls they are, so they bound a gain less tightly.
-      EXPECT_LT(outcome.score.gains.median_width, sensor == ripplemap::Sensor::kOwners ? 1.1 : 1.3);
+      if (sensor == ripplemap::Sensor::kConnections) {
+        // Flow records don't tell whose calls they are, so they bound a gain less tightly.
+        EXPECT_LT(outcome.score.gains.median_width, 1.3);
+        continue;
+      }
+      // Each turn of a handshake may be a query, so its interval must be wide.
+      for (Service& service : mesh.services) service.handshake_turns = 0;
+      EXPECT_LT(Pulse(mesh, 30 * kMinute).score.gains.median_width, 1.1);
     }
   }
 }

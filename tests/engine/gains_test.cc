@@ -101,19 +101,75 @@ TEST(Gains, FollowAChangeInTheLastStepOfAChain) {
 
 // One worker serves random arrivals, each for the call's time S. The mean latency is then
 // S + rate * S^2 / (2 * (1 - rate * S)), and the gain is its slope in S.
-TEST(Gains, HaveIntervalsThatAllowForTheWaitInAQueue) {
+std::pair<pb::Edge, double> BehindOneWorker(double rate) {
   constexpr double kCallMs = 40;
   Mesh mesh = FrontThatCalls({{{.service = kStore}}});
   mesh.services[kFront].workers = 1;
   mesh.services[kStore].endpoints[0].steps = {WorkStep{kCallMs, 0}};
+  mesh.clients[0].rate = rate;
+  const double busy = rate * kCallMs / 1000;
+  return {DependencyOn("store", mesh, 30 * kMinute), 1 + busy * (2 - busy) / (2 * (1 - busy) * (1 - busy))};
+}
+
+TEST(Gains, HaveIntervalsThatAllowForTheWaitInAQueue) {
   for (const double rate : {4, 12, 18}) {
-    mesh.clients[0].rate = rate;
-    const double busy = rate * kCallMs / 1000;
-    const double gain = 1 + busy * (2 - busy) / (2 * (1 - busy) * (1 - busy));
-    const pb::Edge edge = DependencyOn("store", mesh, 30 * kMinute);
+    const auto [edge, gain] = BehindOneWorker(rate);
     EXPECT_GE(edge.gain_high(), gain);
     EXPECT_LT(edge.gain_high(), 5 * gain);
   }
+}
+
+// On the wire, a login and a query are the same as two queries.
+TEST(Gains, HaveIntervalsThatAllowForTwoQueriesOnANewConnection) {
+  Mesh mesh = FrontThatCalls({{{.service = kStore}}});
+  EXPECT_LT(DependencyOn("store", mesh, 30 * kMinute).gain_high(), 1.2);
+  mesh.services[kStore].handshake_turns = 1;
+  const pb::Edge edge = DependencyOn("store", mesh, 30 * kMinute);
+  EXPECT_GE(edge.gain_high(), 2);
+  EXPECT_LT(edge.gain_high(), 2.4);
+  EXPECT_NEAR(edge.gain(), 1, 0.1);
+}
+
+// Each write but the first comes a fixed time after a commit, so a short hold may cost nothing or a period.
+TEST(Gains, HaveIntervalsThatAllowForALoopOnAGroupCommit) {
+  constexpr double kPeriodMs = 5;
+  const CallsStep write{{{.service = kAudit, .reuse = 1}}};
+  for (const uint32_t writer : {kFront, kStore}) {
+    for (const WorkStep work : {WorkStep{0.2 * kPeriodMs, 0}, WorkStep{0.9 * kPeriodMs, 0}}) {
+      Mesh mesh = FrontThatCalls({{{.service = kStore}}});
+      mesh.services[writer].endpoints[0].steps = {write, work, write, work, write};
+      mesh.services[kAudit].endpoints[0].steps = {BatchStep{kPeriodMs}};
+      EXPECT_GE(DependencyOn("audit", mesh, 2 * kHour).gain_high(), 3);
+    }
+  }
+}
+
+// Three hours after it has stopped waiting for three calls in ten.
+pb::Edge AfterASmallFall(double rate) {
+  Mesh mesh = FrontThatCalls({{{.service = kStore, .until_s = 6 * kHour},
+                               {.service = kStore, .probability = 0.7, .from_s = 6 * kHour},
+                               {.service = kStore, .probability = 0.3, .wait = false, .from_s = 6 * kHour}}});
+  mesh.clients[0].rate = rate;
+  return DependencyOn("store", mesh, 9 * kHour);
+}
+
+TEST(Gains, FollowASmallFall) {
+  const pb::Edge edge = AfterASmallFall(12);
+  EXPECT_LE(edge.gain_low(), 0.7);
+  EXPECT_NEAR(edge.gain(), 0.7, 0.1);
+}
+
+TEST(KnownIssue, AQuietServicesSmallChangeOfGainIsAveragedWithThePast) {
+  const double gain = AfterASmallFall(2).gain();
+  ASSERT_GT(gain, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(gain, 0.7, 0.1), "gain");
+}
+
+TEST(KnownIssue, AnEstimatedGainLeavesOutTheQueue) {
+  const auto [edge, gain] = BehindOneWorker(12);
+  ASSERT_GT(edge.gain(), 0);
+  const double share = edge.gain() / gain;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(share, 1, 0.25), "share");
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ bool DelaysDiffer(const GainCeiling& lately, const GainCeiling& before) {
     const double error =
         std::hypot(std::sqrt(one.Variance()) * its_scale, std::sqrt(other.Variance()) * others_scale);
     return std::min(one.exposed(), other.exposed()) >= kFewestMarks &&
-           more - less > 2 * kGainSlack * std::abs(more) + kStandardErrors * error;
+           more - less > std::max(2 * kGainSlack * std::abs(more), kStandardErrors * error);
   };
   const auto scale = [](const GainCeiling& sums) {
     return sums.Scale() / std::max(sums.HeldShare(), kGainSlack);

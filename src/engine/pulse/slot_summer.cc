@@ -142,13 +142,13 @@ SlotSums SlotSummer::Sum(const Served& served) {
           : bypasses_.Find(channel, requests, calls, static_cast<float>(recorded_until));
   for (size_t i = 0; i < calls.size(); ++i) {
     StreamTotals& totals = streams[calls[i].callee].totals;
-    const StreamTotals before = totals;
+    const float before = totals.turns;
     add_times(calls[i].callee, *served.calls[i], calls[i].exchanges);
-    const float turns = totals.turns - before.turns;
+    const float turns = totals.turns - before;
     totals.unawaited_turns += turns * UnawaitedShare(requests, calls[i].exchanges, until, tick_);
     totals.bypassed_turns += turns * bypassed[i];
-    totals.most_waits += queue_.Factor() * (turns - totals.extra_turns + before.extra_turns) *
-                         MostWaiters(requests, calls[i].exchanges, until);
+    // What passes for a handshake may be a query, so a bound counts it.
+    totals.most_waits += queue_.Factor() * turns * MostWaiters(requests, calls[i].exchanges, until);
   }
   for (const Remainder& remainder : remainders) {
     const LatencyLaw* law = remainder.dropped ? nullptr : Learn(remainder);
