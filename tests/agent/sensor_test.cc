@@ -1,4 +1,6 @@
 // What the BPF programs record of hand-built frames.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "mesh/lab/sandbox.h"
@@ -220,6 +222,34 @@ TEST_F(PacketTest, ThePingsAroundGrpcCallsAreNoMessages) {
     }
   }
   EXPECT_EQ(Messages(), "request 139, reply 1198");
+}
+
+// How many requests are recorded in the second of two rounds of these messages.
+class QueryTest : public PacketTest {
+ protected:
+  size_t RequestsAmong(const std::vector<size_t>& lengths) {
+    Frame last = Open(NewSyn());
+    for (int round = 0; round < 2; ++round) {
+      path_.Events();
+      for (const size_t bytes : lengths) {
+        last = last.Answer(kData, bytes);
+        last.to_port == Rig::kPort ? path_.Receive(last) : path_.Send(last);
+      }
+    }
+    return std::ranges::count_if(path_.Events(),
+                                 [](const Event& event) { return event.kind == kEventRequest; });
+  }
+};
+
+// Redis's "GET user:12345" has 30 bytes, and a Unix time in reply has 17.
+TEST_F(QueryTest, ARowOfThemAsLongAsPingsIsRecorded) {
+  EXPECT_EQ(RequestsAmong({90, 120, 30, 17, 30, 17, 30, 17}), 4);
+}
+
+TEST_F(QueryTest, KnownIssueALoneQueryAsLongAsAPingIsNotRecorded) {
+  const size_t recorded = RequestsAmong({90, 120, 30, 17});
+  ASSERT_GE(recorded, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded, 2), "recorded");
 }
 
 // The reply is as long as a ping would be under another version of TLS.

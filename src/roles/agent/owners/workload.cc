@@ -1,6 +1,7 @@
 #include "roles/agent/owners/workload.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
 
@@ -57,6 +58,11 @@ bool IsScript(const std::string& word, const std::string& before) {
   return !may_be_value || word.find_first_of("./") != std::string::npos;
 }
 
+bool IsSurelyScript(const std::string& word) {
+  static const std::regex kScript(R"((\.(py|[cm]?[jt]s|rb|ru|pl|php|jar|war|dll|sh)|/s?bin/[^/]+)$)");
+  return std::regex_search(word, kScript);
+}
+
 // A '?' may be a byte of a letter that the kernel has cut, or of any outside ASCII in a tenant that 0.4.0
 // saved.
 bool MayStartWith(const std::string& name, const std::string& start) {
@@ -90,17 +96,29 @@ Invocation ReadInvocation(std::span<const char> arguments) {
   if (!has_title) invocation.arguments = XXH3_64bits(arguments.data(), arguments.size());
   auto next = has_title ? words.end() : words.begin() + 1;
   invocation.program = WithoutBuild(invocation.files[0]);
-  if (IsInterpreter(invocation.files[0])) {
-    invocation.program.erase(invocation.program.find_last_not_of("0123456789") + 1);
-    while (next != words.end() && !IsScript(*next, *(next - 1))) ++next;
-    if (next == words.end()) {
-      invocation.program += '?';  // so that it passes for no program whose script is known
-      return invocation;
-    }
-    invocation.files.push_back(FileNameOf(*next++));
-    invocation.program += " " + WithoutBuild(invocation.files[1]);
+  const auto add_word_at = [&](auto word) {
+    if (word != words.end() && IsPlainWord(*word)) invocation.program += " " + *word;
+  };
+  const auto add_script = [&](const std::string& file) {
+    invocation.files.push_back(file);
+    invocation.program += " " + WithoutBuild(file);
+    add_word_at(next + 1);
+  };
+  if (!IsInterpreter(invocation.files[0])) {
+    add_word_at(next);
+    return invocation;
   }
-  if (next != words.end() && IsPlainWord(*next)) invocation.program += " " + *next;
+  invocation.program.erase(invocation.program.find_last_not_of("0123456789") + 1);
+  while (next != words.end() && !IsScript(*next, *(next - 1))) ++next;
+  if (next == words.end()) {
+    invocation.program += '?';  // so that it passes for no program whose script is known
+    return invocation;
+  }
+  add_script(FileNameOf(*next));
+  if (IsSurelyScript(*next) && next->ends_with(invocation.files[1])) return invocation;
+  // That may have been an option's value, a subcommand, or part of a folder's name.
+  while (next != words.end() && !(IsScript(*next, *(next - 1)) && IsSurelyScript(*next))) ++next;
+  if (next != words.end()) add_script(next->substr(next->find_last_of("/ ") + 1));
   return invocation;
 }
 
@@ -125,11 +143,13 @@ bool Workload::MayBe(const Workload& other) const {
 
 std::string Workload::Script() const {
   const std::vector<std::string> words = absl::StrSplit(program, ' ');
-  return words.size() > 1 && IsInterpreter(words[0]) ? words[1] : "";
+  if (words.size() < 2 || !IsInterpreter(words[0])) return "";
+  const auto sure = std::ranges::find_if(words, IsSurelyScript);
+  return sure == words.end() ? words[1] : *sure;
 }
 
 bool Workload::RunsScript(const std::string& command) const {
-  return !Script().empty() && WithoutBuild(FileNameOf(command)) == Script();
+  return !Script().empty() && absl::StrContains(program + " ", " " + WithoutBuild(FileNameOf(command)) + " ");
 }
 
 Workload WorkloadOf(const Place& place, bool is_main, const std::string& program) {

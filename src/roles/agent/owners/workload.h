@@ -11,7 +11,7 @@ namespace ripplemap {
 
 // What is kept of a process's arguments. The rest may be secret, and goes nowhere.
 struct Invocation {
-  std::vector<std::string> files;  // the file names of the program, and of its script if it has one
+  std::vector<std::string> files;  // the file names of the program, and of what may be its script
   // Those without their versions, and the next argument if that is a plain word, as in "consul agent".
   std::string program;
   uint64_t arguments = 0;  // a hash of them all, or 0 if the process has put a title in their place

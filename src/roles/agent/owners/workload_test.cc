@@ -1,5 +1,6 @@
 #include "roles/agent/owners/workload.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -52,6 +53,22 @@ TEST(Workload, AnotherServiceDiffers) {
   EXPECT_FALSE(Same("app1|", "app2|"));
   EXPECT_FALSE(SamePlace({.unit = "app@shop.service"}, {.unit = "app@billing.service"}));
   EXPECT_FALSE(SamePlace({.container = "shop-7d9f8c6b5d-x2k4z"}, {.container = "shop-db-7d9f8c6b5d-x2k4z"}));
+}
+
+TEST(Workload, WhatMayBeNoScriptHidesNoneThatFollows) {
+  for (const std::string start :
+       {"perl|-I|/opt/lib|", "node|--env-file|.env|", "dotnet|exec|", "ruby|/opt/my app/"}) {
+    for (const std::string end : {".pl", ".js", ".dll"}) {
+      const std::string shop = fmt::format("{}shop{}|", start, end);
+      EXPECT_FALSE(Same(shop, fmt::format("{}billing{}|", start, end))) << shop;
+      EXPECT_TRUE(Same(shop, fmt::format("{}shop-1.4{}|--port=80|", start, end))) << shop;
+      EXPECT_TRUE(WorkloadOf({}, false, Invoked(shop).program).RunsScript("shop" + end)) << shop;
+    }
+  }
+  EXPECT_FALSE(Same("perl|-I|/opt/lib|/usr/bin/shop|", "perl|-I|/opt/lib|/usr/bin/billing|"));
+  EXPECT_TRUE(
+      Workload{.program = "perl lib"}.MayBe({.program = Invoked("perl|-I|/opt/lib|shop.pl|").program}))
+      << "as 0.4.0 saved it";
 }
 
 TEST(Workload, OnlyItsMainProcessStandsForAUnit) {

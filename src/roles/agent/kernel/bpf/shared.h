@@ -287,13 +287,16 @@ struct Flow {
   uint8_t unsure : 1;             // as in OwnClients of plan.proto
   uint8_t asked_bytes;            // of its latest request, up to 255
   uint8_t phase;
-  uint8_t fins;           // a bit for each end that has sent one
-  uint8_t http2;          // it has been seen to exchange pings
-  uint8_t asked_ping;     // the length of the answer to a ping in the client's latest payload, or 0
-  uint8_t server_pinged;  // the same for the server, since the client's latest payload
-  uint8_t ping_bytes;     // of a ping alone, once it is `http2`
-  uint8_t answered;       // a reply has followed a request
-  uint8_t reply_count;    // as in last_reply.h, like the next
+  uint8_t fins;              // a bit for each end that has sent one
+  uint8_t http2 : 1;         // it has been seen to exchange pings
+  uint8_t has_no_pings : 1;  // its messages of their lengths have been shown to be real
+  uint8_t client_sent_last : 1;
+  uint8_t ping_answered : 1;  // the last two payloads may be a client's ping and its answer
+  uint8_t asked_ping;         // the length of the answer to a ping in the client's latest payload, or 0
+  uint8_t server_pinged;      // the same for the server, since the client's latest payload
+  uint8_t ping_bytes;         // of a ping alone, once it is `http2`
+  uint8_t answered;           // a reply has followed a request
+  uint8_t reply_count;        // as in last_reply.h, like the next
   uint8_t last_reply;
   uint8_t owner_tries;
   uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
