@@ -110,25 +110,31 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
                              : connection.in_row == 0 && connection.by_pauses >= kShownByPauses;
   connection.seen_opening |= opening && connection.asked > kShortestSilence;
   const Standing standing = shown || IsShownByHolds(connection, now) ? Standing::kAnswer : Standing::kUnshown;
+  if (connection.held_us == 0) connection.unheld_latency = connection.latency;
   connection.usual =
       std::lerp(std::log1p(connection.latency), connection.usual, is_first ? 0 : kMemoryOfUsual);
   if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
   return standing;
 }
 
-// Few holds fall on one connection, so at first it may rest on those of others that behave like it.
+// Few holds fall on one connection, so at first it may rest on those of others that behave like it. Their
+// bets show only that some of them wait, so that ends once some are seen not to.
 bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
-  HeldRequests& kind =
-      kinds_[{connection.in_row, static_cast<int>(std::max(connection.usual, kQuickest) / 2)}];
+  Kind& kind = kinds_[{connection.in_row, static_cast<int>(std::max(connection.usual, kQuickest) / 2)}];
   bool shown = connection.by_holds >= HeldRequests::kShownAt;
-  if (!shown && kind.MoveAnswers() && connection.by_holds >= 0) {
+  if (!shown && kind.bets.MoveAnswers() && !kind.by_latency.found() && !kind.by_change.found() &&
+      connection.by_holds >= 0) {
     const uint16_t most =
         connection.seen_opening && connection.by_pauses >= 0 ? kMostBorrowedIfNeverUnasked : kMostBorrowed;
     shown = connection.by_holds > 0 || connection.borrowed < most;
     connection.borrowed += connection.borrowed < most ? 1 : 0;
   }
-  untried_ += shown || kind.MoveAnswers() ? 0 : 1;
-  BetOnOwnLatencies(connection, now, kind.Add(connection.asked, now, connection.held_us));
+  const bool tried = kind.bets.MoveAnswers() && kind.by_latency.HasLooked();
+  untried_ += tried || connection.by_holds >= HeldRequests::kShownAt ? 0 : 1;
+  kind.by_latency.Add(connection.latency, connection.held_us);
+  if (connection.unheld_latency > 0)
+    kind.by_change.Add(connection.latency - connection.unheld_latency, connection.held_us);
+  BetOnOwnLatencies(connection, now, kind.bets.Add(connection.asked, now, connection.held_us));
   return shown;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "engine/pairing/early_answers.h"
 #include "engine/pairing/held_requests.h"
 #include "engine/span/host_span.h"
 
@@ -38,11 +39,12 @@ class Pairing {
  private:
   // Times are by a clock that runs only while messages are recorded.
   struct Connection {
-    Micros asked = 0;    // when the client's first message since `replied` came
-    Micros replied = 0;  // or when the watch began
-    float latency = 0;   // of the last exchange
-    float cycle = 0;     // from the server's message before that exchange to its end
-    float usual = 0;     // the mean log of its latest latencies
+    Micros asked = 0;          // when the client's first message since `replied` came
+    Micros replied = 0;        // or when the watch began
+    float latency = 0;         // of the last exchange
+    float unheld_latency = 0;  // of the last that was not held
+    float cycle = 0;           // from the server's message before that exchange to its end
+    float usual = 0;           // the mean log of its latest latencies
     // The evidence that its server waits for its client, in nats.
     float by_pauses = 0;
     float by_holds = 0;
@@ -59,6 +61,13 @@ class Pairing {
     bool timed = false;  // no gap in the records has come since `asked`
   };
 
+  // Exchanges with the same place in a row, and about the same usual latency.
+  struct Kind {
+    HeldRequests bets;
+    EarlyAnswers by_latency;
+    EarlyAnswers by_change;  // from the connection's last, since it may be slower than the others
+  };
+
   Connection& Find(const Channel& channel, const Message& message, bool is_request);
   static bool IsOver(const Connection& connection, Micros now);
   static void Ask(Connection& connection, Micros now, uint16_t held_us);
@@ -68,9 +77,9 @@ class Pairing {
   void ForgetOld();
 
   absl::flat_hash_map<uint64_t, Connection> connections_;  // by the peer's host and the client's port
-  std::map<std::pair<int, int>, HeldRequests> kinds_;      // by place in a row, and usual latency
-  Micros clock_ = 0;                                       // at the start of the span
-  uint32_t stretch_ = 0;                                   // it counts the gaps in the records
+  std::map<std::pair<int, int>, Kind> kinds_;
+  Micros clock_ = 0;      // at the start of the span
+  uint32_t stretch_ = 0;  // it counts the gaps in the records
   uint32_t untried_ = 0;
   SpanId goes_on_in_ = -1;
 };

@@ -1,5 +1,6 @@
 #include "engine/pairing/pairing.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -137,6 +138,41 @@ TEST_F(Talk, ASubscriberDoesNotPassForALoopThatLooksLikeIt) {
     return Server(now + Between(10'100, 11'100));
   });
   EXPECT_LT(ShareShown(), 0.02);
+}
+
+// Each of the subscriber's sessions is too short for a bet of its own.
+class ShortSessions : public Talk {
+ protected:
+  double ShareShownBeside(int loops, Micros period) {
+    for (int client = 0; client <= loops; ++client) {
+      int turns = 0;
+      Repeat([&](Micros now) {
+        port_ = 1 + 500 * client + turns++ / 30;
+        if (client > 0) return Server(Client(now + 100) + Between(10'000, 11'000), false);
+        Client(now + 100);
+        return Server(now + Between(period, period + 1000), turns % 30 != 1);
+      });
+    }
+    return ShareShown();
+  }
+};
+
+TEST_F(ShortSessions, BorrowNothingOnceTheirHoldsHaveFailed) {
+  for (const Micros period : {10'100, 15'000}) EXPECT_LT(ShareShownBeside(6, period), 0.1) << period;
+}
+
+TEST_F(ShortSessions, KnownIssueARareSubscriberPassesForItsManyLookalikes) {
+  const double shown = ShareShownBeside(100, 10'100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 0.1), "shown");
+}
+
+TEST_F(Talk, ShortLoopsRestOnEachOthersHolds) {
+  int turns = 0;
+  Repeat([&](Micros now) {
+    port_ = 1 + turns++ / 30;
+    return Server(Client(now + 100) + Between(10'000, 11'000));
+  });
+  EXPECT_GT(ShareShown(), 0.8);
 }
 
 TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {

@@ -220,8 +220,10 @@ void Tenants::Remember(const Workload& workload, Socket& socket) {
   for (Workload& tenant : socket.tenants) {
     if (!tenant.MayBe(workload)) continue;
     if (workload.program.empty()) return;
-    // Earlier formats have no launches.
-    if (tenant.launch.started_ns == 0 && !tenant.program.empty()) {
+    // Earlier formats have no launches, and earlier releases read less from the same arguments.
+    const bool reread = tenant.launch.arguments == workload.launch.arguments &&
+                        workload.launch.arguments != 0 && tenant.program != workload.program;
+    if ((tenant.launch.started_ns == 0 || reread) && !tenant.program.empty()) {
       tenant = workload;
       unsaved_ = true;
     }
