@@ -8,6 +8,8 @@ State: fixed
 
 **Cause.** Only the other two formats carried the map's notes.
 
-**Fix.** The file begins with them, as a comment.
+**Fix.** Each Component has them in an annotation.
 
-**Test.** `BackstageTest.test_it_begins_with_the_maps_gaps`.
+**What failed.** A comment at the top of the file broke scripts that read each document as JSON, and Backstage would never have shown it.
+
+**Test.** `BackstageTest.test_each_component_names_the_maps_gaps`.

@@ -9,10 +9,13 @@ State: partly fixed
 **Cause.** Connections that look alike share their bets, and each new one borrows afresh. But a won bet shows that *some* of them wait, and borrowing needs *all* to.
 
 **Fix.** Each kind of exchange also runs the opposite test. If all wait, a held one's latency less its hold is among the lowest hundredth no more often than any other's. Two or three such early answers end the borrowing.
-The test also runs on the change from a connection's last latency, since a slower subscriber is never early for its kind. A kind asks for holds until it has had 40.
+The test also runs on the change from a connection's last latency, since a slower subscriber is never early for its kind.
+
+**What failed.** That alone still gave the false edge in one of two real runs, on crowded cores, where we think that noise hid the early answers. We had again taken "none found" for "none".
+So wherever long rows of messages occur, their lookalikes now borrow only once the test has shown, at odds of 7 to 1, that under a tenth don't wait.
 
 **What is left.** No number of holds can show that the share of subscribers is zero, so one among a hundred lookalikes still passes. Lending nothing would be sound, but then no connection of under 32 exchanges could prove a wait after a handshake or in a loop.
 
-**Cost.** Two more sets of 256 latencies for each kind, and some more holds on services with short connections. Where subscribers are found, the loops that look like them prove no wait until they last long enough to bet alone.
+**Cost.** Two more sets of 256 latencies for each kind, and about 25 more holds before short loops can prove a wait, or far more if their latencies are noisy. Where subscribers are found, the loops that look like them prove no wait until they last long enough to bet alone.
 
 **Test.** `ShortSessions.BorrowNothingOnceTheirHoldsHaveFailed`, which was seen to fail, and `Talk.ShortLoopsRestOnEachOthersHolds`. Expected to fail: `ShortSessions.KnownIssueARareSubscriberPassesForItsManyLookalikes`.

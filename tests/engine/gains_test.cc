@@ -119,6 +119,22 @@ TEST(Gains, HaveIntervalsThatAllowForTheWaitInAQueue) {
   }
 }
 
+// Each of six clients asks again at once, so each request waits for six calls.
+TEST(Gains, HaveIntervalsThatAllowForAQueueThatIsAlwaysFull) {
+  Mesh mesh = FrontThatCalls({{{.service = kStore}}});
+  mesh.services[kFront].workers = 1;
+  mesh.services[kStore].endpoints[0].steps = {WorkStep{10, 0.05}};
+  mesh.clients[0].steps = {CallsStep{{{.service = kFront, .until_s = 10 * kMinute}}}};
+  mesh.clients.push_back({.name = "batch",
+                          .hosts = mesh.clients[0].hosts,
+                          .steps = {CallsStep{{{.service = kFront, .from_s = 10 * kMinute}}}, WorkStep{2, 0}},
+                          .arrivals = Client::Arrivals::kClosed,
+                          .users = 6});
+  const pb::Edge edge = DependencyOn("store", mesh, 40 * kMinute);
+  ASSERT_TRUE(edge.has_gain());
+  EXPECT_GE(edge.has_gain_high() ? edge.gain_high() : INFINITY, 6);
+}
+
 // On the wire, a login and a query are the same as two queries.
 TEST(Gains, HaveIntervalsThatAllowForTwoQueriesOnANewConnection) {
   Mesh mesh = FrontThatCalls({{{.service = kStore}}});

@@ -1,5 +1,6 @@
 """Holds the export for Backstage to the rules of its descriptor format."""
 
+import json
 import random
 import unittest
 from typing import Any
@@ -18,9 +19,10 @@ class BackstageTest(CommandCase):
         entities = yaml.safe_load_all(self.run_command("export", "--format=backstage", *options).stdout)
         return {entity["metadata"]["title"]: entity for entity in entities}
 
-    def test_it_begins_with_the_maps_gaps(self) -> None:
-        text = self.run_command("export", "--format=backstage", SHOP).stdout
-        self.assertRegex(text, "^# .*untested service")
+    def test_each_component_names_the_maps_gaps(self) -> None:
+        for document in self.run_command("export", "--format=backstage", SHOP).stdout.split("---\n"):
+            annotations = json.loads(document)["metadata"]["annotations"]
+            self.assertIn("untested service", annotations["ripplemap.io/caveats"])
 
     def test_a_service_depends_on_what_it_calls_and_its_team_owns_it(self) -> None:
         entities = self.export(SHOP)

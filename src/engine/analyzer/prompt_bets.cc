@@ -174,7 +174,7 @@ bool PromptBets::Count(SpanId span, std::span<const Channel* const> channels) {
   });
 }
 
-void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records, Results& results) {
+void PromptBets::Analyze(std::span<const TimedChannel> channels, const Records& records, Results& results) {
   const float until = TracedUntil(channels);
   std::vector<Traced> traced;
   std::vector<const TimedChannel*> sources;
@@ -211,9 +211,12 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Records records
     const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
     const Exchange& exchange = *traced[i].exchange;
     const TimedChannel::Tried* flip = sources[i]->FlipOn(exchange.reply);
-    // A client may keep the connection open until the neighbour has answered, so its end shows no answer.
-    const bool unshown = of_connections_ && ((shared_ && sequels[i].beside_neighbour) ||
-                                             HasUntimedWays(request.service, records.other));
+    // A client may keep the connection open until the neighbour has answered, or the server until its own
+    // later work is done, so its end shows no answer.
+    const bool unshown =
+        of_connections_ && ((shared_ && sequels[i].beside_neighbour) ||
+                            records.closed_late.contains(static_cast<uint16_t>(answer.name)) ||
+                            HasUntimedWays(request.service, records.other));
     Call call{.reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
               .answer = unshown ? kNameOfUnshown : answer.name,
               .caller = request.service,

@@ -48,6 +48,7 @@ class PromptBets {
     bool of_connections = false;
     Offset tick = 0;  // of their clock, unless it is too fine to matter
     std::span<const OtherTraffic> other;
+    std::set<uint32_t> closed_late;  // as in pb::HostPulses
   };
   struct Prospect {
     double information = 0;  // nats for each mark
@@ -58,7 +59,7 @@ class PromptBets {
   // Call it for every span, with or without channels. Returns whether callees have lately relayed trials.
   bool Count(SpanId span, std::span<const Channel* const> channels);
   // Bets on the trials of the span that was last counted.
-  void Analyze(std::span<const TimedChannel> channels, Records records, Results& results);
+  void Analyze(std::span<const TimedChannel> channels, const Records& records, Results& results);
   // Bets on a callee's trials. Give it each relay only once.
   void Follow(const pb::Relay& relay, Results& results);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/analyzer/agents_work.h"
 #include "engine/core/market.h"
 #include "engine/core/settled.h"
 #include "engine/core/split_work.h"
@@ -35,7 +36,10 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
   span_ = span.span;
   const PromptBets::Records records{.of_connections = span.sensor == Sensor::kConnections,
                                     .tick = tick > kHoldError ? tick : 0,
-                                    .other = span.other};
+                                    .other = span.other,
+                                    .closed_late = span.sensor == Sensor::kConnections
+                                                       ? AgentsWork(span).ClosedLate()
+                                                       : std::set<uint32_t>()};
   std::map<std::vector<ServiceId>, std::vector<const Channel*>> by_process;
   for (const Channel& channel : span.channels) {
     const std::vector<ServiceId>& services = span.owners[channel.owner].services;

@@ -7,11 +7,11 @@ namespace ripplemap {
 namespace {
 
 constexpr size_t kFewestToBet = 16;
-constexpr uint32_t kBetsOfLook = 40;
 constexpr float kShareSought = 0.1;  // of the exchanges, that don't wait
 constexpr float kShareEarly = 0.01;  // of those that do
 constexpr float kSlackUs = 200;
 constexpr float kFoundAt = 3.5;  // nats
+constexpr float kRuledOutAt = 2;
 constexpr float kMostNats = 15;
 
 }  // namespace
@@ -19,7 +19,6 @@ constexpr float kMostNats = 15;
 void EarlyAnswers::Add(float time_us, uint16_t held_us) {
   if (held_us == 0) unheld_.Add(time_us);
   if (held_us == 0 || unheld_.size() < kFewestToBet) return;
-  bets_ = std::min(bets_ + 1, kBetsOfLook);
   const auto share_below = [&](float limit) {
     const auto below = std::ranges::count_if(unheld_.values(), [&](float other) { return other < limit; });
     return static_cast<float>(below + 1) / static_cast<float>(unheld_.size() + 2);
@@ -28,11 +27,12 @@ void EarlyAnswers::Add(float time_us, uint16_t held_us) {
   const float due = lowest + static_cast<float>(held_us);
   const float if_all = share_below(lowest);
   const float if_not = std::lerp(if_all, share_below(due), kShareSought);
-  nats_ = std::clamp(nats_ + std::log(time_us < due ? if_not / if_all : (1 - if_not) / (1 - if_all)), 0.F,
-                     kMostNats);
+  const float won = std::log(time_us < due ? if_not / if_all : (1 - if_not) / (1 - if_all));
+  nats_ = std::clamp(nats_ + won, 0.F, kMostNats);
+  nats_against_ = std::clamp(nats_against_ - won, -kMostNats, kRuledOutAt + kFoundAt);
   found_ = nats_ >= kFoundAt || (found_ && nats_ > 0);
 }
 
-bool EarlyAnswers::HasLooked() const { return found_ || bets_ == kBetsOfLook; }
+bool EarlyAnswers::AreRuledOut() const { return nats_against_ >= kRuledOutAt; }
 
 }  // namespace ripplemap

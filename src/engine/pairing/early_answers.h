@@ -13,12 +13,12 @@ class EarlyAnswers {
   // The time is any that a true request's hold adds to.
   void Add(float time_us, uint16_t held_us);
   bool found() const { return found_; }
-  // Whether there have been holds enough to find them, if they are common.
-  bool HasLooked() const;
+  // Whether they would have been found by now, if they were common.
+  bool AreRuledOut() const;
 
  private:
   Latest<float, 256> unheld_;
-  uint32_t bets_ = 0;
+  float nats_against_ = 0;
   float nats_ = 0;
   bool found_ = false;  // until all of that evidence is used up
 };

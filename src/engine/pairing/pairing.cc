@@ -120,17 +120,21 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
 // Few holds fall on one connection, so at first it may rest on those of others that behave like it. Their
 // bets show only that some of them wait, so that ends once some are seen not to.
 bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
-  Kind& kind = kinds_[{connection.in_row, static_cast<int>(std::max(connection.usual, kQuickest) / 2)}];
+  const int slowness = static_cast<int>(std::max(connection.usual, kQuickest) / 2);
+  Kind& kind = kinds_[{connection.in_row, slowness}];
+  // Long rows are what subscribers make, and each begins as a short one.
+  const auto rows = kinds_.find({kLongestRow, slowness});
+  const bool may_borrow = connection.in_row == 0 || rows == kinds_.end() ||
+                          (rows->second.by_latency.AreRuledOut() && rows->second.by_change.AreRuledOut());
   bool shown = connection.by_holds >= HeldRequests::kShownAt;
   if (!shown && kind.bets.MoveAnswers() && !kind.by_latency.found() && !kind.by_change.found() &&
       connection.by_holds >= 0) {
     const uint16_t most =
         connection.seen_opening && connection.by_pauses >= 0 ? kMostBorrowedIfNeverUnasked : kMostBorrowed;
-    shown = connection.by_holds > 0 || connection.borrowed < most;
-    connection.borrowed += connection.borrowed < most ? 1 : 0;
+    shown = connection.by_holds > 0 || (may_borrow && connection.borrowed < most);
+    connection.borrowed += may_borrow && connection.borrowed < most ? 1 : 0;
   }
-  const bool tried = kind.bets.MoveAnswers() && kind.by_latency.HasLooked();
-  untried_ += tried || connection.by_holds >= HeldRequests::kShownAt ? 0 : 1;
+  untried_ += shown || (kind.bets.MoveAnswers() && may_borrow) ? 0 : 1;
   kind.by_latency.Add(connection.latency, connection.held_us);
   if (connection.unheld_latency > 0)
     kind.by_change.Add(connection.latency - connection.unheld_latency, connection.held_us);

@@ -172,7 +172,7 @@ TEST_F(Talk, ShortLoopsRestOnEachOthersHolds) {
     port_ = 1 + turns++ / 30;
     return Server(Client(now + 100) + Between(10'000, 11'000));
   });
-  EXPECT_GT(ShareShown(), 0.8);
+  EXPECT_GT(ShareShown(), 0.6) << "after about 20 s of holds";
 }
 
 TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {

@@ -267,7 +267,8 @@ bool GainCeiling::CallsDiffer(const GainCeiling& other) const {
   const Counts& before = other.counts_;
   if (IsIdle() && (before.direct + before.through) * direct_calls_.exposure() > kFewestMissed * before.seen)
     return true;
-  return differ(direct_calls_, other.direct_calls_) || differ(through_calls_, other.through_calls_) ||
+  return differ(direct_calls_, other.direct_calls_) || differ(direct_waits_, other.direct_waits_) ||
+         differ(through_calls_, other.through_calls_) ||
          (last_calls_.exposure() > 0 && other.last_calls_.exposure() > 0 &&
           differ(last_calls_, other.last_calls_));
 }

@@ -35,17 +35,21 @@ void QueueMeter::Add(std::span<const Exchange> requests, Offset recorded_until) 
   if (count < 2) return;
   const double rate = count / std::max(recorded_until, 1);
   sums_.requests += count;
+  sums_.open += all_open;
   sums_.products += rate * (products - all_open * all_latency / count);
   sums_.squares += squares - all_open * all_open / count;
   if (sums_.requests < kFewestRequests) return;
   shares_.Add(static_cast<float>(sums_.products / std::max(sums_.squares, 1.0)));
+  // With random arrivals, the variance of that number is at least its mean.
+  standing_.Add(sums_.squares < sums_.open / 4 ? static_cast<float>(sums_.open / sums_.requests) : 0);
   sums_ = {};
 }
 
 float QueueMeter::Factor() const {
-  if (shares_.size() == 0 || shares_.Quantile(0.25) <= 0) return 1;
-  const float own = 1 - std::min(shares_.Quantile(0.5), kMostShare);
-  return 1 / (own * own);
+  if (shares_.size() == 0) return 1;
+  const float own = shares_.Quantile(0.25) <= 0 ? 1 : 1 - std::min(shares_.Quantile(0.5), kMostShare);
+  // A span's first requests don't see those of the last, so the mean is a little low.
+  return std::max(1 / (own * own), 1 + std::ceil(standing_.Quantile(0.5)));
 }
 
 }  // namespace ripplemap

@@ -13,7 +13,7 @@ class QueueMeter {
  public:
   // One span's, by rising start.
   void Add(std::span<const Exchange> requests, Offset recorded_until);
-  // About the most by which that multiplies a gain. It is 1 unless they clearly do wait.
+  // About the most by which that multiplies a gain. It is 1 if they are seen not to wait.
   float Factor() const;
 
  private:
@@ -22,10 +22,12 @@ class QueueMeter {
     double requests = 0;
     double products = 0;  // times the rate of requests
     double squares = 0;
+    double open = 0;
   };
 
   Sums sums_;
-  Latest<float, 32> shares_;  // of the latency, that other requests cause
+  Latest<float, 32> shares_;    // of the latency, that other requests cause
+  Latest<float, 32> standing_;  // the requests that each finds open, if that varies too little to tell
 };
 
 }  // namespace ripplemap

@@ -111,7 +111,8 @@ absl::flat_hash_map<std::string, std::string> OwnersOf(const Graph& graph) {
 
 }  // namespace
 
-std::string BackstageComponents(const Graph& graph, std::span<const std::pair<ServiceId, ServiceId>> pairs) {
+std::string BackstageComponents(const Graph& graph, std::span<const std::pair<ServiceId, ServiceId>> pairs,
+                                const std::string& caveats) {
   const std::vector<Reference> references = ReferencesOf(graph);
   const auto owners = OwnersOf(graph);
   std::vector<std::set<std::string>> depends_on(graph.size());
@@ -122,16 +123,18 @@ std::string BackstageComponents(const Graph& graph, std::span<const std::pair<Se
   for (const ServiceId id : graph.services()) {
     if (graph.IsRetired(id)) continue;
     const pb::Catalog::Service& service = graph.entry(id);
-    const nlohmann::ordered_json entity = {
-        {"apiVersion", "backstage.io/v1alpha1"},
-        {"kind", "Component"},
-        {"metadata",
-         {{"name", references[id].name}, {"namespace", references[id].space}, {"title", service.name()}}},
-        {"spec",
-         {{"type", "service"},
-          {"lifecycle", LabelOr(service, {"lifecycle"}, "production")},
-          {"owner", owners.at(OwnerOf(service))},
-          {"dependsOn", depends_on[id]}}}};
+    const nlohmann::ordered_json entity = {{"apiVersion", "backstage.io/v1alpha1"},
+                                           {"kind", "Component"},
+                                           {"metadata",
+                                            {{"name", references[id].name},
+                                             {"namespace", references[id].space},
+                                             {"title", service.name()},
+                                             {"annotations", {{"ripplemap.io/caveats", caveats}}}}},
+                                           {"spec",
+                                            {{"type", "service"},
+                                             {"lifecycle", LabelOr(service, {"lifecycle"}, "production")},
+                                             {"owner", owners.at(OwnerOf(service))},
+                                             {"dependsOn", depends_on[id]}}}};
     // JSON is YAML too, and keeps a name such as 404 text.
     documents.push_back(EscapeOddLetters(entity.dump(2)) + "\n");
   }

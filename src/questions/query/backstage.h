@@ -8,6 +8,7 @@
 namespace ripplemap::query {
 
 // A Backstage Component for each service, whose `dependsOn` has the other ends of these pairs of services.
-std::string BackstageComponents(const Graph& graph, std::span<const std::pair<ServiceId, ServiceId>> pairs);
+std::string BackstageComponents(const Graph& graph, std::span<const std::pair<ServiceId, ServiceId>> pairs,
+                                const std::string& caveats);
 
 }  // namespace ripplemap::query

@@ -192,7 +192,7 @@ std::string ToBackstage(const Graph& graph, std::span<const std::string> kinds) 
     if (channel.from != kNoService && channel.to != kNoService && channel.doubt == pb::CONFIRMED)
       pairs.emplace_back(channel.from, channel.to);
   }
-  return fmt::format("# {}\n{}", Printable(Caveats(graph)), BackstageComponents(graph, pairs));
+  return BackstageComponents(graph, pairs, Caveats(graph));
 }
 
 Export ExportAs(const std::string& format, const Graph& graph, std::span<const std::string> kinds) {

@@ -186,7 +186,12 @@ std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sigh
   if (!ExemptionsOf(host, traces).empty()) verdict.emplace().set_holds(Rule::EXEMPT);
   for (const int position : Candidates(host, traces)) {
     const Rule& rule = at(position);
-    if (!Fits(rule, host, PortsOf(program), [&](const auto& name) { return Names(name, program); })) continue;
+    // A limit fits by any port that the program listens on, even one that is not yet a service's.
+    const bool limits =
+        rule.holds() == Rule::WATCH || (rule.holds() != Rule::ALLOW && rule.longest_request_ms() != 0);
+    if (!Fits(rule, host, limits ? traces.ports : PortsOf(program),
+              [&](const auto& name) { return Names(name, program); }))
+      continue;
     Rule& sum = verdict ? *verdict : verdict.emplace();
     const bool exempt = sum.holds() == Rule::EXEMPT;
     sum.MergeFrom(rule);

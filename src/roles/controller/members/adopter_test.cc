@@ -126,6 +126,14 @@ TEST_F(Adopting, TheFirstRuleCountsButAnExemptionAlwaysDoes) {
   EXPECT_TRUE(Service("db-a").has_budget_ppm() && Service("db-a").budget_ppm() == 0);
 }
 
+TEST_F(Adopting, ARuleWatchesAProgramByAPortThatNobodyCalls) {
+  Apply(R"(adopt { port: 50051 holds: WATCH })" + kAllow);
+  RunOnA(Unit("web", 80) + R"(programs { id: "db" name: "db" unit: "db.service" program { unit: "db.service" }
+                                         ports { port: 8080 } traces { ports: 50051 } })");
+  EXPECT_TRUE(Service("db").watched_only());
+  EXPECT_FALSE(Service("web").watched_only());
+}
+
 TEST_F(Adopting, AnExemptionThatFitsNothingIsFound) {
   const auto file =
       FromText<pb::Catalog>(R"(adopt { unit: "db" holds: EXEMPT } adopt { unit: "bd" holds: ALLOW }

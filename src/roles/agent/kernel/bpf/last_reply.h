@@ -34,3 +34,20 @@ __noinline int NoteReplyCount(const struct Visit* visit, const struct Flow* flow
   bpf_map_update_elem(&replies_by_port, COPY(ServersPort(visit)), &count, BPF_ANY);
   return 0;
 }
+
+// For a FIN or a reset. Flow records take a connection's end for its answer. That is wrong if there was time
+// for a hold between the server's close and the client's, or else the server's last message.
+__noinline int NoteLateClose(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow || !flow->serves || flow->replies.last_us == 0 || (flow->fins & kServerFin)) return 0;
+  ReadClock(visit);
+  const bool client_has_closed = flow->fins & kClientFin;
+  if (visit->from_client) {
+    if (!client_has_closed) flow->requests.last_us = visit->now_us;
+  } else if (Since(visit, client_has_closed ? flow->requests.last_us : flow->replies.last_us) >=
+             kShortestHoldUs) {
+    struct Event event = {
+        .time_ns = visit->now_ns, .kind = kEventLateClose, .detail = visit->packet.tuple.server_port};
+    Emit(&event);
+  }
+  return 0;
+}
