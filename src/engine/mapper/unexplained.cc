@@ -50,6 +50,8 @@ class Lister {
         if (!ListsItsCalls(recorder, key.service)) AddOfRetired(recorder, key, flow);
         return;
       }
+      if (flow.doubt == Doubt::kHandshake && IsListedByClient({key, recorder, flow.doubt}, key.service))
+        return;
       for (const ServiceId heir : sources_.heirs.OfCalls(key.service, key.socket, host)) {
         if (heir == key.service || !ListsItsCalls(host, heir))
           Add({key, host, flow.doubt}, heir, flow, recorder);
@@ -108,7 +110,7 @@ class Lister {
   // What all of a host's rows of calls to one service say.
   struct Calls {
     bool confirmed = false;
-    std::set<Doubt> of_datagrams;
+    std::set<Doubt> shared_doubts;  // of the kinds that the server's record of the same call can have
   };
   const Calls& CallsOf(HostId host, ServiceId service) {
     const auto [entry, added] = calls_.try_emplace({host, service});
@@ -116,7 +118,7 @@ class Lister {
     if (!added) return calls;
     inventory_.host(host).ForEachFlow(Side::kCalls, service, [&](const FlowKey& key, const Flow& flow) {
       calls.confirmed |= flow.confirmed();
-      if (key.socket.udp) calls.of_datagrams.insert(flow.doubt);
+      if (key.socket.udp || flow.doubt == Doubt::kHandshake) calls.shared_doubts.insert(flow.doubt);
     });
     return calls;
   }
@@ -211,7 +213,7 @@ class Lister {
   bool IsListedByClient(const Seen& seen, ServiceId service) {
     if (seen.host == kNoHost || !HasRecords(seen.host)) return false;
     const Calls& calls = CallsOf(seen.host, service);
-    return calls.confirmed || calls.of_datagrams.contains(seen.doubt);
+    return calls.confirmed || calls.shared_doubts.contains(seen.doubt);
   }
 
   // The same for a socket that was no service's. Tunnels keep an idle connection to every peer, which their

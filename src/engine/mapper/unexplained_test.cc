@@ -69,6 +69,15 @@ TEST_F(Clients, WhoseAgentHasDiedAreListedFromTheServersRecords) {
   EXPECT_THAT(map_.unexplained(0).candidates(), ElementsAre("front", "side"));
 }
 
+TEST_F(Clients, InDoubtAtBothEndsAreListedOnce) {
+  sensor_ = Sensor::kConnections;
+  flows_ = {{kApp, {CallsBy({}, kStore)}}, {kData, {RequestsTo(kStore)}}};
+  flows_[kData][0].add_clients(kApp);
+  for (auto& [host, flows] : flows_) flows[0].set_doubt(static_cast<uint32_t>(Doubt::kHandshake));
+  Pass(2 * kMinute);
+  EXPECT_THAT(Doubts(), ElementsAre("app HANDSHAKE"));
+}
+
 // A daily job, which calls at the start. Its next call falls in an outage of the only host that records it.
 class DailyClients : public Clients {
  protected:
