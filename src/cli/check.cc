@@ -17,8 +17,7 @@ struct Options : QuestionOptions {
 pb::RuleCheck CheckFile(const Options& options) {
   const pb::Catalog file = LoadCatalogFile(options.rules);
   const std::unique_ptr<Control> control = options.source.Open();
-  const query::Graph graph(KeepUntilExit(
-      options.version == kNewestVersion ? control->GetCurrentMap() : control->GetMap(options.version)));
+  const query::Graph graph(KeepUntilExit(options.MapFrom(*control)));
   const auto earlier = [&](const std::string& moment) {
     return std::make_shared<const query::Graph>(
         control->GetMap(monitor::VersionToCompare(*control, moment, SystemClock().Now())));

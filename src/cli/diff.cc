@@ -47,8 +47,7 @@ void RunDiff(const Options& options) {
     if (IsFile(side)) return KeepUntilExit(std::make_shared<pb::Map>(ReadMapFile(side)));
     if (side == "0") return std::make_shared<pb::Map>();
     if (!control) control = options.source.Open();
-    if (side.empty())
-      return options.version == kNewestVersion ? control->GetCurrentMap() : control->GetMap(options.version);
+    if (side.empty()) return options.MapFrom(*control);
     const uint32_t version = query::VersionAt(*control, side, SystemClock().Now());
     return version == 0 ? std::make_shared<pb::Map>() : control->GetMap(version);
   };

@@ -47,10 +47,10 @@ struct QuestionOptions {
   void AddFormats(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
   // Adds the source's options and --at too.
   void AddOptions(CLI::App& command, const std::vector<std::string>& formats = {"table", "json", "csv"});
-  query::Graph LoadGraph() const {
-    return query::Graph(version == kNewestVersion ? source.Open()->GetCurrentMap()
-                                                  : source.Open()->GetMap(version));
+  std::shared_ptr<const pb::Map> MapFrom(Control& control) const {
+    return version == kNewestVersion ? control.GetCurrentMap() : control.GetMap(version);
   }
+  query::Graph LoadGraph() const { return query::Graph(MapFrom(*source.Open())); }
 
   // Asks one of the API's questions. A controller answers it, since it has the map indexed, unless the map is
   // saved or names are to be looked up from here.
