@@ -102,7 +102,8 @@ HostSpan SealedSpan::TakeHost(HostId host) {
                 .sensor = mesh_->hosts[host].sensor,
                 .owners = layout.owners,
                 .reply_trials = std::move(reply_trials_[host]),
-                .other = *parts_.census[host]};
+                .other = *parts_.census[host],
+                .sees_unix = mesh_->hosts[host].sensor == ripplemap::Sensor::kOwners};
   std::ranges::sort(span.reply_trials, {}, [](const ripplemap::ReplyTrial& trial) {
     return std::tie(trial.name, trial.service, trial.server);
   });

@@ -152,6 +152,9 @@ bool CallTeller::Note(const Catalog& catalog, const HostSpan& span) {
       CountHeld(channel);
       continue;
     }
+    // A program that is no service may be passing on calls that no record shows.
+    if (!span.sees_unix && callers_of(channel).empty() && !all.empty())
+      note(all, kNoService).called = span.span;
     Link& link = note(callers_of(channel), channel.service);
     link.called = span.span;
     if (link.holdable.of_all == 0) link.holdable = HoldableSharesOf(channel);

@@ -70,5 +70,24 @@ TEST(CallTeller, APoolThatRenewsItsConnectionsIsStillOne) {
   EXPECT_TRUE(PassesForAPool(1000, 1, 3));
 }
 
+TEST(CallTeller, AnUnlistedProgramMayPassOnCallsWhereUnixSocketsAreNotWatched) {
+  const auto leaves_catalog = [](bool sees_unix) {
+    const HostSpan span{
+        .host = kApp,
+        .span = kFirstSpan,
+        .sensor = Sensor::kOwners,
+        .owners = {{}, {.name = "pooler"}},
+        .channels = {{.service = kStore, .owner = 1, .peers = {{.host = kData, .requests = 9}}}},
+        .sees_unix = sees_unix};
+    pb::HostPulses pulses;
+    CallTeller().Add(Catalog(TestCatalog()), span, pulses);
+    return std::ranges::any_of(pulses.calls(), [](const pb::HostPulses::Calls& told) {
+      return told.callers(0) != kNoService && told.callees(0) == kNoService && told.quiet_spans(0) == 0;
+    });
+  };
+  EXPECT_TRUE(leaves_catalog(false));
+  EXPECT_FALSE(leaves_catalog(true));
+}
+
 }  // namespace
 }  // namespace ripplemap

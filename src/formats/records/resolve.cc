@@ -66,8 +66,8 @@ class SpanBuilder {
     AddCensus();
     AddUncountedPools();
     AddRefusals(catalog_, owners_, batches_, result_);
-    AddUnixCalls(owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
+    AddUnixCalls(owners_, batches_, result_);
     return std::move(result_);
   }
 

@@ -291,5 +291,22 @@ TEST(Resolve, ACallOverAUnixSocketIsListedIfAnotherOwnersServiceTakesIt) {
   EXPECT_EQ(call.count, 4);
 }
 
+TEST(Resolve, ACallOverAUnixSocketIsListedIfAnUnlistedServerMayPassItOn) {
+  const auto end = [](uint32_t socket, bool serves) {
+    return UnixEnd{.socket = socket, .serves = serves, .messages = 5, .path = std::to_string(socket)};
+  };
+  const HostSpan span =
+      Resolve({WithOwners({{.listeners = {{.port = 8001}}, .unix_ends = {end(1, false), end(4, false)}},
+                           {.command = "pooler", .unix_ends = {end(1, true), end(2, false)}},
+                           {.command = "tunnel", .unix_ends = {end(2, true), end(3, false)}},
+                           {.unit = "mailer.service", .unix_ends = {end(3, true)}},
+                           {.command = "logind", .unix_ends = {end(4, true), end(5, false)}},
+                           {.command = "dbus-daemon", .unix_ends = {end(5, true)}}})});
+  std::map<std::string, ServiceId> called;
+  for (const OtherTraffic& call : span.other) called[call.path] = call.service;
+  using testing::Pair;
+  EXPECT_THAT(called, ElementsAre(Pair("1", kNoService), Pair("2", kNoService), Pair("3", kWorker)));
+}
+
 }  // namespace
 }  // namespace ripplemap::test_records

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace ripplemap {
 namespace {
@@ -11,6 +12,26 @@ struct UnixSocket {
   std::map<uint32_t, uint32_t> clients;  // messages, by the owner's place
   std::map<uint32_t, uint32_t> servers;
 };
+
+// A server that is no service matters only if it may pass calls on, as a pooler does. `unlisted` has the
+// calls to each, by its place.
+void AddCallsToRelays(std::multimap<uint32_t, OtherTraffic> unlisted, HostSpan& span) {
+  if (unlisted.empty()) return;
+  std::set<uint32_t> callers;
+  for (const Channel& channel : span.channels) {
+    if (!channel.inbound) callers.insert(channel.owner);
+  }
+  for (const OtherTraffic& other : span.other) {
+    if (!other.inbound) callers.insert(other.owner);
+  }
+  while (!callers.empty()) {
+    const uint32_t relay = callers.extract(callers.begin()).value();
+    while (auto call = unlisted.extract(relay)) {
+      callers.insert(call.mapped().owner);
+      span.other.push_back(std::move(call.mapped()));
+    }
+  }
+}
 
 }  // namespace
 
@@ -28,24 +49,25 @@ void AddUnixCalls(const HostOwners& owners, std::span<const Batch> batches, Host
       }
     }
   }
+  std::multimap<uint32_t, OtherTraffic> unlisted;
   for (const auto& [key, socket] : sockets) {
     for (const auto& [server, answers] : socket.servers) {
       const std::vector<ServiceId>& services = span.owners[server].services;
       for (const auto& [client, messages] : socket.clients) {
         if (client == server) continue;
-        for (const ServiceId service : services) {
-          // Either end may send a request or an answer in several writes.
-          span.other.push_back({.kind = OtherTraffic::Kind::kUnix,
-                                .service = service,
-                                .peer = span.host,
-                                .count = std::min(messages, answers),
-                                .owner = client,
-                                .path = socket.path,
-                                .doubt = services.size() == 1 ? Doubt::kConfirmed : Doubt::kName});
-        }
+        // Either end may send a request or an answer in several writes.
+        const OtherTraffic call = {.kind = OtherTraffic::Kind::kUnix,
+                                   .peer = span.host,
+                                   .count = std::min(messages, answers),
+                                   .owner = client,
+                                   .path = socket.path,
+                                   .doubt = services.size() > 1 ? Doubt::kName : Doubt::kConfirmed};
+        if (services.empty()) unlisted.emplace(server, call);
+        for (const ServiceId service : services) span.other.emplace_back(call).service = service;
       }
     }
   }
+  AddCallsToRelays(std::move(unlisted), span);
 }
 
 }  // namespace ripplemap

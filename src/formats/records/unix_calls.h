@@ -6,7 +6,8 @@
 
 namespace ripplemap {
 
-// Joins the two ends of the calls over Unix sockets, and adds those to a service of another owner to `span`.
+// Joins the two ends of the calls over Unix sockets, and adds those to another owner that is a service or
+// makes calls itself. `span` must have all of its other traffic.
 void AddUnixCalls(const HostOwners& owners, std::span<const Batch> batches, HostSpan& span);
 
 }  // namespace ripplemap

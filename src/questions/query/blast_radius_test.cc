@@ -50,6 +50,27 @@ TEST(BlastRadius, SaysWhereUnixSocketsAreNotWatched) {
   EXPECT_THAT(FindBlastRadius(GraphOf(map), "ledger").unknowns().notes(), testing::Not(caveat));
 }
 
+TEST(BlastRadius, AProgramBesideACallerMayPassOnItsUnwatchedCalls) {
+  pb::Map map = WithGains(ResolvedShopMap());
+  pb::Unexplained& pooled = AddSeen(map, "", "ledger");
+  pooled.set_host("app1");
+  pooled.set_owner("pooler");
+  pooled.set_requests_per_s(1000);
+  const auto most = [&] {
+    const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "ledger");
+    return std::ranges::find(answer.affected(), "orders", &pb::BlastRadius::Hit::service)
+        ->share_range()
+        .high();
+  };
+  EXPECT_EQ(most(), 1);
+  map.add_unix_hosts("app1");
+  EXPECT_LT(most(), 0.5);
+  pb::Unexplained& local = AddCallTo(map, "orders", "/run/pooler.sock", 0);
+  local.set_host("app1");
+  local.set_transport("unix");
+  EXPECT_EQ(most(), 1);
+}
+
 TEST(BlastRadius, MoreCallsThanRequestsLeaveTheShareUnknown) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "auth");
   EXPECT_EQ(answer.waits_count(), 2);

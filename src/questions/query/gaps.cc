@@ -106,6 +106,14 @@ class Gaps::SuspectFinder {
     }
   }
 
+  // Where Unix sockets aren't watched, a program's calls may be those of any service beside it that is hit.
+  void DoubtNeighbours(const Channel& channel) {
+    if (channel.host == kNoHost || !channel.clients.empty() || graph_.SeesUnixSockets(channel.host)) return;
+    for (const ServiceId id : graph_.catalog().ServicesOn(channel.host)) {
+      if (id != channel.to && spread_.MayWait(id)) Suspect(id, channel.rate.per_s());
+    }
+  }
+
   // Goes back from it through any number of relays.
   void Trace(const Channel& last) {
     for (absl::InlinedVector<const Channel*, 8> left = {&last}; !left.empty();) {
@@ -113,6 +121,7 @@ class Gaps::SuspectFinder {
       left.pop_back();
       if ((channel.doubt == pb::DIRECTION && !for_rule_) || gaps_.IsLeftOver(channel)) continue;
       for (const ServiceId id : gaps_.SendersOf(channel)) Suspect(id, channel.rate.per_s());
+      DoubtNeighbours(channel);
       for (const Machine relay : gaps_.RelaysOf(channel)) {
         if (!passed_[relay]) std::ranges::copy(gaps_.calls_into_[relay], std::back_inserter(left));
         passed_[relay] = true;
