@@ -10,8 +10,11 @@ State: fixed
 
 **Fix.** The program on the firewall's drops ends the dropped datagram's 10 ms.
 
-**What is left.** A dropped datagram for a redirected port may still count if it comes in one batch with its sender's datagram for a closed port. That was not tried.
+**In a batch** the bug stayed at first. A sender's datagram for a closed port came in one batch with one for a redirected port, which the firewall dropped. The agent remembers only each sender's latest, so the first one's lookup passed for the second's delivery.
+A delivery that follows the sender's datagram to another socket is now only presumed, and a drop takes it back.
+
+**Limit.** By reading, a batch from one socket to several redirected ports still shows only its last datagram.
 
 **Cost.** One more table lookup for each dropped datagram.
 
-**Test.** `DatagramTest.GrosLookupForTheNextIsNoDeliveryOfADroppedOne`, which was seen to fail before the fix.
+**Test.** `DatagramTest.GrosLookupForTheNextIsNoDeliveryOfADroppedOne` and `TheLookupOfAnotherInItsBatchIsNoDeliveryOfADroppedOne`. Each was seen to fail before its fix. The second makes its batch by holding back an ARP reply.

@@ -551,5 +551,35 @@ TEST_F(DatagramTest, GrosLookupForTheNextIsNoDeliveryOfADroppedOne) {
   EXPECT_TRUE(WatchUntil([&] { return Count(kEventDelivered, kSideInbound) > 0; }));
 }
 
+// The kernel takes a whole batch past the ingress hook before the first of it meets the firewall.
+TEST_F(DatagramTest, TheLookupOfAnotherInItsBatchIsNoDeliveryOfADroppedOne) {
+  SetOffload(kOtherHost, ETHTOOL_STSO, 0);
+  SetOffload(kHost, ETHTOOL_SGRO, 1);
+  StartAgent();
+  PretendLongAttached();
+  ShellIn(kHost,
+          "nft 'table ip turn { chain in { type nat hook prerouting priority -100; "
+          "udp dport 514 redirect to 8000; }; }; "
+          "table ip wall { chain in { type filter hook input priority 0; udp dport 8000 drop; }; }'");
+  // They wait for the neighbour's address, and then leave together.
+  ShellIn(kHost, "ip link set wire arp off");
+  ShellIn(kOtherHost, "ip neighbour flush dev wire nud all");
+  for (const uint16_t port : {516, 514}) Send(there_, TestNetwork::kServerV4, port);
+  ShellIn(kHost, "ip link set wire arp on");
+  Send(here_, TestNetwork::kClientV4, kHighPort);
+  const auto deliveries = [&] {
+    int sum = 0;
+    for (const Event& event : events_) {
+      if (event.kind == kEventUdp && event.tuple.server_port == 514) sum += event.undone != 0 ? -1 : 1;
+    }
+    return sum;
+  };
+  WatchFor(100 * kMillisecond);
+  ASSERT_EQ(deliveries(), 0);
+  ShellIn(kHost, "nft delete table ip wall");
+  Send(there_, TestNetwork::kServerV4, 514);
+  EXPECT_TRUE(WatchUntil([&] { return deliveries() == 1; }));
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -27,6 +27,8 @@ struct Dialed {
   uint32_t reported_span;
   bool has_socket;  // one would take it as it is
   bool presumed;    // its delivery has been reported ahead of the firewall
+  // Its sender dialed another socket last. If the two came in one batch, the next lookup is the other's.
+  bool follows_another;
 };
 
 // Each sender's latest whose delivery is awaited, by the hash of its address and port.
@@ -214,7 +216,8 @@ __noinline int NoteArrival(const struct Visit* visit, bool has_socket, bool pres
   const struct Dialed arrival = {.arrived_us = visit->now_us != 0 ? visit->now_us : bpf_ktime_get_ns() / 1000,
                                  .tuple = *sent,
                                  .has_socket = has_socket,
-                                 .presumed = presumed};
+                                 .presumed = presumed,
+                                 .follows_another = known != 0};
   if (known && SameTuple(&known->tuple, sent)) {
     known->arrived_us = arrival.arrived_us;
     known->has_socket = has_socket;
@@ -225,11 +228,11 @@ __noinline int NoteArrival(const struct Visit* visit, bool has_socket, bool pres
   return 0;
 }
 
-// `event` has the flow's ends.
+// `event` has the datagram's ends. `flow` is null if it has none.
 RIPPLE_INLINE void EmitDelivery(const struct Flow* flow, uint64_t arrived_us, struct Event* event) {
   event->time_ns = arrived_us * 1000 + 999;  // not before the request's own event
-  event->kind = record_messages || flow->doubted ? kEventDelivered : kEventUdp;
-  event->doubted = flow->doubted;
+  event->kind = flow && (record_messages || flow->doubted) ? kEventDelivered : kEventUdp;
+  event->doubted = flow && flow->doubted;
   Emit(event);
 }
 
@@ -296,11 +299,10 @@ RIPPLE_INLINE void ReportRedirected(uint64_t sender, struct Event* event) {
   if (!IsOnItsWay(arrived_us)) return;
   event->tuple = arrival->tuple;
   struct Flow* dialed = FlowFrom(sender, &event->tuple);
-  if (dialed) return ConfirmDelivery(dialed, arrived_us, event);
-  if (!IsFirstReportInSpan(&arrival->reported_span, arrived_us)) return;
-  event->time_ns = arrived_us * 1000;
-  event->kind = kEventUdp;
-  Emit(event);
+  if (!IsFirstReportInSpan(dialed ? &dialed->reported_span : &arrival->reported_span, arrived_us)) return;
+  arrival->presumed = arrival->follows_another;
+  arrival->follows_another = false;
+  EmitDelivery(dialed, arrived_us, event);
 }
 
 // For a datagram that has passed the firewall, and is about to be given to a socket that is not connected.

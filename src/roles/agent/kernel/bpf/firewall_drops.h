@@ -1,5 +1,6 @@
-// A datagram for a connected socket is reported as delivered before the firewall has seen it. This takes
-// that back if the firewall drops it, and so costs nothing while datagrams get through.
+// A datagram for a connected socket is reported as delivered before the firewall has seen it, and so may be
+// one in a batch. This takes that back if the firewall drops it, and so costs nothing while datagrams get
+// through.
 #pragma once
 
 #include "roles/agent/kernel/bpf/datagrams.h"
@@ -31,15 +32,15 @@ SEC("tp_btf/kfree_skb") int on_drop(const uint64_t* arguments) {
   struct Dialed* arrival = bpf_map_lookup_elem(&arrivals, &sender);
   if (!arrival || !IsOnItsWay(arrival->arrived_us)) return 0;
   struct Flow* flow = FlowFrom(sender, &arrival->tuple);
-  if (!flow || !arrival->presumed) {
-    // It is no longer on its way, so GRO's lookup for the next one can't pass for its delivery.
-    arrival->arrived_us = 0;
-    if (flow && IsOnItsWay(flow->requests.last_us)) flow->requests.last_us -= kWayToSocketUs + 1;
-    return 0;
+  if (arrival->presumed) {
+    arrival->presumed = false;
+    struct Event event = {.tuple = arrival->tuple, .side = kSideInbound, .udp = true, .undone = true};
+    *(flow ? &flow->reported_span : &arrival->reported_span) = 0;  // so the next datagram is tried
+    EmitDelivery(flow, arrival->arrived_us, &event);
+    if (flow && flow->connected) return 0;
   }
-  arrival->presumed = false;
-  struct Event event = {.tuple = arrival->tuple, .side = kSideInbound, .udp = true, .undone = true};
-  flow->reported_span = 0;  // so the next datagram is tried
-  EmitDelivery(flow, arrival->arrived_us, &event);
+  // It is no longer on its way, so GRO's lookup for the next one can't pass for its delivery.
+  arrival->arrived_us = 0;
+  if (flow && IsOnItsWay(flow->requests.last_us)) flow->requests.last_us -= kWayToSocketUs + 1;
   return 0;
 }
