@@ -1,4 +1,7 @@
 // A program that takes a planned port before the agent's process has noticed that the last one left.
+#include <arpa/inet.h>
+
+#include "roles/agent/kernel/plan_sockets.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/agent/traffic_fixture.h"
 
@@ -25,6 +28,19 @@ class NewListenersTest : public testing::TestWithParam<int> {
     ListenAnew();
     return old;
   }
+  // Returns the old listener, which stays open on the same port.
+  Descriptor ListenBeside(const char* address) {
+    Descriptor old = std::move(listener_);
+    VisitNode(kServer,
+              [&] { listener_ = Descriptor(CheckSystem(socket(AF_INET, GetParam(), 0), "socket")); });
+    const int on = 1;
+    CheckSystem(setsockopt(listener_.get(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on), "setsockopt");
+    const sockaddr_in name = {
+        .sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {inet_addr(address)}};
+    CheckSystem(bind(listener_.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");
+    if (GetParam() == SOCK_STREAM) CheckSystem(listen(listener_.get(), SOMAXCONN), "listen");
+    return old;
+  }
   bool CallIsTrial(BareDatapath& path) const {
     const uint64_t before = path.instance().trials;
     Call();
@@ -37,7 +53,8 @@ class NewListenersTest : public testing::TestWithParam<int> {
   }
   void Call() const {
     // A redirected datagram can be held only once its flow has had an answer, and a flow keeps its server.
-    const uint16_t from_port = GetParam() == SOCK_DGRAM && port_ != Rig::kPort ? 40000 + port_ : 0;
+    const uint16_t from_port =
+        GetParam() == SOCK_DGRAM && (keeps_flow_ || port_ != Rig::kPort) ? 40000 + port_ : 0;
     Descriptor client;
     VisitNode(kClient, [&] { client = Connect(TestNetwork::kServerV4, Rig::kPort, GetParam(), from_port); });
     const Descriptor server(CheckSystem(
@@ -57,6 +74,7 @@ class NewListenersTest : public testing::TestWithParam<int> {
   TestNetwork network_;
   Descriptor listener_;
   uint16_t port_ = Rig::kPort;
+  bool keeps_flow_ = false;
 };
 INSTANTIATE_TEST_SUITE_P(TcpAndUdp, NewListenersTest, testing::Values(SOCK_STREAM, SOCK_DGRAM));
 
@@ -102,6 +120,44 @@ TEST_P(NewListenersTest, SoIsOneToWhichTheRedirectTurnsButNotSeveralThatTakeTurn
     RedirectTo(port_ + step);
     EXPECT_TRUE(CallIsTrial(path));
   }
+}
+
+// As the agent places a lease whose program has these addresses.
+pb::HostPlan LeaseOf(std::initializer_list<const char*> addresses) {
+  pb::HostPlan plan = Rig::Plan(1, 0);
+  pb::InstancePlan& instance = *plan.mutable_instances(0);
+  instance.add_leases()->set_id("resolver");
+  instance.clear_listeners();
+  for (const char* address : addresses) {
+    for (const bool udp : {false, true})
+      AddSocket({ReadAddress(address), Rig::kPort, udp}, *instance.mutable_listeners());
+  }
+  return plan;
+}
+
+TEST_P(NewListenersTest, ALeaseOfEveryAddressLeavesOutAnothersSocketAtOne) {
+  ListenBeside("0.0.0.0");
+  const Descriptor wildcard = ListenBeside(TestNetwork::kServerV4);
+  BareDatapath path;
+  path.Plan(LeaseOf({"::"}));
+  path.Earn(1000000);
+  EXPECT_FALSE(CallIsTrial(path));
+  path.Plan(LeaseOf({"::", TestNetwork::kServerV4}));
+  path.Earn(1000000);
+  EXPECT_TRUE(CallIsTrial(path)) << "both are its own";
+}
+
+TEST_P(NewListenersTest, ThatLastsBeyondTheDoubtOfANewSocketAndForAnOldFlow) {
+  keeps_flow_ = true;
+  ListenBeside("0.0.0.0");
+  BareDatapath path;
+  path.Plan(LeaseOf({"::"}));
+  path.Earn(1000000);
+  ASSERT_TRUE(CallIsTrial(path));
+  const Descriptor wildcard = ListenBeside(TestNetwork::kServerV4);
+  EXPECT_FALSE(CallIsTrial(path));
+  SleepFor(2100 * kMillisecond);
+  EXPECT_FALSE(CallIsTrial(path));
 }
 
 }  // namespace

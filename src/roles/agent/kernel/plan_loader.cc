@@ -181,6 +181,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
                          .all_clients_are_unsure = all_unsure,
                          .pulses = !instance.pulses().empty(),
                          .is_pod = !instance.leases().empty() && !instance.leases(0).pod_uid().empty(),
+                         .is_leased = !instance.leases().empty(),
                          .pulse_rules = PulseRulesOf(instance)};
     if (all) continue;
     for (const Address& client : unsure) own_clients[{ToWire(client), ids.back()}] = false;

@@ -11,12 +11,19 @@
 #include "roles/agent/kernel/bpf/new_callees.h"
 #include "roles/agent/kernel/bpf/new_listeners.h"
 #include "roles/agent/kernel/bpf/passage.h"
+#include "roles/agent/kernel/bpf/shadowed_sockets.h"
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
-RIPPLE_INLINE void FollowPlan(struct Visit* visit, struct Flow* flow) {
+__noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
   const bool greets = flow->greeting && visit->from_client && flow->greeting != GreetingOf(visit);
-  if (flow->rules_version != control.rules_version || (greets && IsFromNewPod(visit, flow) != flow->spared))
+  if (flow->rules_version != control.rules_version || (greets && IsFromNewPod(visit, flow) != flow->spared)) {
     CacheRules(visit, flow);
+  } else if (!visit->udp || !visit->from_client) {
+    return 0;  // a connection keeps its server, and a UDP flow need not
+  }
+  if (flow->instance != 0 && IsShadowed(skb, visit, flow)) flow->instance = 0;
+  return 0;
 }
 
 // A chain of calls has 512 bytes of stack in all, and Linux 6.1 rounds each function's up to 32.
@@ -50,7 +57,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     LearnOwner(skb, visit, flow);
     NoteOwnCall(skb, visit, flow);
     flow->requests.first_bytes = Least(visit->bytes, UINT16_MAX);
-    if (!record_messages || visit->bytes != 0) FollowPlan(visit, flow);
+    if (!record_messages || visit->bytes != 0) FollowPlan(skb, visit, flow);
     if (!record_messages && flow->instance != 0) TryHold(skb, visit, flow, OnSynAsRequest(visit, flow));
   }
   ReportConnection(visit, kEventStart);
@@ -79,7 +86,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
     ReportDoubted(visit, flow);
     return;
   }
-  FollowPlan(visit, flow);
+  FollowPlan(skb, visit, flow);
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
   if (!visit->from_client && flow->held_period != 0) NoteHeldAnswer(flow);
   if (flow->instance != 0 && !ServerIsNew(skb, visit, flow) && !ClientIsNewCallee(visit, flow)) {

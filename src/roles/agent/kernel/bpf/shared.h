@@ -187,7 +187,8 @@ struct Terms {
   uint16_t all_clients_are_own;
   uint16_t all_clients_are_unsure;
   uint16_t pulses;  // whether it has any order
-  uint32_t is_pod;
+  uint16_t is_pod;
+  uint16_t is_leased;  // so its listeners are just as it has bound them
   struct PulseRules pulse_rules;
 };
 
