@@ -59,7 +59,7 @@ A wire with no thread needs an IP tunnel, which our kernel lacks, or a BPF progr
 
 **Related, and also open.**
 
-- Before Linux 6.6 the agent must add a clsact qdisc to each interface, and the kernel drops what is leaving meanwhile. We wrote a test with a packet waiting in the interface's queue, but our kernel kept the packet, and we had no older one.
+- Before Linux 6.6 the agent must add a clsact qdisc to each interface, and the kernel drops what is leaving meanwhile. That is measured below.
 - If another tool replaces a lane's queue in the instant between the agent's two steps of building it, the agent exits with that error, before it has touched any traffic.
 - One segment in 1,197 holds was once reordered. None was in 15 runs with real protocols, with 694 holds, nor in the audits above.
 
@@ -101,16 +101,32 @@ Any other resend still fails, and so does this kind on a held request or with se
 So pieces remove the two longest, and no further pieces can reach 5 ms, since the verifier's tables are cleared in one system call. The known issue stays.
 Hosts with many CPUs get fewer pieces of flows, and one above 64, because each CPU sets entries of each piece aside. Each packet pays for up to two more lookups in an array. `Start.NoMapThatIsMadeWholeIsLarge` keeps any other map to the 4 MiB of the largest that is left.
 
-Adding clsact to an interface with 49 packets in its queue again lost none on our kernel. The cure for older kernels, adding it at boot before the interface is up, was not tried.
+**Adding clsact on Linux 6.1.** Our kernel loses nothing by it, so we emulated Debian 12's, with datagrams leaving a veth. Each cell has three runs, of 300 to 600 datagrams.
 
-**The traffic tests can fail CI too, and this is open.** `RecordsEachConnectionOnceAndHoldsWithoutHarm/OwnAddressV6` failed once with one tail-loss probe, whose first copy had arrived. Its local cases then passed 90 times on quiet CPUs.
-We added captures and a timer probe, which load the test's CPU themselves, and made about 100 runs for each cell, half over Ethernet and half to the host's own IPv6 address:
+| datagrams lost | no queue | an idle queue | a queue with a backlog |
+| --- | --- | --- | --- |
+| nothing is added | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| clsact is added, as by a starting agent | 3, 1, 1 | 1, 1, 1 | 155, 7, 220 |
+| an `ingress` qdisc instead | 0, 2, 0 | 2, 2, 0 | 97, 137, 0 |
+| clsact was added before the interface came up | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 
-| beside | resends with an agent | with none |
+So the only cure must come before the traffic, and an agent that is installed on a running host can't apply it. The manual tells operators of it. We ship no rule that does it at boot, since clsact keeps other tools from adding an `ingress` qdisc, even where no agent watches.
+The emulated machine of the tests lacks that module. So `KnownIssue.FiltersNeedANewQdiscOnAnInterfaceThatIsUp` shows the cause, and not the loss.
+
+**The traffic tests failed now and then, and they were wrong.** Earlier counts, on different CPUs, had shown far more probes with an agent than without. So we alternated three kinds of run on one CPU, with captures and a timer probe, while a real-time thread took that CPU for 1 to 13 ms at a time:
+
+| 24 runs each | runs with a resend | resends |
 | --- | --- | --- |
-| no load of ours | 24 | not run |
-| two processes that fill memory, in the first runs only | 95 | 22 |
-| a real-time thread that takes the CPU, in the first runs only | 73 | 2 |
+| no agent | 3 | 5 |
+| an agent that holds nothing | 4 | 22 |
+| an agent that holds | 4 | 8 |
 
-Each count equals that of tail-loss probes. So Linux resends here with no agent, and zero can't be required. Many resends met a stalled CPU, but not all. No agent starts or stops during this traffic.
-The higher counts with an agent are unexplained; each cell had its own CPU of a shared machine. The audit recognized no hold in the IPv6 run that we read, so it doesn't clear the holds. The test is unchanged.
+Resends come in bursts, so their sums mislead. We read the first two of each run, and each came in a stall or within about a millisecond after one. Linux doesn't acknowledge the end of a reply until its client runs, and the server probes after 4 ms. These runs can't rule out that the agent's own use of the CPU makes a burst longer.
+In 72 runs without that thread there was one resend, with no stall, as the load was ending. The thread that ends the clients had ordinary priority, and may have kept them waiting for the process's memory. It now outranks them.
+
+`ResendWatch` replaces the count of zero. It lets a resend pass only if it was a tail-loss probe, its first copy had reached the client, and a thread of the client's priority was seen to wait for the CPU. It also fails on any segment out of order, which the count did not. `ResendWatchTest` shows that it catches one lost segment, and late acknowledgements.
+Its first form watched at the highest priority, and allowed twice a stall's length for catching up. That failed 3 of 80 cases beside the real-time thread, since the clients' queue can last longer.
+The present form failed 1 of 44 there, at a load of over 200, by one resend of 49. That one was not traced, so a test on a CPU so disturbed can still fail.
+
+**Starts and stops beside real servers.** `StartsAndStopsTest` starts five agents, and stops or kills each, beside Node and PostgreSQL that list the interfaces for every connection. No request may take over 2 s, unless the machine paused. The load has a CPU that no agent uses, and `ResendWatch` has no excuse for a reply's FIN. Its control has no agent.
+Beside other labs, requests timed out in 4 of 28 runs with agents and in 3 of 28 controls, which are a third as long. A listing in an empty namespace then took up to 3.8 s too. So the test runs with the timed ones, after those that make interfaces.

@@ -14,7 +14,6 @@ namespace {
 // A stall is measured short by up to this much.
 constexpr Micros kSleep = 1000;
 constexpr Micros kShortestStall = 150;  // above the ordinary cost of waking
-constexpr sched_param kPriority = {.sched_priority = 90};
 
 }  // namespace
 
@@ -23,7 +22,8 @@ bool HasSecondCpu() {
   return sched_getaffinity(0, sizeof allowed, &allowed) == 0 && CPU_COUNT(&allowed) > 1;
 }
 
-TimerProbe::TimerProbe() {
+TimerProbe::TimerProbe(int priority) {
+  const sched_param rank = {.sched_priority = priority};
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
@@ -34,7 +34,7 @@ TimerProbe::TimerProbe() {
     CPU_ZERO(&only);
     CPU_SET(cpu, &only);
     if (pthread_setaffinity_np(thread, sizeof only, &only) != 0 ||
-        pthread_setschedparam(thread, SCHED_FIFO, &kPriority) != 0) {
+        pthread_setschedparam(thread, SCHED_FIFO, &rank) != 0) {
       throw ripplemap::Error("the timer probe needs real-time priority (CAP_SYS_NICE)");
     }
   }

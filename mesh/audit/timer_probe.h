@@ -22,8 +22,8 @@ bool HasSecondCpu();
 // makes that thread late is the machine's fault, and no program's.
 class TimerProbe {
  public:
-  // Throws Error without the right to real-time priority.
-  TimerProbe();
+  // Throws Error without the right to real-time priority. At a low one, it also waits for busy threads.
+  explicit TimerProbe(int priority = 90);
 
   std::vector<Stall> Finish();
 

@@ -1,9 +1,15 @@
 // Real TCP connections through the real delay line, on every kind of interface.
+#include <gtest/gtest-spi.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <map>
 #include <set>
 
 #include "tests/agent/rig/cpu_limit.h"
 #include "tests/agent/rig/load_process.h"
+#include "tests/agent/rig/resend_watch.h"
+#include "tests/agent/rig/sockets.h"
 #include "tests/agent/traffic_fixture.h"
 
 namespace ripplemap {
@@ -65,6 +71,7 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answ
   BareDatapath path({.sensor = sensor, .hooks = route.filter_hooks ? filters : BestHooks()});
   path.Plan(0, 0);
   path.Earn(1000000);
+  ResendWatch resends(route.from_node);
   LoadProcess load(route.from_node, {route.address, Rig::kPort, 1500, answers});
   // A request would take each credit before a reply could.
   for (const bool replies : {false, true}) {
@@ -83,11 +90,8 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answ
   EXPECT_EQ((found.events[{kEventRelease, 0}]), path.instance().holds);
   EXPECT_GT(found.lengths.size(), 1U);
   EXPECT_EQ(path.programs().counters().failed_holds, 0U);
-  for (const char* node : {TestNetwork::kServer, TestNetwork::kClient}) {
-    EXPECT_EQ(ShellIn(node, "awk '/^Tcp: [0-9]/ { printf $13 }' /proc/net/snmp"), "0")
-        << "retransmissions on " << node << ":\n"
-        << ShellIn(node, "nstat -as");
-  }
+  const ResendWatch::Result resent = resends.Finish();
+  EXPECT_EQ(resent.unexplained, 0) << resent.details;
   return found;
 }
 
@@ -122,6 +126,53 @@ INSTANTIATE_TEST_SUITE_P(
                     Path{"Filters", Wire::kEthernet, kClient, TestNetwork::kServerV4, true},
                     Path{"LargeTun", Wire::kTun, kClient, TestNetwork::kServerV4, false, kLargeMtu}),
     [](const auto& test) { return test.param.name; });
+
+// Faults like those that an agent could have, made by hand.
+class ResendWatchTest : public testing::Test {
+ protected:
+  ResendWatchTest() {
+    VisitNode(kServer, [&] { service_.emplace(Rig::kPort); });
+  }
+  static void Ask(Micros reads_after) {
+    Descriptor connection;
+    VisitNode(kClient, [&] { connection = Connect(TestNetwork::kServerV4, Rig::kPort); });
+    const int off = 0;
+    setsockopt(connection.get(), IPPROTO_TCP, TCP_QUICKACK, &off, sizeof off);
+    std::array<Answer, kLoadRequestBytes> message{Answer::kShortAndClose};
+    CheckSystem(send(connection.get(), message.data(), sizeof message, 0), "send");
+    SleepFor(reads_after);
+    CheckSystem(recv(connection.get(), message.data(), sizeof message, 0), "recv");
+  }
+
+  CpuLimit one_cpu_{1};
+  TestNetwork network_;
+  std::optional<LoadServer> service_;
+  ResendWatch resends_{kClient};
+};
+
+TEST_F(ResendWatchTest, NoStallExplainsOneLostSegment) {
+  ShellIn(kServer,
+          "nft 'table inet f { chain c { type filter hook input priority 0; "
+          "tcp flags psh numgen inc mod 1000000 0 drop; }; }'");
+  Ask(0);
+  EXPECT_GT(resends_.Finish().unexplained, 0);
+}
+
+TEST_F(ResendWatchTest, NorTheProbesThatALateAcknowledgementDraws) {
+  for (int i = 0; i < 20; ++i) Ask(20 * kMillisecond);
+  EXPECT_GT(resends_.Finish().unexplained, 0);
+}
+
+// Linux 6.1 drops what is leaving an interface while it gets a qdisc. Newer kernels don't, so only that step
+// shows.
+TEST(KnownIssue, FiltersNeedANewQdiscOnAnInterfaceThatIsUp) {
+  const TestNetwork network;
+  const std::string before = ShellIn(kServer, "tc qdisc show dev wire");
+  const FilterHooks filters;
+  const BareDatapath path({.hooks = filters});
+  const std::string after = ShellIn(kServer, "tc qdisc show dev wire");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after, before), "clsact");
+}
 
 TEST(LargeTunTest, RepliesThatCannotEnterTheLineGetNoTrial) {
   const TestNetwork network(Wire::kTun);

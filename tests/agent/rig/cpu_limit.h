@@ -23,6 +23,14 @@ class CpuLimit {
   CpuLimit& operator=(const CpuLimit&) = delete;
   ~CpuLimit() { sched_setaffinity(0, sizeof before_, &before_); }
 
+  // Until a limit ends. It does nothing if there is no other CPU.
+  static void KeepOff(int cpu) {
+    cpu_set_t others;
+    sched_getaffinity(0, sizeof others, &others);
+    CPU_CLR(cpu, &others);
+    sched_setaffinity(0, sizeof others, &others);
+  }
+
  private:
   cpu_set_t before_;
 };

@@ -20,7 +20,7 @@ constexpr int kServerThreads = 2 * kClientThreads;
 
 // Above the stand-in services of other tests. A server's wait for their turn to end would count as held.
 void RunPromptly() {
-  const sched_param prompt{.sched_priority = 2};
+  const sched_param prompt{.sched_priority = kLoadPriority};
   pthread_setschedparam(pthread_self(), SCHED_FIFO, &prompt);
 }
 

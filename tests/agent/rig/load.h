@@ -12,6 +12,8 @@
 
 namespace ripplemap {
 
+inline constexpr int kLoadPriority = 2;  // in real time
+
 // A request is one packet, whose first byte says how to answer it.
 inline constexpr uint32_t kLoadRequestBytes = 100;
 enum class Answer : uint8_t {

@@ -1,16 +1,25 @@
 #include "tests/agent/rig/load_process.h"
 
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
 
+#include "mesh/lab/sandbox.h"
 #include "tests/agent/rig/rig.h"
 
 namespace ripplemap {
 namespace {
 
-[[noreturn]] void RunLoad(const std::string& node, const LoadClient::Options& options, int to_parent) {
+[[noreturn]] void RunLoad(const std::string& node, const LoadClient::Options& options, bool serves,
+                          int to_parent) {
+  // This thread locks the process's memory as it makes and ends the clients, so it must not wait for a CPU
+  // then.
+  const sched_param above_clients{.sched_priority = kLoadPriority + 1};
+  if (options.prompt) sched_setscheduler(0, SCHED_FIFO, &above_clients);
+  std::optional<LoadServer> server;
+  if (serves) ripplemesh::VisitNode(TestNetwork::kServer, [&] { server.emplace(options.port); });
   const auto load = StartLoad(node, options);
   char nothing = 0;
   recv(to_parent, &nothing, 1, 0);
@@ -21,7 +30,7 @@ namespace {
 
 }  // namespace
 
-LoadProcess::LoadProcess(const std::string& node, const LoadClient::Options& options) {
+LoadProcess::LoadProcess(const std::string& node, const LoadClient::Options& options, bool serves) {
   std::array<int, 2> ends{};
   CheckSystem(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   socket_ = Descriptor(ends[0]);
@@ -30,7 +39,7 @@ LoadProcess::LoadProcess(const std::string& node, const LoadClient::Options& opt
   if (child_ != 0) return;
 
   socket_ = {};
-  RunLoad(node, options, to_parent.get());
+  RunLoad(node, options, serves, to_parent.get());
 }
 
 LoadClient::Totals LoadProcess::Finish() {

@@ -13,7 +13,9 @@ namespace ripplemap {
 // of the forking process, for long enough that a client among them would draw retransmissions.
 class LoadProcess {
  public:
-  LoadProcess(const std::string& node, const LoadClient::Options& options);
+  // If it `serves`, its LoadServer is in that process too, on the server's node. Its clients then never pile
+  // up behind a fork.
+  LoadProcess(const std::string& node, const LoadClient::Options& options, bool serves = false);
 
   LoadClient::Totals Finish();
 

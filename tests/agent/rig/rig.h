@@ -36,6 +36,9 @@ class Rig {
   // Returns once the span that is under way has been sealed.
   void AwaitSeal() const;
 
+  // Frees its port.
+  void StopService() { service_.reset(); }
+
   std::vector<std::string> AgentCommand() const;
   Process& agent() { return agent_.value(); }
   FakeCollector& collector() { return collector_; }
