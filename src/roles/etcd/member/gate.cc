@@ -1,6 +1,7 @@
 #include "roles/etcd/member/gate.h"
 
 #include <fcntl.h>
+#include <poll.h>
 
 #include <array>
 #include <boost/asio/ip/tcp.hpp>
@@ -14,8 +15,8 @@
 #include "plumbing/base/descriptor.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
-#include "plumbing/pki/certificate.h"
 #include "plumbing/pki/openssl.h"
+#include "plumbing/rpc/tls.h"
 
 namespace ripplemap {
 namespace {
@@ -37,14 +38,10 @@ int ChooseHttp2(SSL* /*connection*/, const unsigned char** chosen, unsigned char
   return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
 }
 
-// Each connection has its own, so renewals count at once and no session is resumed.
-ssl::context NewContext(Gate::For callers, Credentials credentials) {
-  if (credentials.followed) {
-    credentials.authority = ReadFile(credentials.followed->authority);
-    credentials.certificate = ReadFile(credentials.followed->certificate);
-  }
+ssl::context NewContext(Gate::For callers, const Credentials& credentials) {
   ssl::context context(ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.native_handle(), 0);
   context.set_options(SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   context.add_certificate_authority(asio::buffer(credentials.authority));
@@ -59,11 +56,8 @@ ssl::context NewContext(Gate::For callers, Credentials credentials) {
 // One caller's connection, and the one to etcd. It lives for as long as one of its operations is pending.
 class Passage : public std::enable_shared_from_this<Passage> {
  public:
-  Passage(tcp::socket caller, Local::socket etcd, ssl::context context, const Revocations& revoked)
-      : revoked_(revoked),
-        context_(std::move(context)),
-        caller_(std::move(caller), context_),
-        etcd_(std::move(etcd)) {}
+  Passage(tcp::socket caller, Local::socket etcd, ssl::context& context, const Revocations& revoked)
+      : revoked_(revoked), caller_(std::move(caller), context), etcd_(std::move(etcd)) {}
 
   void Start(Gate::For callers) {
     deadline_.async_wait([self = shared_from_this()](ErrorCode cancelled) {
@@ -81,7 +75,7 @@ class Passage : public std::enable_shared_from_this<Passage> {
   void Admit(Gate::For callers) {
     const X509* certificate = SSL_get0_peer_certificate(caller_.native_handle());
     const std::optional<Holder> holder =
-        HolderOf(openssl::ToPem([&](BIO* out) { return PEM_write_bio_X509(out, certificate); }));
+        CachedHolderOf(openssl::ToPem([&](BIO* out) { return PEM_write_bio_X509(out, certificate); }));
     if (!holder || revoked_.Covers(*holder)) return;
     if (callers == Gate::For::kMembers && holder->identity.role != Role::kEtcd) return;
     holder_ = *holder;
@@ -107,7 +101,6 @@ class Passage : public std::enable_shared_from_this<Passage> {
   }
 
   const Revocations& revoked_;
-  ssl::context context_;
   ssl::stream<tcp::socket> caller_;
   Local::socket etcd_;
   asio::steady_timer deadline_{etcd_.get_executor(), kHandshakeTime};
@@ -146,21 +139,37 @@ class Gate::Impl {
  private:
   void Take(int descriptor) {
     WatchClient(descriptor);
-    tcp::socket caller(io_, tcp::v6(), descriptor);  // the family is only a hint for calls that we don't make
+    // The family is only a hint for calls that we don't make.
+    asio::post(
+        io_, [this, caller = tcp::socket(io_, tcp::v6(), descriptor)]() mutable { Lead(std::move(caller)); });
+  }
+
+  // Open connections keep the context that they began with.
+  void FollowRenewal() {
+    if (!credentials_.followed) return;
+    Credentials now = credentials_;
+    now.authority = ReadFile(credentials_.followed->authority);
+    now.certificate = ReadFile(credentials_.followed->certificate);
+    if (now.authority == credentials_.authority && now.certificate == credentials_.certificate) return;
+    context_ = NewContext(callers_, now);
+    credentials_ = std::move(now);
+  }
+
+  void Lead(tcp::socket caller) {
+    // On a starved machine, handshakes with callers that have given up would make the next ones late too.
+    if (pollfd gone = {.fd = caller.native_handle(), .events = POLLRDHUP}; poll(&gone, 1, 0) > 0) return;
+    FollowRenewal();
     Local::socket etcd(io_, Local(),
                        CheckSystem(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
     const Local::endpoint address(fmt::format("/proc/self/fd/{}", etcd_.get()));
     // asio's own connect would wait for a frozen etcd.
     CheckSystem(connect(etcd.native_handle(), address.data(), address.size()), "connect");
-    asio::post(io_, [callers = callers_,
-                     passage = std::make_shared<Passage>(std::move(caller), std::move(etcd),
-                                                         NewContext(callers_, credentials_), revoked_)] {
-      passage->Start(callers);
-    });
+    std::make_shared<Passage>(std::move(caller), std::move(etcd), context_, revoked_)->Start(callers_);
   }
 
   const For callers_;
-  const Credentials credentials_;
+  Credentials credentials_;
+  ssl::context context_ = NewContext(callers_, credentials_);
   const Revocations& revoked_;
   Descriptor etcd_;
   asio::io_context io_;
