@@ -17,6 +17,10 @@ namespace {
 constexpr size_t kCopies = 2;
 constexpr size_t kBytesPerWrite = 16 * kMebibyte;
 constexpr std::chrono::milliseconds kWaitForSecondSite(500);
+// Calls to other members have deadlines like these, and those to the own disk have none.
+constexpr std::chrono::seconds kLongestMotion(11);
+constexpr std::chrono::minutes kLongestWrite(10);
+constexpr const char* kOwnDiskIsLate = "its own disk does not answer";
 // Enough for all of a controller's shards at once. A member that is further behind is left to repair itself.
 constexpr int kMaxWritesInFlight = 32;
 
@@ -177,7 +181,9 @@ Standings Archive::Move(const pb::Motion& motion, const char* failure, const Suf
     }
   });
   std::unique_lock lock(poll->mutex);
-  poll->changed.wait(lock, [&] { return at_once(poll->answers) || poll->AllFinished(); });
+  if (!poll->changed.wait_for(lock, kLongestMotion,
+                              [&] { return at_once(poll->answers) || poll->AllFinished(); }))
+    poll->failures.emplace_back(kOwnDiskIsLate);
   if (at_last(poll->answers)) return poll->answers;
   if (poll->failures.empty()) throw Unavailable("{} (their disks are empty)", failure);
   throw Unavailable("{} ({})", failure, fmt::join(poll->failures, "; "));
@@ -256,9 +262,10 @@ void Archive::Write(std::vector<pb::Blob> blobs, const std::optional<pb::Replica
   tally->writes = SplitIntoWrites(std::move(blobs), proposal);
   StartForEachMember([this, tally](size_t member) { Send(member, *tally); });
   std::unique_lock lock(tally->mutex);
-  tally->changed.wait(lock, [&] {
+  const bool in_time = tally->changed.wait_for(lock, kLongestWrite * tally->writes.size(), [&] {
     return IsSafe(tally->holders) || tally->holders.size() + tally->failures.size() == members_.size();
   });
+  if (!in_time) tally->failures.emplace_back(kOwnDiskIsLate);
   if (!IsSafe(tally->holders)) {
     throw Unavailable("can't store a second copy ({})", fmt::join(tally->failures, "; "));
   }
@@ -295,17 +302,35 @@ pb::Blob Archive::Read(const std::string& id) {
   if (local_ == nullptr) return FetchFromOthers(id);
   auto nearest = FetchNearest(*local_, id, [&] { return FetchFromOthers(id); });
   pb::Blob blob = std::move(nearest.first);
-  if (nearest.second) return blob;
-  // A disk that is still busy with writes is slow, and most likely has this blob among them.
-  for (size_t member = 0; member < members_.size(); ++member) {
-    if (members_[member].link.get() == local_ && health_[member].writes_in_flight > 0) return blob;
-  }
-  try {
-    StoreLocally(blob);
-  } catch (const Error& error) {
-    LogWarning("a fetched blob was not kept", {{"error", error.what()}});
-  }
+  if (!nearest.second) LeaveCopy(blob);
   return blob;
+}
+
+Archive::Health* Archive::OwnHealth() {
+  for (size_t member = 0; member < members_.size(); ++member) {
+    if (members_[member].link.get() == local_) return &health_[member];
+  }
+  return nullptr;
+}
+
+// Such a disk is slow or hangs, and most likely has the newest blobs among those writes.
+bool Archive::IsOwnDiskBusy() { return OwnHealth() != nullptr && OwnHealth()->writes_in_flight > 0; }
+
+// A member's readers don't wait for it, since its keeper fetches what it lacks anyway.
+void Archive::LeaveCopy(const pb::Blob& blob) {
+  if (IsOwnDiskBusy()) return;
+  Health* own = OwnHealth();
+  auto store = [this, blob, own] {
+    try {
+      StoreLocally(blob);
+    } catch (const std::exception& error) {
+      LogWarning("a fetched blob was not kept", {{"error", error.what()}});
+    }
+    if (own != nullptr) --own->writes_in_flight;
+  };
+  if (own == nullptr) return store();
+  ++own->writes_in_flight;
+  launcher_(std::move(store));
 }
 
 bool Archive::Keep(const std::string& id) {
@@ -315,7 +340,7 @@ bool Archive::Keep(const std::string& id) {
 }
 
 size_t Archive::Prefetch(std::span<const std::string> ids, uint32_t earlier_releases) try {
-  if (local_ == nullptr || local_->Has(ids.front())) return 0;
+  if (local_ == nullptr || IsOwnDiskBusy() || local_->Has(ids.front())) return 0;
   pb::BlobsRequest request;
   request.set_earlier(earlier_releases);
   for (const std::string& id : ids) {

@@ -119,6 +119,10 @@ class Archive {
   void Send(size_t member, Tally& tally);
   pb::Blob FetchFromOthers(const std::string& id);
   void StoreLocally(const pb::Blob& blob);
+  void LeaveCopy(const pb::Blob& blob);
+  // Null unless the local replica is a member.
+  Health* OwnHealth();
+  bool IsOwnDiskBusy();
 
   std::vector<ArchiveMember> members_;
   ReplicaLink* local_;
