@@ -7,6 +7,8 @@
 #include <span>
 #include <utility>
 
+#include "mesh/audit/sender_log.h"
+
 namespace ripplemesh {
 namespace {
 
@@ -70,19 +72,24 @@ Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold) {
   return LongestStall(stalls, hold.from, hold.until, holders);
 }
 
-Micros StalledDespiteWatchdog(const std::vector<Stall>& stalls, const WireHold& hold) {
+Micros StalledDespiteWatchdog(const std::vector<Stall>& stalls, const WireHold& hold,
+                              std::optional<int> timer_cpu) {
+  const auto may_have_timer = [&](int cpu) {
+    return !timer_cpu || cpu % SenderLog::kCpuModulus == *timer_cpu;
+  };
   std::set<int> entering;
   std::map<int, std::vector<Stall>> in_line;
   for (const Stall& stall : stalls) {
     if (stall.until <= hold.from || stall.from >= hold.moving) continue;
-    if (stall.from <= hold.from + kTimeToEnter && stall.until + kRightBehind >= hold.moving)
+    if (may_have_timer(stall.cpu) && stall.from <= hold.from + kTimeToEnter &&
+        stall.until + kRightBehind >= hold.moving)
       entering.insert(stall.cpu);
     in_line[stall.cpu].push_back(stall);
   }
   Micros longest = LongestStall(stalls, hold.from, hold.moving, entering);
   for (const auto& [one, its_stalls] : in_line) {
     for (const auto& [other, others_stalls] : in_line) {
-      if (other <= one) continue;
+      if (other <= one || !(may_have_timer(one) || may_have_timer(other))) continue;
       Micros together = 0;
       for (const Stall& stall : its_stalls) {
         together +=
@@ -265,6 +272,7 @@ void WireAudit::FindHolds(WireReport& report) const {
     WireHold& hold = report.holds.emplace_back(WireHold{.reply = true,
                                                         .udp = copy.udp,
                                                         .from = copy.time,
+                                                        .entered = copy.time,
                                                         .moving = detour.timer_fired.value_or(*released),
                                                         .released = *released,
                                                         .until = *released,

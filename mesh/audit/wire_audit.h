@@ -23,6 +23,7 @@ struct WireHold {
   bool reply = false;
   bool udp = false;
   Micros from = 0;        // when it entered the line
+  Micros entered = 0;     // when the first copy ahead of it came out, from the CPU that then set its timer
   Micros moving = 0;      // when a CPU began to take it out
   Micros released = 0;    // when it left it
   Micros until = 0;       // when it was next seen after the line or, for a SYN, when it was answered
@@ -43,7 +44,9 @@ Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold);
 
 // The same, on a host whose agent is running and has a second CPU, from which its thread must end the hold.
 // One CPU then counts only while it may have been moving the packet in or out, and otherwise two must stall.
-Micros StalledDespiteWatchdog(const std::vector<Stall>& stalls, const WireHold& hold);
+// One of them must be its timer's, if a SenderLog has told which that is.
+Micros StalledDespiteWatchdog(const std::vector<Stall>& stalls, const WireHold& hold,
+                              std::optional<int> timer_cpu = {});
 
 // A segment that was sent again.
 struct Resend {

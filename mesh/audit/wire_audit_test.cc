@@ -193,11 +193,18 @@ TEST(StalledDespiteWatchdogTest, OneCpuCountsOnlyWhileItMayHaveBeenMovingThePack
   EXPECT_EQ(StalledDespiteWatchdog({{2000, 9000, 0}}, hold), 1000);
 }
 
-// The hold's timer is on CPU 0 and the agent's thread on CPU 1, but nothing in a capture says so. The hold is
-// still a breach, but the checker puts it down to the machine.
-TEST(KnownIssue, StallsOfAnyTwoCpusExplainAHold) {
+TEST(StalledDespiteWatchdogTest, NoStallsCountWhileTheCpuOfItsTimerRuns) {
   const WireHold hold = {.from = 0, .moving = 8000, .released = 8000, .until = 9000};
-  const Micros explained = StalledDespiteWatchdog({{2000, 8000, 2}, {2000, 8000, 3}}, hold);
+  EXPECT_EQ(StalledDespiteWatchdog({{2000, 8000, 2}, {2000, 8000, 3}}, hold, /*timer_cpu=*/0), 0);
+  EXPECT_EQ(StalledDespiteWatchdog({{100, 8000, 2}}, hold, /*timer_cpu=*/0), 0);
+  EXPECT_EQ(StalledDespiteWatchdog({{2000, 8000, 2}, {2000, 8000, 3}}, hold, /*timer_cpu=*/3), 6000);
+}
+
+// The agent's thread is on CPU 1, but nothing on the wire says so. The hold is still a breach, but the
+// checker puts it down to the machine.
+TEST(KnownIssue, StallsOfItsOwnCpuAndAnyOtherExplainAHold) {
+  const WireHold hold = {.from = 0, .moving = 8000, .released = 8000, .until = 9000};
+  const Micros explained = StalledDespiteWatchdog({{2000, 8000, 0}, {2000, 8000, 3}}, hold, /*timer_cpu=*/0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(explained, 0), "");
 }
 

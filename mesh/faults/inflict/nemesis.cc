@@ -38,13 +38,15 @@ void Strike(Disk& disk, const PlannedFault& fault) {
   if (fault.kind == Fault::FULL_DISK) disk.Fill();
 }
 
-// The chain by which the node's own firewall drops packets, or null if the fault needs none.
-const char* FilterFor(Fault::Kind kind) {
-  if (kind == Fault::TAKES_NO_CALLS)
-    return "type filter hook input priority 0; iif eth0 tcp dport < 32768 drop";
-  if (kind == Fault::LOSES_LARGE_PACKETS)
-    return "type filter hook output priority 0; oif eth0 meta length > 1400 drop";
-  return nullptr;
+// What the nodes' firewalls drop as it arrives, by node. A sender would notice if its own did.
+std::map<std::string, std::string> FiltersFor(const Fault& fault, LiveMesh& live) {
+  if (fault.kind() == Fault::TAKES_NO_CALLS) return {{fault.nodes(0), "tcp dport < 32768"}};
+  if (fault.kind() != Fault::LOSES_LARGE_PACKETS) return {};
+  std::map<std::string, std::string> filters;
+  for (const ClusterNode& node : live.deployment().nodes)
+    filters[node.name] =
+        fmt::format("ip saddr {} meta length > 1400", live.network().AddressOf(fault.nodes(0)));
+  return filters;
 }
 
 void RunNft(const std::string& node, const std::string& command) {
@@ -166,8 +168,9 @@ Fault Nemesis::Begin(const PlannedFault& planned) {
   fault.mutable_nodes()->Add(planned.nodes.begin(), planned.nodes.end());
   if (!planned.leader_of.empty()) fault.add_nodes(clients_.LeaderOf(planned.leader_of));
   fault.set_began(Now());
-  if (const char* filter = FilterFor(fault.kind()))
-    RunNft(fault.nodes(0), fmt::format("table ip fault {{ chain faulty {{ {}; }}; }}", filter));
+  for (const auto& [node, filter] : FiltersFor(fault, live_))
+    RunNft(node, "table ip fault { chain faulty { type filter hook input priority 0; iif eth0 " + filter +
+                     " drop; }; }");
   for (const auto& [from, to] : planned.links) {
     Fault::Link& link = *fault.add_links();
     link.set_from(from);
@@ -202,7 +205,7 @@ Fault Nemesis::Begin(const PlannedFault& planned) {
 void Nemesis::End(Fault& fault) {
   fault.set_until(Now());
   history_.Add([&](Event& event) { *event.mutable_fault() = fault; });
-  if (FilterFor(fault.kind()) != nullptr) RunNft(fault.nodes(0), "delete table ip fault");
+  for (const auto& [node, filter] : FiltersFor(fault, live_)) RunNft(node, "delete table ip fault");
   if (fault.kind() == Fault::PAUSE) maybe_paused_ = !clients_.SetPaused(false);
   for (const auto& [from, to] : ReceiversBySender(fault)) live_.network().Mend({&from, 1}, to);
   if (Silences(fault.kind()))

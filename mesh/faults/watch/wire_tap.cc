@@ -47,6 +47,7 @@ WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& i
     if (!service.multiplex && service.handshake_turns == 0) counted_ports_.insert(service.port);
   }
   if (ports_.empty()) throw ripplemap::Error("the mesh has no service to watch");
+  senders_.emplace(ifindex);
   // A filter that named thousands of ports would not fit in the kernel.
   capture_.emplace(fmt::format("portrange {}-{}", *ports_.begin(), *ports_.rbegin()),
                    [this](const Segment& segment) { Add(segment); });
@@ -109,6 +110,7 @@ void WireTap::RecordSpans(const Access& access, HistoryWriter& history) {
 std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const Access& access,
                                         HistoryWriter& history) {
   const uint64_t dropped = capture_->Finish();
+  auto senders = senders_->Finish();
   RecordSpans(access, history);
   const WireReport report = audit_.Report(stalls);
   std::vector<TappedHold> holds;
@@ -122,7 +124,8 @@ std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const 
     entry.set_until(hold.until);
     entry.set_stalled(hold.stalled);
     if (hold.stalled > 0 && HasSecondCpu())
-      entry.set_rescuable(hold.stalled - StalledDespiteWatchdog(stalls, hold));
+      entry.set_rescuable(hold.stalled -
+                          StalledDespiteWatchdog(stalls, hold, senders[hold.entered + hold.clock_step]));
     if (hold.payer) entry.set_service(own_services_.at(hold.payer->port));
     entry.set_share(hold.share);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "mesh/audit/capture.h"
+#include "mesh/audit/sender_log.h"
 #include "mesh/audit/wire_audit.h"
 #include "mesh/deploy/deployment.h"
 #include "mesh/faults/history/history.h"
@@ -48,6 +49,7 @@ class WireTap {
   std::map<uint16_t, std::string> own_services_;  // by port
   std::set<uint16_t> counted_ports_;              // of those whose packets each hold one request
   WireSpans spans_;
+  std::optional<SenderLog> senders_;
   std::optional<Capture> capture_;
 };
 
