@@ -63,9 +63,8 @@ HttpResponse ResponseOf(const HttpRequest& request, Reply reply) {
 Query WithoutBody(const HttpRequest& request) { return request.query; }
 
 Query WithForm(const HttpRequest& request) {
-  Query query = ParseQuery(request.body);
-  for (auto first = request.query.rbegin(); first != request.query.rend(); ++first)
-    query.insert(query.lower_bound(first->first), *first);
+  Query query = request.query;
+  query.merge(ParseQuery(request.body));
   return query;
 }
 

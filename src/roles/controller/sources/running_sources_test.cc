@@ -10,7 +10,7 @@ namespace ripplemap::controller {
 namespace {
 
 TEST(RunningSources, OneThatKeepsFailingIsReportedUntilItReportsAgain) {
-  LeaseDesk desk({}, [] { return kDay; });
+  LeaseDesk desk(LeaseBook(), [] { return kDay; });
   std::vector<std::string> reported;
   std::latch done(1);
   const LeaseSource source = [&](SourceSink& sink, const std::stop_token&) {
