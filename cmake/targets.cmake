@@ -124,21 +124,21 @@ function(ripple_python_test name)
   set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}_cases.cmake)
 endfunction()
 
-# ripple_fuzzer(NAME DEPS ...): builds fuzz/NAME.cc into the libFuzzer program NAME_fuzz, in a build with
-# RIPPLEMAP_SANITIZE. Its seed inputs, if any, are in fuzz/NAME/.
+# ripple_fuzzer(NAME [RUNS N] DEPS ...): builds fuzz/NAME.cc into the libFuzzer program NAME_fuzz, in a build with
+# RIPPLEMAP_SANITIZE. Its test tries the seeds in fuzz/NAME/, and N changed ones. See fuzz.py.
 function(ripple_fuzzer name)
-  cmake_parse_arguments(arg "" "" "DEPS" ${ARGN})
+  cmake_parse_arguments(arg "" "RUNS" "DEPS" ${ARGN})
   if(RIPPLEMAP_SANITIZE)
     add_executable(${name}_fuzz fuzz/${name}.cc)
     target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
     add_dependencies(sanitized_tests ${name}_fuzz)
-    file(GLOB seeds fuzz/${name}/*)
-    list(JOIN seeds , seeds)
-    list(TRANSFORM seeds PREPEND -seed_inputs=)
-    add_test(NAME ${name}_fuzz COMMAND ${name}_fuzz -max_total_time=20 -timeout=10 ${seeds})
+    list(TRANSFORM arg_RUNS PREPEND --runs=)
+    add_test(NAME ${name}_fuzz COMMAND python3 ${PROJECT_SOURCE_DIR}/cmake/fuzz.py $<TARGET_FILE:${name}_fuzz>
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/fuzz/${name} ${arg_RUNS})
     set_tests_properties(${name}_fuzz PROPERTIES LABELS fuzz)
   else()
     add_library(${name}_fuzz OBJECT fuzz/${name}.cc)
   endif()
-  target_link_libraries(${name}_fuzz ${arg_DEPS})
+  target_compile_definitions(${name}_fuzz PRIVATE SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_fuzz fuzz_entry ${arg_DEPS})
 endfunction()

@@ -1,2 +1,3 @@
 ripple_library(engine_mapper DEPS engine_health engine_pulse engine_stats budget mapper_state_proto absl::btree PkgConfig::xxhash
   TEST_DEPS engine_analyzer)
+ripple_fuzzer(saved_state DEPS engine_mapper)

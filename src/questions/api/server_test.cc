@@ -305,5 +305,11 @@ TEST_F(ServerTest, RefusesOptionsThatWouldExposeTheMap) {
   refused({.listen = *Endpoint::Parse(server_.url().substr(8)), .reader_token = kReader}, "can't listen");
 }
 
+TEST_F(ServerTest, APodLabelThatIsNoTextIsABadRequest) {
+  EXPECT_EQ(
+      Ask("/api/v1/perimeter?around=web&format=kubernetes&accept=all&deny_doubts=all&pod_label=%BB").status,
+      400);
+}
+
 }  // namespace
 }  // namespace ripplemap::api

@@ -14,6 +14,7 @@ constexpr int kLevel = 3;
 constexpr int kSmallestWindowLog = 10;
 constexpr int kLargestWindowLog = 30;
 constexpr size_t kLargestPlain = size_t{1} << kLargestWindowLog;
+constexpr size_t kHighestRatio = ZSTD_BLOCKSIZE_MAX / 4;  // a block has a header of three bytes
 
 size_t Check(size_t result) {
   if (ZSTD_isError(result) != 0) throw Error("compressed data: {}", ZSTD_getErrorName(result));
@@ -48,6 +49,8 @@ std::string Unpack(std::string_view packed, std::string_view base) {
   packed.remove_prefix(kTag.size());
   const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size > kLargestPlain) throw Error("compressed data: damaged, or over 1 GiB");
+  if (size > packed.size() * kHighestRatio)
+    throw Error("compressed data: damaged, as it is too short for its size");
   const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> zstd(ZSTD_createDCtx(), ZSTD_freeDCtx);
   Check(ZSTD_DCtx_refPrefix(zstd.get(), base.data(), base.size()));
   std::string plain(size, '\0');

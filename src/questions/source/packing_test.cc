@@ -5,6 +5,7 @@
 #include <climits>
 #include <optional>
 #include <random>
+#include "plumbing/base/testing.h"
 
 namespace ripplemap {
 namespace {
@@ -55,6 +56,14 @@ TEST(Packing, RefusesWhatCouldNotBeUnpacked) {
   constexpr size_t kSize = (size_t{1} << 30) + 1;
   const auto untouched = std::make_unique_for_overwrite<char[]>(kSize);
   EXPECT_THROW(Pack({untouched.get(), kSize}), Error);
+}
+
+TEST(Packing, TakesNoMemoryForASizeThatTheDataCannotHave) {
+  const std::string_view claims_half_a_gibibyte("RMZ1\x28\xb5\x2f\xfd\xa0\0\0\0\x20\x09\0\0a", 17);
+  EXPECT_THAT([&] { Unpack(claims_half_a_gibibyte); }, FailsWith("too short for its size"));
+  const std::string zeros(size_t{8} << 20, '\0');
+  EXPECT_TRUE(Unpack(Pack(zeros)) == zeros);
+  EXPECT_TRUE(Unpack(Pack(zeros, zeros), zeros) == zeros);
 }
 
 }  // namespace

@@ -1,14 +1,12 @@
+// A catalog in each format, and a CMDB's export.
+#include "formats/catalog_file/adoption.h"
 #include "formats/catalog_file/catalog_file.h"
-#include "plumbing/base/error.h"
+#include "formats/catalog_file/text.h"
+#include "plumbing/base/fuzzing.h"
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using enum ripplemap::CatalogFormat;
-  for (const auto format : {kYaml, kJson, kCsv}) {
-    try {
-      FormatCatalog(ParseCatalog({reinterpret_cast<const char*>(data), size}, format), format);
-    } catch (const ripplemap::Error&) {
-      // Refusing is the one failure allowed.
-    }
-  }
-  return 0;
+void ripplemap::Fuzz(std::string_view input) {
+  for (const auto format : {CatalogFormat::kYaml, CatalogFormat::kJson, CatalogFormat::kCsv})
+    MayRefuse([&] { FormatCatalog(ParseCatalog(input, format), format); });
+  pb::Catalog catalog;
+  MayRefuse([&] { catalog_file::ReadCmdb(catalog_file::DecodeText(input), catalog); });
 }

@@ -2,3 +2,4 @@ ripple_library(netflow_ingest DEPS netflow_decode catalog metrics records tasks 
 ripple_fuzzer(flow_exports DEPS netflow_ingest config)
 # g++ 12 takes a leaf of Abseil's B-tree for an inner node, on a path that can't run.
 set_source_files_properties(open_spans.cc PROPERTIES COMPILE_OPTIONS -Wno-array-bounds)
+ripple_fuzzer(waiting_exports RUNS 300 DEPS netflow_ingest)

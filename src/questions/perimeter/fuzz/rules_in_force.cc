@@ -1,17 +1,12 @@
-#include "plumbing/base/error.h"
+#include "plumbing/base/fuzzing.h"
 #include "questions/perimeter/nftables_reader.h"
 #include "questions/perimeter/policy_reader.h"
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  namespace perimeter = ripplemap::perimeter;
-  const std::string text(reinterpret_cast<const char*>(data), size);
-  const auto address = ripplemap::Address::FromV4(0x0a000001);
-  try {
-    if (!text.starts_with("table")) perimeter::ReadPolicies(text, "p");
-    for (const perimeter::Ruleset& rules : perimeter::ReadNftables(text, "p"))
+void ripplemap::Fuzz(std::string_view input) {
+  const auto address = Address::FromV4(0x0a000001);
+  MayRefuse([&] { perimeter::ReadPolicies(std::string(input), "p"); });
+  MayRefuse([&] {
+    for (const perimeter::Ruleset& rules : perimeter::ReadNftables(input, "p"))
       rules.Passed(rules.MarksOf({address}), {.to = {address, 80}}, perimeter::AddressSet::FamilyOf(address));
-  } catch (const ripplemap::Error&) {
-    // Refusing is the one failure allowed.
-  }
-  return 0;
+  });
 }

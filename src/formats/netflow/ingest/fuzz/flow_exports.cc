@@ -2,13 +2,11 @@
 #include "formats/netflow/ingest/assembler.h"
 #include "formats/records/codec.h"
 #include "plumbing/base/file.h"
-#include "plumbing/base/log.h"
+#include "plumbing/base/fuzzing.h"
 #include "plumbing/config/yaml.h"
 
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace ripplemap;
+void ripplemap::Fuzz(std::string_view input) {
   constexpr Micros kNow = 1'700'000'000 * kSecond;
-  SetUpLog("fuzz", "error");
   pb::Catalog catalog;
   ParseYaml("{hosts: [{name: a, addresses: [10.0.0.1]}], services: [{name: s, port: 80, hosts: [a]}]}", "",
             catalog);
@@ -22,13 +20,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   netflow::Assembler assembler(config, folder.path(), {metrics, drops, log, sealer});
   assembler.SetCatalog(std::make_shared<const Catalog>(catalog), kNow - 2 * kSpanLength);
 
-  netflow::Cursor input({reinterpret_cast<const char*>(data), size});
-  while (!input.rest().empty()) {
-    const std::string_view part = input.Take(input.Read<uint16_t>());
+  netflow::Cursor messages(input);
+  while (!messages.rest().empty()) {
+    const std::string_view part = messages.Take(messages.Read<uint16_t>());
     const std::vector<char> message(part.begin(), part.end());  // so that ASan sees a read past its end
     assembler.Receive(0, 1, {message.data(), message.size()}, kNow);
   }
   assembler.Advance(kNow + 2 * kSpanLength);
   sealer.SealSome([](const std::string& batch) { DecodeBatch(batch); });
-  return 0;
 }
