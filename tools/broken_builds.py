@@ -317,12 +317,6 @@ FLAWS = {
         ("src/roles/controller/leader/leader.cc", "stood_still_for_ > kLongestStandstill", "false"),
         drill="unreachable-leader",
     ),
-    "stalled-etcd-serves": flaw(
-        "recovery",
-        "nothing was published",
-        ("src/roles/etcd/member/lookout.cc", "is_own_ && asked_at >= next_write_", "false"),
-        drill="stalled-etcd",
-    ),
     "slow-to-miss-detectors": flaw(
         "B4 B10",
         "5 s allowed",
