@@ -79,6 +79,15 @@ void FollowCatalog(const Node& node, const std::filesystem::path& file, netflow:
 
 }  // namespace
 
+Micros LongestExportWait(const pb::FlowExports& config) {
+  Micros longest = 0;
+  for (const pb::FlowExports::Exporter& exporter : config.exporters()) {
+    const Micros set = exporter.delay_seconds() * kSecond;
+    longest = std::max(longest, (set != 0 ? set : netflow::Exporter::kDefaultDelay) + 2 * kSpanLength);
+  }
+  return longest;
+}
+
 void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report) {
   const auto outbox = std::make_shared<Outbox>(append, node.metrics);
   std::optional<netflow::Ingest> ingest;

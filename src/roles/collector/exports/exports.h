@@ -15,6 +15,9 @@ namespace ripplemap {
 using ExportReporter =
     std::function<std::vector<pb::WaitingExports>(std::vector<std::string>, const pb::WaitingExports&)>;
 
+// How long a record of these exporters may take to be stored. It is 0 if there are none.
+Micros LongestExportWait(const pb::FlowExports& config);
+
 // Takes the IPFIX and NetFlow exports that a collector's config allows, until the node stops. It follows the
 // controllers' catalog, which says whose traffic each flow is. It calls `report` every second.
 void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report);

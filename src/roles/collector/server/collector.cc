@@ -54,6 +54,7 @@ Collector::Options OptionsFrom(const Node& node) {
   options.retention = RetentionMinutes(own) * kMinute;
   if (own.max_mib() > 0) options.max_bytes = uint64_t{own.max_mib()} * kMebibyte;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
+  options.export_wait = LongestExportWait(node.config.collector().flow_exports());
   return options;
 }
 
@@ -64,6 +65,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
     : name_(options.name),
       kernel_(options.place.kernel),
       retention_(options.retention),
+      earlier_exports_stored_at_(clock.Steady() + options.export_wait),
       clock_(clock),
       metrics_(metrics),
       sharers_(disk),
@@ -215,6 +217,10 @@ void Collector::PublishMetrics() {
   metrics_.SetProblem("disk", state.alone() ? "" : state.refusal());
   metrics_.SetProblem("reads", store_.unread());
   metrics_.SetProblem("peers", view_.Alone() ? kNoSecondCopy : "");
+  const bool lacks_exports = view_.BeganBehind() && clock_.Steady() < earlier_exports_stored_at_;
+  metrics_.SetProblem(
+      "earlier exports",
+      lacks_exports ? "those that this disk has lost may still wait on one other disk alone" : "");
   metrics_.SetProblem("copies", WhyCopiesMayBeFew(state));
 }
 

@@ -29,6 +29,7 @@ class Collector {
     Micros restore_after = 30 * kSecond;
     uint64_t max_bytes = UINT64_MAX;   // of its folder
     size_t backlog_limit = 512 << 20;  // with more bytes waiting for the disks, agents are slowed down
+    Micros export_wait = 0;            // as from LongestExportWait
   };
 
   // Serves until it is destroyed. The references must outlive it. Throws Error if it can't start.
@@ -57,6 +58,7 @@ class Collector {
   const std::string name_;
   const std::string kernel_;
   const Micros retention_;
+  const Micros earlier_exports_stored_at_;  // by the steady clock
   const Clock& clock_;
   Metrics& metrics_;
   mutable std::mutex mutex_;

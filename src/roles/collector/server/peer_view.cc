@@ -59,6 +59,7 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     }
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
     if (status.state.disk() != peer.state.disk()) peer.lost_exports.Clear();
+    began_behind_ |= refilling_ && peer.state.disk() == 0 && status.state.sharers().generation() > 0;
     peer.state = status.state;
     peer.done_without.clear();
     if (peer.state.caught_up() && peer.state.settled())
@@ -76,6 +77,7 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     if (CanStoreLocked(i)) accompanied_at_ = now;
   }
   ReviewSharers(own_epoch);
+  began_behind_ |= HasLostOwnBatches();
   if (SharesALoss()) on_double_loss();
   if (!RestoredForLocked(own_epoch)) return;
   refilling_ = false;
@@ -140,10 +142,18 @@ bool PeerView::HasLostBatches(const Peer& peer) const {
          (sharers.refilling() || sharers.generation() < HighestGeneration(peer.name, peer.state.disk()));
 }
 
+bool PeerView::HasLostOwnBatches() const {
+  return (refilling_ || generation_ < HighestGeneration(own_.name, own_.disk)) && IsReliedOn(own_.name);
+}
+
+bool PeerView::BeganBehind() const {
+  const std::scoped_lock lock(mutex_);
+  return began_behind_;
+}
+
 // Two such disks each wait for the other, so the first to be refilled sees that the other is not.
 bool PeerView::SharesALoss() const {
-  const bool lost = refilling_ || generation_ < HighestGeneration(own_.name, own_.disk);
-  if (!lost || !IsReliedOn(own_.name)) return false;
+  if (!HasLostOwnBatches()) return false;
   for (size_t i = 0; i < peers_.size(); ++i) {
     if (HasLostBatches(peers_[i]) && machines_.Apart(i) && IsReliedOn(peers_[i].name)) return true;
   }

@@ -62,6 +62,8 @@ class PeerView {
   bool Alone() const;
   // Some peer is out of reach, or has a disk that is unsound, empty or old.
   bool PeersMayLackCopies() const;
+  // This run began on an empty or old disk, in a site that was not new. It is known before it has caught up.
+  bool BeganBehind() const;
   Micros gone_after() const { return gone_after_; }
   // Fills in `one_machine`, `unreached` and `lost_exports`.
   void Describe(pb::CollectorState& state) const;
@@ -107,6 +109,7 @@ class PeerView {
   bool IsReliedOn(const std::string& name) const;
   uint64_t HighestGeneration(const std::string& name, uint64_t disk) const;
   bool HasLostBatches(const Peer& peer) const;
+  bool HasLostOwnBatches() const;
   bool SharesALoss() const;
   bool IsLost(const Peer& peer) const;
   bool OthersHaveDoneWithout(size_t lost) const;
@@ -124,6 +127,7 @@ class PeerView {
   uint64_t generation_;
   std::map<std::string, pb::Sharers::Sighting> generations_;
   uint64_t activity_ = 0;  // changes as the site stores batches
+  bool began_behind_ = false;
   Micros updated_at_;
   Micros accompanied_at_;
 };

@@ -136,6 +136,21 @@ TEST_F(Restoring, ReplacingEachDiskAsSoonAsTheLastIsHealthyLosesNothing) {
   EXPECT_EQ(FailureOfQuery(span_), "");
 }
 
+TEST_F(Restoring, AnEmptiedDiskIsNotHealthyWhileItsExportsMayWaitOnOneOther) {
+  ASSERT_TRUE(ComesToRelyOnBoth(2) && AllCaughtUp());
+  ASSERT_TRUE(Eventually([&] { return !SavedSharers(0).refilling(); }));
+  const auto waits = [&](bool emptied, Micros export_wait) {
+    site_.Crash(Choice(0));
+    if (emptied) site_.disk(Choice(0)).Restore({});
+    site_.Start(Choice(0), [&](Collector::Options& options) { options.export_wait = export_wait; });
+    EXPECT_TRUE(Eventually([&] { return !site_.metrics(Choice(0)).Problems().contains("copies"); }));
+    return site_.metrics(Choice(0)).Problems().contains("earlier exports");
+  };
+  EXPECT_FALSE(waits(/*emptied=*/false, kHour));
+  EXPECT_TRUE(waits(/*emptied=*/true, kHour));
+  EXPECT_FALSE(waits(/*emptied=*/true, 1));
+}
+
 TEST_F(Restoring, NoneIsHealthyUntilALostPeersCopiesAreMadeAgain) {
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
   site_.disk(Choice(2)).SetCapacity(0);
