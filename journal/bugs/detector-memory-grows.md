@@ -63,3 +63,22 @@ They were starved from then on, and the leader was elected over 30 times. Every 
 So starvation still costs memory that doesn't come back, and we can't rule out a leak at each failover.
 
 A run of 3e4a3cf2 for 51 minutes, with 24 services on those crowded cores, ended flat for detectors at 40 MiB. Agents and collectors rose by about 0.5 MiB an hour, and controllers by 6.7. Two hours on idle cores are still to be run.
+
+**Hundreds of failovers.** We ran the mesh of 16 services on one core. About every 6 s we stopped the leader, a collector and a detector until another controller led. heaptrack followed one process of each of those roles for 23 minutes.
+Over the last 17 of those, the controller's live heap fell by 1.1 MiB, and the collector's rose by 0.2. The detector's rose by 5.6, led by its analyzers' tests. Yet in 205 failovers the untraced controllers went from 25 resident MiB to 53 and 61.
+
+**A cause.** malloc gave each thread an arena, and `malloc_trim` doesn't free an arena's end. One controller had 112 arenas, with 18 MiB resident at their ends. Servers now have 16 arenas, or one for each core if that is more, and each keeps at most 2 MiB at its end. `FreeMemory.ThreadsThatTakeTurnsAtAJobDoNotEachKeepItsRoom` fails without that. We did not measure its cost in CPU.
+
+These are the resident MiB of the first process of each role, in a second run with that fix:
+
+| failovers | 0-30 | 60-90 | 120-150 | 180-210 | 210-240 |
+| --- | --- | --- | --- | --- | --- |
+| agent | 18.6 | 19.3 | 19.5 | 19.9 | 20.0 |
+| collector | 10.1 | 12.9 | 14.7 | 15.5 | 15.9 |
+| detector | 15.6 | 22.3 | 24.3 | 27.7 | 32.6 |
+| controller | 22.1 | 41.4 | 52.3 | 31.5 | 37.2 |
+| etcd's supervisor | 10.6 | 11.5 | 11.9 | 12.1 | 12.2 |
+
+Controllers came back to between 21 and 30 MiB at their trims. Agents, collectors and supervisors rose ever more slowly, but had not stopped.
+
+**Detectors did not level off.** By the end one was 223 s behind, and their heaps in use had doubled since failover 100. We think that such short terms saved too little, so that spans were read again and their [late reports](late-reports-pile-up.md) piled up. That was not traced. Nothing limits those that a leader has taken and not saved, and no limit was tried. Expected to fail: `LateReports.KnownIssueNoNumberOfUnsavedOnesPausesTheReading`.
