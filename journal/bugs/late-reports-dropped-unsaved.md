@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** Only time in which the saved positions of the detector's hosts move counts towards the 15 minutes. A leader without etcd also [takes no reports now](deposed-leader-keeps-detectors.md), but one can fail to save for other reasons.
 
+[A later fix](late-reports-pile-up.md) tells from the positions that a report is saved.
+
 **Test.** `LateReports.AreKeptForAsLongAsTheirLeaderSavesNothing`.
 
 **Cost.** A detector none of whose hosts reports in turn keeps its late reports, a few KiB each, until one does.

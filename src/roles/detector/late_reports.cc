@@ -10,7 +10,6 @@ namespace ripplemap::detector {
 namespace {
 
 constexpr Micros kKeptFor = 15 * kMinute;
-constexpr Micros kLongestSave = kMinute;  // shards save twice a minute
 constexpr uint64_t kMostWaiting = 4096;
 constexpr size_t kBytesPerRequest = 4 * kMebibyte;
 
@@ -55,22 +54,35 @@ void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
   }
 }
 
-void LateReports::CountSavingTime(const pb::SyncReply& reply, Micros now) {
-  uint64_t positions = 0;
-  for (const pb::SyncReply::Assignment& assignment : reply.assignments()) positions += assignment.saved();
-  if (std::exchange(positions_, positions) != positions)
-    saving_time_ += std::min(now - std::exchange(saved_at_, now), kLongestSave);
+void LateReports::FollowSaves(const pb::SyncReply& reply) {
+  const auto has_passed = [this](const pb::SyncReply::Assignment& assignment) {
+    const auto awaited = awaited_positions_.find(assignment.host());
+    return awaited != awaited_positions_.end() && assignment.saved() > awaited->second;
+  };
+  if (std::ranges::any_of(reply.assignments(), has_passed)) saved_serial_ = awaited_serial_;
+  if (saved_serial_ == awaited_serial_) {
+    awaited_serial_ = taken_serial_;
+    awaited_positions_.clear();
+  }
+  if (saved_serial_ == awaited_serial_) return;
+  for (const pb::SyncReply::Assignment& assignment : reply.assignments()) {
+    SpanId& position = awaited_positions_.try_emplace(assignment.host(), assignment.received()).first->second;
+    position = std::min(position, assignment.received());  // which falls if the clocks are set back
+  }
 }
 
 void LateReports::Follow(const pb::SyncReply& reply, bool new_term, Micros now) {
-  CountSavingTime(reply, now);
-  for (Entry& entry : entries_) {
-    if (entry.serial > taken_serial_ && entry.serial <= reply.late_serial()) entry.taken_at = saving_time_;
-  }
   taken_serial_ = new_term ? 0 : std::max(taken_serial_, reply.late_serial());
-  while (!entries_.empty() && entries_.front().serial <= taken_serial_ &&
-         saving_time_ - entries_.front().taken_at > kKeptFor)
-    entries_.pop_front();
+  if (new_term) saved_serial_ = awaited_serial_ = 0;
+  FollowSaves(reply);
+  for (Entry& entry : entries_) {
+    if (entry.serial <= taken_serial_ && !entry.first_taken_at) entry.first_taken_at = now;
+  }
+  // Without a sweep, the next detector only looks further back.
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return now - entry.first_taken_at.value_or(now) > kKeptFor &&
+           (entry.serial <= saved_serial_ || entry.swept_at != 0);
+  });
 }
 
 }  // namespace ripplemap::detector

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
+#include <optional>
 
 #include "engine/catalog/catalog.h"
 #include "plumbing/base/time.h"
@@ -16,9 +18,9 @@ struct PastBounds {
   SpanId first_held = 0;
 };
 
-// Reports that are out of their host's order. No position tells that one is saved, so each is kept until
-// its leader has gone on saving others for a while, and a new leader gets it again. Times are by the steady
-// clock. Not thread-safe.
+// Reports that are out of their host's order. A leader saves reports in the order in which it took them, so
+// one is saved once a later report's position is. Until then, and for some minutes in any case, a new leader
+// gets it again. Times are by the steady clock. Not thread-safe.
 class LateReports {
  public:
   void Add(HostId host, SpanId span, pb::HostSummary sightings);
@@ -41,17 +43,18 @@ class LateReports {
     Micros swept_at = 0;
     std::string swept_site;
     uint64_t serial = 0;
-    Micros taken_at = 0;  // by `saving_time_`
+    std::optional<Micros> first_taken_at;
   };
 
-  void CountSavingTime(const pb::SyncReply& reply, Micros now);
+  void FollowSaves(const pb::SyncReply& reply);
 
   std::deque<Entry> entries_;
   uint64_t last_serial_ = 0;
+  // The rest are of this term.
   uint64_t taken_serial_ = 0;
-  uint64_t positions_ = 0;  // the sum of those that are saved
-  Micros saved_at_ = 0;
-  Micros saving_time_ = 0;  // stands still while nothing is saved
+  uint64_t saved_serial_ = 0;
+  uint64_t awaited_serial_ = 0;
+  std::map<HostId, SpanId> awaited_positions_;  // those that the leader had received, once it had that report
 };
 
 }  // namespace ripplemap::detector
