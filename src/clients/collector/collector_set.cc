@@ -21,10 +21,11 @@ std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, con
   const Micros patience = config.has_agent() ? kAgentPatience : kDialPatience;
   std::map<std::string, CollectorSet> sites;
   for (const pb::Peer& peer : config.collectors()) {
+    const auto dial = [peer, credentials, patience] {
+      return Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience);
+    };
     sites[peer.site()].push_back(
-        {.name = peer.name(),
-         .channel = Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience),
-         .machine = MachineOf(peer)});
+        {.name = peer.name(), .channel = dial(), .machine = MachineOf(peer), .dial = dial});
   }
   for (auto& [site, links] : sites) {
     std::vector<std::string> names;

@@ -2,6 +2,7 @@
 
 #include <grpcpp/channel.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -21,6 +22,8 @@ struct CollectorLink {
   std::string machine;        // as the config gives it
   Micros patience = kSecond;  // a reader or a controller waits this long for an answer
   SiteBadge badge;            // to show in every call
+  // Makes a channel like `channel`. A connection ends only with its channel.
+  std::function<std::shared_ptr<grpc::Channel>()> dial;
 };
 
 // All the collectors of one site, in any order.

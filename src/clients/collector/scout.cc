@@ -30,6 +30,7 @@ void Scout::Ask(const CollectorLink& collector, pb::AgentMessage heartbeat, Tell
 
 void Scout::Close() {
   if (stream_) std::exchange(stream_, nullptr)->Close();
+  collector_ = nullptr;
   tell_ = nullptr;
 }
 

@@ -140,10 +140,22 @@ class Uplink::Sender {
     connect_at_ = Now() + kPauseAfterRound;
   }
 
+  // Each connection takes a collector's memory. Were they kept, every fault would bring each collector nearer
+  // to having one from every agent of its site.
+  void HangUpOnOthers() {
+    for (size_t rank = 1; rank < ranked_.size(); ++rank) {
+      CollectorLink& link = ranked_[rank];
+      if (rank != rank_ && rank != rank_ + 1 &&
+          link.channel->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_IDLE)
+        link.channel = link.dial();
+    }
+  }
+
   // Connects to the next collector before it is needed. Otherwise a failure would be followed by a handshake
   // from every agent that it affects, just when the remaining collectors are busiest.
   void LookAhead() {
     look_ahead_at_ = Now() + kLookAheadInterval;
+    HangUpOnOthers();
     ranked_[(rank_ + 1) % ranked_.size()].channel->GetState(/*try_to_connect=*/true);
     // A collector that the leader can't reach has no plans, so the others are asked in turn.
     const bool lacks_plan = Now() - planned_at_ > kLongestWithoutPlan;

@@ -5,7 +5,10 @@
 
 #include <array>
 #include <atomic>
+#include <map>
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "formats/records/codec.h"
 #include "formats/records/testing/sample_batch.h"
@@ -54,15 +57,20 @@ using State = ScriptedCollector::State;
 
 class UplinkTest : public testing::Test {
  protected:
-  void SendOneBatch(State everywhere) {
+  void SendOneBatch(State everywhere, size_t collectors = 3) {
     CollectorSet links;
-    for (size_t i = 0; i < collectors_.size(); ++i) {
+    for (size_t i = 0; i < collectors; ++i) {
       const Identity identity{Role::kCollector, fmt::format("c{}", i)};
       collectors_[i].state = everywhere;
       servers_[i].emplace("127.0.0.1:0", authority_.Issue(identity),
                           std::vector<grpc::Service*>{&collectors_[i]});
-      links.push_back({identity.name, Dial(servers_[i]->address(), identity,
-                                           authority_.Issue({Role::kAgent, "h0"}), kMinute)});
+      const auto dial = [this, i, identity, credentials = authority_.Issue({Role::kAgent, "h0"})] {
+        auto channel = Dial(servers_[i]->address(), identity, credentials, kMinute);
+        const std::scoped_lock lock(mutex_);
+        channels_.emplace(i, channel);
+        return channel;
+      };
+      links.push_back({.name = identity.name, .channel = dial(), .dial = dial});
     }
     ranks_ = RankCollectors(links, "h0");
     uplink_.emplace(loop_, "h0", links, Uplink::Listener());
@@ -74,10 +82,21 @@ class UplinkTest : public testing::Test {
   bool Acknowledged() {
     return Eventually([&] { return uplink_->unacknowledged_bytes() == 0; });
   }
+  std::multiset<size_t> ConnectedRanks() {
+    const std::scoped_lock lock(mutex_);
+    std::multiset<size_t> connected;
+    for (const auto& [position, weak] : channels_) {
+      if (const auto channel = weak.lock(); channel && channel->GetState(false) == GRPC_CHANNEL_READY)
+        connected.insert(std::ranges::find(ranks_, position) - ranks_.begin());
+    }
+    return connected;
+  }
 
   Authority authority_;
-  std::array<ScriptedCollector, 3> collectors_;
-  std::array<std::optional<RpcServer>, 3> servers_;
+  std::array<ScriptedCollector, 6> collectors_;
+  std::array<std::optional<RpcServer>, 6> servers_;
+  std::mutex mutex_;
+  std::multimap<size_t, std::weak_ptr<grpc::Channel>> channels_;
   std::vector<size_t> ranks_;
   EventLoop loop_;
   std::optional<Uplink> uplink_;
@@ -111,6 +130,19 @@ TEST_F(UplinkTest, SparesCollectorsThatRefuse) {
   ASSERT_TRUE(Eventually([&] { return choice(2).heartbeats >= 3; }));
   EXPECT_LE(CopiesSent(), 1);
   choice(1).state = State::kWell;
+  EXPECT_TRUE(Acknowledged());
+}
+
+TEST_F(UplinkTest, HangsUpOnTheCollectorsThatItHasPassedThrough) {
+  SendOneBatch(State::kRefusing, 6);
+  ASSERT_TRUE(Eventually([&] { return choice(5).heartbeats > 0; }));
+  choice(3).state = State::kWell;
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_TRUE(Eventually([&] { return ConnectedRanks() == std::multiset<size_t>{0, 3, 4}; }));
+
+  choice(3).state = State::kRefusing;
+  choice(1).state = State::kWell;
+  uplink_->Send(EncodeBatch(SampleBatch({.piece = {2, "h0"}})));
   EXPECT_TRUE(Acknowledged());
 }
 

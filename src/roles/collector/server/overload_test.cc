@@ -49,11 +49,19 @@ TEST_F(Overload, ABacklogSlowsAnAgentDownAndRefusesNothing) {
   TestAgent agent(site_, "h1");
   agent.Send(batch_of(0).header);
   ASSERT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
+  const auto says_so = [this] {
+    for (size_t i = 0; i < site_.size(); ++i) {
+      if (site_.metrics(i).OutsideProblems().contains("agents")) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(says_so());
   for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(true);
   for (uint32_t index = 1; index <= Uplink::kWindow; ++index) {
     agent.Send(batch_of(index).header);
     SleepFor(20 * kMillisecond);  // so that each has a message of its own
   }
+  EXPECT_TRUE(Eventually(says_so));
   for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(false);
   ASSERT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
   EXPECT_THAT(agent.heard().failures, testing::Not(testing::HasSubstr("too many records")));

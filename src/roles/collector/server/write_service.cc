@@ -43,11 +43,25 @@ void WriteService::Start() {
   loop_->Repeat([this] {
     forwarder_.Tick();
     const Micros now = SystemClock().Steady();
+    ShowCrowding(now);
     for (const std::weak_ptr<AgentSession>& weak : sessions_) {
       if (const auto session = weak.lock()) session->ShowLife(now);
     }
     return true;
   });
+}
+
+// The load comes in bursts, so the problem shows for a while after each.
+void WriteService::ShowCrowding(Micros now) {
+  constexpr Micros kShownFor = 3 * kSpanLength;
+  constexpr const char* kPart = "agents";
+  if (ingest_.Crowded()) {
+    if (!std::exchange(crowded_at_, now))
+      parts_.metrics.SetOutsideProblem(kPart, "slowed down, as too many records are waiting for the disks");
+  } else if (crowded_at_ && now - *crowded_at_ > kShownFor) {
+    crowded_at_.reset();
+    parts_.metrics.SetOutsideProblem(kPart, "");
+  }
 }
 
 void WriteService::StopAccepting() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,7 @@ class WriteService {
  private:
   struct StoreCall;
 
+  void ShowCrowding(Micros now);
   void AcceptReport();
   void AcceptStore();
   void Serve(const std::shared_ptr<StoreCall>& call);
@@ -59,6 +61,7 @@ class WriteService {
   Ingest ingest_;
   std::vector<std::weak_ptr<AgentSession>> sessions_;
   size_t sweep_at_ = 0;
+  std::optional<Micros> crowded_at_;
   bool accepting_ = true;
 };
 

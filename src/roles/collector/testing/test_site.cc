@@ -49,12 +49,15 @@ CollectorSet TestSite::Dial(const Identity& caller) const {
   for (const Member& member : members_) names.push_back(member.peer.name());
   for (const Member& member : members_) {
     const pb::Peer& peer = member.peer;
-    links.push_back(
-        {.name = peer.name(),
-         .channel = ripplemap::Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, kPatience),
-         .machine = peer.machine(),
-         .patience = kPatience,
-         .badge = SiteBadge(peer.site(), names)});
+    const auto dial = [peer, credentials] {
+      return ripplemap::Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, kPatience);
+    };
+    links.push_back({.name = peer.name(),
+                     .channel = dial(),
+                     .machine = peer.machine(),
+                     .patience = kPatience,
+                     .badge = SiteBadge(peer.site(), names),
+                     .dial = dial});
   }
   return links;
 }
