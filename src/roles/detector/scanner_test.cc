@@ -1,4 +1,6 @@
 // Which spans get their turn, and when.
+#include <gtest/gtest-spi.h>
+
 #include "roles/detector/detector_fixture.h"
 
 namespace ripplemap::detector {
@@ -142,6 +144,25 @@ TEST_F(Detecting, SpansOnTwoCollectorsThatAreOutOfReachAreWaitedFor) {
   site("east").off = {};
   RunThrough(44);
   EXPECT_EQ(counted_[0], AllThrough(44));
+}
+
+// So its cores are idle whenever the collectors are busy, however far behind it is.
+TEST_F(Detecting, KnownIssueNoSpanIsReadUntilTheLastIsAnalysed) {
+  RunThrough(1);
+  ScriptedSite& east = site("east");
+  east.down = true;
+  RunThrough(6);
+  east.down = false;
+  east.reads = 0;
+  std::atomic<int> begun = 0;
+  east.on_read = [&] {
+    if (east.reads > 1) return;
+    SleepFor(100 * kMillisecond);
+    begun = east.reads.load();
+  };
+  RunThrough(7);
+  EXPECT_EQ(counted_[0], AllThrough(7));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(begun, 1), "begun");
 }
 
 }  // namespace
