@@ -87,10 +87,13 @@ void HostOwners::CollectOwnEnds(const Batch& batch) {
 
 void HostOwners::CollectLoopbacks(std::span<const Batch> batches) {
   for (const Batch& batch : batches) {
+    absl::flat_hash_set<std::pair<uint32_t, ListenerRecord>> bound;
+    for (uint32_t owner = 1; owner <= batch.owners.size(); ++owner) {
+      for (const ListenerRecord& listener : batch.owners[owner - 1].listeners) bound.emplace(owner, listener);
+    }
     for (const ChannelRecord& channel : batch.channels) {
-      if (!channel.inbound || channel.owner == 0 || !channel.server.IsLoopback()) continue;
-      const ListenerRecord everywhere = {.port = channel.server_port, .udp = channel.udp};
-      if (std::ranges::count(batch.owners[channel.owner - 1].listeners, everywhere) > 0)
+      if (channel.inbound && channel.server.IsLoopback() &&
+          bound.contains({channel.owner, {.port = channel.server_port, .udp = channel.udp}}))
         loopbacks_.insert(channel.server);
     }
   }
@@ -141,15 +144,16 @@ void HostOwners::MatchListeners() {
 
 // The agent learns a published port only from NAT, and all of its clients may come through the proxy.
 void HostOwners::MatchProxied(std::span<const Batch> batches) {
+  absl::flat_hash_map<Destination, std::map<std::string_view, std::vector<Found*>>> listening;
+  for (Found& owner : found_) {
+    for (const ListenerRecord& socket : owner.record->listeners)
+      listening[socket][owner.record->container].push_back(&owner);
+  }
   for (size_t batch = 0; batch < batches.size(); ++batch) {
     for (const auto& [proxy, socket] : ProxiedSockets(batches[batch])) {
       if (ServiceAt(socket) != kNoService) continue;
       const std::vector<ServiceId> services = found_[by_batch_[batch][proxy]].services;
-      std::map<std::string_view, std::vector<Found*>> by_container;
-      for (Found& owner : found_) {
-        if (std::ranges::count(owner.record->listeners, socket) > 0)
-          by_container[owner.record->container].push_back(&owner);
-      }
+      const auto& by_container = listening[socket];
       if (by_container.size() != 1) continue;  // the address may have changed hands
       for (Found* owner : by_container.begin()->second)
         owner->services.insert(owner->services.end(), services.begin(), services.end());

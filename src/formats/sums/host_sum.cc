@@ -112,11 +112,15 @@ void HostSum::Add(const Batch& batch, std::span<const FlowCount> flows) {
     if (!CountsFailures(census, batch.header.source)) adder.Add(census);
   }
   for (const ChannelRecord& channel : batch.channels) adder.Add(channel);
-  for (const auto& [proxy, socket] : ProxiedSockets(batch)) {
-    const std::vector<ListenerRecord>& published = batch.owners[proxy].listeners;
-    for (const OwnerRecord& owner : batch.owners) {
-      if (std::ranges::count(owner.listeners, socket) > 0)
+  absl::flat_hash_map<Destination, std::vector<uint32_t>> proxies;
+  for (const auto& [proxy, socket] : ProxiedSockets(batch)) proxies[socket].push_back(proxy);
+  if (proxies.empty()) return;
+  for (const OwnerRecord& owner : batch.owners) {
+    for (const ListenerRecord& socket : owner.listeners) {
+      for (const uint32_t proxy : proxies[socket]) {
+        const std::vector<ListenerRecord>& published = batch.owners[proxy].listeners;
         proxied[{owner.container, socket}].insert(published.begin(), published.end());
+      }
     }
   }
 }
