@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** At such a time, a node's traffic with an unleased address in its pods' IPv4 /16 or IPv6 /48 has the doubt `NAME`, and merging records keeps it. A first version doubted only the far end, and the tester's script still found a forgotten server in its own node's records.
 
-**Cost.** A policy waits for a decision on such a client. Plain hosts' records are not doubted in this way, and a dry run's verdict on such a pod is unchanged.
+**Cost.** A policy waits for a decision on such a client.
 
-**Test.** `Pods.AnUnleasedAddressAmongThemIsNoConfirmedOutsiderWhileTheirSourceWasAway`. It failed before the fix.
+**Plain hosts and dry runs** were left out at first, since the rule looked only at the recording node's pods. The leases now know each source's networks, so the rule holds for every host. A dry run says `unknown` of such an address if the watch missed both its first span and its last. This part was not rerun on real processes.
+
+**Test.** `Pods.AnUnleasedAddressAmongThemIsNoConfirmedOutsiderWhileTheirSourceWasAway`. `Pods.NorIsItAConfirmedOutsiderInAPlainHostsRecords` and `WatchedPodsTest.AClientAmongThePodsThatCameAndWentWhileTheWatchWasAwayMayBeOne` cover the rest. Each failed before its fix.

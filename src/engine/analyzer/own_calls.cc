@@ -5,6 +5,8 @@
 
 #include "plumbing/base/packed_addresses.h"
 
+#include "engine/catalog/probes.h"
+
 namespace ripplemap {
 namespace {
 
@@ -70,12 +72,14 @@ std::set<Client> OwnClients(ServiceId service, const Catalog& catalog, const Hos
   }
   // A server that the catalog lacks may be a proxy.
   for (const OtherTraffic& other : span.other) {
-    if (other.inbound || other.service != kNoService || !MayBe(service, other.owner, span)) continue;
+    // Pods on the node's network have its address too.
+    const uint32_t owner = span.owners[other.owner].name == kNodeOwner ? kUnknownOwner : other.owner;
+    if (other.inbound || other.service != kNoService || !MayBe(service, owner, span)) continue;
     if (other.kind == OtherTraffic::Kind::kUnix) continue;
     if (other.kind == OtherTraffic::Kind::kUdp && !requests().datagrams) continue;
     // A connection has no owner until it sends, and its requests then get an entry of their own.
     const bool is_idle = other.kind == OtherTraffic::Kind::kOpen && span.sensor == Sensor::kOwners;
-    if (other.owner == kUnknownOwner && (other.count == other.silent || is_idle)) continue;
+    if (owner == kUnknownOwner && (other.count == other.silent || is_idle)) continue;
     from_its_hosts |= std::ranges::count(hosts, other.peer) > 0;
     if (requests().clients.contains(PeerOf(other))) own.insert(PeerOf(other));
   }

@@ -81,6 +81,15 @@ TEST_F(FindingOwnCalls, NorIsANewOne) {
   EXPECT_EQ(Next(), "app edge");
 }
 
+TEST_F(FindingOwnCalls, ARequestThatIsKnownOnlyByTheNodesAddressMayBeOne) {
+  span_.owners.push_back({.name = "the node"});
+  span_.other = {{.kind = OtherTraffic::Kind::kOutside, .peer_address = kBalancer, .owner = 3}};
+  IsCalledFrom(kBalancer);
+  EXPECT_EQ(Next(), "");
+  span_.other[0].count = 1;
+  EXPECT_EQ(Next(), "11.0.0.1");
+}
+
 TEST_F(FindingOwnCalls, ANeighboursCallsAndCallsToOthersAreNone) {
   Calls(kSides, kFront, kApp);
   Calls(kSides, kFront, kEdge);

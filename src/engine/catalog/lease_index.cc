@@ -6,6 +6,8 @@
 
 #include "engine/catalog/host_ports.h"
 
+#include "engine/catalog/pod_network.h"
+
 namespace ripplemap {
 namespace {
 
@@ -95,6 +97,14 @@ class Contest {
   LeaseIndex::Holder<Entry> holder_;
 };
 
+std::vector<std::pair<Address, std::string>> PodNetworksOf(const InstanceLease& lease) {
+  std::vector<std::pair<Address, std::string>> networks;
+  for (const Address& address : lease.addresses) {
+    if (!lease.data.pod_uid().empty()) networks.emplace_back(PodNetworkOf(address), lease.data.source());
+  }
+  return networks;
+}
+
 bool HaveSameDoubts(const LeaseIndex& a, const LeaseIndex& b) {
   return std::ranges::equal(a.sources, b.sources, [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.doubt().empty() == other.second.doubt().empty();
@@ -147,6 +157,7 @@ void LeaseIndex::Add(const std::shared_ptr<const InstanceLease>& lease) {
   services.Edit(lease->service).leases.push_back(lease);
   hosts.Edit(lease->host).leases.push_back(lease);
   for (const Address& address : lease->addresses) by_address.Edit(address).push_back(lease);
+  for (const auto& network : PodNetworksOf(*lease)) ++pods_in_network[network];
   edited_services.insert(lease->service);
   edited_hosts.insert(lease->host);
 }
@@ -156,6 +167,9 @@ void LeaseIndex::Remove(const std::shared_ptr<const InstanceLease>& lease) {
   std::erase(hosts.Edit(lease->host).leases, lease);
   for (const Address& address : lease->addresses)
     EraseFrom(by_address, address, [&](const auto& other) { return other == lease; });
+  for (const auto& network : PodNetworksOf(*lease)) {
+    if (--pods_in_network[network] == 0) pods_in_network.erase(network);
+  }
   edited_services.insert(lease->service);
   edited_hosts.insert(lease->host);
 }
@@ -253,6 +267,13 @@ ServiceId LeaseIndex::FindAtHostPort(HostId host, const Destination& to, const L
     }
   }
   return contest.holder().entry == nullptr ? kNoService : contest.holder().entry->service;
+}
+
+bool LeaseIndex::MayBeUnknownPod(const Address& address, const LeaseTerm& time) const {
+  return std::ranges::any_of(sources, [&](const auto& source) {
+    return pods_in_network.contains({PodNetworkOf(address), source.first}) &&
+           !WhyUnvouched(source.first, time).empty();
+  });
 }
 
 std::string_view LeaseIndex::WhyUnvouched(const std::string& source, const LeaseTerm& time) const {

@@ -55,6 +55,8 @@ struct LeaseIndex {
   HostId FindHost(const Address& address, HostId seen_on, const LeaseTerm& time) const;
   ServiceId FindAtHostPort(HostId host, const Destination& to, const LeaseTerm& time) const;
   std::string_view WhyUnvouched(const std::string& source, const LeaseTerm& time) const;
+  // Whether the address lies among those of some source's pods, at a time that the source missed.
+  bool MayBeUnknownPod(const Address& address, const LeaseTerm& time) const;
   std::string_view SourceOf(HostId host) const;
 
   SharedTable<ServiceId, Service> services;
@@ -63,6 +65,7 @@ struct LeaseIndex {
   SharedTable<Destination, std::vector<Share>> shares;
   SharedTable<PodRange, std::vector<HostId>> ranges;  // a gateway is a range of one
   std::set<int, std::greater<>> range_lengths;
+  std::map<std::pair<Address, std::string>, size_t> pods_in_network;  // by PodNetworkOf, and source
   std::map<std::string, pb::SourceState> sources;
   Micros kept_from = 0;
   // Until Finish.

@@ -2,26 +2,12 @@
 
 #include <algorithm>
 
-#include "engine/catalog/pod_network.h"
+#include "engine/catalog/lease_index.h"
 #include "engine/catalog/pods.h"
 #include "engine/catalog/probes.h"
 #include "engine/catalog/usual_socket.h"
 
 namespace ripplemap {
-namespace {
-
-// Whether an address that nobody has lies among those of the node's pods, at a time that their source missed.
-bool MayBeUnknownPod(const Catalog& catalog, HostId node, const Address& address) {
-  const InstanceLeases pods = catalog.InstancesOn(node);
-  if (!IsNode(catalog, node) || pods.empty() || catalog.WhyUnvouched(pods.front()->service).empty() ||
-      catalog.FindHost(address, node) != kNoHost)
-    return false;
-  return std::ranges::any_of(pods, [network = PodNetworkOf(address)](const auto& pod) {
-    return std::ranges::count(pod->addresses, network, PodNetworkOf) > 0;
-  });
-}
-
-}  // namespace
 
 // Whether the catalog has the address nowhere or as a container's, so that the records may show it here.
 bool PathNames::MayBeHere(const Address& address, HostId listed_on) const {
@@ -32,11 +18,16 @@ bool PathNames::IsToUnnamedPod(const Path& path, const Parties& parties) const {
   return parties.service == kNoService && IsPodAddress(catalog_, path.server, host_);
 }
 
+bool PathNames::MayBeUnknownPod(const Address& address) const {
+  return catalog_.leases()->MayBeUnknownPod(address, {SpanStart(span_), SpanStart(span_ + 1)}) &&
+         catalog_.FindHost(address, host_) == kNoHost;
+}
+
 // A server's own agent knows who answered. Its clients have only the lease.
 Doubt PathNames::WithLeasesDoubt(Doubt doubt, const Path& path, const Parties& parties) const {
   if (!catalog_.leases() || doubt != Doubt::kConfirmed) return doubt;
-  if ((parties.client == kNoHost && MayBeUnknownPod(catalog_, host_, path.client)) ||
-      (parties.service == kNoService && MayBeUnknownPod(catalog_, host_, path.server)))
+  if ((parties.client == kNoHost && MayBeUnknownPod(path.client)) ||
+      (parties.service == kNoService && MayBeUnknownPod(path.server)))
     return Doubt::kName;
   if (path.inbound) return doubt;
   const bool unvouched = !catalog_.WhyUnvouched(parties.service).empty() ||

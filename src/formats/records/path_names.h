@@ -12,8 +12,8 @@ namespace ripplemap {
 class PathNames {
  public:
   // The catalog and the owners must outlive it.
-  PathNames(const Catalog& catalog, HostId host, const HostOwners& owners)
-      : catalog_(catalog), host_(host), owners_(owners) {}
+  PathNames(const Catalog& catalog, HostId host, SpanId span, const HostOwners& owners)
+      : catalog_(catalog), host_(host), span_(span), owners_(owners) {}
 
   Parties PartiesOf(const Path& path, bool idle = false) const;
   // The server's, as the table of seen calls has them.
@@ -31,10 +31,12 @@ class PathNames {
 
  private:
   bool MayBeHere(const Address& address, HostId listed_on) const;
+  bool MayBeUnknownPod(const Address& address) const;
   bool MayBeMasqueraded(const Path& path, const Parties& parties) const;
 
   const Catalog& catalog_;
   const HostId host_;
+  const SpanId span_;
   const HostOwners& owners_;
 };
 

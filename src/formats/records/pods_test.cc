@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/catalog/test_leases.h"
@@ -216,6 +217,56 @@ TEST(Pods, NorIsItAConfirmedServerOfAKnownPod) {
   data.mutable_leases()->mutable_hosts(kN2)->set_kubernetes(true);
   const Catalog then = Catalog(data).During(2000 * kSecond, 2005 * kSecond);
   EXPECT_EQ(ResolveHostSpan(then, kN2, SpanOf(2000 * kSecond), {&batch, 1}).other.at(0).doubt, Doubt::kName);
+}
+
+TEST(Pods, NorIsItAConfirmedOutsiderInAPlainHostsRecords) {
+  const auto doubt = [](const char* text, bool inbound, int second) {
+    const Address own = Address::Parse("10.0.0.3").value();
+    const Address other = Address::Parse(text).value();
+    const Batch batch{.header = {.sensor = Sensor::kOwners},
+                      .channels = {{.client = inbound ? other : own,
+                                    .server = inbound ? own : other,
+                                    .server_port = 8080,
+                                    .inbound = inbound,
+                                    .request_count = 1}}};
+    const Catalog then = Catalog(PodCatalog()).During(second * kSecond, second * kSecond + kSpanLength);
+    return ResolveHostSpan(then, kPlain, SpanOf(second * kSecond), {&batch, 1}).other.at(0).doubt;
+  };
+  for (const bool inbound : {false, true}) {
+    EXPECT_EQ(doubt("10.244.3.9", inbound, 2000), Doubt::kName);
+    EXPECT_EQ(doubt("10.244.3.9", inbound, 1500), Doubt::kConfirmed);
+    EXPECT_EQ(doubt("192.0.2.9", inbound, 2000), Doubt::kConfirmed);
+  }
+}
+
+// Who made a request on n1 whose owner the kernel did not tell, or "?".
+std::string OwnerlessCaller(const char* client, const char* server, bool udp = false,
+                            Sensor sensor = Sensor::kOwners) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->mutable_hosts(kN1)->set_kubernetes(true);
+  const Catalog catalog = Catalog(data).During(0, kSpanLength);
+  const Batch batch{.header = {.sensor = sensor},
+                    .channels = {{.client = Address::Parse(client).value(),
+                                  .server = Address::Parse(server).value(),
+                                  .server_port = 47000,
+                                  .udp = udp,
+                                  .request_count = 1}}};
+  const HostSpan span = ResolveHostSpan(catalog, kN1, 0, {&batch, 1});
+  const uint32_t place = span.channels.empty() ? span.other.at(0).owner : span.channels[0].owner;
+  if (place == kUnknownOwner) return "?";
+  const Owner& owner = span.owners[place];
+  return owner.services.empty() ? owner.name : catalog.service(owner.services[0]).name();
+}
+
+TEST(Pods, AnOwnerlessRequestToNoServiceIsListedUnderTheHolderOfItsAddress) {
+  EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.0.0.3"), "the node");
+  EXPECT_EQ(OwnerlessCaller("10.244.1.5", "10.0.0.2", /*udp=*/true), "web");
+  EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.0.0.1"), "?") << "it may be any service's call to a sidecar";
+  EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.0.0.3", false, Sensor::kRequests), "?");
+}
+
+TEST(Pods, KnownIssueAnOwnerlessRequestToAServiceIsNoPods) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(OwnerlessCaller("10.244.1.5", "10.244.2.5"), "web"), "?");
 }
 
 }  // namespace

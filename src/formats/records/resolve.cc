@@ -48,7 +48,7 @@ class SpanBuilder {
       : catalog_(catalog),
         batches_(batches),
         owners_(catalog, host, batches),
-        names_(catalog, host, owners_),
+        names_(catalog, host, span, owners_),
         result_{.host = host,
                 .span = span,
                 .sensor = SensorOf(batches),
@@ -98,13 +98,21 @@ class SpanBuilder {
     return place;
   }
 
+  // The kernel also misses the owner of a request that was under way when the agent started. A call to no
+  // service proves nothing either. One that stays on the host may be any service's call to a sidecar.
+  bool IsListedByAddress(const Parties& parties) const {
+    return result_.sensor == Sensor::kOwners && parties.service == kNoService &&
+           parties.server != result_.host;
+  }
+
   // The record must stay where it is until Build returns.
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner,
                   Doubt doubt) {
     const uint32_t requests = record.request_count - record.extra_turns;
     if (doubt != Doubt::kToGroup && (IsOutside(parties) || (path.inbound && doubt != Doubt::kConfirmed))) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
-      AddOther(kind, path, parties, owner, doubt).count += requests;
+      const bool by_address = record.owner == 0 && IsListedByAddress(parties);
+      AddOther(kind, path, parties, by_address ? OwnerOfSilent(path) : owner, doubt).count += requests;
     }
     if (parties.service == kNoService) return;
     AddIfUnlistedSource(path, parties);
@@ -368,8 +376,8 @@ class SpanBuilder {
           const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
           const Parties parties = names_.PartiesOf(path, idle);
           const Doubt doubt = DoubtOf(entry, path, parties, batches_[batch].header.source);
-          AddOther(kind, path, parties,
-                   entry.owner == 0 && !entry.udp ? OwnerOfSilent(path) : owners_.Find(batch, entry.owner),
+          const bool by_address = entry.owner == 0 && (!entry.udp || IsListedByAddress(parties));
+          AddOther(kind, path, parties, by_address ? OwnerOfSilent(path) : owners_.Find(batch, entry.owner),
                    doubt)
               .count += entry.count;
         });

@@ -105,11 +105,16 @@ class Ends {
         {address, port, catalog_.FindHost(address), kNoService, cluster_.IsPods(AddressRange::Of(address))}};
   }
 
-  // Whether it first showed after the map's leases were taken. Not every node tells the range of its pods.
-  bool MayBeNewPod(const End& end, const LeaseTerm& time) const {
+  // Whether it first showed after the map's leases were taken, or came and went while the watch was away. Not
+  // every node tells the range of its pods.
+  bool MayBeUnknownPod(const End& end, const LeaseTerm& time) const {
     const auto source = catalog_.leases()->sources.find(cluster_.name);
-    return end.host == kNoHost && source != catalog_.leases()->sources.end() &&
-           time.start + kSpanLength > source->second.vouched_until_us();
+    if (end.host != kNoHost || source == catalog_.leases()->sources.end()) return false;
+    const auto was_missed = [&](Micros start) {
+      return catalog_.leases()->MayBeUnknownPod(end.address, {start, start + kSpanLength});
+    };
+    return time.start + kSpanLength > source->second.vouched_until_us() ||
+           (!time.open() && was_missed(time.start) && was_missed(time.end - kSpanLength));
   }
 
   // The leases don't tell a Service's external address from its cluster IP, so both count as external.
@@ -236,7 +241,7 @@ void AddPolicyDryRun(const NetworkPolicies& policies, const traffic::Traffic& tr
             passes.insert(enforcer.PassesThrough(node, client, server, channel.udp, plugin));
         }
         certain &= !passes.contains(true) && !client.nameless_pod && !server.nameless_pod &&
-                   !ends.MayBeNewPod(client, time) && !ends.MayBeNewPod(server, time);
+                   !ends.MayBeUnknownPod(client, time) && !ends.MayBeUnknownPod(server, time);
         if (passes.contains(false)) cut = {channel, count, client.host, server.pod, false, client.pod};
       }
     }

@@ -296,6 +296,17 @@ TEST_F(WatchedPodsTest, AClientThatIsNewerThanTheLeasesMayBeAPod) {
   EXPECT_EQ(Try("10.9.0.8", "10.244.2.5", 8080, SpanOf(kDay)), "unknown");
 }
 
+TEST_F(WatchedPodsTest, AClientAmongThePodsThatCameAndWentWhileTheWatchWasAwayMayBeOne) {
+  Merge(R"(catalog { leases {
+    instances { id: "w" pod_uid: "w" source: "k" workload: "shop/web" host: "node1" addresses: "10.9.0.7" } } })");
+  pb::SourceState::Gap& gap = *map_.mutable_catalog()->mutable_leases()->mutable_sources(0)->add_gaps();
+  gap.set_start_us(SpanStart(10));
+  gap.set_end_us(SpanStart(20));
+  EXPECT_EQ(Try("10.9.0.8", "10.244.2.5", 8080, 15), "unknown");
+  EXPECT_EQ(Try("10.9.0.8", "10.244.2.5", 8080, 25), "cut");
+  EXPECT_EQ(Try("192.0.2.8", "10.244.2.5", 8080, 15), "cut");
+}
+
 TEST_F(WatchedPodsTest, APodsAddressIsNeverAdmitted) {
   Merge(R"(unexplained { client_address: "10.244.1.99" to: "shop/api" transport: "tcp" })");
   EXPECT_THROW(Rules(), Undecided);
