@@ -16,4 +16,14 @@ The fix for long conversations caused this.
 
 **What failed.** We first took the stall for the slow tail of a loaded machine. Giving each of the tutorial's requests its own connection made eight of eight copies pass, but would only have hidden the bug.
 
-**Test.** `Connection.AThousandQuickRequestsInARowAreNoConversation`. What is left has none.
+**Why the rest can't be fixed.** A hundred requests at an even pace on one connection are the very packets of one conversation. Ten such clients make 240 conversations a minute, which allows four holds.
+We tried letting a client's next connection go on with its last one's run, in the budget's model:
+
+| share held | if each message is a request | if each connection is one |
+| --- | --- | --- |
+| as it is | 0.02% | 1.7% |
+| a run goes on over connections | 0.36% | 33%, and some for 5.75 ms |
+
+Undoing the rule would bring that breach back, which is worse than a slow proof. A `longest_request` under 100 ms says which reading is right, and then over 1% are held.
+
+**Test.** `Connection.AThousandQuickRequestsInARowAreNoConversation` and `ShortConnectionsAreConversationsUnlessTheSettingSaysOtherwise`. `KnownIssue.ASteadyClientsShortConnectionsEarnFewHolds` is expected to fail.

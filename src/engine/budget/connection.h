@@ -24,7 +24,7 @@ enum {
   // A pause ends a conversation if it is this many times the one before, and this much more.
   kPausesInBreak = 2,
   kPauseJitterUs = 10000,
-  // A connection that has been busy for longer, or for more messages, is taken for a pool's.
+  // A connection that keeps its pace for longer, or for more messages, is taken for a pool's.
   kLongestConversationUs = 10000000,
   kMostConversationTurns = 300,
 };
@@ -33,7 +33,7 @@ enum {
 struct Connection {
   uint64_t counts_from;  // an earlier message may belong to the request that was last counted
   uint64_t rested_at;
-  uint64_t busy_since;  // the end of its last pause of a whole longest request
+  uint64_t busy_since;  // when its client last broke its pace
   uint32_t pause_us;    // before the client's latest message
   uint32_t slot;        // the low bits of the last in which it met a Pulser
   uint16_t turns;       // the client's messages since `busy_since`
@@ -52,14 +52,15 @@ RIPPLE_INLINE uint32_t LongestRequestUs(uint32_t longest_request_ms) {
 // the default says that the service has none.
 RIPPLE_INLINE void ConnectionHears(struct Connection* connection, uint64_t now, uint32_t pause_us,
                                    uint32_t longest_request_us) {
-  const bool keeps_pace = pause_us <= (uint64_t)kPausesInBreak * connection->pause_us + kPauseJitterUs;
+  const bool keeps_pace = pause_us < longest_request_us &&
+                          pause_us <= (uint64_t)kPausesInBreak * connection->pause_us + kPauseJitterUs;
   connection->pause_us = pause_us;
-  if (pause_us >= longest_request_us) {
+  if (!keeps_pace) {
     connection->busy_since = now;
     connection->turns = 0;
   }
   connection->turns += connection->turns <= kMostConversationTurns;
-  if (!keeps_pace || pause_us >= longest_request_us || longest_request_us < LongestRequestUs(0) ||
+  if (!keeps_pace || longest_request_us < LongestRequestUs(0) ||
       now >= connection->busy_since + kLongestConversationUs || connection->turns > kMostConversationTurns) {
     connection->counted = connection->held = false;
   }

@@ -195,6 +195,33 @@ TEST(Connection, AConversationOfSecondsKeepsBothLimitsWithNoSetting) {
   }
 }
 
+TEST(Connection, SoDoConversationsThatOnlyAShortBreakParts) {
+  for (const bool in_pulses : {false, true})
+    ExpectKept(Instance(LongestRequestUs(0))
+                   .Play(Conversations(25, 200, 8 * kMillisecond, 70 * kMillisecond), in_pulses));
+}
+
+// Ten clients keep an even pace, and each makes a new connection after every hundred messages.
+std::vector<Message> OnShortConnections(bool as_conversations) {
+  std::vector<Message> all = Requests(10, 100, 25 * kMillisecond, 3);
+  for (int i = 0; i < std::ssize(all); ++i) {
+    all[i].connection = all[i].request;
+    if (!as_conversations) all[i].request = i;
+  }
+  return all;
+}
+
+TEST(Connection, ShortConnectionsAreConversationsUnlessTheSettingSaysOtherwise) {
+  ExpectKept(Instance(LongestRequestUs(0)).Play(OnShortConnections(true)));
+  EXPECT_GT(Instance(20 * kMillisecond).Play(OnShortConnections(false)).share, 0.01);
+}
+
+// The test above has the very same packets, and must not hold them so often.
+TEST(KnownIssue, ASteadyClientsShortConnectionsEarnFewHolds) {
+  const Findings found = Instance(LongestRequestUs(0)).Play(OnShortConnections(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(found.share, 0.002), "share");
+}
+
 TEST(Connection, AThousandQuickRequestsInARowAreNoConversation) {
   const uint32_t longest = LongestRequestUs(0);
   Connection connection{};
