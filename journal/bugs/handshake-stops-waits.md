@@ -11,6 +11,11 @@ Single holds on requests ended once the service's calls were proved. We had coun
 
 **Fix.** The detector asks for single holds on a service's requests while over a tenth of its exchanges await them. The rule for what counts as an answer is unchanged.
 
+**It was still slow,** since a bet on one threshold gains little where latencies spread. The shared bet now goes by a held latency's whole rank. In a model of that scene it needs 13 holds in place of 46, and a mix with exchanges that don't wait passes for about as much of the time as before, or less.
+A first draft passed such mixes far more often, so an unmoved answer now costs more. With that draft, three real clusters proved the wait in 62, 95 and 136 s. Beside them, three without it took 197 s and, twice, over 400 s.
+The final form took 174, 228 and over 400 s, at a load of 250 and with no control. So 0.4.0's 40 s are not back: half of the holds fall on the handshake, and the wait's own test starts only once answers are shown.
+`Talk.TwoDozenHoldsShowSuchAnAnswer` failed before that change.
+
 **Weighed, and not built.** Trusting a connection's second exchange, or the last before it closes. An acknowledged greeting and a first push have the same records, so false waits would come back.
 
 **Cost.** A service that makes calls and pushes to subscribers never stops wanting these holds. They are within its budget, and fall to about one a minute after a day.

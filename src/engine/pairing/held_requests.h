@@ -17,9 +17,11 @@ class HeldRequests {
  public:
   static constexpr float kShownAt = 5;  // nats
 
-  // Give it exchanges that are alike, in the order of their ends. Returns the nats that this one won.
+  // Give it exchanges that are alike, in the order of their ends. Returns the nats that this one won by not
+  // being early.
   float Add(Micros asked, Micros answered, uint16_t held_us);
   bool CanBet() const;
+  // It goes by how late each was, too.
   bool MoveAnswers() const { return nats_ >= kShownAt; }
 
  private:

@@ -202,5 +202,20 @@ TEST_F(Talk, AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt) {
   }
 }
 
+TEST_F(Talk, TwoDozenHoldsShowSuchAnAnswer) {
+  std::array<double, 9> shares{};
+  for (double& share : shares) {
+    Repeat([&](Micros now) {  // about 50 of the requests are held
+      ++port_;
+      const Micros greeted = Server(Client(now) + 200, false);
+      Server(Client(greeted + 100) + Between(1000, 15'000));
+      return now + 24'000;
+    });
+    share = ShareShown();
+  }
+  std::ranges::sort(shares);
+  EXPECT_GT(shares[shares.size() / 2], 0.5);
+}
+
 }  // namespace
 }  // namespace ripplemap
