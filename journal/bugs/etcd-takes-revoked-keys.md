@@ -14,6 +14,8 @@ State: partly fixed
 
 **What is left.** When etcd calls another member, it takes any key of its authority that names that address. That helps only a thief who can answer at the address after its member has come back with a new key. Closing it needs a gate on outgoing calls too, and so other URLs for the seats, which members of 0.4.0 could not call during an upgrade. It was not built.
 
+**What the fix broke,** by an independent tester of it (a model). A supervisor that restarted while cut from a rekeyed member removed its seat again and again. It now does so once for each revocation, and the member joins again. That has no test.
+
 **Cost.** Each message to etcd passes through the supervisor, so a frozen supervisor now cuts its etcd off. A member's data folder must be on a file system that can hold a Unix socket.
 
 **Tests.** `EtcdMembers.ARevokedKeyIsRefusedOnOpenAndNewConnectionsAndWithAnyRenewal` and `ARevokedMemberLosesItsSeatAndGetsNoMoreEntries`, which both failed before, and `test_etcds_own_port_refuses_a_revoked_key`. `KnownIssueEtcdCallsARevokedKeyAtTheAddressOfARekeyedMember` shows what is left.

@@ -12,6 +12,8 @@ State: fixed
 
 **What was weighed.** Throwing from the allocator would need no checks, but protobuf and Abseil don't survive it. So a request can pass its bound by what it takes between two checks, such as writing out its answer.
 
+**What it missed,** by an independent tester of the fix (a model). A `pod_label` of 4 MB was copied for each service between two checks, which took 7.7 GB. It is now refused over 317 bytes (`ServerTest.APodLabelThatKubernetesWouldFindTooLongIsABadRequest`). The notes of a trial had no check, and now have one, which has no test.
+
 **Cost.** A read of a thread's variable for each allocation and each list.
 
 **Tests.** `Questions.ThoseThatWalkTheMapEndOnceTheirClientHasLeft` and `RequestScope.*`.

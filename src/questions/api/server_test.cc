@@ -305,6 +305,13 @@ TEST_F(ServerTest, RefusesOptionsThatWouldExposeTheMap) {
   refused({.listen = *Endpoint::Parse(server_.url().substr(8)), .reader_token = kReader}, "can't listen");
 }
 
+TEST_F(ServerTest, APodLabelThatKubernetesWouldFindTooLongIsABadRequest) {
+  const std::string path =
+      "/api/v1/perimeter?around=web&format=kubernetes&accept=all&deny_doubts=all&pod_label=";
+  EXPECT_EQ(Ask(path + "app").status, 200);
+  EXPECT_EQ(Ask(path + std::string(318, 'a')).status, 400);
+}
+
 TEST_F(ServerTest, APodLabelThatIsNoTextIsABadRequest) {
   EXPECT_EQ(
       Ask("/api/v1/perimeter?around=web&format=kubernetes&accept=all&deny_doubts=all&pod_label=%BB").status,

@@ -26,7 +26,8 @@ bool AreOfJobs(const Pods& pods) { return pods.one_of.contains(kJobLabel); }
 
 PodSelectors::PodSelectors(const Perimeter& perimeter, std::string pod_label)
     : graph_(perimeter.graph()), clusters_(perimeter.clusters()), pod_label_(std::move(pod_label)) {
-  if (!std::ranges::all_of(pod_label_, absl::ascii_isgraph))
+  constexpr size_t kLongestKey = 317;
+  if (pod_label_.size() > kLongestKey || !std::ranges::all_of(pod_label_, absl::ascii_isgraph))
     throw Error("the pod label can't be a Kubernetes label's key");
   for (const auto& member : perimeter.members()) {
     const Cluster* its = clusters_.OfService(member.first);

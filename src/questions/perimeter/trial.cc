@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/request_scope.h"
 #include "questions/perimeter/dry_run.h"
 #include "questions/perimeter/nft_listing.h"
 
@@ -47,6 +48,7 @@ ServiceId ServiceCalled(const Perimeter& perimeter, HostId host, const Destinati
 }
 
 void ReadNote(const Perimeter& perimeter, HostId host, Cursor in, pb::Perimeter::Trial::Noted& out) {
+  RequestScope::Check();
   const Catalog& catalog = perimeter.graph().catalog();
   const Address client = ReadAddress(in);
   Destination to = {.address = ReadAddress(in), .udp = in.Take("udp=17 .")};

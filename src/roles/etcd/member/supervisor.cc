@@ -178,13 +178,17 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     learner_.reset();
   }
 
+  // Once for each revocation, since a member that joins again has passed a gate with a good key.
   void UnseatRevoked(const Sightings& sightings) {
     const auto& members = node_.config.etcd_members();
     for (const EtcdMember& seat : own().etcd().Members()) {
       const auto member = std::ranges::find(members, seat.peer_urls(0), RaftUrl);
       if (member == members.end() || !sightings.at(member->name()).revoked) continue;
+      const Micros revocation = KnownRevocations().Through(RoleName(Role::kEtcd), member->name());
+      if (unseated_for_[member->name()] == revocation) continue;
       LogWarning("removing the seat of a member whose key is revoked", {{"member", member->name()}});
       own().etcd().RemoveMember(seat.id());
+      unseated_for_[member->name()] = revocation;
     }
   }
 
@@ -228,6 +232,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::map<std::string, Lookout> lookouts_;
   std::optional<GatedEtcd> etcd_;
   std::optional<Learner> learner_;
+  std::map<std::string, Micros> unseated_for_;
   bool gave_way_ = false;  // to another learner, in its last try to join
   std::string failure_;    // the last, since its etcd last served
   std::string problem_ = "starting";
