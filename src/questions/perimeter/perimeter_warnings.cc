@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "questions/perimeter/absent_members.h"
 #include "questions/perimeter/perimeter.h"
 
 namespace ripplemap::perimeter {
@@ -39,6 +40,9 @@ void Perimeter::WarnOfMissingClients() {
   std::vector<HostId> silent;
   std::ranges::copy_if(hosts_, std::back_inserter(silent),
                        [this](HostId id) { return graph_.IsSilent(id) || graph_.IsPartlyWatched(id); });
+  std::ranges::copy_if(HostsOfAbsentMembers(*this), std::back_inserter(silent), [this](HostId id) {
+    return graph_.IsSilent(id) || graph_.catalog().host(id).silent_since_us() != 0;
+  });
   if (!silent.empty()) {
     risks_.insert(
         {Risk::kSilent,

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "plumbing/base/file.h"
+#include "questions/perimeter/absent_members.h"
 #include "questions/perimeter/dry_run.h"
 #include "questions/perimeter/in_force.h"
 #include "questions/perimeter/policy_dry_run.h"
@@ -112,17 +113,24 @@ Written WriteForEachHost(const query::Graph& graph, const Question& question,
     return folder / FolderOf(graph.catalog().host(host).name()) /
            (question.name + (trial ? "_trial.nft" : ".nft"));
   };
+  Written written = {.warnings = WarningsOf(firewall.verdicts())};
+  const std::set<HostId> awaited = HostsOfAbsentMembers(perimeter);
   std::map<HostId, std::string> files;
   for (const std::string& name : question.hosts) files[RequireHost(graph, name)];
   for (HostId host = 0; host < graph.catalog().host_count(); ++host) {
     const pb::Catalog::Host& entry = graph.catalog().host(host);
     if (entry.retired() && graph.catalog().FindHost(entry.name()) != kNoHost) continue;
-    if (perimeter.HostsAMember(host) || exists(path_of(host, false)) || exists(path_of(host, true)))
-      files[host];
+    const bool has_file = exists(path_of(host, false)) || exists(path_of(host, true));
+    if (perimeter.HostsAMember(host) || (has_file && !awaited.contains(host))) files[host];
+    if (has_file && !files.contains(host)) {
+      written.warnings.push_back(
+          fmt::format("KEPT: {0} has run a service inside, and may still or again, so its file stays as it "
+                      "was. If that has left for good, lift the rules with --host {0}.",
+                      entry.name()));
+    }
   }
   for (auto& [host, text] : files) text = FileOf(firewall, {question.name, host, question.trial});
 
-  Written written = {.warnings = WarningsOf(firewall.verdicts())};
   for (const auto& [host, text] : files) {
     const std::filesystem::path path = path_of(host, question.trial);
     CreateFolderDurably(path.parent_path());

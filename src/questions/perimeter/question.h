@@ -40,8 +40,8 @@ void AddDryRun(const Perimeter& perimeter, const Question& question,
 Written Write(const query::Graph& graph, const Question& question, const std::string& format);
 
 // Writes FOLDER/HOST/NAME.nft for each host inside, each that the question names, and each that has such a
-// file already, as one that has left the perimeter does. The text lists the files. Throws as Write does,
-// before it writes any.
+// file already, as one that has left the perimeter does. The file of a host that may come back inside stays
+// as it is. The text lists the files. Throws as Write does, before it writes any.
 Written WriteForEachHost(const query::Graph& graph, const Question& question,
                          const std::filesystem::path& folder);
 
