@@ -5,7 +5,7 @@ image:
   pullPolicy: IfNotPresent
   pullSecrets: []  # such as [{name: registry}]
 
-# Goes before the names of this cluster's workloads and nodes. Only a map of several clusters needs it.
+# Goes before the names of this cluster's workloads and nodes. It can't change later, and one cluster of a map needs none.
 clusterName: ""
 site: kubernetes
 # Their workloads are never held. Nor are those of the system's namespaces and of the release's own.

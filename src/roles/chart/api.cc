@@ -1,5 +1,7 @@
 #include "roles/chart/api.h"
 
+#include <httplib.h>
+
 #include "clients/kubernetes/follower.h"
 #include "plumbing/base/clock.h"
 
@@ -7,6 +9,7 @@ namespace ripplemap::chart {
 namespace {
 
 constexpr Micros kPause = 250 * kMillisecond;
+constexpr std::chrono::seconds kHealthPatience{1};
 
 class PodApi final : public Api {
  public:
@@ -14,6 +17,13 @@ class PodApi final : public Api {
   void List(const std::string& path, const std::string& label_selector,
             const std::function<void(const Json&)>& take) override {
     kubernetes::ListAll(client_, path, take, label_selector);
+  }
+  std::string Health(const std::string& address, int port) override {
+    httplib::Client client(address, port);
+    client.set_connection_timeout(kHealthPatience);
+    client.set_read_timeout(kHealthPatience);
+    const httplib::Result answer = client.Get("/healthz");
+    return answer ? answer->body : "";
   }
   Micros Steady() const override { return SystemClock().Steady(); }
   void Pause() override { SleepFor(kPause); }

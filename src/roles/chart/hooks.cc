@@ -20,7 +20,9 @@ Layout LayoutOf(const pb::Cluster& cluster) {
   const auto count = [&](std::string_view role) -> size_t {
     return std::ranges::count(cluster.nodes(), role, &pb::Cluster::Node::role);
   };
-  return {{count("collector"), count("controller")}, cluster.nodes(0).site()};
+  return {{count("collector"), count("controller")},
+          cluster.nodes(0).site(),
+          OwnClusterName(cluster.controller())};
 }
 
 std::vector<Volume> OwnVolumes(Release& release) {
@@ -72,11 +74,14 @@ void UnpackServers(Release& release, const Values& values, const std::vector<Fol
   if (packs == 0) return;
   const Layout wanted = LayoutOf(values.cluster);
   const Layout before = ConfiguredLayout(release).value_or(wanted);
-  if (packs > folders.size() || before.controllers > wanted.controllers || before.site != wanted.site) {
+  const auto cluster_name = before.cluster_name ? before.cluster_name : wanted.cluster_name;
+  if (packs > folders.size() || before.controllers > wanted.controllers || before.site != wanted.site ||
+      cluster_name != wanted.cluster_name) {
     throw Error(
         "an uninstall has packed the servers' data: install with servers.count={}, servers.controllers={}, "
-        "site={:?} and no storage class, or give it up with {}",
-        std::max(packs, before.controllers), before.controllers, before.site, GivingUpPacks(release));
+        "site={:?}, clusterName={:?} and no storage class, or give it up with {}",
+        std::max(packs, before.controllers), before.controllers, before.site, cluster_name.value_or(""),
+        GivingUpPacks(release));
   }
   if (const std::optional<std::string> pod = AwaitEnd(release, "server")) {
     throw Error(

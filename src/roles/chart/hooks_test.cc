@@ -173,6 +173,41 @@ TEST_F(HooksTest, AForgottenSiteIsRefused) {
   Deploy({.site = "east"});
 }
 
+TEST_F(HooksTest, AClusterKeepsItsName) {
+  Deploy({.cluster_name = "east"});
+  ExpectRefusal({}, "set clusterName=\"east\"");
+  Deploy({.cluster_name = "east", .delete_data = true});
+  cluster_.Uninstall();
+  cluster_.ForgetRecords();
+  Deploy();
+  cluster_.DeleteNamespace();
+  ExpectRefusal({.cluster_name = "east"}, "set clusterName=\"\"");
+  Deploy();
+}
+
+TEST_F(HooksTest, SoDoesOneWhoseVolumesAreOf040) {
+  Deploy();
+  for (const size_t server : {1, 2, 3})
+    (*cluster_.Find(VolumePath(server)))["metadata"]["annotations"].erase("ripplemap.io/cluster-name");
+  ExpectRefusal({.cluster_name = "east"}, "set clusterName=\"\"");
+  Deploy();
+}
+
+TEST_F(HooksTest, AnUpgradeRaisesTheBoundOfFullServers) {
+  Deploy({.folder_mib = 1});
+  for (const size_t server : {2, 3}) cluster_.Fill(server, 1);
+  Deploy({.folder_mib = 2});
+  for (const size_t server : {1, 2, 3}) cluster_.Fill(server, 2);
+  Deploy({.folder_mib = 3});
+}
+
+TEST_F(HooksTest, AFullServerIsNotStoppedWhileAnotherIsAway) {
+  Deploy({.folder_mib = 1});
+  cluster_.Fill(2, 1);
+  cluster_.StopNode("node1");
+  EXPECT_EQ(Restarted([&] { ExpectRefusal({.folder_mib = 2}, "ripplemap-server-1-0 is away"); }), 0U);
+}
+
 TEST_F(HooksTest, AnInstallNeedsEveryServerThatHasData) {
   Deploy({.count = 5, .controllers = 4});
   cluster_.DeleteNamespace();

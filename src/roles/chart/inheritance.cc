@@ -45,16 +45,23 @@ Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<La
   return chosen;
 }
 
-void RequireUsable(const Volume& volume, const std::string& site, const std::string& storage_class) {
+void RequireUsable(const Volume& volume, const Layout& layout, const std::string& storage_class) {
   if (volume.erasing) {
     throw Error(
         "an uninstall began to delete the servers' data, and the volume {} is left. To finish, install in "
         "the namespace {} with servers.deleteData=true, which is refused too, and uninstall",
         volume.name, volume.name_space);
   }
-  if (!volume.site.empty() && volume.site != site) {
+  if (!volume.site.empty() && volume.site != layout.site) {
     throw Error("{}'s records are of another site: set site={:?}, or give its data up with {}",
                 ServerName(volume.server), volume.site, GivingUp(volume.name));
+  }
+  if (volume.cluster_name && volume.cluster_name != layout.cluster_name) {
+    throw Error(
+        "a cluster keeps its name, since its workloads' budgets and calls go by that: set clusterName={:?}. "
+        "One cluster of a map needs no name. To start afresh, upgrade with servers.deleteData=true and "
+        "uninstall",
+        *volume.cluster_name);
   }
   if (volume.storage_class != storage_class) {
     throw Error(
@@ -140,7 +147,7 @@ Volumes InheritVolumes(Release& release, const Layout& layout, const std::string
   AwaitDeletedClaims(release);
   const std::optional<Layout> configured = ConfiguredLayout(release);
   Volumes volumes = ChooseVolumes(release, layout, configured, nodes);
-  for (const auto& [server, volume] : volumes) RequireUsable(volume, layout.site, storage_class);
+  for (const auto& [server, volume] : volumes) RequireUsable(volume, layout, storage_class);
   RequireEnough(release, volumes, layout, configured, nodes);
   return volumes;
 }

@@ -14,6 +14,14 @@ constexpr const char* kConfigFile = "config.yaml";
 
 std::string SecretOf(const fs::path& folder) { return "ripplemap-" + folder.filename().string(); }
 
+std::optional<pb::Config> StoredConfig(Release& release, const std::string& secret) {
+  const std::string text = release.ReadSecret(secret)[kConfigFile];
+  if (text.empty()) return std::nullopt;
+  pb::Config config;
+  ParseYaml(text, "the Secret " + secret, config);
+  return config;
+}
+
 }  // namespace
 
 void StoreFolders(Release& release, const pb::Cluster& cluster) {
@@ -41,16 +49,23 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
                       {{kAuthorityFile, release.ReadSecret(SecretOf("reader"))[kAuthorityFile]}});
 }
 
+std::optional<std::string> OwnClusterName(const pb::ControllerConfig& controller) {
+  if (controller.kubernetes().empty()) return std::nullopt;
+  return controller.kubernetes(0).name();
+}
+
 std::optional<Layout> ConfiguredLayout(Release& release) {
   const std::string secret = SecretOf("operator");
-  const std::string text = release.ReadSecret(secret)[kConfigFile];
-  if (text.empty()) return std::nullopt;
-  pb::Config config;
-  ParseYaml(text, "the Secret " + secret, config);
-  if (config.collectors().empty()) throw Error("the Secret {} lists no collectors", secret);
+  const std::optional<pb::Config> config = StoredConfig(release, secret);
+  if (!config) return std::nullopt;
+  if (config->collectors().empty() || config->controllers().empty())
+    throw Error("the Secret {} lists no collectors, or no controllers", secret);
+  const pb::Config first =
+      StoredConfig(release, SecretOf(config->controllers(0).name())).value_or(pb::Config());
   return Layout{
-      {static_cast<size_t>(config.collectors_size()), static_cast<size_t>(config.controllers_size())},
-      config.collectors(0).site()};
+      {static_cast<size_t>(config->collectors_size()), static_cast<size_t>(config->controllers_size())},
+      config->collectors(0).site(),
+      OwnClusterName(first.controller())};
 }
 
 }  // namespace ripplemap::chart

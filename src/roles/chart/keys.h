@@ -10,6 +10,9 @@ namespace ripplemap::chart {
 // Writes the Secrets, or brings them up to date. Keys are kept, and configs follow `cluster`.
 void StoreFolders(Release& release, const pb::Cluster& cluster);
 
+// That of the cluster in which the servers run. Nothing if they watch none.
+std::optional<std::string> OwnClusterName(const pb::ControllerConfig& controller);
+
 // That of the stored configs. Nothing if the namespace has none.
 std::optional<Layout> ConfiguredLayout(Release& release);
 

@@ -49,6 +49,7 @@ class Release {
   Files ReadSecret(const std::string& name);
   void WriteSecret(const std::string& name, const Files& files);
 
+  std::string Health(const std::string& address, int port) { return api_.Health(address, port); }
   Micros Steady() const { return api_.Steady(); }
   // Returns whether it came true in time.
   bool WaitUntil(Micros patience, const std::function<bool()>& condition);

@@ -1,5 +1,7 @@
 #include "roles/chart/restarts.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "plumbing/base/log.h"
@@ -11,6 +13,7 @@ namespace {
 constexpr Micros kSteadyTime = 4 * kSecond;
 // Servers that have all run for so long, and are still not healthy, are waiting for a broken one.
 constexpr Micros kHealingTime = 40 * kSecond;
+constexpr int kCollectorsMetricsPort = 7421;
 
 class Restarts {
  public:
@@ -71,15 +74,24 @@ class Restarts {
     for (size_t other = 1; other <= std::max(size_.servers, watch_.pods().rbegin()->first); ++other) {
       if (other == server || (other > size_.servers ? !watch_.Lingers(other) : CanSpareAnother(other)))
         continue;
-      // The other can't be healthy while this one doesn't know of it, and may not be while this one is
-      // broken.
-      if ((other <= known && pod.stopped.empty()) || other > size_.servers || !RunsRolesOf(other, pod)) {
+      // The other can't be healthy while this one doesn't know of it.
+      if (other > size_.servers || !RunsRolesOf(other, pod) || (other <= known && !MayWaitFor(other, pod))) {
         awaited_ = other;
         return std::nullopt;
       }
       if (other <= known) wait = kHealingTime;
     }
     return wait;
+  }
+
+  // Whether a server that is present may be unhealthy because `pod` is broken. A collector whose disk takes
+  // no records is, since its peers then lack second copies.
+  bool MayWaitFor(size_t server, const ServerPod& pod) {
+    if (!pod.stopped.empty()) return true;
+    const std::set<std::string>& unready = watch_.pods().at(server).unready;
+    return !unready.contains("etcd") && !unready.contains("controller") &&
+           pod.unready.contains("collector") && !pod.address.empty() &&
+           absl::StrContains("\n" + release_.Health(pod.address, kCollectorsMetricsPort), "\ndisk: ");
   }
 
   Size KnownTo(const ServerPod& pod) const { return pod.known == Size() ? old_charts_size_ : pod.known; }

@@ -20,6 +20,7 @@ std::pair<size_t, ServerPod> ReadServer(const Json& object) {
   const Json metadata = object["metadata"];
   ServerPod pod = {.uid = metadata["uid"].String(),
                    .node = object["spec"]["nodeName"].String(),
+                   .address = object["status"]["podIP"].String(),
                    .ending = IsEnding(object),
                    .ready = kubernetes::IsReady(object),
                    .known = {NumberIn(metadata["annotations"]["ripplemap.io/servers"]),

@@ -13,9 +13,11 @@ struct Size {
   friend bool operator==(const Size&, const Size&) = default;
 };
 
-// What the servers' data depends on. A collector that is given another site sets its records aside.
+// What the servers' data depends on. A collector that is given another site sets its records aside, and
+// the map and the budgets go by names that begin with the cluster's.
 struct Layout : Size {
   std::string site;
+  std::optional<std::string> cluster_name;  // nothing if it is unknown
 };
 
 std::string ServerName(size_t server);
@@ -24,6 +26,7 @@ std::string PodName(size_t server);
 struct ServerPod {
   std::string uid;
   std::string node;
+  std::string address;
   bool ending = false;
   // Another server may stop. A pod that is not ready may well be serving, and have some record's only copy.
   bool ready = false;

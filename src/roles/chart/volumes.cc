@@ -21,6 +21,7 @@ constexpr const char* kPolicy = "persistentVolumeReclaimPolicy";
 
 constexpr const char* kNodeNote = "ripplemap.io/node";
 constexpr const char* kSiteNote = "ripplemap.io/site";
+constexpr const char* kClusterNote = "ripplemap.io/cluster-name";
 constexpr const char* kHoldingNote = "ripplemap.io/holds-v1";
 constexpr const char* kErasingNote = "ripplemap.io/erasing";
 constexpr const char* kDisposableNote = "ripplemap.io/disposable";
@@ -61,6 +62,8 @@ Volume ReadVolume(const Json& object, const std::optional<Layout>& configured) {
   volume.name_space = spec["claimRef"]["namespace"].String();
   volume.claim_uid = spec["claimRef"]["uid"].String();
   volume.site = configured && !notes[kSiteNote].Exists() ? configured->site : notes[kSiteNote].String();
+  if (configured) volume.cluster_name = configured->cluster_name;
+  if (notes[kClusterNote].Exists()) volume.cluster_name = notes[kClusterNote].String();
   volume.holding = ReadHolding(notes[kHoldingNote], volume.server, configured);
   volume.claimed = object["status"]["phase"].Text() == "Bound";
   volume.given_up = IsEnding(object);
@@ -97,6 +100,7 @@ void Keep(Release& release, const Volume& volume, Holding holding) {
   json patch;
   patch["metadata"]["annotations"][kHoldingNote] = WordsFor(holding);
   if (!volume.site.empty()) patch["metadata"]["annotations"][kSiteNote] = volume.site;
+  if (volume.cluster_name) patch["metadata"]["annotations"][kClusterNote] = *volume.cluster_name;
   if (volume.disposable) {
     patch["metadata"]["annotations"][kDisposableNote] = "true";
     patch["spec"][kPolicy] = "Retain";
@@ -127,6 +131,7 @@ void CreateVolume(Release& release, const Folder& folder, const Layout& layout) 
                          {{kNodeNote, folder.node},
                           {kSiteNote, layout.site},
                           {kHoldingNote, WordsFor(HoldingOf(folder.server, layout))}}}};
+  if (layout.cluster_name) volume["metadata"]["annotations"][kClusterNote] = *layout.cluster_name;
   json& spec = volume["spec"];
   spec["accessModes"] = json::array({"ReadWriteOnce"});
   spec["capacity"]["storage"] = "1Gi";  // nothing enforces it

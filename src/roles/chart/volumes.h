@@ -24,6 +24,7 @@ struct Volume : Folder {
   std::string name_space;  // of the claim that it has or had
   std::string claim_uid;
   std::string site;  // empty if it is unknown
+  std::optional<std::string> cluster_name;
   Holding holding = Holding::kRecordsAndMap;
   bool claimed = false;     // that claim exists
   bool given_up = false;    // someone has deleted it, and it waits for its claim to go
@@ -34,7 +35,7 @@ struct Volume : Folder {
 // Those of any namespace. `configured` is that of the servers' configs, if that is known.
 std::vector<Volume> ListVolumes(Release& release, const std::optional<Layout>& configured);
 
-// Notes its site and what it holds, and has it outlast its claim.
+// Notes its site, its cluster's name and what it holds, and has it outlast its claim.
 void Keep(Release& release, const Volume& volume, Holding holding);
 // Lets the release's next claim have a volume whose claim is gone.
 void Offer(Release& release, const Volume& volume);

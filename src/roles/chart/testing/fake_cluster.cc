@@ -28,6 +28,7 @@ size_t Known(const Object& pod, const std::string& what) {
 
 void SetStatus(Object& pod, size_t server, bool copied, bool has_leader) {
   const bool crashing = pod.value("crashing", false);
+  pod["status"]["podIP"] = std::to_string(server);
   Object& containers = pod["status"]["containerStatuses"] = Object::array();
   const auto add = [&](const char* role, bool runs, bool ready) {
     containers.push_back({{"name", role},
@@ -56,6 +57,7 @@ Values ValuesFor(const Choices& choices) {
                    .eraser = Errand("erase"),
                    .sweeper = R"({"status": {"observedGeneration": 1}})"};
   values.cluster.mutable_agent()->set_spool_mib(choices.spool_mib);
+  values.cluster.mutable_controller()->add_kubernetes()->set_name(choices.cluster_name);
   for (size_t server = 1; server <= choices.count; ++server) {
     for (const std::string role : {"etcd", "controller", "collector", "detector"}) {
       if ((role == "etcd" && server > 3) || (role == "controller" && server > choices.controllers)) continue;
@@ -196,6 +198,7 @@ void FakeCluster::ReconcileServer(size_t server) {
   if (pod == nullptr) {
     Object made = {{"spec", {{"nodeName", ""}}},
                    {"unschedulable", applied_.unschedulable},
+                   {"folder_mib", applied_.folder_mib},
                    {"crashing", applied_.crashing}};
     made["metadata"]["labels"] = {{"app.kubernetes.io/component", "server"},
                                   {"ripplemap.io/server", std::to_string(server)}};
@@ -235,7 +238,7 @@ void FakeCluster::ReconcileHealth() {
     const Object& pod = *Find(PodPath(server));
     known = std::min(known, Known(pod, "servers"));
     if (server <= Known(pod, "controllers")) leader = server;
-    if (pod.value("crashing", false)) continue;
+    if (pod.value("crashing", false) || IsFull(server)) continue;
     members.insert(pod["metadata"].value("uid", ""));
     disks.push_back(disk);
   }
@@ -249,8 +252,16 @@ void FakeCluster::ReconcileHealth() {
   }
   for (const auto& [server, disk] : running) {
     Object& pod = *Find(PodPath(server));
-    SetStatus(pod, server, copied && server <= known, leader <= Known(pod, "controllers"));
+    SetStatus(pod, server, copied && server <= known && !IsFull(server), leader <= Known(pod, "controllers"));
   }
+}
+
+bool FakeCluster::IsFull(size_t server) {
+  return used_mib_[server] >= Find(PodPath(server))->value("folder_mib", 0);
+}
+
+std::string FakeCluster::Health(const std::string& address, int /*port*/) {
+  return IsFull(std::stoul(address)) ? "disk: its folder is full\n" : "copies: some are still to be made\n";
 }
 
 std::string FakeCluster::PodPath(size_t server) const {

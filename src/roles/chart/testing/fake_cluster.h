@@ -15,10 +15,12 @@ struct Choices {
   std::string storage_class;  // all but "kept" delete a volume with its claim
   std::string name_space = "ripplemap";
   std::string site = "kubernetes";
+  std::string cluster_name;
   bool delete_data = false;
   bool unschedulable = false;  // these two are mistakes, which show in the servers' new pods
   bool crashing = false;       // their collectors
   uint32_t spool_mib = 0;
+  int folder_mib = 100;
 };
 Values ValuesFor(const Choices& choices);
 
@@ -27,6 +29,8 @@ Values ValuesFor(const Choices& choices);
 class FakeCluster final : public FakeApi {
  public:
   FakeCluster();
+
+  std::string Health(const std::string& address, int port) override;
 
   // As `helm upgrade --install`.
   void Deploy(const Choices& choices = {});
@@ -38,6 +42,7 @@ class FakeCluster final : public FakeApi {
   void StopNode(const std::string& node);
   void StartNode(const std::string& node);
   void DeleteNode(const std::string& node);
+  void Fill(size_t server, int mib) { used_mib_[server] = mib; }
 
   // Each pair of running servers acknowledges one.
   void TakeRecords();
@@ -62,6 +67,7 @@ class FakeCluster final : public FakeApi {
   void ReconcileServer(size_t server);
   void ReconcilePod(const std::string& path);
   void ReconcileHealth();
+  bool IsFull(size_t server);
   std::string PodPath(size_t server) const;
   // The disks of those that run.
   std::map<size_t, Records*> Running();
@@ -70,6 +76,7 @@ class FakeCluster final : public FakeApi {
   Choices applied_ = {.count = 0};
   std::map<std::string, Micros> down_since_;
   std::map<std::string, Records> disks_;  // by NODE:FOLDER, or by a storage class's volume
+  std::map<size_t, int> used_mib_;        // by server
   Records records_;
   int numbers_ = 0;
   std::set<std::string> members_;  // the running pods' UIDs
