@@ -9,6 +9,7 @@
 #include "plumbing/config/config.h"
 #include "plumbing/config/yaml.h"
 #include "plumbing/pki/certificate.h"
+#include "plumbing/pki/join_refusal.h"
 #include "plumbing/rpc/rpc.h"
 #include "proto/membership.grpc.pb.h"
 
@@ -122,11 +123,20 @@ bool JoinCluster(const JoinOptions& options) {
   const Descriptor lock = LockFolder(options.folder);
   // The name goes to this key, so it must outlast an answer that is lost.
   const fs::path pending = options.folder / "joining.key";
-  if (!fs::exists(pending)) WriteFileDurably(pending, NewKey(), kSecretFile);
+  const auto ask = [&] {
+    if (!fs::exists(pending)) WriteFileDurably(pending, NewKey(), kSecretFile);
+    request.set_key_request(KeyRequest(ReadFile(pending)));
+    return AskAny(controllers, pin, request, options.patience);
+  };
+  pb::JoinReply reply;
+  try {
+    reply = ask();
+  } catch (const Error& refusal) {
+    if (refusal.what() != KeyIsRevoked(options.name)) throw;
+    fs::remove(pending);
+    reply = ask();
+  }
   const std::string key = ReadFile(pending);
-  request.set_key_request(KeyRequest(key));
-
-  pb::JoinReply reply = AskAny(controllers, pin, request, options.patience);
   CheckCredentials({.authority = reply.authority(), .certificate = reply.certificate(), .key = key});
   pb::Config& config = *reply.mutable_config();
   KeepSettings(config_file, config);

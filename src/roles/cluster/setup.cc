@@ -373,13 +373,15 @@ class ClusterWriter {
 }  // namespace
 
 std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catalog, const fs::path& folder,
-                                   const std::set<std::string>& moving) {
+                                   const std::set<std::string>& moving,
+                                   const std::function<void()>& prepare) {
   CompleteCluster(cluster, catalog);
   for (const pb::Catalog::Host& host : catalog.hosts()) AgentConfigFile(folder, host.name());
   const Inheritance inheritance = ReadInheritance(cluster, folder, moving);
 
   CreatePrivateFolder(folder / "authority");
   const Descriptor lock = LockFolder(folder / "authority");
+  prepare();
   const std::string catalog_text = FormatCatalog(catalog, CatalogFormat::kJson);
   ClusterWriter writer(cluster, catalog_text, folder);
   writer.NoteArrivals(inheritance);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,9 +19,10 @@ namespace ripplemap {
 // Writes the folder, or brings it up to date: keys, and settings edited in the configs, are kept. Only the
 // nodes named in `moving` may have a new address. Returns the folders whose content changed, also in earlier
 // runs that failed, in an order to restart them in. Throws Error; a bad description changes nothing.
-std::vector<std::filesystem::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catalog,
-                                                const std::filesystem::path& folder,
-                                                const std::set<std::string>& moving = {});
+// `prepare` is called once the description has passed, before anything is written.
+std::vector<std::filesystem::path> WriteCluster(
+    pb::Cluster cluster, const pb::Catalog& catalog, const std::filesystem::path& folder,
+    const std::set<std::string>& moving = {}, const std::function<void()>& prepare = [] {});
 
 // Has the next WriteCluster give new keys to a node, an agent or a client. Throws Error if there is none.
 void DiscardKeys(const std::filesystem::path& folder, const std::string& name);

@@ -67,6 +67,16 @@ TEST_F(ClusterFolder, IsSyncedOnceItsLastConfigIsWritten) {
   EXPECT_TRUE(was_whole);
 }
 
+TEST_F(ClusterFolder, IsNotPreparedForADescriptionThatIsRefused) {
+  Write();
+  int prepared = 0;
+  EXPECT_THAT([&] { WriteCluster(cluster_, catalog_, folder_.path(), {"nobody"}, [&] { ++prepared; }); },
+              FailsWith("--move"));
+  EXPECT_EQ(prepared, 0);
+  WriteCluster(cluster_, catalog_, folder_.path(), {}, [&] { ++prepared; });
+  EXPECT_EQ(prepared, 1);
+}
+
 TEST_F(ClusterFolder, ANewControllerKeepsAsLongAHistoryAsTheOthers) {
   cluster_.mutable_controller()->set_history_days(30);
   Write();

@@ -6,6 +6,7 @@
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
+#include "roles/controller/members/adopter.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -196,17 +197,36 @@ pb::JoinReply Doorkeeper::Join(const pb::JoinRequest& request) {
   return reply;
 }
 
-void Doorkeeper::NoteKey(const pb::Catalog::Host& host, const Holder& caller,
-                         std::string_view certificate) try {
+// The certificates of 0.4.0 have no remark, and so look like pods'.
+bool Doorkeeper::HadToken(std::string_view certificate) const {
+  return RemarkIn(certificate) == kByToken ||
+         (!hooks_.review && ValidityOf(certificate).lifetime() == JoinedLifetime(config_));
+}
+
+void Doorkeeper::NoteKey(const pb::Catalog::Host& host, const Holder& caller, std::string_view certificate,
+                         const std::string& site) try {
+  if (authorities_.empty()) return;
+  if (caller.since < host.certified_us() && HostKeys::HasJoined(host) && keys().IsHeld(host) &&
+      !HostKeys::IsRecorded(host, UnknownJoin()) && !HostKeys::IsRecorded(host, KeyDigest(certificate)) &&
+      HadToken(certificate)) {
+    RevocationList displaced;
+    *displaced.Add() = RevocationOf(caller);
+    Save(displaced);
+    return LogWarning("revoked a key whose name has gone to a later one", {{"host", host.name()}});
+  }
   const Micros now = hooks_.now();
-  if (authorities_.empty() || !keys().IsNews(host, caller, now)) return;
+  if (!keys().IsNews(host, caller, now)) return;
+  const bool has_moved = host.source() == kAgentsSource && caller.since > host.certified_us() &&
+                         HadToken(certificate) &&
+                         std::ranges::count(config_.collectors(), site, &pb::Peer::site) > 0;
   std::string key = KeyDigest(certificate);
   if (!HostKeys::IsRecorded(host, key) && ValidityOf(certificate).lifetime() == JoinedLifetime(config_))
     key = UnknownJoin();
   Claim claim{.apply = [&](pb::Catalog& catalog, RevocationList& /*displaced*/) {
     for (pb::Catalog::Host& entry : *catalog.mutable_hosts()) {
-      if (entry.name() == caller.identity.name && keys().IsNews(entry, caller, now))
-        keys().Note(caller, key, entry);
+      if (entry.name() != caller.identity.name || !keys().IsNews(entry, caller, now)) continue;
+      keys().Note(caller, key, entry);
+      if (has_moved) entry.set_site(site);
     }
   }};
   Enter(claim);
@@ -214,12 +234,9 @@ void Doorkeeper::NoteKey(const pb::Catalog::Host& host, const Holder& caller,
   LogWarning("can't record an agent's key yet", {{"host", caller.identity.name}, {"cause", error.what()}});
 }
 
-// A pod's node must not become a plain host. The certificates of 0.4.0 have no remark, and so look like
-// pods'.
+// A pod's node must not become a plain host.
 void Doorkeeper::Readmit(const Holder& caller, std::string_view certificate, const std::string& site) try {
-  const bool had_token = RemarkIn(certificate) == kByToken ||
-                         (!hooks_.review && ValidityOf(certificate).lifetime() == JoinedLifetime(config_));
-  if (authorities_.empty() || !had_token || revoked_.Covers(caller) ||
+  if (authorities_.empty() || !HadToken(certificate) || revoked_.Covers(caller) ||
       !authority().HasSigned(std::string(certificate)))
     return;
   pb::Invitation invitation;

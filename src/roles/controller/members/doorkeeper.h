@@ -46,7 +46,10 @@ class Doorkeeper {
   // It leaves the reply's authority empty.
   pb::JoinReply Join(const pb::JoinRequest& request);
   // Records the key with which the agent of `host` has called, if the catalog should have it and doesn't.
-  void NoteKey(const pb::Catalog::Host& host, const Holder& caller, std::string_view certificate);
+  // A join that a restored catalog lacks also gives the host its site, unless the name has since gone to
+  // another key. The caller's is then revoked.
+  void NoteKey(const pb::Catalog::Host& host, const Holder& caller, std::string_view certificate,
+               const std::string& site);
   // Lists a host that the catalog lacks, if its certificate shows that it has joined. That is so after a
   // restore from an earlier backup.
   void Readmit(const Holder& caller, std::string_view certificate, const std::string& site);
@@ -69,6 +72,7 @@ class Doorkeeper {
   pb::Invitation Open(const pb::JoinToken& token) const;
   VouchedHost Vouch(const std::string& service_account_token) const;
   pb::Config ConfigFor(const VouchedHost& host) const;
+  bool HadToken(std::string_view certificate) const;
   HostKeys keys() const { return {authority_digest_, revoked_}; }
   // Throws Error if the collectors know an agent for one of them, whose key may still be good.
   void RequireNoAgent(const std::vector<std::string>& hosts) const;

@@ -50,10 +50,10 @@ class Door : public testing::Test {
   std::string Issue(const std::string& host, Micros since) const {
     return authority_.Certify({{Role::kAgent, host}, since}, KeyRequest(NewKey()), kCertificateLifetime);
   }
-  void CheckIn(const std::string& certificate) {
+  void CheckIn(const std::string& certificate, const std::string& site = "east") {
     const Holder holder = HolderOf(certificate).value_or(Holder());
     const Catalog catalog(catalog_);
-    door_->NoteKey(catalog.host(catalog.FindHost(holder.identity.name)), holder, certificate);
+    door_->NoteKey(catalog.host(catalog.FindHost(holder.identity.name)), holder, certificate, site);
   }
   void ReplaceAuthority() {
     authority_ = Authority();
@@ -92,7 +92,7 @@ class Door : public testing::Test {
                               }});
   }
 
-  const pb::Config config_ = OneSite();
+  pb::Config config_ = OneSite();
   Authority authority_;
   ManualClock clock_{SystemClock().Now()};
   absl::Mutex mutex_;  // for the catalog, in a crowd
@@ -419,6 +419,30 @@ TEST_F(Door, SoIsItBesideKubernetesButNoPodsNode) {
   for (const std::string& certificate : {renewed, JoinAsNode("node")})
     door_->Readmit(HolderOf(certificate).value_or(Holder()), certificate, "east");
   EXPECT_EQ(catalog_.DebugString(), joined);
+}
+
+TEST_F(Door, AHostThatJoinedAgainAfterTheBackupGetsItsNewSite) {
+  Join(Invite(), "app");
+  const pb::Catalog backup = catalog_;
+  Revoke("app");
+  const std::string second = Join(Invite(), "app");
+  config_.add_collectors()->set_site("west");
+  catalog_ = backup;
+  CheckIn(second, "west");
+  EXPECT_EQ(catalog_.hosts(0).site(), "west");
+  CheckIn(second, "east");  // a key that is known can't move its host
+  EXPECT_EQ(catalog_.hosts(0).site(), "west");
+  EXPECT_FALSE(IsRevoked(second));
+}
+
+TEST_F(Door, ANameThatIsGivenAgainAfterARestoreHasOneHolder) {
+  const std::string forgotten = Join(Invite(), "app");
+  catalog_.clear_hosts();
+  clock_.Advance(kMinute);
+  const std::string later = Join(Invite(), "app");
+  for (const std::string& certificate : {later, forgotten, later}) CheckIn(certificate);
+  EXPECT_TRUE(IsRevoked(forgotten));
+  EXPECT_FALSE(IsRevoked(later));
 }
 
 }  // namespace

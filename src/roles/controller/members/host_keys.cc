@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "plumbing/base/error.h"
+#include "plumbing/pki/join_refusal.h"
 #include "roles/controller/members/adopter.h"
 
 namespace ripplemap::controller {
@@ -84,7 +85,7 @@ bool HostKeys::Admit(const pb::Invitation& invitation, const Holder& holder, con
   const bool is_listed = !is_new && !found->retired() && found->source().empty();
   if (!is_new && found->name() != name) throw NameIsTaken(found->name());
   if (!is_new && IsRecorded(*found, key)) {  // its answer was lost
-    if (found->certified_us() <= RevokedThrough(name)) throw Error("this key of {} is revoked", name);
+    if (found->certified_us() <= RevokedThrough(name)) throw Error("{}", KeyIsRevoked(name));
   } else {
     if (!is_new) RequireVacant(*found, invitation);
     // Whoever stole the key may have the token with which it joined.

@@ -215,7 +215,7 @@ pb::CheckInReply Membership::CheckIn(const Holder& caller, std::string_view cert
   const std::shared_ptr<const Catalog> current = catalog();
   const HostId host =
       caller.identity.role == Role::kAgent ? current->FindHost(caller.identity.name) : kNoHost;
-  if (host != kNoHost) doorkeeper_.NoteKey(current->host(host), caller, certificate);
+  if (host != kNoHost) doorkeeper_.NoteKey(current->host(host), caller, certificate, request.site());
   if (host == kNoHost && caller.identity.role == Role::kAgent)
     doorkeeper_.Readmit(caller, certificate, request.site());
   reply.set_bulletin_digest(digest_);
