@@ -99,7 +99,9 @@ Estate::Estate(pb::KubernetesCluster cluster, const pb::Leases& known) : cluster
     workloads[workload.name()] = std::make_shared<const pb::Workload>(workload);
   for (const pb::WorkloadInstance& pod : known.instances()) {
     const auto& workload = workloads[pod.workload()];
-    if (workload && workload->kubernetes().cluster() == cluster_.name())
+    // The cluster may have had another name. Only a static pod's UID, a hash, can be in two clusters.
+    if (workload &&
+        (workload->kubernetes().cluster() == cluster_.name() || workload->kubernetes().kind() != "StaticPod"))
       known_pods_[pod.pod_uid()] = workload;
     if (pod.end_us() == 0 && pod.id().starts_with(pod.pod_uid() + "@")) later_leases_[pod.pod_uid()] = pod;
   }

@@ -1,6 +1,7 @@
 #include "clients/kubernetes/estate.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "clients/kubernetes/testing/samples.h"
 
@@ -65,6 +66,33 @@ class EstateTest : public testing::Test {
   std::map<std::string, pb::Workload> workloads_;
   std::map<std::string, pb::WorkloadInstance> instances_;
 };
+
+class RenamedCluster : public EstateTest {
+ protected:
+  RenamedCluster() {
+    PutAll();
+    pb::Leases known;
+    for (const auto& [name, workload] : workloads_) *known.add_workloads() = workload;
+    for (const auto& [id, instance] : instances_) *known.add_instances() = instance;
+    estate_.emplace(Cluster("east"), known);
+    PutAll();
+  }
+  void PutAll() {
+    Put("Namespace", Named("shop", ""));
+    for (const char* name : {"orders", "idle"}) Put("Deployment", SampleDeployment(name));
+    Put("Pod", PodOf("orders", "server"));
+    Take(0);
+  }
+};
+
+TEST_F(RenamedCluster, APodBringsItsBudget) {
+  EXPECT_THAT(workloads_.at("east/shop/orders").origins(), ElementsAre("shop/orders"));
+}
+
+TEST_F(RenamedCluster, KnownIssueAWorkloadWithNoPodKeepsItsBudget) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(workloads_.at("east/shop/idle").origins(), ElementsAre("shop/idle")),
+                          "origins");
+}
 
 TEST_F(EstateTest, ARolloutKeepsTheWorkload) {
   Object deployment = SampleDeployment("orders");
