@@ -14,7 +14,7 @@ State: partly fixed
 
 **What is left.** When etcd calls another member, it takes any key of its authority that names that address. That helps only a thief who can answer at the address after its member has come back with a new key. Closing it needs a gate on outgoing calls too, and so other URLs for the seats, which members of 0.4.0 could not call during an upgrade. It was not built.
 
-**What the fix broke,** by an independent tester of it (a model). A supervisor that restarted while cut from a rekeyed member removed its seat again and again. It now does so once for each revocation, and the member joins again. That has no test.
+**What the fix broke,** by an independent tester of it (a model). A supervisor that restarted while cut from a rekeyed member removed its seat again and again. It now notes on disk that the member has shown a good key, which `OneThatHasANewKeyAfterARevocationGetsASeatAgain` tests. With an empty disk it removes the seat once, and the member joins again.
 
 **Cost.** Each message to etcd passes through the supervisor, so a frozen supervisor now cuts its etcd off. A member's data folder must be on a file system that can hold a Unix socket.
 

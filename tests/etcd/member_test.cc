@@ -343,6 +343,15 @@ TEST_F(EtcdMembers, OneThatHasANewKeyAfterARevocationGetsASeatAgain) {
   GiveThirdNewKey();
   Start({3});
   ExpectOnEveryMember("head", "kept");
+
+  // It keeps that, though the first restarts and can't reach it.
+  Await("a note of its new key",
+        [&] { return fs::exists(Data(1) / "rekeyed-etcd-3") && fs::exists(Data(2) / "rekeyed-etcd-3"); });
+  Kill({1, 3});
+  StartHealthy(1);
+  SleepFor(3 * kSecond);
+  Put("head", "later");
+  EXPECT_EQ(client_->Members().size(), 3);
 }
 
 TEST_F(EtcdMembers, KnownIssueEtcdCallsARevokedKeyAtTheAddressOfARekeyedMember) {

@@ -47,6 +47,7 @@ TEST(Schedule, DrawsEveryKindButNeverLosesTwoMachinesCopiesInARound) {
   }
   kinds.insert(Fault::CLOCK_JUMP);  // only real machines have clocks of their own
   kinds.insert(Fault::UPGRADE);
+  kinds.insert({Fault::TAKES_NO_CALLS, Fault::LOSES_LARGE_PACKETS});  // only drills have these
   EXPECT_EQ(kinds.size(), Fault::Kind_ARRAYSIZE);
 }
 

@@ -17,11 +17,22 @@ constexpr Micros kWritePause = kSecond;
 // Reads need only heartbeats, which also cross a link that loses full packets.
 constexpr size_t kWriteBytes = 2000;
 
+// A member whose new key can't be recalled must show it again.
+std::string LoadOrEmpty(const DurableFile& file) {
+  try {
+    return file.Load().value_or("");
+  } catch (const Damaged&) {
+    return "";
+  }
+}
+
 }  // namespace
 
 Lookout::Lookout(const pb::Peer& member, const Node& node)
     : name_(member.name()),
       is_own_(member.name() == node.config.name()),
+      rekeyed_(std::filesystem::path(node.config.data_dir()) / ("rekeyed-" + name_)),
+      cleared_of_(LoadOrEmpty(rekeyed_)),
       etcd_({&member, &member + 1}, node.credentials, kCallTimeout),
       supervisor_(Dial(member.supervisor_address(), {Role::kEtcd, member.name()}, node.credentials)),
       supervisor_thread_(kPollPause, [this](const std::stop_token&) { AskSupervisor(); }),
@@ -46,11 +57,15 @@ void Lookout::AskSupervisor() {
   const bool answers = supervisor_.Describe(Within(kCallTimeout).get(), {}, &state).ok();
   round_trips_.push_back(SystemClock().Steady() - asked_at);
   if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
-  if (answers) cleared_of_ = revoked_through;
-  const absl::MutexLock lock(&mutex_);
-  report_.sighting.revoked = cleared_of_ < revoked_through;
-  report_.sighting.state = answers ? std::optional(std::move(state)) : std::nullopt;
-  report_.round_trip = answers ? std::ranges::min(round_trips_) : 0;
+  const std::string revocation = fmt::format("1 {}", revoked_through);  // the format comes first
+  {
+    const absl::MutexLock lock(&mutex_);
+    report_.sighting.revoked = revoked_through > 0 && !answers && cleared_of_ != revocation;
+    report_.sighting.state = answers ? std::optional(std::move(state)) : std::nullopt;
+    report_.round_trip = answers ? std::ranges::min(round_trips_) : 0;
+  }
+  if (answers && revoked_through > 0 && std::exchange(cleared_of_, revocation) != revocation)
+    rekeyed_.Save(revocation);
 }
 
 void Lookout::AskEtcd() {

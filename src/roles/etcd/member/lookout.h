@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "plumbing/base/durable_file.h"
 #include "plumbing/node/node.h"
 #include "plumbing/tasks/repeater.h"
 #include "proto/etcd_member.grpc.pb.h"
@@ -39,8 +40,9 @@ class Lookout {
 
   const std::string name_;
   const bool is_own_;
-  Micros cleared_of_ =
-      0;  // the revocation that its supervisor last answered in spite of; AskSupervisor's alone
+  // The revocation that its supervisor last answered in spite of, as text. Both are AskSupervisor's alone.
+  DurableFile rekeyed_;
+  std::string cleared_of_;
   Micros next_write_ = 0;  // AskEtcd's alone
   EtcdClient etcd_;
   pb::EtcdSupervisor::Stub supervisor_;
