@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include <absl/strings/match.h>
+#include <future>
 
 #include <random>
 
@@ -115,6 +118,17 @@ TEST_P(OneFailure, FailedSyncIsLeftBehind) {
   site_.disk(victim_).FailSyncs(true);
   ExpectToGoOnUntilTheVictimSays("the disk failed");
   ExpectToGoOn();
+}
+
+TEST_P(OneFailure, KnownIssueExportsAreNotStoredPastAFailedDisk) {
+  site_.disk(victim_).FailSyncs(true);
+  ExpectToGoOnUntilTheVictimSays("the disk failed");
+  std::promise<std::string> result;
+  site_.collector(victim_).Append(
+      EncodeBatch({.header = {{span_, "router", 1}, 0, Source::kExporter, Seal{}}}),
+      [&](const std::string& error) { result.set_value(error); });
+  const std::string error = result.get_future().get();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "error");
 }
 
 TEST_P(OneFailure, OldDiskCatchesUp) {
