@@ -14,4 +14,6 @@ State: partly fixed
 
 **What is left.** In another unit or container, the same script takes the limit only once the old one has stopped. Unrelated containers often all run an `app.jar` or a `server.js`, and their surveys are the same as a new version's. Sparing those at once would let one exemption stop the tests of all. A rule such as `unit: "pay-*"` covers both versions.
 
+**What the fix missed,** by an independent tester of it (a model). The report had the script's first argument too, so `ledger.py green` was not `ledger.py blue`. It now has the script alone. Only the tester's script tests that.
+
 **Tests.** `Adopting.AnExemptScriptIsKnownOnAnotherPortUnlessItIsSeenToBeAnother` and `Surveying.EachOfAnInterpretersServersHasItsOwnScript` were seen to fail without the fix. `Adopting.KnownIssueAnExemptScriptsNewUnitIsHeldUntilTheOldOneStops` is expected to fail.

@@ -16,4 +16,6 @@ State: partly fixed
 
 **Cost.** A quick first request has no latency under TLS 1.3, even with no tickets, or after a long plain login of one exchange. Tickets that are far slower than their hello would still pass for replies if four in five were.
 
+**What the fix broke,** by an independent tester of it (a model). A slow first HTTP request, with two quick ones after it, passed for a hello, so the p99 was 1.7 ms for 100. A reply that is much quicker than its hello now has no latency, as in `ASlowFirstRequestIsNotLeftOutAsAHello`.
+
 **Test.** `CallTimer.AServerThatHasAlwaysHungIsNotTimedByItsHandshake`. `ARequestThatIsQuickerThanItsTlsHelloIsTimed` shows a second fault that this mends: such a request was given its hello's latency.

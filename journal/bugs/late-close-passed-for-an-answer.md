@@ -11,6 +11,8 @@ State: fixed
 **Fix.** The server's agent sees both. It lists each connection that a server closed a millisecond or more after its client, or else after its own last message. No hold is shorter, and nothing is bet on such a connection.
 Our first form left out the whole span, which a busy server's one slow close in each would have made all spans.
 
+**What the first fix missed,** by an independent tester of it (a model). Under TLS, the server's late goodbye draws a reset, which ends the connection before any FIN. A late goodbye now counts as a late close, as in `LateCloseTest.SoIsALateGoodbyeOfTls`.
+
 **Cost.** A server that always closes late gets no `depends` from flow records. An agent of 0.4.0 lists nothing.
 
 **Test.** `LateCloseTest.IsReportedUnlessTheServerClosesAtOnceAfterItsAnswerOrItsClient`.

@@ -11,6 +11,6 @@ State: fixed
 **Fix.** The upper end counts every exchange. The estimate still makes the assumption.
 
 **Cost.** Where each call has a new TLS connection, `gain_high` is about three times what it was. The median width on our two sets of scenes is now 1.11 and 0.98 gains, and 1.06 and 0.74 without their handshakes.
-`Depends.HasIntervalsThatHoldOnScenesAgainstThem` asked for under 1.1 with handshakes, which only the wrong bound could give. It now checks that the intervals hold with them, and the same width without them.
+`Depends.HasIntervalsThatHoldOnScenesAgainstThem` asked for under 1.1 with handshakes, which only the wrong bound could give. It now asks for that width without them, and, at a reviewer's (a model's) request, for under 1.15 with them.
 
 **Test.** `Gains.HaveIntervalsThatAllowForTwoQueriesOnANewConnection`, which was seen to fail.

@@ -8,7 +8,10 @@ State: partly fixed
 
 **Cause.** Those are the lengths of gRPC's ping and its answer, which the agent leaves out of its records.
 
-**Fix.** Such a ping comes with a window update, which only data can draw. One that follows the answer to the last therefore shows that the connection has no pings, for good.
+**Fix.** Such a ping comes with a window update, which only data can draw. Two such exchanges in a row therefore show that the connection has no pings, for good.
+
+**What failed.** At first the client's second message was enough. An independent tester of the fix (a model) showed that a real gRPC call can have that length, and follows a ping's answer. Its connection's rate then tripled.
+`QueryTest.AGrpcCallAsLongAsAPingLeavesThePingsUnrecorded` has that case.
 
 **What is left.** A lone query of those lengths, between longer ones, is packet for packet what a Go client sends to a server that never pings. No payload is read, so no rule can part them.
 Counting both as requests would double gRPC's rates, and let 4% of its requests be held.

@@ -215,6 +215,23 @@ TEST_F(LateCloseTest, IsReportedUnlessTheServerClosesAtOnceAfterItsAnswerOrItsCl
   }
 }
 
+TEST_F(LateCloseTest, SoIsALateGoodbyeOfTls) {
+  for (const bool client_first : {false, true}) {
+    const Frame request = NewRequest();
+    const Frame answer = request.Answer(kData, 100);
+    path_.Receive(request);
+    path_.Send(answer);
+    if (client_first) path_.Receive(answer.Answer(TH_FIN | TH_ACK));
+    SleepFor(5 * kMillisecond);
+    path_.Events();
+    path_.Send(answer.Then(kData, 24));
+    const std::vector<Event> events = path_.Events();
+    ASSERT_EQ(events.size(), 1);
+    EXPECT_TRUE(events[0].kind == kEventLateClose);
+    EXPECT_EQ(events[0].detail, request.from_port);
+  }
+}
+
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);
@@ -273,6 +290,10 @@ class QueryTest : public PacketTest {
 // Redis's "GET user:12345" has 30 bytes, and a Unix time in reply has 17.
 TEST_F(QueryTest, ARowOfThemAsLongAsPingsIsRecorded) {
   EXPECT_EQ(RequestsAmong({90, 120, 30, 17, 30, 17, 30, 17}), 4);
+}
+
+TEST_F(QueryTest, AGrpcCallAsLongAsAPingLeavesThePingsUnrecorded) {
+  EXPECT_LE(RequestsAmong({90, 120, 30, 17, 52, 120, 30, 17, 30, 120, 30, 17}), 3);
 }
 
 TEST_F(QueryTest, KnownIssueALoneQueryAsLongAsAPingIsNotRecorded) {

@@ -165,6 +165,7 @@ TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
         continue;
       }
       // Each turn of a handshake may be a query, so its interval must be wide.
+      EXPECT_LT(outcome.score.gains.median_width, 1.15);
       for (Service& service : mesh.services) service.handshake_turns = 0;
       EXPECT_LT(Pulse(mesh, 30 * kMinute).score.gains.median_width, 1.1);
     }

@@ -124,7 +124,8 @@ TEST(Injectors, EachConnectionOfABusyPoolEarnsOneRequestInEachLongestOne) {
   };
   // With 100 ms, a connection can earn 12 holds a minute. Each minute loses what is left of the last one.
   EXPECT_NEAR(holds_a_minute(400, 1), 10.7, 1);
-  EXPECT_NEAR(holds_a_minute(400, 11), 48, 4);
+  // The pool's less busy connections often break their pace, and each break begins a conversation.
+  EXPECT_NEAR(holds_a_minute(400, 11), 45, 3);
 }
 
 TEST(Injectors, APulseHoldsAConnectionOnceAndOnlyWhatWasEarned) {

@@ -128,8 +128,10 @@ void CallTimer::Reply(Connection& connection, Micros now, Outcomes& outcomes) {
   connection.unproved =
       connection.in_handshake && latency <= kHellosInHandshake * connection.hello + kSameReply;
   if (connection.unproved) return;
-  if (KeepsOwnPace(connection, latency) || connection.overlapped || connection.in_row == kLongestRow ||
-      latency > kLongestLatency) {
+  // What passed for a hello, and took much longer than this, may have been the request.
+  const bool outlasted = connection.hello > latency + std::max(latency / kLatencyForEachMore, kSameReply);
+  if (KeepsOwnPace(connection, latency) || outlasted || connection.overlapped ||
+      connection.in_row == kLongestRow || latency > kLongestLatency) {
     ++outcomes.unpaired;
   } else {
     connection.latency = outcomes.latencies.emplace_back(latency);

@@ -178,6 +178,11 @@ TEST(CallTimer, ARequestThatIsQuickerThanItsTlsHelloIsTimed) {
   EXPECT_TRUE(AreAllTimed(counts));
 }
 
+TEST(CallTimer, ASlowFirstRequestIsNotLeftOutAsAHello) {
+  const pb::CallCounts counts = CountOpenings({{kHello, {30'000}}, {93, {500}}, {200, {300}}});
+  EXPECT_FALSE(LatencyInSeconds(counts, 0.9));
+}
+
 TEST(CallTimer, APushAfterAnAcknowledgementIsNoReply) {
   for (const Offset pause : {100, 5000}) {
     Channel channel = Calls();

@@ -107,7 +107,8 @@ TEST_F(ServerTest, EveryRouteNeedsATokenAndOnlyOperatorsOperate) {
       const char* method = operation.key() == "post" ? "POST" : "GET";
       EXPECT_EQ(Ask(path.key(), "", method).status, 401);
       EXPECT_EQ(Ask(path.key(), kReader + "x", method).status, 401);
-      EXPECT_EQ(Ask(path.key(), kReader, method).status == 403, !path.value().contains("get"));
+      EXPECT_EQ(Ask(path.key(), kReader, method).status == 403,
+                operation.key() == "post" && path.key() != "/api/v1/perimeter");
     }
   }
   EXPECT_EQ(Ask("/api/v1/pause", kOperator).status, 405);

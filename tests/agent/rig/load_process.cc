@@ -17,7 +17,7 @@ namespace {
   // This thread locks the process's memory as it makes and ends the clients, so it must not wait for a CPU
   // then.
   const sched_param above_clients{.sched_priority = kLoadPriority + 1};
-  if (options.prompt) sched_setscheduler(0, SCHED_FIFO, &above_clients);
+  if (options.prompt && serves) sched_setscheduler(0, SCHED_FIFO, &above_clients);
   std::optional<LoadServer> server;
   if (serves) ripplemesh::VisitNode(TestNetwork::kServer, [&] { server.emplace(options.port); });
   const auto load = StartLoad(node, options);

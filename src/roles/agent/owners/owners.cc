@@ -211,12 +211,13 @@ std::map<OwnerRecord, Traces> Owners::TracesByOwner() const {
         std::move(traces));
   // Only their listeners tell an interpreter's servers apart.
   for (const auto& [owner, program] : programs) {
-    if (Workload{.program = program}.Script().empty()) continue;
+    const std::string script = Workload{.program = program}.Script();
+    if (script.empty()) continue;
     by_name[{.unit = owner->unit,
              .container = owner->container,
              .command = owner->command,
              .listeners = owner->listeners}]
-        .commands.insert(program);
+        .commands.insert(program.substr(0, program.find(' ') + 1) + script);
   }
   return by_name;
 }

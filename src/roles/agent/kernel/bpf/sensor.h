@@ -38,17 +38,18 @@ RIPPLE_INLINE uint8_t AnswerToPing(uint32_t bytes) {
 }
 
 // A ping from either end, with its answer, shows how long the connection's pings are. Real messages can have
-// those lengths too, so only a few in a row are ever passed over. Only data draws a window update, so one
-// that follows the answer to the last shows that both were requests.
+// those lengths too, so only a few in a row are ever passed over. Only data draws a window update, so two
+// such exchanges in a row were requests.
 RIPPLE_INLINE bool IsPing(const struct Visit* visit, struct Flow* flow, struct Stream* stream) {
   const uint32_t bytes = visit->bytes;
   const uint8_t answer = AnswerToPing(bytes);
-  if (visit->from_client && answer != 0 && flow->ping_answered) {
+  const bool answers = !visit->from_client && bytes == flow->asked_ping && flow->client_sent_last;
+  if (answers && flow->ping_answered) {
     flow->has_no_pings = true;
     flow->http2 = false;
   }
   if (flow->has_no_pings) return false;
-  flow->ping_answered = !visit->from_client && bytes == flow->asked_ping && flow->client_sent_last;
+  flow->ping_answered = visit->from_client ? flow->ping_answered && !flow->client_sent_last : answers;
   flow->client_sent_last = visit->from_client;
   if (bytes == (visit->from_client ? flow->server_pinged : flow->asked_ping) && flow->requests.varies) {
     flow->http2 = true;

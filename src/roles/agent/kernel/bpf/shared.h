@@ -294,7 +294,7 @@ struct Flow {
   uint8_t http2 : 1;         // it has been seen to exchange pings
   uint8_t has_no_pings : 1;  // its messages of their lengths have been shown to be real
   uint8_t client_sent_last : 1;
-  uint8_t ping_answered : 1;  // the last two payloads may be a client's ping and its answer
+  uint8_t ping_answered : 1;  // the last exchange may be a client's ping and its answer
   uint8_t asked_ping;         // the length of the answer to a ping in the client's latest payload, or 0
   uint8_t server_pinged;      // the same for the server, since the client's latest payload
   uint8_t ping_bytes;         // of a ping alone, once it is `http2`
