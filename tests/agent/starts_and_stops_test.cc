@@ -70,7 +70,7 @@ TEST_P(StartsAndStopsTest, NoRequestFailsAndNoSegmentIsResent) {
                                Rig::kPort));
   ResendWatch resends(kClient);
   rig.StopService();
-  LoadProcess load(kClient, {TestNetwork::kServerV4, Rig::kPort, 1500}, /*serves=*/true);
+  LoadProcess load(kClient, {TestNetwork::kServerV4, Rig::kPort, 1500}, LoadProcess::kServing);
   loads_cpu.reset();
   // A starting agent keeps its own CPU, and that stall must excuse no resend.
   CpuLimit::KeepOff(cpu);

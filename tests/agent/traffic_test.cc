@@ -72,7 +72,7 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answ
   path.Plan(0, 0);
   path.Earn(1000000);
   ResendWatch resends(route.from_node);
-  LoadProcess load(route.from_node, {route.address, Rig::kPort, 1500, answers});
+  LoadProcess load(route.from_node, {route.address, Rig::kPort, 1500, answers}, LoadProcess::kPrompt);
   // A request would take each credit before a reply could.
   for (const bool replies : {false, true}) {
     path.Plan(replies ? 0 : 20000, replies ? 20000 : 0);

@@ -12,14 +12,15 @@
 namespace ripplemap {
 namespace {
 
-[[noreturn]] void RunLoad(const std::string& node, const LoadClient::Options& options, bool serves,
+[[noreturn]] void RunLoad(const std::string& node, const LoadClient::Options& options, LoadProcess::Mode mode,
                           int to_parent) {
   // This thread locks the process's memory as it makes and ends the clients, so it must not wait for a CPU
   // then.
   const sched_param above_clients{.sched_priority = kLoadPriority + 1};
-  if (options.prompt && serves) sched_setscheduler(0, SCHED_FIFO, &above_clients);
+  if (mode >= LoadProcess::kPrompt) sched_setscheduler(0, SCHED_FIFO, &above_clients);
   std::optional<LoadServer> server;
-  if (serves) ripplemesh::VisitNode(TestNetwork::kServer, [&] { server.emplace(options.port); });
+  if (mode == LoadProcess::kServing)
+    ripplemesh::VisitNode(TestNetwork::kServer, [&] { server.emplace(options.port); });
   const auto load = StartLoad(node, options);
   char nothing = 0;
   recv(to_parent, &nothing, 1, 0);
@@ -30,7 +31,7 @@ namespace {
 
 }  // namespace
 
-LoadProcess::LoadProcess(const std::string& node, const LoadClient::Options& options, bool serves) {
+LoadProcess::LoadProcess(const std::string& node, const LoadClient::Options& options, Mode mode) {
   std::array<int, 2> ends{};
   CheckSystem(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   socket_ = Descriptor(ends[0]);
@@ -39,7 +40,7 @@ LoadProcess::LoadProcess(const std::string& node, const LoadClient::Options& opt
   if (child_ != 0) return;
 
   socket_ = {};
-  RunLoad(node, options, serves, to_parent.get());
+  RunLoad(node, options, mode, to_parent.get());
 }
 
 LoadClient::Totals LoadProcess::Finish() {

@@ -13,9 +13,13 @@ namespace ripplemap {
 // of the forking process, for long enough that a client among them would draw retransmissions.
 class LoadProcess {
  public:
-  // If it `serves`, its LoadServer is in that process too, on the server's node. Its clients then never pile
-  // up behind a fork.
-  LoadProcess(const std::string& node, const LoadClient::Options& options, bool serves = false);
+  // Each also does what the one before does.
+  enum Mode {
+    kPlain,
+    kPrompt,   // the thread that makes and ends the clients outranks them
+    kServing,  // its LoadServer is in that process too, so its clients never pile up behind a fork
+  };
+  LoadProcess(const std::string& node, const LoadClient::Options& options, Mode mode = kPlain);
 
   LoadClient::Totals Finish();
 
