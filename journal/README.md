@@ -71,44 +71,55 @@ The files beside this one each record a design decision, with the options that l
 ## Open
 
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
-- [A damaged `account` passes for a lost disk](bugs/damaged-account-passes-for-a-lost-disk.md)
+- [A connection that one collector counts and another lists is given twice](bugs/counted-and-listed-export-given-twice.md)
+- [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
-- [etcd takes a key that was revoked before its folders were lost, or under 0.4.0](bugs/etcd-forgets-revoked-keys.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
 - [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
+- [A collector whose disk has failed stores no exports](bugs/failed-disk-stores-no-exports.md)
 - [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
-- [`health` counts the TCP handshake in a latency](bugs/health-counts-the-handshake.md)
-- [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
-- [A TLS server that hangs can look fast](bugs/hung-tls-server-looks-fast.md)
-- [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
-- [A measured share stays when more requests wait](bugs/measured-share-never-rises.md)
-- [During an upgrade, `health` counts no connection that times out](bugs/old-agents-timeouts-are-no-refusals.md)
-- [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
-- [One host's slow clock makes `health` give `?`](bugs/slow-clock-ends-health.md)
-- [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 - [Three tests fail now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
-- [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
+- [Rules from a map of under a day need no acceptance](bugs/young-map-cuts-a-daily-client.md)
 
 ## Partly fixed
 
-- [A returning collector's old pause undoes a resume](bugs/collectors-old-pause-undoes-resume.md)
+- [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
+- [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
+- [An exempt Python, Java or Node server was held after it moved to another port](bugs/exempt-script-held-on-a-new-port.md)
+- [A query left out the counted exports of a span's second piece](bugs/exported-counts-of-a-second-piece.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
+- [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
+- [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
+- [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
+- [A controller's hung disk held up publishing](bugs/hung-disk-holds-up-publishing.md)
+- [A TLS server that hung could look fast](bugs/hung-tls-server-looks-fast.md)
+- [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
+- [Deleting the namespace deleted a storage class's volumes](bugs/namespace-takes-volumes.md)
+- [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
+- [A record with no owner could stop `--egress` policies](bugs/ownerless-record-stops-egress-policies.md)
+- [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
 - [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
-- [A restore dropped the hosts that had joined since the backup](bugs/restore-drops-joined-hosts.md)
+- [Retries fed an overload](bugs/retries-feed-overload.md)
 - [A call that comes back by an unseen way is held twice](bugs/returning-call-held-twice.md)
+- [Short queries passed for HTTP/2's pings](bugs/short-queries-passed-for-pings.md)
+- [Subscribers with short sessions borrowed other clients' proof](bugs/short-subscribers-borrow-a-proof.md)
+- [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
+- [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
+- [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
+- [Two lost collectors were never written off](bugs/write-off-never-comes.md)
 
 ## Closed as a stated limit
 
@@ -122,6 +133,7 @@ The files beside this one each record a design decision, with the options that l
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
+- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 
 ## Fixed
 
@@ -169,6 +181,7 @@ The files beside this one each record a design decision, with the options that l
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
 - [A CMDB's row for one host allowed holds on all](bugs/cmdb-row-allowed-every-host.md)
 - [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
+- [A returning collector's old pause undoes a resume](bugs/collectors-old-pause-undoes-resume.md)
 - [`perimeter` could not name a service with a comma in its name](bugs/comma-in-a-perimeters-service.md)
 - [A worker whose command has a slash never got its calls](bugs/command-with-a-slash.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
@@ -181,6 +194,7 @@ The files beside this one each record a design decision, with the options that l
 - [A pool to or from a container was listed as new connections](bugs/containers-pools-listed-as-tcp.md)
 - [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
+- [Conversations that followed each other within 100 ms were held at 36%](bugs/conversations-in-a-row-held-often.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
 - [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
@@ -188,6 +202,7 @@ The files beside this one each record a design decision, with the options that l
 - [A collector's crash lost the exported calls of UDP clients on low ports](bugs/crash-loses-low-port-clients.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
 - [An exemption on a custom resource was ignored](bugs/custom-resources-exemption-ignored.md)
+- [A damaged `account` passes for a lost disk](bugs/damaged-account-passes-for-a-lost-disk.md)
 - [One damaged copy of a server's reply trials hid the sound one](bugs/damaged-reply-trials-hide-sound-copy.md)
 - [Damage to the waiting log went uncounted](bugs/damaged-waiting-log.md)
 - [A node's data folder has the only copy of its renewed certificate](bugs/data-folder-holds-only-renewal.md)
@@ -207,6 +222,7 @@ The files beside this one each record a design decision, with the options that l
 - [A script was drafted as `command: python3`](bugs/discover-drafts-interpreter.md)
 - [A listed service's second port was drafted as another service](bugs/discover-splits-listed-service.md)
 - [A disk error could end a collector, or leave its ledger unsaved](bugs/disk-errors-in-upkeep.md)
+- [A call that was in doubt at both ends was listed twice](bugs/doubted-call-listed-twice.md)
 - [One generated name in five became a service of its own](bugs/drawn-suffix-without-a-digit.md)
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
 - [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
@@ -215,10 +231,13 @@ The files beside this one each record a design decision, with the options that l
 - [A dry run said that policies cut a pod which they admit](bugs/dry-run-cut-a-new-pod.md)
 - [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
 - [A dry run missed cuts at a floating address that left and came back](bugs/dry-run-misses-floating-address.md)
+- [A dry run missed a pool of which only one direction was exported](bugs/dry-run-misses-one-way-pool.md)
 - [Egress limits cut a host's calls to its own container](bugs/egress-cuts-own-container.md)
 - [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
+- [A new member that could not run took an only etcd member's quorum](bugs/etcd-disturbed-by-a-member-that-cannot-run.md)
+- [etcd takes a key that was revoked before its folders were lost, or under 0.4.0](bugs/etcd-forgets-revoked-keys.md)
 - [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
 - [A member of etcd joined twice, and etcd lost its quorum](bugs/etcd-member-joins-twice.md)
 - [etcd stays down if one member's old disk returns while another joins](bugs/etcd-old-seat-while-another-joins.md)
@@ -227,9 +246,9 @@ The files beside this one each record a design decision, with the options that l
 - [A script that set many budgets filled etcd, and nothing could be paused again](bugs/etcd-quota-fills-for-good.md)
 - [A reboot of one etcd member and a lost disk on another stopped the cluster](bugs/etcd-reboot-then-one-lost-disk.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
-- [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
 - [An evicted pod got its address back at a failover](bugs/evicted-pod-got-its-address-back.md)
+- [An exempt program was held under another's wildcard socket](bugs/exempt-program-held-under-a-wildcard.md)
 - [An exempt unit was held if it ran its program in a container](bugs/exempt-units-container-was-held.md)
 - [A lost datagram passed for another way of numbering](bugs/export-loss-fits-other-numbering.md)
 - [A loss of exports that could not be counted was not shown](bugs/export-losses-of-unknown-size.md)
@@ -241,6 +260,7 @@ The files beside this one each record a design decision, with the options that l
 - [Two exported connections from one port were stored as one](bugs/exported-connections-merged.md)
 - [A stranger's dropped datagrams were calls on a host with only an exporter](bugs/exported-datagrams-of-strangers.md)
 - [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
+- [Queries printed unanswered exported connections with no doubt](bugs/exported-flows-lose-their-doubt.md)
 - [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
 - [Refused connections vanished from spans whose starts can't be timed](bugs/exported-refusals-vanish.md)
@@ -261,6 +281,7 @@ The files beside this one each record a design decision, with the options that l
 - [A replaced controller in another site takes minutes to refill](bugs/far-controller-refills-slowly.md)
 - [One controller's fast clock leaves nodes with certificates that have not begun](bugs/fast-clock-renews-into-future.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
+- [The fault checker passed a cluster that stood still during one machine's fault](bugs/fault-checker-misses-a-standstill.md)
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A service whose first instance calls the others had over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
@@ -270,8 +291,7 @@ The files beside this one each record a design decision, with the options that l
 - [Joining forked settings ended a renamed service's exemption](bugs/forked-rename-ends-exemption.md)
 - [A failed formula was taken for a command](bugs/formula-error-as-command.md)
 - [Controllers whose disks filled together stayed healthy](bugs/full-controllers-stay-healthy.md)
-- [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
-- [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
+- [A queue that was always full passed for no queue](bugs/full-queue-passed-for-none.md)
 - [A gain stayed after the last calls had ended](bugs/gain-stayed-after-the-last-call.md)
 - [Workloads that were long gone filled the catalog](bugs/gone-workloads-fill-the-catalog.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
@@ -283,6 +303,7 @@ The files beside this one each record a design decision, with the options that l
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
 - [`health` added up different times, and called them now](bugs/health-added-up-different-times.md)
+- [`health` counted the TCP handshake in a latency](bugs/health-counts-the-handshake.md)
 - [The day's health was divided by the wrong time](bugs/health-day-counted-unseen-time.md)
 - [`health` forgot a silent host](bugs/health-forgot-silent-hosts.md)
 - [`health` hid the calls that timed out](bugs/health-hid-timeouts.md)
@@ -290,6 +311,7 @@ The files beside this one each record a design decision, with the options that l
 - [`health` gave low rates after restarts](bugs/health-rates-after-restarts.md)
 - [`health` timed TLS tickets in place of replies](bugs/health-timed-tls-tickets.md)
 - [One resent SYN halved the rates from flow records](bugs/health-took-open-connections-for-idle.md)
+- [Replacing two exporting collectors' disks in turn lost exports](bugs/healthy-before-exports-are-stored.md)
 - [An empty collector said that it was healthy](bugs/healthy-before-refilled.md)
 - [Heartbeats pay for holds on a service's own calls](bugs/heartbeats-pay-for-own-calls.md)
 - [Held packets came back changed, and were lost](bugs/held-packets-came-back-changed.md)
@@ -319,12 +341,14 @@ The files beside this one each record a design decision, with the options that l
 - [One lagging member had a healthy etcd founded anew](bugs/lagging-member-erases-etcd.md)
 - [A stopped agent's last calls stayed off the map for ten minutes](bugs/last-span-unlisted.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
+- [With flow records, a server's late close passed for its answer](bugs/late-close-passed-for-an-answer.md)
 - [After a collector's restart, an answered call was only in doubt](bugs/late-exported-answer-dropped.md)
 - [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [A restart could take the calls of a host with only late records off the map](bugs/late-only-host-forgotten.md)
 - [Without etcd, an outdated pause undid a resume](bugs/late-pause-without-etcd.md)
 - [A long outage of etcd lost the calls that had been read out of turn](bugs/late-reports-dropped-unsaved.md)
 - [Old counts passed for new after an outage](bugs/late-reports-passed-for-new.md)
+- [A detector kept every late report while leaders changed often](bugs/late-reports-pile-up.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
 - [A failed uninstall left a DaemonSet that erased the next install's data at each reboot](bugs/leftover-sweeper-wiped-servers.md)
 - [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
@@ -351,6 +375,7 @@ The files beside this one each record a design decision, with the options that l
 - [A UDP client on a low port was listed as its server's server](bugs/low-port-client-turned-around.md)
 - [One host's calls to many addresses stopped the map](bugs/many-addresses-hang-controller.md)
 - [With 40,000 services and 200 rules, `check` and the scrape never answered](bugs/many-rules-stop-check.md)
+- [A measured share stayed when more requests waited](bugs/measured-share-never-rises.md)
 - [`init --move` resets an edited page address, and ignores the new site's retention](bugs/move-resets-settings.md)
 - [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
 - [Moving a collector to another site mixed the two sites' records](bugs/moved-collector-mixes-sites.md)
@@ -362,7 +387,6 @@ The files beside this one each record a design decision, with the options that l
 - [A second program on an adopted port was taken for the first](bugs/neighbour-on-the-same-port.md)
 - [Nested jumps took all of the API's threads](bugs/nested-jumps-hang-api.md)
 - [A host with IPv6 had complete spans by NetFlow v5](bugs/netflow-v5-hides-ipv6.md)
-- [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [A new caller on a retired service's port passed for the old one](bugs/new-caller-on-a-reused-port.md)
 - [Adding a controller lost the saved day of health](bugs/new-controller-loses-the-days-health.md)
@@ -378,6 +402,7 @@ The files beside this one each record a design decision, with the options that l
 - [`new_since` took an old caller for a new one](bugs/new-since-flags-old-caller.md)
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
+- [During an upgrade, `health` counted no connection that timed out](bugs/old-agents-timeouts-are-no-refusals.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
 - [A returning controller's old pause undid a resume](bugs/old-pause-undoes-resume.md)
 - [One reply that was older than the agent stopped a service's holds for ten minutes](bugs/old-reply-stops-all-local-holds.md)
@@ -390,7 +415,10 @@ The files beside this one each record a design decision, with the options that l
 - [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
 - [One join token added any number of hosts](bugs/one-token-adds-any-number-of-hosts.md)
 - [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
+- [The API's description lacks one operation and one status](bugs/openapi-lacks-a-post.md)
+- [An option's value passed for an interpreter's script](bugs/option-taken-for-the-script.md)
 - [A retired host kept its old rule file](bugs/out-keeps-retired-hosts-rules.md)
+- [An outage at a daily job's hour took the job off the map](bugs/outage-forgets-a-daily-client.md)
 - [The outside check allowed more than the manual promises](bugs/outside-check-was-looser-than-the-promises.md)
 - [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [An exemption did not follow a new process that started before the old one stopped](bugs/overlapping-deploy-dropped-an-exemption.md)
@@ -412,6 +440,7 @@ The files beside this one each record a design decision, with the options that l
 - [Policies assumed today's labels, today's nodes and one network plugin](bugs/policies-assume-todays-cluster.md)
 - [Policies cut a pod that called an external address or a hostPort](bugs/policy-cuts-masqueraded-pod.md)
 - [Policies ignored a selector's expressions](bugs/policy-ignores-match-expressions.md)
+- [A dependency behind a pooler's Unix socket became "0%, measured"](bugs/pooler-zeroed-a-measured-share.md)
 - [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
 - [A power cut just after `init` emptied its files](bugs/power-cut-empties-inits-files.md)
 - [A detector presumed that records had been read](bugs/presumed-read.md)
@@ -444,12 +473,14 @@ The files beside this one each record a design decision, with the options that l
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
 - [A health check's time passed for the service's](bugs/request-time-is-the-monitors.md)
+- [A form took gigabytes, and its work went on after its client had left](bugs/requests-outlive-their-clients.md)
 - [With flow records, each resent SYN was another refusal](bugs/resent-syns-multiply-refusals.md)
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [Restarting the agent ended its rest](bugs/restart-ended-a-rest.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
 - [An exempt pod was held while it started again in a new sandbox](bugs/restarted-exempt-pod-was-held.md)
 - [A restore dropped the backup's rules](bugs/restore-drops-exemption-rules.md)
+- [A restore dropped the hosts that had joined since the backup](bugs/restore-drops-joined-hosts.md)
 - [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
 - [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
@@ -469,7 +500,6 @@ The files beside this one each record a design decision, with the options that l
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
 - [A retired host's job was cut without a word](bugs/retired-hosts-job-is-cut.md)
-- [Retries fed an overload](bugs/retries-feed-overload.md)
 - [A local port that was used again passed for an open connection](bugs/reused-local-port-passes-for-a-pool.md)
 - [Reverse lookups that did not finish passed for addresses without names](bugs/reverse-dns-cut-short.md)
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
@@ -486,6 +516,7 @@ The files beside this one each record a design decision, with the options that l
 - [Rules were written though they warned that they were wrong](bugs/rules-written-despite-their-warnings.md)
 - [The runbook waited for a full collector that could not get healthy](bugs/runbook-waits-for-a-full-collector.md)
 - [Adding controllers to a cluster of one, in `init`'s order, never ended](bugs/second-controller-never-healthy.md)
+- [A gain's upper end took a first query for a handshake](bugs/second-query-passed-for-a-handshake.md)
 - [A server's records could fill its Kubernetes node](bugs/server-folder-has-no-bound.md)
 - [A Service with no endpoints looked idle](bugs/service-with-no-endpoints-looked-idle.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
@@ -508,6 +539,7 @@ The files beside this one each record a design decision, with the options that l
 - [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
 - [A collector that changed only its site was listed after the peers that wait for it](bugs/site-move-rollout-hangs.md)
 - [Slips and odd callers passed for rules that are kept](bugs/slips-pass-for-kept-rules.md)
+- [One host's slow clock made `health` give `?`](bugs/slow-clock-ends-health.md)
 - [Records of a host whose clock is behind by more than the retention expired at once](bugs/slow-clock-records-expire-at-once.md)
 - [A collector with a slow disk seemed quick, and drew agents from the others](bugs/slow-disk-seems-quick.md)
 - [Connections that opened slowly were called refused](bugs/slow-handshake-stored-as-refused.md)
@@ -550,7 +582,6 @@ The files beside this one each record a design decision, with the options that l
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
 - [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
 - [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
-- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [An uninstall packed an empty folder, and the next install erased the real one](bugs/uninstall-packed-the-wrong-folder.md)
 - [Behind a Unix socket every call had a gain of 1](bugs/unix-service-has-no-rate.md)
 - [A server that every request needs was "under 0.1%"](bugs/unknown-rate-taken-for-zero.md)
@@ -576,6 +607,6 @@ The files beside this one each record a design decision, with the options that l
 - [A `waits` borrowed the proof of a chain](bugs/wait-borrowed-a-chains-proof.md)
 - [A pod that waited to start was given its address for the wait](bugs/waiting-pod-took-past-records.md)
 - [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
+- [A rule that only watches missed a program's quiet port](bugs/watching-rule-missed-a-port.md)
 - [An interpreter's options hid which script had a port](bugs/workload-read-from-arguments.md)
-- [Two lost collectors were never written off](bugs/write-off-never-comes.md)
 - [A background write that ends on the answer's tick gives a false `depends`](bugs/write-that-ends-on-the-answers-tick.md)

@@ -49,6 +49,14 @@ TEST(ExportedRecords, KnownIssueAConnectionThatIsOpenInTwoPiecesOfASpanCountsOnc
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(seen.KeepNew(piece)), "KeepNew");
 }
 
+TEST(ExportedRecords, KnownIssueAFlowThatAnotherCollectorOnlyCountedIsGivenTwice) {
+  ExportedRecords seen;
+  std::vector<Batch> counted = {{.census = {{.count = 1}}}};
+  seen.KeepNew(counted);
+  std::vector<Batch> listed = {{.header = {.piece = {.boot = kBitsOfLog}}, .flows = {{}}}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(seen.KeepNew(listed)), "KeepNew");
+}
+
 TEST(ExportedRecords, NewFlowsKeepTheirDoubt) {
   ExportedRecords seen;
   const auto keep_new = [&](uint16_t port) {

@@ -94,8 +94,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
     TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
   }
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
-  if (!record_messages && !visit->udp && !visit->from_client && IsGoodbye(visit, flow))
-    NoteLateClose(visit, flow, true);
+  if (!record_messages) NoteLateGoodbye(visit, flow);
   if (record_messages ? StartsMessage(visit) : visit->trial.odds != 0) ReportMessage(visit, flow);
 }
 

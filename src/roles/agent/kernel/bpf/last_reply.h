@@ -56,7 +56,9 @@ __noinline int NoteLateClose(struct Visit* visit, struct Flow* flow, uint32_t is
   return 0;
 }
 
-// For a server's payload over TCP.
-RIPPLE_INLINE bool IsGoodbye(const struct Visit* visit, const struct Flow* flow) {
-  return (flow->fins & kClientFin) || (!visit->first && IsInTls(visit->bytes, kTlsAlert));
+// For each payload.
+__noinline int NoteLateGoodbye(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow || visit->udp || visit->from_client) return 0;
+  const bool is_goodbye = (flow->fins & kClientFin) || (!visit->first && IsInTls(visit->bytes, kTlsAlert));
+  return is_goodbye ? NoteLateClose(visit, flow, true) : 0;
 }
