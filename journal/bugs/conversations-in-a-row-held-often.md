@@ -14,4 +14,6 @@ State: fixed
 The simulator models that only up to 120 requests a second on a connection. In one of its scenes, the median width of the gains' intervals rose from under 1.1 to 1.102.
 A simulated pool with 400 requests a second earns 43.5 holds a minute, where its test expected 44 to 52. It now expects 42 to 48.
 
+An independent tester of the fix (a model) showed the worst of that cost. Two workers that pause for 30 ms after each 200 requests earned their server no hold in 172 s, where its call had been proved in 40 s. We kept the fix, since holding 36% breaks the budget.
+
 **Test.** `Connection.SoDoConversationsThatOnlyAShortBreakParts`, which was seen to fail without the fix.

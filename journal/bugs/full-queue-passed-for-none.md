@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** Where the number varies far less than random arrivals would make it, each request is taken to wait for all that are open. A change in that allowance also starts the measurement again.
 
+**What the first fix missed,** by an independent tester of it (a model). Each span began with no request open, so a queue of 32 seemed to vary as it filled. The count now begins when the span's first request has ended.
+
 **Cost.** Closed loops of clients get a higher `gain_high` even if each has its own worker.
 
 **Test.** `Gains.HaveIntervalsThatAllowForAQueueThatIsAlwaysFull`, which was seen to fail.

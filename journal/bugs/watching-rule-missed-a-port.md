@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** Every rule that sets a limit goes by all of them.
 
+The first fix left out `ignore`, and a `longest_request` in a rule that allows holds, as an independent tester of it (a model) found. `AdoptionRules.OtherLimitsFitByAnIdlePortTooButNothingIsAllowedByOne` has those.
+
 **Cost.** Such a rule's name and labels now reach those programs too.
 
 **Test.** `Adopting.ARuleWatchesAProgramByAPortThatNobodyCalls`, which was seen to fail.

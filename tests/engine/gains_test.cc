@@ -119,7 +119,7 @@ TEST(Gains, HaveIntervalsThatAllowForTheWaitInAQueue) {
   }
 }
 
-// Each of six clients asks again at once, so each request waits for six calls.
+// Each client asks again at once, so each request waits for the calls of all.
 TEST(Gains, HaveIntervalsThatAllowForAQueueThatIsAlwaysFull) {
   Mesh mesh = FrontThatCalls({{{.service = kStore}}});
   mesh.services[kFront].workers = 1;
@@ -128,11 +128,13 @@ TEST(Gains, HaveIntervalsThatAllowForAQueueThatIsAlwaysFull) {
   mesh.clients.push_back({.name = "batch",
                           .hosts = mesh.clients[0].hosts,
                           .steps = {CallsStep{{{.service = kFront, .from_s = 10 * kMinute}}}, WorkStep{2, 0}},
-                          .arrivals = Client::Arrivals::kClosed,
-                          .users = 6});
-  const pb::Edge edge = DependencyOn("store", mesh, 40 * kMinute);
-  ASSERT_TRUE(edge.has_gain());
-  EXPECT_GE(edge.has_gain_high() ? edge.gain_high() : INFINITY, 6);
+                          .arrivals = Client::Arrivals::kClosed});
+  for (const uint32_t users : {6, 48}) {
+    mesh.clients.back().users = users;
+    const pb::Edge edge = DependencyOn("store", mesh, 40 * kMinute);
+    ASSERT_TRUE(edge.has_gain());
+    EXPECT_GE(edge.has_gain_high() ? edge.gain_high() : INFINITY, users);
+  }
 }
 
 // On the wire, a login and a query are the same as two queries.

@@ -1,7 +1,10 @@
 #include "engine/pulse/queue_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
+#include <numeric>
+#include <optional>
 #include <queue>
 #include <vector>
 
@@ -20,12 +23,17 @@ void QueueMeter::Add(std::span<const Exchange> requests, Offset recorded_until) 
   double all_latency = 0;
   double products = 0;
   double squares = 0;
+  std::optional<float> first_end;
+  std::vector<double> later_open;
   for (const Exchange& request : requests) {
     if (request.end == Exchange::kNever) continue;
     while (!ends.empty() && ends.top() <= request.start) ends.pop();
     const auto open = static_cast<double>(ends.size());
     const double latency = request.end - request.start;
     ends.push(request.end);
+    // Until the first has ended, others from the last span may be open unseen.
+    if (!first_end) first_end = request.end;
+    if (request.start >= *first_end) later_open.push_back(open);
     ++count;
     all_open += open;
     all_latency += latency;
@@ -35,20 +43,23 @@ void QueueMeter::Add(std::span<const Exchange> requests, Offset recorded_until) 
   if (count < 2) return;
   const double rate = count / std::max(recorded_until, 1);
   sums_.requests += count;
-  sums_.open += all_open;
+  const double total = std::accumulate(later_open.begin(), later_open.end(), 0.0);
+  const auto later = static_cast<double>(later_open.size());
+  sums_.later += later;
+  sums_.open += total;
+  for (const double open : later_open) sums_.spread += std::pow(open - total / later, 2);
   sums_.products += rate * (products - all_open * all_latency / count);
   sums_.squares += squares - all_open * all_open / count;
   if (sums_.requests < kFewestRequests) return;
   shares_.Add(static_cast<float>(sums_.products / std::max(sums_.squares, 1.0)));
   // With random arrivals, the variance of that number is at least its mean.
-  standing_.Add(sums_.squares < sums_.open / 4 ? static_cast<float>(sums_.open / sums_.requests) : 0);
+  standing_.Add(sums_.spread < sums_.open / 4 ? static_cast<float>(sums_.open / sums_.later) : 0);
   sums_ = {};
 }
 
 float QueueMeter::Factor() const {
   if (shares_.size() == 0) return 1;
   const float own = shares_.Quantile(0.25) <= 0 ? 1 : 1 - std::min(shares_.Quantile(0.5), kMostShare);
-  // A span's first requests don't see those of the last, so the mean is a little low.
   return std::max(1 / (own * own), 1 + std::ceil(standing_.Quantile(0.5)));
 }
 

@@ -22,7 +22,10 @@ class QueueMeter {
     double requests = 0;
     double products = 0;  // times the rate of requests
     double squares = 0;
+    // These three are over the requests that came after their span's first had ended.
+    double later = 0;
     double open = 0;
+    double spread = 0;
   };
 
   Sums sums_;

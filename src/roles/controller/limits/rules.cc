@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <set>
 
+#include "engine/budget/connection.h"
 #include "formats/records/program.h"
 
 namespace ripplemap::controller {
@@ -185,13 +186,18 @@ std::optional<Rule> AdoptionRules::Judge(const std::string& host, const pb::Sigh
   std::optional<Rule> verdict;
   if (!ExemptionsOf(host, traces).empty()) verdict.emplace().set_holds(Rule::EXEMPT);
   for (const int position : Candidates(host, traces)) {
-    const Rule& rule = at(position);
-    // A limit fits by any port that the program listens on, even one that is not yet a service's.
-    const bool limits =
-        rule.holds() == Rule::WATCH || (rule.holds() != Rule::ALLOW && rule.longest_request_ms() != 0);
-    if (!Fits(rule, host, limits ? traces.ports : PortsOf(program),
-              [&](const auto& name) { return Names(name, program); }))
-      continue;
+    Rule rule = at(position);
+    const auto fits_by = [&](const std::set<uint32_t>& ports) {
+      return Fits(rule, host, ports, [&](const auto& name) { return Names(name, program); });
+    };
+    if (!fits_by(traces.ports)) continue;
+    // A port that is not yet a service's brings a rule's limits, and lifts none.
+    if (!fits_by(PortsOf(program))) {
+      if (rule.holds() == Rule::ALLOW) rule.clear_holds();
+      if (!rule.ignore()) rule.clear_ignore();
+      if (rule.longest_request_ms() < kDefaultLongestRequestMs) rule.clear_longest_request_ms();
+      if (rule.holds() != Rule::WATCH && !rule.ignore() && rule.longest_request_ms() == 0) continue;
+    }
     Rule& sum = verdict ? *verdict : verdict.emplace();
     const bool exempt = sum.holds() == Rule::EXEMPT;
     sum.MergeFrom(rule);

@@ -134,6 +134,19 @@ TEST_F(Adopting, ARuleWatchesAProgramByAPortThatNobodyCalls) {
   EXPECT_FALSE(Service("web").watched_only());
 }
 
+TEST(AdoptionRules, OtherLimitsFitByAnIdlePortTooButNothingIsAllowedByOne) {
+  const auto judge = [](const std::string& rules) {
+    const auto catalog = FromText<pb::Catalog>(rules);
+    return AdoptionRules(catalog)
+        .Judge("a", FromText<pb::Sighted>("ports { port: 8080 } traces { ports: 50051 }"))
+        .value_or(pb::Catalog::AdoptionRule());
+  };
+  EXPECT_TRUE(judge("adopt { port: 50051 ignore: true }" + kAllow).ignore());
+  const auto verdict = judge("adopt { port: 50051 holds: ALLOW longest_request_ms: 30000 }");
+  EXPECT_EQ(verdict.longest_request_ms(), 30000);
+  EXPECT_EQ(verdict.holds(), pb::Catalog::AdoptionRule::UNSAID);
+}
+
 TEST_F(Adopting, AnExemptionThatFitsNothingIsFound) {
   const auto file =
       FromText<pb::Catalog>(R"(adopt { unit: "db" holds: EXEMPT } adopt { unit: "bd" holds: ALLOW }
