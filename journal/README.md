@@ -94,6 +94,7 @@ The files beside this one each record a design decision, with the options that l
 ## Partly fixed
 
 - [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
+- [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
 - [An exempt Python, Java or Node server was held after it moved to another port](bugs/exempt-script-held-on-a-new-port.md)
@@ -106,6 +107,7 @@ The files beside this one each record a design decision, with the options that l
 - [A TLS server that hung could look fast](bugs/hung-tls-server-looks-fast.md)
 - [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
 - [Deleting the namespace deleted a storage class's volumes](bugs/namespace-takes-volumes.md)
+- [Naming a running cluster stopped its map and ended its exemptions](bugs/naming-a-running-cluster.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A record with no owner could stop `--egress` policies](bugs/ownerless-record-stops-egress-policies.md)
 - [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
@@ -292,6 +294,7 @@ The files beside this one each record a design decision, with the options that l
 - [A failed formula was taken for a command](bugs/formula-error-as-command.md)
 - [Controllers whose disks filled together stayed healthy](bugs/full-controllers-stay-healthy.md)
 - [A queue that was always full passed for no queue](bugs/full-queue-passed-for-none.md)
+- [No `helm upgrade` could raise the bound of servers that were full](bugs/full-servers-block-their-upgrade.md)
 - [A gain stayed after the last calls had ended](bugs/gain-stayed-after-the-last-call.md)
 - [Workloads that were long gone filled the catalog](bugs/gone-workloads-fill-the-catalog.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
@@ -464,6 +467,7 @@ The files beside this one each record a design decision, with the options that l
 - [A UDP service behind a redirect had no process](bugs/redirected-udp-server-has-no-owner.md)
 - [Refusals went to the wrong caller, or to none](bugs/refusals-had-no-owner.md)
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
+- [An `init --remove` that was refused still set the node's folder aside](bugs/refused-init-sets-a-folder-aside.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
 - [After the namespace was deleted, a new install never started](bugs/reinstall-hung-after-namespace-deleted.md)
 - [An agent that joins again in another site never starts](bugs/rejoined-agent-never-starts.md)
@@ -483,9 +487,11 @@ The files beside this one each record a design decision, with the options that l
 - [A restore dropped the hosts that had joined since the backup](bugs/restore-drops-joined-hosts.md)
 - [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
 - [After a restore, a port's new service was seen to make the old one's calls](bugs/restore-forgets-earlier-catalogs.md)
+- [After a restore, two keys could hold one host's name](bugs/restore-gives-a-name-two-keys.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
 - [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
 - [A restore took expired records for read ones](bugs/restore-ignores-expired-records.md)
+- [A host that joined again in another site after the backup stayed in the old one](bugs/restore-keeps-a-rejoined-hosts-old-site.md)
 - [After a restore, `new_since` called an old caller new](bugs/restore-makes-old-caller-new.md)
 - [A restore that renamed a service ended its exemption](bugs/restore-renames-past-exemption.md)
 - [`restore` replaced a live map that had no proved edge, without `--replace`](bugs/restore-replaces-seen-calls.md)
@@ -505,6 +511,7 @@ The files beside this one each record a design decision, with the options that l
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
 - [Rebuilding every host fills the list of revocations](bugs/revocations-fill-up.md)
 - [While a cluster waits for a restore, a revoked operator's key is obeyed](bugs/revoked-key-starts-afresh.md)
+- [A host whose unanswered join was revoked could never join](bugs/revoked-pending-key-blocks-joining.md)
 - [Commands trust a revoked server, and open connections to one last](bugs/revoked-server-keeps-connections.md)
 - [`revoke tokens` misses a token that was made while the clock was fast](bugs/revoked-token-survives-fast-clock.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
