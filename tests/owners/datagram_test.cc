@@ -49,8 +49,12 @@ class DatagramTest : public OwnersTest {
     ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
   }
   // Before the machine booted, so that its uptime doesn't matter.
-  void PretendLongAttached() { programs().control().attached_us = -kHour; }
-  void PretendAttachedLately() { programs().control().attached_us = MonotonicNow() - 15 * kSecond; }
+  void PretendLongAttached() { PretendAttachedAt(-kHour); }
+  void PretendAttachedLately() { PretendAttachedAt(MonotonicNow() - 15 * kSecond); }
+  void PretendAttachedAt(Micros time) {
+    programs().control().attached_us = time;
+    programs().control().last_hook_us = time;
+  }
   std::set<bool> Doubts() {
     WatchFor(0);
     std::set<bool> doubts;
@@ -124,6 +128,20 @@ TEST_F(DatagramTest, ACallFromPort53IsInDoubt) {
   Arrive();
   EXPECT_THAT(Doubts(), ElementsAre(true));
   EXPECT_TRUE(events_.at(0).fresh_doubt);
+}
+
+TEST_F(DatagramTest, WhatLeavesPort53JustAfterAHookIsAttachedMayAnswerAnUnseenQuery) {
+  Bind(53, kOtherPort);
+  StartAgent();
+  PretendLongAttached();
+  ShellIn(kHost, "ip link add extra type veth peer name other && ip address add 10.8.0.1/24 dev extra");
+  const Micros before = MonotonicNow();
+  ripplemesh::VisitNode(kHost, [&] { interfaces().Refresh(); });
+  ASSERT_GE(Micros{programs().control().last_hook_us}, before);
+  programs().control().last_hook_us = MonotonicNow() + kMinute;  // however slow this test is
+  Leave();
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
 }
 
 TEST_F(DatagramTest, ANameServersAnswerToALowPortIsNot) {

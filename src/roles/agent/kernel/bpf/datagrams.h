@@ -276,7 +276,8 @@ __noinline int DoubtOpening(struct __sk_buff* skb, const struct Visit* visit, st
   if (!visit || !flow || flow->doubted || flow->answers_other) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   if (flow->serves) {
-    const bool settled = (int64_t)visit->now_us - control.attached_us > kFirstRepliesUs;
+    // The query may have passed a hook that had no program yet.
+    const bool settled = (int64_t)visit->now_us - control.last_hook_us > kFirstRepliesUs;
     if (sent->client_port != kDnsPort || sent->server_port == kDnsPort || IsEphemeral(sent->server_port) ||
         !settled || IsReply(TrackingOf(skb)) || MayAnswerOtherFlow(visit))
       return 0;
