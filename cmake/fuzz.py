@@ -12,7 +12,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-CAPS = ["-timeout=60", "-rss_limit_mb=2048", "-malloc_limit_mb=512"]
+CAPS = ["-timeout=10", "-rss_limit_mb=2048", "-malloc_limit_mb=512"]
 FOUND = "found.tar.xz"
 MOST_KEPT = 150
 

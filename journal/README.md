@@ -81,6 +81,7 @@ The files beside this one each record a design decision, with the options that l
 - [A collector whose disk has failed stores no exports](bugs/failed-disk-stores-no-exports.md)
 - [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
+- [Flow records give `depends` for a call that nobody awaits](bugs/flows-give-an-unawaited-call-a-dependency.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
@@ -224,6 +225,7 @@ The files beside this one each record a design decision, with the options that l
 - [A script was drafted as `command: python3`](bugs/discover-drafts-interpreter.md)
 - [A listed service's second port was drafted as another service](bugs/discover-splits-listed-service.md)
 - [A disk error could end a collector, or leave its ledger unsaved](bugs/disk-errors-in-upkeep.md)
+- [A DNS answer passed for a call while the agent was attaching](bugs/dns-answer-while-attaching-passed-for-a-call.md)
 - [A call that was in doubt at both ends was listed twice](bugs/doubted-call-listed-twice.md)
 - [One generated name in five became a service of its own](bugs/drawn-suffix-without-a-digit.md)
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)

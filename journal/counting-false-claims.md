@@ -1,6 +1,6 @@
 # Counting false claims after the rules changed
 
-The aim was no false claim in 30,000 of each kind, on fresh seeds. **It was reached for `calls` and `depends`, and not for `waits`, for lack of time.**
+The aim was no false claim in 30,000 of each kind, on fresh seeds. **The third count has enough of each kind, and one false `depends`, from flow records.** The first had too few `waits`.
 The build was the commit "Allow for queues in a gain's interval, check settled gains, and end edges by order". Later commits changed how holds are shared out and how gains are followed.
 
 | meshes | runs | simulated seconds | `calls` | `waits` | `depends` | false |
@@ -18,8 +18,20 @@ Of 38,960 intervals, 38,958 held the true gain. That truth leaves out queues.
 
 ## A second count
 
-The same families of meshes ran again on a later build, which also follows a change in a chain's last step. The manual has these figures. In 186 runs, none of 73,103 `calls`, 18,122 `waits` and 37,627 `depends` was false, and no true edge was removed.
+The same families of meshes ran again on a later build, which also follows a change in a chain's last step. In 186 runs, none of 73,103 `calls`, 18,122 `waits` and 37,627 `depends` was false, and no true edge was removed.
 Of those runs, 128 were of `pooled_mesh.py`, nearly all with `--client-rate 5` for 240 s. Another 13 were from flow records, and gave 138 `depends`. Twelve more runs under `--placebo` made no claim.
+
+## A third count
+
+This ran on a33d7450, with seeds from 930000 and 940000. Later commits changed only gains and `health` in the engine. No true edge was removed.
+
+| meshes | runs | simulated seconds | `calls` | `waits` | `depends` | false |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pooled_mesh.py --client-rate 5`, about half with 8 workers | 611 | 240 | 329,782 | 83,515 | 172,241 | 0 |
+| `ripplemesh generate --services 100 --hosts 40 --rate 3000` | 72 | 600 | 9,578 | 2,064 | 4,084 | 0 |
+| `random_pulse_traps.py` | 72 | 400 | 3,568 | 210 | 870 | 0 |
+| `random_step_traps.py`, from flow records | 72 | 400 | 0 | 0 | 306 | [1](bugs/flows-give-an-unawaited-call-a-dependency.md) |
+| Under `--placebo` | 36 | 240 | 0 | 0 | 0 | 0 |
 
 ## What the stricter rules cost
 

@@ -8,7 +8,7 @@ A model that wrote none of them read each changed or deleted check. It ran nothi
 | The fault audits | Their load had a new real-time thread | Undone |
 | `EveryRouteNeedsAToken…` | An unguarded POST on a path with a GET | Mended |
 | `Depends.HasIntervalsThatHoldOnScenesAgainstThem` | Any width beside handshakes | It has a limit again, of 1.15 for 1.1 |
-| The four old fuzzers | A crash that only a guided search reaches | Open. A guided search can fail by chance, so it runs only with `--explore` |
+| The four old fuzzers | A crash that only a guided search reaches | Their limit of 10 s for an input is back. A guided search can fail by chance, so it runs only with `--explore` |
 | `health` with a slow clock | A wrong `Mapper::LastHeard` | Open |
 | `RecoverFromALossWhileAnotherMemberCannotJoin` | A supervisor that doesn't report its etcd's end | Open |
 
