@@ -58,3 +58,16 @@ We ran the same `bench pipeline` again, with `f642b7c1` as the later commit. The
 | After 3 | 0.641 | 0.303 | 0.716 | 0.520 | 2.180 | 134 | 38 | 1,397 |
 
 With the priority for new calls and the stricter rules for claims together, simulated recall went from 60.8% to 60.8% for `calls`, from 18.4% to 17.7% for `waits`, and from 25.8% to 23.4% for `depends`. They were not measured apart.
+
+## With etcd's gate and the bounds on requests
+
+The same `bench pipeline` ran with `f4442280` as the later commit. The cluster's median CPU rose by 15%, from 1.87 to 2.14 cores. Our filter again cut off the count of lost records. `bench exports` printed nothing within the 70 s that we gave it.
+
+| Run | Collectors | Controllers | Detectors | etcd | Mean round, ms | Detectors' peak, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 0.564 | 0.194 | 0.633 | 0.440 | 19 | 1,211 |
+| After 1 | 0.613 | 0.298 | 0.669 | 0.560 | 117 | 1,482 |
+| Before 2 | 0.569 | 0.197 | 0.618 | 0.485 | 17 | 1,216 |
+| After 2 | 0.640 | 0.322 | 0.745 | 0.571 | 143 | 1,473 |
+| Before 3 | 0.565 | 0.198 | 0.623 | 0.485 | 20 | 1,219 |
+| After 3 | 0.607 | 0.298 | 0.668 | 0.568 | 123 | 1,482 |

@@ -11,3 +11,5 @@ State: partly fixed
 **Still open.** Such a request to a service stays unnamed, and a policy waits for a decision on it. It would be tested, and [only the kernel names a caller](../only-the-kernel-names-a-caller.md) there. Listing it under one owner and testing it under none was not tried.
 
 **Tests.** `Pods.AnOwnerlessRequestToNoServiceIsListedUnderTheHolderOfItsAddress`, which failed before the fix. Expected to fail: `Pods.KnownIssueAnOwnerlessRequestToAServiceIsNoPods`.
+
+The test has since failed on real processes again, for a call from a node to `ripplemap-server-2` with the doubt `name`. That is probably the open part.
