@@ -81,4 +81,4 @@ These are the resident MiB of the first process of each role, in a second run wi
 
 Controllers came back to between 21 and 30 MiB at their trims. Agents, collectors and supervisors rose ever more slowly, but had not stopped.
 
-**Detectors did not level off.** By the end one was 223 s behind, and their heaps in use had doubled since failover 100. We think that such short terms saved too little, so that spans were read again and their [late reports](late-reports-pile-up.md) piled up. That was not traced. Nothing limits those that a leader has taken and not saved, and no limit was tried. Expected to fail: `LateReports.KnownIssueNoNumberOfUnsavedOnesPausesTheReading`.
+**Detectors did not level off.** By the end one was 223 s behind, and their heaps in use had doubled since failover 100. We think that such short terms saved too little, so that spans were read again and their [late reports](late-reports-pile-up.md) piled up. That was not traced. A detector now stops reading late records while 65,536 of its reports are unsaved (`LateReports.TooManyUnsavedOnesPauseTheReadingUntilTheyAreSaved`).

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Micros kKeptFor = 15 * kMinute;
 constexpr uint64_t kMostWaiting = 4096;
+constexpr uint64_t kMostUnsaved = 16 * kMostWaiting;
 constexpr size_t kBytesPerRequest = 4 * kMebibyte;
 
 }  // namespace
@@ -36,7 +37,11 @@ void LateReports::EndSweep(HostId host, const std::string& site, Micros swept_at
 }
 
 bool LateReports::full() const {
-  return entries_.size() >= kMostWaiting && last_serial_ - taken_serial_ >= kMostWaiting;
+  const auto count_after = [this](uint64_t serial) {
+    return static_cast<uint64_t>(entries_.end() -
+                                 std::ranges::upper_bound(entries_, serial, {}, &Entry::serial));
+  };
+  return count_after(taken_serial_) >= kMostWaiting || count_after(saved_serial_) >= kMostUnsaved;
 }
 
 void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {

@@ -28,7 +28,7 @@ class LateReports {
   void EndPast(HostId host, PastBounds bounds);
   // Tells that they have all that had come out of turn to the site by that time of day.
   void EndSweep(HostId host, const std::string& site, Micros swept_at);
-  // Whether too many are waiting for a leader.
+  // Whether too many are waiting for a leader to take them, or to save them.
   bool full() const;
 
   void AddTo(pb::SyncRequest& request, uint32_t shards) const;

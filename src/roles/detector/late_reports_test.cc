@@ -1,6 +1,6 @@
 #include "roles/detector/late_reports.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <functional>
 
@@ -66,14 +66,19 @@ TEST(LateReports, SweepsDoNotPileUpWhileNothingIsSaved) {
   EXPECT_LE(KeptThroughShortTerms(sweep, [](Micros) { return 0; }), 20);
 }
 
-TEST(LateReports, KnownIssueNoNumberOfUnsavedOnesPausesTheReading) {
+TEST(LateReports, TooManyUnsavedOnesPauseTheReadingUntilTheyAreSaved) {
   constexpr int kMany = 100'000;
   LateReports late;
   for (int i = 0; i < kMany; ++i) AddSightings(late);
   pb::SyncReply reply;
   reply.set_late_serial(kMany);
+  pb::SyncReply::Assignment& assignment = *reply.add_assignments();
+  assignment.set_received(SpanOf(kDay));
   late.Follow(reply, /*new_term=*/false, kDay);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(late.full()), "full");
+  EXPECT_TRUE(late.full());
+  assignment.set_saved(SpanOf(kDay) + 1);
+  late.Follow(reply, /*new_term=*/false, kDay + kMinute);
+  EXPECT_FALSE(late.full());
 }
 
 }  // namespace
