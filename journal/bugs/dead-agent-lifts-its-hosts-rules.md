@@ -1,6 +1,6 @@
 # Ten minutes after an agent died, `perimeter --out` lifted its host's rules
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of Kubernetes and the operator's tools (a model).
 
@@ -10,8 +10,8 @@ State: partly fixed
 
 **Fix.** The service's footprints tell where it has run. It has left such a host only when that is retired or has no address, or other services have its ports there. Until then the host's file stays, unless `--host` names it, and its silence is the risk `silent`.
 
-**Still open.** A host that runs another member gets a new file, without the stopped one's ports. So does one that is written with `--format nftables`. Guarding the footprint's ports was not tried: they have no protocol or address.
+**A second fix.** A host that runs another member gets a new file, which lacked the stopped one's ports. The file now guards the footprint's TCP ports at every address of that host, unless another service has one, or an unlisted program has answered calls there. We first meant to refuse such rules until the operator accepted them, but a service that has moved for good would then have needed that for ever. Guarding a port where nothing listens costs nothing.
 
 **Cost.** A host that is gone for good needs `--accept silent` until it is retired, after 8 days. A file that is kept admits no new client.
 
-**Tests.** `AbsentMember.*`. `KnownIssueKeepsItsRulesBesideAMemberThatRuns` shows the open part.
+**Tests.** `AbsentMember.*` and `AbsentMemberBesideAnother.*`. A footprint has no protocols, so a stopped replica's UDP ports are guarded only by a file that is kept.

@@ -5,13 +5,21 @@
 namespace ripplemap::perimeter {
 namespace {
 
-bool IsVacant(const Catalog& catalog, ServiceId member, const pb::Catalog::Footprint& place, HostId host) {
+bool RunsOn(const Catalog& catalog, ServiceId member, HostId host) {
+  return std::ranges::count(catalog.ServicesOn(host), member) > 0;
+}
+
+std::set<uint32_t> FreePorts(const Catalog& catalog, const pb::Catalog::Footprint& place, HostId host) {
   std::set<uint32_t> ports(place.traces().ports().begin(), place.traces().ports().end());
   for (const ServiceId present : catalog.ServicesOn(host)) {
-    if (present == member) return false;
     for (const ServiceSocket& socket : catalog.InstanceSockets(present, host)) ports.erase(socket.port);
   }
-  return !ports.empty() || place.traces().ports().empty();
+  return ports;
+}
+
+bool IsVacant(const Catalog& catalog, ServiceId member, const pb::Catalog::Footprint& place, HostId host) {
+  return !RunsOn(catalog, member, host) &&
+         (place.traces().ports().empty() || !FreePorts(catalog, place, host).empty());
 }
 
 }  // namespace
@@ -31,6 +39,25 @@ std::set<HostId> HostsOfAbsentMembers(const Perimeter& perimeter) {
     }
   }
   return hosts;
+}
+
+std::map<uint16_t, ServiceId> PortsOfAbsentMembers(const Perimeter& perimeter, HostId host) {
+  const query::Graph& graph = perimeter.graph();
+  std::map<uint16_t, ServiceId> ports;
+  for (const auto& member : perimeter.members()) {
+    for (const pb::Catalog::Footprint& place : graph.entry(member.first).footprints()) {
+      if (std::ranges::count(place.hosts(), graph.catalog().host(host).name()) == 0 ||
+          RunsOn(graph.catalog(), member.first, host))
+        continue;
+      for (const uint32_t port : FreePorts(graph.catalog(), place, host))
+        ports.try_emplace(port, member.first);
+    }
+  }
+  if (ports.empty()) return ports;
+  for (const query::Channel& call : graph.unexplained()) {
+    if (call.server_host == host && call.doubt == pb::CONFIRMED) ports.erase(call.traffic->port());
+  }
+  return ports;
 }
 
 }  // namespace ripplemap::perimeter

@@ -10,4 +10,7 @@ namespace ripplemap::perimeter {
 // place.
 std::set<HostId> HostsOfAbsentMembers(const Perimeter& perimeter);
 
+// The ports that absent members have had on the host, and that no other program is known to have taken.
+std::map<uint16_t, ServiceId> PortsOfAbsentMembers(const Perimeter& perimeter, HostId host);
+
 }  // namespace ripplemap::perimeter

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "plumbing/base/file.h"
 #include "questions/perimeter/test_fixture.h"
 
@@ -62,11 +60,25 @@ TEST_F(AbsentMember, HasLeftARetiredHost) {
   EXPECT_FALSE(IsGuarded());
 }
 
-TEST_F(AbsentMember, KnownIssueKeepsItsRulesBesideAMemberThatRuns) {
-  Place(R"("one")", "", R"(services { name: "other" hosts: "two" port: 81 })");
-  question_.request.services.emplace_back("other");
-  WriteFiles();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsGuarded()), "IsGuarded");
+class AbsentMemberBesideAnother : public AbsentMember {
+ protected:
+  void Stop(const std::string& of_map = "") {
+    Place(R"("one")", "", R"(services { name: "other" hosts: "two" port: 81 })", of_map);
+    question_.request.services.emplace_back("other");
+    WriteFiles();
+  }
+};
+
+TEST_F(AbsentMemberBesideAnother, KeepsItsRules) {
+  Stop();
+  EXPECT_TRUE(IsGuarded());
+  EXPECT_THAT(Write(graph_, question_, "nftables").text, HasSubstr("10.0.9.2 . 4321 : jump service_"));
+}
+
+TEST_F(AbsentMemberBesideAnother, LeavesItsPortToAnUnlistedProgramThatIsCalledThere) {
+  Stop(
+      R"(unexplained { client_address: "192.0.2.7" server_address: "10.0.9.2" port: 4321 transport: "tcp" })");
+  EXPECT_THAT(ReadFile(folder_.path() / "two/a.nft"), testing::Not(HasSubstr("dport 4321")));
 }
 
 }  // namespace

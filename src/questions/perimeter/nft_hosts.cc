@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "questions/perimeter/absent_members.h"
 #include "questions/perimeter/nft_egress.h"
 
 namespace ripplemap::perimeter::nft {
 namespace {
+
+std::string JumpTo(ServiceId id) { return fmt::format("jump service_{}", id); }
 
 // Returns those of the socket's destinations that are guarded.
 std::vector<Destination> GuardSocket(Guards& guards, ServiceId id, const ServiceSocket& socket) {
@@ -16,7 +19,7 @@ std::vector<Destination> GuardSocket(Guards& guards, ServiceId id, const Service
     guards.services.insert(id);
     if (to.udp) guards.udp_ports[id].insert(to.port);
     if (socket.shared) guards.shared[to] = id;
-    if (!IsRouted(guards.catalog, socket)) guards.verdicts[to] = fmt::format("jump service_{}", id);
+    if (!IsRouted(guards.catalog, socket)) guards.verdicts[to] = JumpTo(id);
   }
   return guarded;
 }
@@ -34,6 +37,19 @@ void GuardInstance(Guards& guards, ServiceId id, HostId host) {
     if (!ports.contains({to.port, to.udp})) continue;
     guards.wildcards.insert(to);
     part.ports.try_emplace(to, id);
+  }
+}
+
+// A member that has stopped must find its ports guarded when it starts again.
+void GuardAbsentMembers(Guards& guards, HostId host) {
+  for (const auto& [port, id] : PortsOfAbsentMembers(guards.perimeter, host)) {
+    for (const Address& address : guards.catalog.OwnAddresses(host)) {
+      if (!address.IsLoopback()) guards.verdicts.try_emplace({address, port, false}, JumpTo(id));
+    }
+    const Destination anywhere = {Address(), port, false};
+    guards.services.insert(id);
+    guards.wildcards.insert(anywhere);
+    guards.parts[host].ports.try_emplace(anywhere, id);
   }
 }
 
@@ -57,6 +73,7 @@ Guards::Guards(const Perimeter& boundary, Target file)
     for (const ServiceId id : catalog.ServicesOn(host)) {
       if (perimeter.IsInside(id)) GuardInstance(*this, id, host);
     }
+    if (perimeter.HostsAMember(host)) GuardAbsentMembers(*this, host);
     if (perimeter.IsSealed(host)) Seal(perimeter, host, parts[host]);
   }
   // Any host may hold or translate a shared address.
