@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "clients/collector/site_client.h"
-#include "formats/netflow/ingest/exporter.h"
 #include "formats/netflow/ingest/piece.h"
 #include "mesh/bench/ipfix.h"
 #include "mesh/bench/nfcapd.h"
@@ -23,7 +22,6 @@ using namespace ripplemap;
 
 constexpr Micros kExportAfter = kSecond;  // from a connection's start
 constexpr uint32_t kLongestDuration = 900 * kMillisecond;
-constexpr Micros kDelay = netflow::Exporter::kDefaultDelay;
 constexpr Micros kLongestSeal = 30 * kSecond;
 
 // One span's connections as datagrams, with times counted from the span's start.
@@ -106,7 +104,7 @@ SpanId Replay(const Stream& stream, int spans, uint16_t port, Micros linger) {
 // One site without detectors, whose first collector takes exports about every host.
 class ExportSite {
  public:
-  ExportSite(pb::Catalog catalog, uint32_t exporters) {
+  ExportSite(pb::Catalog catalog, uint32_t exporters, uint32_t delay_seconds) {
     for (pb::Catalog::Host& host : *catalog.mutable_hosts()) host.set_site("local");
     WriteCluster(LocalCluster(catalog), catalog, folder_.path());
     client_ = LoadConfig(ClientConfigFile(folder_.path(), "operator"));
@@ -117,6 +115,7 @@ class ExportSite {
       pb::FlowExports::Exporter& exporter = *exports.add_exporters();
       exporter.set_address(IpfixSender::AddressOf(number).ToString());
       exporter.set_sees_within_hosts(true);
+      exporter.set_delay_seconds(delay_seconds);
     }
     for (int host = 0; host < catalog.hosts_size(); ++host) {
       exports.mutable_exporters(host % exports.exporters_size())->add_hosts(catalog.hosts(host).name());
@@ -162,10 +161,14 @@ class ExportSite {
   LocalNodes nodes_{OwnProgram().parent_path() / "ripplemap"};
 };
 
-nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& stream, int spans) {
-  ExportSite site(catalog.data(), stream.exporters);
+nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& stream,
+                                         const ExportsOptions& options) {
+  const int spans = options.spans;
+  ExportSite site(catalog.data(), stream.exporters, options.delay_seconds);
+  fmt::print(stderr, "sending for {} s, and then waiting out the exporters' delay of {} s\n",
+             spans * kSpanLength / kSecond, options.delay_seconds);
   const double cpu_before = site.CpuSeconds();
-  const SpanId first = Replay(stream, spans, site.port(), kDelay);
+  const SpanId first = Replay(stream, spans, site.port(), options.delay_seconds * kSecond);
   for (Micros waited = 0; waited < kLongestSeal && site.Metric("export_waiting_bytes") > 0; waited += kSecond)
     SleepFor(kSecond);
   const double cpu_seconds = site.CpuSeconds() - cpu_before;
@@ -210,9 +213,9 @@ nlohmann::ordered_json BenchExports(const ExportsOptions& options) {
   Traffic traffic(options.traffic);
   traffic.NextRecords();  // the first span starts from an idle mesh
   const Stream stream = MakeStream(traffic.NextRecords(), options.router);
-  nlohmann::ordered_json result = MeasureCollectors(traffic.catalog(), stream, options.spans);
+  nlohmann::ordered_json result = MeasureCollectors(traffic.catalog(), stream, options);
   result["seed"] = options.traffic.seed;
-  fmt::print(stderr, "{}\n", result.dump());
+  if (!options.nfcapd) return result;
   result["nfcapd"] = MeasureNfcapd([&](uint16_t port) {
     Replay(stream, options.spans, port, 0);
     return stream.records * options.spans;

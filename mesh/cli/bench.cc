@@ -135,11 +135,14 @@ void AddQuestions(CLI::App& parent) {
 
 void AddExports(CLI::App& parent) {
   auto options = std::make_shared<bench::ExportsOptions>();
-  CLI::App& command =
-      *parent.add_subcommand("exports", "Measure IPFIX ingest through real collectors, beside nfcapd");
+  CLI::App& command = *parent.add_subcommand("exports", "Measure IPFIX ingest through real collectors");
   AddTrafficOptions(command, options->traffic);
   command.add_option("--spans", options->spans, "How many spans of 5 s to send")->check(CLI::Range(1, 100));
+  command
+      .add_option("--delay", options->delay_seconds, "The exporters' delay in seconds, which a run waits out")
+      ->check(CLI::Range(3, 480));
   command.add_flag("--router", options->router, "Export from one router, and not from each host");
+  command.add_flag("--nfcapd", options->nfcapd, "Also measure nfcapd on the same flows");
   command.callback([options] { fmt::print("{}\n", bench::BenchExports(*options).dump()); });
 }
 
