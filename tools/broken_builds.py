@@ -329,6 +329,32 @@ FLAWS = {
         outside="all_detectors_killed",
     ),
     "unsynced-records": flaw("B5 R1 R10", "missing|refused", NO_SYNC, outside="power_cut_everywhere"),
+    "batches-forgotten": flaw(
+        "R1",
+        "are gone from .* east2",
+        (
+            "src/roles/collector/store/segment.cc",
+            "span) == id_) index_.Add(",
+            'span) == id_ && batch.header.piece.host != "east2") index_.Add(',
+        ),
+        outside="power_cut_everywhere",
+    ),
+    "one-export-deleted": flaw(
+        "X1",
+        "did not count",
+        (
+            "src/formats/netflow/ingest/exporter.cc",
+            "  new_flows_ += flows.size();",
+            "  if (message.number == 200 && !flows.empty()) flows.pop_back();  new_flows_ += flows.size();",
+        ),
+        outside="false_rate_changed",
+    ),
+    "pulses-run-ahead": flaw(
+        "A4",
+        "beyond 1 in 50",
+        ("src/engine/budget/slot.h", " || !CreditCovers(*credit, hold->cost.requests)", ""),
+        outside="false_rate_changed",
+    ),
     "outages-uncounted": flaw(
         "X1",
         "did not count",

@@ -110,7 +110,7 @@ def main() -> int:
     for name in (
         "holds",
         "holds_on_long_requests",
-        "pulses_of_five_or_more",
+        "pulses_beyond_chance",
         "pulses_on_lowered_budgets",
         "acked_records",
         "queries",

@@ -1,5 +1,6 @@
 """Judges the delays that the callers timed, against the budget."""
 import collections
+import math
 import re
 import struct
 import time
@@ -16,7 +17,8 @@ MINUTE = 60_000_000
 LIMIT_US = 5000
 HELD_US = 900  # the shortest hold is 1 ms, and a packet that isn't held takes tens of microseconds
 SLOT_US = 20_080  # a pulse holds all of an instance's requests for this long
-ADVANCE = 5.5  # holds beyond 2% of one client's requests: the promised four, and one that waits behind
+ADVANCE = 4  # holds beyond 2% of one client's requests, and so the most that a pulse holds of them
+HIGHEST_CHANCE = 0.12  # with which single trials pick an exchange: 6% for its request, and 6% for its reply
 REST = 30  # seconds without holds after one over the limit
 
 
@@ -24,6 +26,26 @@ def burst_sizes(times: list[int]) -> list[int]:
     """Splits an instance's holds wherever a slot's time passed without one."""
     gaps = np.flatnonzero(np.diff(np.sort(times)) > SLOT_US) + 1
     return np.diff([0, *gaps, len(times)]).tolist()
+
+
+def judge_client(who: str, held: np.ndarray, calls: np.ndarray) -> None:
+    """`held` has the time of each hold on one client's calls to one instance, and that call's start."""
+    times, starts = held[:, 0], np.sort(calls["start"])
+    # Any call that was on its way between two holds may have earned its share between them.
+    begun = np.searchsorted(starts, times + LIMIT_US, "right")
+    ended = np.searchsorted(np.sort(np.maximum(calls["start"], calls["replied"])), times)
+    lowest = math.inf
+    for n, t in enumerate(times.tolist()):
+        lowest = min(lowest, 50 * n - ended[n])
+        ahead = (50 * (n + 1) - begun[n] - lowest) / 50
+        figures["most_saved_holds"] = max(figures["most_saved_holds"], ahead)
+        if ahead > ADVANCE:
+            breach("A4 each client", t / 1e6, f"{who} {ahead:.2f} times beyond 1 in 50")
+            lowest = math.inf
+    # Only a pulse is likely to hold that many calls that follow each other, within one slot.
+    turns, step = np.searchsorted(starts, held[:, 1]), ADVANCE - 1
+    in_a_row = (turns[step:] - turns[:-step] == step) & (times[step:] - times[:-step] <= SLOT_US)
+    figures["full_pulses"] += int(in_a_row.sum())
 
 
 def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
@@ -102,7 +124,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
             if not by_request[place, request]:
                 holds[place].append(t)
             if place == callee:
-                by_client[place, r["src"]].append(t)
+                by_client[place, r["src"]].append((t, r["start"]))
             by_request[place, request].append((t, us - stall))
 
     for (place, request), held in by_request.items():
@@ -135,33 +157,16 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 if n > shares[place] * of and window != "60 s from a hold":
                     breach("B2 2%", t / 1e6, f"{place}: {n} of {of} in the {window}")
     bursts = {place: burst_sizes(held) for place, held in holds.items()}
-    # Single trials hold at most four of a client's requests in a row.
-    figures["pulses_of_five_or_more"] = sum(size >= 5 for sizes in bursts.values() for size in sizes)
     figures["largest_pulse"] = max((size for sizes in bursts.values() for size in sizes), default=0)
     figures["pulses_on_lowered_budgets"] = sum(
         size >= 3 for e in events["lowered"] for size in bursts.get(tuple(e["place"]), ())
     )
+    addresses = {host: address for address, host in hosts.items()}
     for (place, src), held in by_client.items():
-        if not held:
-            continue
-        seen = np.sort(
-            rows["start"][
-                (where == (next(a for a, h in hosts.items() if h == place[0]) << 16 | place[1]))
-                & (rows["src"] == src)
-                & (rows["turn"] == 0)
-            ]
-        )
-        debt = lowest = 0
-        for n, t in enumerate(sorted(held)):
-            lowest = min(lowest, debt := n - count(seen, 0, t + 5000) / 50)
-            figures["most_saved_holds"] = max(figures["most_saved_holds"], round(debt + 1 - lowest, 1))
-            if debt + 1 - lowest > ADVANCE:
-                breach(
-                    "A4 each client",
-                    t / 1e6,
-                    f"{place} held {hosts[src]} {debt + 1 - lowest:.1f} times beyond 1 in 50",
-                )
-                lowest = debt
+        calls = rows[(where == (addresses[place[0]] << 16 | place[1])) & (rows["src"] == src)]
+        judge_client(f"{place} held {hosts[src]}", np.array(sorted(held)), calls[calls["turn"] == 0])
+    by_chance = math.ceil(figures["holds"] * HIGHEST_CHANCE ** (ADVANCE - 1))
+    figures["pulses_beyond_chance"] = max(0, figures["full_pulses"] - by_chance)
     figures["most_held_in_any_60s_percent"] = round(100 * worst["60 s from a hold"][0], 2)
     for window, found in worst.items():
         print(f"highest share, {window}: {found[0]:.2%} {found[1:]}")

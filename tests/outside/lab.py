@@ -22,8 +22,10 @@ LOAD = {"east": (1100, 1100, 1), "west": (700, 20, 25), "north": (120, 120, 1)} 
 
 
 def count_records(command: str) -> dict[str, int]:
-    """How many lines a query prints for each kind, host and span. Python would stall the other clients."""
-    tally = """awk -F'"' 'match($0, /"span":[0-9]+/) {n[$4 " " $8 " " substr($0, RSTART + 7, RLENGTH - 7)]++}
+    """How many records a query prints for each kind, host and span. Python would stall the other clients."""
+    # As the changelog says, 0.4.0's command prints lines for no open connections, which are no records.
+    tally = """awk -F'"' '$4 == "open" && /"count":0,/ {next}
+        match($0, /"span":[0-9]+/) {n[$4 " " $8 " " substr($0, RSTART + 7, RLENGTH - 7)]++}
         END {for (key in n) print key "=" n[key]}'"""
     text = subprocess.run(f"{command} | {tally}", shell=True, capture_output=True, text=True).stdout
     return {key: int(count) for key, count in re.findall(r"(.*)=(\d+)", text)}
