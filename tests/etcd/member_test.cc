@@ -162,7 +162,13 @@ class EtcdMembers : public testing::Test {
 
   RunFolder folder_;
   pb::Config config_;
-  LocalNodes nodes_{BIN_DIR "/ripplemap"};
+  std::string first_in_path_;  // where the members that start now look for etcd first
+  LocalNodes nodes_{
+      BIN_DIR "/ripplemap", [this](const std::string& /*node*/, LocalNodes::Command command) {
+        if (!first_in_path_.empty())
+          command.insert(command.begin(), {"env", fmt::format("PATH={}:{}", first_in_path_, getenv("PATH"))});
+        return command;
+      }};
   std::optional<EtcdClient> client_;
 };
 
@@ -249,6 +255,22 @@ TEST_F(EtcdMembers, RecoverFromALossWhileAnotherMemberCannotJoin) {
   Put("head", "before");
   Kill({1, 3});
   raft_port = {};
+  Start({1, 3});
+  Put("head", "after");
+  ExpectOnEveryMember("head", "after");
+}
+
+TEST_F(EtcdMembers, SayWhenTheirEtcdEndsAndRecoverFromALossMeanwhile) {
+  Kill({3});
+  const fs::path failing = folder_.path() / "etcd";
+  WriteFile(failing, "#!/bin/sh\n[ \"$1\" = --version ] || exit 7\n");
+  permissions(failing, fs::perms::owner_all);
+  first_in_path_ = folder_.path();
+  Start({3});
+  first_in_path_.clear();
+  AwaitProblem(3, "etcd ended with code 7");
+  Put("head", "before");
+  Kill({1, 3});
   Start({1, 3});
   Put("head", "after");
   ExpectOnEveryMember("head", "after");

@@ -46,6 +46,23 @@ TEST_F(Clients, OneThatAClockOverADaySlowHasRecordedIsListed) {
   EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
 }
 
+// `health` takes a report for news of now only if this date is recent.
+TEST_F(Clients, AHostIsLastHeardAtItsSpansEndUntilItsLatenessIsUsual) {
+  constexpr Micros kLateness = 7 * kMinute;
+  const auto age_of_next_report = [&] {
+    const Micros now = SpanStart(++span_ + 1) + kLateness;
+    mapper_->Round(now);
+    EXPECT_TRUE(mapper_->Absorb(ReportOf(kData)));
+    return now - mapper_->LastHeard(kData);
+  };
+  Pass(kMinute);
+  EXPECT_EQ(mapper_->LastHeard(kData), SpanStart(span_ + 1));
+  for (Micros age = kLateness - kSpanLength; age >= 0; age -= kSpanLength)
+    ASSERT_EQ(age_of_next_report(), age);
+  EXPECT_EQ(age_of_next_report(), 0);
+  EXPECT_LT(mapper_->LastHeard(kApp), mapper_->LastHeard(kData) - kLateness);
+}
+
 TEST_F(Clients, WhoseOnlyReportWasLateOutlastARestart) {
   pb::HostReport late;
   late.set_host(kEdge);
