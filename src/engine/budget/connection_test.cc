@@ -5,6 +5,8 @@
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
+#include <climits>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <random>
@@ -220,6 +222,47 @@ TEST(Connection, ShortConnectionsAreConversationsUnlessTheSettingSaysOtherwise) 
 TEST(KnownIssue, ASteadyClientsShortConnectionsEarnFewHolds) {
   const Findings found = Instance(LongestRequestUs(0)).Play(OnShortConnections(false));
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(found.share, 0.002), "share");
+}
+
+// The requests that an hour of one client's traffic earns, where each answer takes 2 ms.
+double Earned(int messages_on_each, const std::function<uint32_t()>& pause_us, uint32_t longest_us) {
+  Connection connection{};
+  double earned = 0;
+  uint64_t now = kMinute;
+  for (int i = 0; now < 61 * kMinute; ++i) {
+    const uint32_t pause = pause_us();
+    now += 2 * kMillisecond + pause;
+    if (i % messages_on_each == 0) {
+      ConnectionOpens(&(connection = {}), now, longest_us);
+      ++earned;
+    } else {
+      ConnectionHears(&connection, now, pause, longest_us);
+      earned += ConnectionCounts(&connection, now, longest_us) ? 1 : 0;
+    }
+  }
+  return earned;
+}
+
+// What is left of that once some of its requests pass for conversations.
+double ShareKept(int messages_on_each, const std::function<uint32_t()>& pause_us) {
+  return Earned(messages_on_each, pause_us, LongestRequestUs(0)) /
+         Earned(messages_on_each, pause_us, LongestRequestUs(0) - 1);
+}
+
+TEST(Connection, RandomClientsPollersAndRecycledPoolsKeepMostOfTheirEarnings) {
+  constexpr int kLasting = INT_MAX;
+  std::mt19937_64 random(4);  // NOLINT(cert-msc51-cpp): the test must repeat
+  for (const int mean_ms : {1, 2, 5, 20, 40, 100, 300}) {
+    std::exponential_distribution<double> pauses(1.0 / static_cast<double>(mean_ms * kMillisecond));
+    const auto at_random = [&] { return static_cast<uint32_t>(pauses(random)); };
+    const auto evenly = [&] { return mean_ms * kMillisecond; };
+    SCOPED_TRACE(testing::Message() << "pauses of " << mean_ms << " ms");
+    EXPECT_GT(ShareKept(20, at_random), 0.75);
+    EXPECT_GT(ShareKept(100, at_random), 0.75);
+    EXPECT_GT(ShareKept(kLasting, at_random), 0.5);
+    EXPECT_GT(ShareKept(1000, evenly), 0.7);
+    EXPECT_GT(ShareKept(kLasting, evenly), 0.95);
+  }
 }
 
 TEST(Connection, AThousandQuickRequestsInARowAreNoConversation) {

@@ -115,7 +115,8 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
     return Diagnosis{
         "none of its requests has been delayed for minutes, though it has calls to prove",
         "Look for its hosts in `ripplemap status`. If they are running, the agent can't tell where "
-        "this protocol's requests begin, and more time won't help."};
+        "its requests begin, and more time won't help. If each message is a whole request, set its "
+        "`longest_request` under 100 ms."};
   }
   if (holds_a_minute >= 1) return std::nullopt;
   return Diagnosis{"it gets too few requests for one to be delayed within its budget",
