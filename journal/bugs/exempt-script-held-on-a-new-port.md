@@ -1,6 +1,6 @@
 # An exempt Python, Java or Node server was held after it moved to another port
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the core (a model).
 
@@ -12,8 +12,9 @@ State: partly fixed
 
 **Cost.** An agent of 0.4.0 reports no script. On its host, a later server with an exempt one's interpreter and no unit is exempt too, until it gets a budget.
 
-**What is left.** In another unit or container, the same script takes the limit only once the old one has stopped. Unrelated containers often all run an `app.jar` or a `server.js`, and their surveys are the same as a new version's. Sparing those at once would let one exemption stop the tests of all. A rule such as `unit: "pay-*"` covers both versions.
+**In another unit or container,** the same script at first took the limit only once the old one had stopped, since unrelated containers often all run an `app.jar`. But a new version has the same survey, and the strictest limit must win.
+It now takes the limit at once, like a compiled program. The cost is that an unrelated `app.jar` that starts later on that host is exempt too, until it gets a budget or a rule allows its very unit, container or port.
 
-**What the fix missed,** by an independent tester of it (a model). The report had the script's first argument too, so `ledger.py green` was not `ledger.py blue`. It now has the script alone. Only the tester's script tests that.
+**What the fix missed,** by an independent tester of it (a model). The report had the script's first argument too, so `ledger.py green` was not `ledger.py blue`. It now has the script alone.
 
-**Tests.** `Adopting.AnExemptScriptIsKnownOnAnotherPortUnlessItIsSeenToBeAnother` and `Surveying.EachOfAnInterpretersServersHasItsOwnScript` were seen to fail without the fix. `Adopting.KnownIssueAnExemptScriptsNewUnitIsHeldUntilTheOldOneStops` is expected to fail.
+**Tests.** `Adopting.AnExemptScriptIsKnownOnAnotherPortUnlessItIsSeenToBeAnother`, `Adopting.AnExemptScriptsNewUnitIsExemptAtOnceUnlessItCameWithItOrARuleNamesIt`, `Surveying.EachOfAnInterpretersServersHasItsOwnScript` and `OwnersTest.AServersTracesHaveItsScriptWithoutTheNextWord` were seen to fail without their fixes.

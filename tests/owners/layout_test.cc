@@ -22,6 +22,15 @@ TEST_F(OwnersTest, TellsServicesAndAJobApartInOneCgroup) {
   EXPECT_TRUE(IsCalledBy(7003, "python3:"));
 }
 
+// An exemption follows the script, whose next word may change with each version.
+TEST_F(OwnersTest, AServersTracesHaveItsScriptWithoutTheNextWord) {
+  Start(kHost, "service 8001 7001");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:8001"));
+  Traces all;
+  for (const auto& [owner, traces] : owners().TracesByOwner()) all.Add(traces);
+  EXPECT_THAT(all.commands, testing::Contains("python layouts.py"));
+}
+
 TEST_F(OwnersTest, PreforkWorkersBelongToTheirServer) {
   Start(kHost, "prefork 8001 7001 7002");
   EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));

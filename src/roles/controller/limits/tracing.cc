@@ -68,8 +68,7 @@ struct Likeness {
   bool port = false;
   bool command = false;
   bool telling_command = false;
-  bool surroundings = false;  // all its units and containers, or the lack of any
-  bool script = false;        // within the same surroundings, an unknown one may be any
+  bool script = false;  // within the same units and containers, or none, an unknown one may be any
 };
 
 Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprint::Key& earlier_key,
@@ -85,7 +84,6 @@ Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprin
           .port = Meet(traces.ports, earlier.ports),
           .command = command,
           .telling_command = command && std::ranges::none_of(traces.commands, IsInterpreter),
-          .surroundings = surroundings,
           .script = Meet(scripts, earlier_scripts) || (command && surroundings && lacks_script)};
 }
 
@@ -149,10 +147,9 @@ HostFootprints TracePrograms(const std::string& host, std::span<const Naming> na
         footprint.former_names.insert(other.service);
       }
       if (!limits.contains(other.service) || footprint.former_names.contains(other.service)) continue;
-      const bool is_akin = like.within || like.telling_command;
-      const bool may_replace = (is_first || is_elder) && (is_akin || like.script);
-      // A new version may start before the old one stops. But many an unrelated container runs an app.jar.
-      const bool is_twin = is_first && !naming.stands_apart && (is_akin || like.surroundings);
+      const bool may_replace = (is_first || is_elder) && (like.within || like.telling_command || like.script);
+      // A new version may start before the old one stops.
+      const bool is_twin = is_first && !naming.stands_apart;
       if ((follows && like.port) || (may_replace && (follows || is_twin))) {
         footprint.possible_names.insert(other.service);
       } else if (may_replace) {

@@ -392,20 +392,19 @@ TEST_F(Adopting, AnExemptScriptIsKnownOnAnotherPortUnlessItIsSeenToBeAnother) {
   EXPECT_EQ(Budget("python3-9003"), 0U);
 }
 
-// Unrelated units and containers often have scripts of one name.
-TEST_F(Adopting, KnownIssueAnExemptScriptsNewUnitIsHeldUntilTheOldOneStops) {
-  const auto app = [](const std::string& unit, int port) {
-    std::string program = WithScript(Unit(unit, port), "app.py");
+TEST_F(Adopting, AnExemptScriptsNewUnitIsExemptAtOnceUnlessItCameWithItOrARuleNamesIt) {
+  const auto app = [](const std::string& unit, int port, const std::string& script = "app.py") {
+    std::string program = WithScript(Unit(unit, port), script);
     return program.insert(program.rfind('}'), R"( command: "python3")");
   };
-  Apply(kAllow);
-  RunOnA(app("blue", 8080));
+  Apply(kAllow + R"(adopt { unit: "trial" holds: ALLOW })");
+  const std::string first = app("blue", 8080) + app("peer", 7000);
+  RunOnA(first);
   Choose("blue", 0);
-  RunOnA(app("blue", 8080) + app("green", 8081));
-  const uint32_t while_both_run = Budget("green");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(while_both_run, 0U), "while_both_run");
-  RunOnA(app("green", 8081));
+  RunOnA(first + app("green", 8081) + app("trial", 8082) + app("shop", 81, "shop.py"));
   EXPECT_EQ(Budget("green"), 0U);
+  Choose("green", kFullBudgetPpm);
+  for (const char* name : {"green", "trial", "peer", "shop"}) EXPECT_EQ(Budget(name), kFullBudgetPpm) << name;
 }
 
 // As Overlapping, but each process has a unit of its own, and a rule allows the new one.
