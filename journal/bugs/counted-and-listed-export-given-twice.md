@@ -1,6 +1,6 @@
 # A connection that one collector counts and another lists is given twice
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the fixes to stored data (a model). 0.4.0 has it too.
 
@@ -8,6 +8,7 @@ State: open
 
 **Cause,** by reading. A starting collector has not yet judged the exporter's clock, so it lists what its peer counts. Queries compare lists only with lists, and counts with counts.
 
-**Fix.** None has been tried.
+**Fix.** A count now [tells its connections apart](exported-counts-of-a-second-piece.md). A query reads all of a span's pieces first, and takes what any of them lists out of the counts.
+Dropping the listed ones would be simpler, but they say more, and are all that a query without `--all` shows.
 
-**Test.** Expected to fail: `ExportedRecords.KnownIssueAFlowThatAnotherCollectorOnlyCountedIsGivenTwice`.
+**Test.** `ExportedRecords.AFlowThatAnotherCollectorOnlyCountedIsListedAndNotCounted`, which was the expected failure.

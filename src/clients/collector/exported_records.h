@@ -1,35 +1,15 @@
 #pragma once
 
-#include <map>
-#include <set>
-#include <tuple>
+#include <span>
 #include <vector>
 
 #include "formats/records/batch.h"
 
 namespace ripplemap {
 
-// An exporter may send to several collectors, each of which seals its own piece of a host's span. Within a
-// piece, each record is of a connection of its own. Counts name no connections, so they add up over one
-// collector's pieces, and the collector with the most decides.
-class ExportedRecords {
- public:
-  // Takes out of one piece what earlier ones had. Returns whether this is the first, or has anything left.
-  bool KeepNew(std::vector<Batch>& batches);
-
- private:
-  struct Counts {
-    std::map<uint64_t, uint32_t> of_share;
-    std::map<uint64_t, int64_t> of_log;
-    int64_t given = 0;
-  };
-
-  // How many of its connections no earlier piece had.
-  uint32_t CountNew(const CensusRecord& record, uint64_t boot);
-
-  std::multiset<std::tuple<Endpoints, Direction, Micros>> flows_;
-  std::map<CensusRecord, Counts> census_;  // by channel and doubt
-  bool first_ = true;
-};
+// An exporter may send to several collectors, and each may store a host's span in several pieces. Given the
+// batches of each, best first, this leaves every connection in one: listed if any piece lists it, or else
+// counted with the least doubt. It empties the pieces that have nothing left, but for the first.
+void KeepEachRecordOnce(std::span<std::vector<Batch>> pieces);
 
 }  // namespace ripplemap

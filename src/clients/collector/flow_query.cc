@@ -285,24 +285,29 @@ class SiteQuery {
       if (piece.source == Source::kExporter) {
         exported.push_back(&piece);
       } else {
-        Visit(piece, nullptr);
+        Visit(piece, Read(piece));
       }
     }
-    std::ranges::stable_sort(exported, std::greater(), &PieceCopies::complete);
-    ExportedRecords seen;
-    for (const PieceCopies* piece : exported) Visit(*piece, exported.size() > 1 ? &seen : nullptr);
+    std::ranges::stable_sort(exported, std::greater(), [](const PieceCopies* piece) {
+      return std::pair(piece->complete(), piece->sealed_batches > 0);
+    });
+    std::vector<std::vector<Batch>> pieces(exported.size());
+    std::ranges::transform(exported, pieces.begin(), [&](const PieceCopies* piece) { return Read(*piece); });
+    KeepEachRecordOnce(pieces);
+    for (size_t i = 0; i < pieces.size(); ++i) Visit(*exported[i], std::move(pieces[i]));
   }
 
-  void Visit(const PieceCopies& piece, ExportedRecords* seen) {
-    std::vector<Batch> batches;
-    try {
-      auto sifted = sifted_.extract(piece.id);
-      batches = sifted ? std::move(sifted.mapped()) : client_->ReadPiece(piece);
-    } catch (const Error& error) {
-      if (!HasExpired(piece.id.span)) Doubt(error.what());
-      return;
-    }
-    if (seen != nullptr && !seen->KeepNew(batches)) return;
+  // Empty if it can't be read, and the query may go on without it.
+  std::vector<Batch> Read(const PieceCopies& piece) try {
+    auto sifted = sifted_.extract(piece.id);
+    return sifted ? std::move(sifted.mapped()) : client_->ReadPiece(piece);
+  } catch (const Error& error) {
+    if (!HasExpired(piece.id.span)) Doubt(error.what());
+    return {};
+  }
+
+  void Visit(const PieceCopies& piece, std::vector<Batch> batches) {
+    if (batches.empty()) return;
     const SpanId span = piece.id.span;
     const bool in_period = SpanStart(span) < query_.until && SpanStart(span + 1) > query_.from;
     report_.pieces += in_period;

@@ -132,6 +132,16 @@ struct ChannelRecord {
   std::vector<Trial> trials;  // as in Channel
 };
 
+// Tells one of an exported count's connections from the others, since several pieces may have it.
+struct CountedConnection {
+  static constexpr int16_t kNoStart = std::numeric_limits<int16_t>::min();
+
+  uint16_t client_port = 0;
+  int16_t start_ms = kNoStart;  // from the span's start
+
+  friend auto operator<=>(const CountedConnection&, const CountedConnection&) = default;
+};
+
 // TCP connections that were open through all of the span, or UDP flows that were active in it.
 struct CensusRecord {
   Address client;
@@ -144,6 +154,8 @@ struct CensusRecord {
   bool answered = false;  // an exporter saw both ends of a UDP flow send
   // kDirection if the other way is recorded too, or kHandshake if the connections may have been refused.
   Doubt doubt = Doubt::kConfirmed;
+  // All `count` of them, or none: if it is an agent's, from 0.4.0, or of over kMaxCountedConnections.
+  std::vector<CountedConnection> connections;
 
   bool IsGroupRequest() const { return udp && direction == Direction::kInbound && server.IsGroup(); }
   friend auto operator<=>(const CensusRecord&, const CensusRecord&) = default;
@@ -213,6 +225,7 @@ inline constexpr size_t kMaxBatchBytes = 2 << 20;
 inline constexpr size_t kMaxBatchRecords =
     16384;  // flows, reply trials, census, owners and channels together
 inline constexpr size_t kMaxBatchMessages = 131072;  // the channels' requests, replies and trials together
+inline constexpr size_t kMaxCountedConnections = 500'000;  // that one record tells apart
 inline constexpr size_t kMaxOwnerNameBytes = 255;
 inline constexpr size_t kMaxOwnerListeners = 16384;
 

@@ -43,6 +43,9 @@ class WildRecords {
       } else if (i % 5 == 2) {
         batch.census.push_back(
             {ends.client, ends.server, ends.server_port, direction, Flip(), Any<uint32_t>(), owner});
+        if (i % 2 == 0) continue;
+        batch.census.back().count = 2;
+        batch.census.back().connections = {{ends.client_port, -1}, {ends.server_port}};
       } else if (i % 5 == 3) {
         batch.owners.push_back({.unit = std::string(random_() % 9, Any<char>()),
                                 .command = "sh",
@@ -314,6 +317,21 @@ TEST(PieceWriter, KeepsTheWildestRecordsWithinTheLimits) {
   for (const ChannelRecord& channel : batch.channels) writer.Add(channel);
   writer.Close({});
   EXPECT_EQ(channels, batch.channels.size());
+}
+
+TEST(PieceWriter, KeepsACountWholeThoughItsConnectionsDoNotFit) {
+  std::vector<size_t> told_apart;
+  PieceWriter writer(kHeader.piece, Source::kExporter, [&](const std::string& bytes) {
+    for (const CensusRecord& record : DecodeBatch(bytes).census) {
+      EXPECT_GE(record.count, kMaxCountedConnections);
+      told_apart.push_back(record.connections.size());
+    }
+  });
+  for (const uint32_t count : {kMaxCountedConnections, kMaxCountedConnections, kMaxCountedConnections + 1})
+    writer.Add(CensusRecord{.count = count, .connections = std::vector<CountedConnection>(count)});
+  writer.Close({});
+  std::ranges::sort(told_apart);
+  EXPECT_EQ(told_apart, (std::vector<size_t>{0, kMaxCountedConnections, kMaxCountedConnections}));
 }
 
 TEST(PieceWriter, CutsALongChannelAndGivesEachBatchItsOwner) {

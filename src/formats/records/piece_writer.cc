@@ -76,7 +76,9 @@ void PieceWriter::Add(const ReplyRecord& record) {
 }
 
 void PieceWriter::Add(CensusRecord record) {
-  if (Reserve(kRecordBytes, record.owner)) batch_.census.push_back(record);
+  if (record.connections.size() > kMaxCountedConnections) record.connections.clear();
+  if (Reserve(kRecordBytes + sizeof(CountedConnection) * record.connections.size(), record.owner))
+    batch_.census.push_back(std::move(record));
 }
 
 void PieceWriter::Add(ChannelRecord channel) {

@@ -1,5 +1,7 @@
 #include "formats/records/rows.h"
 
+#include <cstring>
+
 #include "formats/records/outline.h"
 #include "formats/records/refusals.h"
 #include "formats/records/table.h"
@@ -85,6 +87,28 @@ std::vector<Record> FromTable(const StoredRows& stored, FromRow from_row) {
     for (const Table::Entry& row : table.RowsOf(group)) records.push_back(from_row(group.route, row));
   }
   return records;
+}
+
+// Ends a census whose table is followed by connections.
+struct [[gnu::packed]] ConnectionsEnd {
+  uint32_t count = 0;
+  uint8_t version = 1;
+};
+static_assert(sizeof(CountedConnection) == 4);
+
+// `taken` counts those that the census's other rows have.
+std::vector<CountedConnection> ReadConnections(std::string_view census, uint64_t first, uint32_t count,
+                                               uint64_t& taken) {
+  ConnectionsEnd end = {.version = 0};
+  if (census.size() >= sizeof end) std::memcpy(&end, &census[census.size() - sizeof end], sizeof end);
+  const size_t bytes = end.count * sizeof(CountedConnection) + sizeof end;
+  taken += count;
+  if (end.version != 1 || bytes > census.size() || taken > end.count || first > end.count - count)
+    throw Error("a batch lacks the connections of a count");
+  std::vector<CountedConnection> connections(count);
+  std::memcpy(connections.data(), &census[census.size() - bytes + first * sizeof(CountedConnection)],
+              count * sizeof(CountedConnection));
+  return connections;
 }
 
 }  // namespace
@@ -178,16 +202,30 @@ std::vector<ReplyRecord> DecodeReplyTrials(const StoredRows& table) {
   });
 }
 
-// A census has no clients' ports, so their column has the doubt. Earlier releases wrote 0 there.
+// A census has no clients' ports, so their column has the doubt. Earlier releases wrote 0 there, and as the
+// time, which is 1 + the place of a row's first connection in the list that follows the table.
 std::string EncodeCensus(std::span<const CensusRecord> census) {
-  return EncodeTable(ToTable(census, [](const CensusRecord& entry) -> Row {
+  std::vector<CountedConnection> all;
+  std::string bytes = EncodeTable(ToTable(census, [&](const CensusRecord& entry) -> Row {
+    const size_t first = entry.connections.empty() ? 0 : 1 + all.size();
+    if (first != 0 && entry.connections.size() != entry.count)
+      throw Error("a count must have all of its connections, or none");
+    all.insert(all.end(), entry.connections.begin(), entry.connections.end());
     return {RouteOf(entry, {.direction = entry.direction, .kind = entry.udp, .refused = entry.answered}),
-            {.value = entry.count, .extra = entry.owner, .client_port = static_cast<uint16_t>(entry.doubt)}};
+            {.time = first,
+             .value = entry.count,
+             .extra = entry.owner,
+             .client_port = static_cast<uint16_t>(entry.doubt)}};
   }));
+  if (all.empty()) return bytes;
+  const ConnectionsEnd end = {.count = static_cast<uint32_t>(all.size())};
+  bytes.append(reinterpret_cast<const char*>(all.data()), all.size() * sizeof(CountedConnection));
+  return bytes.append(reinterpret_cast<const char*>(&end), sizeof end);
 }
 
 std::vector<CensusRecord> DecodeCensus(const StoredRows& table) {
-  return FromTable<CensusRecord>(table, [](const Route& route, const Table::Entry& row) {
+  uint64_t taken = 0;
+  return FromTable<CensusRecord>(table, [&](const Route& route, const Table::Entry& row) {
     const Tag tag = Tag::Unpack(route.tag, 1);
     CensusRecord entry = CensusOf(route, tag.direction, row.value);
     entry.udp = tag.kind != 0;
@@ -195,6 +233,8 @@ std::vector<CensusRecord> DecodeCensus(const StoredRows& table) {
     entry.answered = tag.refused;
     if (row.client_port > static_cast<uint16_t>(Doubt::kName)) throw Error("a batch has an unknown doubt");
     entry.doubt = static_cast<Doubt>(row.client_port);
+    if (row.time != 0 && entry.count != 0)
+      entry.connections = ReadConnections(table.bytes, row.time - 1, entry.count, taken);
     return entry;
   });
 }

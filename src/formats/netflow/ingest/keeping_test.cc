@@ -339,6 +339,14 @@ TEST(StartList, NumbersTheIpv6PairsOfEachEntryAfresh) {
   EXPECT_EQ(starts, (std::map<std::string, size_t>{{"fd00::1", 2}, {"fd00::2", 1}}));
 }
 
+TEST_F(Assembly, AStoredCountTellsItsConnectionsApart) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.flags = TH_ACK | TH_PUSH, .client_port = 8}, {.client_port = 7, .reverse = true}});
+  const std::vector<CensusRecord>& census = Sealed("b", kSpan).census;
+  ASSERT_EQ(census.size(), 1);
+  EXPECT_EQ(census[0].connections, (std::vector<CountedConnection>{{7, 1000}, {8}}));
+}
+
 TEST_F(Assembly, ItsBootTellsAPiecesFurtherRecordsFromACopy) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{}});

@@ -138,7 +138,7 @@ bool OpenPiece::LacksItsStart(const FlowChannel& channel, const FlowChannel::Sta
   return open == active_.end() || !open->second.senders.client;
 }
 
-void OpenPiece::WriteStarts(const FlowChannel& channel, bool untimed, PieceWriter& writer) {
+void OpenPiece::WriteStarts(SpanId span, const FlowChannel& channel, bool untimed, PieceWriter& writer) {
   if (channel.starts.empty()) return;
   if (!untimed && !IsAnswered(KeyOf(channel)))
     writer.Add(Unanswered::MarkOf(EndsOf(channel, {}), channel.direction, !shows_answers_));
@@ -148,7 +148,7 @@ void OpenPiece::WriteStarts(const FlowChannel& channel, bool untimed, PieceWrite
     if (untimed || IsOnlyAnswered(start)) {
       Activity& activity = active_[{ends, channel.direction, false}];
       activity.senders.client = true;
-      ++activity.starts;
+      activity.starts_ms.push_back(static_cast<int16_t>((start.time - SpanStart(span)) / kMillisecond));
     } else {
       writer.Add(FlowRecord{ends, start.time, start.duration_us, channel.direction});
     }
@@ -221,7 +221,7 @@ Carry OpenPiece::Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter
         channel.starts, [&](const FlowChannel::Start& start) { return LacksItsStart(channel, start); });
   });
   for (const FlowChannel& channel : channels)
-    WriteStarts(channel, marks.untimed || (lacks_starts && !marks.incomplete), writer);
+    WriteStarts(span, channel, marks.untimed || (lacks_starts && !marks.incomplete), writer);
   for (const FlowRecord& refusal : refusals) writer.Add(refusal);
   AddIdleConnections();
   WriteCensus(writer, carry);
@@ -246,12 +246,15 @@ void OpenPiece::Clear() {
 
 void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
   std::map<CensusRecord, CensusRecord> channels;
-  const auto count = [&](const ActiveFlow& flow, Doubt doubt, uint32_t connections) -> CensusRecord& {
+  const auto count = [&](const ActiveFlow& flow, Doubt doubt,
+                         std::span<const int16_t> starts_ms) -> CensusRecord& {
     const auto& [ends, direction, udp] = flow;
     CensusRecord channel = {ends.client, ends.server, ends.server_port, direction, udp};
     channel.doubt = doubt;
     CensusRecord& record = channels.try_emplace(channel, channel).first->second;
-    record.count += connections;
+    if (starts_ms.empty()) record.connections.push_back({ends.client_port});
+    for (const int16_t start_ms : starts_ms) record.connections.push_back({ends.client_port, start_ms});
+    record.count = record.connections.size();
     return record;
   };
   for (const auto& [flow, activity] : active_) {
@@ -264,15 +267,18 @@ void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
                            (direction == Direction::kInbound && active_.contains({back, direction, udp}));
     const bool accepted = udp || IsAnswered(ChannelOf(ends, direction));
     const Doubt doubt = both_ways ? Doubt::kDirection : accepted ? Doubt::kConfirmed : Doubt::kHandshake;
-    CensusRecord& record = count(flow, doubt, std::max(activity.starts, 1U));
+    CensusRecord& record = count(flow, doubt, activity.starts_ms);
     record.answered |= doubt == Doubt::kHandshake && !shows_answers_;
     if (!udp) continue;
     if (senders.client && !senders.server) carry.asked.insert(flow);
     // What a port sends to a peer that has not asked, as a relay does, is no reply.
     record.answered |= both_ways || (senders.server && (senders.client || asked_.contains(flow)));
   }
-  for (const auto& [ends, direction] : unclear_) count({ends, direction, false}, Doubt::kHandshake, 1);
-  for (const auto& [channel, record] : channels) writer.Add(record);
+  for (const auto& [ends, direction] : unclear_) count({ends, direction, false}, Doubt::kHandshake, {});
+  for (auto& [channel, record] : channels) {
+    std::ranges::sort(record.connections);  // so that two collectors' pieces are alike
+    writer.Add(std::move(record));
+  }
 }
 
 }  // namespace ripplemap::netflow

@@ -74,7 +74,7 @@ class OpenPiece {
   using Attempt = std::pair<Endpoints, Direction>;
   struct Activity {
     Senders senders;
-    uint32_t starts = 0;
+    std::vector<int16_t> starts_ms;  // as in CountedConnection
   };
 
   void FinishHandshakes(SpanId span, StartSorter& sorter);
@@ -82,7 +82,7 @@ class OpenPiece {
   void NoteSigns(std::span<const StartSorter::Channel> channels);
   bool IsAnswered(const ChannelKey& channel) const;
   bool LacksItsStart(const FlowChannel& channel, const FlowChannel::Start& start) const;
-  void WriteStarts(const FlowChannel& channel, bool untimed, PieceWriter& writer);
+  void WriteStarts(SpanId span, const FlowChannel& channel, bool untimed, PieceWriter& writer);
   std::vector<FlowRecord> Refusals(SpanId span, StartSorter& sorter) const;
   void AddIdleConnections();
   void WriteCensus(PieceWriter& writer, Carry& carry) const;
