@@ -9,10 +9,10 @@ State: partly fixed
 **Cause.** The name goes before those of the source, the nodes and the workloads. So a new one makes a second cluster at the same addresses, with no calls and no budgets.
 
 **Fix.** The chart refuses another name before it changes anything, as it refuses another site. The servers' volumes have the name, so that holds after the namespace is deleted. For older volumes it comes from the controller's stored config.
-A name can also change in `otherClusters` or a controller's config. A running pod is then known by its UID, and brings its workload's limits to the new name.
+A name can also change in `otherClusters` or a controller's config. A running pod is then known by its UID, and brings its workload's limits to the new name. It also shows the cluster's old name, so workloads with no pod keep their budgets too.
 
-**Still open.** After such a change, the calls stay with the old names, and so does the budget of a workload with no running pod. No fix was tried.
+**Still open.** After such a change, the calls stay with the old names. No fix was tried.
 
 **Cost.** A cluster that the chart's servers run in can't be renamed without deleting its data.
 
-**Tests.** `HooksTest.AClusterKeepsItsName`, `SoDoesOneWhoseVolumesAreOf040`, and `RenamedCluster.*`, whose `KnownIssue` test shows the open part.
+**Tests.** `HooksTest.AClusterKeepsItsName`, `SoDoesOneWhoseVolumesAreOf040`, and `RenamedCluster.*`.

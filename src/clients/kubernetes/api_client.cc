@@ -27,11 +27,11 @@ using Take = std::function<void(std::string_view)>;
 constexpr std::string_view kScheme = "https://";
 constexpr std::chrono::seconds kConnectTime(5);
 constexpr size_t kPiece = 256 << 10;
-constexpr size_t kLongestDocument = 1024 * kMebibyte;  // a page of the largest objects that etcd takes
+constexpr size_t kLongestDocument = 16 * kMebibyte;  // etcd takes 1.5 MiB, and JSON may make six bytes of one
 constexpr size_t kLongestReason = 400;
 
 void Append(std::string& document, std::string_view piece) {
-  if (document.size() + piece.size() > kLongestDocument) throw Error("the API server's answer is too long");
+  if (document.size() + piece.size() > kLongestDocument) throw TooLong();
   document += piece;
 }
 

@@ -36,6 +36,12 @@ class Refusal : public Error {
   int status_;
 };
 
+// The answer, or a line of it, is longer than any one object that etcd takes.
+class TooLong : public Error {
+ public:
+  TooLong() : Error("the API server's answer is too long") {}
+};
+
 struct ApiRequest {
   std::string method = "GET";
   std::string path;  // with its query

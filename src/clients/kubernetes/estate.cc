@@ -93,7 +93,8 @@ void Estate::Heritage::Add(Heritage more) {
   origins.merge(more.origins);
 }
 
-Estate::Estate(pb::KubernetesCluster cluster, const pb::Leases& known) : cluster_(std::move(cluster)) {
+Estate::Estate(pb::KubernetesCluster cluster, const pb::Leases& known)
+    : cluster_(std::move(cluster)), former_names_(cluster_.name(), known) {
   absl::flat_hash_map<std::string, std::shared_ptr<const pb::Workload>> workloads;
   for (const pb::Workload& workload : known.workloads())
     workloads[workload.name()] = std::make_shared<const pb::Workload>(workload);
@@ -361,6 +362,9 @@ void Estate::Inherit(const PodNews& news, Workloads::iterator workload) {
   const auto known = known_pods_.extract(news.instance.pod_uid());
   if (!known) return;
   const pb::Workload& earlier = *known.mapped();
+  if (former_names_.AddCluster(earlier.kubernetes().cluster())) {
+    for (const auto& entry : workloads_) changed_workloads_.insert(entry.first);
+  }
   Heritage heritage = {.origins = {earlier.origins().begin(), earlier.origins().end()}};
   heritage.origins.insert(earlier.name());
   const bool is_unowned = news.maker.kind == "Pod" || WorkloadOf(news).kind != earlier.kubernetes().kind();
@@ -438,6 +442,7 @@ pb::Workload Estate::Describe(const std::string& name, const Workload& workload)
   if (const std::string suffix = SuffixOf(workload.kind); !suffix.empty())
     makers.origins.insert(name.ends_with(suffix) ? name.substr(0, name.size() - suffix.size())
                                                  : name + suffix);
+  makers.origins.merge(former_names_.Of(name));
   makers.origins.erase(name);
   all.limits.Tighten(makers.limits);
   // One pod's short setting doesn't speak for another that has none.

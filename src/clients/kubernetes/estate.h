@@ -7,6 +7,7 @@
 #include <deque>
 #include <list>
 
+#include "clients/kubernetes/former_names.h"
 #include "clients/kubernetes/routes.h"
 #include "clients/kubernetes/selector.h"
 #include "proto/config.pb.h"
@@ -135,6 +136,7 @@ class Estate {
   Limits LimitsIn(const std::string& name_space) const;
 
   const pb::KubernetesCluster cluster_;
+  FormerNames former_names_;
   // The keys of these five are UIDs.
   absl::flat_hash_map<std::string, std::string> names_;  // of nodes and namespaces
   absl::flat_hash_map<std::string, Limits> namespace_limits_;

@@ -1,7 +1,6 @@
 #include "clients/kubernetes/estate.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "clients/kubernetes/testing/samples.h"
 
@@ -70,17 +69,20 @@ class EstateTest : public testing::Test {
 class RenamedCluster : public EstateTest {
  protected:
   RenamedCluster() {
-    PutAll();
+    PutAll("server");
+    WatchAs("east");
+  }
+  void WatchAs(const std::string& cluster, const std::string& pod = "server") {
     pb::Leases known;
     for (const auto& [name, workload] : workloads_) *known.add_workloads() = workload;
     for (const auto& [id, instance] : instances_) *known.add_instances() = instance;
-    estate_.emplace(Cluster("east"), known);
-    PutAll();
+    estate_.emplace(Cluster(cluster), known);
+    PutAll(pod);
   }
-  void PutAll() {
+  void PutAll(const std::string& pod) {
     Put("Namespace", Named("shop", ""));
     for (const char* name : {"orders", "idle"}) Put("Deployment", SampleDeployment(name));
-    Put("Pod", PodOf("orders", "server"));
+    Put("Pod", PodOf("orders", pod));
     Take(0);
   }
 };
@@ -89,9 +91,18 @@ TEST_F(RenamedCluster, APodBringsItsBudget) {
   EXPECT_THAT(workloads_.at("east/shop/orders").origins(), ElementsAre("shop/orders"));
 }
 
-TEST_F(RenamedCluster, KnownIssueAWorkloadWithNoPodKeepsItsBudget) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(workloads_.at("east/shop/idle").origins(), ElementsAre("shop/idle")),
-                          "origins");
+TEST_F(RenamedCluster, AWorkloadWithNoPodKeepsItsBudget) {
+  EXPECT_THAT(workloads_.at("east/shop/idle").origins(), ElementsAre("shop/idle"));
+  WatchAs("east", "another pod");
+  EXPECT_THAT(workloads_.at("east/shop/idle").origins(), ElementsAre("shop/idle")) << "after a failover";
+  WatchAs("west", "another pod");
+  EXPECT_THAT(workloads_.at("west/shop/idle").origins(), ElementsAre("east/shop/idle", "shop/idle"));
+}
+
+TEST_F(RenamedCluster, AnotherClusterWithTheSameWorkloadsInheritsNothing) {
+  WatchAs("west", "another pod");
+  EXPECT_THAT(workloads_.at("west/shop/idle").origins(), IsEmpty());
+  EXPECT_THAT(workloads_.at("west/shop/orders").origins(), IsEmpty());
 }
 
 TEST_F(EstateTest, ARolloutKeepsTheWorkload) {

@@ -1,11 +1,13 @@
 #include "clients/kubernetes/follower.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace ripplemap::kubernetes {
 namespace {
 
 constexpr int kPage = 500;
+constexpr int kShrinking = 8;  // of pages, after one that is too long
 // A server that sends nothing for this long has nothing waiting to be sent.
 constexpr Micros kLull = 200 * kMillisecond;
 constexpr Micros kPatience = 2 * Follower::kRound;
@@ -17,14 +19,23 @@ constexpr const char* kQuorumRead = "/api/v1/namespaces/kube-system";
 std::string ListAll(ApiClient& api, const std::string& path, const std::function<void(const Json&)>& take,
                     std::string_view label_selector) {
   JsonParser parser;
-  const std::string first = fmt::format("{}?limit={}&labelSelector={}", path, kPage, Escaped(label_selector));
-  for (std::string next = first;;) {
-    const Json page = parser.Parse(api.Call({.path = next}));
+  int limit = kPage;
+  for (std::string rest;;) {
+    std::string text;
+    try {
+      text = api.Call({.path = fmt::format("{}?limit={}&labelSelector={}{}", path, limit,
+                                           Escaped(label_selector), rest)});
+    } catch (const TooLong&) {
+      if (limit == 1) throw;
+      limit = std::max(limit / kShrinking, 1);
+      continue;
+    }
+    const Json page = parser.Parse(text);
     const Json metadata = page["metadata"];
     if (metadata["resourceVersion"].Text().empty()) throw Error("the answer for {} is not a list", path);
     for (const Json& object : page["items"].Items()) take(object);
     if (metadata["continue"].Text().empty()) return metadata["resourceVersion"].String();
-    next = first + "&continue=" + Escaped(metadata["continue"].Text());
+    rest = "&continue=" + Escaped(metadata["continue"].Text());
   }
 }
 

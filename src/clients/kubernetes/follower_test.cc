@@ -68,6 +68,19 @@ class FollowerTest : public testing::Test {
       clock_};
 };
 
+TEST_F(FollowerTest, APageThatIsTooLongIsAskedForInSmallerOnes) {
+  const std::string too_long(17 * kMebibyte, ' ');
+  Exchange({{"limit=500&labelSelector=", too_long + ListOf({Named("c")}, "11")},
+            {"limit=62&labelSelector=", ListOf({Named("d")}, "11")}});
+  std::vector<std::string> uids;
+  const auto take = [&](const Json& object) { uids.push_back(object["metadata"]["uid"].String()); };
+  ListAll(api_, "/api/v1/pods", take);
+  EXPECT_THAT(uids, ElementsAre("d"));
+
+  Exchange({{"", too_long}, {"", too_long}, {"", too_long}, {"limit=1&labelSelector=", too_long}});
+  EXPECT_THAT([&] { ListAll(api_, "/api/v1/pods", take); }, FailsWith("too long"));
+}
+
 TEST_F(FollowerTest, AQuietWatchVouchesForItsTime) {
   EXPECT_EQ(vouched_, kStart);
   Step({{WatchFrom("10"), "", Follower::kRound}, quorum_});
