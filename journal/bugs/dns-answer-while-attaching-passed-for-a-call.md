@@ -1,16 +1,18 @@
-# A DNS answer passed for a call while the agent was attaching
+# The answer to a DNS query from before the agent passed for a call
 
 State: fixed
 
-**Found by** `kubernetes_system`, twice, on loaded machines.
+**Found by** `kubernetes_system`, on loaded machines. With two labs on five cores, 4 of 13 installs had it.
 
-**How it showed.** No `--egress` policy was written, since a datagram from CoreDNS's node to a low port at another node's gateway was in doubt.
+**How it showed.** No `--egress` policy was written, since a datagram from CoreDNS's node to a port at another node's gateway was in doubt.
 
-**Cause,** by reading, as the packets were not kept. A datagram from port 53 to such a port is in doubt if no query was seen, once the agent has watched for 2 s. Masquerading gives queries such ports.
-The 2 s began before the first hook was attached, and a loaded node can take longer to attach them all. A query could so pass unseen, and its answer be doubted.
+**Cause.** A program on the node's network asked just before the hooks were attached, and the node masqueraded its query. The answer then had no flow, and was delivered to another socket than it was sent to. That is just how a redirected request looks.
 
-**Fix.** The 2 s begin when the latest hook has been attached.
+**Fix.** While a query can be older than the agent, for two minutes, such a datagram is an answer if it goes from a low port to an ephemeral one, and to no listed socket.
+All such times now count from when the last hook was attached. They counted from before the first.
 
-**Cost.** For 2 s after each new interface, a true call from port 53 passes for an answer.
+**Cost.** In those minutes, a true call from a low port is missed if the host redirects it to an ephemeral port, nothing answers it, and the catalog lacks its server.
 
-**Test.** `DatagramTest.WhatLeavesPort53JustAfterAHookIsAttachedMayAnswerAnUnseenQuery`.
+**Wrong guess.** Without the records, we blamed CoreDNS's own node, and gave what leaves port 53 two seconds after each new hook. The record came from the other node. That rule is gone.
+
+**Tests.** `DatagramTest.TheAnswerToAMasqueradedQueryFromBeforeTheAgentIsNoCall`, and `ACallThatIsRedirectedToAHighPortIsReportedOnceNoQueryCanBeOlderThanTheAgent` for the healthy case.

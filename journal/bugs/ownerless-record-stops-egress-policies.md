@@ -1,15 +1,25 @@
-# A record with no owner could stop `--egress` policies
+# Calls that were under way as an agent started stopped `--egress` policies
 
-State: partly fixed
+State: fixed
 
-**Found by** [`kubernetes_system`](tests-that-fail-on-a-stalled-machine.md), twice: for a node's call to one of Ripplemap's servers, and for a datagram from CoreDNS's node. We rebuilt both as records, and did not see them again on real processes.
+**Found by** `kubernetes_system`, now and then. With two labs on five cores, 5 of 13 installs then had a call in doubt, and we kept their records.
 
-**Cause.** A connection with no owner was named by its source address only if it had no request. But the kernel can also miss the owner of a request, probably one that is under way when the agent starts. Any pod of the node might then have made it.
+**How it showed.** No policy was written, for calls such as `node2 -> pay/payments (name)`. Each came from the first span of an agent, and nothing later settled it.
 
-**Fix.** A request with no owner, to another machine and to no service, is listed under the pod or node that has its source address. Such a call proves nothing. One from the node's address still counts as any service's when holds are spared.
+**Cause.** An agent that starts sees replies to requests that it missed. The kernel names an owner only when that sends, so each became a call by anyone on the node.
 
-**Still open.** Such a request to a service stays unnamed, and a policy waits for a decision on it. It would be tested, and [only the kernel names a caller](../only-the-kernel-names-a-caller.md) there. Listing it under one owner and testing it under none was not tried.
+- The source address would have named the pod, but not while the source vouched for nothing. It never does for a new cluster's first span.
+- The mapper drops such a row if the server's agent was watching by then, or if another program of the host has the same call. A shard knows only some of those calls. So the row stayed where the server's agent started a span later, and only in some shards.
+- A pod that calls its own Service is masqueraded, so its address names nothing.
+- A request has no owner either if the kernel sends it in another task's time.
 
-**Tests.** `Pods.AnOwnerlessRequestToNoServiceIsListedUnderTheHolderOfItsAddress`, which failed before the fix. Expected to fail: `Pods.KnownIssueAnOwnerlessRequestToAServiceIsNoPods`.
+[A late DNS answer](dns-answer-while-attaching-passed-for-a-call.md) was the commonest, and has a cause of its own.
 
-The test has since failed on real processes again, for a call from a node to `ripplemap-server-2` with the doubt `name`. That is probably the open part.
+**Fix.** For 2 s after every hook is attached, a reply is not recorded if neither its request nor its owner was seen. That call is older than the records.
+Any other ownerless record from a pod's address is listed under that pod, in doubt if the source doesn't vouch for that time. A request is still tested as nobody's, since [only the kernel names a caller](../only-the-kernel-names-a-caller.md).
+
+**Cost.** A subscriber that is older than the agent is listed up to 2 s later. An ownerless call to a service from a node's own address still waits for a decision, since it may be any pod's.
+
+**Wrong guesses.** We first blamed ownerless requests, and listed those to no service by their address. None of the kept records had one: they were all replies.
+
+**Tests.** `OwnersTest.AReplyToARequestFromBeforeTheAgentIsNoCall`, `Pods.AnOwnerless*` and `Sighting.AnOwnerlessCallIsListedUnderTheHolderOfItsAddress`.

@@ -8,4 +8,4 @@ State: open
 
 **`Overload.WhereEveryCollectorIsSlowOnlyABatchsTwoCopiesAreSent`** once counted three copies, at a load of over 100. It was not traced.
 
-**`kubernetes_system`** once wrote no `--egress` policies, since a call from a node to one of Ripplemap's servers had no owner. In another run, one request of an agent's first span had no owner, while its sender's other 31 had. That may be the same fault. A third cause [has a fix](dns-answer-while-attaching-passed-for-a-call.md).
+**`kubernetes_system`** failed for [calls that were under way as an agent started](ownerless-record-stops-egress-policies.md), which is fixed.

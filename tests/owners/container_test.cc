@@ -164,6 +164,7 @@ TEST_F(ContainerTest, ACallWhoseReplyIsSeenFirstNamesTheRealServer) {
       kHost,
       "nft 'table inet mute { chain c { type filter hook forward priority 0; iifname docker0 drop; }; }'");
   StartAgent();
+  programs().control().attached_us = -kHour;  // past the replies to earlier requests
   ASSERT_EQ(send(server.get(), "news", 4, 0), 4);
   ASSERT_TRUE(WatchUntil([&] { return Count(kEventReply, kSideOutbound) != 0; }));
   for (const Event& event : events_) EXPECT_EQ(event.tuple.server_port, 7010);

@@ -49,12 +49,8 @@ class DatagramTest : public OwnersTest {
     ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
   }
   // Before the machine booted, so that its uptime doesn't matter.
-  void PretendLongAttached() { PretendAttachedAt(-kHour); }
-  void PretendAttachedLately() { PretendAttachedAt(MonotonicNow() - 15 * kSecond); }
-  void PretendAttachedAt(Micros time) {
-    programs().control().attached_us = time;
-    programs().control().last_hook_us = time;
-  }
+  void PretendLongAttached() { programs().control().attached_us = -kHour; }
+  void PretendAttachedLately() { programs().control().attached_us = MonotonicNow() - 15 * kSecond; }
   std::set<bool> Doubts() {
     WatchFor(0);
     std::set<bool> doubts;
@@ -130,18 +126,36 @@ TEST_F(DatagramTest, ACallFromPort53IsInDoubt) {
   EXPECT_TRUE(events_.at(0).fresh_doubt);
 }
 
-TEST_F(DatagramTest, WhatLeavesPort53JustAfterAHookIsAttachedMayAnswerAnUnseenQuery) {
+TEST_F(DatagramTest, WhatLeavesPort53AsTheAgentStartsMayAnswerAnUnseenQuery) {
   Bind(53, kOtherPort);
   StartAgent();
-  PretendLongAttached();
-  ShellIn(kHost, "ip link add extra type veth peer name other && ip address add 10.8.0.1/24 dev extra");
-  const Micros before = MonotonicNow();
-  ripplemesh::VisitNode(kHost, [&] { interfaces().Refresh(); });
-  ASSERT_GE(Micros{programs().control().last_hook_us}, before);
-  programs().control().last_hook_us = MonotonicNow() + kMinute;  // however slow this test is
+  programs().control().attached_us = MonotonicNow() + kMinute;
   Leave();
   Arrive();
   EXPECT_THAT(Doubts(), ElementsAre(false));
+}
+
+TEST_F(DatagramTest, TheAnswerToAMasqueradedQueryFromBeforeTheAgentIsNoCall) {
+  Bind(0, 53);
+  AddNatRule("postrouting", "udp dport 53 snat ip to 10.9.0.2:22789");
+  Leave();
+  StartAgent();
+  PretendAttachedLately();
+  port_ = 22789;
+  Arrive();
+  WatchFor(0);
+  EXPECT_THAT(events_, IsEmpty());
+}
+
+TEST_F(DatagramTest, ACallThatIsRedirectedToAHighPortIsReportedOnceNoQueryCanBeOlderThanTheAgent) {
+  Bind(kHighPort, kOtherPort);
+  AddNatRule("prerouting", "udp dport 514 redirect to 50600");
+  StartAgent();
+  PretendLongAttached();
+  port_ = 514;
+  Arrive();
+  WatchFor(0);
+  EXPECT_EQ(Count(kEventUdp, kSideInbound), 1);
 }
 
 TEST_F(DatagramTest, ANameServersAnswerToALowPortIsNot) {

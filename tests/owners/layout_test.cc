@@ -156,6 +156,22 @@ TEST_F(OwnersTest, KnowsASubscriberBehindNatThatIsOlderThanTheAgent) {
   EXPECT_EQ(Describe(owners().Caller(std::ranges::find_if(events_, pushed)->detail)), "python3:8001");
 }
 
+TEST_F(OwnersTest, AReplyToARequestFromBeforeTheAgentIsNoCall) {
+  Start(kOtherHost, "publisher 4222");
+  ShellIn(kOtherHost, "until ss -Hltn | grep -q :4222; do sleep 0.02; done");
+  // It reads nothing, so it sends nothing in its own time that would name it.
+  Descriptor client;
+  ripplemesh::VisitNode(kHost, [&] { client = Connect(TestNetwork::kClientV4, 4222); });
+  StartAgent();
+  programs().control().attached_us = MonotonicNow() + kMinute;  // however slow this test is
+  WatchFor(0);
+  events_.clear();
+  WatchFor(700 * kMillisecond);
+  EXPECT_EQ(Count(kEventReply, kSideOutbound), 0U);
+  programs().control().attached_us = -kHour;
+  EXPECT_TRUE(WatchUntil([&] { return Count(kEventReply, kSideOutbound) != 0; })) << "a subscription goes on";
+}
+
 TEST_F(OwnersTest, AResolversCallingPortsAreNoListeners) {
   Start(kOtherHost, "udp_echo 7053");
   Start(kHost, "resolver 53 7053");

@@ -35,6 +35,15 @@ class Sighting : public testing::Test {
                          .socket = {.port = 8003}};
 };
 
+TEST_F(Sighting, AnOwnerlessCallIsListedUnderTheHolderOfItsAddress) {
+  span_.owners = {{}, {.services = {7}}};
+  span_.channels = {{.service = 3, .uses = {{.requests = 1, .holder = 1}}}};
+  const pb::HostSummary news = Sightings().FindNew(span_);
+  ASSERT_EQ(news.flows_size(), 1);
+  ASSERT_EQ(news.flows(0).owner().services_size(), 1);
+  EXPECT_EQ(news.flows(0).owner().services(0), 7U);
+}
+
 TEST_F(Sighting, AnOutsideClientIsToldWithItsOwnSpanAndOnlyOnce) {
   span_.other = {visit_};
   const pb::HostReport report = Next();

@@ -32,22 +32,23 @@ TrafficSummary::Counts& TrafficSummary::At(const Key& key, Doubt doubt) {
   return counts;
 }
 
-void TrafficSummary::AddChannel(const Channel& channel, uint32_t owner) {
-  const auto add = [&](const Destination& socket, Doubt doubt, uint32_t requests, HostId peer) -> Counts& {
-    Counts& counts = At({channel.inbound, channel.service, owner, socket}, doubt);
-    counts.requests[beat_] += requests;
-    if (channel.inbound) AddClient(peer, counts.clients);
+void TrafficSummary::AddChannel(const Channel& channel, const std::vector<uint32_t>& owners) {
+  const uint32_t caller = channel.inbound ? kUnknownOwner : channel.owner;
+  const auto add = [&](const Channel::Use& use) -> Counts& {
+    const uint32_t owner = owners[caller == kUnknownOwner ? use.holder : caller];
+    Counts& counts = At({channel.inbound, channel.service, owner, use.socket}, use.doubt);
+    counts.requests[beat_] += use.requests;
+    if (channel.inbound) AddClient(use.peer, counts.clients);
     return counts;
   };
   Counts* last = nullptr;
   for (const Channel::Use& use : channel.uses) {
     // Requests in doubt are in HostSpan::other too, with their client's address.
-    if (!channel.inbound || use.doubt == Doubt::kConfirmed)
-      last = &add(use.socket, use.doubt, use.requests, use.peer);
+    if (!channel.inbound || use.doubt == Doubt::kConfirmed) last = &add(use);
   }
   if (channel.uses.empty()) {
     for (const Channel::Peer& peer : channel.peers)
-      last = &add({.udp = channel.udp}, Doubt::kConfirmed, peer.requests - peer.extra_turns, peer.host);
+      last = &add({{.udp = channel.udp}, Doubt::kConfirmed, peer.host, peer.requests - peer.extra_turns});
   }
   if (last == nullptr) return;
   last->tried |= !channel.trials.empty() || !channel.pulsed.empty();
@@ -102,8 +103,7 @@ void TrafficSummary::Add(const HostSpan& span) {
   sees_unix_ = span.sees_unix;
   std::vector<uint32_t> owners;
   for (const Owner& owner : span.owners) owners.push_back(Number(owner));
-  for (const Channel& channel : span.channels)
-    AddChannel(channel, owners[channel.inbound ? kUnknownOwner : channel.owner]);
+  for (const Channel& channel : span.channels) AddChannel(channel, owners);
   for (const OtherTraffic& other : span.other) {
     // A call within the host is listed at its caller's end.
     if (other.inbound && other.service == kNoService && other.peer == span.host) continue;

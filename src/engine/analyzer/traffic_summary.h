@@ -57,7 +57,8 @@ class TrafficSummary {
   void CountSpan(SpanId span);
   uint32_t Number(const Owner& owner);
   Counts& At(const Key& key, Doubt doubt);
-  void AddChannel(const Channel& channel, uint32_t owner);
+  // `owners` has the numbers of the span's owners.
+  void AddChannel(const Channel& channel, const std::vector<uint32_t>& owners);
   void AddOther(const OtherTraffic& other, uint32_t owner);
 
   std::map<std::pair<std::vector<ServiceId>, std::string>, uint32_t> owners_;

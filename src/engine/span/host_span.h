@@ -96,6 +96,9 @@ struct Channel {
     Doubt doubt = Doubt::kConfirmed;
     HostId peer = kNoHost;
     uint32_t requests = 0;  // without the extra turns
+    // If the channel's owner is unknown: the pod that has the source address. The call is listed as its, and
+    // tested as nobody's.
+    uint32_t holder = kUnknownOwner;
   };
   bool inbound = false;
   ServiceId service = kNoService;

@@ -96,14 +96,14 @@ bool PathNames::MayBeMasqueraded(const Path& path, const Parties& parties) const
          IsReachedThroughNodes(catalog_, parties.service, path.server_port, path.udp);
 }
 
-std::optional<Owner> PathNames::HolderOfSource(const Path& path) const {
+std::optional<PathNames::Holder> PathNames::HolderOfSource(const Path& path) const {
   if (path.inbound || catalog_.NodeOf(host_) == nullptr) return std::nullopt;
   const ServiceId lessee = catalog_.FindLessee(path.client, host_);
-  if (lessee != kNoService && catalog_.WhyUnvouched(lessee).empty()) return Owner{.services = {lessee}};
+  if (lessee != kNoService) return Holder{{.services = {lessee}}, catalog_.WhyUnvouched(lessee).empty()};
   // Pods on the node's network have its address too, so they stay suspects of a call to a service.
   if (IsNode(catalog_, host_) && catalog_.listed().FindHost(path.client, host_) == host_ &&
       PartiesOf(path).service == kNoService)
-    return Owner{.name = kNodeOwner};
+    return Holder{{.name = kNodeOwner}};
   return std::nullopt;
 }
 

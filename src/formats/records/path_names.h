@@ -21,7 +21,11 @@ class PathNames {
   Destination SocketOf(const Path& path, const Parties& parties) const;
   Doubt WithLeasesDoubt(Doubt doubt, const Path& path, const Parties& parties) const;
   // The pod, or the node, that has the address from which a call leaves.
-  std::optional<Owner> HolderOfSource(const Path& path) const;
+  struct Holder {
+    Owner owner;
+    bool vouched = true;  // or else another pod may have had the address
+  };
+  std::optional<Holder> HolderOfSource(const Path& path) const;
 
   bool IsToUnnamedPod(const Path& path, const Parties& parties) const;
   // Whether it goes from a node itself to a probed port of one of its pods.

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/catalog/test_leases.h"
@@ -33,6 +32,17 @@ HostSpan Resolved(HostId host, int second, const std::vector<OwnerRecord>& owner
   }
   const Catalog catalog = Catalog(data).During(second * kSecond, second * kSecond + kSpanLength);
   return ResolveHostSpan(catalog, host, SpanOf(second * kSecond), {&batch, 1});
+}
+
+// One record, in a cluster of Kubernetes nodes.
+HostSpan ResolvedOnNodes(HostId host, int second, const ChannelRecord& record,
+                         Sensor sensor = Sensor::kOwners) {
+  pb::Catalog data = PodCatalog();
+  for (pb::SourceHost& node : *data.mutable_leases()->mutable_hosts()) node.set_kubernetes(true);
+  Batch batch{.header = {.sensor = sensor}, .channels = {record}};
+  batch.owners = DecodeOwners(EncodeOwners(std::vector<OwnerRecord>{{.command = "app"}}), 1);
+  const Catalog then = Catalog(data).During(second * kSecond, second * kSecond + kSpanLength);
+  return ResolveHostSpan(then, host, SpanOf(second * kSecond), {&batch, 1});
 }
 
 TEST(Pods, AServicesContainersAndReplicasAreOneOwner) {
@@ -184,89 +194,75 @@ TEST(Pods, ACallIsInDoubtOnceItsCalleesHostIsUnheard) {
   }
 }
 
+// The doubt in a host's record of one request between two addresses.
+Doubt DoubtOfOutsider(HostId host, const char* own, const char* other, bool inbound, int second) {
+  const HostSpan span = ResolvedOnNodes(host, second,
+                                        {.client = Address::Parse(inbound ? other : own).value(),
+                                         .server = Address::Parse(inbound ? own : other).value(),
+                                         .server_port = 8080,
+                                         .inbound = inbound,
+                                         .owner = inbound ? 0U : 1U,
+                                         .request_count = 1});
+  return span.other.at(0).doubt;
+}
+
 TEST(Pods, AnUnleasedAddressAmongThemIsNoConfirmedOutsiderWhileTheirSourceWasAway) {
-  const auto doubt = [](const char* text, bool inbound, int second) {
-    const Address other = Address::Parse(text).value();
-    const Batch batch{.header = {.sensor = Sensor::kOwners},
-                      .channels = {{.client = inbound ? other : kReused,
-                                    .server = inbound ? kReused : other,
-                                    .server_port = 8080,
-                                    .inbound = inbound,
-                                    .request_count = 1}}};
-    pb::Catalog data = PodCatalog();
-    data.mutable_leases()->mutable_hosts(kN2)->set_kubernetes(true);
-    const Catalog then = Catalog(data).During(second * kSecond, second * kSecond + kSpanLength);
-    return ResolveHostSpan(then, kN2, SpanOf(second * kSecond), {&batch, 1}).other.at(0).doubt;
-  };
-  for (const bool inbound : {false, true}) {
-    EXPECT_EQ(doubt("10.244.3.9", inbound, 2000), Doubt::kName);
-    EXPECT_EQ(doubt("10.244.3.9", inbound, 1500), Doubt::kConfirmed);
-    EXPECT_EQ(doubt("192.0.2.9", inbound, 2000), Doubt::kConfirmed);
+  for (const auto& [host, own] : {std::pair(kN2, "10.244.2.5"), std::pair(kPlain, "10.0.0.3")}) {
+    for (const bool inbound : {false, true}) {
+      EXPECT_EQ(DoubtOfOutsider(host, own, "10.244.3.9", inbound, 2000), Doubt::kName);
+      EXPECT_EQ(DoubtOfOutsider(host, own, "10.244.3.9", inbound, 1500), Doubt::kConfirmed);
+      EXPECT_EQ(DoubtOfOutsider(host, own, "192.0.2.9", inbound, 2000), Doubt::kConfirmed);
+    }
   }
-  EXPECT_EQ(doubt("10.244.1.99", false, 2000), Doubt::kName) << "in a node's range";
+  EXPECT_EQ(DoubtOfOutsider(kN2, "10.244.2.5", "10.244.1.99", false, 2000), Doubt::kName)
+      << "in a node's range";
 }
 
 TEST(Pods, NorIsItAConfirmedServerOfAKnownPod) {
-  const Batch batch{.header = {.sensor = Sensor::kOwners},
-                    .channels = {{.client = Address::Parse("10.244.1.5").value(),
-                                  .server = Address::Parse("10.244.3.9").value(),
-                                  .server_port = 8080,
-                                  .inbound = true,
-                                  .request_count = 1}}};
-  pb::Catalog data = PodCatalog();
-  data.mutable_leases()->mutable_hosts(kN2)->set_kubernetes(true);
-  const Catalog then = Catalog(data).During(2000 * kSecond, 2005 * kSecond);
-  EXPECT_EQ(ResolveHostSpan(then, kN2, SpanOf(2000 * kSecond), {&batch, 1}).other.at(0).doubt, Doubt::kName);
+  EXPECT_EQ(DoubtOfOutsider(kN2, "10.244.3.9", "10.244.1.5", true, 2000), Doubt::kName);
 }
 
-TEST(Pods, NorIsItAConfirmedOutsiderInAPlainHostsRecords) {
-  const auto doubt = [](const char* text, bool inbound, int second) {
-    const Address own = Address::Parse("10.0.0.3").value();
-    const Address other = Address::Parse(text).value();
-    const Batch batch{.header = {.sensor = Sensor::kOwners},
-                      .channels = {{.client = inbound ? other : own,
-                                    .server = inbound ? own : other,
-                                    .server_port = 8080,
-                                    .inbound = inbound,
-                                    .request_count = 1}}};
-    const Catalog then = Catalog(PodCatalog()).During(second * kSecond, second * kSecond + kSpanLength);
-    return ResolveHostSpan(then, kPlain, SpanOf(second * kSecond), {&batch, 1}).other.at(0).doubt;
-  };
-  for (const bool inbound : {false, true}) {
-    EXPECT_EQ(doubt("10.244.3.9", inbound, 2000), Doubt::kName);
-    EXPECT_EQ(doubt("10.244.3.9", inbound, 1500), Doubt::kConfirmed);
-    EXPECT_EQ(doubt("192.0.2.9", inbound, 2000), Doubt::kConfirmed);
-  }
-}
-
-// Who made a request on n1 whose owner the kernel did not tell, or "?".
-std::string OwnerlessCaller(const char* client, const char* server, bool udp = false,
+// How n1 lists a call whose owner the kernel did not tell: its caller or "?", and "in doubt" if it is.
+std::string OwnerlessCaller(const char* client, const char* server,
+                            ChannelRecord record = {.request_count = 1}, int second = 0,
                             Sensor sensor = Sensor::kOwners) {
-  pb::Catalog data = PodCatalog();
-  data.mutable_leases()->mutable_hosts(kN1)->set_kubernetes(true);
-  const Catalog catalog = Catalog(data).During(0, kSpanLength);
-  const Batch batch{.header = {.sensor = sensor},
-                    .channels = {{.client = Address::Parse(client).value(),
-                                  .server = Address::Parse(server).value(),
-                                  .server_port = 47000,
-                                  .udp = udp,
-                                  .request_count = 1}}};
-  const HostSpan span = ResolveHostSpan(catalog, kN1, 0, {&batch, 1});
-  const uint32_t place = span.channels.empty() ? span.other.at(0).owner : span.channels[0].owner;
-  if (place == kUnknownOwner) return "?";
+  record.client = Address::Parse(client).value();
+  record.server = Address::Parse(server).value();
+  record.server_port = 47000;
+  const HostSpan span = ResolvedOnNodes(kN1, second, record, sensor);
+  uint32_t place = span.channels.empty() ? span.other.at(0).owner : span.channels[0].owner;
+  if (!span.channels.empty() && place == kUnknownOwner) place = span.channels[0].uses.at(0).holder;
+  const Doubt doubt = span.channels.empty() ? span.other[0].doubt : span.channels[0].uses[0].doubt;
   const Owner& owner = span.owners[place];
-  return owner.services.empty() ? owner.name : catalog.service(owner.services[0]).name();
+  const std::string name = place == kUnknownOwner   ? "?"
+                           : owner.services.empty() ? owner.name
+                                                    : Catalog(PodCatalog()).service(owner.services[0]).name();
+  return name + (doubt == Doubt::kName ? " in doubt" : "");
 }
 
 TEST(Pods, AnOwnerlessRequestToNoServiceIsListedUnderTheHolderOfItsAddress) {
   EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.0.0.3"), "the node");
-  EXPECT_EQ(OwnerlessCaller("10.244.1.5", "10.0.0.2", /*udp=*/true), "web");
+  EXPECT_EQ(OwnerlessCaller("10.244.1.5", "10.0.0.2", {.udp = true, .request_count = 1}), "web");
   EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.0.0.1"), "?") << "it may be any service's call to a sidecar";
-  EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.0.0.3", false, Sensor::kRequests), "?");
+  EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.0.0.3", {.request_count = 1}, 0, Sensor::kRequests), "?");
 }
 
-TEST(Pods, KnownIssueAnOwnerlessRequestToAServiceIsNoPods) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(OwnerlessCaller("10.244.1.5", "10.244.2.5"), "web"), "?");
+TEST(Pods, AnOwnerlessRequestToAServiceIsListedUnderItsPodAndTestedUnderNone) {
+  EXPECT_EQ(OwnerlessCaller("10.244.1.5", "10.244.2.5"), "web");
+  EXPECT_EQ(OwnerlessCaller("10.0.0.1", "10.244.2.5"), "?") << "any pod's call may have been masqueraded";
+  const ChannelRecord request = {.client = Address::Parse("10.244.1.5").value(),
+                                 .server = kReused,
+                                 .server_port = 8080,
+                                 .request_count = 1};
+  EXPECT_EQ(ResolvedOnNodes(kN1, 0, request).channels.at(0).owner, kUnknownOwner);
+}
+
+// As in a new cluster's first span.
+TEST(Pods, AnOwnerlessRecordIsItsLikelyPodsInDoubtWhileTheirSourceWasAway) {
+  for (const char* server : {"10.244.2.5", "10.0.0.3"}) {
+    for (const uint32_t requests : {0, 1})
+      EXPECT_EQ(OwnerlessCaller("10.244.1.5", server, {.request_count = requests}, 2000), "web in doubt");
+  }
 }
 
 }  // namespace

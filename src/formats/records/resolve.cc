@@ -85,34 +85,40 @@ class SpanBuilder {
       result_.unlisted_sources.emplace(parties.service, path.client);
   }
 
-  // The kernel names a connection's owner only once that sends something. Until then, as for a subscription
-  // or a pool that is older than the agent, its address names it. With no request, nothing is proved by that.
-  uint32_t OwnerOfSilent(const Path& path) {
-    const std::optional<Owner> holder = names_.HolderOfSource(path);
-    if (!holder) return kUnknownOwner;
+  // Under whom a call is listed.
+  struct Caller {
+    uint32_t owner = kUnknownOwner;
+    Doubt doubt = Doubt::kConfirmed;
+  };
+
+  // The kernel names a connection's owner only once that sends something in its own time. Until then, as for
+  // a subscription or a pool that is older than the agent, its address names it. Nothing is proved by that.
+  Caller CallerByAddress(const Path& path, Doubt doubt) {
+    const std::optional<PathNames::Holder> holder = names_.HolderOfSource(path);
+    if (!holder) return {kUnknownOwner, doubt};
     const auto found = std::ranges::find_if(result_.owners, [&](const Owner& owner) {
-      return owner.services == holder->services && (!owner.services.empty() || owner.name == holder->name);
+      return owner.services == holder->owner.services &&
+             (!owner.services.empty() || owner.name == holder->owner.name);
     });
     const uint32_t place = found - result_.owners.begin();
-    if (place == result_.owners.size()) result_.owners.push_back(*holder);
-    return place;
+    if (place == result_.owners.size()) result_.owners.push_back(holder->owner);
+    return {place, holder->vouched ? doubt : Doubt::kName};
   }
 
-  // The kernel also misses the owner of a request that was under way when the agent started. A call to no
-  // service proves nothing either. One that stays on the host may be any service's call to a sidecar.
+  // For a request with no owner. One to no service that stays on the host may be any service's to a sidecar.
   bool IsListedByAddress(const Parties& parties) const {
-    return result_.sensor == Sensor::kOwners && parties.service == kNoService &&
-           parties.server != result_.host;
+    return result_.sensor == Sensor::kOwners &&
+           (parties.service != kNoService || parties.server != result_.host);
   }
 
-  // The record must stay where it is until Build returns.
+  // It is tested as `owner`'s. The record must stay where it is until Build returns.
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner,
-                  Doubt doubt) {
+                  Caller listed) {
+    const Doubt doubt = listed.doubt;
     const uint32_t requests = record.request_count - record.extra_turns;
     if (doubt != Doubt::kToGroup && (IsOutside(parties) || (path.inbound && doubt != Doubt::kConfirmed))) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
-      const bool by_address = record.owner == 0 && IsListedByAddress(parties);
-      AddOther(kind, path, parties, by_address ? OwnerOfSilent(path) : owner, doubt).count += requests;
+      AddOther(kind, path, parties, listed.owner, doubt).count += requests;
     }
     if (parties.service == kNoService) return;
     AddIfUnlistedSource(path, parties);
@@ -125,7 +131,7 @@ class SpanBuilder {
     const HostId peer = path.inbound ? parties.client : parties.server;
     entry->second.Add(record, peer);
     Channel::Use use = {names_.SocketOf(path, parties), names_.WithLeasesDoubt(doubt, path, parties), peer,
-                        requests};
+                        requests, path.inbound ? kUnknownOwner : listed.owner};
     // They count as the service's requests, so that it is tested, but vouch for no client.
     if (path.inbound && doubt == Doubt::kHandshake) use = {.socket = use.socket, .requests = requests};
     entry->second.channel.uses.push_back(use);
@@ -161,11 +167,15 @@ class SpanBuilder {
       for (const ChannelRecord& record : batches_[batch].channels) {
         const Path path = PathOf(record, record.udp, record.inbound);
         const bool silent = record.owner == 0 && record.request_count == 0;
-        const uint32_t owner = silent ? OwnerOfSilent(path) : owners_.Find(batch, record.owner);
         with_messages_.try_emplace(path, false);
         const Parties parties = names_.PartiesOf(path);
         if (silent && !path.inbound && names_.IsProbe(path, parties)) continue;
-        AddChannel(record, path, parties, owner, DoubtOfChannel(record));
+        const uint32_t told = owners_.Find(batch, record.owner);
+        const Caller listed = silent || (record.owner == 0 && IsListedByAddress(parties))
+                                  ? CallerByAddress(path, DoubtOfChannel(record))
+                                  : Caller{told, DoubtOfChannel(record)};
+        const uint32_t owner = silent ? listed.owner : told;
+        AddChannel(record, path, parties, owner, listed);
         if (HasRoute(record)) AddRoute(routes.Make(record), parties.service, owner);
         if (Lasts(record)) lasting_.emplace_back(&record, owner);
       }
@@ -221,8 +231,9 @@ class SpanBuilder {
       const auto kind = IsOutside(parties) ? OtherTraffic::Kind::kOutside
                         : inbound          ? OtherTraffic::Kind::kOpen
                                            : OtherTraffic::Kind::kProbe;
-      const Doubt doubt = kind == OtherTraffic::Kind::kProbe ? Doubt::kNoMessage : Doubt::kConfirmed;
-      OtherTraffic& traffic = AddOther(kind, path, parties, OwnerOfSilent(path), doubt);
+      const Caller caller =
+          CallerByAddress(path, kind == OtherTraffic::Kind::kProbe ? Doubt::kNoMessage : Doubt::kConfirmed);
+      OtherTraffic& traffic = AddOther(kind, path, parties, caller.owner, caller.doubt);
       traffic.count += count;
       traffic.silent += count;
     });
@@ -315,7 +326,7 @@ class SpanBuilder {
         record.trials.push_back({.at = request.at, .name = request.name, .coin = opening.coin});
       }
     }
-    AddChannel(record, path, parties, kUnknownOwner, doubt);
+    AddChannel(record, path, parties, kUnknownOwner, {.doubt = doubt});
   }
 
   // It goes to the service that has the port at the group's address, or else at one of the host's. A
@@ -377,9 +388,9 @@ class SpanBuilder {
           const Parties parties = names_.PartiesOf(path, idle);
           const Doubt doubt = DoubtOf(entry, path, parties, batches_[batch].header.source);
           const bool by_address = entry.owner == 0 && (!entry.udp || IsListedByAddress(parties));
-          AddOther(kind, path, parties, by_address ? OwnerOfSilent(path) : owners_.Find(batch, entry.owner),
-                   doubt)
-              .count += entry.count;
+          const Caller caller =
+              by_address ? CallerByAddress(path, doubt) : Caller{owners_.Find(batch, entry.owner), doubt};
+          AddOther(kind, path, parties, caller.owner, caller.doubt).count += entry.count;
         });
       }
     }

@@ -77,8 +77,9 @@ Datapath::Datapath(const Options& options)
   programs_.control().longest_hold_us = LongestBearableHold();
   programs_.control().spares_loopback = options.ignored_interfaces.contains("lo") ? 1 : 0;
   SetShareOfTrials(1);
-  programs_.control().attached_us = MonotonicNow();
+  programs_.control().attached_us = MonotonicNow() + kHour;
   interfaces_.Refresh();
+  programs_.control().attached_us = MonotonicNow();
   handover_.MarkRunning();
 }
 

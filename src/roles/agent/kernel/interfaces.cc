@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <string>
 
-#include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
 #include "roles/agent/kernel/delay_line.h"
 #include "roles/agent/kernel/wire_address.h"
@@ -170,9 +169,7 @@ bool Interfaces::PutFirst(int ifindex, Hook hook, ProgramHandle program) {
   uint64_t& revision = revisions_[{ifindex, hook}];
   if (state.first_program == program.id) return std::exchange(revision, state.revision) != state.revision;
   hooks_.Detach(ifindex, hook, program.id);
-  programs_.control().last_hook_us = MonotonicNow() + kMinute;
   hooks_.Attach(ifindex, hook, program);
-  programs_.control().last_hook_us = MonotonicNow();
   revision = hooks_.StateOf(ifindex, hook).revision;
   return true;
 }

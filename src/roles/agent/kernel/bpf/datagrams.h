@@ -10,7 +10,6 @@
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum {
-  kFirstRepliesUs = 2000000,  // most replies come sooner, and a flow that is older is a lasting one
   kPassingPauseUs = 1000000,  // a resolver seldom picks the same port again sooner
   kFirstEphemeralPort = 32768,
   kWayToSocketUs = 10000,  // from the ingress hook, with a hold
@@ -54,7 +53,7 @@ RIPPLE_INLINE bool HasPlan(void) { return control.rules_version != 0; }
 __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool new_socket) {
   if (!visit || !flow) return 0;
   const struct Tuple ends = FromThisEnd(visit);
-  const int64_t watched_us = (int64_t)visit->now_us - control.attached_us;
+  const int64_t watched_us = WatchedUs(visit->now_us);
   const bool settled = watched_us > kFirstRepliesUs;
   const bool seen_begin = watched_us > kUdpFlowUs || (settled && new_socket);
   const bool may_answer = MayAnswerOtherFlow(visit);
@@ -276,8 +275,7 @@ __noinline int DoubtOpening(struct __sk_buff* skb, const struct Visit* visit, st
   if (!visit || !flow || flow->doubted || flow->answers_other) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   if (flow->serves) {
-    // The query may have passed a hook that had no program yet.
-    const bool settled = (int64_t)visit->now_us - control.last_hook_us > kFirstRepliesUs;
+    const bool settled = WatchedUs(visit->now_us) > kFirstRepliesUs;
     if (sent->client_port != kDnsPort || sent->server_port == kDnsPort || IsEphemeral(sent->server_port) ||
         !settled || IsReply(TrackingOf(skb)) || MayAnswerOtherFlow(visit))
       return 0;
@@ -291,13 +289,23 @@ __noinline int DoubtOpening(struct __sk_buff* skb, const struct Visit* visit, st
   return 0;
 }
 
+// The host also translates the answer to a query that it has masqueraded, which has no flow if the query left
+// before the programs watched. As with any flow that may be older than they are, the ports and the plan
+// decide.
+RIPPLE_INLINE bool MayAnswerUnseenQuery(const struct Dialed* arrival, const struct Tuple* delivered) {
+  if (WatchedUs(arrival->arrived_us) > kUdpFlowUs || SameTuple(&arrival->tuple, delivered)) return false;
+  const struct Listener dialed = {arrival->tuple.server, arrival->tuple.server_port, true};
+  return IsEphemeral(delivered->server_port) && !IsEphemeral(delivered->client_port) &&
+         !bpf_map_lookup_elem(&listeners, &dialed);
+}
+
 // For a delivery with no flow. If it was redirected, or only a route makes its address local, it is reported
 // as its sender dialed it. With no reply it never gets a flow, so it is not held.
 RIPPLE_INLINE void ReportRedirected(uint64_t sender, struct Event* event) {
   struct Dialed* arrival = record_flows ? bpf_map_lookup_elem(&arrivals, &sender) : 0;
   if (!arrival || (!arrival->has_socket && SameTuple(&arrival->tuple, &event->tuple))) return;
   const uint64_t arrived_us = arrival->arrived_us;
-  if (!IsOnItsWay(arrived_us)) return;
+  if (!IsOnItsWay(arrived_us) || MayAnswerUnseenQuery(arrival, &event->tuple)) return;
   event->tuple = arrival->tuple;
   struct Flow* dialed = FlowFrom(sender, &event->tuple);
   if (!IsFirstReportInSpan(dialed ? &dialed->reported_span : &arrival->reported_span, arrived_us)) return;

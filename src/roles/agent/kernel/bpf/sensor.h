@@ -183,9 +183,15 @@ RIPPLE_INLINE bool MayBeServersGoodbye(const struct Visit* visit, const struct F
          IsInTls(flow->requests.bytes, kTlsAlert);
 }
 
+// Nothing tells whose such a reply is, and its call was made before the records began.
+RIPPLE_INLINE bool AnswersUnseenRequest(const struct Visit* visit, const struct Flow* flow) {
+  return !flow->serves && flow->start_ns == 0 && flow->requests.last_us == 0 && flow->owner == 0 &&
+         WatchedUs(visit->now_us) <= kFirstRepliesUs;
+}
+
 // For the start of a message, after any trial on it.
 __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow) return 0;
+  if (!visit || !flow || AnswersUnseenRequest(visit, flow)) return 0;
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
   event.extra_turn = visit->from_client ? visit->extra_turn : MayBeServersGoodbye(visit, flow);

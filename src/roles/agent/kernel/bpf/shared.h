@@ -133,8 +133,7 @@ struct RingCursors {
 // Written by the process while the programs run.
 struct Control {
   uint64_t lease_until_us;
-  int64_t attached_us;
-  int64_t last_hook_us;      // when the latest was attached. It lies ahead while one is being
+  int64_t attached_us;       // since when every hook has watched. It lies ahead until then
   uint64_t wall_offset_us;   // the injector's clock minus CLOCK_MONOTONIC
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;

@@ -91,6 +91,11 @@ RIPPLE_INLINE uint32_t Since(const struct Visit* visit, uint64_t then_us) {
   return visit->now_us - then_us < UINT32_MAX ? visit->now_us - then_us : UINT32_MAX;
 }
 
+enum { kFirstRepliesUs = 2000000 };  // most replies come sooner, and a flow that is older is a lasting one
+
+// For how long no packet has passed unseen. It is negative while some hook has no program yet.
+RIPPLE_INLINE int64_t WatchedUs(uint64_t now_us) { return (int64_t)now_us - control.attached_us; }
+
 RIPPLE_INLINE struct WireAddress ClientAddress(const struct Visit* visit) {
   return visit->from_client ? visit->packet.tuple.client : visit->packet.tuple.server;
 }
