@@ -15,6 +15,9 @@ Distrusting every restarted controller while another is away would also work, bu
 That left a pause with two copies while no collector and no third controller was in reach. On real processes such a pause exited with 0, and the next term began unpaused. No rule at the takeover can help, since all that is in reach has the bytes of a history with no pause.
 So a pause is now confirmed as a change is: with a copy at the collectors, or else on every controller. With two copies it acts at once, and the command fails and says so. The simulation no longer excuses a pause that goes with one lost disk.
 
+That fix took slow collectors for absent ones. With a controller away and syncs of 1.5 s, `pause` exited with 1 on real processes. It now waits up to 15 s for collectors that answer, and acts meanwhile.
+We kept the failure for a pause that can get no third copy. Exit 0 says that it outlasts a disk which is put back, and with two copies it doesn't.
+
 **Cost.** `pause` exits with 1 while a controller is away and no site has half of its collectors in reach.
 
-**Tests.** `OneOldAndOneAway.APauseThatOnlyThoseTwoHadHolds` and `Controllers.APauseWithTwoCopiesActsButIsConfirmedOnlyWithAThird`. Each fails without its fix.
+**Tests.** `OneOldAndOneAway.APauseThatOnlyThoseTwoHadHolds`, `Controllers.APauseWithTwoCopiesActsButIsConfirmedOnlyWithAThird` and `APauseWaitsForSlowCollectorsWhileAControllerIsAway`. Each fails without its fix.

@@ -105,6 +105,16 @@ TEST_F(Controllers, APauseWithTwoCopiesActsButIsConfirmedOnlyWithAThird) {
   EXPECT_TRUE(controller.ChangeSettings(Pause()).policy().paused());
 }
 
+TEST_F(Controllers, APauseWaitsForSlowCollectorsWhileAControllerIsAway) {
+  BarLeaders(true);
+  machines_[2].down = true;
+  Archive archive(machines_.members, nullptr);
+  SettingsEditor editor(registry_, archive, {.announce_pause = [](const auto&, Micros patience) {
+                          return patience >= 10 * kSecond;
+                        }});
+  EXPECT_TRUE(editor.Change({}, Pause()).policy().paused());
+}
+
 class OneEmptyAndOneAway : public Controllers {
  protected:
   void BeginTerm(const pb::Motion& last_at_the_absent) {

@@ -19,6 +19,7 @@ constexpr int kAttempts = 50;
 constexpr Micros kBackoffStep = 10 * kMillisecond;
 constexpr Micros kWaitForCollectors = 2 * kSecond;
 constexpr Micros kPausesWaitForCollectors = 500 * kMillisecond;
+constexpr Micros kPausesLongestWait = 15 * kSecond;  // clients give up on a call after 20 s
 
 bool HaveSameEffect(const pb::Settings& a, const pb::Settings& b) {
   return google::protobuf::util::MessageDifferencer::Equals(a.policy(), b.policy()) &&
@@ -100,7 +101,8 @@ std::optional<pb::StoredSettings> SettingsEditor::PauseInEtcd(const Basis& basis
   return std::nullopt;
 }
 
-// It needs a third copy for the same reason as a change does.
+// It needs a third copy for the same reason as a change does. It acts meanwhile, so slow collectors are
+// waited for if no other copy can be made.
 pb::Settings SettingsEditor::Pause(const Basis& basis) {
   pb::Motion motion;
   pb::PauseFlag& pause = *motion.add_pauses();
@@ -109,6 +111,7 @@ pb::Settings SettingsEditor::Pause(const Basis& basis) {
   try {
     if (!hooks_.announce_pause(pause, kPausesWaitForCollectors)) archive_.AgreeEverywhere(motion);
   } catch (const Unavailable& error) {
+    if (hooks_.announce_pause(pause, kPausesLongestWait)) return paused;
     throw Unavailable("the pause acts, but has only two copies: {}", error.what());
   }
   return paused;
