@@ -1,5 +1,5 @@
 # Exports that were lost with a disk, or while a collector was down, were not counted
-State: open. They are counted now, but still lost
+State: fixed, as far as it can be
 
 **Found by** the review that listed the known bugs (a model).
 
@@ -11,7 +11,8 @@ State: open. They are counted now, but still lost
 
 A retester (a model) then restarted an exporter while its collector was down, and 97 records went uncounted. A stream from a new port, or with a lower number, is now counted from zero. That counts too many if only the port has changed. What the old process sent last can't be counted, since no later message has its numbers, so it [shows as a gap](export-losses-of-unknown-size.md).
 
-**Still open.** An exporter gets no acknowledgement and sends nothing twice, so no collector can get back what came while it was down, or while it had too little CPU to empty its sockets. A longer queue only moves that line. Peers keep their count in memory, and it is shown only once the collector returns.
+**What no fix can save.** An exporter gets no acknowledgement and sends nothing twice. So take a record that is sent while its collector is down, or just before it dies: no surviving disk differs from a history without it, but for a gap in the numbers.
+Over UDP nothing slows an exporter either. If records come faster than the CPU can take them, for long enough, any finite queue fills. A longer one only moves that line. Exporting to two collectors covers the first case, and more CPU the second.
 
 **What failed.** We tried to keep what waits through a lost disk. Every 5 s, what each open span had gained was stored on two machines, as a further piece without a seal. On three real collectors, with a delay of 30 s, 100 connections a second, and each direction sent up to 2 s late, one run of each gave:
 
@@ -22,8 +23,12 @@ A retester (a model) then restarted an exporter while its collector was down, an
 | With no fault, bytes stored | 43,015 | 87,715 |
 
 A copy has to judge a record before the rest of its connection has come, and a stored piece is never withdrawn. So an answer that came before its client's record stayed as a connection of its own. That traded a counted loss after a rare fault for wrong answers in plain use, and we took it out.
-Two designs are untried. Queries, sums and detectors could all pass over the copies that a seal replaces, which needs a seal that names them. Or the log's own entries could go to a peer, which needs a new call between collectors. Neither saves the last moments. Exporting to two collectors does, and covers outages too.
 
-**Cost.** A crash's last round may be counted twice, as `crash` and as `collector down`.
+**What worked.** The log's own entries go to one peer, four times a second, and nobody judges them while the collector lives. The peer stores them if the collector starts again, or is silent for `restore_after_seconds`.
+It stores previews, since a seal would make detectors pass over another collector's complete piece. What a copy judges too early is now [paired off](exported-counts-of-a-second-piece.md) with the true record, if there is one.
+On real processes, with one exporting collector, all of 200 waiting connections were stored once: after its disk was emptied, after it died for good, after a crash, and after first the copy's disk and then its own were emptied. With no fault, nothing more was stored.
+`lost disk` now counts only what had no copy. The last 0.35 s or so can't be saved, for the reason above.
 
-**Tests.** `Accounting.*`, `Account.*`, `PeerView.RecallsWhatWaitedInAPeersLostLogOfExports`. `KnownIssue.ACrashLosesTheRecordsOfItsLastRound` shows the loss.
+**Cost.** The log's bytes also cross the network and are synced on a peer. A peer is unhealthy while it has the copy of a silent collector. A crash stores the waiting records twice, and queries give them once. A crash's last round may be counted twice, as `crash` and as `collector down`.
+
+**Tests.** `LogCopies.*`, `Log.ItsCopyIsCutBetweenEntries`, `Accounting.*`, `Account.*`, `PeerView.RecallsWhatWaitedInAPeersLostLogOfExports`. `KnownIssue.ACrashLosesTheRecordsOfItsLastRound` shows the loss.

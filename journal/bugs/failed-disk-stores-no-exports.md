@@ -1,6 +1,6 @@
 # A collector whose disk has failed stores no exports
 
-State: open
+State: fixed
 
 **Found by** an independent tester who checked a record of requests (a model), as a lead.
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** One of a batch's two copies is always the collector's own. An agent turns to another collector when it is refused, but an exporter can't.
 
-**Fix.** None has been tried. The collector could hand its batches to a peer, as an agent does.
+The log also kept all that it could not write, even once that was stored, so after 64 MiB it would have taken no more.
 
-**Test.** Expected to fail: `OneFailure.KnownIssueExportsAreNotStoredPastAFailedDisk`.
+**Fix.** While its disk is failed or full, a collector stores its exports on two peers, which must be on different machines. Its log drops from memory what no waiting piece needs.
+
+**Limits.** With only one peer's machine there is no place for two copies, so they wait. So do records that are on the disk and can't be read, until it works or [a peer's copy](exports-lost-uncounted.md) is stored. A disk that hangs, and gives no error, still holds up the threads that write the log.
+
+**Tests.** `OneFailure.ExportsAreStoredPastAFailedDiskButNeverInOneCopy`, which was the expected failure, and `Log.WhatIsStoredWhileTheDiskFailsFreesItsMemory`. On real processes, with EIO for each of the collector's writes and syncs, all of 200 records were stored.

@@ -75,6 +75,7 @@ void Account::NoteLostLog(uint64_t log, uint64_t records) {
   if (std::ranges::count(account_.counted_logs(), log) > 0) return;
   account_.add_counted_logs(log);
   drops_.Add(Drop::kLostDisk, records);
+  drops_.Add(Drop::kGapWhileDown, 1);  // the sequence numbers have gone with it
 }
 
 void Account::Save() {

@@ -30,7 +30,7 @@ class Ingest {
   // As in Assembler.
   std::vector<std::string> ExportedHosts();
   size_t unstored_pieces() const { return sealer_.unstored(); }
-  uint64_t waiting_records() const { return log_.records(); }
+  WaitingLog& log() { return log_; }
   Account& account() { return assembler_.account(); }
 
   // Takes no more, and has all that waits sealed, in incomplete spans.

@@ -53,7 +53,11 @@ void Sealer::Recover() {
     leftovers.emplace(leftover.id, leftover);
   }
   for (const auto& [id, leftover] : leftovers) {
-    orders.push_back({.id = id, .chain = leftover.chain, .untimed = leftover.untimed, .incomplete = true});
+    orders.push_back({.id = id,
+                      .chain = leftover.chain,
+                      .untimed = leftover.untimed,
+                      .incomplete = true,
+                      .preview = of_ == Of::kCopy});
     if (const auto next = leftovers.find({id.span + 1, id.host, id.boot}); next != leftovers.end())
       orders.back().next = next->second.chain;
   }

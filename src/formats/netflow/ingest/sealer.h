@@ -32,8 +32,11 @@ class Sealer {
     bool further = false;  // as in OpenPiece::Marks
   };
 
+  // A copy may lag behind a peer that still seals the same spans, so its pieces are only previews.
+  enum class Of : uint8_t { kOwnLog, kCopy };
+
   // The references must outlive it.
-  Sealer(WaitingLog& log, Drops& drops) : log_(log), drops_(drops) {}
+  Sealer(WaitingLog& log, Drops& drops, Of of = Of::kOwnLog) : log_(log), drops_(drops), of_(of) {}
 
   void Add(Order order);
 
@@ -61,6 +64,7 @@ class Sealer {
 
   WaitingLog& log_;
   Drops& drops_;
+  const Of of_;
   std::atomic<size_t> unstored_ = 1;
   absl::Mutex mutex_;
   std::deque<Order> orders_ ABSL_GUARDED_BY(mutex_);

@@ -19,15 +19,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kFormat = ".v3";
 constexpr const char* kSecondFormat = ".v2";  // it differs only in having fewer flags and marks
 constexpr uint32_t kUntimed = 1;
 constexpr uint32_t kStored = 2;  // the entry only says that its piece is stored
 constexpr uint32_t kShowsAnswers = 4;
 constexpr size_t kMostReaders = 128;
-// Twice what the store keeps free, so that it still has room for the pieces that empty the log.
-constexpr uint64_t kMaxReserve = 2048 * kMebibyte;
-constexpr uint64_t kReserveDivisor = 50;
+constexpr uint64_t kStretchBytes = 4 * kMebibyte;
+constexpr uint64_t kLeastHole = 64 << 10;  // between two needed parts
 
 struct Frame {
   uint64_t checksum = 0;  // of the rest of the entry
@@ -89,12 +87,22 @@ void WriteAt(const Descriptor& file, std::string_view bytes, uint64_t offset, co
 
 uint64_t MostRecordsIn(uint64_t bytes) { return (bytes + sizeof(PackedStart) - 1) / sizeof(PackedStart); }
 
-void CheckRoom(const fs::path& folder) {
-  std::error_code error;
-  const fs::space_info space = fs::space(folder, error);
-  if (error) throw Error("{}: {}", folder.native(), error.message());
-  if (space.available < std::min(space.capacity / kReserveDivisor, kMaxReserve))
-    throw Error("the disk is full");
+// Reads less only at the end of the file.
+size_t ReadSome(const Descriptor& file, std::span<char> bytes, uint64_t offset, const fs::path& name) {
+  size_t done = 0;
+  for (size_t count = 1; count > 0 && done < bytes.size(); done += count) {
+    count =
+        CheckSystem(pread(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done)),
+                    name.native());
+  }
+  return done;
+}
+
+size_t LengthOfWholeEntries(const Stretch& stretch) {
+  size_t length = 0;
+  while (const auto entry = Parse(std::string_view(stretch.bytes).substr(length), stretch.position + length))
+    length += entry->frame.bytes();
+  return length;
 }
 
 }  // namespace
@@ -163,7 +171,7 @@ class WaitingLog::Scan {
 };
 
 WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics, std::optional<WaitingTally> saved_tally)
-    : folder_(parent / "waiting"),
+    : folder_(parent / kLogFolder),
       tally_path_(parent / "waiting.tally"),
       earlier_tally_(WaitingTally::Later(WaitingTally::Load(tally_path_), saved_tally)),
       metrics_(metrics),
@@ -175,7 +183,7 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics, std::optional<W
   for (const fs::directory_entry& file : listed) {
     uint64_t start = 0;
     const fs::path format = file.path().extension();
-    if (error || (format != kFormat && format != kSecondFormat) ||
+    if (error || (format != kLogFormat && format != kSecondFormat) ||
         !absl::SimpleAtoi(file.path().stem().string(), &start))
       continue;
     files_.insert(start);
@@ -186,8 +194,7 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics, std::optional<W
   }
   // New entries could overwrite a file that was not listed.
   if (error) throw Unreadable("{}: {}", folder_.native(), error.message());
-  synced_ = written_.load();
-  written_mark_ = synced_mark_ = {.position = written_};
+  taken_mark_ = written_mark_ = synced_mark_ = {.position = written_};
   for (const fs::directory_entry& file : listed) {
     if (file.path().extension() == kFirstWaitingFormat) Migrate(file.path());
   }
@@ -195,8 +202,7 @@ WaitingLog::WaitingLog(const fs::path& parent, Metrics& metrics, std::optional<W
 }
 
 fs::path WaitingLog::PathOf(uint64_t position) const {
-  return folder_ /
-         fmt::format("{:020}{}", position, second_format_.contains(position) ? kSecondFormat : kFormat);
+  return folder_ / LogFileName(position, second_format_.contains(position) ? kSecondFormat : kLogFormat);
 }
 
 // After a failure the file stays, for the next start.
@@ -227,7 +233,7 @@ uint64_t WaitingLog::AppendEntry(const PieceId& id, const News& news, uint32_t f
   for (const std::string_view part : parts) appended_.append(part);
   frame.checksum = ChecksumOf(std::string_view(appended_).substr(offset));
   std::memcpy(&appended_[offset], &frame.checksum, sizeof frame.checksum);
-  end_ += frame.bytes();
+  for (std::atomic<uint64_t>* bytes : {&end_, &unwritten_bytes_, &unsynced_bytes_}) *bytes += frame.bytes();
   next_record_ += static_cast<int64_t>(news.records());
   return frame.bytes();
 }
@@ -235,9 +241,10 @@ uint64_t WaitingLog::AppendEntry(const PieceId& id, const News& news, uint32_t f
 void WaitingLog::Append(const PieceId& id, const News& news, bool untimed, Chain& chain) {
   const absl::MutexLock lock(&mutex_);
   const uint64_t position = end_;
-  if (chain.empty()) unstored_[position] = next_record_;
+  if (chain.empty()) unstored_[position].first_record = next_record_;
   records_ += news.records();
   chain = Extended(chain, position, AppendEntry(id, news, untimed ? kUntimed : 0, chain), news.records());
+  if (const auto piece = unstored_.find(chain.first); piece != unstored_.end()) piece->second.end = end_;
 }
 
 bool WaitingLog::Attempt(const std::string& part, const std::function<void()>& step) {
@@ -256,23 +263,35 @@ bool WaitingLog::Write() {
     const absl::MutexLock writing(&writing_);
     WriteTally();
   });
-  return Attempt("writing exports", [this] {
-    const absl::MutexLock writing(&writing_);
-    if (!taken_.empty()) WriteTaken();  // what an earlier call left
-    {
-      const absl::MutexLock lock(&mutex_);
-      std::swap(taken_, appended_);
-      taken_end_record_ = next_record_;
-      waiting_bytes_.Set(files_.empty() ? 0 : static_cast<double>(written_ - *files_.begin()));
-    }
-    WriteTaken();
+  const absl::MutexLock writing(&writing_);
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (!appended_.empty())
+      taken_.push_back({{taken_mark_.position, std::exchange(appended_, {})}, next_record_});
+    taken_mark_ = {end_, next_record_};
+    waiting_bytes_.Set(files_.empty() ? 0 : static_cast<double>(written_ - *files_.begin()));
+  }
+  write_failed_ = !Attempt("writing exports", [this] {
+    writing_.AssertHeld();
+    while (!taken_.empty()) WriteTaken();
   });
+  if (!write_failed_) return true;
+  const LogParts needed = NeededFrom(0);
+  // The first may be partly written, and the last shows that the disk works again.
+  for (size_t i = taken_.size() - 1; i-- > 1;) {
+    const Stretch& stretch = taken_[i].stretch;
+    if (Overlaps(needed, stretch.position, stretch.end())) continue;
+    unwritten_bytes_ -= stretch.bytes.size();
+    unsynced_bytes_ -= stretch.bytes.size();
+    taken_.erase(taken_.begin() + static_cast<ptrdiff_t>(i));
+  }
+  return false;
 }
 
 WaitingTally WaitingLog::Tally() {
   const absl::MutexLock lock(&mutex_);
   Mark first = {end_, next_record_};
-  if (!unstored_.empty()) first = {unstored_.begin()->first, unstored_.begin()->second};
+  if (!unstored_.empty()) first = {unstored_.begin()->first, unstored_.begin()->second.first_record};
   if (!recovered_ && earlier_tally_)
     first = {earlier_tally_->first, -static_cast<int64_t>(earlier_tally_->records)};
   return {.first = first.position,
@@ -297,22 +316,25 @@ void WaitingLog::WriteTally() {
 }
 
 void WaitingLog::WriteTaken() {
-  if (taken_.empty()) return;
-  if (!uses_reserve_) CheckRoom(folder_);
+  Stretch& stretch = taken_.front().stretch;
+  if (!uses_reserve_) CheckRoomForLog(folder_);
+  if (stretch.position != written_) newest_.reset();
   if (!newest_ || written_ - newest_start_ >= kFileBytes) {
-    newest_ = std::make_shared<const Descriptor>(OpenFile(PathOf(written_), O_WRONLY | O_CREAT, kSecretFile));
-    newest_start_ = written_;
+    newest_ = std::make_shared<const Descriptor>(
+        OpenFile(PathOf(stretch.position), O_WRONLY | O_CREAT, kSecretFile));
+    written_ = newest_start_ = stretch.position;
     const absl::MutexLock lock(&mutex_);
     files_.insert(newest_start_);
     has_new_name_ = true;
   }
   const uint64_t offset = written_ - newest_start_;
-  WriteAt(*newest_, taken_, offset, folder_);
-  written_ += taken_.size();
+  WriteAt(*newest_, stretch.bytes, offset, folder_);
+  written_ = stretch.end();
+  unwritten_bytes_ -= stretch.bytes.size();
   const absl::MutexLock lock(&mutex_);
-  unsynced_.push_back({newest_, offset, taken_});
-  taken_.clear();
-  written_mark_ = {written_, taken_end_record_};
+  unsynced_.push_back({newest_, offset, std::move(stretch)});
+  written_mark_ = {written_, taken_.front().end_record};
+  taken_.pop_front();
 }
 
 bool WaitingLog::Sync() {
@@ -330,21 +352,102 @@ bool WaitingLog::Sync() {
   }
   sync_failed_ = !Attempt("syncing exports", [&] {
     for (const Written& written : owed) {
-      if (sync_failed_) WriteAt(*written.file, written.bytes, written.offset, folder_);
+      if (sync_failed_) WriteAt(*written.file, written.stretch.bytes, written.offset, folder_);
       files.insert(written.file);
     }
     for (const File& file : files) CheckSystem(fdatasync(file->get()), folder_.native());
     if (names) SyncFolder(folder_);
   });
+  const LogParts needed = sync_failed_ ? NeededFrom(0) : LogParts();
+  for (Written& written : owed) {
+    const bool shows_recovery = sync_failed_ && &written == &owed.back();
+    if (shows_recovery || Overlaps(needed, written.stretch.position, written.stretch.end())) {
+      syncs_owed_.push_back(std::move(written));
+    } else {
+      unsynced_bytes_ -= written.stretch.bytes.size();
+    }
+  }
   if (sync_failed_) {
-    syncs_owed_ = std::move(owed);
     tally_in_doubt_ = true;
     return false;
   }
   const absl::MutexLock lock(&mutex_);
   synced_mark_ = mark;
-  synced_ = mark.position;
   return true;
+}
+
+LogParts WaitingLog::NeededFrom(uint64_t position) {
+  LogParts parts;
+  const absl::MutexLock lock(&mutex_);
+  for (auto piece = unstored_.lower_bound(position); piece != unstored_.end(); ++piece) {
+    if (parts.empty() || piece->first > parts.rbegin()->second + kLeastHole) parts[piece->first] = 0;
+    parts.rbegin()->second = std::max(parts.rbegin()->second, piece->second.end);
+  }
+  return parts;
+}
+
+LogParts WaitingLog::Needed() {
+  const uint64_t end = end_;
+  LogParts parts = NeededFrom(earlier_end_.position);
+  if (parts.empty()) return parts;
+  if (end > parts.rbegin()->second + kLeastHole) parts[end] = 0;
+  parts.rbegin()->second = std::numeric_limits<uint64_t>::max();
+  return parts;
+}
+
+WaitingLog::Mark WaitingLog::Taken() {
+  const absl::MutexLock lock(&mutex_);
+  return taken_mark_;
+}
+
+uint64_t WaitingLog::RecordsAfter(const Mark& mark) {
+  const absl::MutexLock lock(&mutex_);
+  return std::min<uint64_t>(records_, next_record_ - mark.record);
+}
+
+Stretch WaitingLog::EntriesFrom(uint64_t position) {
+  for (uint64_t written = written_; position < written; written = written_) {
+    try {
+      Stretch stretch = ReadWritten(position, written);
+      if (!stretch.bytes.empty()) return stretch;
+      position = stretch.position;
+    } catch (const Error&) {
+      if (!write_failed_) throw;
+      position = written;  // what is only in memory must not wait for a disk that has failed
+    }
+  }
+  const absl::MutexLock writing(&writing_);
+  Stretch stretch;
+  if (position < written_) return stretch;
+  for (const Unwritten& unwritten : taken_) {
+    const Stretch& more = unwritten.stretch;
+    if (more.end() <= position) continue;
+    if (stretch.bytes.empty()) stretch.position = std::max(position, more.position);
+    if (more.position > stretch.end() || stretch.bytes.size() >= kStretchBytes) break;
+    stretch.bytes.append(more.bytes, stretch.end() - more.position);
+  }
+  return stretch;
+}
+
+// In a hole it gives no bytes, and the position where that ends.
+Stretch WaitingLog::ReadWritten(uint64_t position, uint64_t written) {
+  uint64_t start = 0;
+  uint64_t end = written;
+  {
+    const absl::MutexLock lock(&mutex_);
+    const auto after = files_.upper_bound(position);
+    if (after != files_.end()) end = std::min(end, *after);
+    if (after == files_.begin()) return {end};
+    start = *std::prev(after);
+  }
+  const Descriptor file = OpenFile(PathOf(start), O_RDONLY);
+  for (uint64_t size = kStretchBytes;; size *= 2) {
+    Stretch stretch = {position, std::string(std::min(size, end - position), '\0')};
+    stretch.bytes.resize(ReadSome(file, stretch.bytes, position - start, PathOf(start)));
+    if (stretch.bytes.empty()) return {end};
+    if (stretch.bytes.size() == size) stretch.bytes.resize(LengthOfWholeEntries(stretch));
+    if (!stretch.bytes.empty()) return stretch;
+  }
 }
 
 WaitingLog::Recovered WaitingLog::Recover() {
@@ -363,7 +466,8 @@ WaitingLog::Recovered WaitingLog::Recover() {
   bridges_ = std::move(scan.bridges);
   const absl::MutexLock lock(&mutex_);
   for (auto& [first, piece] : scan.pieces) {
-    unstored_[first] = piece.first_record - scan.records + earlier_end_.record;
+    unstored_[first] = {.first_record = piece.first_record - scan.records + earlier_end_.record,
+                        .end = earlier_end_.position};
     records_ += piece.leftover.chain.records;
     recovered.leftovers.push_back(std::move(piece.leftover));
   }
@@ -376,9 +480,14 @@ bool WaitingLog::ReadUnwritten(uint64_t position, std::span<char> bytes) {
   const absl::MutexLock writing(&writing_);
   if (position < written_) return false;
   const absl::MutexLock lock(&mutex_);
-  const uint64_t offset = position - written_;
-  if (offset < taken_.size()) return taken_.copy(bytes.data(), bytes.size(), offset) == bytes.size();
-  return appended_.copy(bytes.data(), bytes.size(), offset - taken_.size()) == bytes.size();
+  const auto copy = [&](const std::string& from, uint64_t start) {
+    return from.copy(bytes.data(), bytes.size(), position - start) == bytes.size();
+  };
+  if (position >= taken_mark_.position) return copy(appended_, taken_mark_.position);
+  const auto found =
+      std::ranges::upper_bound(taken_, position, {}, [](const Unwritten& one) { return one.stretch.end(); });
+  return found != taken_.end() && found->stretch.position <= position &&
+         copy(found->stretch.bytes, found->stretch.position);
 }
 
 bool WaitingLog::ReadAt(uint64_t position, std::span<char> bytes) {
@@ -396,18 +505,12 @@ bool WaitingLog::ReadAt(uint64_t position, std::span<char> bytes) {
     if (opened < 0 && errno == ENOENT) return false;
     file = Descriptor(CheckSystem(opened, PathOf(start).native()));
   }
-  for (size_t done = 0; done < bytes.size();) {
-    const ssize_t count =
-        pread(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(position - start + done));
-    if (count == 0) return false;
-    if (count < 0) {
-      const std::error_code error(errno, std::generic_category());
-      readers_.erase(start);
-      throw Error("{}: {}", PathOf(start).native(), error.message());
-    }
-    done += count;
+  try {
+    return ReadSome(file, bytes, position - start, folder_) == bytes.size();
+  } catch (const Error&) {
+    readers_.erase(start);
+    throw;
   }
-  return true;
 }
 
 uint64_t WaitingLog::Read(const Chain& chain, const std::function<void(const News&)>& visit) {

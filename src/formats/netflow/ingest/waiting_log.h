@@ -5,6 +5,7 @@
 #include <absl/synchronization/mutex.h>
 
 #include <atomic>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -14,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/netflow/ingest/log_files.h"
 #include "formats/netflow/ingest/news.h"
 #include "formats/netflow/ingest/waiting_tally.h"
 #include "plumbing/base/descriptor.h"
@@ -58,6 +60,11 @@ class WaitingLog {
     uint64_t torn = 0;  // they were not synced yet, so a crash explains it
   };
 
+  struct Mark {
+    uint64_t position = 0;
+    int64_t record = 0;  // the number of the next, as in `next_record_`
+  };
+
   // Takes over the files of the first format. Throws Error if it can't make or list its folder in `parent`.
   // `saved_tally` is what Tally last gave, if that was saved elsewhere.
   WaitingLog(const std::filesystem::path& parent, Metrics& metrics,
@@ -72,16 +79,25 @@ class WaitingLog {
   bool Sync();
   // For a stop, which would lose what waits in memory: writes may take the room that is kept free.
   void UseReserve() { uses_reserve_ = true; }
-  // So much can't be written or synced that nothing more should be appended.
+  // So much that is still needed can't be written or synced that nothing more should be appended.
   bool full() const {
-    return end_ - written_ > kMaxUnwrittenBytes ||
-           end_ - synced_ > (sync_failed_ ? kMaxUnwrittenBytes : kMaxUnsyncedBytes);
+    return unwritten_bytes_ > kMaxUnwrittenBytes ||
+           unsynced_bytes_ > (sync_failed_ ? kMaxUnwrittenBytes : kMaxUnsyncedBytes);
   }
   // Of the pieces that are not stored.
   uint64_t records() const { return records_; }
   // Of all that has been appended, written or not.
   WaitingTally Tally();
   bool IsWritten(const Chain& chain) const { return chain.last + chain.last_bytes <= written_; }
+
+  // These four are for copying what this run appends.
+  // Where the entries of the pieces that are not stored may be. The last part has no end.
+  LogParts Needed();
+  // The end of what Write has taken, even if it has failed.
+  Mark Taken();
+  // The first few MiB of entries from one's position on, or none. Throws Error if a read fails.
+  Stretch EntriesFrom(uint64_t position);
+  uint64_t RecordsAfter(const Mark& mark);
 
   // Reads all the files of earlier runs. Throws Error if one is there but can't be read. Call it until it
   // succeeds: nothing is deleted before then.
@@ -95,14 +111,18 @@ class WaitingLog {
  private:
   using File = std::shared_ptr<const Descriptor>;
 
-  struct Mark {
-    uint64_t position = 0;
-    int64_t record = 0;
-  };
   struct Written {
     File file;
     uint64_t offset = 0;
-    std::string bytes;
+    Stretch stretch;
+  };
+  struct Unwritten {
+    Stretch stretch;
+    int64_t end_record = 0;
+  };
+  struct Unstored {
+    int64_t first_record = 0;
+    uint64_t end = 0;  // of its last entry
   };
   class Scan;
 
@@ -112,8 +132,10 @@ class WaitingLog {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void WriteTally() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writing_);
   void WriteTaken() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writing_);
+  Stretch ReadWritten(uint64_t position, uint64_t written);
   bool ReadUnwritten(uint64_t position, std::span<char> bytes);
   bool ReadAt(uint64_t position, std::span<char> bytes);
+  LogParts NeededFrom(uint64_t position);
   bool HasUnneededFile();
   bool Attempt(const std::string& part, const std::function<void()>& step);
 
@@ -124,7 +146,9 @@ class WaitingLog {
   prometheus::Gauge& waiting_bytes_;
   std::atomic<uint64_t> end_ = 0;  // positions count the bytes of all files, deleted ones too
   std::atomic<uint64_t> written_ = 0;
-  std::atomic<uint64_t> synced_ = 0;
+  std::atomic<uint64_t> unwritten_bytes_ = 0;
+  std::atomic<uint64_t> unsynced_bytes_ = 0;  // those too
+  std::atomic<bool> write_failed_ = false;
   std::atomic<uint64_t> records_ = 0;
   std::atomic<bool> uses_reserve_ = false;
   std::atomic<bool> sync_failed_ = false;
@@ -134,8 +158,8 @@ class WaitingLog {
   absl::Mutex syncing_ ABSL_ACQUIRED_BEFORE(mutex_);
   std::vector<Written> syncs_owed_ ABSL_GUARDED_BY(syncing_);
   absl::Mutex writing_ ABSL_ACQUIRED_BEFORE(mutex_);
-  std::string taken_ ABSL_GUARDED_BY(writing_);  // the bytes from `written_` on
-  int64_t taken_end_record_ ABSL_GUARDED_BY(writing_) = 0;
+  // While writes fail, those that no piece needs are dropped, which leaves holes in the log.
+  std::deque<Unwritten> taken_ ABSL_GUARDED_BY(writing_);
   File newest_ ABSL_GUARDED_BY(writing_);
   uint64_t newest_start_ ABSL_GUARDED_BY(writing_) = 0;
   File tally_file_ ABSL_GUARDED_BY(writing_);
@@ -146,7 +170,8 @@ class WaitingLog {
   std::set<uint64_t> files_ ABSL_GUARDED_BY(mutex_);  // by their first position
   // Records are numbered in the log's order. This run's first is 0, so those of earlier runs are negative.
   int64_t next_record_ ABSL_GUARDED_BY(mutex_) = 0;
-  absl::btree_map<uint64_t, int64_t> unstored_ ABSL_GUARDED_BY(mutex_);  // first records, by Chain::first
+  absl::btree_map<uint64_t, Unstored> unstored_ ABSL_GUARDED_BY(mutex_);  // by Chain::first
+  Mark taken_mark_ ABSL_GUARDED_BY(mutex_);
   Mark written_mark_ ABSL_GUARDED_BY(mutex_);
   Mark synced_mark_ ABSL_GUARDED_BY(mutex_);
   bool recovered_ ABSL_GUARDED_BY(mutex_) = false;
@@ -154,8 +179,9 @@ class WaitingLog {
   File unsynced_tally_ ABSL_GUARDED_BY(mutex_);
   bool has_new_name_ ABSL_GUARDED_BY(mutex_) = false;
 
+  Mark earlier_end_;  // it never changes
+
   // The reading thread's.
-  Mark earlier_end_;
   uint64_t unmigrated_bytes_ = 0;
   std::map<uint64_t, Chain> bridges_;  // from a damaged entry to the intact part of its chain before it
   std::map<uint64_t, Descriptor> readers_;

@@ -7,6 +7,7 @@
 
 #include <random>
 
+#include "formats/netflow/ingest/log_copy.h"
 #include "plumbing/base/test_readdir.h"
 
 namespace {
@@ -254,6 +255,49 @@ TEST_F(Log, ItTakesNoMoreOnceMuchCannotBeSynced) {
   EXPECT_TRUE(log_->full());
   log_->Sync();
   EXPECT_FALSE(log_->full());
+}
+
+TEST_F(Log, WhatIsStoredWhileTheDiskFailsFreesItsMemory) {
+  constexpr size_t kRecords = WaitingLog::kMaxUnwrittenBytes / sizeof(PackedStart) / 4;
+  for (const bool writes_fail : {true, false}) {
+    Restart();
+    const fs::path folder = folder_.path() / "waiting";
+    if (writes_fail) rename(folder, folder_.path() / "away");
+    syncs_fail = true;
+    const auto append = [&](char filler, size_t records, Chain& chain) {
+      log_->Append({1, "a", 2}, {.starts = std::string(records * sizeof(PackedStart), filler)}, false, chain);
+      EXPECT_EQ(log_->Write(), !writes_fail);
+      log_->Sync();
+      EXPECT_FALSE(log_->full());
+    };
+    std::vector<Chain> kept(2);
+    append('1', 1, kept[0]);
+    for (int i = 0; i < 5; ++i) {
+      Chain stored;
+      append('x', kRecords, stored);
+      EXPECT_EQ(Read(stored), "x");
+      log_->Release({&stored, 1});
+    }
+    append('2', 1, kept[1]);
+    append('3', 1, kept[1]);
+    EXPECT_EQ(Read(kept[0]) + Read(kept[1]), "123");
+    syncs_fail = false;
+    if (writes_fail) rename(folder_.path() / "away", folder);
+    EXPECT_TRUE(log_->Write() && log_->Sync());
+    EXPECT_EQ(Read(kept[0]) + Read(kept[1]), "123");
+    EXPECT_THAT(Restart(), ElementsAre("a1", "a23"));
+    log_->Release(kept);
+  }
+}
+
+TEST_F(Log, ItsCopyIsCutBetweenEntries) {
+  Restart();
+  for (const char filler : {'1', '2', '3', '4'}) Append("a", filler, filler == '3' ? 500'000 : 100'000);
+  const TemporaryFolder other;
+  for (LogCopy copy(other.path()); copy.end() < log_->Taken().position;)
+    copy.Add(log_->EntriesFrom(copy.end()));
+  log_.emplace(other.path(), metrics_);
+  EXPECT_EQ(Read(log_->Recover().leftovers.at(0).chain), "1234");
 }
 
 TEST_F(Log, AReadThatFailsLosesNothing) {

@@ -1,1 +1,2 @@
-ripple_library(collector_exports DEPS netflow_ingest collector_proto control_client node TEST_DEPS cluster)
+ripple_library(collector_exports DEPS netflow_ingest collector_client log_copies_proto control_client node
+  TEST_DEPS cluster collector_testing)

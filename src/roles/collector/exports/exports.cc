@@ -88,7 +88,8 @@ Micros LongestExportWait(const pb::FlowExports& config) {
   return longest;
 }
 
-void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report) {
+void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report,
+                      CopyPeers peers) {
   const auto outbox = std::make_shared<Outbox>(append, node.metrics);
   std::optional<netflow::Ingest> ingest;
   const auto folder = std::filesystem::path(node.config.data_dir()) / "exporters";
@@ -110,12 +111,13 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append, const Expo
     }
   }
   node.metrics.SetProblem("exports", "");
+  LogCopier copier(ingest->log(), std::move(peers), node.metrics);
   const std::jthread retries([&](const std::stop_token& stop) {
     while (SleepFor(kRetryPeriod, stop)) {
       outbox->RetryFailed();
       pb::WaitingExports waiting;
       waiting.set_log(ingest->account().log());
-      waiting.set_records(ingest->waiting_records());
+      waiting.set_records(copier.UncopiedRecords());
       for (const pb::WaitingExports& lost : report(ingest->ExportedHosts(), waiting))
         ingest->account().NoteLostLog(lost.log(), lost.records());
     }

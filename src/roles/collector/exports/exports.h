@@ -6,6 +6,7 @@
 
 #include "plumbing/node/node.h"
 #include "proto/collector.pb.h"
+#include "roles/collector/exports/log_copier.h"
 #include "roles/collector/exports/outbox.h"
 
 namespace ripplemap {
@@ -20,6 +21,7 @@ Micros LongestExportWait(const pb::FlowExports& config);
 
 // Takes the IPFIX and NetFlow exports that a collector's config allows, until the node stops. It follows the
 // controllers' catalog, which says whose traffic each flow is. It calls `report` every second.
-void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report);
+void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report,
+                      CopyPeers peers);
 
 }  // namespace ripplemap

@@ -25,7 +25,7 @@ TEST(FlowExports, WaitForAnUnreadableAccountWithoutEndingTheCollector) {
     stop.request_stop();
     const Node stopping{config,         node.credentials, node.keyring,
                         node.check_ins, node.metrics,     stop.get_token()};
-    EXPECT_NO_THROW(ServeFlowExports(stopping, {}, {}));
+    EXPECT_NO_THROW(ServeFlowExports(stopping, {}, {}, {}));
     EXPECT_THAT(node.metrics.Problems()["exports"], testing::HasSubstr("account"));
   });
 }

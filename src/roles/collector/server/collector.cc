@@ -6,6 +6,7 @@
 #include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/config/retention.h"
+#include "roles/collector/exports/copy_keeper.h"
 #include "roles/collector/exports/exports.h"
 #include "roles/collector/server/site_folder.h"
 #include "roles/collector/server/sum_service.h"
@@ -90,6 +91,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                 .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
       sums_(MakeSumService(disk, store_, ledger_, service_.badge(), [this] { return CaughtUp(); })),
       server_(options.listen, credentials, {&service_, sums_.get()}, [&](grpc::ServerBuilder& builder) {
+        if (options.copies != nullptr) builder.RegisterService(options.copies);
         builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kIdleThreads);
         const WriteService::Parts parts{.service = service_,
                                         .clock = clock_,
@@ -225,15 +227,19 @@ void Collector::PublishMetrics() {
 }
 
 void RunCollector(const Node& node) {
-  const Collector::Options options = OptionsFrom(node);
-  const std::unique_ptr<Disk> disk = OpenSiteFolder(std::filesystem::path(node.config.data_dir()) / "flows",
-                                                    node.config.site(), options.peers);
+  Collector::Options options = OptionsFrom(node);
+  const auto folder = std::filesystem::path(node.config.data_dir()) / "flows";
+  const std::unique_ptr<Disk> disk = OpenSiteFolder(folder, node.config.site(), options.peers);
+  CopyKeeper copies(folder / "copies", CheckPeers(options.peers).front().badge, options.restore_after,
+                    SystemClock(), node.metrics);
+  options.copies = &copies;
   Collector collector(options, node.credentials, *disk, SystemClock(), node.metrics);
+  const Outbox::Append append = std::bind_front(&Collector::Append, &collector);
+  const Repeater orphans(kSecond, [&](const std::stop_token& stop) { copies.StoreOrphans(append, stop); });
   node.Started();
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
-  ServeFlowExports(
-      node, [&](std::string batch, const Done& done) { collector.Append(std::move(batch), done); },
-      std::bind_front(&Collector::ReportExports, &collector));
+  ServeFlowExports(node, append, std::bind_front(&Collector::ReportExports, &collector),
+                   {options.peers, std::bind_front(&Collector::PeerCanStore, &collector)});
 }
 
 }  // namespace ripplemap

@@ -30,6 +30,7 @@ class Collector {
     uint64_t max_bytes = UINT64_MAX;   // of its folder
     size_t backlog_limit = 512 << 20;  // with more bytes waiting for the disks, agents are slowed down
     Micros export_wait = 0;            // as from LongestExportWait
+    grpc::Service* copies = nullptr;   // a CopyKeeper, which must outlive it
   };
 
   // Serves until it is destroyed. The references must outlive it. Throws Error if it can't start.
@@ -37,7 +38,7 @@ class Collector {
             Metrics& metrics);
   ~Collector();
 
-  // Stores a batch that was made in this process, such as one of an exporter's flows, here and on a peer.
+  // Stores a batch that was made in this process, such as one of an exporter's flows, on two machines.
   // Returns at once. `done` runs on the collector's own thread, so it must be quick, and isn't called if the
   // collector stops first. After an error the same bytes may be appended again. Throws Error if they aren't a
   // batch.
@@ -46,6 +47,8 @@ class Collector {
   // An ExportReporter.
   std::vector<pb::WaitingExports> ReportExports(std::vector<std::string> hosts,
                                                 const pb::WaitingExports& waiting);
+
+  bool PeerCanStore(size_t peer) const { return view_.CanStore(peer); }
 
   pb::CollectorState State(const pb::StateRequest& request = {}) const;
 

@@ -120,15 +120,21 @@ TEST_P(OneFailure, FailedSyncIsLeftBehind) {
   ExpectToGoOn();
 }
 
-TEST_P(OneFailure, KnownIssueExportsAreNotStoredPastAFailedDisk) {
+TEST_P(OneFailure, ExportsAreStoredPastAFailedDiskButNeverInOneCopy) {
   site_.disk(victim_).FailSyncs(true);
   ExpectToGoOnUntilTheVictimSays("the disk failed");
-  std::promise<std::string> result;
-  site_.collector(victim_).Append(
-      EncodeBatch({.header = {{span_, "router", 1}, 0, Source::kExporter, Seal{}}}),
-      [&](const std::string& error) { result.set_value(error); });
-  const std::string error = result.get_future().get();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "error");
+  const auto append = [&](uint64_t boot) {
+    std::promise<std::string> result;
+    site_.collector(victim_).Append(
+        EncodeBatch({.header = {{span_, "router", boot}, 0, Source::kExporter, Seal{}}}),
+        [&](const std::string& error) { result.set_value(error); });
+    return result.get_future().get();
+  };
+  ASSERT_TRUE(Eventually([&] { return site_.collector(victim_).State().sharers().generations_size() == 2; }));
+  ASSERT_EQ(append(1), "");
+  EXPECT_EQ(ListAll().host_spans.at({span_, "router"}).pieces.at(0).holders.at(0).size(), 2);
+  site_.Crash(Choice(2));
+  EXPECT_THAT(append(2), testing::HasSubstr(kNoSecondCopy));
 }
 
 TEST_P(OneFailure, OldDiskCatchesUp) {

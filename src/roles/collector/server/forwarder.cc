@@ -34,13 +34,25 @@ Forwarder::Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, 
 
 void Forwarder::Copy(Batches batches, Done done, const std::string& spared, std::function<bool()> is_last) {
   if (batches->empty() && SystemClock().Steady() - confirmed_at_ < kConfirmationLife) return done("");
-  std::vector<size_t> order =
-      RankCollectors(links_, batches->empty() ? "" : batches->front().summary.header.piece.host);
-  std::erase_if(order, [this](size_t peer) { return !view_.Apart(peer); });
-  if (order.empty()) return done(kNoSecondCopy);
-  std::stable_partition(order.begin(), order.end(), [&](size_t peer) { return peers_[peer].name != spared; });
-  Route(std::make_shared<Job>(
-      Job{std::move(batches), std::move(done), std::move(order), spared, std::move(is_last)}));
+  Begin({.batches = std::move(batches),
+         .done = std::move(done),
+         .spared = spared,
+         .is_last = std::move(is_last)});
+}
+
+void Forwarder::CopyTwice(Batches batches, Done done) {
+  Begin({.batches = std::move(batches), .done = std::move(done), .twice = true});
+}
+
+void Forwarder::Begin(Job job, std::optional<size_t> holder) {
+  std::vector<size_t>& order = job.untried;
+  order = RankCollectors(links_, job.batches->empty() ? "" : job.batches->front().summary.header.piece.host);
+  std::erase_if(order,
+                [&](size_t peer) { return !(holder ? view_.Apart(peer, *holder) : view_.Apart(peer)); });
+  if (order.empty()) return job.done(kNoSecondCopy);
+  std::stable_partition(order.begin(), order.end(),
+                        [&](size_t peer) { return peers_[peer].name != job.spared; });
+  Route(std::make_shared<Job>(std::move(job)));
 }
 
 std::vector<size_t>::iterator Forwarder::FirstPromising(Job& job) const {
@@ -163,7 +175,9 @@ void Forwarder::OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place)
     --job->attempts;
     if (!job->done) continue;
     job->awaits_disk |= call.status.ok();
-    if (confirmed) {
+    if (confirmed && job->twice) {
+      Begin({.batches = job->batches, .done = std::exchange(job->done, nullptr)}, &peer - peers_.data());
+    } else if (confirmed) {
       std::exchange(job->done, nullptr)("");
     } else if (job->attempts == 0 && !job->untried.empty()) {
       Route(job);

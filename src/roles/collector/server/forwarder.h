@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ class Forwarder {
   void Copy(
       Batches batches, Done done, const std::string& spared = "",
       std::function<bool()> is_last = [] { return true; });
+  // As Copy, but makes both copies, one after the other. There must be some batches.
+  void CopyTwice(Batches batches, Done done);
   void Tick();
   void Stop();
 
@@ -38,7 +41,8 @@ class Forwarder {
     Done done;                    // null once called
     std::vector<size_t> untried;  // peers, best first
     std::string spared;
-    std::function<bool()> is_last;
+    std::function<bool()> is_last = [] { return true; };
+    bool twice = false;        // another peer's copy is to follow
     int attempts = 0;          // queued or in flight
     bool awaits_disk = false;  // a peer has answered its heartbeat, but had not just synced
   };
@@ -71,6 +75,8 @@ class Forwarder {
     bool silent = false;  // even its heartbeat is late
   };
 
+  // `holder` has a copy already.
+  void Begin(Job job, std::optional<size_t> holder = std::nullopt);
   std::vector<size_t>::iterator FirstPromising(Job& job) const;
   Micros QuickestPace(Micros now) const;
   void Route(const std::shared_ptr<Job>& job);

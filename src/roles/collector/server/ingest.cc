@@ -46,6 +46,11 @@ Micros Ingest::Backlog() const {
   return std::max({oldest, committer_.Busy(), 2 * committer_.Pace()});
 }
 
+void Ingest::WriteAnywhere(const Batches& batches, Done done) {
+  if (stopped_ || committer_.Refusal().empty()) return Write(batches, std::move(done));
+  forwarder_.CopyTwice(batches, std::move(done));
+}
+
 void Ingest::Write(const Batches& batches, Done done, const std::string& spared) {
   const std::string refusal = Refusal();
   if (!refusal.empty()) {

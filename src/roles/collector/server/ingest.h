@@ -21,6 +21,8 @@ class Ingest {
   // batches, it tells whether some could be stored now, and waits until two disks show that. `spared` is as
   // in Forwarder.
   void Write(const Batches& batches, Done done, const std::string& spared = "");
+  // For batches whose sender can't turn to another collector. If this disk takes none, two peers do.
+  void WriteAnywhere(const Batches& batches, Done done);
 
   // How long the oldest records have waited here, a peer's copies among them. It is at least two commits,
   // which is what a new record may wait: otherwise a slow disk would look quick whenever a commit had just

@@ -180,6 +180,13 @@ bool PeerView::Apart(size_t peer) const {
   return machines_.Apart(peer);
 }
 
+bool PeerView::Apart(size_t peer, size_t other) const {
+  const std::scoped_lock lock(mutex_);
+  return machines_.Apart(peer) && machines_.Apart(other) &&
+         machines_.NumberOf(peer) != machines_.NumberOf(other) &&
+         peers_[peer].state.disk() != peers_[other].state.disk();
+}
+
 bool PeerView::InDoubt() const {
   const std::scoped_lock lock(mutex_);
   return machines_.InDoubt();
@@ -194,7 +201,7 @@ void PeerView::Describe(pb::CollectorState& state) const {
   }
   for (const Peer& peer : peers_) {
     if (updated_at_ - peer.answered_at > kAloneAfter) state.add_unreached(peer.name);
-    if (peer.lost_exports.records() > 0) (*state.mutable_lost_exports())[peer.name] = peer.lost_exports;
+    if (peer.lost_exports.log() != 0) (*state.mutable_lost_exports())[peer.name] = peer.lost_exports;
   }
 }
 

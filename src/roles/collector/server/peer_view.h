@@ -54,6 +54,8 @@ class PeerView {
 
   // It is known to be on another machine, as far as the site has several.
   bool Apart(size_t peer) const;
+  // Copies at these two peers are on two machines, and two disks.
+  bool Apart(size_t peer, size_t other) const;
   // As in Machines.
   bool InDoubt() const;
   // It is apart, answered last time, takes copies, and has a disk of its own.

@@ -72,7 +72,7 @@ void WriteService::StopAccepting() {
 }
 
 void WriteService::Write(const Batches& batches, const Done& done) {
-  loop_->Post([this, batches, done] { ingest_.Write(batches, done); });
+  loop_->Post([this, batches, done] { ingest_.WriteAnywhere(batches, done); });
 }
 
 void WriteService::RelayPlans() {
