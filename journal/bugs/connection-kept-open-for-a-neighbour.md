@@ -13,3 +13,5 @@ State: fixed
 **Cost.** Flow records prove less on busy hosts with several services.
 
 **Test.** `Analyzing.FlowRecordsProveNoWaitWhileANeighbourHasAConnectionOpen`.
+
+**Since then,** flow records [prove no `depends`](flows-give-an-unawaited-call-a-dependency.md), so this fix and its test are deleted.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** A detector reports every retraction, and the mapper doubts claims by their own times alone.
 
 **Test.** `Retraction.DoubtsOnlyWhatWasProvedSinceItsSpan`, whose saved span is now older than its claim.
+
+**Since then,** flow records [prove no `depends`](flows-give-an-unawaited-call-a-dependency.md), so this fix and its test are deleted.

@@ -15,3 +15,5 @@ The first form of this passed every simulation and proved nothing with real soft
 **Cost.** A host that always has a pool, or a log shipper's connection, proves nothing from flow records. On four generated meshes with a tenth of their links pooled, 6 dependencies were proved where 28 had been. On eight meshes of small scenes, 124 were where 125 had been.
 
 **Test.** `Analyzing.FlowRecordsProveNoWaitBesideTrafficThatTheyDoNotTime`, which was seen to fail. Neither scene was run on real processes.
+
+**Since then,** flow records [prove no `depends`](flows-give-an-unawaited-call-a-dependency.md), so this fix and its test are deleted.

@@ -16,3 +16,5 @@ Our first form left out the whole span, which a busy server's one slow close in 
 **Cost.** A server that always closes late gets no `depends` from flow records. An agent of 0.4.0 lists nothing.
 
 **Test.** `LateCloseTest.IsReportedUnlessTheServerClosesAtOnceAfterItsAnswerOrItsClient`.
+
+**Since then,** flow records [prove no `depends`](flows-give-an-unawaited-call-a-dependency.md), so this fix and its test are deleted.

@@ -19,7 +19,7 @@ the second late record behind the break that the first one caused, so it counts 
 **Retractions.** The spans that were sealed before the first late record came used to stay complete. No rule can prevent that seal: two exporters may have sent the same messages while only one still holds a record, and waiting for ever tests nothing.
 We first thought that marking the span afterwards was useless, since the bets on it are made within seconds. But claims can be doubted. The collector now stores an empty piece with a fixed boot, which readers take to make the span incomplete. That needs no new field in batches, indexes or listings.
 The detector reports it, and the `depends` edges of the host's services that were proved since then are stale, and are tested afresh. Until the late record comes, they stand. The grown delay outlasts a restart, so this happens once for each longer lateness.
-Tests: `Assembly.ALateRecordRetractsTheSpansThatLackIt`, `Detecting.ARetractedSpanIsReportedIfItWasTestedAndOtherwiseNeverTested`, `Retraction.DoubtsOnlyWhatWasProvedSinceItsSpan`.
+Tests: `Assembly.ALateRecordRetractsTheSpansThatLackIt`, `Detecting.ARetractedSpanIsLost`. Flow records now [prove no edge](flows-give-an-unawaited-call-a-dependency.md), so a retraction has none to doubt.
 
 **Since 0.3.1: no test until the delay is declared.** The collector can't learn an exporter's timeouts in time, but the operator knows them. An exporter without `delay_seconds` still has all its records stored, after 90 s, but its hosts are not reported as exported,
 so the leader gives them no holds and holds no replies to them, and `status` says what to set. We rejected sealing its spans as incomplete or untimed: the first hides real loss from `export_spans_total`, and the second throws the starts away.

@@ -186,52 +186,6 @@ TEST_F(PacketTest, AMessageToAClientThatHasClosedIsNoAnswer) {
   EXPECT_TRUE(goodbye.kind == kEventReply && goodbye.extra_turn);
 }
 
-class LateCloseTest : public PacketTest {
- protected:
-  LateCloseTest() : PacketTest(Sensor::kConnections) {}
-
-  bool IsReported(bool client_first, Micros wait) {
-    const Frame request = NewRequest();
-    const Frame answer = request.Answer(kData, 100);
-    path_.Receive(request);
-    path_.Send(answer);
-    if (client_first) {
-      SleepFor(5 * kMillisecond);
-      path_.Receive(answer.Answer(TH_FIN | TH_ACK));
-    }
-    if (wait > 0) SleepFor(wait);
-    path_.Send(answer.Then(TH_FIN | TH_ACK));
-    return std::ranges::any_of(path_.Events(),
-                               [](const Event& event) { return event.kind == kEventLateClose; });
-  }
-};
-
-TEST_F(LateCloseTest, IsReportedUnlessTheServerClosesAtOnceAfterItsAnswerOrItsClient) {
-  for (const bool client_first : {false, true}) {
-    EXPECT_TRUE(IsReported(client_first, 5 * kMillisecond));
-    int late = 0;  // as when this thread is kept waiting
-    for (int i = 0; i < 20; ++i) late += IsReported(client_first, 0) ? 1 : 0;
-    EXPECT_LT(late, 20);
-  }
-}
-
-TEST_F(LateCloseTest, SoIsALateGoodbyeOfTls) {
-  for (const bool client_first : {false, true}) {
-    const Frame request = NewRequest();
-    const Frame answer = request.Answer(kData, 100);
-    path_.Receive(request);
-    path_.Send(answer);
-    if (client_first) path_.Receive(answer.Answer(TH_FIN | TH_ACK));
-    SleepFor(5 * kMillisecond);
-    path_.Events();
-    path_.Send(answer.Then(kData, 24));
-    const std::vector<Event> events = path_.Events();
-    ASSERT_EQ(events.size(), 1);
-    EXPECT_TRUE(events[0].kind == kEventLateClose);
-    EXPECT_EQ(events[0].detail, request.from_port);
-  }
-}
-
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);

@@ -6,7 +6,7 @@
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/lab/sandbox.h"
 #include "mesh/model/mesh_file.h"
-#include "mesh/run/flow_exporters.h"
+#include "mesh/run/live_mesh.h"
 #include "questions/verify/verify.h"
 #include "tests/main/run_folder.h"
 
@@ -82,14 +82,6 @@ TEST_F(Pulses, GoOnWhenADetectorAndTheLeaderAreKilled) {
     live_->crew().Find(busiest->name()).program.Kill();
     live_->crew().Find(status.leader()).program.Kill();
   });
-}
-
-TEST_F(Pulses, NeedOnlySoftflowdsRecords) {
-  for (Host& host : mesh_.hosts) host.clock = {};
-  mesh_.hosts[0].clock.offset_ms = 300;  // the agent's clock, against its exporter's
-  Start();
-  const std::vector<ripplemap::Process> exporters = RecordWithSoftflowd(*live_, folder_.path());
-  ExpectTheChain();
 }
 
 }  // namespace

@@ -17,10 +17,10 @@ Outcome Pulse(const Mesh& mesh, double seconds, sim::TrafficOptions traffic = {}
   return MapTruthfully(mesh, method, seconds, traffic);
 }
 
-Mesh WithSensor(Mesh mesh, ripplemap::Sensor sensor, uint32_t resolution_us) {
+Mesh WithSensor(Mesh mesh, ripplemap::Sensor sensor) {
   for (Host& host : mesh.hosts) {
     host.sensor = sensor;
-    host.timestamp_resolution_us = resolution_us;
+    host.timestamp_resolution_us = 1;
   }
   return mesh;
 }
@@ -49,12 +49,10 @@ INSTANTIATE_TEST_SUITE_P(Depends, Deceptive,
 
 class DeceptiveAnywhere : public testing::TestWithParam<const char*> {};
 
-// Some scenes need uneven round trips, and flow records have other guards than an agent's.
+// Some scenes need uneven round trips.
 TEST_P(DeceptiveAnywhere, GivesNoFalseClaim) {
   const Mesh mesh = Load(std::string("meshes/pulse-") + GetParam() + ".json");
-  for (const auto sensor : {ripplemap::Sensor::kRequests, ripplemap::Sensor::kConnections})
-    EXPECT_THAT(Pulse(WithSensor(mesh, sensor, 1), 30 * kMinute).Edges("depends"), Not(IsEmpty()));
-  EXPECT_THAT(Pulse(WithSensor(mesh, ripplemap::Sensor::kConnections, 1000), 30 * kMinute).Edges("depends"),
+  EXPECT_THAT(Pulse(WithSensor(mesh, ripplemap::Sensor::kRequests), 30 * kMinute).Edges("depends"),
               Not(IsEmpty()));
   EXPECT_THAT(Pulse(mesh, 30 * kMinute, {.physics = {.cloud = true}}).Edges("depends"), Not(IsEmpty()));
 }
@@ -100,14 +98,13 @@ TEST(Depends, IsProvedWhereClientsShakeHandsBeforeEachRequest) {
   }
 }
 
-TEST(Depends, NeedsOnlyFlowRecordsInMilliseconds) {
-  const Mesh mesh = WithSensor(Load("tests/engine/chain.json"), ripplemap::Sensor::kConnections, 1000);
-  EXPECT_THAT(Pulse(mesh, 30 * kMinute).Edges("depends"), Contains("front depends disk"));
-}
-
-TEST(Depends, IsNotClaimedOfAnAuditBesideAWriteInMilliseconds) {
-  const Mesh mesh = WithSensor(Load("meshes/pulse-traps-strays.json"), ripplemap::Sensor::kConnections, 1000);
-  EXPECT_THAT(Pulse(mesh, 30 * kMinute, {.seed = 91}).Edges("depends"), Not(IsEmpty()));
+TEST(Depends, IsNeitherClaimedNorBoundedFromFlowRecords) {
+  const Mesh mesh = WithSensor(Load("tests/engine/fading.json"), ripplemap::Sensor::kConnections);
+  const pb::Map map = Pulse(mesh, 30 * kMinute).map;
+  EXPECT_THAT(map.edges(), IsEmpty());
+  EXPECT_THAT(map.gain_bounds(), IsEmpty());
+  ASSERT_THAT(map.untested(), Not(IsEmpty()));
+  EXPECT_THAT(map.untested(0).reason(), testing::HasSubstr("what it depends on is unknown"));
 }
 
 TEST(Depends, IsNotClaimedUnderAPlacebo) {
@@ -136,7 +133,7 @@ Mesh OnlyScenes(const std::string& file, const std::vector<std::string>& scenes)
 
 TEST(Depends, IsNotClaimedOfANeighboursCallWhereOwnersAreUnknown) {
   const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-flows.json", {"neighbour-page"}),
-                               ripplemap::Sensor::kRequests, 1);
+                               ripplemap::Sensor::kRequests);
   for (uint64_t seed = 1; seed <= 12; ++seed)
     EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.seed = seed}).Edges("depends"),
                 Not(Contains("neighbour-page-a depends neighbour-page-d")));
@@ -153,30 +150,16 @@ void ExpectIntervalsToHold(const Mesh& mesh, const Outcome& outcome) {
 }
 
 TEST(Depends, HasIntervalsThatHoldOnScenesAgainstThem) {
-  for (const auto sensor : {ripplemap::Sensor::kOwners, ripplemap::Sensor::kConnections}) {
-    for (const std::string file : {"intervals", "gains"}) {
-      Mesh mesh = WithSensor(Load("meshes/pulse-traps-" + file + ".json"), sensor, 1);
-      const Outcome outcome = Pulse(mesh, 30 * kMinute);
-      ExpectIntervalsToHold(mesh, outcome);
-      EXPECT_GE(outcome.score.gains.covered.whole, 15);
-      if (sensor == ripplemap::Sensor::kConnections) {
-        // Flow records don't tell whose calls they are, so they bound a gain less tightly.
-        EXPECT_LT(outcome.score.gains.median_width, 1.3);
-        continue;
-      }
-      // Each turn of a handshake may be a query, so its interval must be wide.
-      EXPECT_LT(outcome.score.gains.median_width, 1.15);
-      for (Service& service : mesh.services) service.handshake_turns = 0;
-      EXPECT_LT(Pulse(mesh, 30 * kMinute).score.gains.median_width, 1.1);
-    }
+  for (const std::string file : {"intervals", "gains"}) {
+    Mesh mesh = WithSensor(Load("meshes/pulse-traps-" + file + ".json"), ripplemap::Sensor::kOwners);
+    const Outcome outcome = Pulse(mesh, 30 * kMinute);
+    ExpectIntervalsToHold(mesh, outcome);
+    EXPECT_GE(outcome.score.gains.covered.whole, 15);
+    // Each turn of a handshake may be a query, so its interval must be wide.
+    EXPECT_LT(outcome.score.gains.median_width, 1.15);
+    for (Service& service : mesh.services) service.handshake_turns = 0;
+    EXPECT_LT(Pulse(mesh, 30 * kMinute).score.gains.median_width, 1.1);
   }
-}
-
-// The holds that the request doesn't wait for are those that pass its other calls.
-TEST(Depends, CountsEveryHoldOfAStepUnderFlowRecords) {
-  const Mesh mesh = WithSensor(OnlyScenes("meshes/pulse-traps-strays.json", {"audit-validate-render"}),
-                               ripplemap::Sensor::kConnections, 1);
-  EXPECT_THAT(Pulse(mesh, 60 * kMinute, {.seed = 22}).Edges("depends"), Not(IsEmpty()));
 }
 
 TEST(Depends, BoundsACallThatIsNotWaitedFor) {

@@ -1,13 +1,11 @@
-// A random scene that gets a false dependency from flow records.
-#include <gtest/gtest-spi.h>
-
+// A random scene that once got a false dependency from flow records.
 #include "tests/engine/closed_loop.h"
 #include "tests/engine/sharded_method.h"
 
 namespace ripplemesh {
 namespace {
 
-TEST(KnownIssue, FlowRecordsGiveADependencyForACallThatNobodyAwaits) {
+TEST(FlowRecords, GiveNoDependencyForACallThatNobodyAwaits) {
   Mesh mesh = Load("tests/engine/flows-in-step.json");
   for (Host& host : mesh.hosts) host.sensor = ripplemap::Sensor::kConnections;
   bool claimed = false;
@@ -20,7 +18,7 @@ TEST(KnownIssue, FlowRecordsGiveADependencyForACallThatNobodyAwaits) {
                       claimed |= Describe(edge) == "b depends c";
                   });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claimed), "claimed");
+  EXPECT_FALSE(claimed);
 }
 
 }  // namespace

@@ -17,9 +17,6 @@ class AgentsWork {
   // Its clock, logs and sums.
   pb::HostPulses TakePulses() { return std::move(pulses_); }
   bool ignores_interfaces() const { return pulses_.ignores_interfaces(); }
-  std::set<uint32_t> ClosedLate() const {
-    return {pulses_.closed_late().begin(), pulses_.closed_late().end()};
-  }
   // False for an earlier release's, for a flow exporter's span, and if the agent has misnamed some traffic.
   bool CanSum() const { return lacking_.has_value(); }
   bool HasSummed(ServiceId service) const;

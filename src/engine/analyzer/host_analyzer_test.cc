@@ -215,48 +215,20 @@ TEST_F(Analyzing, APushAfterAnAcknowledgementIsNoAnswer) {
   EXPECT_LT(highest[kDependency], kNoProof);
 }
 
-HostSpan AsFlowRecords(HostSpan span) {
-  span.sensor = Sensor::kConnections;
-  for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
-  for (ReplyTrial& trial : span.reply_trials) trial.after = 800;
-  return span;
-}
-
-// The client asks both services at once, and closes both connections when the neighbour has answered.
-TEST_F(Analyzing, FlowRecordsProveNoWaitWhileANeighbourHasAConnectionOpen) {
-  for (const bool has_neighbour : {false, true}) {
+// The client may have kept its connection open for a reason of its own.
+TEST_F(Analyzing, AConnectionsEndIsNoAnswer) {
+  for (const Sensor sensor : {Sensor::kRequests, Sensor::kConnections}) {
     analyzer_ = {};
     traffic_ = {.requests_per_s = 100, .least_gap = 10'000, .server_flips = true, .hold = kLongHold};
     change_ = [&](HostSpan span) {
-      span = AsFlowRecords(std::move(span));
-      if (!has_neighbour) return span;
-      span.channels.push_back(span.channels[0]);
-      span.channels.back().service = kSide;
-      for (Message& request : span.channels.back().requests) request.at -= 50;
+      span.sensor = sensor;
+      for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
+      for (ReplyTrial& trial : span.reply_trials) trial.after = 800;
       return span;
     };
-    EXPECT_EQ(Run(20)[kDependency] > kNoProof, !has_neighbour);
+    const double statistic = Run(20)[kDependency];
+    EXPECT_TRUE(sensor == Sensor::kConnections ? statistic == 0 : statistic > kProof) << statistic;
   }
-}
-
-// The neighbour is unlisted, or is asked over a pool. Or the answer waits at a queue behind a pool.
-TEST_F(Analyzing, FlowRecordsProveNoWaitBesideTrafficThatTheyDoNotTime) {
-  const auto statistic_beside = [&](const OtherTraffic& other) {
-    analyzer_ = {};
-    traffic_ = {.requests_per_s = 100, .least_gap = 10'000, .server_flips = true, .hold = kLongHold};
-    change_ = [other](HostSpan span) {
-      span.other = {other};
-      return AsFlowRecords(std::move(span));
-    };
-    return Run(20)[kDependency];
-  };
-  EXPECT_LT(statistic_beside({.kind = OtherTraffic::Kind::kOutside, .inbound = true, .count = 250}),
-            kNoProof);
-  EXPECT_LT(statistic_beside({.inbound = true, .service = kSide, .count = 1}), kNoProof);
-  EXPECT_LT(statistic_beside({.service = kNames, .peer = kData, .count = 1}), kNoProof);
-  EXPECT_LT(statistic_beside({.server_port = 5432, .count = 1}), kNoProof);
-  EXPECT_GT(statistic_beside({.server_port = 7443, .count = 1}), kProof) << "the agent's own";
-  EXPECT_GT(statistic_beside({.inbound = true, .service = kFront, .count = 1}), kProof);
 }
 
 // Each reply sets off a write, which ends at the tick of a timer. With `held`, some of its replies are held.

@@ -13,7 +13,7 @@ bool MayBeCallOf(ServiceId service, const auto& traffic, const HostSpan& span) {
 }
 
 Served ServedOn(const Channel& channel, const HostSpan& span, Offset first_slot_at) {
-  Served served{.span = span.span, .sensor = span.sensor, .channel = channel, .first_slot_at = first_slot_at};
+  Served served{.span = span.span, .channel = channel, .first_slot_at = first_slot_at};
   std::vector<Trial>& holds = served.channel.trials;
   holds.clear();
   std::ranges::merge(channel.trials, channel.pulsed, std::back_inserter(holds), {}, &Trial::at, &Trial::at);
@@ -23,10 +23,6 @@ Served ServedOn(const Channel& channel, const HostSpan& span, Offset first_slot_
     if (MayBeCallOf(channel.service, other, span)) served.calls.push_back(&other);
   }
   served.untimed_calls = HasUntimedCalls(channel.service, span);
-  served.uncounted_requests =
-      span.sensor == Sensor::kConnections && std::ranges::any_of(span.other, [&](const OtherTraffic& other) {
-        return other.inbound && other.kind == OtherTraffic::Kind::kOpen && other.service == channel.service;
-      });
   return served;
 }
 
@@ -34,8 +30,7 @@ Served ServedOn(const Channel& channel, const HostSpan& span, Offset first_slot_
 
 bool HasUntimedCalls(ServiceId service, const HostSpan& span) {
   return std::ranges::any_of(span.other, [&](const OtherTraffic& other) {
-    const bool has_messages = other.kind == OtherTraffic::Kind::kOpen && span.sensor != Sensor::kConnections;
-    return !has_messages && MayBeCallOf(service, other, span);
+    return other.kind != OtherTraffic::Kind::kOpen && MayBeCallOf(service, other, span);
   });
 }
 

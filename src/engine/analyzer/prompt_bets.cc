@@ -47,24 +47,6 @@ bool IsClearHold(const HeldAnswer& held, const Sequel& sequel) {
          !sequel.disturbed && !sequel.repeated && (sequel.sets_off || GoesOn(sequel, held.coin()));
 }
 
-// An exporter also sees its own datagrams, and the agent's connections. This knows them by their usual ports.
-bool IsRipplemaps(const OtherTraffic& traffic) {
-  constexpr uint16_t kPortOfExports = 4739;
-  constexpr uint16_t kFirstPort = 7400;
-  constexpr uint16_t kLastPort = 7449;
-  const uint16_t port = traffic.server_port;
-  return traffic.service == kNoService &&
-         (port == kPortOfExports || (port >= kFirstPort && port <= kLastPort));
-}
-
-// With flow records, a connection's end stands for its answer. That fails if the reply can reach the client
-// by a way that no record times, or the answer can wait at a queue behind one.
-bool HasUntimedWays(ServiceId service, std::span<const OtherTraffic> other) {
-  return std::ranges::any_of(other, [&](const OtherTraffic& one) {
-    return !(one.inbound && one.service == service) && !IsRipplemaps(one);
-  });
-}
-
 // No service may bet on one coin twice.
 uint32_t BitOf(ServiceId service, SpanId span) {
   return 1U << Scatter(static_cast<uint64_t>(span) << 32 | service) % HeldAnswer::kServiceBits;
@@ -83,11 +65,6 @@ HeldAnswer TrialOn(ServiceId callee, const Coin& coin) {
           .held_us = coin.held_us,
           .marked = coin.marked,
           .prompt = !coin.marked};
-}
-
-// A missed commit can make a whole tick of a hold, so that the reply comes long after the next step.
-bool MayHaveGrown(const HeldAnswer& trial, const Sequel& sequel) {
-  return trial.marked != 0 && sequel.passed && sequel.hold_needed > static_cast<float>(trial.hold_us);
 }
 
 float TracedUntil(std::span<const TimedChannel> channels) {
@@ -174,7 +151,7 @@ bool PromptBets::Count(SpanId span, std::span<const Channel* const> channels) {
   });
 }
 
-void PromptBets::Analyze(std::span<const TimedChannel> channels, const Records& records, Results& results) {
+void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& results) {
   const float until = TracedUntil(channels);
   std::vector<Traced> traced;
   std::vector<const TimedChannel*> sources;
@@ -186,9 +163,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, const Records& 
     }
     sources.resize(traced.size(), &timed);
   }
-  coarse_ = records.tick > 0;
-  std::vector<Sequel> sequels = tracer_.Trace(traced, static_cast<float>(records.tick));
-  of_connections_ = records.of_connections;
+  std::vector<Sequel> sequels = tracer_.Trace(traced);
   shared_ =
       std::ranges::count_if(channels, [](const TimedChannel& timed) { return timed.channel->inbound; }) > 1;
   if (shared_) {
@@ -209,30 +184,16 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, const Records& 
     const Message& answer = served.replies[request.exchange->reply];
     // Datagrams' names are often alike, so another of the client's programs could take the trial for its own.
     const HostId client = served.udp ? kNoHost : served.peers[answer.peer].host;
-    const Exchange& exchange = *traced[i].exchange;
-    const TimedChannel::Tried* flip = sources[i]->FlipOn(exchange.reply);
-    // A client may keep the connection open until the neighbour has answered, or the server until its own
-    // later work is done, so its end shows no answer.
-    const bool unshown =
-        of_connections_ && ((shared_ && sequels[i].beside_neighbour) ||
-                            records.closed_late.contains(static_cast<uint16_t>(answer.name)) ||
-                            HasUntimedWays(request.service, records.other));
+    const Flip* flip = sources[i]->FlipOn(traced[i].exchange->reply);
     Call call{.reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
-              .answer = unshown ? kNameOfUnshown : answer.name,
+              .answer = answer.name,
               .caller = request.service,
               .callee = traced[i].service,
               .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
               .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
               .sequel = sequels[i]};
     if (flip != nullptr && call.answer != kNameOfUnshown) {
-      HeldAnswer held = TrialOn(call.callee, flip->coin);
-      if (records.of_connections) {
-        callee.ends[exchange.peer].Begin(exchange.end - exchange.start - static_cast<float>(flip->after),
-                                         held);
-      }
-      // What the request did meanwhile must not decide whether the hold counts.
-      call.held_us = held.marked != 0 && held.prompt == 0 ? held.held_us : 0;
-      held.prompt |= records.of_connections && MayHaveGrown(held, call.sequel) ? 1 : 0;
+      const HeldAnswer held = TrialOn(call.callee, flip->coin);
       if (IsClearHold(held, call.sequel)) {
         const bool stopped = !GoesOn(call.sequel, held.coin());
         callee.stopped = std::clamp(callee.stopped + (stopped ? 1 : -1), -kMostStopped, kMostStopped);
@@ -303,8 +264,6 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     if ((held.passed & own_bit) != 0 || held.origin == call.caller ||
         held.step_count() >= HeldAnswer::kMostSteps)
       continue;
-    // Ticks blur the check of a step that the hold may not have reached.
-    if (coarse_ && held.swallowable()) continue;
     held.name = call.answer;
     held.passed += own_bit + HeldAnswer::kOneStep;
     held.calls *= PassedShare(call.sequel) * callee.calls / std::max(callee.traced, 1.F);
@@ -322,12 +281,6 @@ void PromptBets::Check(HeldAnswer& trial, Call& call) const {
   const Sequel& sequel = call.sequel;
   const uint32_t place = trial.step_count() - 1;
   if (shared_ && sequel.contested && trial.swallowable()) trial.passed |= HeldAnswer::kMistakable;
-  if (of_connections_ && call.held_us > 0) {
-    // The hold also moved the connection's end at the callee, whose answer so looked slow. No bet is made.
-    trial.prompt |= trial.marked == 0 && trial.step_count() == 1 ? 1 : 0;
-    trial.lost &= ~(1U << place >> 1);
-    trial.prompt_share = 1 - trial.kept_share;
-  }
   HeldAnswer::Step& step = trial.steps.at(place);
   if (trial.marked == 0 && trial.prompt != 0 && trial.lost == 0) {
     // Several shams can lead to one reply, whose coin must count once.

@@ -7,7 +7,6 @@
 
 #include "engine/analyzer/timed_channel.h"
 #include "engine/budget/trial.h"
-#include "engine/pulse/connection_ends.h"
 #include "engine/pulse/held_answer.h"
 #include "engine/pulse/later_calls.h"
 #include "engine/pulse/tracer.h"
@@ -44,12 +43,6 @@ class PromptBets {
     std::map<std::pair<ClaimKey, std::vector<ServiceId>>, Bets> bets_;  // with the services on the way
     std::map<std::tuple<ServiceId, HostId, SpanId>, std::string> answers_;
   };
-  struct Records {
-    bool of_connections = false;
-    Offset tick = 0;  // of their clock, unless it is too fine to matter
-    std::span<const OtherTraffic> other;
-    std::set<uint32_t> closed_late;  // as in pb::HostPulses
-  };
   struct Prospect {
     double information = 0;  // nats for each mark
     // Marks serve other pairs too: those above it or below it, or with an earlier call.
@@ -59,7 +52,7 @@ class PromptBets {
   // Call it for every span, with or without channels. Returns whether callees have lately relayed trials.
   bool Count(SpanId span, std::span<const Channel* const> channels);
   // Bets on the trials of the span that was last counted.
-  void Analyze(std::span<const TimedChannel> channels, const Records& records, Results& results);
+  void Analyze(std::span<const TimedChannel> channels, Results& results);
   // Bets on a callee's trials. Give it each relay only once.
   void Follow(const pb::Relay& relay, Results& results);
 
@@ -87,7 +80,6 @@ class PromptBets {
   };
   struct Callee {
     std::map<ServiceId, Link> links;  // by caller
-    std::map<HostId, ConnectionEnds> ends;
     SpanId last_seen = 0;
     std::optional<SpanId> last_relay;
     int stopped = 0;                    // marks that stopped the work, less those that didn't
@@ -108,7 +100,6 @@ class PromptBets {
     HostId client = kNoHost;  // if it has services
     // From the reply to the last request that came on the answer's connection before that left.
     float crowded_after = 0;
-    uint16_t held_us = 0;  // by the callee itself, if the records show that
     uint64_t origins = 0;  // of the prompt shams that have passed it, by a hash
     HeldAnswer::Step bet;  // on its own reply
     Sequel sequel;
@@ -130,9 +121,7 @@ class PromptBets {
   Tracer tracer_;
   LaterCalls later_calls_;
   SpanId span_ = 0;
-  bool of_connections_ = false;  // as in Records
-  bool coarse_ = false;          // its records' clock
-  bool shared_ = false;          // by several services
+  bool shared_ = false;  // by several services
   std::map<ServiceId, Callee> callees_;
   std::deque<Kept> kept_;
 };

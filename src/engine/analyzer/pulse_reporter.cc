@@ -1,17 +1,11 @@
 #include "engine/analyzer/pulse_reporter.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "engine/analyzer/call_samples.h"
+#include "engine/pairing/pairing.h"
 
 namespace ripplemap {
-namespace {
-
-// An exporter's clock drifts by a few milliseconds at most in this long.
-constexpr SpanId kLifeOfFirstSlot = kMinute / kSpanLength;
-
-}  // namespace
 
 pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& span,
                                      const std::set<ServiceId>& busy, AgentsWork& agents) {
@@ -26,26 +20,16 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& spa
   instances.erase(std::remove_if(instances.begin(), instances.end(), is_void), instances.end());
   timed_.clear();
   for (const ServiceId service : catalog.ServicesOn(span.host)) {
-    if (calls_.MayCall(service)) timed_.insert(service);
+    if (ShowsAnswers(span.sensor) && calls_.MayCall(service)) timed_.insert(service);
   }
   std::set<ServiceId> left = timed_;
   // An agent that can sum will soon be asked to, and would learn its laws anew.
   std::erase_if(left, [&](ServiceId service) {
     return agents.HasSummed(service) || (agents.CanSum() && busy.contains(service));
   });
-  if (pulses.has_clock_ahead_us()) SumLatencies(span, left, pulses);
+  if (pulses.has_clock_ahead_us()) summer_.Sum(span, span.first_slot_at.value_or(0), left, pulses);
   AddCallSamples(pulses);
   return pulses;
-}
-
-void PulseReporter::SumLatencies(const HostSpan& span, const std::set<ServiceId>& services,
-                                 pb::HostPulses& pulses) {
-  if (span.first_slot_at) {
-    first_slot_at_ = *span.first_slot_at;
-    first_slot_found_ = span.span;
-  }
-  if (!first_slot_found_ || std::abs(span.span - *first_slot_found_) > kLifeOfFirstSlot) return;
-  summer_.Sum(span, first_slot_at_, services, pulses);
 }
 
 }  // namespace ripplemap

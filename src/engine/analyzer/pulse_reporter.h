@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <set>
 
 #include "engine/analyzer/agents_work.h"
@@ -22,13 +21,9 @@ class PulseReporter {
   const std::set<ServiceId>& timed() const { return timed_; }
 
  private:
-  void SumLatencies(const HostSpan& span, const std::set<ServiceId>& services, pb::HostPulses& pulses);
-
   CallTeller calls_;
   std::set<ServiceId> timed_;
   HostSummer summer_;
-  Offset first_slot_at_ = 0;
-  std::optional<SpanId> first_slot_found_;
 };
 
 }  // namespace ripplemap

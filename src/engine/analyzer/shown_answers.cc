@@ -19,7 +19,7 @@ constexpr double kInformation = 0.25;
 
 void ShownAnswers::Mark(HostSpan& span) {
   std::erase_if(served_, [&](const auto& one) { return std::abs(span.span - one.second.last_seen) > kLife; });
-  if (span.sensor == Sensor::kConnections) return;
+  if (!ShowsAnswers(span.sensor)) return;
   for (Channel& channel : span.channels) {
     if (!channel.inbound) continue;
     Served& served = served_[channel.service];

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "engine/analyzer/agents_work.h"
 #include "engine/core/market.h"
 #include "engine/core/settled.h"
 #include "engine/core/split_work.h"
+#include "engine/pairing/pairing.h"
 #include "engine/span/due_span.h"
 
 namespace ripplemap {
@@ -14,7 +14,6 @@ namespace {
 // Without trials, a process is traced only to learn, and for about this many messages in each span.
 constexpr size_t kMessagesToLearn = 200;
 constexpr size_t kSpansToSaveUp = 32;
-constexpr Offset kCoarsestTick = 1000;
 
 // A settled link is still held, for the sake of the chains through it. A quiet one gets all that its budget
 // allows. A busy one leaves more to pulses, and more again in time, since a retest takes only a few marks.
@@ -34,16 +33,10 @@ double MarksToRelay(double calls_per_s, Micros age) {
 void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
                         const StreamMaker& maker, Offset tick, pb::HostReport& report) {
   span_ = span.span;
-  const PromptBets::Records records{.of_connections = span.sensor == Sensor::kConnections,
-                                    .tick = tick > kHoldError ? tick : 0,
-                                    .other = span.other,
-                                    .closed_late = span.sensor == Sensor::kConnections
-                                                       ? AgentsWork(span).ClosedLate()
-                                                       : std::set<uint32_t>()};
   std::map<std::vector<ServiceId>, std::vector<const Channel*>> by_process;
   for (const Channel& channel : span.channels) {
     const std::vector<ServiceId>& services = span.owners[channel.owner].services;
-    if ((channel.owner == kUnknownOwner || !services.empty()) &&
+    if (ShowsAnswers(span.sensor) && (channel.owner == kUnknownOwner || !services.empty()) &&
         catalog.WhyUnvouched(channel.service).empty())
       by_process[services].push_back(&channel);
   }
@@ -69,13 +62,13 @@ void StepTests::Analyze(const Catalog& catalog, const pb::Briefing& briefing, co
       return prompt.ProspectOf(FromOf(question.first), ToOf(question.first)).information > 0;
     };
     process.traced -= process.traced / kSpansToSaveUp;
-    const bool traces = tick <= kCoarsestTick && !process.questions.empty() &&
+    const bool traces = tick <= kHoldError && !process.questions.empty() &&
                         (process.traced < kMessagesToLearn * kSpansToSaveUp ||
                          (has_trials && std::ranges::any_of(process.questions, has_prospect)));
     if (traces) {
       std::vector<TimedChannel> timed;
-      for (const Channel* channel : channels) timed.emplace_back(*channel, span, maker, records.tick);
-      process.prompt.Analyze(timed, records, results);
+      for (const Channel* channel : channels) timed.emplace_back(*channel, span, maker);
+      process.prompt.Analyze(timed, results);
       process.traced += messages;
     }
     for (const auto& [bytes, relay] : relays) process.prompt.Follow(*relay, results);

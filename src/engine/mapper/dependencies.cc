@@ -10,6 +10,7 @@
 #include "engine/mapper/retest.h"
 #include "engine/mapper/review.h"
 #include "engine/mapper/timestamps.h"
+#include "engine/pairing/pairing.h"
 #include "engine/pulse/wire.h"
 #include "engine/span/believed_span.h"
 #include "engine/stats/recompute.h"
@@ -41,6 +42,15 @@ constexpr const char* kHeldReplies = "answers that are due don't leave while a r
 
 // For how long a doubted edge is tested, before it is given up.
 Micros RetestTime(const Claim& claim) { return std::clamp(4 * claim.proof_took(), kHour, kDay); }
+
+// Whether only flow records come from the service's hosts.
+bool HasNoAnswers(ServiceId id, const Dependencies::Sources& sources) {
+  const std::span<const HostId> hosts = sources.catalog.HostsOf(id);
+  return !hosts.empty() && std::ranges::all_of(hosts, [&](HostId host) {
+    const HostTraffic& traffic = sources.inventory.host(host);
+    return traffic.summarized >= sources.now - kLongestUnsummarized && !ShowsAnswers(traffic.sensor);
+  });
+}
 
 void NameSteps(ClaimKey key, const Steps::Through& through, const Catalog& catalog, pb::TestRecord& record) {
   record.mutable_parts(0)->set_name(kHeldReplies);
@@ -335,9 +345,10 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
       continue;
     }
     const bool gone = retired && sources.now - claim.last_seen() >= kDay;
-    if (!gone && !(claim.doubted() && claim.retested_for() >= RetestTime(claim))) continue;
+    const bool withdrawn = claim.doubted() && HasNoAnswers(FromOf(key), sources);
+    if (!gone && !withdrawn && !(claim.doubted() && claim.retested_for() >= RetestTime(claim))) continue;
     std::optional<pb::TestRecord::Part> retest = ServiceAt(FromOf(key)).dependent.steps().Nearest(ToOf(key));
-    if (!gone && retest && retest->statistic() > 0 && claim.retested_for() < kDay) continue;
+    if (!gone && !withdrawn && retest && retest->statistic() > 0 && claim.retested_for() < kDay) continue;
     pb::TestRecord& record = records.emplace_back();
     if (retest) {
       retest->set_name(kHeldReplies);
@@ -346,7 +357,7 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     }
     *record.mutable_opened() = StampOf(gone ? claim.last_seen() : claim.doubted_at());
     record.set_threshold(LowestThreshold(false_rate_));
-    record.set_grounds(std::string(gone ? kRetired : kUnconfirmed));
+    record.set_grounds(std::string(gone ? kRetired : withdrawn ? kWithdrawn : kUnconfirmed));
     if (gone) record.set_catalog(catalog.data().version());
     Conclude(record, key, "removed", catalog, sources.now);
     remove(key, record);

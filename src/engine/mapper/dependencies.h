@@ -10,6 +10,7 @@
 #include "engine/mapper/call_graph.h"
 #include "engine/mapper/claims.h"
 #include "engine/mapper/identities.h"
+#include "engine/mapper/inventory.h"
 #include "engine/mapper/mapper.h"
 #include "engine/mapper/pulse_demands.h"
 #include "engine/mapper/pulse_orders.h"
@@ -24,6 +25,7 @@ class Dependencies {
   struct Sources {
     const Catalog& catalog;
     const pb::Policy& policy;
+    const Inventory& inventory;
     const Identities& identities;
     Micros now = 0;
   };

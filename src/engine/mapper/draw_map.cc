@@ -1,4 +1,5 @@
 #include "engine/mapper/draw_map.h"
+#include "engine/pairing/pairing.h"
 
 #include <fmt/format.h>
 
@@ -74,6 +75,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   const uint32_t budget_ppm = BudgetOf(sources.policy, sources.catalog, service);
   if (budget_ppm == 0) return Diagnosis{"an operator has exempted it", "Give it a budget."};
   bool reporting = false;
+  bool has_messages = false;
   bool timed = false;
   bool names_callers = false;
   bool never_held = !sources.policy.paused();
@@ -89,6 +91,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
           "Synchronize that clock to within 10 ms, as chrony does. Calls are proved meanwhile."};
     }
     reporting = true;
+    has_messages |= ShowsAnswers(host.sensor);
     if (host.tick_us > kCoarsestTickUs) continue;
     timed = true;
     names_callers |= host.sensor == Sensor::kOwners;
@@ -100,9 +103,15 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   if (!reporting)
     return Diagnosis{"no complete records come from its hosts",
                      "Check their agents with `ripplemap status`."};
+  if (!has_messages) {
+    return Diagnosis{
+        "flow records show neither which program made a call nor when an answer left, so its calls are only "
+        "seen, and what it depends on is unknown",
+        "Run the agent on its hosts with its default sensor."};
+  }
   if (!timed) {
     return Diagnosis{"its hosts' timestamps are too coarse to show a delay",
-                     "Record flows with the agent, or to the millisecond."};
+                     "Run the agent on them with its default sensor."};
   }
   if (!names_callers) {
     return Diagnosis{"its hosts' records don't say which program made a call, so its calls are only seen",

@@ -165,10 +165,6 @@ struct Mapper::State {
     }
     const Micros at = SpanStart(report.span() + 1);
     const Micros now = std::max(at, last_round.value_or(0));
-    if (report.sightings().retracted()) {  // exports prove only `depends`
-      const auto& services = catalog->ServicesOn(host);
-      dependencies.Reconsider({services.begin(), services.end()}, SpanStart(report.span()), at);
-    }
     if (report.late() || report.span() <= last_span) {
       const Micros arrived = std::max(now, inventory.host(host).arrived);
       // After a new split, some of the shards that this one came from may not have had it.
@@ -350,9 +346,12 @@ RoundResult Mapper::Decide(Micros now) {
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
-  state.dependencies.Decide(
-      {.catalog = *state.catalog, .policy = state.policy, .identities = state.identities, .now = now},
-      state.planner, result.tests);
+  state.dependencies.Decide({.catalog = *state.catalog,
+                             .policy = state.policy,
+                             .inventory = state.inventory,
+                             .identities = state.identities,
+                             .now = now},
+                            state.planner, result.tests);
   result.shed_spans = state.dependencies.TakeShedSpans();
   result.trials = state.dependencies.TakeTrials();
   result.shares = state.planner.TakeShares(*state.catalog, now);

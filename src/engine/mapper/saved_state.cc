@@ -15,7 +15,7 @@ namespace ripplemap {
 namespace {
 
 constexpr uint32_t kStateFormat = 4;
-constexpr uint32_t kWaitRules = 1;
+constexpr uint32_t kWaitRules = 2;
 
 std::string ChecksumOf(std::string_view bytes) {
   XXH64_canonical_t sum;
@@ -110,8 +110,8 @@ void DoubtCallers(pb::MapperState& state) {
   }
 }
 
-// Up to release 0.4.0, any message could pass for an answer, and a chain's upper steps had no test of their
-// own.
+// Up to release 0.4.0, any message or a connection's end could pass for an answer, and a chain's upper steps
+// had no test of their own.
 void DoubtWaits(pb::MapperState& state) {
   auto& questions = *state.mutable_questions();
   const auto is_of_wait = [](const auto& question) { return KindOf(question.claim()) == ClaimKind::kWaits; };

@@ -78,7 +78,7 @@ TEST_F(SavedStateTest, WaitsAndDependenciesUnderOlderRulesAreStale) {
     claim.mutable_edge()->set_kind(std::string(NameOf(kind)));
   }
   for (const bool older : {false, true}) {
-    if (older) state.clear_wait_rules();
+    if (older) state.set_wait_rules(1);
     mapper_->Restore(WithChecksum(state));
     const pb::Map map = mapper_->Round(SpanStart(span_ + 1)).map.value();
     ASSERT_EQ(map.edges_size(), 3);

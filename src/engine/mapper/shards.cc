@@ -19,7 +19,6 @@ pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) 
   share.set_sensor(whole.sensor());
   share.set_sees_unix(whole.sees_unix());
   share.set_ignores_interfaces(whole.ignores_interfaces());
-  share.set_retracted(whole.retracted());
   for (const pb::HostSummary::Flow& flow : whole.flows()) {
     // The host's shard has its programs' rows, which their services' calls replace.
     if (Concerns(flow, host, shard) || (!flow.inbound() && shard.Has(host))) *share.add_flows() = flow;

@@ -21,6 +21,9 @@ enum class Standing : uint8_t {
 // A detector gives its services' unshown messages this name, so that no test takes them for answers.
 inline constexpr uint32_t kNameOfUnshown = kNameOfGoodbye - 1;
 
+// A connection's start and end show no answer: either side may close it for reasons of its own.
+constexpr bool ShowsAnswers(Sensor sensor) { return sensor != Sensor::kConnections; }
+
 // Finds which of the server's messages on one channel are answers. That one follows a message of the client's
 // doesn't show it, since a push follows the acknowledgement of the last push too. It takes one of these:
 //

@@ -19,14 +19,13 @@ constexpr Offset kHoldUs = 2500;
 // A request comes in each slot, and makes a call that may be held.
 class Scene {
  public:
-  explicit Scene(bool waits, Sensor sensor = Sensor::kOwners) : waits_(waits), sensor_(sensor) {}
+  explicit Scene(bool waits) : waits_(waits) {}
 
   // Returns the span's sums as they are shipped.
   std::string Run(Dependent& dependent) {
     Channel out{.service = kCallee, .owner = 1, .peers = {{.host = 2, .requests = kSlotsPerSpan}}};
     const uint32_t requests = (1 + sharers) * uint32_t{kSlotsPerSpan};
     Served served{.span = span_++,
-                  .sensor = sensor_,
                   .channel = {.peers = {{.host = 3, .requests = requests}}},
                   .log = {.requests = requests},
                   .calls = {&out}};
@@ -67,7 +66,6 @@ class Scene {
   bool Flip() { return Below(kPulseOddsScale) < kOdds; }
 
   bool waits_;
-  Sensor sensor_;
   SpanId span_ = 0;
   uint16_t port_ = 0;
   std::mt19937 random_{1};
@@ -84,8 +82,8 @@ void HoldReplies(Dependent& dependent) {
   dependent.steps().Add(evidence, 0);
 }
 
-std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts, Sensor sensor) {
-  Scene scene(waits, sensor);
+std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts) {
+  Scene scene(waits);
   Dependent dependent(kCaller);
   HoldReplies(dependent);
   for (SpanId span = 0; span < 100; ++span) {
@@ -103,18 +101,13 @@ std::optional<Dependent::Finding> FirstFinding(bool waits, bool restarts, Sensor
   return std::nullopt;
 }
 
-class EachSensor : public testing::TestWithParam<Sensor> {};
-INSTANTIATE_TEST_SUITE_P(Dependent, EachSensor, testing::Values(Sensor::kOwners, Sensor::kConnections));
-
-TEST_P(EachSensor, ProvesAWaitWithItsGain) {
-  const Gain gain = FirstFinding(true, false, GetParam()).value().gain.value();
+TEST(Dependent, ProvesAWaitWithItsGain) {
+  const Gain gain = FirstFinding(true, false).value().gain.value();
   EXPECT_NEAR(gain.estimate, 1, 0.1);
   EXPECT_TRUE(gain.low < 1 && gain.high > 1);
 }
 
-TEST_P(EachSensor, ClaimsNothingOfACallThatIsNotWaitedFor) {
-  EXPECT_FALSE(FirstFinding(false, false, GetParam()));
-}
+TEST(Dependent, ClaimsNothingOfACallThatIsNotWaitedFor) { EXPECT_FALSE(FirstFinding(false, false)); }
 
 class Following : public testing::Test {
  protected:
@@ -172,9 +165,9 @@ TEST_F(Following, TheIntervalHoldsWhenRequestsShareACall) {
   EXPECT_NEAR(gain.estimate, 1, 0.25);
 }
 
-TEST_P(EachSensor, LosesNothingBySavingAndLoading) {
-  const Dependent::Finding steady = FirstFinding(true, false, GetParam()).value();
-  const Dependent::Finding restarted = FirstFinding(true, true, GetParam()).value();
+TEST(Dependent, LosesNothingBySavingAndLoading) {
+  const Dependent::Finding steady = FirstFinding(true, false).value();
+  const Dependent::Finding restarted = FirstFinding(true, true).value();
   EXPECT_EQ(restarted.record.DebugString(), steady.record.DebugString());
   EXPECT_EQ(restarted.gain.value().high, steady.gain.value().high);
 }

@@ -41,7 +41,7 @@ void Follow(const Exchange& last, Exchange& next) {
 
 }  // namespace
 
-std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset tick) {
+std::vector<Exchange> ExchangesOf(const Channel& channel, Offset tick) {
   const Holds holds = HoldsOn(channel);
   std::vector<Exchange> exchanges;
   std::vector<int> open_before;  // for each, the one that was open on its connection when it came
@@ -58,7 +58,6 @@ std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset 
     }
     exchange.sure_from = exchange.busy_since = exchange.start;
     OnConnection& connection = connection_of(request);
-    if (sensor == Sensor::kConnections) connection = {};  // a port has one connection at a time
     if (connection.last != kNone) Follow(exchanges[connection.last], exchange);
     if (connection.open != kNone && exchange.start - exchanges[connection.open].start < kLongestOverlapUs) {
       exchange.overlaps = exchanges[connection.open].overlaps = true;

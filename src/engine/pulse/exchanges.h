@@ -28,6 +28,6 @@ struct Exchange {
 
 // Pairs each reply with the latest request on its connection that has none. The result is by rising start.
 // `tick` is that of the records' clock.
-std::vector<Exchange> ExchangesOf(const Channel& channel, Sensor sensor, Offset tick);
+std::vector<Exchange> ExchangesOf(const Channel& channel, Offset tick);
 
 }  // namespace ripplemap

@@ -11,7 +11,7 @@ std::vector<Exchange> Paired(std::vector<Message> requests, std::vector<Message>
                         .requests = std::move(requests),
                         .replies = std::move(replies),
                         .trials = std::move(holds)};
-  return ExchangesOf(channel, Sensor::kRequests, 1);
+  return ExchangesOf(channel, 1);
 }
 
 constexpr Trial kHoldAt1000{.at = 1000, .coin = {.marked = true, .held_us = 2500}};

@@ -73,7 +73,6 @@ void GainCeiling::Add(const PairSpan& span) {
   const double requests_at_d = at_d.requests / span.ways.recorded;
   Counts counts{.requests = std::max(span.logged_at_a, span.at_a.requests),
                 .timed = span.at_a.timed,
-                .uncounted = span.at_a.uncounted_requests ? 1.0 : 0.0,
                 .untimed = span.ways.untimed ? span.at_a.requests : 0,
                 .at_d = requests_at_d,
                 .from_last_hops = span.ways.share * requests_at_d,
@@ -235,7 +234,7 @@ GainTerms GainCeiling::TermsForEachSeen(Of what, const Ways& ways, double error)
     terms = ListOf({Count("all requests to the dependency",
                           std::max(counts_.at_d / counts_.seen, 1.0) / (1 - kGainSlack))});
   }
-  if ((what == Of::kAllHolds && !HasUntimedCalls()) || counts_.uncounted > 0 ||
+  if ((what == Of::kAllHolds && !HasUntimedCalls()) ||
       counts_.whole_overdue >= kMostOverdue * counts_.whole_timed ||
       counts_.seen < kFewestSeen * counts_.requests)
     return terms;
@@ -252,9 +251,7 @@ bool GainCeiling::ShowsNoEffect(double bound) const {
 
 double GainCeiling::MostWaits() const {
   // A request that is in no record, or that began in an earlier span, may have waited for any call.
-  if (HasUntimedCalls() || counts_.uncounted > 0 ||
-      counts_.whole_overdue >= kMostOverdue * counts_.whole_timed)
-    return INFINITY;
+  if (HasUntimedCalls() || counts_.whole_overdue >= kMostOverdue * counts_.whole_timed) return INFINITY;
   return (counts_.direct_awaitable + counts_.through_awaitable * LastCallsForEachThrough()) / counts_.seen;
 }
 

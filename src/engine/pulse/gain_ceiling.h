@@ -62,7 +62,6 @@ class GainCeiling {
     double seen = 0;              // those that its records show
     double shown = 0;             // with an answer that is shown to be one
     double timed = 0;             // or with remainders
-    double uncounted = 0;         // spans in which it may have had any number more
     double untimed = 0;           // requests of spans in which calls that may lead to D went untimed
     double direct = 0;            // its calls to D
     double through = 0;           // and to callees that may lead there

@@ -101,7 +101,6 @@ GainTerms GainSums::LowTermsOf(const Part& part, double error) const {
 
 // One hold can show in several streams, so they don't add.
 GainTerms GainSums::LowTerms() const {
-  if (ceiling_.counts().uncounted > 0) return {};
   GainTerms best;
   for (const auto& [callee, part] : parts_) {
     const GainTerms one = LowTermsOf(part, kErrorOfEachEnd / static_cast<double>(parts_.size() + 1));
@@ -140,17 +139,13 @@ GainSums::Estimate GainSums::EstimateOf(const Part& part, const Ways& ways, doub
 double GainSums::EstimateAll(const Ways& ways, double usual_share) const {
   Estimate streams{.variance = 0};
   Estimate largest{.variance = 0};
-  bool from_flows = false;
   for (const auto& [callee, part] : parts_) {
     if (callee == kNoService) continue;
     const Estimate one = EstimateOf(part, ways, usual_share);
     streams.value += (part.direct ? 1 : part.totals.unshared / part.totals.weight) * one.value;
     streams.variance += one.variance;
     if (one.value > largest.value) largest = one;
-    from_flows |= part.totals.from_flows > part.totals.weight / 2;
   }
-  // Flow records don't tell which calls were made together, so one hold shows in many streams.
-  if (from_flows) streams = largest;
   streams.value = std::max(streams.value, largest.value);
   if (ceiling_.HasUntimedCalls()) streams.variance += kSpreadThrough * kSpreadThrough;
   const double held = std::clamp(ceiling_.HeldShare() * ways.usual_favour, kLeastHeldShare, 1.0);

@@ -97,24 +97,20 @@ double AddLatencies(std::span<const Exchange> requests, float until, const auto&
 
 SlotSums SlotSummer::Sum(const Served& served) {
   const Channel& channel = served.channel;
-  SlotSums sums{.requests = static_cast<double>(served.log.requests),
-                .untimed_calls = served.untimed_calls,
-                .uncounted_requests = served.uncounted_requests};
+  SlotSums sums{.requests = static_cast<double>(served.log.requests), .untimed_calls = served.untimed_calls};
   for (size_t i = 0; i < channel.requests.size() && tick_ != 1; ++i)
     tick_ = std::gcd(tick_, channel.requests[i].at - channel.requests[0].at);
   if (tick_ == 0 || tick_ > kCoarsestTick || channel.requests.empty()) return sums;
-  const std::vector<Exchange> requests = ExchangesOf(channel, served.sensor, tick_);
+  const std::vector<Exchange> requests = ExchangesOf(channel, tick_);
   std::vector<CallsTo> calls;
   Offset recorded_until = channel.recorded_until;
   for (const Channel* out : served.calls) {
-    calls.push_back({out->service, out->owner != kUnknownOwner, ExchangesOf(*out, served.sensor, tick_)});
+    calls.push_back({out->service, out->owner != kUnknownOwner, ExchangesOf(*out, tick_)});
     recorded_until = std::min(recorded_until, out->recorded_until);
   }
   std::vector<Remainder> remainders;
   const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
-  const std::vector<Standing> standings = served.sensor == Sensor::kConnections
-                                              ? std::vector(channel.replies.size(), Standing::kAnswer)
-                                              : pairing_.Add(channel, served.span);
+  const std::vector<Standing> standings = pairing_.Add(channel, served.span);
   const auto is_shown = [&](const Exchange& request) {
     return request.reply != Exchange::kNoReply && standings[request.reply] == Standing::kAnswer;
   };
@@ -135,11 +131,10 @@ SlotSums SlotSummer::Sum(const Served& served) {
                whole.turns * static_cast<float>(std::ranges::count_if(requests, is_shown)) /
                    std::max(static_cast<float>(answered), 1.F));
   queue_.Add(requests, channel.recorded_until);
-  // A connection's end is no reply, and a coarse clock hides the order.
+  // A coarse clock hides the order.
   const std::vector<float> bypassed =
-      served.sensor == Sensor::kConnections || tick_ > 1
-          ? std::vector<float>(calls.size())
-          : bypasses_.Find(channel, requests, calls, static_cast<float>(recorded_until));
+      tick_ > 1 ? std::vector<float>(calls.size())
+                : bypasses_.Find(channel, requests, calls, static_cast<float>(recorded_until));
   for (size_t i = 0; i < calls.size(); ++i) {
     StreamTotals& totals = streams[calls[i].callee].totals;
     const float before = totals.turns;
@@ -155,8 +150,6 @@ SlotSums SlotSummer::Sum(const Served& served) {
     if (law != nullptr) streams[remainder.callee].Add(remainder, *law, served.first_slot_at);
   }
   for (auto& [callee, stream] : streams) {
-    StreamTotals& totals = stream.totals;
-    if (served.sensor == Sensor::kConnections) totals.from_flows = totals.weight;
     times_[callee].EndSpan();
     sums.streams.push_back(stream.Close(callee));
   }

@@ -42,7 +42,6 @@ SlotSums& SlotSums::operator+=(const SlotSums& other) {
   requests += other.requests;
   timed += other.timed;
   untimed_calls |= other.untimed_calls;
-  uncounted_requests |= other.uncounted_requests;
   Merge(streams, other.streams, &CallStream::callee, [](CallStream& stream, const CallStream& more) {
     stream.totals += more.totals;
     Merge(stream.slots, more.slots, &Slot::first,

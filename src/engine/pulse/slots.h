@@ -57,14 +57,12 @@ struct PulseLog {
 // What one instance served, as far as its channels were recorded.
 struct Served {
   SpanId span = 0;
-  Sensor sensor = Sensor::kConnections;
   // Its trials are all the holds on its requests.
   Channel channel;
   PulseLog log;
   Offset first_slot_at = 0;
   std::vector<const Channel*> calls;  // the host's outbound channels that may be its own
   bool untimed_calls = false;         // it may have made others, which have no messages
-  bool uncounted_requests = false;    // it may have served others, on connections that stayed open
 };
 
 // The remainders, as in remainders.h, whose calls were under way in one slot. Each counts by the share of its
@@ -86,7 +84,7 @@ struct SlotSum {
 struct StreamTotals {
   float weight = 0;
   float full_shift = 0;  // what the scores would gain if each remainder took a hold longer
-  float from_flows = 0;  // the part of `weight` that flow records timed
+  float unused = 0;      // stored sums have this place
   // For the gain. Each of these is at most `weight`, and less where the remainders...
   float sure = 0;      // may belong to other requests,
   float focused = 0;   // are spread over slots,
@@ -122,7 +120,6 @@ struct SlotSums {
   double requests = 0;              // without the turns of handshakes
   double timed = 0;                 // those of them that are in the sums
   bool untimed_calls = false;       // as in Served
-  bool uncounted_requests = false;  // as in Served
   std::vector<CallStream> streams;  // by rising callee
 
   SlotSums& operator+=(const SlotSums& other);

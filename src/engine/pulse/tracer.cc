@@ -10,13 +10,11 @@ namespace {
 
 constexpr int kNone = -1;
 constexpr float kLongestGapUs = 4000;  // from an event to the call that it sets off
-constexpr float kLongestStepUs = 400;  // from its first call to its last
 constexpr float kUsualGapUs = 250;
 constexpr float kUsualGapInStepUs = 70;
 constexpr size_t kMostCandidates = 12;
 constexpr size_t kMostOpenToSearch = 8;
 constexpr float kChanceOfSecondUse = 0.02;
-constexpr float kUnusualCause = 0.05;
 constexpr float kFarLikelier = 20;
 // A message that needs no reply seems to get one with the next call on its connection.
 constexpr float kLongestOverrunUs = 25'000;
@@ -26,6 +24,7 @@ constexpr size_t kMostCounted = 100'000;  // then the habits are halved
 // An input wakes an event loop, which then runs timers that it had rounded up to the next millisecond.
 constexpr float kHasteUs = 1064;
 constexpr float kTimingErrorUs = 128;
+constexpr float kReachUs = int{kLongestHoldUs} + kTimingErrorUs;
 
 enum Role : uint8_t { kArrival, kCall, kEarlyReply, kLastReply, kAnswer };
 
@@ -54,8 +53,8 @@ float LeastOf(const auto& gaps) {
 
 class Tracer::Sweep {
  public:
-  Sweep(Tracer& tracer, std::span<const Traced> traced, float tick)
-      : tracer_(tracer), traced_(traced), tick_(tick), nodes_(traced.size()), sequels_(traced.size()) {
+  Sweep(Tracer& tracer, std::span<const Traced> traced)
+      : tracer_(tracer), traced_(traced), nodes_(traced.size()), sequels_(traced.size()) {
     events_.reserve(2 * traced.size());
     for (int i = 0; i < std::ssize(traced); ++i) {
       const Exchange& exchange = *traced[i].exchange;
@@ -97,8 +96,7 @@ class Tracer::Sweep {
     int in_row = 0;      // calls to the same callee that led up to it
     int pending = 0;     // calls that it set off, and that have no reply yet
     std::array<float, 2> last_replies = {-Exchange::kNever, -Exchange::kNever};  // to those
-    float last_call_at = 0;                                                      // of a thread
-    float next_output_at = Exchange::kNever;  // likewise, as the sweep goes back
+    float next_output_at = Exchange::kNever;  // of a thread, as the sweep goes back
     float least_work = 0;                     // that usually follows its reply
     float work = 0;                           // that did, on the way to the answer
     bool doubted = false;                     // it could have set off a call that was given to another
@@ -147,11 +145,6 @@ class Tracer::Sweep {
       if (--parent.pending > 0) event.role = kEarlyReply;
       parent.last_replies = {event.at, parent.last_replies[0]};
     }
-    if (IsReply(event) && nodes_[node.thread].latest != kNone) {
-      const float start = traced_[event.node].exchange->start;
-      sequels_[event.node].passed =
-          std::max(nodes_[node.thread].last_call_at, last_stray_at_) > start + kLongestStepUs + tick_;
-    }
     node.input = static_cast<int>(place);
     nodes_[node.thread].latest = event.node;
   }
@@ -162,9 +155,6 @@ class Tracer::Sweep {
     Sequel& sequel = sequels_[call.node];
     sequel.crowd = static_cast<uint8_t>(std::min<size_t>(open_.size(), UINT8_MAX));
     ChooseCause(place);
-    if (call.cause == kNone ||
-        Chance(ServiceOf(events_[call.cause]), events_[call.cause].role, ServiceOf(call)) < kUnusualCause)
-      last_stray_at_ = call.at;
     if (call.cause == kNone) call.cause = OnlyIdleInput();
     node.thread = call.node;
     if (call.cause == kNone) return;
@@ -172,7 +162,6 @@ class Tracer::Sweep {
     cause.used = true;
     node.parent = IsInput(cause) ? cause.node : nodes_[cause.node].parent;
     node.thread = nodes_[cause.node].thread;
-    nodes_[node.thread].last_call_at = call.at;
     const auto may_call = [&](int request) {
       const Event& input = events_[nodes_[nodes_[request].latest].input];
       return request != node.thread && (!input.used || call.at - input.at < kLongestGapUs);
@@ -180,10 +169,6 @@ class Tracer::Sweep {
     sequel.contested = sequels_[cause.node].contested ||
                        (open_.size() > 1 && traced_[call.node].exchange->overlaps) ||
                        open_.size() > kMostOpenToSearch || std::ranges::any_of(open_, may_call);
-    const auto is_neighbours = [&](int request) {
-      return traced_[request].service != traced_[node.thread].service;
-    };
-    sequel.beside_neighbour = open_.size() > kMostOpenToSearch || std::ranges::any_of(open_, is_neighbours);
     if (node.parent == kNone) return;
     Node& parent = nodes_[node.parent];
     ++parent.pending;
@@ -205,7 +190,7 @@ class Tracer::Sweep {
                                           : event.role == kAnswer || node.input == kNone;
       const bool fresh = current && !event.used;
       const float most = (fresh ? 1 : kChanceOfSecondUse) *
-                         Density(call.at - event.at, IsInput(event) ? usual_gap_ : usual_gap_in_step_);
+                         Density(call.at - event.at, IsInput(event) ? kUsualGapUs : kUsualGapInStepUs);
       if (most <= kChanceOfSecondUse * call.weight) continue;
       const float weight = most * Chance(ServiceOf(event), event.role, ServiceOf(call));
       node.doubted |= fresh && IsInput(event) && weight > kChanceOfSecondUse * call.weight;
@@ -258,7 +243,7 @@ class Tracer::Sweep {
     for (int call = nodes_[request].parent; call != request; call = nodes_[call].parent) {
       const float gap = nodes_[call].work = next_at - InputAt(call);
       widest = std::max(widest, gap);
-      nodes_[call].carries = widest < reach_;
+      nodes_[call].carries = widest < kReachUs;
       Sequel& sequel = sequels_[call];
       sequel.critical = true;
       sequel.has_later = next_callee != kNoService;
@@ -266,10 +251,11 @@ class Tracer::Sweep {
       coincides |= ComesWithOthers(nodes_[call].input);
       sequel.repeated = next_callee == traced_[call].service;
       sequel.later = std::exchange(later, call);
-      if (!broken) sequel.hold_needed = std::max(gap - nodes_[call].least_work + kHasteUs, widest + error_);
+      if (!broken)
+        sequel.hold_needed = std::max(gap - nodes_[call].least_work + kHasteUs, widest + kTimingErrorUs);
       // A commit releases many calls at once, and swallows any hold before it. So the next output may belong
       // to another input, which is then left without any.
-      const auto rival = std::ranges::lower_bound(dead_ends, next_at - reach_);
+      const auto rival = std::ranges::lower_bound(dead_ends, next_at - kReachUs);
       sequel.rivalled = rival != dead_ends.end() && *rival < next_at;
       broken |= sequel.rivalled || !MayCarry(call);
       next_at = traced_[call].exchange->start;
@@ -291,12 +277,11 @@ class Tracer::Sweep {
       const bool fits = event.node != reply.node && MayHaveSetOff(reply, event);
       if (IsInput(event) || !(own || fits || gives_up)) continue;
       if (sequel.quiet_for == Exchange::kNever) {
-        const bool after_call = event.at > traced_[reply.node].exchange->start;
-        sequel.quiet_for = reply.at - event.at + (after_call ? -tick_ : tick_);
+        sequel.quiet_for = reply.at - event.at;
         sequel.disturbed = !own;
       }
       node.ends_just_after |=
-          fits && reply.at - event.at < reach_ && (own || MayHaveSetOff(reply, event, kFarLikelier));
+          fits && reply.at - event.at < kReachUs && (own || MayHaveSetOff(reply, event, kFarLikelier));
       if (event.node == reply.node || gives_up) return;
     }
   }
@@ -304,7 +289,7 @@ class Tracer::Sweep {
   bool MayHaveSetOff(const Event& reply, const Event& output, float times_likelier = 1) const {
     if (output.role != kCall) return false;
     const float most =
-        Density(std::max(0.F, output.at - reply.at + int{kShortestHoldUs}), usual_gap_) / times_likelier;
+        Density(std::max(0.F, output.at - reply.at + int{kShortestHoldUs}), kUsualGapUs) / times_likelier;
     return most >= output.weight && std::ranges::any_of(std::array{kEarlyReply, kLastReply}, [&](Role role) {
              return (role == reply.role || tracer_.follows_.contains(KeyOf(ServiceOf(reply), role))) &&
                     most * Chance(ServiceOf(reply), role, ServiceOf(output)) >= output.weight;
@@ -319,12 +304,11 @@ class Tracer::Sweep {
       const float overrun = InputAt(call) - traced_[node.thread].exchange->end;
       node.outlasts |= (overrun > 0 && overrun < kLongestOverrunUs) || node.ends_just_after ||
                        (node.doubted && !events_[node.input].used);
-      node.ends_just_after |= overrun > 0 && overrun < reach_;
+      node.ends_just_after |= overrun > 0 && overrun < kReachUs;
       // Work that leads right up to the answer may also begin other calls, which last as long as they like.
       Sequel& sequel = sequels_[call];
-      sequel.overtaken =
-          overrun > 0 || node.work < node.least_work ||
-          (sequel.hold_needed < int{kLongestHoldUs} + kTimingErrorUs ? node.ends_just_after : node.outlasts);
+      sequel.overtaken = overrun > 0 || node.work < node.least_work ||
+                         (sequel.hold_needed < kReachUs ? node.ends_just_after : node.outlasts);
       if (!node.outlasts || !MayCarry(call)) continue;
       nodes_[node.parent].outlasts = true;
       nodes_[node.parent].ends_just_after |= node.ends_just_after;
@@ -360,19 +344,13 @@ class Tracer::Sweep {
 
   Tracer& tracer_;
   std::span<const Traced> traced_;
-  const float tick_;
-  const float error_ = std::max(kTimingErrorUs, tick_);
-  const float reach_ = int{kLongestHoldUs} + error_;
-  const float usual_gap_ = std::max(kUsualGapUs, tick_ * 0.7F);
-  const float usual_gap_in_step_ = std::max(kUsualGapInStepUs, tick_ * 0.3F);
   std::vector<Node> nodes_;
   std::vector<Sequel> sequels_;
   std::vector<Event> events_;  // by time
-  float last_stray_at_ = 0;    // a call that nothing explains well
   std::vector<int> open_;      // requests
 };
 
-std::vector<Sequel> Tracer::Trace(std::span<const Traced> traced, float tick) {
+std::vector<Sequel> Tracer::Trace(std::span<const Traced> traced) {
   counted_ += traced.size();
   if (counted_ > kMostCounted) {
     counted_ /= 2;
@@ -382,7 +360,7 @@ std::vector<Sequel> Tracer::Trace(std::span<const Traced> traced, float tick) {
     absl::erase_if(carries_, [](const auto& entry) { return entry.second.all < 0.1; });
   }
   for (auto& [callee, work] : work_) work.least = LeastOf(work.gaps);
-  return Sweep(*this, traced, tick).Run();
+  return Sweep(*this, traced).Run();
 }
 
 }  // namespace ripplemap

@@ -41,13 +41,11 @@ struct Sequel {
   bool critical = false;                    // it leads to the answer, however slowly
   bool rivalled = false;                    // though the next output may be another input's
   bool repeated = false;                    // by way of another call to the same callee
-  bool unproved = false;          // by way of a call that holds have yet to bear out. PromptBets sets it
-  bool passed = false;            // the request may have taken a later step while the call was out
-  bool contested = false;         // another request could have made the call
-  bool beside_neighbour = false;  // a request to another service was open when it began
-  bool has_later = false;         // later calls lie between the reply and the answer
-  bool mistakable = false;        // and they may be another request's, which ends together with this one
-  bool overtaken = false;         // the answer may have left before all that it set off had ended
+  bool unproved = false;    // by way of a call that holds have yet to bear out. PromptBets sets it
+  bool contested = false;   // another request could have made the call
+  bool has_later = false;   // later calls lie between the reply and the answer
+  bool mistakable = false;  // and they may be another request's, which ends together with this one
+  bool overtaken = false;   // the answer may have left before all that it set off had ended
 };
 
 // Guesses, from the order of one process's messages, which input set off each output. Inputs are requests and
@@ -56,8 +54,7 @@ struct Sequel {
 class Tracer {
  public:
   // Traces a span by the habits of earlier ones, and then learns from it. The result is in the same order.
-  // `tick` is that of a coarse clock.
-  std::vector<Sequel> Trace(std::span<const Traced> traced, float tick = 0);
+  std::vector<Sequel> Trace(std::span<const Traced> traced);
 
  private:
   struct Count {

@@ -147,7 +147,6 @@ std::string Pack(const SlotSums& sums) {
   packed.set_requests(static_cast<float>(sums.requests));
   packed.set_timed(static_cast<float>(sums.timed));
   packed.set_untimed_calls(sums.untimed_calls);
-  packed.set_uncounted_requests(sums.uncounted_requests);
   for (const CallStream& stream : sums.streams) Pack(stream, *packed.add_streams());
   return packed.SerializeAsString();
 }
@@ -167,10 +166,8 @@ std::optional<SlotSums> UnpackSums(std::string_view bytes) {
   pb::PackedSums packed;
   if (!Parse(bytes, kSumsMethod, packed) || !AreFinite(std::array{packed.requests(), packed.timed()}))
     return std::nullopt;
-  SlotSums sums{.requests = packed.requests(),
-                .timed = packed.timed(),
-                .untimed_calls = packed.untimed_calls(),
-                .uncounted_requests = packed.uncounted_requests()};
+  SlotSums sums{
+      .requests = packed.requests(), .timed = packed.timed(), .untimed_calls = packed.untimed_calls()};
   for (const pb::PackedSums::Stream& one : packed.streams()) {
     std::optional<CallStream> stream = Unpack(one);
     if (!stream || (!sums.streams.empty() && stream->callee <= sums.streams.back().callee))

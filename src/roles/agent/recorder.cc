@@ -82,10 +82,6 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
       if (const SpanId span = clocks.SpanAt(event.time_ns); span >= next_seal_.span)
         SpanFor(span).channels.NoteDelivery(event);
       return;
-    case kEventLateClose:
-      if (const SpanId span = clocks.SpanAt(event.time_ns); span >= next_seal_.span)
-        SpanFor(span).closed_late.insert(event.detail);
-      return;
     case kEventRequest:
     case kEventReply:
       return AddMessage(event, clocks);
@@ -394,12 +390,10 @@ Shipper::Summing Recorder::WriteOwned(SpanId span) {
 void Recorder::WritePulses(SpanId span) {
   const auto logs = pulses_.Take(span, [this](uint64_t time_ns) { return HeldUs(time_ns); });
   const std::optional<Micros> ahead = options_.ahead_of_leader();
-  const std::set<uint32_t>& closed_late = SpanFor(span).closed_late;
-  if (!ahead && logs.empty() && !options_.ignores_interfaces && closed_late.empty()) return;
+  if (!ahead && logs.empty() && !options_.ignores_interfaces) return;
   if (spool_full_) return Drop(span, logs.size());
   pb::HostPulses pulses;
   pulses.set_ignores_interfaces(options_.ignores_interfaces);
-  pulses.mutable_closed_late()->Assign(closed_late.begin(), closed_late.end());
   if (ahead) pulses.set_clock_ahead_us(*ahead);
   for (const auto& [service, log] : logs) {
     pb::HostPulses::Instance& instance = *pulses.add_instances();

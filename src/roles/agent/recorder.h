@@ -96,7 +96,6 @@ class Recorder {
     std::optional<Micros> origin;             // the record clock's reading at its start
     std::map<CensusRecord, uint32_t> census;  // keys have a count of 0, and the kernel's owner IDs
     ChannelLog channels;
-    std::set<uint32_t> closed_late;       // as in pb::HostPulses
     absl::flat_hash_set<Address> called;  // the servers of its inbound flows
     // By the SYN's sequence number, which no translation changes. They wait for their flows until the seal.
     std::multimap<uint32_t, Failure> failures;

@@ -88,7 +88,6 @@ class Detecting : public testing::Test {
           for (const pb::HostSummary::Flow& flow : whole.sightings().flows()) {
             if (static_cast<Doubt>(flow.doubt()) == Doubt::kName) doubted_.insert(report.span() - kStart);
           }
-          if (whole.sightings().retracted()) retracted_.insert(report.span() - kStart);
           (report.late() ? late_ : counted_)[report.host()].push_back(report.span() - kStart);
         }
       }
@@ -114,7 +113,6 @@ class Detecting : public testing::Test {
   std::map<std::string, Detector> detectors_;
   std::array<std::vector<SpanId>, 2> counted_, saved_, late_;
   PastBounds past_bounds_;
-  std::set<SpanId> retracted_;
   std::set<SpanId> doubted_;  // for their names
   std::set<HostId> unread_pasts_, saved_unread_pasts_ = {0, 1};
   controller::Sweeps swept_at_, saved_swept_at_;

@@ -210,9 +210,8 @@ SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
         try {
           const HostSpan records =
               site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span, source);
-          pb::HostSummary news = sightings.FindNew(records);
-          news.set_retracted(source == Source::kExporter && found->second.retracted());
-          workload_.FinishLate(cursor, name_, span, RecordedPortion(found->second, source), std::move(news));
+          workload_.FinishLate(cursor, name_, span, RecordedPortion(found->second, source),
+                               sightings.FindNew(records));
         } catch (const Error& error) {
           failure = error.what();
         }

@@ -39,7 +39,7 @@ TEST_F(Detecting, AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize)
   EXPECT_THAT(late_[0], testing::Contains(3));
 }
 
-TEST_F(Detecting, ARetractedSpanIsReportedIfItWasTestedAndOtherwiseNeverTested) {
+TEST_F(Detecting, ARetractedSpanIsLost) {
   site("east").source = Source::kExporter;
   RunThrough(20);
   site("east").AddPiece(kStart + 2, /*complete=*/false);
@@ -48,7 +48,6 @@ TEST_F(Detecting, ARetractedSpanIsReportedIfItWasTestedAndOtherwiseNeverTested) 
     site("east").further.back().second.set_boot(kRetractionBoot);
   }
   RunThrough(50);
-  EXPECT_THAT(retracted_, ElementsAre(4));
   const Listing listing = site("east").List(kStart + 22, kStart + 23, {"h0"});
   EXPECT_EQ(listing.StateOf(kStart + 22, "h0"), SpanState::kLost);
 }

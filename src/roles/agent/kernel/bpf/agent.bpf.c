@@ -94,17 +94,13 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
     TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
   }
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
-  if (!record_messages) NoteLateGoodbye(visit, flow);
   if (record_messages ? StartsMessage(visit) : visit->trial.odds != 0) ReportMessage(visit, flow);
 }
 
 RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   if (flow->instance != 0 && tcp->fin && !visit->from_client) NoteClosing(visit, flow);
-  if (!record_messages) {
-    NoteReplyCount(visit, flow);
-    NoteLateClose(visit, flow, false);
-  }
+  if (!record_messages) NoteReplyCount(visit, flow);
   flow->fins |= tcp->rst ? kClientFin | kServerFin : visit->from_client ? kClientFin : kServerFin;
   // A refused SYN may be sent again, and must then be known.
   if (flow->fins == (kClientFin | kServerFin) && flow->phase == kFlowEstablished &&

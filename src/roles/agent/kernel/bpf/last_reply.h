@@ -34,31 +34,3 @@ __noinline int NoteReplyCount(const struct Visit* visit, const struct Flow* flow
   bpf_map_update_elem(&replies_by_port, COPY(ServersPort(visit)), &count, BPF_ANY);
   return 0;
 }
-
-// For a FIN, a reset, or a server's goodbye. Flow records take a connection's end for its answer. That is
-// wrong if there was time for a hold between the server's close and the client's, or else the server's last
-// message.
-__noinline int NoteLateClose(struct Visit* visit, struct Flow* flow, uint32_t is_goodbye) {
-  if (!visit || !flow || !flow->serves || flow->replies.last_us == 0 || (flow->fins & kServerFin)) return 0;
-  ReadClock(visit);
-  const bool client_has_closed = flow->fins & kClientFin;
-  if (visit->from_client) {
-    if (!client_has_closed) flow->requests.last_us = visit->now_us;
-    return 0;
-  }
-  uint32_t idle_us = Since(visit, flow->requests.last_us);
-  if (!client_has_closed)
-    idle_us = is_goodbye ? Least(idle_us, visit->silence_us) : Since(visit, flow->replies.last_us);
-  if (idle_us < kShortestHoldUs) return 0;
-  struct Event event = {
-      .time_ns = visit->now_ns, .kind = kEventLateClose, .detail = visit->packet.tuple.server_port};
-  Emit(&event);
-  return 0;
-}
-
-// For each payload.
-__noinline int NoteLateGoodbye(struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow || visit->udp || visit->from_client) return 0;
-  const bool is_goodbye = (flow->fins & kClientFin) || (!visit->first && IsInTls(visit->bytes, kTlsAlert));
-  return is_goodbye ? NoteLateClose(visit, flow, true) : 0;
-}

@@ -81,15 +81,13 @@ enum EventKind {
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
   kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
-  kEventSlot,       // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
-  kEventPulse,      // a request in a marked slot. detail: a PulseFate
-  kEventFailure,    // a socket has given up connecting. name: as for its SYN; detail: its owner ID
-  kEventLateClose,  // see NoteLateClose(). detail: the client's port
+  kEventSlot,     // an instance's first request in a slot. It has `slot` in place of `tuple`, like the next
+  kEventPulse,    // a request in a marked slot. detail: a PulseFate
+  kEventFailure,  // a socket has given up connecting. name: as for its SYN; detail: its owner ID
 };
 
 RIPPLE_INLINE bool HasTuple(uint32_t kind) {
-  return kind != kEventRelease && kind != kEventProbe && kind != kEventSlot && kind != kEventPulse &&
-         kind != kEventLateClose;
+  return kind != kEventRelease && kind != kEventProbe && kind != kEventSlot && kind != kEventPulse;
 }
 
 enum PulseFate { kPulsePassed, kPulseWaited, kPulseCharged };
