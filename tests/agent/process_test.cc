@@ -1,6 +1,5 @@
 // The agent as an operator runs it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -170,6 +169,7 @@ std::vector<Address> FailuresWithNoRoute(const std::string& server) {
   ShellIn(kServer, fmt::format("! bash -c ': </dev/tcp/{}/83'", server));
   VisitNode(kServer, [] {
     Connect(TestNetwork::kServerV4, Rig::kPort);
+    Connect(TestNetwork::kServerV6, Rig::kPort);
     Listen(84);
   });
   rig.AwaitSeal();
@@ -192,9 +192,8 @@ TEST(AgentProcessTest, RecordsAConnectionWithNoRouteAsFailed) {
   EXPECT_EQ(FailuresWithNoRoute("10.9.0.77"), std::vector{Address::FromV4(0x0a09004d)});
 }
 
-TEST(KnownIssue, AnIpv6ConnectionWithNoRouteIsNotRecorded) {
-  const size_t failures = FailuresWithNoRoute("fd09::1:1:1:77").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failures, 1), "");
+TEST(AgentProcessTest, RecordsAnIpv6ConnectionWithNoRouteAsFailed) {
+  EXPECT_EQ(FailuresWithNoRoute("fd09::1:1:1:77"), std::vector{Address::Parse("fd09::1:1:1:77").value()});
 }
 
 TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {

@@ -66,7 +66,7 @@ class Datapath {
   OverrunCount overruns_;
   Descriptor deliveries_;
   Descriptor drops_;
-  std::array<Descriptor, 2> failures_;
+  std::array<Descriptor, 3> failures_;
   Interfaces interfaces_;
   Micros not_before_ = 0;
 };

@@ -137,6 +137,8 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   bpf_program__set_autoload(skeleton_->progs.on_send,
                             options.sensor >= Sensor::kOwners &&
                                 libbpf_find_vmlinux_btf_id("sock_send_length", BPF_TRACE_RAW_TP) > 0);
+  bpf_program__set_autoload(skeleton_->progs.on_v6_lookup,
+                            libbpf_find_vmlinux_btf_id("fib6_table_lookup", BPF_TRACE_RAW_TP) > 0);
   adopted_ = options.predecessor != 0 && Adopt(options.predecessor);
   RunWithDetour([&] {
     CheckSystem(AgentSkeleton__load(skeleton_.get()),
@@ -231,8 +233,10 @@ Descriptor Programs::WatchDeliveries() const {
 
 Descriptor Programs::WatchDrops() const { return Trace(skeleton_->progs.on_drop); }
 
-std::array<Descriptor, 2> Programs::WatchFailures() const {
-  return {Trace(skeleton_->progs.on_socket_state), Trace(skeleton_->progs.on_socket_end)};
+std::array<Descriptor, 3> Programs::WatchFailures() const {
+  const auto& programs = skeleton_->progs;
+  return {Trace(programs.on_socket_state), Trace(programs.on_socket_end),
+          bpf_program__autoload(programs.on_v6_lookup) ? Trace(programs.on_v6_lookup) : Descriptor()};
 }
 
 std::optional<Descriptor> Programs::WatchUnixCalls() const {

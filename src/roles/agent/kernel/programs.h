@@ -75,7 +75,7 @@ class Programs {
   // The same for the datagrams that the firewall drops.
   Descriptor WatchDrops() const;
   // And for the connections that fail to open.
-  std::array<Descriptor, 2> WatchFailures() const;
+  std::array<Descriptor, 3> WatchFailures() const;
 
   // Has the kernel count the calls over Unix sockets, until the result is closed. Nothing if it can't.
   std::optional<Descriptor> WatchUnixCalls() const;

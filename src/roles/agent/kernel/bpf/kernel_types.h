@@ -61,8 +61,17 @@ struct flowi4 {
   union flowi_uli {
     struct {
       uint16_t dport;
+      uint16_t sport;
     } ports;
   } uli;
+};
+
+struct flowi6 {
+  struct flowi_common {
+    uint8_t flowic_proto;
+  } __fl_common;
+  struct in6_addr daddr;
+  union flowi_uli uli;
 };
 
 struct inet_sock {
