@@ -1,6 +1,6 @@
 # A TLS server that hung could look fast
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the changes to health and the chart (a model).
 
@@ -10,7 +10,8 @@ State: partly fixed
 
 **Fix.** The agent marks each of a client's extra turns, and those with the length of a TLS alert. A first message of 128 bytes or more that such a turn follows may be a hello, and is not timed. Nor is the next exchange, unless it takes over twice as long and 5 ms more. Until something else is answered, the request counts as untimed.
 
-**What is left.** On real processes, a TLS 1.2 server that never answered had a median of 947 ms, for a timeout of a second. Probably its alert at the client's close passes for the reply. The agent knows such an alert, but a batch has no marks on replies, and we have not tried to add them. `RecorderTest.KnownIssueAnAlertAfterATimeoutPassesForAReply` shows it.
+**A second cause.** On real processes, a TLS 1.2 server that never answered had a median of 959 ms, for a timeout of a second. Its alert at the client's close passed for the reply. The client's agent now names such an alert `kNameOfGoodbye`, as the server's does, so no format changed. The request then counts as untimed, unless it was the client's own goodbye.
+`RecorderTest.AnAlertAfterATimeoutIsNoReply` failed before. The same real processes now give no latency, and 102 ms for a server that answers in 100.
 
 **What failed.** The first fix remembered which edges had had tickets, so it missed a server that had hung from the start. It is deleted.
 

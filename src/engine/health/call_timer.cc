@@ -95,8 +95,8 @@ void CallTimer::Ask(Connection& connection, Micros now) {
     connection.place = std::min<uint8_t>(connection.place + 1, kOpeningExchanges);
   }
   connection.latency = 0;
-  connection.overlapped = ++connection.open_requests > 1;
-  if (!connection.overlapped) connection.asked = now;
+  connection.doubtful = ++connection.open_requests > 1;
+  if (!connection.doubtful) connection.asked = now;
 }
 
 // A reply comes later if its request does. A push doesn't.
@@ -130,7 +130,7 @@ void CallTimer::Reply(Connection& connection, Micros now, Outcomes& outcomes) {
   if (connection.unproved) return;
   // What passed for a hello, and took much longer than this, may have been the request.
   const bool outlasted = connection.hello > latency + std::max(latency / kLatencyForEachMore, kSameReply);
-  if (KeepsOwnPace(connection, latency) || outlasted || connection.overlapped ||
+  if (KeepsOwnPace(connection, latency) || outlasted || connection.doubtful ||
       connection.in_row == kLongestRow || latency > kLongestLatency) {
     ++outcomes.unpaired;
   } else {
@@ -156,6 +156,7 @@ void CallTimer::Follow(const Channel& channel, Micros start, Outcomes& outcomes)
     }
     FollowHandshake(connection, request, outcomes);
     connection.request_name = request.name;
+    connection.leaving = request.turn == TurnKind::kGoodbye;
     Ask(connection, start + request.at + request.handshake_us);
   };
   auto request = channel.requests.begin();
@@ -164,11 +165,14 @@ void CallTimer::Follow(const Channel& channel, Micros start, Outcomes& outcomes)
     const auto found = connections_.find(key_of(reply));
     if (found == connections_.end()) continue;
     Connection& connection = found->second;
-    if (connection.open_requests == 0 && IsOfNewConnection(channel, reply, connection.reply_name)) {
+    if (reply.name == kNameOfGoodbye) {
+      connection.doubtful |= !connection.leaving;
+    } else if (connection.open_requests == 0 && IsOfNewConnection(channel, reply, connection.reply_name)) {
       connections_.erase(found);
       continue;
+    } else {
+      connection.reply_name = reply.name;
     }
-    connection.reply_name = reply.name;
     Reply(connection, start + reply.at, outcomes);
   }
   std::for_each(request, channel.requests.end(), ask);

@@ -15,6 +15,7 @@ namespace ripplemap {
 //
 // - It overlaps with another on its connection.
 // - The server speaks again before the client does, as after TLS tickets or a push.
+// - The server's next message is a TLS alert, after the client has closed.
 // - It follows a TLS hello, and the server's message is as quick as the end of a handshake, or as tickets.
 //   Those come even if the server hangs.
 // - The client has long followed each message at once, as a subscriber does that acknowledges pushes.
@@ -43,7 +44,8 @@ class CallTimer {
     uint8_t place = 0;    // among the connection's exchanges, up to kOpeningExchanges
     uint8_t in_row = 0;   // exchanges that each began as soon as the last had ended
     uint8_t on_beat = 0;  // replies that kept the server's pace though the client's changed, less the others
-    bool overlapped = false;
+    bool doubtful = false;      // the server's next message may not be the reply to it
+    bool leaving = false;       // the client's last message was its goodbye
     bool overdue = false;       // so it is counted as untimed
     bool in_handshake = false;  // the server may still have a part of that to send
     bool unproved = false;      // nothing that it has sent since its hello is surely a reply

@@ -55,7 +55,8 @@ struct Message {
 };
 
 // At the server, a reply that nobody asked for, or that only closes its connection, has this for a name. Its
-// client may have had the whole answer already.
+// client may have had the whole answer already. At the client, only one with the length of a TLS alert has
+// it.
 inline constexpr uint32_t kNameOfGoodbye = UINT32_MAX;
 
 // A trial that this host's injector made on a message that was coming in.

@@ -65,7 +65,8 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
     ++*entry.group_requests;
   }
   if (listed) {
-    const bool goodbye = !request && record.inbound && event.extra_turn != 0;
+    const bool goodbye =
+        !request && event.extra_turn != 0 && (record.inbound || (event.alert != 0 && !record.udp));
     Message message = {
         .at = at, .name = goodbye ? kNameOfGoodbye : event.name, .connection = tuple.client_port};
     if (request && !record.inbound && !record.udp) {

@@ -1,6 +1,5 @@
 #include "roles/agent/recorder.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/health/call_counts.h"
@@ -106,13 +105,14 @@ TEST_F(RecorderTest, MarksAClientsRequestsWithTheirHandshakeAndTheirKind) {
 }
 
 // The client has given up and closed, and only then does the server send a TLS alert.
-TEST_F(RecorderTest, KnownIssueAnAlertAfterATimeoutPassesForAReply) {
+TEST_F(RecorderTest, AnAlertAfterATimeoutIsNoReply) {
   recorder_.Add({.time_ns = Stamp(100), .kind = kEventRequest}, clocks_);
   recorder_.Add({.time_ns = Stamp(kSecond), .kind = kEventReply, .extra_turn = 1, .alert = 1}, clocks_);
   const ChannelRecord record = Sealed().channels.at(0);
   const Channel calls = {.peers = {{.requests = 1}}, .requests = record.requests, .replies = record.replies};
-  const uint64_t timed = TimedRequests(CallTimer().Count(calls, kSpan));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timed, 0), "timed");
+  const pb::CallCounts counts = CallTimer().Count(calls, kSpan);
+  EXPECT_EQ(TimedRequests(counts), 0);
+  EXPECT_EQ(counts.untimed(), 1);
 }
 
 class ConnectingTest : public RecorderTest {
