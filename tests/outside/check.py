@@ -71,6 +71,7 @@ lab.start_clients(options.scale)
 time.sleep(25)
 if options.upgrade_from:
     time.sleep(35)
+    lab.await_depends(240)  # so that the upgrade has edges of each kind to keep
     older = upgrade.upgrade(lab, binary)
 lab.insist("backup", "backup")
 lab.await_depends(240)  # so that the faults meet some

@@ -27,6 +27,7 @@ class Run:
     wiped: bool = False
     damaged: bool = False
     heir: "Run | None" = None  # the next process, if no other started between them
+    survivor: "Run | None" = None  # the next that lived to tell its counts
 
     def spend(self, due: float, address: str, causes: tuple[str, ...]) -> float:
         """Returns what is still due. Each count stands for one lost record, so none is used twice."""
@@ -58,6 +59,7 @@ def runs_of(name: str) -> dict[int, Run]:
                 break
         run.wiped, run.damaged = bool(between("wiped")), bool(between("damaged"))
         run.heir = later if len(between("start")) == 1 else None
+        run.survivor = next((r for r in runs.values() if r.began > run.began and r.asked), None)
     return runs
 
 
@@ -74,6 +76,8 @@ def who_counts(run: Run, t: float) -> tuple[Run | None, tuple[str, ...]]:
         return heir, ("damaged log", *AFTER_A_CRASH)
     if was_gone or t > well - WAITING and run.crashed and heir:
         return heir, AFTER_A_CRASH
+    if run.crashed and not run.asked:  # in a crash loop, so nobody could read its own counts
+        return run.survivor, AFTER_A_CRASH
     return run, ("loss", "disk full")
 
 

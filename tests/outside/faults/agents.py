@@ -47,8 +47,8 @@ def agents_stopped_and_run_folder_emptied(lab: Lab) -> None:
     lab.kill(*BUSY[:2])
     lab.kill(*BUSY[2:], how=SIGTERM)
     lab.start(*BUSY)
-    sleep(49)  # a restart must not cut the minute short
-    lab.log("quiet", hosts=BUSY, began=began, grace=0, port=None)
+    sleep(max(0, began + 60 - time.time()))  # a restart must not cut the minute short
+    lab.log("quiet", hosts=BUSY, began=began, t=began + 60, grace=0, port=None)
 
 
 @fault
