@@ -48,6 +48,7 @@ void AddChartCommand(CLI::App& app) {
       ->required();
   command->add_option("--node-folder", options->values.node_folder, "Where nodes keep new servers' data");
   command->add_option("--storage-class", options->values.storage_class, "That of the servers' volumes");
+  command->add_option("--storage-size", options->values.storage_size, "What each server's claim asks for");
   command->add_option("--node-selector", options->values.node_selector, "Which nodes may have servers");
   command->add_option("--server", options->server, "The server's number");
   command->add_flag("--delete-data", options->values.delete_data,

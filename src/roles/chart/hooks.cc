@@ -147,7 +147,8 @@ void Prepare(Release& release, const Values& values) {
   if (values.cluster.nodes().empty()) return;
   const Layout layout = LayoutOf(values.cluster);
   const std::vector<Candidate> nodes = ListCandidates(release, values.node_selector);
-  const std::map<size_t, Volume> volumes = InheritVolumes(release, layout, values.storage_class, nodes);
+  const std::map<size_t, Volume> volumes =
+      InheritVolumes(release, layout, {values.storage_class, values.storage_size}, nodes);
   pb::Cluster cluster = values.cluster;
   std::vector<Folder> folders;
   if (values.storage_class.empty()) folders = PlaceFolders(volumes, nodes, values.node_folder, cluster);
@@ -172,7 +173,7 @@ void Prepare(Release& release, const Values& values) {
 void KeepVolumes(Release& release, const Values& values) {
   const Layout layout = LayoutOf(values.cluster);
   if (release.WaitUntil(kHookPatience, [&] { return KeepNewVolumes(release, layout) == layout.servers; }))
-    return;
+    return RequireNonePassedOver(release, ListVolumes(release, ConfiguredLayout(release)));
   throw Error(
       "a server has no volume yet: see `kubectl -n {} describe pvc,pods`, and then upgrade. Until then, "
       "deleting the namespace may delete that server's data",

@@ -10,6 +10,7 @@ namespace ripplemap::chart {
 struct Values {
   pb::Cluster cluster;  // the nodes at its Nth address are server N. It has none if there are only agents
   std::string storage_class;
+  std::string storage_size;   // that each claim asks for, if there is a storage class
   std::string node_folder;    // for new volumes, if there is no storage class
   std::string node_selector;  // likewise
   bool delete_data = false;

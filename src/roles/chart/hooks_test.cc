@@ -131,6 +131,23 @@ TEST_F(HooksTest, SoDoAStorageClassesVolumesUntilTheyAreToBeDeleted) {
   EXPECT_EQ(cluster_.Destroyed(), 6U);
 }
 
+TEST_F(HooksTest, AnInstallWhoseClaimsWouldPassOverThemIsRefused) {
+  Deploy({.storage_class = "fast", .storage_gib = 20});
+  cluster_.DeleteNamespace();
+  ExpectRefusal({.storage_class = "fast"}, "servers.storageSize=20480Mi");
+  Deploy({.storage_class = "fast", .storage_gib = 20});
+  cluster_.DeleteNamespace();
+  Deploy({.storage_class = "fast", .storage_gib = 10});
+}
+
+TEST_F(HooksTest, AnInstallWhoseClaimHasPassedOneOverFailsAndSoDoesTheNextUpgrade) {
+  Deploy({.storage_class = "fast"});
+  cluster_.DeleteNamespace();
+  (*cluster_.Find(cluster_.PathsWith("/persistentvolumes/").at(0)))["misfit"] = true;
+  for (int i = 0; i < 2; ++i) ExpectRefusal({.storage_class = "fast"}, "but its claim took");
+  EXPECT_EQ(cluster_.Destroyed(), 0U);
+}
+
 TEST_F(HooksTest, TheyNeedNoUninstallForThat) {
   Deploy({.storage_class = "fast"});
   cluster_.DeleteNamespace();

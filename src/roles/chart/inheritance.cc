@@ -19,7 +19,9 @@ Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<La
   ServerPods pods = ListServers(release);
   Volumes chosen;
   std::vector<Volume> earlier;
-  for (const Volume& volume : ListVolumes(release, configured)) {
+  const std::vector<Volume> volumes = ListVolumes(release, configured);
+  RequireNonePassedOver(release, volumes);
+  for (const Volume& volume : volumes) {
     if (volume.server > size.servers && volume.holding == Holding::kNothing) continue;
     if (volume.given_up && (pods[volume.server].running.empty() || NodeIsGone(volume, nodes))) {
       DeleteVolume(release, volume);
@@ -45,7 +47,7 @@ Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<La
   return chosen;
 }
 
-void RequireUsable(const Volume& volume, const Layout& layout, const std::string& storage_class) {
+void RequireUsable(const Volume& volume, const Layout& layout, const Storage& storage) {
   if (volume.erasing) {
     throw Error(
         "an uninstall began to delete the servers' data, and the volume {} is left. To finish, install in "
@@ -63,13 +65,19 @@ void RequireUsable(const Volume& volume, const Layout& layout, const std::string
         "uninstall",
         *volume.cluster_name);
   }
-  if (volume.storage_class != storage_class) {
+  if (volume.storage_class != storage.storage_class) {
     throw Error(
         "{}'s data is in a volume with another storage class: set servers.storageClass={:?}, or give that "
         "data up with {}",
         ServerName(volume.server), volume.storage_class, GivingUp(volume.name));
   }
-  if (storage_class.empty() && volume.node.empty())
+  if (!storage.size.empty() && !volume.claimed && !IsLargeEnough(volume, storage.size)) {
+    throw Error(
+        "{}'s data is in a smaller volume, which its claim would pass over: set servers.storageSize={}, and "
+        "enlarge the claims afterwards, or give that data up with {}",
+        ServerName(volume.server), volume.capacity, GivingUp(volume.name));
+  }
+  if (storage.storage_class.empty() && volume.node.empty())
     throw Error("the chart didn't make the volume {}: give it a storage class, and set servers.storageClass",
                 volume.name);
 }
@@ -142,12 +150,29 @@ void RequireEnough(Release& release, const Volumes& volumes, const Size& size,
 
 }  // namespace
 
-Volumes InheritVolumes(Release& release, const Layout& layout, const std::string& storage_class,
+void RequireNonePassedOver(const Release& release, const std::vector<Volume>& volumes) {
+  for (const Volume& offered : volumes) {
+    if (offered.name_space != release.name_space() || !offered.claim_uid.empty() || offered.given_up ||
+        offered.holding == Holding::kNothing)
+      continue;
+    for (const Volume& taken : volumes) {
+      if (taken.server != offered.server || !taken.claimed || taken.name_space != offered.name_space)
+        continue;
+      throw Error(
+          "{}'s data and settings are in the volume {}, but its claim took {} instead. Uninstall, give one "
+          "of "
+          "them up with {}, and install with values that fit the other",
+          ServerName(taken.server), offered.name, taken.name, GivingUp("NAME"));
+    }
+  }
+}
+
+Volumes InheritVolumes(Release& release, const Layout& layout, const Storage& storage,
                        const std::vector<Candidate>& nodes) {
   AwaitDeletedClaims(release);
   const std::optional<Layout> configured = ConfiguredLayout(release);
   Volumes volumes = ChooseVolumes(release, layout, configured, nodes);
-  for (const auto& [server, volume] : volumes) RequireUsable(volume, layout, storage_class);
+  for (const auto& [server, volume] : volumes) RequireUsable(volume, layout, storage);
   RequireEnough(release, volumes, layout, configured, nodes);
   return volumes;
 }

@@ -1,5 +1,6 @@
 #include "roles/chart/volumes.h"
 
+#include <absl/strings/charconv.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
@@ -59,6 +60,7 @@ Volume ReadVolume(const Json& object, const std::optional<Layout>& configured) {
   if (!volume.node.empty()) volume.path = spec["hostPath"]["path"].String();
   volume.name = NameOf(object);
   volume.storage_class = spec["storageClassName"].String();
+  volume.capacity = spec["capacity"]["storage"].String();
   volume.name_space = spec["claimRef"]["namespace"].String();
   volume.claim_uid = spec["claimRef"]["uid"].String();
   volume.site = configured && !notes[kSiteNote].Exists() ? configured->site : notes[kSiteNote].String();
@@ -74,7 +76,24 @@ Volume ReadVolume(const Json& object, const std::optional<Layout>& configured) {
   return volume;
 }
 
+double BytesIn(const std::string& quantity) {
+  static const std::map<std::string_view, double> kUnits = {
+      {"m", 1e-3},    {"", 1},        {"k", 1e3},     {"M", 1e6},     {"G", 1e9},
+      {"T", 1e12},    {"P", 1e15},    {"E", 1e18},    {"Ki", 0x1p10}, {"Mi", 0x1p20},
+      {"Gi", 0x1p30}, {"Ti", 0x1p40}, {"Pi", 0x1p50}, {"Ei", 0x1p60}};
+  const std::string_view text = std::string_view(quantity).substr(quantity.starts_with('+') ? 1 : 0);
+  double number = 0;
+  const auto [rest, error] = absl::from_chars(text.data(), text.data() + text.size(), number);
+  const auto unit = kUnits.find(text.substr(rest - text.data()));
+  if (error != std::errc() || unit == kUnits.end()) throw Error("{:?} is no size, such as 100Gi", quantity);
+  return number * unit->second;
+}
+
 }  // namespace
+
+bool IsLargeEnough(const Volume& volume, const std::string& size) {
+  return BytesIn(volume.capacity) >= BytesIn(size);
+}
 
 Holding HoldingOf(size_t server, const Size& size) {
   if (server > size.servers) return Holding::kNothing;

@@ -21,6 +21,7 @@ struct Folder {
 struct Volume : Folder {
   std::string name;
   std::string storage_class;
+  std::string capacity;    // as Kubernetes writes a quantity
   std::string name_space;  // of the claim that it has or had
   std::string claim_uid;
   std::string site;  // empty if it is unknown
@@ -34,6 +35,9 @@ struct Volume : Folder {
 
 // Those of any namespace. `configured` is that of the servers' configs, if that is known.
 std::vector<Volume> ListVolumes(Release& release, const std::optional<Layout>& configured);
+
+// Whether Kubernetes would give it to a claim of that size. Throws Error if either is no quantity.
+bool IsLargeEnough(const Volume& volume, const std::string& size);
 
 // Notes its site, its cluster's name and what it holds, and has it outlast its claim.
 void Keep(Release& release, const Volume& volume, Holding holding);

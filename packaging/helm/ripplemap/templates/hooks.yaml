@@ -97,6 +97,7 @@ spec:
             - --delete-data={{ $.Values.servers.deleteData | default false }}
             {{- with $.Values.servers.storageClass }}
             - {{ print "--storage-class=" . | quote }}
+            - {{ print "--storage-size=" $.Values.servers.storageSize | quote }}
             {{- end }}
             {{- if $selector }}
             - --node-selector={{ join "," $selector }}

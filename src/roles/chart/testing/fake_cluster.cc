@@ -50,12 +50,14 @@ std::string Errand(const std::string& verb) {
 }  // namespace
 
 Values ValuesFor(const Choices& choices) {
-  Values values = {.storage_class = choices.storage_class,
-                   .node_folder = choices.folder,
-                   .delete_data = choices.delete_data,
-                   .unpacker = Errand("unpack"),
-                   .eraser = Errand("erase"),
-                   .sweeper = R"({"status": {"observedGeneration": 1}})"};
+  Values values = {
+      .storage_class = choices.storage_class,
+      .storage_size = choices.storage_class.empty() ? "" : fmt::format("{}Gi", choices.storage_gib),
+      .node_folder = choices.folder,
+      .delete_data = choices.delete_data,
+      .unpacker = Errand("unpack"),
+      .eraser = Errand("erase"),
+      .sweeper = R"({"status": {"observedGeneration": 1}})"};
   values.cluster.mutable_agent()->set_spool_mib(choices.spool_mib);
   values.cluster.mutable_controller()->add_kubernetes()->set_name(choices.cluster_name);
   for (size_t server = 1; server <= choices.count; ++server) {
@@ -176,7 +178,9 @@ void FakeCluster::ReconcileVolumes() {
     Object& volume = *Find(path);
     Object& wanted = volume["spec"]["claimRef"];
     Object* claim = Find(PathIn(wanted["namespace"], "persistentvolumeclaims/" + wanted.value("name", "")));
-    if (claim != nullptr && !wanted.contains("uid") && !claim->contains("volume")) {
+    const bool fits =
+        !volume.contains("misfit") && volume.value("gib", applied_.storage_gib) >= applied_.storage_gib;
+    if (claim != nullptr && !wanted.contains("uid") && !claim->contains("volume") && fits) {
       wanted["uid"] = (*claim)["metadata"]["uid"];
       (*claim)["volume"] = path;
     }
@@ -212,9 +216,11 @@ void FakeCluster::ReconcileServer(size_t server) {
     if (applied_.storage_class.empty()) return;
     const Object spec = {
         {"storageClassName", applied_.storage_class},
+        {"capacity", {{"storage", fmt::format("{}Mi", applied_.storage_gib * 1024)}}},
         {"persistentVolumeReclaimPolicy", applied_.storage_class == "kept" ? "Retain" : "Delete"},
         {"claimRef", {{"namespace", applied_.name_space}, {"name", claim_name}}}};
-    return Put(fmt::format("{}pvc-{}", kVolumes, ++numbers_), {{"spec", spec}});
+    return Put(fmt::format("{}pvc-{}", kVolumes, ++numbers_),
+               {{"spec", spec}, {"gib", applied_.storage_gib}});
   }
   Object& volume = *Find(path);
   const bool local = volume["spec"].contains("hostPath");

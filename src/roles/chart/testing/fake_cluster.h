@@ -13,6 +13,7 @@ struct Choices {
   size_t controllers = 3;
   std::string folder = "/var/lib/servers";
   std::string storage_class;  // all but "kept" delete a volume with its claim
+  int storage_gib = 100;
   std::string name_space = "ripplemap";
   std::string site = "kubernetes";
   std::string cluster_name;
