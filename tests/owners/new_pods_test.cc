@@ -1,4 +1,6 @@
 // Clients that may be exempt pods, though no plan says so.
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/packed_addresses.h"
 #include "tests/agent/traffic_fixture.h"
 
@@ -29,7 +31,10 @@ TEST(PodTest, RequestsOfItsNodeAndOfANewPodAreSpared) {
   const Micros began = SystemClock().Steady();
   const auto pod = StartLoad(kClient, {TestNetwork::kServerV4, Rig::kPort, 600, {Answer::kShortAndClose}});
   AwaitCount([&] { return path.instance().trials; }, 1);
-  EXPECT_GE(SystemClock().Steady() - began, 20 * kSecond);
+  const Micros spared_for = SystemClock().Steady() - began;
+  EXPECT_GE(spared_for, 20 * kSecond);
+  // A known issue: Kubernetes takes this long to doubt a node whose kubelet can't tell a new address.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(spared_for, 50 * kSecond), "spared_for");
   EXPECT_EQ(pod->Finish().failed + node->Finish().failed, 0U);
 
   // After each silence, another pod may have taken the address.

@@ -99,6 +99,26 @@ TEST_F(LeasedPlans, WhileAnExemptPodHasNoAddressPlansTellWhichPodsItIsNot) {
   EXPECT_EQ(plan_after(pod + R"(addresses: "10.244.1.9" })").untold_since_us(), 0);
 }
 
+// n1 has an exempt pod with an address. Gives the plans' `untold_since_us`.
+Micros UntoldSince(const std::string& of_n1) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->MergeFrom(
+      FromText<pb::Leases>(R"(workloads { name: "orders" source: "k" kubernetes {} budget_ppm: 0 }
+      instances { id: "o2" pod_uid: "o2" source: "k" workload: "orders" host: "n1" addresses: "10.244.1.9" })"));
+  for (pb::SourceHost& node : *data.mutable_leases()->mutable_hosts()) {
+    if (node.name() == "n1") node.MergeFrom(FromText<pb::SourceHost>(of_n1));
+  }
+  const Catalog catalog(data);
+  pb::HostPlan plan;
+  PlanLimits(catalog, {}, {}).Apply(plan);
+  return plan.untold_since_us();
+}
+
+TEST(SparedPods, MayHaveAnyNewAddressWhileTheirKubeletIsNotHeard) {
+  EXPECT_EQ(UntoldSince(R"(doubt: "its kubelet has stopped reporting" doubted_since_us: 9)"), 9);
+  EXPECT_EQ(UntoldSince(""), 0);
+}
+
 std::vector<Address> SparedWith(const std::string& leases, const pb::Policy& policy = {}) {
   pb::Catalog data = PodCatalog();
   data.mutable_leases()->MergeFrom(FromText<pb::Leases>(leases));

@@ -47,26 +47,37 @@ std::vector<Address> AddressesOf(const Catalog& catalog, HostId host) {
   return addresses;
 }
 
-// The exempt pods that have yet to tell their addresses.
-std::vector<const InstanceLease*> UntoldPods(const Catalog& catalog, const pb::Policy& policy) {
-  std::vector<const InstanceLease*> pods;
+// An exempt pod that may have an address which it has yet to tell.
+struct UntoldPod {
+  HostId host = kNoHost;
+  Micros since = 0;
+};
+
+// A kubelet that is not heard may give any of its pods a new sandbox.
+std::vector<UntoldPod> UntoldPods(const Catalog& catalog, const pb::Policy& policy) {
+  std::vector<UntoldPod> pods;
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
     if (!RunsInPods(catalog, id) || !IsExempt(policy, catalog, id) ||
         catalog.WorkloadOf(id)->kubernetes().host_network())
       continue;
     for (const auto& lease : catalog.InstancesOf(id)) {
-      if (lease->term.open() && lease->addresses.empty()) pods.push_back(lease.get());
+      if (!lease->term.open()) continue;
+      const pb::SourceHost* node = catalog.NodeOf(lease->host);
+      if (lease->addresses.empty()) {
+        pods.push_back({lease->host, lease->term.start});
+      } else if (node != nullptr && !node->doubt().empty()) {
+        pods.push_back({lease->host, node->doubted_since_us()});
+      }
     }
   }
   return pods;
 }
 
 // Those that other pods have just left on its node. Their callees would take it for an old acquaintance.
-void AddVacatedAddresses(const Catalog& catalog, const InstanceLease& untold,
-                         std::vector<Address>& addresses) {
+void AddVacatedAddresses(const Catalog& catalog, const UntoldPod& untold, std::vector<Address>& addresses) {
   constexpr Micros kRested = 30 * kSecond;
   for (const auto& lease : catalog.InstancesOn(untold.host)) {
-    if (lease->term.open() || lease->term.end < untold.term.start - kRested) continue;
+    if (lease->term.open() || lease->term.end < untold.since - kRested) continue;
     std::ranges::copy_if(lease->addresses, std::back_inserter(addresses), [&](const Address& address) {
       return catalog.FindLessee(address, untold.host) == kNoService;
     });
@@ -176,10 +187,10 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   allow_all_ &=
       spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
-  for (const InstanceLease* pod : UntoldPods(catalog, policy)) {
-    const Micros start = std::max<Micros>(pod->term.start, 1);
+  for (const UntoldPod& pod : UntoldPods(catalog, policy)) {
+    const Micros start = std::max<Micros>(pod.since, 1);
     untold_since_ = untold_since_ == 0 ? start : std::min(untold_since_, start);
-    AddVacatedAddresses(catalog, *pod, addresses);
+    AddVacatedAddresses(catalog, pod, addresses);
   }
   if (untold_since_ != 0) {
     addresses.emplace_back();  // it stands for that pod's
