@@ -9,6 +9,7 @@
 #include <array>
 
 #include "plumbing/base/descriptor.h"
+#include "plumbing/base/port.h"
 #include "roles/agent/kernel/wire_address.h"
 #include "roles/agent/owners/names.h"
 
@@ -42,8 +43,9 @@ std::optional<ProcessView> Inspector::Inspect(const ProcessId& process, uint64_t
         view.served.insert(FromWire(held.socket));
       } else if (held.use == kSocketListens) {
         view.listeners.insert(FromWire(held.socket));
-      } else if (udp_ports_.contains(held.socket.port)) {
-        unasked.insert(FromWire(held.socket));
+      } else {
+        if (udp_ports_.contains(held.socket.port)) unasked.insert(FromWire(held.socket));
+        if (!IsEphemeralPort(held.socket.port)) view.idle_udp_ports.insert(held.socket.port);
       }
     }
     view.connections.insert(view.connections.end(), page.connections,
@@ -52,8 +54,9 @@ std::optional<ProcessView> Inspector::Inspect(const ProcessId& process, uint64_t
     view.listens_on_unix |= page.unix_listeners != 0;
     page.first_file += kFilesInPage;
   } while (page.first_file < page.file_count);
+  view.takes_datagrams = std::ranges::any_of(view.listeners, &ListenerRecord::udp);
   // A resolver binds a random port for each call, which may be an idle service's number.
-  if (std::ranges::none_of(view.listeners, &ListenerRecord::udp)) view.listeners.merge(unasked);
+  if (!view.takes_datagrams) view.listeners.merge(unasked);
   view.command = ReadName(page.command);
   view.file_count = page.file_count;
   return view;

@@ -75,6 +75,14 @@ Place PlaceIn(const Sighting& sighting) {
   return place;
 }
 
+// Only their listeners tell an interpreter's servers apart.
+OwnerRecord NamesAndListeners(const OwnerRecord& owner) {
+  return {.unit = owner.unit,
+          .container = owner.container,
+          .command = owner.command,
+          .listeners = owner.listeners};
+}
+
 }  // namespace
 
 Owners::Owners(const bpf_object* programs, const Translations& translations, Tenants tenants)
@@ -195,29 +203,27 @@ std::vector<OwnerRecord> Owners::TakeOthers() {
 }
 
 std::map<OwnerRecord, Traces> Owners::TracesByOwner() const {
+  std::map<OwnerRecord, Traces> by_name;
   std::map<const OwnerRecord*, Traces> by_record;
   std::set<std::pair<const OwnerRecord*, std::string>> programs;
   for (const auto& [id, entry] : entries_) {
     if (entry.owner == nullptr) continue;
     programs.emplace(entry.owner, entry.program);
+    if (!entry.idle_udp_ports.empty())
+      by_name[NamesAndListeners(*entry.owner)].ports.insert(entry.idle_udp_ports.begin(),
+                                                            entry.idle_udp_ports.end());
     Traces& traces = by_record[entry.owner];
     traces.units.insert(entry.place.outer_units.begin(), entry.place.outer_units.end());
     traces.containers.insert(entry.place.container_ids.begin(), entry.place.container_ids.end());
     traces.commands.insert(entry.command);
   }
-  std::map<OwnerRecord, Traces> by_name;
   for (auto& [owner, traces] : by_record)
     by_name[{.unit = owner->unit, .container = owner->container, .command = owner->command}].Add(
         std::move(traces));
-  // Only their listeners tell an interpreter's servers apart.
   for (const auto& [owner, program] : programs) {
     const std::string script = Workload{.program = program}.Script();
     if (script.empty()) continue;
-    by_name[{.unit = owner->unit,
-             .container = owner->container,
-             .command = owner->command,
-             .listeners = owner->listeners}]
-        .commands.insert(program.substr(0, program.find(' ') + 1) + script);
+    by_name[NamesAndListeners(*owner)].commands.insert(program.substr(0, program.find(' ') + 1) + script);
   }
   return by_name;
 }
@@ -271,6 +277,7 @@ void Owners::Resolve(Entry& entry, Micros now) {
   NameListeners(*owner, entry.sender, record);
   const bool serves =
       !record.listeners.empty() && (record.unit != kSystemdUnit || entry.sender.over_unix == 0);
+  entry.idle_udp_ports = owner->idle_udp_ports;
   entry.program = serves || owner->is_main ? owner->program : "";
   if (serves) {
     listening_.insert(entry.id);
@@ -284,7 +291,8 @@ void Owners::Resolve(Entry& entry, Micros now) {
     entry.standings = tenants_.Judge({.owner = record,
                                       .workload = entry.workload,
                                       .answered = owner->answered,
-                                      .running = !ProcessTree::HasEnded(entry.server)},
+                                      .running = !ProcessTree::HasEnded(entry.server),
+                                      .takes_datagrams = owner->takes_datagrams},
                                      now);
   }
   for (const Tenants::Standing& standing : entry.standings) {

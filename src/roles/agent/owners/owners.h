@@ -76,8 +76,9 @@ class Owners {
     Sender sender{};
     ProcessTree::Handle process;
     Place place;
-    std::string command;  // its own, which may be a helper's
-    std::string program;  // its owner's, if that serves or is its unit's main process
+    std::string command;                // its own, which may be a helper's
+    std::string program;                // its owner's, if that serves or is its unit's main process
+    std::set<uint16_t> idle_udp_ports;  // its owner's
     Micros last_asked = 0;
     Micros resolved_at = 0;
     const OwnerRecord* owner = nullptr;

@@ -28,11 +28,13 @@ struct ProcessTree::Process {
   std::string command;
   Invocation invocation;  // known once it has sent a packet itself
   std::map<ListenerRecord, Use> listeners;
+  std::map<uint16_t, Micros> idle_udp_since;
   std::vector<uint32_t> connections;  // sorted
   Micros last_alive = 0;
   Micros last_look = 0;
   Micros next_look = 0;
   bool running = true;
+  bool takes_datagrams = false;
   bool listens_on_unix = false;
   bool supervisor = false;  // a descendant is a server of its own
 };
@@ -44,6 +46,7 @@ using Process = ProcessTree::Process;
 constexpr Micros kLookPeriod = kSecond / 2;
 constexpr Micros kRestPerFile = 100;  // about 300 times what it takes to look at one
 constexpr size_t kMaxListeners = 1024;
+constexpr Micros kLongestUdpCall = 3 * kSecond;  // for which a resolver may bind any port
 
 // The parent, if the process was started by the program that the parent now runs, and in its cgroup.
 Process* Starter(const Process& process) {
@@ -163,6 +166,10 @@ void ProcessTree::Look(Process& process, Micros now) {
   if (!view) return;
   process.last_alive = process.last_look = now;
   process.listens_on_unix = view->listens_on_unix;
+  process.takes_datagrams = view->takes_datagrams;
+  std::erase_if(process.idle_udp_since,
+                [&](const auto& port) { return !view->idle_udp_ports.contains(port.first); });
+  for (const uint16_t port : view->idle_udp_ports) process.idle_udp_since.try_emplace(port, now);
   process.command = view->command;
   process.connections = std::move(view->connections);
   std::ranges::sort(process.connections);
@@ -253,6 +260,10 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
     opened |= !use.inherited;
     answered |= use.answered || use.last_served != 0;
     has_workers |= use.answered_by_copy;
+    owner.takes_datagrams |= listener.udp && (use.answered || process.takes_datagrams);
+  }
+  for (const auto& [port, since] : process.idle_udp_since) {
+    if (process.last_look - since > kLongestUdpCall) owner.idle_udp_ports.insert(port);
   }
   owner.answered = answered;
   owner.is_main = !process.parent || process.parent->facts.id.cgroup != process.facts.id.cgroup;
@@ -283,6 +294,7 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   if (process.command != starter->command || command != process.command) above->command = command;
   if (answered) above->program = owner.program;
   above->answered |= answered;
+  above->takes_datagrams |= owner.takes_datagrams;
   for (const auto& [socket, use] : process.listeners) {
     const auto covers = [&own = socket](const ListenerRecord& listener) { return Covers(listener, own); };
     if ((use.answered || use.last_served != 0) && std::ranges::none_of(above->listeners, covers))

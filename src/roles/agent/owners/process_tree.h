@@ -32,7 +32,9 @@ struct ProcessView {
   std::string command;
   uint32_t file_count = 0;
   Listeners listeners;
-  Listeners served;  // the local ends of the connections that it has accepted
+  Listeners served;                   // the local ends of the connections that it has accepted
+  bool takes_datagrams = false;       // a flow has begun with a datagram to one of its listeners
+  std::set<uint16_t> idle_udp_ports;  // bound, but no flow has begun so. Ephemeral ones are left out
   bool listens_on_unix = false;
   std::vector<uint32_t> connections;  // the inode numbers of its sockets that have called
   std::vector<ProcessId> children;    // those that run another program, in its cgroup
@@ -57,6 +59,8 @@ class ProcessTree {
     // The rest is for telling workloads apart.
     Handle server;        // the ancestor that it works for, if any
     std::string program;  // as in Invocation; empty unless this process has answered, or opened a listener
+    std::set<uint16_t> idle_udp_ports;  // as in ProcessView, if it has kept them for a while
+    bool takes_datagrams = false;
     bool answered = false;
     bool is_main = false;  // of its cgroup
   };

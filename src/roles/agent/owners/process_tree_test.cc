@@ -56,6 +56,15 @@ class ProcessTreeTest : public testing::Test {
   }};
 };
 
+TEST_F(ProcessTreeTest, AnIdleUdpPortCountsOnlyIfItOutlastsACall) {
+  const uint64_t server =
+      Run({.command = "statsd", .listeners = {Port(8080)}, .idle_udp_ports = {8125, 20001}});
+  const ProcessTree::Handle process = Answer(server, 8080);
+  EXPECT_EQ(tree_.OwnerOf(process, now_).value().idle_udp_ports, std::set<uint16_t>());
+  views_[server].idle_udp_ports = {8125, 20002};
+  EXPECT_EQ(tree_.OwnerOf(process, now_ + 5 * kSecond).value().idle_udp_ports, std::set<uint16_t>{8125});
+}
+
 TEST_F(ProcessTreeTest, ASupervisorDoesNotOwnThePortThatItOpenedForAChild) {
   const uint64_t supervisor = Run({.command = "supervisord", .listeners = {Port(8001)}});
   const uint64_t wiki = Run({.command = "wiki", .listeners = {Port(8001)}}, supervisor);

@@ -273,9 +273,12 @@ std::vector<Tenants::Standing> Tenants::Judge(const Candidate& candidate, Micros
       const bool covered = listener.udp == listed.udp && socket->is_hosts &&
                            (listener.address == Address() || listed.address == Address());
       if (!exact && !covered) continue;
-      // Any client's UDP socket may have a TCP service's number, and one on every address gets only what no
-      // other has asked for.
-      if (listed.udp && (HasTcpTenant(socket->service) || (socket->exact && !exact))) continue;
+      // A UDP socket on every address gets only what no other has asked for.
+      if (listed.udp && socket->exact && !exact) continue;
+      // Any client's may have a TCP service's number.
+      if (listed.udp && !candidate.takes_datagrams && HasTcpTenant(socket->service) &&
+          Recognise(applicant, *socket).stranger)
+        continue;
       standings.push_back(Admit(applicant, exact, *socket, now));
     }
   }

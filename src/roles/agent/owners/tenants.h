@@ -25,6 +25,7 @@ class Tenants {
     Workload workload;
     bool answered = false;
     bool running = false;
+    bool takes_datagrams = false;  // or else its UDP sockets may be a client's
   };
   // Where another service has the same command line.
   enum class Namesake { kNone, kHere, kElsewhere };

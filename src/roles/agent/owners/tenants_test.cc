@@ -25,8 +25,9 @@ class TenantsTest : public testing::Test {
   }
   bool IsStranger(const std::string& unit, bool answered = true, bool running = true, bool udp = false) {
     const OwnerRecord owner = {.unit = unit, .listeners = {{.port = 80, .udp = udp}}};
-    return std::ranges::any_of(tenants_->Judge({owner, {.place = unit}, answered, running}, now_),
-                               &Tenants::Standing::stranger);
+    return std::ranges::any_of(
+        tenants_->Judge({owner, {.place = unit}, answered, running, udp && answered}, now_),
+        &Tenants::Standing::stranger);
   }
 
   TemporaryFolder folder_;
@@ -88,6 +89,12 @@ TEST_F(TenantsTest, OneThatOnlyHoldsTheSocketGivesWayToOneThatAnswers) {
 TEST_F(TenantsTest, AUdpSocketWithATcpServicesNumberIsNoStranger) {
   IsStranger("shop");
   for (const char* client : {"one", "other"}) EXPECT_FALSE(IsStranger(client, false, true, /*udp=*/true));
+}
+
+TEST_F(TenantsTest, AUdpServerIsAStrangerAtTheSocketOfAServiceOfBothProtocols) {
+  IsStranger("resolver");
+  EXPECT_FALSE(IsStranger("resolver", true, true, /*udp=*/true));
+  EXPECT_TRUE(IsStranger("vault", true, true, /*udp=*/true));
 }
 
 TEST_F(TenantsTest, ADamagedFileIsLearnedAnew) {
