@@ -114,10 +114,13 @@ def replaced_unit() -> None:
 
 
 def unix_socket() -> None:
-    estate = Estate([{"name": "web", "port": 8001}, {"name": "php", "unit": "php"}])
+    estate = Estate([{"name": "web", "port": 8001}, {"name": "php", "unit": "php"},
+                     {"name": "cache", "unit": "cache"}])
+    estate.network.start("app", "cache", *RELAY, "/run/cache.named")
     estate.network.start("app", "php", *RELAY, "/run/php.sock", estate.store("ledger"))
-    estate.network.start("app", "web", *RELAY, ":8001", "/run/php.sock")
+    estate.network.start("app", "web", *RELAY, ":8001", "/run/php.sock", "/run/cache.named")
     estate.wait_for("the call over it", lambda: "web php unix" in estate.seen())
+    estate.wait_for("the call from a socket with a name", lambda: "web cache unix" in estate.seen())
     assert "web" in {row["service"] for row in estate.cluster.ask("blast-radius", "php")["affected"]}
 
 

@@ -1,6 +1,7 @@
 """`relay.py LISTEN [CALLEE...]` answers each request after calling each callee.
 
 An address is HOST:PORT or a Unix socket's path. With `-` for LISTEN, it only calls, 100 times a second.
+It gives its own socket a name to call a path that ends in `.named`.
 """
 
 import contextlib
@@ -23,6 +24,8 @@ def call_all() -> None:
         connection, address = open_socket(callee)
         with connection, contextlib.suppress(OSError):
             connection.settimeout(1)
+            if callee.endswith(".named"):
+                connection.bind("")
             connection.connect(address)
             connection.sendall(b"ping")
             connection.recv(16)

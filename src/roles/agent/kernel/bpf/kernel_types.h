@@ -24,15 +24,21 @@ struct net_device {
   const unsigned char* dev_addr;
 };
 
+struct hlist_node {
+  struct hlist_node** pprev;
+};
+
 struct sock_common {
   uint32_t skc_daddr;
   uint32_t skc_rcv_saddr;
+  unsigned int skc_hash;
   uint16_t skc_dport;
   uint16_t skc_num;
   uint16_t skc_family;
   uint8_t skc_state;
   unsigned long skc_flags;
   struct sock* skc_listener;  // only during a handshake
+  struct hlist_node skc_bind_node;
   possible_net_t skc_net;
   struct in6_addr skc_v6_daddr;
   struct in6_addr skc_v6_rcv_saddr;

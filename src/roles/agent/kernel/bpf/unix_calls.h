@@ -22,6 +22,15 @@ RIPPLE_INLINE void CountUnixMessage(const struct UnixKey* key, const struct unix
   bpf_map_update_elem(&unix_ends, key, &first, BPF_NOEXIST);
 }
 
+// An accepted socket has its listener's name. A client may have bound one of its own, and is then in the
+// kernel's table of paths, or in the upper half of its table of sockets, which is for abstract names.
+RIPPLE_INLINE const struct unix_address* ListenersName(const struct sock* sk) {
+  enum { kFirstAbstractBucket = 256 };
+  const bool is_bound = BPF_CORE_READ(sk, __sk_common.skc_bind_node.pprev) ||
+                        BPF_CORE_READ(sk, __sk_common.skc_hash) >= kFirstAbstractBucket;
+  return is_bound ? NULL : BPF_CORE_READ((const struct unix_sock*)sk, addr);
+}
+
 // Linux has this tracepoint from 6.3 on. It skips every task that is not of this host or its watched
 // containers.
 SEC("tp_btf/sock_send_length") int on_send(const uint64_t* arguments) {
@@ -31,12 +40,8 @@ SEC("tp_btf/sock_send_length") int on_send(const uint64_t* arguments) {
   const uint64_t network = bpf_get_current_task_btf()->nsproxy->net_ns->net_cookie;
   if (network != own_network && !bpf_map_lookup_elem(&container_networks, &network)) return 0;
 
-  // An accepted socket has its listener's name. Of a pair, or a client that has bound one, neither or both
-  // do.
-  const struct unix_sock* own = (const struct unix_sock*)sk;
-  const struct unix_address* own_name = BPF_CORE_READ(own, addr);
-  const struct unix_sock* peer = (const struct unix_sock*)BPF_CORE_READ(own, peer);
-  const struct unix_address* peer_name = BPF_CORE_READ(peer, addr);
+  const struct unix_address* own_name = ListenersName(sk);
+  const struct unix_address* peer_name = ListenersName(BPF_CORE_READ((const struct unix_sock*)sk, peer));
   if (!own_name == !peer_name) return 0;
   const struct unix_address* name = own_name ? own_name : peer_name;
   struct UnixKey key = {.socket = (uint64_t)name, .serves = own_name != 0};
