@@ -109,10 +109,11 @@ void Init(const InitOptions& options) {
     throw Error("{}: {}", description.empty() ? "the command line" : description.native(), error.what());
   }
 
-  const std::vector<fs::path> changed = WriteCluster(cluster, catalog, options.folder, options.moving, [&] {
-    for (const std::string& name : options.new_keys) DiscardKeys(options.folder, name);
-    for (const std::string& name : gone) SetAside(name, options.folder);
-  });
+  const std::vector<fs::path> changed =
+      WriteCluster(cluster, catalog, options.folder, {options.moving, {gone.begin(), gone.end()}}, [&] {
+        for (const std::string& name : options.new_keys) DiscardKeys(options.folder, name);
+        for (const std::string& name : gone) SetAside(name, options.folder);
+      });
   if (IsTrial(cluster)) fmt::print("{}\n", kTrialWarning);
   if (changed.empty()) return fmt::print("{} is up to date.\n", options.folder);
   fmt::print(

@@ -178,9 +178,8 @@ struct Inheritance {
 };
 
 // A move has to be asked for, as nodes without names take each other's when one is left out.
-Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
-                            const std::set<std::string>& moving) {
-  for (const std::string& name : moving) {
+Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder, const Changes& changes) {
+  for (const std::string& name : changes.moving) {
     if (std::ranges::count(cluster.nodes(), name, &pb::Cluster::Node::name) == 0)
       throw Error("--move: the cluster has no node {:?}", name);
   }
@@ -198,6 +197,10 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
       uint32_t& longest = inheritance.retention_minutes[before.site()];
       longest = std::max(longest, RetentionMinutes(before.collector()));
     }
+    if (changes.removed.contains(node.name())) {
+      inheritance.arriving.insert(node.name());
+      continue;
+    }
     pb::Config after = before;
     SetPeers(cluster, after);
     if (OwnAddress(before) == OwnAddress(after)) continue;
@@ -205,7 +208,7 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
     if (!old || OwnAddress(after).empty())
       throw Error("{} had another role: to change it, first delete {}", node.name(),
                   file.parent_path().native());
-    if (!moving.contains(node.name()))
+    if (!changes.moving.contains(node.name()))
       throw Error("{0} was at {1}: to move it, add `--move {0}`", node.name(), OwnAddress(before));
     inheritance.moved_from[node.name()] = *old;
     inheritance.arriving.insert(node.name());
@@ -373,11 +376,10 @@ class ClusterWriter {
 }  // namespace
 
 std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catalog, const fs::path& folder,
-                                   const std::set<std::string>& moving,
-                                   const std::function<void()>& prepare) {
+                                   const Changes& changes, const std::function<void()>& prepare) {
   CompleteCluster(cluster, catalog);
   for (const pb::Catalog::Host& host : catalog.hosts()) AgentConfigFile(folder, host.name());
-  const Inheritance inheritance = ReadInheritance(cluster, folder, moving);
+  const Inheritance inheritance = ReadInheritance(cluster, folder, changes);
 
   CreatePrivateFolder(folder / "authority");
   const Descriptor lock = LockFolder(folder / "authority");

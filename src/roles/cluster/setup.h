@@ -16,13 +16,19 @@
 
 namespace ripplemap {
 
-// Writes the folder, or brings it up to date: keys, and settings edited in the configs, are kept. Only the
-// nodes named in `moving` may have a new address. Returns the folders whose content changed, also in earlier
+// What the operator has ordered for existing nodes, by name.
+struct Changes {
+  std::set<std::string> moving;   // only these may have a new address
+  std::set<std::string> removed;  // a node with one of these names is a new one
+};
+
+// Writes the folder, or brings it up to date: keys, and settings edited in the configs, are kept.
+// Returns the folders whose content changed, also in earlier
 // runs that failed, in an order to restart them in. Throws Error; a bad description changes nothing.
 // `prepare` is called once the description has passed, before anything is written.
 std::vector<std::filesystem::path> WriteCluster(
     pb::Cluster cluster, const pb::Catalog& catalog, const std::filesystem::path& folder,
-    const std::set<std::string>& moving = {}, const std::function<void()>& prepare = [] {});
+    const Changes& changes = {}, const std::function<void()>& prepare = [] {});
 
 // Has the next WriteCluster give new keys to a node, an agent or a client. Throws Error if there is none.
 void DiscardKeys(const std::filesystem::path& folder, const std::string& name);

@@ -70,8 +70,9 @@ TEST_F(ClusterFolder, IsSyncedOnceItsLastConfigIsWritten) {
 TEST_F(ClusterFolder, IsNotPreparedForADescriptionThatIsRefused) {
   Write();
   int prepared = 0;
-  EXPECT_THAT([&] { WriteCluster(cluster_, catalog_, folder_.path(), {"nobody"}, [&] { ++prepared; }); },
-              FailsWith("--move"));
+  EXPECT_THAT(
+      [&] { WriteCluster(cluster_, catalog_, folder_.path(), {.moving = {"nobody"}}, [&] { ++prepared; }); },
+      FailsWith("--move"));
   EXPECT_EQ(prepared, 0);
   WriteCluster(cluster_, catalog_, folder_.path(), {}, [&] { ++prepared; });
   EXPECT_EQ(prepared, 1);
@@ -253,7 +254,17 @@ TEST_F(ClusterFolder, MovesMostOfEtcdsMembersAtOnce) {
   Write();
   cluster_.mutable_nodes(8)->set_port(9000);
   cluster_.mutable_nodes(9)->set_port(9000);
-  EXPECT_NO_THROW(WriteCluster(cluster_, catalog_, folder_.path(), {"etcd-2", "etcd-3"}));
+  EXPECT_NO_THROW(WriteCluster(cluster_, catalog_, folder_.path(), {.moving = {"etcd-2", "etcd-3"}}));
+}
+
+TEST_F(ClusterFolder, ANewNodeMayTakeARemovedOnesNameAtAnotherAddress) {
+  Write();
+  cluster_.mutable_nodes(5)->set_address("10.0.0.4");
+  const fs::path file = NodeConfigFile(folder_.path(), "collector-3");
+  EXPECT_THAT([&] { Write(); }, FailsWith("--move collector-3"));
+  WriteCluster(cluster_, catalog_, folder_.path(), {.removed = {"collector-3"}},
+               [&] { fs::remove_all(file.parent_path()); });
+  EXPECT_THAT(LoadConfig(file).listen(), testing::StartsWith("10.0.0.4:"));
 }
 
 TEST_F(ClusterFolder, AMovedNodeKeepsItsEditedSettings) {
@@ -264,9 +275,9 @@ TEST_F(ClusterFolder, AMovedNodeKeepsItsEditedSettings) {
   const std::string certificate = LoadCredentials(LoadConfig(file).tls()).certificate;
   cluster_.mutable_nodes(5)->set_address("10.0.0.4");
   cluster_.mutable_nodes(5)->set_port(9000);
-  EXPECT_THAT([&] { WriteCluster(cluster_, catalog_, folder_.path(), {"colector-3"}); },
+  EXPECT_THAT([&] { WriteCluster(cluster_, catalog_, folder_.path(), {.moving = {"colector-3"}}); },
               FailsWith("has no node"));
-  WriteCluster(cluster_, catalog_, folder_.path(), {"collector-3"});
+  WriteCluster(cluster_, catalog_, folder_.path(), {.moving = {"collector-3"}});
   const pb::Config moved = LoadConfig(file);
   EXPECT_EQ(moved.listen(), "10.0.0.4:9000");
   EXPECT_EQ(moved.metrics_listen(), "127.0.0.1:9001");
@@ -287,7 +298,7 @@ TEST_F(ClusterFolder, AMoveChangesOnlyTheListenersThatWereNotEdited) {
   cluster_.mutable_nodes(0)->set_port(9000);
   cluster_.mutable_nodes(2)->set_address("10.0.0.4");
   cluster_.mutable_nodes(7)->set_address("10.0.0.5");
-  WriteCluster(cluster_, catalog_, folder_.path(), {"etcd-1", "controller-1", "collector-5"});
+  WriteCluster(cluster_, catalog_, folder_.path(), {.moving = {"etcd-1", "controller-1", "collector-5"}});
   EXPECT_EQ(LoadConfig(etcd).etcd().raft_listen(), "0.0.0.0:9002");
   EXPECT_EQ(LoadConfig(etcd).etcd().supervisor_listen(), "10.0.0.4:99");
   EXPECT_EQ(LoadConfig(controller).listen(), "10.0.0.4:7440");
@@ -335,7 +346,7 @@ TEST_F(ClusterFolder, ListsAMovedCollectorBeforeThePeersThatWaitForIt) {
   Write();
   pb::Cluster::Node& last = *cluster_.mutable_nodes()->rbegin();
   last.set_address("10.0.1.9");
-  EXPECT_EQ(WriteCluster(cluster_, catalog_, folder_.path(), {last.name()}).front(),
+  EXPECT_EQ(WriteCluster(cluster_, catalog_, folder_.path(), {.moving = {last.name()}}).front(),
             folder_.path() / "nodes" / last.name());
 }
 
