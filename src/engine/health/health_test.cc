@@ -363,6 +363,24 @@ TEST_F(HealthBookTest, ARateIsUnknownAtFirstAndWhileAHostIsSilent) {
   EXPECT_EQ(Read(book_).edges(0).now().requests(), 10 * kSecondsInDay);
 }
 
+TEST_F(HealthBookTest, AnAdoptedCallerMayRunOnAtASilentHostUntilThatIsGone) {
+  pb::Catalog data = CatalogWith("'a'")->data();
+  for (const int caller : {2, 3}) {
+    *data.mutable_services(caller) = FromText<pb::Catalog::Service>(
+        fmt::format(R"(name: "adopted{}" leased: true footprints {{ hosts: ["a", "b"] }})", caller));
+  }
+  catalog_ = std::make_shared<Catalog>(data);
+  Pass(kMinute, 10);
+  EXPECT_TRUE(Read(book_).edges(0).has_now());
+  Pass(kHour, 10, 1);
+  EXPECT_FALSE(Read(book_).edges(0).has_now());
+  EXPECT_EQ(Read(book_).edges(0).silent_hosts().at(0), 1);
+  data.mutable_hosts(1)->clear_addresses();
+  catalog_ = std::make_shared<Catalog>(data);
+  Advance(book_);
+  EXPECT_EQ(Read(book_).edges(0).now().requests(), 10 * kSecondsInDay);
+}
+
 TEST_F(HealthBookTest, TheDayLeavesOutTheTimeInWhichAHostWasSilent) {
   for (const HostId reporting : {0, 1}) {
     Pass(4 * kMinute, 10);

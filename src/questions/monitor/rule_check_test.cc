@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "engine/catalog/test_leases.h"
 #include "questions/query/test_maps.h"
 
 namespace ripplemap::monitor {
@@ -94,6 +95,18 @@ TEST_F(Rules, StayInDoubtWhenASilentHostsInstancesHaveEnded) {
   EXPECT_EQ(Verdict("from: 'adopted' to: '(outside)'"), kKept);
   map_.add_silent_hosts("cron1");
   EXPECT_EQ(Verdict("from: 'adopted' to: '(outside)'"), kInDoubt);
+}
+
+TEST_F(Rules, AreInDoubtWhileAnAdoptedServiceMayRunOnAtASilentHost) {
+  map_.mutable_catalog()->MergeFrom(FromText<pb::Catalog>(R"(
+      services { name: "adopted" source: "agents" leased: true footprints { hosts: ["app1", "cron1"] } }
+      leases { workloads { name: "adopted" source: "agents" }
+               instances { id: "1" source: "agents" workload: "adopted" host: "app1" } })"));
+  const char* const rule = "from: 'adopted' to: '(outside)'";
+  EXPECT_EQ(Verdict(rule), kKept);
+  map_.add_silent_hosts("cron1");
+  EXPECT_EQ(Verdict(rule), kInDoubt);
+  EXPECT_THAT(Check(rule).gaps(), testing::Contains(testing::HasSubstr("may still run on cron1")));
 }
 
 TEST_F(Rules, FollowRelaysThatTheCatalogLacks) {

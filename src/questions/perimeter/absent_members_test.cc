@@ -60,6 +60,16 @@ TEST_F(AbsentMember, HasLeftARetiredHost) {
   EXPECT_FALSE(IsGuarded());
 }
 
+TEST_F(AbsentMember, ACallerThatMayRunOnAtASilentHostIsNotCutUnasked) {
+  const std::string caller = R"(hosts { name: "three" addresses: "10.0.9.3" }
+      services { name: "caller" leased: true footprints { hosts: "three" } })";
+  const std::string call = R"(edges { from: "caller" to: "s" kind: "calls" })";
+  Place(R"("one", "two")", "", caller, call);
+  WriteFiles();
+  Place(R"("one", "two")", "", caller, call + R"( silent_hosts: "three")");
+  EXPECT_THAT([&] { WriteFiles(); }, testing::ThrowsMessage<Undecided>(HasSubstr("may still run on three")));
+}
+
 class AbsentMemberBesideAnother : public AbsentMember {
  protected:
   void Stop(const std::string& of_map = "") {

@@ -163,6 +163,7 @@ class Perimeter {
   void AddNeighbours();
   void AddUnlistedSockets();
   void WarnOfContainers();
+  void WarnOfSilentCallers();
   void WarnOfMissingClients();
   void AddWarnings();
   // Lists the traffic, and opens its passage unless it is cut. Returns whether it was opened.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/unheard_instances.h"
 #include "questions/perimeter/absent_members.h"
 #include "questions/perimeter/perimeter.h"
 
@@ -35,6 +36,25 @@ void Perimeter::WarnOfContainers() {
                              query::Count(may_route, "host"))});
 }
 
+void Perimeter::WarnOfSilentCallers() {
+  const auto silent =
+      SilentHostsOfAdopted(graph_.catalog(), std::bind_front(&query::Graph::IsSilent, &graph_));
+  for (const auto& [id, member] : members_) {
+    for (const ServiceId caller : member.clients.services) {
+      const auto hosts = silent.find(caller);
+      if (hosts == silent.end()) continue;
+      for (const HostId host : hosts->second) {
+        if (HostsAMember(host) || SourcesOf(graph_, {.host = host}).Without(AdmittedTo(id)).empty()) continue;
+        risks_.insert(
+            {Risk::kSilent,
+             fmt::format(
+                 "MAY CUT: {} may still run on {}, which is silent, and the rules don't admit that host.",
+                 graph_.name(caller), graph_.catalog().host(host).name())});
+      }
+    }
+  }
+}
+
 // Only a member's own host is sure to record each of its calls.
 void Perimeter::WarnOfMissingClients() {
   std::vector<HostId> silent;
@@ -50,6 +70,7 @@ void Perimeter::WarnOfMissingClients() {
                      "lack calls that the rules would cut.",
                      query::Count(silent.size(), "host"), graph_.catalog().host(silent.front()).name())});
   }
+  WarnOfSilentCallers();
   const auto is_nameless = [](const Unproven& one) {
     return one.cut && one.inward && !one.passage.complete();
   };

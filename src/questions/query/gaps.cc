@@ -6,6 +6,7 @@
 
 #include "engine/catalog/pods.h"
 #include "engine/catalog/prefix.h"
+#include "engine/catalog/unheard_instances.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -25,8 +26,8 @@ ServiceSet FindUnseen(const Graph& graph) {
   return unseen;
 }
 
-std::vector<std::pair<ServiceId, std::string_view>> FindUnnamed(const Graph& graph) {
-  std::vector<std::pair<ServiceId, std::string_view>> unnamed;
+std::vector<std::pair<ServiceId, std::string>> FindUnnamed(const Graph& graph) {
+  std::vector<std::pair<ServiceId, std::string>> unnamed;
   for (const pb::Untested& entry : graph.map().untested()) {
     if (entry.unwatched() && !entry.service().empty())
       unnamed.emplace_back(graph.Find(entry.service()), entry.reason());
@@ -35,6 +36,15 @@ std::vector<std::pair<ServiceId, std::string_view>> FindUnnamed(const Graph& gra
   for (const ServiceId id : graph.services()) {
     if (graph.entry(id).leased() && graph.HostsOf(id).empty() && !RunsInPods(graph.catalog(), id))
       unnamed.emplace_back(id, "no agent reports an instance of it, but a silent host may have one");
+  }
+  for (const auto& [id, hosts] :
+       SilentHostsOfAdopted(graph.catalog(), std::bind_front(&Graph::IsSilent, &graph))) {
+    const std::span<const HostId> known = graph.HostsOf(id);
+    const auto lost =
+        std::ranges::find_if(hosts, [&](HostId host) { return std::ranges::count(known, host) == 0; });
+    if (!known.empty() && lost != hosts.end())
+      unnamed.emplace_back(
+          id, fmt::format("it may still run on {}, which is silent", graph.catalog().host(*lost).name()));
   }
   return unnamed;
 }

@@ -61,7 +61,7 @@ class Gaps {
 
   const Graph& graph_;
   ServiceSet unseen_;
-  std::vector<std::pair<ServiceId, std::string_view>>
+  std::vector<std::pair<ServiceId, std::string>>
       unnamed_;                                          // whose traffic may not be known as theirs, and why
   std::vector<Address> servers_;                         // sorted
   std::vector<std::vector<const Channel*>> calls_into_;  // by machine

@@ -1,0 +1,17 @@
+// An adopted service's instance ends once its agent has long been silent, but its program may run on.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "engine/catalog/catalog.h"
+
+namespace ripplemap {
+
+// By service, the silent hosts on which it has run. A host that is retired, or whose addresses others have
+// taken, is gone.
+std::map<ServiceId, std::set<HostId>> SilentHostsOfAdopted(const Catalog& catalog,
+                                                           const std::function<bool(HostId)>& is_silent);
+
+}  // namespace ripplemap
