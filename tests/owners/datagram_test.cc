@@ -136,13 +136,19 @@ TEST_F(DatagramTest, WhatLeavesPort53AsTheAgentStartsMayAnswerAnUnseenQuery) {
 }
 
 TEST_F(DatagramTest, TheAnswerToAMasqueradedQueryFromBeforeTheAgentIsNoCall) {
-  Bind(0, 53);
-  AddNatRule("postrouting", "udp dport 53 snat ip to 10.9.0.2:22789");
-  Leave();
+  AddNatRule("postrouting", "udp dport { 53, 123 } snat ip to 10.9.0.2:22789");
+  std::list<std::pair<Descriptor, Descriptor>> asked;
+  for (const auto& [port, server_port] : {std::pair(0, 123), std::pair(5353, 53)}) {
+    Bind(port, server_port);
+    Leave();
+    asked.emplace_back(std::move(here_), std::move(there_));
+  }
   StartAgent();
   PretendAttachedLately();
-  port_ = 22789;
-  Arrive();
+  for (const auto& [client, server] : asked) {
+    Send(server, TestNetwork::kServerV4, 22789);
+    ASSERT_EQ(recv(client.get(), nullptr, 0, 0), 0);
+  }
   WatchFor(0);
   EXPECT_THAT(events_, IsEmpty());
 }

@@ -17,7 +17,8 @@ inline std::string Key(std::string_view name_space, const Maker& object) {
   return fmt::format("{}/{}/{}", name_space, object.kind, object.name);
 }
 
-inline void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrField<pb::WorkloadPort>& list) {
+inline void AddPorts(const std::set<Port>& ports,
+                     google::protobuf::RepeatedPtrField<pb::WorkloadPort>& list) {
   for (const Port& port : ports) {
     pb::WorkloadPort& entry = *list.Add();
     entry.set_port(port.number);
@@ -27,7 +28,7 @@ inline void AddPorts(const std::set<Port>& ports, google::protobuf::RepeatedPtrF
 
 // After a list, an object's successor may already have its key. Returns whether it had none.
 inline bool EraseIfCurrent(absl::flat_hash_map<std::string, std::string>& uids, const std::string& key,
-                    const std::string& uid) {
+                           const std::string& uid) {
   const auto found = uids.find(key);
   if (found == uids.end() || found->second != uid) return false;
   uids.erase(found);

@@ -33,6 +33,11 @@ bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen, bool
   return IsFromKubelet(key) || (key.side == Side::kWitness && recorded);
 }
 
+bool IsAgentsConnection(const Catalog& catalog, HostId host, const FlowKey& key, Doubt doubt) {
+  return doubt == Doubt::kNoMessage && key.owner_unknown() && IsNode(catalog, host) &&
+         IsOurs(catalog, key.service);
+}
+
 bool CameByNodePort(const Catalog& catalog, const SeenEntries::Seen& seen) {
   const FlowKey& key = seen.key;
   if (!IsReachedThroughNodes(catalog, key.service, key.socket.port, key.socket.udp)) return false;

@@ -49,6 +49,22 @@ TEST_F(NodeTraffic, ProbesAreLeftOutAndOtherProgramsOfTheNodeAreNot) {
   EXPECT_THAT(Entries(), ElementsAre("n2 > billing"));
 }
 
+TEST_F(NodeTraffic, AnAgentsConnectionIsLeftOutThoughItsServersNodeIsNotYetWatched) {
+  flows_.erase(kN2);
+  flows_[kN1]
+      .emplace_back(At("", 7420, CallsBy({}, kBilling)))
+      .set_doubt(static_cast<uint32_t>(Doubt::kNoMessage));
+  EXPECT_THAT(Entries(), ElementsAre("n1 > billing"));
+  edited_ = catalog_->data();
+  auto& labels =
+      *edited_.mutable_leases()->mutable_workloads()->rbegin()->mutable_kubernetes()->mutable_pod_labels();
+  labels["app.kubernetes.io/name"] = "ripplemap";
+  mapper_ = std::make_unique<Mapper>(catalog_ = std::make_shared<const Catalog>(edited_), MapperOptions());
+  EXPECT_THAT(Entries(), ElementsAre());
+  flows_[kN1].back().clear_doubt();
+  EXPECT_THAT(Entries(), ElementsAre("n1 > billing, expected")) << "a request is another program's";
+}
+
 TEST_F(NodeTraffic, OnlyATunnelBetweenNodesIsLeftOut) {
   for (const char* server : {"10.0.0.2", "10.0.0.3"})
     flows_[kN1].push_back(Datagrams(At(server, 8472, CallsBy({}, kNoService))));

@@ -156,6 +156,7 @@ class Lister {
 
   void AddCallsTo(ServiceId callee, HostId recorder, HostId host, const FlowKey& key, const Flow& flow) {
     Doubt doubt = flow.doubt;
+    if (IsAgentsConnection(catalog_, host, key, doubt)) return;
     if (doubt != Doubt::kConfirmed) {
       const std::span<const HostId> servers = catalog_.HostsOf(callee);
       const bool watched =

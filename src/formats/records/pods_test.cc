@@ -77,6 +77,19 @@ TEST(Pods, AConnectionThatHasSentNothingIsNamedByItsAddress) {
   EXPECT_THAT(callers("10.244.1.1", 0), IsEmpty()) << "the end of a probe";
 }
 
+TEST(Pods, AProbeWhoseRequestIsInTheNextSpanIsNoCall) {
+  pb::Catalog data = PodCatalog();
+  data.mutable_leases()->mutable_workloads(kWeb)->add_probe_ports(8080);
+  const auto calls = [&](uint16_t port) {
+    const Endpoints ends = {Address::Parse("10.244.1.1").value(), Address::Parse("10.244.1.6").value(), 40000,
+                            port};
+    const Batch batch{.header = {.sensor = Sensor::kOwners}, .flows = {{ends, 0, 10, Direction::kOutbound}}};
+    return ResolveHostSpan(Catalog(data).During(0, kSpanLength), kN1, 0, {&batch, 1}).other.size();
+  };
+  EXPECT_EQ(calls(8080), 0U);
+  EXPECT_EQ(calls(9090), 1U);
+}
+
 HostSpan Exported(HostId host, int second, const char* client) {
   const Batch batch{.header = {.source = Source::kExporter},
                     .flows = {{{Address::Parse(client).value(), kReused, 40000, 8080},

@@ -228,6 +228,7 @@ class SpanBuilder {
       const Path path = PathOf(ends, false, inbound);
       if (NoteConnections(path)) return;
       const Parties parties = names_.PartiesOf(path);
+      if (!inbound && names_.IsProbe(path, parties)) return;
       const auto kind = IsOutside(parties) ? OtherTraffic::Kind::kOutside
                         : inbound          ? OtherTraffic::Kind::kOpen
                                            : OtherTraffic::Kind::kProbe;

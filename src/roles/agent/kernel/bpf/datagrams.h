@@ -295,8 +295,10 @@ __noinline int DoubtOpening(struct __sk_buff* skb, const struct Visit* visit, st
 RIPPLE_INLINE bool MayAnswerUnseenQuery(const struct Dialed* arrival, const struct Tuple* delivered) {
   if (WatchedUs(arrival->arrived_us) > kUdpFlowUs || SameTuple(&arrival->tuple, delivered)) return false;
   const struct Listener dialed = {arrival->tuple.server, arrival->tuple.server_port, true};
-  return IsEphemeral(delivered->server_port) && !IsEphemeral(delivered->client_port) &&
-         !bpf_map_lookup_elem(&listeners, &dialed);
+  // GRO's lookup for the sender's next datagram has no translated port to go by.
+  const bool by_ports = delivered->client_port == kDnsPort ||
+                        (IsEphemeral(delivered->server_port) && !IsEphemeral(delivered->client_port));
+  return by_ports && !bpf_map_lookup_elem(&listeners, &dialed);
 }
 
 // For a delivery with no flow. If it was redirected, or only a route makes its address local, it is reported
