@@ -27,7 +27,7 @@ A copy has to judge a record before the rest of its connection has come, and a s
 **What worked.** The log's own entries go to one peer, four times a second, and nobody judges them while the collector lives. The peer stores them if the collector starts again, or is silent for `restore_after_seconds`.
 It stores previews, since a seal would make detectors pass over another collector's complete piece. What a copy judges too early is now [paired off](exported-counts-of-a-second-piece.md) with the true record, if there is one.
 On real processes, with one exporting collector, all of 200 waiting connections were stored once: after its disk was emptied, after it died for good, after a crash, and after first the copy's disk and then its own were emptied. With no fault, nothing more was stored.
-`lost disk` now counts only what had no copy. The last 0.35 s or so can't be saved, for the reason above.
+`lost disk` now counts only what had long had no copy. The last 0.35 s or so can't be saved, for the reason above.
 
 **Cost.** The log's bytes also cross the network and are synced on a peer. A peer is unhealthy while it has the copy of a silent collector. A crash stores the waiting records twice, and queries give them once. A crash's last round may be counted twice, as `crash` and as `collector down`.
 

@@ -1,5 +1,5 @@
 # Exported records wait in memory, and were counted before they were stored
-State: partly fixed
+State: fixed, as far as it can be
 
 **Found by** the review that listed the known bugs (a model), from the guide and the code.
 
@@ -17,7 +17,10 @@ The same retester found that a clean stop left out flows that waited for a known
 **Since 0.3.1** the log is where records wait, and no longer a copy: [exports wait on disk](../exports-wait-on-disk.md). It is written and synced ten times a second, and holds late records too. The last catalog is saved, so records need not wait for one.
 On real processes, a kill 0.35 s after the last datagram lost none of 1,200 connections, and one while no controller ran lost none of 1,600. A power cut was not tried.
 
-**Still open.** A crash loses the last round's records, about 0.1 s, and those that wait for a known client. They are [counted](exports-lost-uncounted.md). Until its seal a record is on one disk only.
+**Since 0.4.0** a peer has [a copy of the log](exports-lost-uncounted.md). We had also said that no fix could save the flows that wait for a catalog or for a known client, but the proof below never covered them. The file `undecided.v1` now keeps them through a crash
+(`Keeping.FlowsThatWaitForAKnownClientOutlastACrash`, `RecordsThatGetNoCatalogWaitForTheNextRun`). That file has no copy, and no attempt was made to give it one, so a lost disk still takes them. Its peers count them.
+
+**What is left.** A crash loses the last round's records, about 0.1 s, and counts them.
 No log can close that window. An exporter gets no acknowledgement and sends nothing twice, so what reaches a collector as it dies, or while it is down, is gone. An export to two collectors avoids it.
 `KnownIssue.ACrashLosesTheRecordsOfItsLastRound` shows it.
 

@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** Health counted only stored records. Those that still wait had one copy, and nothing said so.
 
-**Fix.** A collector that takes exports, and begins on an empty or old disk in a site that is not new, is unhealthy for its longest `delay_seconds` and two spans. By then another has stored what it lost. A delay that has grown past its setting is not allowed for.
+**Fix.** A collector that takes exports, and begins on an empty or old disk in a site that is not new, is unhealthy for its longest `delay_seconds` and two spans. By then another has stored what it lost.
+
+Another independent tester (a model) still lost about 900 of 2,900 records that way, once the delay had grown past its setting, and when the emptied collector restarted and forgot its wait. Both rested on the wait being long enough. Waiting records now have [a copy on a peer](exports-lost-uncounted.md), which needs no wait.
 
 **Rejected.** Its peers' count of its lost records comes a second or two after it has caught up, which is too late.
 

@@ -75,7 +75,11 @@ void Account::NoteLostLog(uint64_t log, uint64_t records) {
   if (std::ranges::count(account_.counted_logs(), log) > 0) return;
   account_.add_counted_logs(log);
   drops_.Add(Drop::kLostDisk, records);
-  drops_.Add(Drop::kGapWhileDown, 1);  // the sequence numbers have gone with it
+}
+
+void Account::NoteLostDisk() {
+  const absl::MutexLock lock(&mutex_);
+  if (!std::exchange(lost_disk_, true)) drops_.Add(Drop::kGapWhileDown, 1);
 }
 
 void Account::Save() {

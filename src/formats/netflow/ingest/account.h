@@ -36,6 +36,8 @@ class Account {
   void NoteMemory(const std::filesystem::path& file, std::string_view content);
   // A peer says that so many records waited in that log. They count once, unless it may be this one.
   void NoteLostLog(uint64_t log, uint64_t records);
+  // This run began on an empty or old disk, so it can't tell from the sequence numbers what it has missed.
+  void NoteLostDisk();
 
   // Syncs what has changed. A failure is the node's problem, and the next call tries again. One thread at a
   // time may call it.
@@ -49,6 +51,7 @@ class Account {
   Metrics& metrics_;
   absl::Mutex mutex_;
   pb::ExportAccount account_ ABSL_GUARDED_BY(mutex_);
+  bool lost_disk_ ABSL_GUARDED_BY(mutex_) = false;
   std::string noted_ ABSL_GUARDED_BY(mutex_);
   std::map<std::filesystem::path, std::string> unsaved_ ABSL_GUARDED_BY(mutex_);
 };

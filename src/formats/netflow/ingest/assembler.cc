@@ -6,6 +6,7 @@
 #include <set>
 
 #include "formats/netflow/decode/handshake.h"
+#include "formats/netflow/ingest/undecided_file.h"
 #include "plumbing/base/port.h"
 
 namespace ripplemap::netflow {
@@ -13,6 +14,7 @@ namespace {
 
 constexpr const char* kDiskFull = "disk full";
 constexpr size_t kMaxUnplacedFlows = 1 << 20;
+constexpr Micros kPauseForEachUndecided = 50;  // so that saving them takes about 3 MB a second at most
 constexpr SpanId kSpansBetweenPrunes = 6;
 constexpr size_t kMostMemoriesEachRound = 8;  // the others are saved once a second
 
@@ -68,7 +70,9 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
       exporters_(MakeExporters(config, folder, metrics_, drops_)),
       account_(folder, log_, drops_, metrics_),
       spans_(exporters_, log_, outputs.sealer, account_.log()),
-      filer_(exporters_, eras_, spans_) {
+      filer_(exporters_, eras_, spans_),
+      undecided_file_(UndecidedFile(folder)) {
+  RecallUndecided();
   std::map<std::string, Exporter*> by_address;
   std::vector<std::string> undeclared;
   for (Exporter& exporter : exporters_) {
@@ -113,9 +117,9 @@ void Assembler::Close(Micros now) {
   const std::map<std::string, uint64_t> told = drops_.Totals();
   SealAll(now);
   for (Exporter& exporter : exporters_) exporter.Settle();
-  for (const auto& [exporter, flow] : std::exchange(unplaced_, {})) Count(exporter, Drop::kNoCatalog);
   log_.Write();
   Maintain(now);
+  NoteUndecided(now);
   std::map<std::string, uint64_t> untold = drops_.Totals();
   for (auto& [name, count] : untold) count -= told.at(name);
   NoteAccount(untold);
@@ -140,6 +144,7 @@ void Assembler::Receive(size_t exporter, Session session, std::string_view messa
       Add(exporter, flow, now);
     } else if (unplaced_.size() < kMaxUnplacedFlows) {
       unplaced_.emplace_back(exporter, flow);
+      ++unsaved_undecided_;
     } else {
       Count(exporter, Drop::kNoCatalog);
     }
@@ -162,7 +167,10 @@ void Assembler::Receive(size_t exporter, Session session, std::string_view messa
       return Count(exporter, Drop::kNoConnection);
     const Micros due = SpanStart(SpanOf(start) + 1) + exporters_[exporter].delay();
     const Orienter::Waiting waiting = {.exporter = exporter, .flow = flow, .until = due};
-    if (orienter_.Add(waiting)) return;
+    if (orienter_.Add(waiting)) {
+      ++unsaved_undecided_;
+      return;
+    }
     initiator = orienter_.Guess(waiting);
   }
   AddDecided(exporter, flow, initiator, now);
@@ -225,8 +233,10 @@ void Assembler::Advance(Micros now) {
   }
   // A new TCP connection numbers afresh, so nothing would tell how much had come after the last save.
   const uint64_t over_tcp = std::ranges::count_if(exporters_, &Exporter::SendsOverTcp);
-  NoteAccount({{Drops::NameOf(Drop::kCrash), orienter_.size() + unplaced_.size()},
+  NoteAccount({{Drops::NameOf(Drop::kCrash), std::min(unsaved_undecided_, undecided())},
                {Drops::NameOf(Drop::kGapAtCrash), over_tcp}});
+  const Micros pause = static_cast<Micros>(undecided()) * kPauseForEachUndecided;
+  if (std::abs(now - undecided_saved_at_) >= pause) NoteUndecided(now);
 }
 
 std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
@@ -242,6 +252,34 @@ std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
       names.push_back(placement.catalog().host(id).name());
   }
   return names;
+}
+
+void Assembler::RecallUndecided() {
+  const std::optional<std::vector<UndecidedFlow>> flows = LoadUndecided(undecided_file_);
+  saved_undecided_ = flows ? flows->size() : 1;
+  if (!flows) return drops_.Add(Drop::kGapAtCrash, 1);
+  for (const UndecidedFlow& one : *flows) {
+    const auto exporter = std::ranges::find(exporters_, one.exporter.ToString(), &Exporter::address);
+    if (exporter == exporters_.end()) {
+      drops_.Add(Drop::kCrash, 1);
+    } else {
+      unplaced_.emplace_back(exporter - exporters_.begin(), one.flow);
+    }
+  }
+}
+
+void Assembler::NoteUndecided(Micros now) {
+  if (std::exchange(unsaved_undecided_, 0) == 0 && saved_undecided_ == undecided()) return;
+  std::vector<Address> addresses;
+  for (const Exporter& exporter : exporters_) addresses.push_back(*Address::Parse(exporter.address()));
+  std::vector<UndecidedFlow> flows;
+  flows.reserve(undecided());
+  for (const auto& [exporter, flow] : unplaced_) flows.push_back({addresses[exporter], flow});
+  for (const Orienter::Waiting& one : orienter_.waiting())
+    flows.push_back({addresses[one.exporter], one.flow});
+  account_.NoteMemory(undecided_file_, BytesOf(flows));
+  saved_undecided_ = flows.size();
+  undecided_saved_at_ = now;
 }
 
 void Assembler::NoteMemory(Exporter& exporter) {

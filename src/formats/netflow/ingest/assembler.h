@@ -56,11 +56,16 @@ class Assembler {
   // Another thread should save it, since thousands of files change at once when a collector first starts.
   Account& account() { return account_; }
 
+  // How many flows wait for a catalog, or for a sign of their client. They are in a file, but not in the log.
+  size_t undecided() const { return orienter_.waiting().size() + unplaced_.size(); }
+
   // The names of the hosts that can be tested by their exporters: all are sending, and have a declared delay.
   std::vector<std::string> ExportedHosts(Micros now) const;
 
  private:
   void SealAll(Micros now);
+  void RecallUndecided();
+  void NoteUndecided(Micros now);
   void NoteMemory(Exporter& exporter);
   void NoteAccount(const std::map<std::string, uint64_t>& untold);
   void Add(size_t exporter, Flow& flow, Micros now);
@@ -85,6 +90,10 @@ class Assembler {
   Orienter orienter_;
   OpenSpans spans_;
   Filer filer_;
+  const std::filesystem::path undecided_file_;
+  size_t saved_undecided_ = 0;
+  size_t unsaved_undecided_ = 0;  // that have come since
+  Micros undecided_saved_at_ = 0;
   Micros maintained_at_ = 0;
   SpanId pruned_at_ = 0;
 };

@@ -88,6 +88,7 @@ void Ingest::Place() {
     if (!entry.ends_session) assembler_.Receive(entry.exporter, entry.session, entry.message, entry.time);
   }
   assembler_.Advance(now);
+  undecided_ = assembler_.undecided();
   syncing_.Wake();
   saving_->Wake();
   const absl::MutexLock lock(&mutex_);

@@ -25,11 +25,12 @@ class Ingest {
          std::set<uint16_t> own_ports);
   ~Ingest();
 
-  // Any thread may call these five. `catalog` was the newest at `time`, and is null if it has not changed.
+  // Any thread may call these. `catalog` was the newest at `time`, and is null if it has not changed.
   void ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time);
   // As in Assembler.
   std::vector<std::string> ExportedHosts();
   size_t unstored_pieces() const { return sealer_.unstored(); }
+  size_t undecided() const { return undecided_; }
   WaitingLog& log() { return log_; }
   Account& account() { return assembler_.account(); }
 
@@ -48,6 +49,7 @@ class Ingest {
   std::shared_ptr<const Catalog> new_catalog_ ABSL_GUARDED_BY(mutex_);
   Micros confirmed_at_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<std::string> exported_hosts_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<size_t> undecided_ = 0;
   Drops drops_;
   WaitingLog log_;
   Sealer sealer_;

@@ -1,5 +1,6 @@
 // Records are kept on disk however long they wait, and each one that isn't is counted.
 #include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/undecided_file.h"
 #include "formats/records/export_boot.h"
 #include "plumbing/base/test_heap.h"
 
@@ -27,6 +28,16 @@ class Keeping : public Assembly {
     size_t flows = 0;
     for (const auto& [key, batch] : batches_) flows += key.second >= from ? batch.flows.size() : 0;
     for (const Batch& batch : further_) flows += batch.header.piece.span >= from ? batch.flows.size() : 0;
+    return flows;
+  }
+
+  size_t StoredFrom(uint16_t client_port) const {
+    size_t flows = 0;
+    const auto add = [&](const Batch& batch) {
+      for (const FlowRecord& flow : batch.flows) flows += flow.ends.client_port == client_port ? 1 : 0;
+    };
+    for (const auto& [key, batch] : batches_) add(batch);
+    std::ranges::for_each(further_, add);
     return flows;
   }
 
@@ -191,6 +202,7 @@ TEST_F(Keeping, TheNextRunCountsWhatACrashOrAStopTookFromMemory) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{.server_port = 60000}});
   RunUntil(now_ + kSecond);
+  remove(UndecidedFile(folder_.path()));  // the crash came before it was saved
   Start(true);
   EXPECT_EQ(Counted("dropped_records", "crash"), 1);
   Send(0, {{.server_port = 60000}});
@@ -287,11 +299,30 @@ TEST_F(Keeping, ALateRefusalIsStoredEvenIfItsStartIsAbsurd) {
   EXPECT_EQ(StoredFlows(kSpan), 2);
 }
 
-TEST_F(Keeping, RecordsThatNeverGetACatalogAreCounted) {
+TEST_F(Keeping, RecordsThatGetNoCatalogWaitForTheNextRun) {
+  RunUntil(kT + 2 * kSecond);
   Close();
-  Send(0, {{.start = now_}});
+  Send(0, {{.client_port = 7}});
   Close();
-  EXPECT_EQ(Counted("dropped_records", "no catalog"), 1);
+  Start(true);
+  RunUntil(kT + kMinute);
+  EXPECT_EQ(StoredFrom(7), 1);
+  Close();
+  NoteStored();
+  Start(true);
+  RunUntil(now_ + kMinute);
+  EXPECT_EQ(StoredFrom(7), 1);
+}
+
+TEST_F(Keeping, FlowsThatWaitForAKnownClientOutlastACrash) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.client_port = 7, .server_port = 60000}});
+  RunUntil(now_ + 2 * kSecond);
+  Start(true);
+  Send(0, {{.start = kT + kSecond + kMillisecond, .client_port = 7, .reverse = true, .server_port = 60000}});
+  RunUntil(kT + kMinute);
+  EXPECT_EQ(StoredFrom(7), 1);
+  EXPECT_EQ(Counted("dropped_records", "crash"), 0);
 }
 
 TEST_F(Keeping, ALogThatCannotBeWrittenDropsOnlyWhatOverflowsIt) {

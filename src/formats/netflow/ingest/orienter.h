@@ -27,7 +27,7 @@ class Orienter {
 
   // Returns false if too many wait already.
   bool Add(const Waiting& waiting);
-  size_t size() const { return waiting_.size(); }
+  const std::vector<Waiting>& waiting() const { return waiting_; }
   // For a flow that finds no room to wait: its client, if just one of its ends is a server that was found.
   Initiator Guess(const Waiting& waiting) const { return ByKnownServers(RouteOf(waiting)); }
   // Hands over each flow that can be decided, or can wait no longer, in the order in which they came. With

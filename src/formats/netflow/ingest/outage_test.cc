@@ -160,6 +160,11 @@ TEST_F(Outage, DamageToOnePlaceInTheAccountCostsNoCount) {
   }
 }
 
+TEST_F(Outage, ALostDiskLeavesOneGap) {
+  for (int i = 0; i < 2; ++i) assembler_->account().NoteLostDisk();
+  EXPECT_EQ(Counted("dropped_gaps", "collector down"), 1);
+}
+
 TEST_F(Outage, ALogThatOutlivesItsAccountIsNoLostDisk) {
   SendThree();
   const uint64_t log = assembler_->account().log();

@@ -117,8 +117,10 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append, const Expo
       outbox->RetryFailed();
       pb::WaitingExports waiting;
       waiting.set_log(ingest->account().log());
-      waiting.set_records(copier.UncopiedRecords());
-      for (const pb::WaitingExports& lost : report(ingest->ExportedHosts(), waiting))
+      waiting.set_records((copier.Lags() ? copier.UncopiedRecords() : 0) + ingest->undecided());
+      const ExportLosses losses = report(ingest->ExportedHosts(), waiting);
+      if (losses.disk) ingest->account().NoteLostDisk();
+      for (const pb::WaitingExports& lost : losses.logs)
         ingest->account().NoteLostLog(lost.log(), lost.records());
     }
   });

@@ -11,10 +11,14 @@
 
 namespace ripplemap {
 
-// Takes the hosts whose exports are arriving, and how many records wait on this disk alone. Returns what the
-// collector's peers recall of logs that it has lost.
-using ExportReporter =
-    std::function<std::vector<pb::WaitingExports>(std::vector<std::string>, const pb::WaitingExports&)>;
+// What a collector has learned from its peers.
+struct ExportLosses {
+  bool disk = false;                     // this run began on an empty or old one
+  std::vector<pb::WaitingExports> logs;  // that it no longer has, as far as they recall
+};
+
+// Takes the hosts whose exports are arriving, and how many records wait on this disk alone.
+using ExportReporter = std::function<ExportLosses(std::vector<std::string>, const pb::WaitingExports&)>;
 
 // How long a record of these exporters may take to be stored. It is 0 if there are none.
 Micros LongestExportWait(const pb::FlowExports& config);

@@ -44,6 +44,11 @@ uint64_t LogCopier::UncopiedRecords() {
   return lane.failure.empty() ? log_.RecordsAfter(lane.mark) : log_.records();
 }
 
+bool LogCopier::Lags() {
+  const absl::MutexLock lock(&mutex_);
+  return SystemClock().Steady() - caught_up_at_ > kSecond;
+}
+
 bool LogCopier::IsChosen(size_t peer) {
   const absl::MutexLock lock(&mutex_);
   for (size_t i = 0; i < lanes_.size(); ++i) {
@@ -98,7 +103,10 @@ bool LogCopier::Send(size_t peer, bool with_entries, Micros timeout, const std::
   const bool as_expected = needed.empty() || end.position() == (has_entries ? reached : lane.end);
   lane.end = end.position();
   if (!as_expected) lane.mark = {};
-  if (as_expected && reached >= taken.position) lane.mark = taken;
+  if (as_expected && reached >= taken.position) {
+    lane.mark = taken;
+    if (with_entries) caught_up_at_ = SystemClock().Steady();
+  }
   if (needed.empty() || (with_entries && as_expected)) copied_at_ = SystemClock().Steady();
   return with_entries && has_entries && as_expected && reached < taken.position;
 }

@@ -32,6 +32,8 @@ class LogCopier {
 
   // That wait in the log alone.
   uint64_t UncopiedRecords();
+  // Whether some of those may be over a second old.
+  bool Lags();
 
  private:
   struct Lane {
@@ -55,6 +57,7 @@ class LogCopier {
   std::vector<Lane> lanes_;  // each lane's thread changes it, under the mutex
   size_t chosen_ ABSL_GUARDED_BY(mutex_);
   Micros copied_at_ ABSL_GUARDED_BY(mutex_);
+  Micros caught_up_at_ ABSL_GUARDED_BY(mutex_) = 0;
   std::deque<Repeater> threads_;
 };
 

@@ -132,9 +132,8 @@ void Collector::Append(std::string batch, const Done& done) {
   writes_->Write(batches, done);
 }
 
-std::vector<pb::WaitingExports> Collector::ReportExports(std::vector<std::string> hosts,
-                                                         const pb::WaitingExports& waiting) {
-  std::vector<pb::WaitingExports> lost = view_.LostExports();
+ExportLosses Collector::ReportExports(std::vector<std::string> hosts, const pb::WaitingExports& waiting) {
+  ExportLosses lost = {.disk = view_.BeganBehind(), .logs = view_.LostExports()};
   const std::scoped_lock lock(mutex_);
   exported_hosts_ = std::move(hosts);
   waiting_exports_ = waiting;

@@ -15,6 +15,8 @@
 
 namespace ripplemap {
 
+struct ExportLosses;
+
 // One running collector. docs/internals/collector.md says how it keeps records. Thread-safe.
 class Collector {
  public:
@@ -45,8 +47,7 @@ class Collector {
   void Append(std::string batch, const Done& done);
 
   // An ExportReporter.
-  std::vector<pb::WaitingExports> ReportExports(std::vector<std::string> hosts,
-                                                const pb::WaitingExports& waiting);
+  ExportLosses ReportExports(std::vector<std::string> hosts, const pb::WaitingExports& waiting);
 
   bool PeerCanStore(size_t peer) const { return view_.CanStore(peer); }
 

@@ -201,7 +201,7 @@ void PeerView::Describe(pb::CollectorState& state) const {
   }
   for (const Peer& peer : peers_) {
     if (updated_at_ - peer.answered_at > kAloneAfter) state.add_unreached(peer.name);
-    if (peer.lost_exports.log() != 0) (*state.mutable_lost_exports())[peer.name] = peer.lost_exports;
+    if (peer.lost_exports.records() > 0) (*state.mutable_lost_exports())[peer.name] = peer.lost_exports;
   }
 }
 

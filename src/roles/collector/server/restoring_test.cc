@@ -6,6 +6,7 @@
 #include "formats/records/codec.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/testing.h"
+#include "roles/collector/exports/exports.h"
 #include "roles/collector/testing/site_fixture.h"
 
 namespace ripplemap {
@@ -144,6 +145,7 @@ TEST_F(Restoring, AnEmptiedDiskIsNotHealthyWhileItsExportsMayWaitOnOneOther) {
     if (emptied) site_.disk(Choice(0)).Restore({});
     site_.Start(Choice(0), [&](Collector::Options& options) { options.export_wait = export_wait; });
     EXPECT_TRUE(Eventually([&] { return !site_.metrics(Choice(0)).Problems().contains("copies"); }));
+    EXPECT_EQ(site_.collector(Choice(0)).ReportExports({}, {}).disk, emptied);
     return site_.metrics(Choice(0)).Problems().contains("earlier exports");
   };
   EXPECT_FALSE(waits(/*emptied=*/false, kHour));
