@@ -33,9 +33,8 @@ bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen, bool
   return IsFromKubelet(key) || (key.side == Side::kWitness && recorded);
 }
 
-bool IsAgentsConnection(const Catalog& catalog, HostId host, const FlowKey& key, Doubt doubt) {
-  return doubt == Doubt::kNoMessage && key.owner_unknown() && IsNode(catalog, host) &&
-         IsOurs(catalog, key.service);
+bool MayBeAgents(const Catalog& catalog, HostId client, const FlowKey& key) {
+  return key.owner_unknown() && IsNode(catalog, client) && IsOurs(catalog, key.service);
 }
 
 bool CameByNodePort(const Catalog& catalog, const SeenEntries::Seen& seen) {

@@ -11,9 +11,9 @@ inline constexpr const char* kNodePortOwner = "a NodePort's client";
 // client's host has an agent at work.
 bool IsProbeOrTunnel(const Catalog& catalog, const SeenEntries::Seen& seen, bool recorded);
 
-// An agent leaves out its own messages, so its new connection to one of Ripplemap's servers seems to have
-// carried none. A pod's would have been named by its address.
-bool IsAgentsConnection(const Catalog& catalog, HostId host, const FlowKey& key, Doubt doubt);
+// Whether it has no owner, and goes from a node to one of Ripplemap's servers. An agent leaves out its own
+// messages, so only the server records those, and its own connections seem to have carried none.
+bool MayBeAgents(const Catalog& catalog, HostId client, const FlowKey& key);
 
 // Whether a client that a pod recorded came in at a NodePort. It then has a node's address, or one that is
 // not in the catalog, such as that of a node's overlay.

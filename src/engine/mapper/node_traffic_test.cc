@@ -30,6 +30,14 @@ class NodeTraffic : public Clients {
     return flow;
   }
 
+  void MakeBillingOurs() {
+  edited_ = catalog_->data();
+  auto& labels =
+      *edited_.mutable_leases()->mutable_workloads()->rbegin()->mutable_kubernetes()->mutable_pod_labels();
+  labels["app.kubernetes.io/name"] = "ripplemap";
+  mapper_ = std::make_unique<Mapper>(catalog_ = std::make_shared<const Catalog>(edited_), MapperOptions());
+  }
+
   std::vector<std::string> Entries() {
     Pass(2 * kMinute);
     std::vector<std::string> lines = Seen();
@@ -55,14 +63,20 @@ TEST_F(NodeTraffic, AnAgentsConnectionIsLeftOutThoughItsServersNodeIsNotYetWatch
       .emplace_back(At("", 7420, CallsBy({}, kBilling)))
       .set_doubt(static_cast<uint32_t>(Doubt::kNoMessage));
   EXPECT_THAT(Entries(), ElementsAre("n1 > billing"));
-  edited_ = catalog_->data();
-  auto& labels =
-      *edited_.mutable_leases()->mutable_workloads()->rbegin()->mutable_kubernetes()->mutable_pod_labels();
-  labels["app.kubernetes.io/name"] = "ripplemap";
-  mapper_ = std::make_unique<Mapper>(catalog_ = std::make_shared<const Catalog>(edited_), MapperOptions());
+  MakeBillingOurs();
   EXPECT_THAT(Entries(), ElementsAre());
   flows_[kN1].back().clear_doubt();
   EXPECT_THAT(Entries(), ElementsAre("n1 > billing, expected")) << "a request is another program's";
+}
+
+TEST_F(NodeTraffic, SoAreItsRequestsWhichOnlyTheServerRecords) {
+  MakeBillingOurs();
+  flows_[kN2].emplace_back(At("", 7420, RequestsTo(kBilling))).add_clients(kN1);
+  flows_[kN2].push_back(At("", 7420, VisitTo(kBilling, "10.244.1.1")));
+  EXPECT_THAT(Entries(), ElementsAre());
+  flows_.erase(kN1);
+  MakeBillingOurs();
+  EXPECT_THAT(Entries(), ElementsAre("n1 > billing, expected")) << "with no agent, they are another program's";
 }
 
 TEST_F(NodeTraffic, OnlyATunnelBetweenNodesIsLeftOut) {

@@ -78,6 +78,10 @@ class Lister {
     if (flow.reason == Doubt::kName && sources_.identities.HasOnlyStrangers(service, catalog_))
       seen.doubt = Doubt::kName;
     if (IsProbeOrTunnel(catalog_, seen, inventory_.IsWatched({&recorder, 1}, sources_.now))) return;
+    // The node's agent would have listed any other program's calls.
+    if (seen.key.side != Side::kCalls && MayBeAgents(catalog_, seen.host, seen.key) &&
+        inventory_.IsWatched({&seen.host, 1}, sources_.now))
+      return;
     Adoption adoption = AdoptionOf(catalog_, recorder, seen.key, flow.last_seen);
     if (adoption.certain) {
       seen.key = seen.key.From(adoption.services[0]);
@@ -156,7 +160,7 @@ class Lister {
 
   void AddCallsTo(ServiceId callee, HostId recorder, HostId host, const FlowKey& key, const Flow& flow) {
     Doubt doubt = flow.doubt;
-    if (IsAgentsConnection(catalog_, host, key, doubt)) return;
+    if (doubt == Doubt::kNoMessage && MayBeAgents(catalog_, host, key)) return;
     if (doubt != Doubt::kConfirmed) {
       const std::span<const HostId> servers = catalog_.HostsOf(callee);
       const bool watched =
