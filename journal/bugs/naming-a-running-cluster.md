@@ -15,4 +15,4 @@ A name can also change in `otherClusters` or a controller's config. A running po
 
 **Cost.** A cluster that the chart's servers run in can't be renamed without deleting its data.
 
-**Tests.** `HooksTest.AClusterKeepsItsName`, `SoDoesOneWhoseVolumesAreOf040`, and `RenamedCluster.*`.
+**Tests.** `HooksTest.AClusterKeepsItsName`, `SoDoesOneWhoseVolumesAreOf040`, and `RenamedCluster.*`. Expected to fail: `Moving.KnownIssueARenamedClustersCallsFollowItsWorkloads`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "engine/catalog/lease_book.h"
 #include "engine/catalog/test_leases.h"
 #include "engine/mapper/test_estate.h"
@@ -58,6 +60,23 @@ TEST_F(Moving, AnEdgeStaysFreshAndExplainsTheCallsFromItsOldHost) {
   Pass(kHour);
   EXPECT_THAT(Edges(), Contains("front calls store"));
   EXPECT_THAT(map_.unexplained(), IsEmpty());
+}
+
+TEST_F(Moving, KnownIssueARenamedClustersCallsFollowItsWorkloads) {
+  Pass(2 * kMinute);
+  const auto from = [](const char* name) {
+    return Contains(testing::Property(&pb::Unexplained::from, name));
+  };
+  ASSERT_THAT(map_.unexplained(), from("front"));
+  flows_[kApp].clear();
+  pb::Catalog data = book_.catalog()->listed().data();
+  data.clear_leases();
+  data.set_version(data.version() + 1);
+  *data.add_services() = FromText<pb::Catalog::Service>(R"(name: "east/front" source: "k" leased: true)");
+  book_.SetCatalog(Catalog(data));
+  Tell(R"(workloads { name: "east/front" source: "k" origins: "front" kubernetes { cluster: "east" } })");
+  Pass(2 * kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(map_.unexplained(), from("east/front")), "east/front");
 }
 
 TEST_F(Moving, AVanishedCallGoesThoughNoInstanceLastsADay) {

@@ -31,11 +31,11 @@ class NodeTraffic : public Clients {
   }
 
   void MakeBillingOurs() {
-  edited_ = catalog_->data();
-  auto& labels =
-      *edited_.mutable_leases()->mutable_workloads()->rbegin()->mutable_kubernetes()->mutable_pod_labels();
-  labels["app.kubernetes.io/name"] = "ripplemap";
-  mapper_ = std::make_unique<Mapper>(catalog_ = std::make_shared<const Catalog>(edited_), MapperOptions());
+    edited_ = catalog_->data();
+    auto& labels =
+        *edited_.mutable_leases()->mutable_workloads()->rbegin()->mutable_kubernetes()->mutable_pod_labels();
+    labels["app.kubernetes.io/name"] = "ripplemap";
+    mapper_ = std::make_unique<Mapper>(catalog_ = std::make_shared<const Catalog>(edited_), MapperOptions());
   }
 
   std::vector<std::string> Entries() {
@@ -76,7 +76,8 @@ TEST_F(NodeTraffic, SoAreItsRequestsWhichOnlyTheServerRecords) {
   EXPECT_THAT(Entries(), ElementsAre());
   flows_.erase(kN1);
   MakeBillingOurs();
-  EXPECT_THAT(Entries(), ElementsAre("n1 > billing, expected")) << "with no agent, they are another program's";
+  EXPECT_THAT(Entries(), ElementsAre("n1 > billing, expected"))
+      << "with no agent, they are another program's";
 }
 
 TEST_F(NodeTraffic, OnlyATunnelBetweenNodesIsLeftOut) {
