@@ -2,6 +2,7 @@
 #include <arpa/inet.h>
 
 #include "roles/agent/kernel/plan_sockets.h"
+#include "tests/agent/rig/load_process.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/agent/traffic_fixture.h"
 
@@ -145,6 +146,44 @@ TEST_P(NewListenersTest, ALeaseOfEveryAddressLeavesOutAnothersSocketAtOne) {
   path.Plan(LeaseOf({"::", TestNetwork::kServerV4}));
   path.Earn(1000000);
   EXPECT_TRUE(CallIsTrial(path)) << "both are its own";
+}
+
+TEST_P(NewListenersTest, ALeaseLeavesOutAnothersSocketToWhichItsOwnIsRedirected) {
+  ListenAnew();
+  Descriptor leased = RedirectToNewListener();
+  BareDatapath path;
+  const auto trials_with = [&](const pb::HostPlan& plan) {
+    path.Plan(plan);
+    path.Earn(1000000);
+    SleepFor(2 * kMillisecond);  // over the plan's longest request
+    return CallIsTrial(path) ? 1 : 0;
+  };
+  pb::HostPlan with_both = LeaseOf({"::"});
+  AddSocket({{}, port_, GetParam() == SOCK_DGRAM}, *with_both.mutable_instances(0)->mutable_listeners());
+  for (int call = 0; call < 2; ++call) trials_with(with_both);  // the redirect is found, and doubted at first
+  AwaitCount([&] { return trials_with(with_both); }, 1);
+  for (int call = 0; call < 3; ++call) EXPECT_EQ(trials_with(LeaseOf({"::"})), 0);
+
+  ShellIn(kServer, "nft flush ruleset");
+  listener_ = std::move(leased);
+  port_ = Rig::kPort;
+  AwaitCount([&] { return trials_with(LeaseOf({"::"})); }, 1);
+}
+
+TEST(RedirectedLeaseTest, AConnectionThatIsOlderThanTheAgentIsLeftOutToo) {
+  const TestNetwork network;
+  ShellIn(kServer,
+          "nft 'table ip n { chain c { type nat hook prerouting priority 0; tcp dport 8000 redirect to 8001; "
+          "}; }'");
+  std::optional<LoadServer> service;
+  VisitNode(kServer, [&] { service.emplace(Rig::kPort + 1); });
+  LoadProcess load(kClient, {TestNetwork::kServerV4, Rig::kPort, 600, {Answer::kShort}});
+  BareDatapath path;
+  path.Plan(LeaseOf({"::"}));
+  path.Earn(1000000);
+  SleepFor(500 * kMillisecond);
+  EXPECT_GT(load.Finish().answered, 0U);
+  EXPECT_EQ(path.instance().trials, 0U);
 }
 
 TEST_P(NewListenersTest, ThatLastsBeyondTheDoubtOfANewSocketAndForAnOldFlow) {

@@ -149,6 +149,37 @@ TEST(ExemptHostTest, AContainerIsSparedAtAListedAddressButNotAtOneThatAnotherHos
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
+// As docker-proxy would pass them on.
+TEST(ExemptHostTest, AHostsCallsToItsContainersAreSparedOnceAnExemptClientCallsIt) {
+  const TestNetwork network;
+  AddBridgedContainer();
+  std::optional<LoadServer> service;
+  std::optional<LoadServer> proxy;
+  VisitNode("box", [&] { service.emplace(Rig::kPort); });
+  VisitNode(kServer, [&] { proxy.emplace(Rig::kPort + 1); });
+  BareDatapath path;
+  pb::HostPlan plan = Rig::Plan(1, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse(TestNetwork::kClientV6).value()}));
+  path.Plan(plan);
+  path.Earn(1000000);
+  const auto load = StartLoad(kServer, {"172.17.0.2", Rig::kPort, 600, {Answer::kShort}});
+  const auto has_trials_after_call_to = [&](const char* address) {
+    VisitNode(kClient, [&] {
+      const Descriptor client = Connect(address, Rig::kPort + 1);
+      std::array<Answer, kLoadRequestBytes> message{Answer::kShortAndClose};
+      CheckSystem(send(client.get(), message.data(), sizeof message, 0), "send");
+      CheckSystem(recv(client.get(), message.data(), sizeof message, 0), "recv");
+    });
+    const uint64_t before = path.instance().trials;
+    AwaitCount([&] { return path.instance().requests; }, path.instance().requests + 100);
+    return path.instance().trials > before;
+  };
+  EXPECT_TRUE(has_trials_after_call_to(TestNetwork::kServerV4));
+  EXPECT_FALSE(has_trials_after_call_to(TestNetwork::kServerV6));
+  EXPECT_EQ(load->Finish().failed, 0U);
+  RunProgram({"ip", "netns", "delete", "box"});
+}
+
 TEST(ExemptHostTest, ItsContainersCallsAreSparedAndOthersAreNot) {
   const TestNetwork network;
   AddBridgedContainer();

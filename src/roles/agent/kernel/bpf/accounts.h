@@ -44,8 +44,7 @@ RIPPLE_INLINE bool ClientIsHere(const struct Visit* visit) {
 }
 
 // A client on this host may have an address that no catalog lists.
-RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) {
-  if (visit->spared || (visit->hook.loopback && control.spares_loopback)) return true;
+RIPPLE_INLINE bool IsFromExemptClient(const struct Visit* visit, const struct Flow* flow) {
   struct WireAddress client = ClientAddress(visit);
   // An exempt host and its containers may have the same addresses as this one's, as on Docker's bridge.
   const bool* listed = bpf_map_lookup_elem(&spared_clients, &client);
@@ -55,6 +54,11 @@ RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) 
   }
   client = MapV4(bpf_htonl(INADDR_LOOPBACK));
   return flow->client_is_here && bpf_map_lookup_elem(&spared_clients, &client);
+}
+
+RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) {
+  return visit->spared || (visit->hook.loopback && control.spares_loopback) ||
+         IsFromExemptClient(visit, flow);
 }
 
 // Whether the plan says that the client may be passing the instance's own calls back to it. Also notes

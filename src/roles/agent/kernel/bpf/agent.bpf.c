@@ -11,18 +11,24 @@
 #include "roles/agent/kernel/bpf/new_callees.h"
 #include "roles/agent/kernel/bpf/new_listeners.h"
 #include "roles/agent/kernel/bpf/passage.h"
+#include "roles/agent/kernel/bpf/relayed_calls.h"
 #include "roles/agent/kernel/bpf/shadowed_sockets.h"
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
 __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
+  if (MayShowRedirect(visit, flow)) NoteRedirect(skb, visit, flow);
   const bool greets = flow->greeting && visit->from_client && flow->greeting != GreetingOf(visit);
-  if (flow->rules_version != control.rules_version || (greets && IsFromNewPod(visit, flow) != flow->spared)) {
+  const bool stale =
+      flow->rules_version != control.rules_version || (greets && IsFromNewPod(visit, flow) != flow->spared);
+  if (stale) {
     CacheRules(visit, flow);
-  } else if (!visit->udp || !visit->from_client) {
-    return 0;  // a connection keeps its server, and a UDP flow need not
+    FindRelay(visit, flow);
   }
-  if (flow->instance != 0 && IsShadowed(skb, visit, flow)) flow->instance = 0;
+  FollowRelay(visit, flow);
+  // A connection keeps its server, and a UDP flow need not.
+  if (flow->instance == 0 || !(stale || (visit->udp && visit->from_client))) return 0;
+  if (IsShadowed(skb, visit, flow) || IsRedirectedAway(visit, flow)) flow->instance = 0;
   return 0;
 }
 
@@ -138,7 +144,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
     const uint32_t in_syn = BytesTakenWithSyn(visit, flow);
     if (in_syn != 0 && OnRequestInSyn(visit, flow, in_syn)) EarnRequestInSyn(visit, flow);
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);
-    if (tcp->syn && visit->leaving) NoteRedirect(skb, visit);
+    if (tcp->syn && visit->leaving) NoteRedirect(skb, visit, flow);
   }
   const bool has_payload = visit->bytes != 0 && !tcp->syn && !tcp->rst;
   if (!flow && visit->leaving && (tcp->syn || has_payload) && LearnAddress(visit) && tcp->syn)

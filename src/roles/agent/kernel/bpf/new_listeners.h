@@ -65,7 +65,6 @@ RIPPLE_INLINE bool ServerIsNew(struct __sk_buff* skb, const struct Visit* visit,
   if (!record_messages || (!visit->udp && flow->answered && visit->now_us >= last_listener_doubt_ends_us))
     return false;
   const bool finds_server = visit->from_client && (visit->udp || visit->first);
-  if (visit->udp && !visit->from_client) NoteRedirect(skb, visit);
   return FollowOccupancy(
       visit, flow, finds_server ? ListeningInode(skb, visit, false) + ListeningInode(skb, visit, true) : 0);
 }

@@ -293,11 +293,14 @@ struct Flow {
   uint8_t has_no_pings : 1;  // its messages of their lengths have been shown to be real
   uint8_t client_sent_last : 1;
   uint8_t ping_answered : 1;  // the last exchange may be a client's ping and its answer
-  uint8_t asked_ping;         // the length of the answer to a ping in the client's latest payload, or 0
-  uint8_t server_pinged;      // the same for the server, since the client's latest payload
-  uint8_t ping_bytes;         // of a ping alone, once it is `http2`
-  uint8_t answered;           // a reply has followed a request
-  uint8_t reply_count;        // as in last_reply.h, like the next
+  uint8_t redirected : 1;     // another socket answers than the one that was dialed
+  uint8_t from_exempt : 1;    // see relayed_calls.h, like the next
+  uint8_t may_be_relayed : 1;
+  uint8_t asked_ping;     // the length of the answer to a ping in the client's latest payload, or 0
+  uint8_t server_pinged;  // the same for the server, since the client's latest payload
+  uint8_t ping_bytes;     // of a ping alone, once it is `http2`
+  uint8_t answered;       // a reply has followed a request
+  uint8_t reply_count;    // as in last_reply.h, like the next
   uint8_t last_reply;
   uint8_t owner_tries;
   uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
