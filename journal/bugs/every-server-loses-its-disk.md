@@ -14,8 +14,10 @@ Its host may be held for the second or two that this takes. An agent whose file 
 **Why nothing else can tell.** Each server starts from its folder, which `init` wrote and which it may not change, and an empty disk. That is, byte for byte, the
 first day. Any rule that refuses here also refuses a new cluster. Nor can it wait for an agent, since a new cluster must serve before it has any.
 
-**Weighed.** Numbering from the clock
-would end the problem, but users' programs and saved maps expect a first version of 1. An explicit command to found a cluster would break the
+**What failed.** That argument leaves out the clock, which does differ. So we tried numbering a new cluster's versions from it, two for each second, as `restore` does. On real processes every disk was emptied, and version 1050974 was followed by 1051009.
+But that map was empty, and `ripplemap map` printed it and exited with 0. Without the change, the same command refuses it, since its number is lower. The fall is the only sign of the loss that a client has, so we took the change out. It would also end the first version of 1, which users' programs expect.
+
+**Weighed.** An explicit command to found a cluster would break the
 documented steps, in which nodes start in any order.
 
 **What is left.** The command line keeps the highest version that it has seen, and refuses lower ones. `restore` then numbers the map above anything

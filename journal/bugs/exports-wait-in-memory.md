@@ -1,5 +1,5 @@
 # Exported records wait in memory, and were counted before they were stored
-State: fixed, as far as it can be
+State: partly fixed
 
 **Found by** the review that listed the known bugs (a model), from the guide and the code.
 
@@ -18,7 +18,7 @@ The same retester found that a clean stop left out flows that waited for a known
 On real processes, a kill 0.35 s after the last datagram lost none of 1,200 connections, and one while no controller ran lost none of 1,600. A power cut was not tried.
 
 **Since 0.4.0** a peer has [a copy of the log](exports-lost-uncounted.md). We had also said that no fix could save the flows that wait for a catalog or for a known client, but the proof below never covered them. The file `undecided.v1` now keeps them through a crash
-(`Keeping.FlowsThatWaitForAKnownClientOutlastACrash`, `RecordsThatGetNoCatalogWaitForTheNextRun`). That file has no copy, and no attempt was made to give it one, so a lost disk still takes them. Its peers count them.
+(`Keeping.FlowsThatWaitForAKnownClientOutlastACrash`, `RecordsThatGetNoCatalogWaitForTheNextRun`). That file has no copy, and no attempt was made to give it one, so a lost disk still takes them. Its peers count them. `Keeping.KnownIssueAFlowThatWaitsForAKnownClientIsInTheCopy` shows that. A peer could hand the file back to a collector that returns.
 
 **What is left.** A crash loses the last round's records, about 0.1 s, and counts them.
 No log can close that window. An exporter gets no acknowledgement and sends nothing twice, so what reaches a collector as it dies, or while it is down, is gone. An export to two collectors avoids it.

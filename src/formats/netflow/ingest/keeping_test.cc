@@ -1,4 +1,6 @@
 // Records are kept on disk however long they wait, and each one that isn't is counted.
+#include <gtest/gtest-spi.h>
+
 #include "formats/netflow/ingest/assembler_fixture.h"
 #include "formats/netflow/ingest/undecided_file.h"
 #include "formats/records/export_boot.h"
@@ -323,6 +325,18 @@ TEST_F(Keeping, FlowsThatWaitForAKnownClientOutlastACrash) {
   RunUntil(kT + kMinute);
   EXPECT_EQ(StoredFrom(7), 1);
   EXPECT_EQ(Counted("dropped_records", "crash"), 0);
+}
+
+TEST_F(Keeping, KnownIssueAFlowThatWaitsForAKnownClientIsInTheCopy) {
+  const auto is_in_a_copy = [&](uint16_t server_port) {
+    const uint64_t from = log_->Taken().position;
+    Send(0, {{.start = now_, .flags = TH_ACK | TH_PUSH, .server_port = server_port}});
+    RunUntil(now_ + kSecond);
+    return !log_->EntriesFrom(from).bytes.empty();
+  };
+  RunUntil(kT + 2 * kSecond);
+  EXPECT_TRUE(is_in_a_copy(kService));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_in_a_copy(5432)), "is_in_a_copy");
 }
 
 TEST_F(Keeping, ALogThatCannotBeWrittenDropsOnlyWhatOverflowsIt) {
