@@ -20,6 +20,6 @@ The final form took 174, 228 and over 400 s, at a load of 250 and with no contro
 
 **Why it is open again.** All of that rested on bets that connections shared, and those [gave a false `depends`](short-subscribers-borrow-a-proof.md). A false edge is worse than a missing one, so they are deleted. The wait is now proved only if some clients keep their connections.
 A connection with one request has at most one hold, which can't show that its server waited. The records of its second exchange are those of an acknowledged greeting and a push. So any rule must judge it by other connections, and then passes a rare one that differs.
-A record of when the client closed might tell the two apart. Channels have none, and we have not tried that.
+So stock nginx with a new TLS connection for each request has no proved wait, where 0.4.0 had one. A record of when the client closed might tell the two apart. Channels have none, and we have not tried that.
 
 **Test.** Expected to fail: `KnownIssue.AWaitBehindAHandshakeIsProvedOnlyOnConnectionsThatAreKept`, which also shows the proof where connections are kept.

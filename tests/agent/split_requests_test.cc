@@ -63,5 +63,12 @@ TEST_F(SplitRequestsTest, KnownIssueARequestCountsTwiceIfItsReplyIsInTwoPiecesTo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counted, kRounds), "counted");
 }
 
+// The lengths are those of gRPC-Go. Its window updates for the reply have the lengths of short requests.
+TEST_F(SplitRequestsTest, KnownIssueWindowUpdatesForALargeReplyCountAsRequests) {
+  const int64_t counted = RequestsIn({150, -30, 17, -1400, -1400, 56, -17});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counted, kRounds), "counted");
+  EXPECT_EQ(RequestsIn({150, -30, 17, -1400, -1400, 30, -17}), kRounds) << "with one update";
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -24,7 +24,7 @@ class Scene {
   // Returns the span's sums as they are shipped.
   std::string Run(Dependent& dependent) {
     Channel out{.service = kCallee, .owner = 1, .peers = {{.host = 2, .requests = kSlotsPerSpan}}};
-    const uint32_t requests = (1 + sharers) * uint32_t{kSlotsPerSpan};
+    const uint32_t requests = (1 + sharers + more_pieces) * uint32_t{kSlotsPerSpan};
     Served served{.span = span_++,
                   .channel = {.peers = {{.host = 3, .requests = requests}}},
                   .log = {.requests = requests},
@@ -38,6 +38,7 @@ class Scene {
         served.channel.trials.push_back({.at = now, .coin = {.marked = true, .held_us = kHoldUs}});
         now += kHoldUs;
       }
+      for (int i = 0; i < more_pieces; ++i) served.channel.requests.push_back({.at = now += 1000});
       const Offset held = Flip() ? kHoldUs : 0;
       if (held > 0) log.marks.push_back({.slot = slot, .requests = 1, .held = 1, .held_us = kHoldUs});
       out.requests.push_back({.at = now + 200});
@@ -58,8 +59,9 @@ class Scene {
     return packed;
   }
 
-  uint16_t sharers = 0;  // more requests that wait for each call
-  bool cached = false;   // it makes no calls, so the callee has no log
+  uint16_t sharers = 0;      // more requests that wait for each call
+  uint16_t more_pieces = 0;  // of each request, which pass for requests too
+  bool cached = false;       // it makes no calls, so the callee has no log
 
  private:
   Offset Below(uint32_t limit) { return static_cast<Offset>(random_() % limit); }
@@ -162,6 +164,15 @@ TEST_F(Following, TheIntervalHoldsWhenRequestsShareACall) {
   EXPECT_GT(Pass(30 * kSecond).value().high, 1);
   const Gain gain = Pass(5 * kMinute).value();
   EXPECT_TRUE(gain.high > 1 && gain.high < 1.5) << gain.high;
+  EXPECT_NEAR(gain.estimate, 1, 0.25);
+}
+
+TEST_F(Following, TheGainStaysWhenRequestsBeginToComeInPieces) {
+  HoldReplies(dependent_);
+  Pass(2 * kMinute);
+  scene_.more_pieces = 2;
+  const Gain gain = Pass(10 * kMinute).value();
+  EXPECT_TRUE(gain.low < 1 && gain.high > 1) << gain.high;
   EXPECT_NEAR(gain.estimate, 1, 0.25);
 }
 

@@ -93,6 +93,20 @@ double AddLatencies(std::span<const Exchange> requests, float until, const auto&
   return timed;
 }
 
+// A gain is for each request that gets an answer. A message that another follows, and that gets none, may be
+// only a piece of that one.
+void CountRequests(std::span<const Exchange> requests, const auto& is_shown, StreamTotals& whole) {
+  const auto count = [&](const auto& is) { return static_cast<float>(std::ranges::count_if(requests, is)); };
+  const float answered = count([](const Exchange& one) { return one.reply != Exchange::kNoReply; });
+  const float pieces =
+      count([](const Exchange& one) { return one.reply == Exchange::kNoReply && one.overlaps; });
+  const float turns_for_each = whole.turns / std::max(answered + pieces, 1.F);
+  const float left_out = answered > 0 ? turns_for_each * pieces : 0;
+  whole.turns -= left_out;
+  whole.extra_turns = std::max(whole.extra_turns - left_out, 0.F);
+  whole.shown_requests = std::min(whole.turns - whole.extra_turns, turns_for_each * count(is_shown));
+}
+
 }  // namespace
 
 SlotSums SlotSummer::Sum(const Served& served) {
@@ -123,13 +137,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
     times_[callee].Add(of, exchanges, served.first_slot_at, streams[callee].slots, streams[callee].totals);
   };
   add_times(kNoService, channel, requests);
-  StreamTotals& whole = streams[kNoService].totals;
-  const auto answered =
-      std::ssize(requests) - std::ranges::count(requests, Exchange::kNoReply, &Exchange::reply);
-  whole.shown_requests =
-      std::min(whole.turns - whole.extra_turns,
-               whole.turns * static_cast<float>(std::ranges::count_if(requests, is_shown)) /
-                   std::max(static_cast<float>(answered), 1.F));
+  CountRequests(requests, is_shown, streams[kNoService].totals);
   queue_.Add(requests, channel.recorded_until);
   // A coarse clock hides the order.
   const std::vector<float> bypassed =
