@@ -31,8 +31,8 @@ namespace fs = std::filesystem;
 constexpr Micros kPatience = 2 * kMinute;
 
 // Error counts as false.
-void Await(const std::string& what, const std::function<bool()>& holds) {
-  for (const Micros deadline = SystemClock().Steady() + kPatience; SystemClock().Steady() < deadline;
+void Await(const std::string& what, const std::function<bool()>& holds, Micros patience = kPatience) {
+  for (const Micros deadline = SystemClock().Steady() + patience; SystemClock().Steady() < deadline;
        SleepFor(10 * kMillisecond)) {
     try {
       if (holds()) return;
@@ -118,7 +118,12 @@ class EtcdMembers : public testing::Test {
     nodes_.WaitUntilHealthy(kPatience);
     for (const pb::Peer& member : config_.etcd_members()) {
       EtcdClient alone({&member, &member + 1}, LoadCredentials(config_.etcd_tls()), 10 * kSecond);
-      EXPECT_EQ(alone.Get(key).value_or(EtcdEntry()).value(), value) << member.name();
+      // A new connection gives up after kDialPatience, which would cut the member's 10 s short.
+      const auto answers = [&] {
+        EXPECT_EQ(alone.Get(key).value_or(EtcdEntry()).value(), value) << member.name();
+        return true;
+      };
+      Await("an answer from " + member.name(), answers, 10 * kSecond);
     }
   }
 

@@ -228,21 +228,41 @@ TEST_F(Overload, ACollectorThatIsSlowToStoreABatchIsNotSentItAgain) {
             span - span_);
 }
 
+// Sleeps that long. Returns whether this thread was kept waiting for half of a collector's patience.
+bool StallsWithin(Micros duration) {
+  bool stalled = false;
+  Micros now = SystemClock().Steady();
+  for (const Micros end = now + duration; now < end;) {
+    SleepFor(kMillisecond);
+    const Micros before = std::exchange(now, SystemClock().Steady());
+    stalled |= now - before > 75 * kMillisecond;
+  }
+  return stalled;
+}
+
 TEST_F(Overload, WhereEveryCollectorIsSlowOnlyABatchsTwoCopiesAreSent) {
   ASSERT_TRUE(AllCaughtUp());
   const auto acknowledged = [&] { return agent_.uplink().unacknowledged_bytes() == 0; };
   agent_.uplink().Send(EncodeBatch({.header = {{span_, "h0", 1}}}));
   ASSERT_TRUE(Eventually(acknowledged));
-  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(true);
-  agent_.uplink().Send(
-      EncodeBatch({.header = {{span_, "h0", 1}, 1}, .flows = {{.start = SpanStart(span_)}}}));
-  SleepFor(1500 * kMillisecond);  // several times the patience of agents and of collectors
-  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(false);
-  ASSERT_TRUE(Eventually(acknowledged));
-  for (size_t i = 0; i < site_.size(); ++i) Drain(site_.collector(i), {span_, "h1", i});
   uint64_t copies = 0;
-  for (size_t i = 0; i < site_.size(); ++i)
-    copies += site_.collector(i).State().stored_records() + site_.collector(i).State().duplicate_batches();
+  uint64_t earlier_copies = 0;
+  // If the machine stalls, a peer is rightly taken for silent and gets a stand-in. Such a try shows nothing.
+  bool stalled = true;
+  for (uint32_t index = 1; copies != 2 && stalled && index <= 10; ++index) {
+    for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(true);
+    agent_.uplink().Send(
+        EncodeBatch({.header = {{span_, "h0", 1}, index}, .flows = {{.start = SpanStart(span_)}}}));
+    stalled = StallsWithin(1500 * kMillisecond);  // several times the patience of agents and of collectors
+    for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(false);
+    ASSERT_TRUE(Eventually(acknowledged));
+    for (size_t i = 0; i < site_.size(); ++i)
+      Drain(site_.collector(i), {span_, "h1", index * site_.size() + i});
+    uint64_t all = 0;
+    for (size_t i = 0; i < site_.size(); ++i)
+      all += site_.collector(i).State().stored_records() + site_.collector(i).State().duplicate_batches();
+    copies = all - std::exchange(earlier_copies, all);
+  }
   EXPECT_EQ(copies, 2);
 }
 
