@@ -1,6 +1,6 @@
 # Clearing tc filters stranded held packets
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of the agent (a model), who ran `tc qdisc del dev X clsact` on every interface under load. Up to four requests were lost and came 1.8 s late, and the agent held nothing more until it was restarted.
 
@@ -18,3 +18,7 @@ which works in both kinds of hook and counts no drop.
 **Test.** `PacketTest.ALineWithoutItsExitTakesNoPacketAndIsMended`. The tester's case loses nothing, and the agent goes on marking.
 
 **What remains.** Packets that are in the line at the very moment when its devices or queues are deleted are lost, as on any interface. Before Linux 6.6 that is so for its filters too.
+TCP sends them again, and each counts as an overrun. `KnownIssue.AHeldDatagramIsLostIfItsQueueIsDeleted` is expected to fail.
+
+**What failed.** We moved the lanes into another network namespace, where no tool on the host would see them. All 54 holds then failed, since a program can send a packet only to a device of its own namespace.
+A spare copy would have to wait in another queue, which can be deleted as well, or in a map, for which the agent would have to read the payload.

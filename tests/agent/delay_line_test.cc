@@ -106,6 +106,12 @@ class LateTimer {
     return std::ranges::any_of(path_.Events(),
                                [](const Event& event) { return event.kind == kEventRelease; });
   }
+  // Takes those that have reached the server.
+  uint64_t TakeDatagrams() const {
+    uint64_t count = 0;
+    for (char byte = 0; recv(listener_.get(), &byte, 1, MSG_DONTWAIT) > 0;) ++count;
+    return count;
+  }
   BareDatapath& path() { return path_; }
 
  private:
@@ -128,6 +134,14 @@ TEST(DelayLineTest, AnyOtherPacketEndsAnOverdueHold) {
   LateTimer late;
   LateTimer::SendDatagram(Rig::kPort + 1);
   EXPECT_TRUE(late.HasReleased());
+}
+
+TEST(KnownIssue, AHeldDatagramIsLostIfItsQueueIsDeleted) {
+  LateTimer late;
+  late.TakeDatagrams();
+  ShellIn(kServer, "for lane in $(seq 0 15); do tc qdisc del dev rmap-line$lane root; done");
+  LateTimer::SendDatagram(Rig::kPort + 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late.TakeDatagrams(), 1U), "TakeDatagrams");
 }
 
 TEST(DelayLineTest, AnOverrunIsCountedOnceAndWithoutItsEvent) {
