@@ -4,7 +4,7 @@ A model that wrote none of them read each changed or deleted check. It ran nothi
 
 | check | what would pass | since |
 | --- | --- | --- |
-| The traffic tests' `ResendWatch` | A resend of a held reply, beside a stall of 0.25 ms. It doesn't ask whether the segment was held | Open. The fault audits still fail on any resend of a held request |
+| The traffic tests' `ResendWatch` | A resend of a held reply, beside a stall of 0.25 ms. It doesn't ask whether the segment was held | Mended |
 | The fault audits | Their load had a new real-time thread | Undone |
 | `EveryRouteNeedsAToken…` | An unguarded POST on a path with a GET | Mended |
 | `Depends.HasIntervalsThatHoldOnScenesAgainstThem` | Any width beside handshakes | It has a limit again, of 1.15 for 1.1 |

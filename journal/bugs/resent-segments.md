@@ -37,7 +37,8 @@ The test is `DetourTest.WorkThatKeepsItsCpuIsRankedFromAnotherAndThenRestored`.
 **Cost.** The packaged unit allows real-time priority, which it used to forbid. A thread that is pinned to the loader's CPU still waits, as on a host with one CPU.
 
 **Holds can do it too.** TCP probes for a lost tail after 4 to 8 ms. A hold stays under that, but not together with a late timer or a client that is short of CPU. `KnownIssue.AHeldReplyThatIsLateIsSentAgain` shows it with a late timer.
-Any delay has this effect, and preventing it would mean dropping TCP's own probes. A client whose reply was resent gets no hold for 200 requests.
+Any delay has this effect. We tried dropping the probe as it leaves, while its flow is held. With timers stalled, three of ten held replies drew one, with or without that.
+The client then got no second copy, but the sender still counted a resend, and a failed one. It can't help once the reply has left the line, and the agent would have dropped packets, so we took it out. A client whose reply was resent gets no hold for 200 requests.
 
 **The tests that avoid it.** The traffic tests run at 1,500 connections a second again. The other two stay as they are: starved clients are audited with one request a connection, and probes are off on the TUN wire.
 Linux resends there with no hold, so they can't require zero. Two audits of starved, kept-alive clients with the default sensor had 190 and 111 resends in about 55,000 requests each, and none on any of their 50 held requests.
@@ -126,7 +127,15 @@ In 72 runs without that thread there was one resend, with no stall, as the load 
 
 `ResendWatch` replaces the count of zero. It lets a resend pass only if it was a tail-loss probe, its first copy had reached the client, and a thread of the client's priority was seen to wait for the CPU. It also fails on any segment out of order, which the count did not. `ResendWatchTest` shows that it catches one lost segment, and late acknowledgements.
 Its first form watched at the highest priority, and allowed twice a stall's length for catching up. That failed 3 of 80 cases beside the real-time thread, since the clients' queue can last longer.
-The present form failed 1 of 44 there, at a load of over 200, by one resend of 49. That one was not traced, so a test on a CPU so disturbed can still fail.
+The present form failed 1 of 44 there, at a load of over 200, by one resend of 49. That one was not traced, and 302 more cases beside such a thread all passed.
+
+**A second cause, which that form couldn't see.** One CPU counts the kernel's ticks for all. While it stalls, TCP's timers are set from a stale count and run short, though the test's own CPU is well.
+At a load of over 300 the tick was up to 8 ms late, for about 0.08% of the time. That the one failure had this cause is a guess. `ResendWatch` now measures late ticks too.
+
+**It also excused too much.** Its probe slept for 1 ms, so a stall of 0.25 ms had to excuse a held reply's resend. It now sleeps for 0.2 ms, and finds each hold by a capture of the line.
+Stalls must cover all of the sender's wait beyond 2.75 ms of hold, less 0.6 ms, up to 4 ms or half of a long wait. `ResendByStall.*` shows both. Beside the real-time thread, 87 cases of 87 then passed.
 
 **Starts and stops beside real servers.** `StartsAndStopsTest` starts five agents, and stops or kills each, beside Node and PostgreSQL that list the interfaces for every connection. No request may take over 2 s, unless the machine paused. The load has a CPU that no agent uses, and `ResendWatch` has no excuse for a reply's FIN. Its control has no agent.
 Beside other labs, requests timed out in 4 of 28 runs with agents and in 3 of 28 controls, which are a third as long. A listing in an empty namespace then took up to 3.8 s too. So the test runs with the timed ones, after those that make interfaces.
+It was still wrong to lay that wait to the agent. `LockWatch` now finds when a listing is stuck while none of the test's agents waits for RCU, which is where a holder of the lock spends its time. A failure passes only if that took over half of its 2 s, or the machine paused within them.
+Beside other labs, ten runs of ten then passed. The first had eleven failures, and others had kept the lock for over 1.9 s of each. An agent that kept the lock for a second in some other way would pass too.

@@ -4,6 +4,8 @@
 #include <sched.h>
 
 #include <chrono>
+#include <ctime>
+#include <utility>
 
 #include "mesh/audit/unstepped_clock.h"
 #include "plumbing/base/error.h"
@@ -11,9 +13,14 @@
 namespace ripplemesh {
 namespace {
 
-// A stall is measured short by up to this much.
-constexpr Micros kSleep = 1000;
 constexpr Micros kShortestStall = 150;  // above the ordinary cost of waking
+
+// Reads the clock that moves only with the kernel's tick, or its step.
+Micros Coarse(int (*read)(clockid_t, timespec*)) {
+  timespec time{};
+  read(CLOCK_MONOTONIC_COARSE, &time);
+  return time.tv_sec * ripplemap::kSecond + time.tv_nsec / 1000;
+}
 
 }  // namespace
 
@@ -22,7 +29,7 @@ bool HasSecondCpu() {
   return sched_getaffinity(0, sizeof allowed, &allowed) == 0 && CPU_COUNT(&allowed) > 1;
 }
 
-TimerProbe::TimerProbe(int priority) {
+TimerProbe::TimerProbe(int priority, Micros sleep) : sleep_(sleep) {
   const sched_param rank = {.sched_priority = priority};
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);
@@ -42,10 +49,18 @@ TimerProbe::TimerProbe(int priority) {
 
 void TimerProbe::Watch(int cpu, const std::stop_token& stop) {
   Micros woke = UnsteppedNow();
+  const Micros tick = Coarse(clock_getres);
+  Micros ticked = Coarse(clock_gettime);
+  Micros tick_due = woke + tick;
   while (!stop.stop_requested()) {
-    const Micros due = woke + kSleep;
-    std::this_thread::sleep_for(std::chrono::microseconds(kSleep));
-    woke = UnsteppedNow();
+    const Micros due = woke + sleep_;
+    std::this_thread::sleep_for(std::chrono::microseconds(sleep_));
+    const Micros slept = std::exchange(woke, UnsteppedNow());
+    if (const Micros now = Coarse(clock_gettime); std::exchange(ticked, now) != now) {
+      const std::scoped_lock lock(mutex_);
+      if (slept > tick_due) late_ticks_.push_back({.from = tick_due, .until = slept, .cpu = cpu});
+      tick_due = woke + tick;
+    }
     if (woke - due < kShortestStall) continue;
     const std::scoped_lock lock(mutex_);
     stalls_.push_back({.from = due, .until = woke, .cpu = cpu});

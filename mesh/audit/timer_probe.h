@@ -23,15 +23,21 @@ bool HasSecondCpu();
 class TimerProbe {
  public:
   // Throws Error without the right to real-time priority. At a low one, it also waits for busy threads.
-  explicit TimerProbe(int priority = 90);
+  // A stall is measured short by up to `sleep`.
+  explicit TimerProbe(int priority = 90, ripplemap::Micros sleep = ripplemap::kMillisecond);
 
   std::vector<Stall> Finish();
+  // When the kernel's tick was overdue. One CPU counts the ticks for all, so a stall of any may do that, and
+  // TCP's timers that are set meanwhile run short. Call it after Finish.
+  const std::vector<Stall>& late_ticks() const { return late_ticks_; }
 
  private:
   void Watch(int cpu, const std::stop_token& stop);
 
+  const ripplemap::Micros sleep_;
   std::mutex mutex_;
   std::vector<Stall> stalls_;
+  std::vector<Stall> late_ticks_;
   std::vector<std::jthread> threads_;
 };
 

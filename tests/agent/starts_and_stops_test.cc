@@ -1,18 +1,23 @@
 // Agents come and go beside real servers that list the interfaces for each connection, and so wait for the
 // kernel's lock on those.
 #include <csignal>
+#include <sstream>
 
+#include "mesh/audit/unstepped_clock.h"
 #include "tests/agent/rig/cpu_limit.h"
 #include "tests/agent/rig/load_process.h"
+#include "tests/agent/rig/lock_watch.h"
 #include "tests/agent/rig/resend_watch.h"
 #include "tests/agent/traffic_fixture.h"
 
 namespace ripplemap {
 namespace {
 
+constexpr Micros kTimeout = 2 * kSecond;
+
 struct Software {
   const char* server;
-  const char* request;  // with the time that the real stack's probes allow
+  const char* request;  // with kTimeout, which the real stack's probes allow
 };
 
 constexpr std::array<Software, 2> kSoftware = {{
@@ -26,19 +31,29 @@ constexpr std::array<Software, 2> kSoftware = {{
 }};
 
 // A server, and a client that makes one request after another from when it first answers. It logs a line for
-// each, with a "!" if that failed.
+// each, with a "!" and the time if that failed.
 class ServedClient {
  public:
   explicit ServedClient(const Software& software)
       : server_(Start(kServer, software.server)),
-        client_(Start(kClient, fmt::format("until {0}; do sleep 0.1; done >/dev/null 2>&1; "
-                                           "while sleep 0.02; do {0} >/dev/null && echo || echo !; done",
-                                           software.request))) {}
+        client_(
+            Start(kClient, fmt::format("until {0}; do sleep 0.1; done >/dev/null 2>&1; "
+                                       "while sleep 0.02; do {0} >/dev/null && echo || date +!%s%6N; done",
+                                       software.request))) {}
 
   std::string Log(const char* node) const { return ReadFile(folder_.path() / node); }
   void AwaitRequests() const {
     const auto made = [&] { return std::ranges::count(Log(kClient), '\n'); };
     AwaitCount(made, made() + 10);
+  }
+  // When each failed request ended.
+  std::vector<Micros> Failures() const {
+    std::vector<Micros> times;
+    std::istringstream log(Log(kClient));
+    for (std::string line; std::getline(log, line);) {
+      if (line.starts_with('!')) times.push_back(std::stoll(line.substr(1)) - ripplemesh::ClockStep());
+    }
+    return times;
   }
 
  private:
@@ -52,6 +67,11 @@ class ServedClient {
   Process server_;
   Process client_;
 };
+
+// How much of a failed request's time those stalls took.
+Micros TimeBefore(Micros failure, const std::vector<ripplemesh::Stall>& stalls) {
+  return TimeStalled(stalls, failure - kTimeout, failure);
+}
 
 // The parameter says whether there are agents. If the control fails too, the machine is to blame.
 using StartsAndStopsTest = testing::TestWithParam<bool>;
@@ -74,6 +94,7 @@ TEST_P(StartsAndStopsTest, NoRequestFailsAndNoSegmentIsResent) {
   loads_cpu.reset();
   // A starting agent keeps its own CPU, and that stall must excuse no resend.
   CpuLimit::KeepOff(cpu);
+  LockWatch lock;
   const std::array<ServedClient, 2> clients = {ServedClient(kSoftware[0]), ServedClient(kSoftware[1])};
   rig.collector().SetPlan(Rig::Plan(300, 6000));
 
@@ -90,12 +111,15 @@ TEST_P(StartsAndStopsTest, NoRequestFailsAndNoSegmentIsResent) {
   EXPECT_EQ(load.Finish().failed, 0U);
   const ResendWatch::Result resent = resends.Finish();
   EXPECT_EQ(resent.unexplained, 0) << resent.details;
-  // A pause of the whole machine fails the request that is under way.
-  const int64_t pauses = std::ranges::count_if(
-      resent.stalls, [](const ripplemesh::Stall& stall) { return stall.until - stall.from > kSecond; });
-  for (const ServedClient& client : clients)
-    EXPECT_LE(std::ranges::count(client.Log(kClient), '!'), pauses)
-        << client.Log(kClient) << client.Log(kServer);
+  std::vector<ripplemesh::Stall> pauses = resent.stalls;
+  std::erase_if(pauses, [](const ripplemesh::Stall& stall) { return stall.until - stall.from <= kSecond; });
+  const std::vector<ripplemesh::Stall> kept_by_others = lock.Finish();
+  for (const ServedClient& client : clients) {
+    for (const Micros failure : client.Failures()) {
+      EXPECT_TRUE(TimeBefore(failure, pauses) > 0 || TimeBefore(failure, kept_by_others) > kTimeout / 2)
+          << client.Log(kClient) << client.Log(kServer);
+    }
+  }
 }
 
 }  // namespace

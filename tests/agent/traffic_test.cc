@@ -163,6 +163,24 @@ TEST_F(ResendWatchTest, NorTheProbesThatALateAcknowledgementDraws) {
   EXPECT_GT(resends_.Finish().unexplained, 0);
 }
 
+// A reply is sent at 0, and again at 6 ms.
+TEST(ResendByStall, NeedsAStallForAllOfTheWaitThatIsNoAllowedHold) {
+  const ripplemesh::Resend late = {.first = 5000, .again = 6000, .held = 5000};
+  EXPECT_FALSE(IsByStall(late, {{5500, 6000}}, {}));
+  EXPECT_FALSE(IsByStall(late, {{0, 2750}}, {}));
+  EXPECT_TRUE(IsByStall(late, {{2750, 6000}}, {}));
+  const ripplemesh::Resend unheld = {.first = 0, .again = 6000};
+  EXPECT_FALSE(IsByStall(unheld, {{3000, 6000}}, {}));
+  EXPECT_TRUE(IsByStall(unheld, {{200, 6000}}, {}));
+}
+
+TEST(ResendByStall, OrALateTickThatCutTheSendersTimerShort) {
+  const ripplemesh::Resend early = {.first = 2750, .again = 2800, .held = 2750};
+  EXPECT_FALSE(IsByStall(early, {}, {}));
+  EXPECT_FALSE(IsByStall(early, {}, {{-9000, -5000}}));
+  EXPECT_TRUE(IsByStall(early, {}, {{-1500, 100}}));
+}
+
 // Linux 6.1 drops what is leaving an interface while it gets a qdisc. Newer kernels don't, so only that step
 // shows.
 TEST(KnownIssue, FiltersNeedANewQdiscOnAnInterfaceThatIsUp) {

@@ -3,8 +3,8 @@
 #include <net/if.h>
 
 #include <algorithm>
+#include <future>
 
-#include "mesh/audit/wire_audit.h"
 #include "mesh/lab/sandbox.h"
 #include "tests/agent/rig/rig.h"
 
@@ -12,48 +12,82 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kEarliestProbe = 4 * kMillisecond;
-// The timer probe reads this for the shortest stall that can stretch a hold so far.
-constexpr Micros kShortestStall = 250;
-constexpr Micros kUnseenStall = 2 * kMillisecond;  // it may sleep through this much
+constexpr Micros kLongestHold = 2750;
+constexpr Micros kProbeSleep = 200;
+constexpr Micros kUnseenStall =
+    3 * kProbeSleep;  // the probe may sleep into a stall, and get a turn within it
 
 int64_t CounterOf(const char* node, const char* name) {
   return std::stoll(ShellIn(node, fmt::format("nstat -asz {0} | awk '/^{0}/ {{ print $2 }}'", name)));
 }
 
-// Whether the client can't have had the CPU in time to acknowledge what it had got.
-bool IsByStall(const ripplemesh::Resend& resend, const std::vector<ripplemesh::Stall>& stalls) {
-  const Micros from = std::min(resend.first, resend.again - kEarliestProbe);
-  Micros stalled = 0;
-  for (const ripplemesh::Stall& stall : stalls)
-    stalled += std::max<Micros>(std::min(stall.until, resend.again) - std::max(stall.from, from), 0);
-  return stalled >=
-         std::max(std::min(resend.again - resend.first, kEarliestProbe) - kUnseenStall, kShortestStall);
-}
-
 }  // namespace
 
-ResendWatch::ResendWatch(const std::string& client_node) : probe_(kLoadPriority) {
+Micros TimeStalled(const std::vector<ripplemesh::Stall>& stalls, Micros from, Micros until) {
+  Micros stalled = 0;
+  for (const ripplemesh::Stall& stall : stalls)
+    stalled += std::max<Micros>(std::min(stall.until, until) - std::max(stall.from, from), 0);
+  return stalled;
+}
+
+bool IsByStall(const ripplemesh::Resend& resend, const std::vector<ripplemesh::Stall>& stalls,
+               const std::vector<ripplemesh::Stall>& late_ticks) {
+  const Micros sent = resend.first - resend.held;
+  const Micros allowed = std::min(resend.held, kLongestHold);
+  Micros timeout = kEarliestProbe;
+  for (const ripplemesh::Stall& tick : late_ticks) {
+    if (tick.from <= resend.first && tick.until + kProbeSleep >= sent)
+      timeout = std::min(timeout, kEarliestProbe - (tick.until - tick.from));
+  }
+  const Micros from = std::min(sent, resend.again - timeout) + allowed;
+  const Micros wait = resend.again - from;
+  return TimeStalled(stalls, from, resend.again) + kUnseenStall >=
+         std::max(std::min(wait, kEarliestProbe), wait / 2);
+}
+
+ResendWatch::ResendWatch(const std::string& client_node) : probe_(kLoadPriority, kProbeSleep) {
+  const std::string filter = fmt::format("tcp port {}", Rig::kPort);
+  const auto find_route = [&] {
+    return static_cast<int>(if_nametoindex(client_node == TestNetwork::kServer ? "lo" : "wire"));
+  };
   ripplemesh::VisitNode(client_node, [&] {
-    const auto route = static_cast<int>(if_nametoindex(client_node == TestNetwork::kServer ? "lo" : "wire"));
-    capture_.emplace(fmt::format("tcp port {}", Rig::kPort), [this, route](const ripplemesh::Segment& seen) {
+    capture_.emplace(filter, [this, route = find_route()](const ripplemesh::Segment& seen) {
       if (seen.ifindex == route) seen_.push_back(seen);
+    });
+  });
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] {
+    detour_capture_.emplace(filter, [this, route = find_route()](const ripplemesh::Segment& seen) {
+      if (seen.ifindex != route) detours_.push_back(seen);
     });
   });
 }
 
 ResendWatch::Result ResendWatch::Finish() {
-  const uint64_t missed = capture_->Finish();
-  const std::vector<ripplemesh::Stall> stalls = probe_.Finish();
+  auto missed_detours = std::async(std::launch::async, [&] { return detour_capture_->Finish(); });
+  const uint64_t missed = capture_->Finish() + missed_detours.get();
+  Result result = {.stalls = probe_.Finish()};
   ripplemesh::WireAudit audit(
       {{Rig::kPort, ripplemesh::WireAudit::Protocol{.request_bytes = kLoadRequestBytes}}});
   for (const ripplemesh::Segment& segment : seen_) audit.AddFromWire(segment);
-  const ripplemesh::WireReport wire = audit.Report(stalls);
-  const int64_t in_stalls = std::ranges::count_if(
-      wire.resends, [&](const ripplemesh::Resend& resend) { return IsByStall(resend, stalls); });
-  Result result = {.by_stalls = std::min(in_stalls, CounterOf(TestNetwork::kServer, "TcpExtTCPLossProbes")),
-                   .stalls = stalls,
-                   .details = wire.ToString()};
-  result.unexplained = static_cast<int64_t>(missed + wire.out_of_order) - result.by_stalls;
+  for (const ripplemesh::Segment& segment : detours_) audit.AddDetour(segment);
+  const ripplemesh::WireReport wire = audit.Report(result.stalls);
+  result.details = wire.ToString();
+  int64_t in_stalls = 0;
+  for (ripplemesh::Resend resend : wire.resends) {
+    // IPv6 headers don't fit in a primer, so the audit can't time those holds.
+    const auto is_its_release = [&](const ripplemesh::Segment& seen) {
+      return seen.to == resend.client && std::abs(seen.time - resend.first) < kUnseenStall;
+    };
+    if (resend.held == 0 && std::ranges::any_of(detours_, is_its_release)) resend.held = kLongestHold;
+    if (IsByStall(resend, result.stalls, probe_.late_ticks())) {
+      ++in_stalls;
+    } else {
+      result.details += fmt::format("no stall explains the resend at {}, after {} us and a hold of {} us\n",
+                                    resend.again, resend.again - resend.first, resend.held);
+    }
+  }
+  result.unexplained = static_cast<int64_t>(missed + wire.out_of_order) -
+                       std::min(in_stalls, CounterOf(TestNetwork::kServer, "TcpExtTCPLossProbes"));
   for (const char* node : {TestNetwork::kServer, TestNetwork::kClient}) {
     result.unexplained += CounterOf(node, "TcpRetransSegs");
     result.details += fmt::format("{}:\n{}", node, ShellIn(node, "nstat -as"));
