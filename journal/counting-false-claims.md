@@ -33,6 +33,17 @@ This ran on a33d7450, with seeds from 930000 and 940000. Later commits changed o
 | `random_step_traps.py`, from flow records | 72 | 400 | 0 | 0 | 306 | [1](bugs/flows-give-an-unawaited-call-a-dependency.md) |
 | Under `--placebo` | 36 | 240 | 0 | 0 | 0 | 0 |
 
+## A fourth count
+
+This ran on 8ef983fc's rules, with seeds from 960000. Flow records prove nothing there, and [no connection borrows a proof](bugs/short-subscribers-borrow-a-proof.md). It has too few `waits`.
+
+| meshes | runs | `calls` | `waits` | `depends` | false |
+| --- | --- | --- | --- | --- | --- |
+| `pooled_mesh.py`, as above | 141 | 76,099 | 16,830 | 33,661 | 0 |
+| `ripplemesh generate`, as above | 17 | 2,406 | 453 | 1,009 | 0 |
+| `random_pulse_traps.py` and `random_step_traps.py` | 25 | 1,542 | 67 | 275 | 0 |
+| From flow records, or under `--placebo` | 18 | 0 | 0 | 0 | 0 |
+
 ## What the stricter rules cost
 
 These are 42 runs with the same meshes and seeds, before and after the rule on later calls, the holds for handshakes, and a change in how holds are shared out.

@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** Where one message answers several requests, the upper end is higher. The request rate [still counts each piece](two-writes-double-the-rate.md).
 
-**Test.** `Following.TheGainStaysWhenRequestsBeginToComeInPieces`, which gave 0.34 before.
+**Test.** `Following.TheGainStaysWhenRequestsBeginToComeInPieces`, which gave 0.34 before. The tester's scene now gives 0.79 (0 to 1.04) on real processes.
