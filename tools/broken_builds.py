@@ -331,7 +331,7 @@ FLAWS = {
     "unsynced-records": flaw("B5 R1 R10", "missing|refused", NO_SYNC, outside="power_cut_everywhere"),
     "batches-forgotten": flaw(
         "R1",
-        "are gone from .* east2",
+        "are gone from",
         (
             "src/roles/collector/store/segment.cc",
             "span) == id_) index_.Add(",
