@@ -341,11 +341,11 @@ FLAWS = {
     ),
     "one-export-deleted": flaw(
         "X1",
-        "did not count",
+        "no fault takes part of a message",
         (
             "src/formats/netflow/ingest/exporter.cc",
             "  new_flows_ += flows.size();",
-            "  if (message.number == 200 && !flows.empty()) flows.pop_back();  new_flows_ += flows.size();",
+            "  if (message.number == 50 && !flows.empty()) flows.pop_back();  new_flows_ += flows.size();",
         ),
         outside="false_rate_changed",
     ),

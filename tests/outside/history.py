@@ -32,3 +32,9 @@ breaches, figures, events = (
 def breach(promise: str, t: float, text: str) -> None:
     during = next((f["name"] for f in events["fault"] if f["began"] <= t <= f["t"] + 2.5), "no fault")
     breaches[promise].append(f'{time.strftime("%T", time.gmtime(t))} [{during}] {text}')
+
+
+def upgraded_at(node: str) -> float:
+    """Until when it ran the older release, or 0."""
+    starts = (s["t"] for s in events["start"] if s["node"] == node)
+    return min(t for t in starts if t > events["upgraded"][0]["began"]) if events["upgraded"] else 0

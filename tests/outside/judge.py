@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from history import ROW, Holds, Json, breach, breaches, events, figures
+from history import ROW, Holds, Json, breach, breaches, events, figures, upgraded_at
 from judge_amounts import judge_amounts
 from judge_delays import judge_delays
 from judge_exports import judge_exports
@@ -79,6 +79,9 @@ def judge_lost_site(holds: Holds) -> None:
 
 
 def judge_upgrade() -> None:
+    # What only 0.4.0's controllers said of rules and blast radii has its known bugs, which nothing can mend.
+    for kind in "check", "radius":
+        events[kind] = [e for e in events[kind] if e["t"] > upgraded_at("controller-1")]
     for e in events["kept"]:
         figures["compared_across_releases"] += 1
         if not e["same"]:

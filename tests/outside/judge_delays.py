@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from cluster import SHUT
-from history import ROW, Holds, breach, events, figures
+from history import ROW, Holds, breach, events, figures, upgraded_at
 
 MINUTE = 60_000_000
 
@@ -73,7 +73,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
     figures["resent"] = int(rows["resent"].sum())
     # Each hold is charged to the instance whose agent made it, and to the request that it delayed.
     holds, suspects, either, by_request, by_client = (collections.defaultdict(list) for _ in range(5))
-    overruns = collections.defaultdict(list)
+    overruns, upgrades = collections.defaultdict(list), {h: upgraded_at(h) * 1e6 for h in hosts.values()}
     shares = collections.defaultdict(lambda: 0.02, {tuple(e["place"]): e["share"] for e in events["lowered"]})
     slow = rows[np.maximum(np.maximum(rows["syn"], rows["request"]), rows["reply"]) > HELD_US]
     for r in (dict(zip(ROW.names, row)) for row in slow.tolist()):
@@ -123,7 +123,7 @@ def judge_delays(rows: np.ndarray, hosts: dict[int, str]) -> Holds:
                 continue
             if not by_request[place, request]:
                 holds[place].append(t)
-            if place == callee:
+            if place == callee and t > upgrades[place[0]]:  # 0.4.0 promised a client no such limit
                 by_client[place, r["src"]].append((t, r["start"]))
             by_request[place, request].append((t, us - stall))
 

@@ -38,12 +38,19 @@ class Run:
         return due
 
 
+def is_killed(name: str, t: float) -> bool:
+    """A killed process keeps its port for a moment, but reads nothing."""
+    starts = (e["t"] for e in events["start"] if e["node"] == name)
+    kills = (e["t"] for e in events["signal"] if name in e["nodes"] and e["number"] == SIGKILL)
+    return max((k for k in kills if k < t), default=0) > max(s for s in starts if s < t)
+
+
 def runs_of(name: str) -> dict[int, Run]:
     runs = {}
     for e in events["export"]:
         for node, process, _ in e["copies"]:
-            if node == name and process:
-                runs.setdefault(process, Run(e["t"]))
+            if node == name and process and process not in runs and not is_killed(name, e["t"]):
+                runs[process] = Run(e["t"])
     for e in events["drops"]:
         if e["node"] == name and e["process"] in runs:
             runs[e["process"]].asked, runs[e["process"]].counts = e["began"], dict(e["counts"])
