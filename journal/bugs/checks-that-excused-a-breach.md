@@ -49,6 +49,7 @@ We suspect a stall after the agent's last look: on loopback, the capture sees a 
 **The timer's CPU.** A capture shows no CPUs, so any two counted. Now a second socket's filter tells which CPU put each hold in the line, and that must be one of the two (`StalledDespiteWatchdogTest.NoStallsCountWhileTheCpuOfItsTimerRuns`). In two runs on three CPUs it was known for all 3,296 holds. The same CPU released all but four, which took under 3 ms.
 
 **Left.** The second CPU may be any, since the agent's thread sends nothing while it is stalled, and the checker takes nothing on the agent's word (`KnownIssue.StallsOfItsOwnCpuAndAnyOtherExplainAHold`). The status has one count for all hosts, so another host's later overrun can pay for an uncounted one, if the capture shows it as under 5.5 ms (`KnownIssueOfVerdicts.AnotherHostsOverrunPaysForAnUncountedOne`).
+We looked at taking the thread's CPU from where the kernel last ran it. On 12 real agents it changed CPU about once in four wake-ups, so that doesn't tell on which one it waits. Tracing each migration would, and was not tried.
 The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of one request's holds still accept a stall of one CPU.
 
 **Another failure of `faults_system`.** In one full test run it kept every promise but proved no call. It had started among a dozen other tests, and had 104 held requests and a hold of 7 ms in a stall. Four runs on their own cores had 188 to 341, and proved 11 to 13 calls.

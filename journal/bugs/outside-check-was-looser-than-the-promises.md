@@ -44,4 +44,4 @@ A short run of a later build, with two more faults of the detectors, stopped its
 **Cost.** A run needs 21 loop devices, and its history is about twice as large.
 
 **Test.** `tests/outside/doctor.py` tells 17 lies in copies of a history, and the judge was seen to notice 16. One passed: a median that it cut to 0.6 of its value was still within a fifth of a true one, because the handshake had raised it. Until the handshake is left out, the judge can miss that lie.
-With the collectors' `fdatasync` made to do nothing, one power cut failed the check in all three sites. `tools/broken_builds.py` has nine more flaws for this check. They fit the sources, but have not been built yet.
+With the collectors' `fdatasync` made to do nothing, one power cut failed the check in all three sites. [Four broken builds](outside-check-demanded-too-much.md) were caught later.
