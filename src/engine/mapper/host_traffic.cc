@@ -17,6 +17,8 @@ constexpr uint64_t kTicksAhead = kMinute / kSpanLength;  // that a client's repo
 constexpr Micros kJobsJitter = (kSilenceToRemove - kDay) / 2;
 // Two summaries.
 constexpr Micros kLongestUncounted = 90 * kSecond;
+// One odd beat passes for a hiccup.
+constexpr int kBeatsToShowChange = 2;
 constexpr uint64_t kLongestUnheldSpans = 3 * kMinute / kSpanLength;
 // With fewer requests a service often goes unheld for that long, and the map says nothing of it.
 constexpr double kSurelyTriedPerSecond = 8;
@@ -71,8 +73,10 @@ bool HostTraffic::IsCurrent(Micros now) const {
   return summarized != 0 && summarized >= now - kLongestUncounted;
 }
 
+bool HostTraffic::HasCurrentRates(Micros now) const { return rated != 0 && rated >= now - kLongestUncounted; }
+
 SpanId HostTraffic::CountedUntil(Micros now) const {
-  if (!IsCurrent(now)) return RateSum::kNotCurrent;
+  if (!HasCurrentRates(now)) return RateSum::kNotCurrent;
   return counted_until != 0 ? counted_until : SpanOf(summarized);
 }
 
@@ -152,6 +156,9 @@ HostTraffic::Row& HostTraffic::Add(FlowKey key, const Sighting& sighting, Listen
 void HostTraffic::EndSummary(const pb::HostSummary& summary, Listener changed, RateListener moved) {
   const SpanId until = std::max(last_span + 1, SpanOf(summarized - kOldestCounts));
   const CountedBeats counted(summary, std::exchange(counted_until, until), until);
+  beats_in_a_row_ = (counted.goes_on ? beats_in_a_row_ : 0) +
+                    std::ranges::count(counted.parts, true, &CountedBeats::Part::ends_beat);
+  if (rated == 0 || counted.after_outage || beats_in_a_row_ >= kBeatsToShowChange) rated = summarized;
   for (auto& [key, flow] : flows_) {
     if (key.side == Side::kWitness) break;
     const uint32_t requests = std::exchange(flow.new_requests, 0);

@@ -93,8 +93,10 @@ class HostTraffic {
   // The time of a span after `last_span` whose report arrives `now`. A host whose reports are always late, as
   // by a slow clock, must not seem silent. Yet reports that were held up must not seem new.
   Micros DateOf(SpanId span, Micros now) const;
-  // Whether its counts still come, so that its rates are of now.
+  // Whether its counts still come.
   bool IsCurrent(Micros now) const;
+  // Whether enough of them come that its rates are of now.
+  bool HasCurrentRates(Micros now) const;
   // For RateSum.
   SpanId CountedUntil(Micros now) const;
   // How long the host's complete records have been without these calls of its own.
@@ -129,6 +131,7 @@ class HostTraffic {
   Micros heard = 0;    // the date of its last report
   Micros arrived = 0;  // when any came
   Micros summarized = 0;
+  Micros rated = 0;          // its last summary after which no rate could be left over from before a change
   SpanId counted_until = 0;  // the span after its last summary, by its own clock. It is not saved
   Micros watched = 0;  // its last summary from an agent that sees requests. An exporter may fill in between
   Micros watched_since = 0;
@@ -154,6 +157,7 @@ class HostTraffic {
   Flows flows_;
   std::map<std::pair<decltype(FlowKey::owner_services), std::string>, Usage> usage_;  // by owner
   size_t rows_of_programs_ = 0;
+  int64_t beats_in_a_row_ = 0;  // that its summaries have ended. It is not saved
   bool has_new_clients_ = false;
 };
 

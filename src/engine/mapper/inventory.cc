@@ -224,11 +224,13 @@ void Inventory::AbsorbSightings(const Catalog& catalog, HostId id, const pb::Hos
 void Inventory::FollowHosts(const Catalog& catalog, Micros now) {
   absl::btree_set<ServiceId> servers;
   for (HostId id = 0; id < catalog.host_count(); ++id) {
-    const std::pair state(IsWatched({&id, 1}, now), hosts_[id].IsCurrent(now));
+    const bool watched = IsWatched({&id, 1}, now);
+    const std::array state = {watched, hosts_[id].IsCurrent(now), hosts_[id].HasCurrentRates(now)};
     // A map that an earlier leader drew may have any host that was ever heard as current.
-    if (id == followed_.size()) followed_.emplace_back(state.first, hosts_[id].summarized != 0);
+    if (id == followed_.size())
+      followed_.push_back({watched, hosts_[id].summarized != 0, hosts_[id].rated != 0});
     if (followed_[id] == state) continue;
-    if (std::exchange(followed_[id], state).first != state.first)
+    if (std::exchange(followed_[id], state).front() != watched)
       servers.insert(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
     Note(SectionOfHost(id));
     for (const ServiceId service : catalog.ServicesOn(id)) Note(SectionOfService(service));

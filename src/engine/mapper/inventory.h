@@ -99,7 +99,8 @@ class Inventory {
   pb::MapperState unsaved_;  // sightings and sources
   absl::btree_set<SectionKey> news_;
   absl::btree_map<SectionKey, Rate::Change> moves_;
-  std::vector<std::pair<bool, bool>> followed_;  // by host: whether it was watched, and current
+  // By host: whether it was watched, and current, and had current rates.
+  std::vector<std::array<bool, 3>> followed_;
 };
 
 }  // namespace ripplemap

@@ -72,6 +72,7 @@ void LoadTimes(const pb::MapperState::Host& stored, HostTraffic& host) {
   host.watched = std::max(host.watched, stored.watched());
   if (stored.summarized() < host.summarized) return;
   host.summarized = stored.summarized();
+  host.rated = stored.summarized() - stored.unrated_us();
   host.watched_since = stored.watched_since();
   host.ignores_interfaces = stored.ignores_interfaces();
   host.sees_unix = stored.sees_unix();
@@ -89,6 +90,7 @@ void Inventory::Store(pb::MapperState& state) const {
     pb::MapperState::Host& stored = *state.mutable_hosts(static_cast<int>(id));
     stored.set_last_span(host.last_span);
     stored.set_summarized(host.summarized);
+    stored.set_unrated_us(host.summarized - host.rated);
     stored.set_watched(host.watched);
     stored.set_watched_since(host.watched_since);
     stored.set_ignores_interfaces(host.ignores_interfaces);

@@ -36,14 +36,27 @@ class Published {
     const Micros now = SpanStart(kStart + ++span);
     for (HostId host = 0; host < summaries_.size(); ++host) Record(host, now);
     if (inventory_.TakeMoves().empty()) return false;
+    Publish();
+    return true;
+  }
+  void Publish() {
     RateSum sum;
     for (HostId host = 0; host < summaries_.size(); ++host) {
-      const SpanId until = inventory_.host(host).CountedUntil(now);
+      const SpanId until = inventory_.host(host).CountedUntil(SpanStart(kStart + span));
       sum.AddHost(until);
       for (const auto& [key, flow] : inventory_.host(host).flows()) sum.Add(flow.requests, until);
     }
     per_s = Rounded(sum.per_s());
-    return true;
+  }
+  // The counts that it has not yet reported are lost.
+  void RestartDetector() { std::ranges::fill(summaries_, TrafficSummary()); }
+  void ChangeLeader() {
+    pb::MapperState state;
+    for (size_t host = 0; host < summaries_.size(); ++host) state.add_hosts();
+    inventory_.Store(state);
+    inventory_ = Inventory(Shard{});
+    inventory_.Resize(summaries_.size());
+    inventory_.Load(state);
   }
   void RunTo(int end) {
     while (span < end) Step();
@@ -262,6 +275,39 @@ TEST(Rate, AfterAnOutageHasNoCountsFromBeforeIt) {
     for (rate.RunTo(down + 30 + kSpansOfSummary); rate.span < down + 90; rate.Step())
       ASSERT_FALSE(rate.IsWrong(2)) << rate.per_s << " at " << rate.span - down;
     EXPECT_EQ(rate.per_s, 2);
+  }
+}
+
+TEST(Rate, IsNotKeptCurrentByTheFirstSummariesOfADetectorThatKeepsRestarting) {
+  for (const bool leaders_change : {false, true}) {
+    for (int every = 1; every < 3 * kSpansOfSummary; ++every) {
+      for (int change = 100; change < 100 + kSpansOfSummary; ++change) {
+        SCOPED_TRACE(testing::Message() << leaders_change << " " << every << " " << change);
+        Published rate([&](HostId, int span) { return span < change ? 60 : 120; });
+        for (rate.RunTo(change); rate.span < 200; rate.Step()) {
+          if ((rate.span - change) % every == 0) {
+            rate.RestartDetector();
+            if (leaders_change) rate.ChangeLeader();
+          }
+          rate.Publish();
+          ASSERT_FALSE(rate.span >= change + 2 * kSpansOfMinute && rate.IsWrong(24)) << rate.span - change;
+        }
+        rate.RunTo(200 + 2 * kSpansOfMinute);
+        rate.Publish();
+        ASSERT_EQ(rate.per_s, 24);
+      }
+    }
+  }
+}
+
+TEST(Rate, StaysKnownThroughOneRestartOfItsDetector) {
+  for (int restart = 100; restart < 100 + kSpansOfSummary; ++restart) {
+    Published rate([](HostId, int) { return 60; });
+    rate.RunTo(restart);
+    for (rate.RestartDetector(); rate.span < 150; rate.Step()) {
+      rate.Publish();
+      ASSERT_EQ(rate.per_s, 12) << restart << " " << rate.span;
+    }
   }
 }
 
