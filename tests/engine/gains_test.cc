@@ -120,7 +120,7 @@ TEST(Gains, HaveIntervalsThatAllowForTheWaitInAQueue) {
 }
 
 // Each client asks again at once, so each request waits for the calls of all.
-TEST(Gains, HaveIntervalsThatAllowForAQueueThatIsAlwaysFull) {
+pb::Edge BehindFullQueue(uint32_t users, double for_seconds) {
   Mesh mesh = FrontThatCalls({{{.service = kStore}}});
   mesh.services[kFront].workers = 1;
   mesh.services[kStore].endpoints[0].steps = {WorkStep{10, 0.05}};
@@ -128,13 +128,19 @@ TEST(Gains, HaveIntervalsThatAllowForAQueueThatIsAlwaysFull) {
   mesh.clients.push_back({.name = "batch",
                           .hosts = mesh.clients[0].hosts,
                           .steps = {CallsStep{{{.service = kFront, .from_s = 10 * kMinute}}}, WorkStep{2, 0}},
-                          .arrivals = Client::Arrivals::kClosed});
-  for (const uint32_t users : {6, 48}) {
-    mesh.clients.back().users = users;
-    const pb::Edge edge = DependencyOn("store", mesh, 40 * kMinute);
-    ASSERT_TRUE(edge.has_gain());
-    EXPECT_GE(edge.has_gain_high() ? edge.gain_high() : INFINITY, users);
-  }
+                          .arrivals = Client::Arrivals::kClosed,
+                          .users = users});
+  return DependencyOn("store", mesh, 10 * kMinute + for_seconds);
+}
+
+TEST(Gains, HaveIntervalsThatAllowForAQueueThatIsAlwaysFull) {
+  for (const uint32_t users : {6, 48}) EXPECT_GE(BehindFullQueue(users, 30 * kMinute).gain_high(), users);
+}
+
+TEST(Gains, HaveNoUpperEndWhileRequestsOutlastTheirSpans) {
+  const pb::Edge edge = BehindFullQueue(300, 10 * kMinute);
+  ASSERT_TRUE(edge.has_gain());
+  EXPECT_FALSE(edge.has_gain_high()) << edge.gain_high();
 }
 
 // On the wire, a login and a query are the same as two queries.

@@ -92,6 +92,7 @@ void GainCeiling::Add(const PairSpan& span) {
       counts.shown = totals.shown_requests;
       counts.whole_timed = totals.timed_turns;
       counts.whole_overdue = totals.overdue_turns;
+      unmetered_.Add(totals.unmetered, totals.turns);
       whole_.Limit(view.around_by_holds(), 1);
       AddAround(view.around(), at_d, whole_);
       continue;
@@ -143,6 +144,7 @@ GainCeiling& GainCeiling::operator+=(const GainCeiling& other) {
   direct_calls_ += other.direct_calls_;
   through_calls_ += other.through_calls_;
   last_calls_ += other.last_calls_;
+  unmetered_ += other.unmetered_;
   followed_calls_ += other.followed_calls_;
   return *this;
 }
@@ -217,7 +219,7 @@ GainTerms GainCeiling::Terms(Of what, const Ways& ways, double error) const {
 }
 
 GainTerms GainCeiling::TermsByOrder(const Ways& ways, double error) const {
-  if (counts_.shown == 0 || ways.uncounted || HasUntimedCalls() ||
+  if (counts_.shown == 0 || ways.uncounted || HasUntimedCalls() || HasUnmeteredQueue() ||
       counts_.seen < kFewestSeen * counts_.requests)
     return {};
   return ListOf({TermOf("the count of calls whose replies an answer may have followed",
@@ -234,6 +236,7 @@ GainTerms GainCeiling::TermsForEachSeen(Of what, const Ways& ways, double error)
     terms = ListOf({Count("all requests to the dependency",
                           std::max(counts_.at_d / counts_.seen, 1.0) / (1 - kGainSlack))});
   }
+  if (HasUnmeteredQueue()) terms.Clear();
   if ((what == Of::kAllHolds && !HasUntimedCalls()) ||
       counts_.whole_overdue >= kMostOverdue * counts_.whole_timed ||
       counts_.seen < kFewestSeen * counts_.requests)
@@ -264,6 +267,7 @@ bool GainCeiling::CallsDiffer(const GainCeiling& other) const {
   const Counts& before = other.counts_;
   if (IsIdle() && (before.direct + before.through) * direct_calls_.exposure() > kFewestMissed * before.seen)
     return true;
+  if (std::abs(unmetered_.ratio() - other.unmetered_.ratio()) > 0.5) return true;
   return differ(direct_calls_, other.direct_calls_) || differ(direct_waits_, other.direct_waits_) ||
          differ(through_calls_, other.through_calls_) ||
          (last_calls_.exposure() > 0 && other.last_calls_.exposure() > 0 &&

@@ -50,7 +50,7 @@ class GainCeiling {
   double MostWaits() const;
   bool HintsAtEffect() const;
   // Whether A's requests clearly make more or fewer calls that may lead to D, or that reach it, than in the
-  // other.
+  // other, or their queue is metered in only one.
   bool CallsDiffer(const GainCeiling& other) const;
 
   // Whether A has had requests, and has made no call that may lead to D.
@@ -85,6 +85,8 @@ class GainCeiling {
   const Counts& counts() const { return counts_; }
   // Each route seems untimed for its first spans.
   bool HasUntimedCalls() const { return counts_.untimed > kGainSlack * counts_.seen; }
+  // Whether it is unknown how much many of A's requests wait for each other. Then no count is a bound.
+  bool HasUnmeteredQueue() const { return unmetered_.ratio() > kGainSlack; }
   // The share of D's requests that would be held if every coin were a mark.
   double HeldShare() const;
   // The gain for each unit of whole().ratio(), if all that A waits for were held.
@@ -97,7 +99,7 @@ class GainCeiling {
 
   void serialize(auto& archive) {
     archive(counts_, whole_, through_, passed_, direct_calls_, direct_waits_, through_calls_, followed_calls_,
-            last_calls_);
+            last_calls_, unmetered_);
   }
 
  private:
@@ -118,6 +120,7 @@ class GainCeiling {
   EffectSums through_calls_;
   EffectSums followed_calls_;
   EffectSums last_calls_;  // all that D gets, if many come by way of others
+  EffectSums unmetered_;   // as in StreamTotals, for each turn
 };
 
 }  // namespace ripplemap

@@ -166,8 +166,9 @@ pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) con
     gain.set_why_no_high(
         ways.uncounted
             ? "no record counts some calls on the way, as over a Unix socket, or a pool in flow records"
-        : ceiling_.counts().shown == 0
-            ? "none of its messages has lately been shown to answer a request"
+        : ceiling_.counts().shown == 0 ? "none of its messages has lately been shown to answer a request"
+        : ceiling_.HasUnmeteredQueue()
+            ? "its requests may queue, and are too slow or too newly busy to show how much"
             : "its requests wait for each other, and too few calls have been held and timed");
   } else if (high < gain.low()) {
     gain.set_why_no_high(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "engine/pulse/exchanges.h"
@@ -11,10 +12,10 @@ namespace ripplemap {
 // There a slower call also delays the requests behind its own. docs/internals/gains.md gives the argument.
 class QueueMeter {
  public:
-  // One span's, by rising start.
-  void Add(std::span<const Exchange> requests, Offset recorded_until);
-  // About the most by which that multiplies a gain. It is 1 if they are seen not to wait.
-  float Factor() const;
+  // Takes one span's requests, by rising start, and the number of all its replies. Returns about the most by
+  // which waiting multiplies a gain in that span, which is 1 if they are seen not to wait. That is unknown if
+  // the span is too short to show its requests whole, or if what is known was learned at a far lighter load.
+  std::optional<float> Add(std::span<const Exchange> requests, size_t replies, Offset recorded_until);
 
  private:
   // Sums over the requests since the last sample, of their latencies and the requests open when they came.
@@ -22,13 +23,18 @@ class QueueMeter {
     double requests = 0;
     double products = 0;  // times the rate of requests
     double squares = 0;
+    double load = 0;  // about how many were usually open in its span
     // These three are over the requests that came after their span's first had ended.
     double later = 0;
     double open = 0;
     double spread = 0;
   };
 
+  void EndSample();
+  std::optional<float> FactorAt(double load) const;
+
   Sums sums_;
+  Latest<float, 32> loads_;
   Latest<float, 32> shares_;    // of the latency, that other requests cause
   Latest<float, 32> standing_;  // the requests that each finds open, if that varies too little to tell
 };

@@ -35,7 +35,7 @@ namespace ripplemap {
 namespace {
 
 // It rises with each change of what is saved, or of what that means.
-constexpr uint32_t kLayout = 20;
+constexpr uint32_t kLayout = 21;
 
 template <typename Proto, typename Archive, typename Sums>
 void AsProto(Archive& archive, Sums& sums) {

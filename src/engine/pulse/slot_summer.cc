@@ -137,8 +137,10 @@ SlotSums SlotSummer::Sum(const Served& served) {
     times_[callee].Add(of, exchanges, served.first_slot_at, streams[callee].slots, streams[callee].totals);
   };
   add_times(kNoService, channel, requests);
-  CountRequests(requests, is_shown, streams[kNoService].totals);
-  queue_.Add(requests, channel.recorded_until);
+  StreamTotals& whole = streams[kNoService].totals;
+  CountRequests(requests, is_shown, whole);
+  const std::optional<float> queueing = queue_.Add(requests, channel.replies.size(), channel.recorded_until);
+  if (!queueing) whole.unmetered = whole.turns;
   // A coarse clock hides the order.
   const std::vector<float> bypassed =
       tick_ > 1 ? std::vector<float>(calls.size())
@@ -151,7 +153,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
     totals.unawaited_turns += turns * UnawaitedShare(requests, calls[i].exchanges, until, tick_);
     totals.bypassed_turns += turns * bypassed[i];
     // What passes for a handshake may be a query, so a bound counts it.
-    totals.most_waits += queue_.Factor() * turns * MostWaiters(requests, calls[i].exchanges, until);
+    totals.most_waits += queueing.value_or(1) * turns * MostWaiters(requests, calls[i].exchanges, until);
   }
   for (const Remainder& remainder : remainders) {
     const LatencyLaw* law = remainder.dropped ? nullptr : Learn(remainder);

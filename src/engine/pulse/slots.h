@@ -84,7 +84,7 @@ struct SlotSum {
 struct StreamTotals {
   float weight = 0;
   float full_shift = 0;  // what the scores would gain if each remainder took a hold longer
-  float unused = 0;      // stored sums have this place
+  float unmetered = 0;   // of whole latencies: the turns, if QueueMeter couldn't tell how they queue
   // For the gain. Each of these is at most `weight`, and less where the remainders...
   float sure = 0;      // may belong to other requests,
   float focused = 0;   // are spread over slots,
