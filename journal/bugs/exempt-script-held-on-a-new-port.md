@@ -17,4 +17,6 @@ It now takes the limit at once, like a compiled program. The cost is that an unr
 
 **What the fix missed,** by an independent tester of it (a model). The report had the script's first argument too, so `ledger.py green` was not `ledger.py blue`. It now has the script alone.
 
-**Tests.** `Adopting.AnExemptScriptIsKnownOnAnotherPortUnlessItIsSeenToBeAnother`, `Adopting.AnExemptScriptsNewUnitIsExemptAtOnceUnlessItCameWithItOrARuleNamesIt`, `Surveying.EachOfAnInterpretersServersHasItsOwnScript` and `OwnersTest.AServersTracesHaveItsScriptWithoutTheNextWord` were seen to fail without their fixes.
+**What that missed,** by another. `python3 -m ledger --config blue.py` was known only as `blue.py`, so with `green.py` it had 64 holds in 100 s. One guess at the script passed for knowledge. The report now has [both words that may be it](option-taken-for-the-script.md), and a limit follows either. Stopping at a module would have made one workload of all the programs that `-m streamlit` runs. The cost is that such programs share a limit when they start later on the same host, until they get a budget.
+
+**Tests.** `Adopting.AnExemptScriptIsKnownOnAnotherPortUnlessItIsSeenToBeAnother`, `Adopting.AnExemptScriptsNewUnitIsExemptAtOnceUnlessItCameWithItOrARuleNamesIt`, `Surveying.EachOfAnInterpretersServersHasItsOwnScript`, `Workload.ALimitFollowsEachWordThatMayBeTheScript` and `OwnersTest.AServersTracesHaveItsScriptWithoutTheNextWord` were seen to fail without their fixes.

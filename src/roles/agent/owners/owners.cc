@@ -221,9 +221,8 @@ std::map<OwnerRecord, Traces> Owners::TracesByOwner() const {
     by_name[{.unit = owner->unit, .container = owner->container, .command = owner->command}].Add(
         std::move(traces));
   for (const auto& [owner, program] : programs) {
-    const std::string script = Workload{.program = program}.Script();
-    if (script.empty()) continue;
-    by_name[NamesAndListeners(*owner)].commands.insert(program.substr(0, program.find(' ') + 1) + script);
+    for (const std::string& command : Workload{.program = program}.ScriptCommands())
+      by_name[NamesAndListeners(*owner)].commands.insert(command);
   }
   return by_name;
 }

@@ -148,6 +148,12 @@ std::string Workload::Script() const {
   return sure == words.end() ? words[1] : *sure;
 }
 
+std::set<std::string> Workload::ScriptCommands() const {
+  if (Script().empty()) return {};
+  const std::vector<std::string> words = absl::StrSplit(program, ' ');
+  return {words[0] + " " + words[1], words[0] + " " + Script()};
+}
+
 bool Workload::RunsScript(const std::string& command) const {
   return !Script().empty() && absl::StrContains(program + " ", " " + WithoutBuild(FileNameOf(command)) + " ");
 }

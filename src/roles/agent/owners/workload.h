@@ -1,6 +1,7 @@
 // What stays the same when a service is restarted or upgraded, and differs from one service to the next.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -48,6 +49,9 @@ struct Workload {
   bool LacksScript() const { return program.ends_with('?'); }
   // Empty unless its program is an interpreter.
   std::string Script() const;
+  // Its interpreter with each word that may be the script, as in "python pay.py". A limit follows any of
+  // them.
+  std::set<std::string> ScriptCommands() const;
   // Whether a catalog's `command` names that script.
   bool RunsScript(const std::string& command) const;
 };

@@ -71,6 +71,18 @@ TEST(Workload, WhatMayBeNoScriptHidesNoneThatFollows) {
       << "as 0.4.0 saved it";
 }
 
+TEST(Workload, ALimitFollowsEachWordThatMayBeTheScript) {
+  using Commands = std::set<std::string>;
+  const auto of = [](const std::string& line) {
+    return Workload{.program = Invoked(line).program}.ScriptCommands();
+  };
+  EXPECT_EQ(of("python3|-m|ledger|--config|blue.py|"), (Commands{"python ledger", "python blue.py"}));
+  EXPECT_EQ(of("node|server|start|--config|blue.js|"), (Commands{"node server", "node blue.js"}));
+  EXPECT_EQ(of("perl|-I|/opt/lib|shop.pl|"), (Commands{"perl lib", "perl shop.pl"}));
+  EXPECT_EQ(of("python3|ledger.py|blue|"), Commands{"python ledger.py"});
+  EXPECT_EQ(of("consul|agent|"), Commands());
+}
+
 TEST(Workload, OnlyItsMainProcessStandsForAUnit) {
   EXPECT_TRUE(Same("python3|shop.py|", "shop|", {.unit = "shop.service"}, true));
   EXPECT_FALSE(Same("shop|", "billing|", {.unit = "supervisor.service"}, false));
