@@ -19,6 +19,7 @@ State: fixed
 **Fix.** For 2 s after every hook is attached, a reply is not recorded if neither its request nor its owner was seen. That call is older than the records.
 Any other ownerless record from a pod's address is listed under that pod, in doubt if the source doesn't vouch for that time. A request is still tested as nobody's, since [only the kernel names a caller](../only-the-kernel-names-a-caller.md).
 A node's connection with no message is left out if it goes to one of Ripplemap's servers, or to a probed port of the node's own pod.
+At c2f3782e the whole test then passed 3 of 3 runs, and 8 of 8 installs with two labs on five cores wrote their policies.
 
 **Cost.** A subscriber that is older than the agent is listed up to 2 s later. An ownerless call to a service from a node's own address still waits for a decision, since it may be any pod's.
 
