@@ -28,7 +28,7 @@ One limit became stricter: a client could be 5.5 holds ahead, and now only the p
 | An upgrade and three faults, on `4ac14634` | **Failed,** with 26 that are in the table above. The mended check passes its history |
 | Five faults and the loss of a site, on `4ac14634` | No promise was broken, but it **failed** as it saw no full pulse. There were hardly any pulses after its first minute, and we have not found out why |
 
-No run with all faults has passed in one piece yet.
+A fresh run of the second was stopped when the shared machine ran out of threads. No run with all faults has passed in one piece yet.
 
 **Broken builds.** Each of these flaws of `tools/broken_builds.py` was built, and run with one fault.
 
