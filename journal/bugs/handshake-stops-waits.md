@@ -1,6 +1,6 @@
 # A plain wait is not proved if clients shake hands first
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester of the new rules for claims and answers (a model).
 
@@ -9,7 +9,7 @@ State: open
 **Cause.** A request right after a handshake looks like an acknowledgement, so only holds on such requests can show that the next message answers it. At this spread that takes about 60.
 Single holds on requests ended once the service's calls were proved. We had counted on its pulses, but a pulse holds only the first message of a connection, which is the handshake.
 
-**First fix.** The detector asks for single holds on a service's requests while over a tenth of its exchanges await them. The rule for what counts as an answer is unchanged.
+**Fix.** The detector asks for single holds on a service's requests while over a tenth of its exchanges await them. The rule for what counts as an answer is unchanged.
 
 **It was still slow,** since a bet on one threshold gains little where latencies spread. The shared bet now goes by a held latency's whole rank. In a model of that scene it needs 13 holds in place of 46, and a mix with exchanges that don't wait passes for about as much of the time as before, or less.
 A first draft passed such mixes far more often, so an unmoved answer now costs more. With that draft, three real clusters proved the wait in 62, 95 and 136 s. Beside them, three without it took 197 s and, twice, over 400 s.
@@ -18,8 +18,6 @@ The final form took 174, 228 and over 400 s, at a load of 250 and with no contro
 
 **Weighed, and not built.** Trusting a connection's second exchange, or the last before it closes. An acknowledged greeting and a first push have the same records, so false waits would come back.
 
-**Why it is open again.** All of that rested on bets that connections shared, and those [gave a false `depends`](short-subscribers-borrow-a-proof.md). A false edge is worse than a missing one, so they are deleted. The wait is now proved only if some clients keep their connections.
-A connection with one request has at most one hold, which can't show that its server waited. The records of its second exchange are those of an acknowledged greeting and a push. So any rule must judge it by other connections, and then passes a rare one that differs.
-So stock nginx with a new TLS connection for each request has no proved wait, where 0.4.0 had one. A record of when the client closed might tell the two apart. Channels have none, and we have not tried that.
+**Cost.** A service that makes calls and pushes to subscribers never stops wanting these holds. They are within its budget, and fall to about one a minute after a day.
 
-**Test.** Expected to fail: `KnownIssue.AWaitBehindAHandshakeIsProvedOnlyOnConnectionsThatAreKept`, which also shows the proof where connections are kept.
+**Test.** `Depends.IsProvedWhereClientsShakeHandsBeforeEachRequest`, which was seen to fail on all four of its seeds. The earlier test of this bug cut off the holds itself, so no sound fix could pass it. `Talk.AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt` replaces it.

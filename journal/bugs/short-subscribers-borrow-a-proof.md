@@ -1,6 +1,6 @@
 # Subscribers with short sessions borrowed other clients' proof
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of the core (a model).
 
@@ -8,19 +8,18 @@ State: fixed
 
 **Cause.** Connections that look alike share their bets, and each new one borrows afresh. But a won bet shows that *some* of them wait, and borrowing needs *all* to.
 
-**First fix.** Each kind of exchange also runs the opposite test. If all wait, a held one's latency less its hold is among the lowest hundredth no more often than any other's. Two or three such early answers end the borrowing.
+**Fix.** Each kind of exchange also runs the opposite test. If all wait, a held one's latency less its hold is among the lowest hundredth no more often than any other's. Two or three such early answers end the borrowing.
 The test also runs on the change from a connection's last latency, since a slower subscriber is never early for its kind.
 
 **What failed.** That alone still gave the false edge in one of two real runs, on crowded cores, where we think that noise hid the early answers. We had again taken "none found" for "none".
 So wherever long rows of messages occur, their lookalikes now borrow only once the test has shown, at odds of 7 to 1, that under a tenth don't wait.
 
-**What that left.** No number of holds can show that the share of subscribers is zero, so one among a hundred lookalikes still passed.
+**What is left.** No number of holds can show that the share of subscribers is zero, so one among a hundred lookalikes still passes. Lending nothing would be sound, but then no connection of under 32 exchanges could prove a wait after a handshake or in a loop.
 
-**Fix.** Nothing is lent. A connection is shown only by its opening, its own pauses or its own holds. The shared bets and the opposite test are deleted, and stored waits go stale at the upgrade.
+**We tried that, and undid it.** With nothing lent, the case of a hundred passed. On the same 24 meshes and seeds, `calls` went from 5,947 to 5,930, `waits` from 1,356 to 1,228, and `depends` from 2,891 to 2,540, which seemed a fair price.
+Real software paid far more. No wait was proved behind TLS without keep-alive. The tutorial, whose one client nginx cuts off after each 1,000 requests, stalled in all six runs, and passed beside them with lending. The simulator has few such clients.
+The false edge needs a subscriber with short sessions that has the latency of about a hundred looping clients, and has been seen only in a unit test. So we judged the new bug the worse one.
 
-**Weighed, and not built.** Lending only a connection's first slow message, or only to claims that involve most of the lookalikes. Each leaves a narrower scene with a false edge.
+**Cost.** Two more sets of 256 latencies for each kind, and about 25 more holds before short loops can prove a wait, or far more if their latencies are noisy. Where subscribers are found, the loops that look like them prove no wait until they last long enough to bet alone.
 
-**Cost.** On the same 24 meshes and seeds, `calls` went from 5,947 to 5,930, `waits` from 1,356 to 1,228, and `depends` from 2,891 to 2,540. The demo loses one wait.
-No connection of under 35 exchanges proves a wait in a loop or [after a handshake](handshake-stops-waits.md). A lone busy loop earns few holds, so it may be closed before they show it.
-
-**Test.** `ShortSessions.OfASubscriberBorrowNothingFromAnyNumberOfLookalikes`, whose case of 100 failed before. Four tests that needed lending are replaced. The tester's scene passes on real processes.
+**Test.** `ShortSessions.BorrowNothingOnceTheirHoldsHaveFailed`, which was seen to fail, and `Talk.ShortLoopsRestOnEachOthersHolds`. Expected to fail: `ShortSessions.KnownIssueARareSubscriberPassesForItsManyLookalikes`.

@@ -1,8 +1,6 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "mesh/truth/snapshot.h"
 #include "tests/engine/sharded_method.h"
 
@@ -86,21 +84,18 @@ TEST(Depends, FollowsHeldRepliesUpASlowChainAndAcrossShards) {
   EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.placebo = true}).Edges("depends"), IsEmpty());
 }
 
-// Each connection is too short for its own holds to show that its second message is a request.
-TEST(KnownIssue, AWaitBehindAHandshakeIsProvedOnlyOnConnectionsThatAreKept) {
+// A pulse holds a connection's first message, so only single holds can show that the second is a request.
+TEST(Depends, IsProvedWhereClientsShakeHandsBeforeEachRequest) {
   Mesh mesh = Load("tests/engine/loop.json");
   std::get<CallsStep>(mesh.services[0].endpoints[0].steps[0]).calls[0].count = 1;
   mesh.services[0].handshake_turns = 1;
   mesh.services[1].endpoints[0].steps = {WorkStep{8, 0.6}};
   mesh.clients[0].rate = 60;
-  const auto is_proved = [&](uint64_t seed) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
     const Outcome outcome = Pulse(mesh, 5 * kMinute, {.seed = seed});
-    return !outcome.Edges("depends").empty() &&
-           std::ranges::any_of(outcome.map.edges(), &pb::Edge::has_waits);
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_proved(1)), "is_proved");
-  std::get<CallsStep>(mesh.clients[0].steps[0]).calls[0].reuse = 1;
-  for (uint64_t seed = 1; seed <= 4; ++seed) EXPECT_TRUE(is_proved(seed)) << seed;
+    EXPECT_THAT(outcome.Edges("depends"), Not(IsEmpty())) << seed;
+    EXPECT_TRUE(std::ranges::any_of(outcome.map.edges(), &pb::Edge::has_waits)) << seed;
+  }
 }
 
 TEST(Depends, IsNeitherClaimedNorBoundedFromFlowRecords) {

@@ -21,9 +21,13 @@ class HeldRequests {
   // being early.
   float Add(Micros asked, Micros answered, uint16_t held_us);
   bool CanBet() const;
+  // It goes by how late each was, too.
+  bool MoveAnswers() const { return nats_ >= kShownAt; }
 
  private:
   Latest<float, 256> unheld_;  // latencies
+  Micros last_bet_ = 0;
+  float nats_ = 0;
 };
 
 }  // namespace ripplemap

@@ -27,6 +27,11 @@ constexpr uint32_t kUnknownCount = 1 << 30;
 
 constexpr uint8_t kLongestRow = 4;
 constexpr uint8_t kShortLived = 16;  // exchanges, whose latencies are not worth the memory
+constexpr uint16_t kMostBorrowed = 100;
+// A lone busy connection earns about one hold a minute, and servers often close one after this many requests.
+constexpr uint16_t kMostBorrowedIfNeverUnasked = 1000;
+constexpr float kQuickest = 6;  // kind of latency, as a log. All that are shorter than a hold are alike
+constexpr float kMemoryOfUsual = 0.9;
 
 }  // namespace
 
@@ -103,23 +108,52 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
   // A message soon after the watch began may have followed others.
   const bool shown = opening ? static_cast<float>(connection.asked) > kFarLonger * connection.latency
                              : connection.in_row == 0 && connection.by_pauses >= kShownByPauses;
+  connection.seen_opening |= opening && connection.asked > kShortestSilence;
   const Standing standing = shown || IsShownByHolds(connection, now) ? Standing::kAnswer : Standing::kUnshown;
+  if (connection.held_us == 0) connection.unheld_latency = connection.latency;
+  connection.usual =
+      std::lerp(std::log1p(connection.latency), connection.usual, is_first ? 0 : kMemoryOfUsual);
   if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
   return standing;
 }
 
-// Only a connection's own holds count. Those of its lookalikes can't show that it is not a rare subscriber.
+// Few holds fall on one connection, so at first it may rest on those of others that behave like it. Their
+// bets show only that some of them wait, so that ends once some are seen not to.
 bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
+  const int slowness = static_cast<int>(std::max(connection.usual, kQuickest) / 2);
+  Kind& kind = kinds_[{connection.in_row, slowness}];
+  // Long rows are what subscribers make, and each begins as a short one.
+  const auto rows = kinds_.find({kLongestRow, slowness});
+  const bool may_borrow = connection.in_row == 0 || rows == kinds_.end() ||
+                          (rows->second.by_latency.AreRuledOut() && rows->second.by_change.AreRuledOut());
+  bool shown = connection.by_holds >= HeldRequests::kShownAt;
+  if (!shown && kind.bets.MoveAnswers() && !kind.by_latency.found() && !kind.by_change.found() &&
+      connection.by_holds >= 0) {
+    const uint16_t most =
+        connection.seen_opening && connection.by_pauses >= 0 ? kMostBorrowedIfNeverUnasked : kMostBorrowed;
+    shown = connection.by_holds > 0 || (may_borrow && connection.borrowed < most);
+    connection.borrowed += may_borrow && connection.borrowed < most ? 1 : 0;
+  }
+  untried_ += shown || (kind.bets.MoveAnswers() && may_borrow) ? 0 : 1;
+  kind.by_latency.Add(connection.latency, connection.held_us);
+  if (connection.unheld_latency > 0)
+    kind.by_change.Add(connection.latency - connection.unheld_latency, connection.held_us);
+  BetOnOwnLatencies(connection, now, kind.bets.Add(connection.asked, now, connection.held_us));
+  return shown;
+}
+
+// A connection that is slower than others of its kind wins the kind's bets, held or not. So until it has
+// latencies of its own to bet against, those can count against it, but never for it.
+void Pairing::BetOnOwnLatencies(Connection& connection, Micros now, float won_by_kind) {
+  float won = std::min(won_by_kind, std::max(-connection.by_holds, 0.F));
   if (connection.age < kShortLived) {
     ++connection.age;
-    return false;
+  } else {
+    HeldRequests& own = connection.own_bets[connection.in_row];
+    const float won_by_own = own.Add(connection.asked, now, connection.held_us);
+    if (own.CanBet()) won = won_by_own;
   }
-  const bool shown = connection.by_holds >= HeldRequests::kShownAt;
-  HeldRequests& bets = connection.own_bets[connection.in_row];
-  untried_ += !shown && bets.CanBet() ? 1 : 0;
-  const float won = bets.Add(connection.asked, now, connection.held_us);
   connection.by_holds = std::clamp(connection.by_holds + won, -kMostNats, kMostNats);
-  return shown;
 }
 
 void Pairing::ForgetOld() {

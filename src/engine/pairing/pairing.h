@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "engine/pairing/early_answers.h"
 #include "engine/pairing/held_requests.h"
 #include "engine/span/host_span.h"
 
@@ -28,8 +29,7 @@ constexpr bool ShowsAnswers(Sensor sensor) { return sensor != Sensor::kConnectio
 //
 // - The client's message opened the connection.
 // - It came after a pause, on a connection whose server has kept silent whenever the client paused for long.
-// - Holds on such messages, on the same connection, have moved the server's. Only a server's own records have
-// those holds.
+// - Holds on such messages have moved the server's. Only a server's own records have those holds.
 //
 // docs/internals/pairing.md gives the argument.
 class Pairing {
@@ -42,10 +42,12 @@ class Pairing {
  private:
   // Times are by a clock that runs only while messages are recorded.
   struct Connection {
-    Micros asked = 0;    // when the client's first message since `replied` came
-    Micros replied = 0;  // or when the watch began
-    float latency = 0;   // of the last exchange
-    float cycle = 0;     // from the server's message before that exchange to its end
+    Micros asked = 0;          // when the client's first message since `replied` came
+    Micros replied = 0;        // or when the watch began
+    float latency = 0;         // of the last exchange
+    float unheld_latency = 0;  // of the last that was not held
+    float cycle = 0;           // from the server's message before that exchange to its end
+    float usual = 0;           // the mean log of its latest latencies
     // The evidence that its server waits for its client, in nats.
     float by_pauses = 0;
     float by_holds = 0;
@@ -53,11 +55,20 @@ class Pairing {
     uint32_t unanswered = 0;  // the client's messages less the server's, since the last long pause
     uint32_t stretch = 0;     // as of its last message
     uint16_t held_us = 0;     // the open request
+    uint16_t borrowed = 0;    // answers that only other connections' holds have shown
     uint8_t age = 0;          // exchanges that only holds could show, until it has bets of its own
     uint8_t in_row = 0;       // messages of the client's, each of which followed the server's at once
     bool open = false;        // the client spoke last
     bool opening = false;     // and first
-    bool timed = false;       // no gap in the records has come since `asked`
+    bool seen_opening = false;
+    bool timed = false;  // no gap in the records has come since `asked`
+  };
+
+  // Exchanges with the same place in a row, and about the same usual latency.
+  struct Kind {
+    HeldRequests bets;
+    EarlyAnswers by_latency;
+    EarlyAnswers by_change;  // from the connection's last, since it may be slower than the others
   };
 
   Connection& Find(const Channel& channel, const Message& message, bool is_request);
@@ -65,11 +76,13 @@ class Pairing {
   static void Ask(Connection& connection, Micros now, uint16_t held_us);
   Standing Reply(Connection& connection, Micros now);
   bool IsShownByHolds(Connection& connection, Micros now);
+  static void BetOnOwnLatencies(Connection& connection, Micros now, float won_by_kind);
   void ForgetOld();
 
   absl::flat_hash_map<uint64_t, Connection> connections_;  // by the peer's host and the client's port
-  Micros clock_ = 0;                                       // at the start of the span
-  uint32_t stretch_ = 0;                                   // it counts the gaps in the records
+  std::map<std::pair<int, int>, Kind> kinds_;
+  Micros clock_ = 0;      // at the start of the span
+  uint32_t stretch_ = 0;  // it counts the gaps in the records
   uint32_t untried_ = 0;
   SpanId goes_on_in_ = -1;
 };
