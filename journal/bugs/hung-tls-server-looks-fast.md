@@ -13,6 +13,8 @@ State: fixed
 **A second cause.** On real processes, a TLS 1.2 server that never answered had a median of 959 ms, for a timeout of a second. Its alert at the client's close passed for the reply. The client's agent now names such an alert `kNameOfGoodbye`, as the server's does, so no format changed. The request then counts as untimed, unless it was the client's own goodbye.
 `RecorderTest.AnAlertAfterATimeoutIsNoReply` failed before. The same real processes now give no latency, and 102 ms for a server that answers in 100.
 
+**What that broke,** by an independent tester of it (a model). Orderly TLS goodbyes, and Redis replies with an alert's length, left healthy calls with no latency. Only such a message that takes 100 ms or more now casts doubt (`AQuickReplyWithAnAlertsLengthIsTimed`). So a shorter timeout still passes for the latency.
+
 **What failed.** The first fix remembered which edges had had tickets, so it missed a server that had hung from the start. It is deleted.
 
 **Cost.** A quick first request has no latency under TLS 1.3, even with no tickets, or after a long plain login of one exchange. Tickets that are far slower than their hello would still pass for replies if four in five were.

@@ -17,7 +17,7 @@ So wherever long rows of messages occur, their lookalikes now borrow only once t
 **What is left.** No number of holds can show that the share of subscribers is zero, so one among a hundred lookalikes still passes. Lending nothing would be sound, but then no connection of under 32 exchanges could prove a wait after a handshake or in a loop.
 
 **We tried that, and undid it.** With nothing lent, the case of a hundred passed. On the same 24 meshes and seeds, `calls` went from 5,947 to 5,930, `waits` from 1,356 to 1,228, and `depends` from 2,891 to 2,540, which seemed a fair price.
-Real software paid far more. No wait was proved behind TLS without keep-alive. The tutorial, whose one client nginx cuts off after each 1,000 requests, stalled in all six runs, and passed beside them with lending. The simulator has few such clients.
+Real software paid far more. No wait was proved behind TLS without keep-alive. The tutorial, whose one client nginx cuts off after each 1,000 requests, took 168 s in one run and did not end in five, some of them on an overloaded machine. With lending back, four runs took 89 to 107 s. The simulator has few such clients.
 The false edge needs a subscriber with short sessions that has the latency of about a hundred looping clients, and has been seen only in a unit test. So we judged the new bug the worse one.
 
 **Cost.** Two more sets of 256 latencies for each kind, and about 25 more holds before short loops can prove a wait, or far more if their latencies are noisy. Where subscribers are found, the loops that look like them prove no wait until they last long enough to bet alone.

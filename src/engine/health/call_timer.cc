@@ -23,6 +23,8 @@ constexpr int kSureOfBeat = 12;
 constexpr int kHellosInHandshake = 2;
 constexpr uint32_t kShortestHello = 128;  // in bytes, like the next
 constexpr std::array<uint32_t, 2> kEndsOfTls13 = {64, 80};
+// A quicker message with an alert's length is a short reply, or answers the client's own alert.
+constexpr Micros kShortestTimeout = 100 * kMillisecond;
 constexpr Micros kLongestLatency = 16 * kSecond;  // that the buckets hold
 constexpr size_t kTimedForEachSlow = 100;
 
@@ -166,7 +168,7 @@ void CallTimer::Follow(const Channel& channel, Micros start, Outcomes& outcomes)
     if (found == connections_.end()) continue;
     Connection& connection = found->second;
     if (reply.name == kNameOfGoodbye) {
-      connection.doubtful |= !connection.leaving;
+      connection.doubtful |= !connection.leaving && start + reply.at - connection.asked >= kShortestTimeout;
     } else if (connection.open_requests == 0 && IsOfNewConnection(channel, reply, connection.reply_name)) {
       connections_.erase(found);
       continue;

@@ -115,6 +115,14 @@ TEST_F(RecorderTest, AnAlertAfterATimeoutIsNoReply) {
   EXPECT_EQ(counts.untimed(), 1);
 }
 
+TEST_F(RecorderTest, AQuickReplyWithAnAlertsLengthIsTimed) {
+  recorder_.Add({.time_ns = Stamp(100), .kind = kEventRequest}, clocks_);
+  recorder_.Add({.time_ns = Stamp(300), .kind = kEventReply, .extra_turn = 1, .alert = 1}, clocks_);
+  const ChannelRecord record = Sealed().channels.at(0);
+  const Channel calls = {.peers = {{.requests = 1}}, .requests = record.requests, .replies = record.replies};
+  EXPECT_EQ(CallTimer().Count(calls, kSpan).untimed(), 0);
+}
+
 class ConnectingTest : public RecorderTest {
  protected:
   void Note(EventKind kind, Micros at, uint32_t sequence = 7, const Tuple& tuple = kTuple) {
