@@ -123,7 +123,9 @@ class EtcdMembers : public testing::Test {
         EXPECT_EQ(alone.Get(key).value_or(EtcdEntry()).value(), value) << member.name();
         return true;
       };
+      const Micros began = SystemClock().Steady();
       Await("an answer from " + member.name(), answers, 10 * kSecond);
+      EXPECT_LE(SystemClock().Steady() - began, 10 * kSecond) << member.name();
     }
   }
 

@@ -84,7 +84,7 @@ def who_counts(run: Run, t: float) -> tuple[Run | None, tuple[str, ...]]:
     if was_gone or t > well - WAITING and run.crashed and heir:
         return heir, AFTER_A_CRASH
     if run.crashed and not run.asked:  # in a crash loop, so nobody could read its own counts
-        return run.survivor, AFTER_A_CRASH
+        return run.survivor or run, AFTER_A_CRASH
     return run, ("loss", "disk full")
 
 

@@ -22,7 +22,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--ripplemap", type=Path, default=BIN_DIR / "ripplemap", help="it, or its .deb")
     parser.add_argument("--minutes", type=int, default=20)
     parser.add_argument("--load", type=float, default=1, help="multiplies the users' request rates")
-    parser.add_argument("--softflowd", action="store_true", help="it records, and the agents only inject")
     parser.add_argument("--freeze", nargs="*", default=list(SERVICES), help="the services to freeze")
     parser.add_argument("--keep-records", action="store_true", help="in OUT, for `ripplemesh replay`")
     return parser.parse_args()
@@ -57,7 +56,7 @@ def freeze_in_turn(shop: Shop, services: list[str]) -> set[Pair]:
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:
-    _, shop, users, deployment = open_shop(options, exports=options.softflowd)
+    _, shop, users, deployment = open_shop(options, exports=False)
     claims = watch(deployment, options)
     # Their waiting requests would use up the workers of services that need nothing of the frozen one.
     users.terminate()

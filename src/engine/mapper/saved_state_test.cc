@@ -77,8 +77,10 @@ TEST_F(SavedStateTest, WaitsAndDependenciesUnderOlderRulesAreStale) {
     claim.set_key(WithKind(claim.key(), kind));
     claim.mutable_edge()->set_kind(std::string(NameOf(kind)));
   }
-  for (const bool older : {false, true}) {
-    if (older) state.set_wait_rules(1);
+  const uint32_t todays = state.wait_rules();
+  for (const uint32_t rules : {todays, 1U, 0U}) {
+    const bool older = rules != todays;
+    state.set_wait_rules(rules);
     mapper_->Restore(WithChecksum(state));
     const pb::Map map = mapper_->Round(SpanStart(span_ + 1)).map.value();
     ASSERT_EQ(map.edges_size(), 3);

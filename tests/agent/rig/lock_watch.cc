@@ -37,6 +37,7 @@ LockWatch::LockWatch()
 // A process or a thread may end at any moment.
 bool LockWatch::ChildMayHoldLock() const {
   std::ifstream children(children_);
+  if (!children || !std::filesystem::exists("/proc/self/wchan")) return true;
   for (std::string child; children >> child;) {
     std::error_code gone;
     for (std::filesystem::directory_iterator thread("/proc/" + child + "/task", gone), end; thread != end;

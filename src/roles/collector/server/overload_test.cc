@@ -262,6 +262,7 @@ TEST_F(Overload, WhereEveryCollectorIsSlowOnlyABatchsTwoCopiesAreSent) {
     for (size_t i = 0; i < site_.size(); ++i)
       all += site_.collector(i).State().stored_records() + site_.collector(i).State().duplicate_batches();
     copies = all - std::exchange(earlier_copies, all);
+    ASSERT_GE(copies, 2);
   }
   EXPECT_EQ(copies, 2);
 }
