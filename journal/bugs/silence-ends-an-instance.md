@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** Its instance ends after ten minutes of silence, and all three went by instances. [An earlier fix](dead-agent-lifts-its-hosts-rules.md) had mended that only for a perimeter's members.
 
-**Fix.** One function gives the silent hosts on which an adopted service has run. They are gaps in rules, make its rates unknown, and are the risk `silent` if the rules would not admit them. We did not keep the instances open instead, since one in doubt stops its service's experiments.
+**Fix.** One function gives the hosts on which an adopted service ran when their agents fell silent. They are gaps in rules, make its rates unknown, and are the risk `silent` if the rules would not admit them. We did not keep the instances open instead, since one in doubt stops its service's experiments.
+
+**What failed.** We first went by footprints, which name every host on which a service has ever run. An independent tester of the fix (a model) moved a service, removed its old host, and got `?` during a real outage. The host's lease now keeps the names of what ran there last, through changes of leader (`Adopting.ASilentHostKeepsTheNamesOfWhatRanThereLastUntilItSpeaks`).
 
 **Cost.** Nothing tells a dead agent from a host that was taken away. So after a host is removed, those answers stay in doubt until another host takes its addresses, or it is retired after 8 days. That is a high price where hosts come and go daily.
 

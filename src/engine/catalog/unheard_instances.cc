@@ -2,18 +2,15 @@
 
 namespace ripplemap {
 
-std::map<ServiceId, std::set<HostId>> SilentHostsOfAdopted(const Catalog& catalog,
-                                                           const std::function<bool(HostId)>& is_silent) {
+std::map<ServiceId, std::set<HostId>> SilentHostsOfAdopted(const Catalog& catalog) {
   std::map<ServiceId, std::set<HostId>> hosts;
-  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
-    // The catalog's file says where its own services run.
-    if (!catalog.service(id).leased()) continue;
-    for (const pb::Catalog::Footprint& place : catalog.service(id).footprints()) {
-      for (const std::string& name : place.hosts()) {
-        const HostId host = catalog.FindHost(name);
-        if (host != kNoHost && !catalog.host(host).addresses().empty() && is_silent(host))
-          hosts[id].insert(host);
-      }
+  for (HostId host = 0; host < catalog.host_count(); ++host) {
+    const pb::SourceHost* node = catalog.NodeOf(host);
+    if (node == nullptr || catalog.host(host).retired() || catalog.host(host).addresses().empty()) continue;
+    for (const std::string& name : node->unheard_workloads()) {
+      const ServiceId id = catalog.FindService(name);
+      // The catalog's file says where its own services run.
+      if (id != kNoService && catalog.service(id).leased()) hosts[id].insert(host);
     }
   }
   return hosts;

@@ -1,7 +1,6 @@
 // An adopted service's instance ends once its agent has long been silent, but its program may run on.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 
@@ -9,9 +8,8 @@
 
 namespace ripplemap {
 
-// By service, the silent hosts on which it has run. A host that is retired, or whose addresses others have
-// taken, is gone.
-std::map<ServiceId, std::set<HostId>> SilentHostsOfAdopted(const Catalog& catalog,
-                                                           const std::function<bool(HostId)>& is_silent);
+// By service, the hosts on which it ran when their agents fell silent. A host that is retired, or whose
+// addresses others have taken, is gone.
+std::map<ServiceId, std::set<HostId>> SilentHostsOfAdopted(const Catalog& catalog);
 
 }  // namespace ripplemap

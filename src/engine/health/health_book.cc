@@ -202,11 +202,7 @@ void HealthBook::Advance(Micros now, std::shared_ptr<const Catalog> catalog,
         !hosts_.contains(*host) && IsListed(*host) && now - SpanStart(last_span(*host)) < kDay;
     host = awaited ? std::next(host) : unheard_.erase(host);
   }
-  silent_hosts_ = SilentHostsOfAdopted(*catalog_, [this](HostId id) {
-    mutex_.AssertHeld();
-    const auto host = hosts_.find(id);
-    return host == hosts_.end() || !IsCurrent(host->second);
-  });
+  silent_hosts_ = SilentHostsOfAdopted(*catalog_);
   for (auto& [pair, edge] : edges_) Settle(pair, edge);
   if (blocks_.empty() || now / kBlock > blocks_.rbegin()->first / kBlock) {
     if (before != 0) {

@@ -366,9 +366,11 @@ TEST_F(HealthBookTest, ARateIsUnknownAtFirstAndWhileAHostIsSilent) {
 TEST_F(HealthBookTest, AnAdoptedCallerMayRunOnAtASilentHostUntilThatIsGone) {
   pb::Catalog data = CatalogWith("'a'")->data();
   for (const int caller : {2, 3}) {
-    *data.mutable_services(caller) = FromText<pb::Catalog::Service>(
-        fmt::format(R"(name: "adopted{}" leased: true footprints {{ hosts: ["a", "b"] }})", caller));
+    *data.mutable_services(caller) =
+        FromText<pb::Catalog::Service>(fmt::format(R"(name: "adopted{}" leased: true)", caller));
   }
+  *data.mutable_leases() =
+      FromText<pb::Leases>(R"(hosts { name: "b" unheard_workloads: ["adopted2", "adopted3"] })");
   catalog_ = std::make_shared<Catalog>(data);
   Pass(kMinute, 10);
   EXPECT_TRUE(Read(book_).edges(0).has_now());

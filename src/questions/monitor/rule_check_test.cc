@@ -105,6 +105,9 @@ TEST_F(Rules, AreInDoubtWhileAnAdoptedServiceMayRunOnAtASilentHost) {
   const char* const rule = "from: 'adopted' to: '(outside)'";
   EXPECT_EQ(Verdict(rule), kKept);
   map_.add_silent_hosts("cron1");
+  EXPECT_EQ(Verdict(rule), kKept) << "it had left that host";
+  *map_.mutable_catalog()->mutable_leases()->add_hosts() =
+      FromText<pb::SourceHost>(R"(name: "cron1" source: "agents" unheard_workloads: "adopted")");
   EXPECT_EQ(Verdict(rule), kInDoubt);
   EXPECT_THAT(Check(rule).gaps(), testing::Contains(testing::HasSubstr("may still run on cron1")));
 }

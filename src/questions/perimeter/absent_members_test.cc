@@ -66,7 +66,8 @@ TEST_F(AbsentMember, ACallerThatMayRunOnAtASilentHostIsNotCutUnasked) {
   const std::string call = R"(edges { from: "caller" to: "s" kind: "calls" })";
   Place(R"("one", "two")", "", caller, call);
   WriteFiles();
-  Place(R"("one", "two")", "", caller, call + R"( silent_hosts: "three")");
+  Place(R"("one", "two")", "", caller + R"( leases { hosts { name: "three" unheard_workloads: "caller" } })",
+        call);
   EXPECT_THAT([&] { WriteFiles(); }, testing::ThrowsMessage<Undecided>(HasSubstr("may still run on three")));
 }
 

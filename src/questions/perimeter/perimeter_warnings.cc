@@ -37,8 +37,7 @@ void Perimeter::WarnOfContainers() {
 }
 
 void Perimeter::WarnOfSilentCallers() {
-  const auto silent =
-      SilentHostsOfAdopted(graph_.catalog(), std::bind_front(&query::Graph::IsSilent, &graph_));
+  const auto silent = SilentHostsOfAdopted(graph_.catalog());
   for (const auto& [id, member] : members_) {
     for (const ServiceId caller : member.clients.services) {
       const auto hosts = silent.find(caller);

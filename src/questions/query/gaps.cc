@@ -37,8 +37,7 @@ std::vector<std::pair<ServiceId, std::string>> FindUnnamed(const Graph& graph) {
     if (graph.entry(id).leased() && graph.HostsOf(id).empty() && !RunsInPods(graph.catalog(), id))
       unnamed.emplace_back(id, "no agent reports an instance of it, but a silent host may have one");
   }
-  for (const auto& [id, hosts] :
-       SilentHostsOfAdopted(graph.catalog(), std::bind_front(&Graph::IsSilent, &graph))) {
+  for (const auto& [id, hosts] : SilentHostsOfAdopted(graph.catalog())) {
     const std::span<const HostId> known = graph.HostsOf(id);
     const auto lost =
         std::ranges::find_if(hosts, [&](HostId host) { return std::ranges::count(known, host) == 0; });

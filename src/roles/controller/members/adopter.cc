@@ -123,6 +123,7 @@ Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_w
     if (node == nullptr || node->source() != kAgentsSource) continue;
     Host& host = hosts_[node->name()];
     host.heard_at = now;
+    host.unheard = {node->unheard_workloads().begin(), node->unheard_workloads().end()};
     if (node->spared()) host.unknown_until = now + kDoubtAfter;
     if (!node->doubt().empty())
       host.doubted_before = node->doubted_since_us() != 0 ? node->doubted_since_us() : now;
@@ -181,6 +182,7 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
       changed_hosts_.insert(name);
       for (auto& [id, placed] : host.placed) {
         if (silent && placed.unseen_since == 0) placed.unseen_since = host.last_heard();
+        if (silent) host.unheard.insert(placed.instance.workload());
       }
     }
     if (silent) host.unknown_until = now + kTimeToSurvey;
@@ -474,6 +476,8 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     node.set_name(entry.name());
     node.set_site(entry.site());
     node.set_spared(host.spared);
+    if (host.report && !host.silent) host.unheard.clear();
+    node.mutable_unheard_workloads()->Assign(host.unheard.begin(), host.unheard.end());
     *node.mutable_addresses() = entry.addresses();
     if (host.silent && !host.placed.empty()) {
       node.set_doubt("its agent no longer reaches the controllers' join port");

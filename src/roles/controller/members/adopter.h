@@ -62,6 +62,7 @@ class Adopter {
     std::set<int> exemptions;              // the positions of those that fit its programs
     std::map<std::string, Placed> placed;  // by the instance's ID
     std::string told;                      // its last SourceHost
+    std::set<std::string> unheard;         // as SourceHost.unheard_workloads
     std::set<std::string> reported;        // the services in its last survey
     // The ports of the newcomers that it had while no program with their command was under a limit.
     std::set<uint32_t> early_ports;

@@ -221,6 +221,22 @@ TEST_F(Adopting, AnAddressOfTwoHostsIsNeithersUntilOneIsSilent) {
   EXPECT_NE(catalog().NodeOf(0)->doubt(), "");
 }
 
+TEST_F(Adopting, ASilentHostKeepsTheNamesOfWhatRanThereLastUntilItSpeaks) {
+  RunOnA(Unit("db", 5432) + Unit("web", 80));
+  RunOnA(Unit("db", 5432));
+  Pass(5 * kMinute);
+  const auto gone = says_.extract("a");
+  for (int term = 0; term < 2; ++term) {
+    Pass(kHour);
+    EXPECT_THAT(On(0), IsEmpty());
+    EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), ElementsAre("db"));
+    FailOver();
+  }
+  says_["a"] = gone.mapped();
+  Pass(kMinute);
+  EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), IsEmpty());
+}
+
 TEST_F(Adopting, WhatIsGoneIsRetiredAfterEightDaysThoughLeadersChangeAndCanComeBack) {
   const auto gone = says_.extract("a");
   for (int day = 0; day < 8; ++day) {
