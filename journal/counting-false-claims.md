@@ -1,6 +1,6 @@
 # Counting false claims after the rules changed
 
-The aim was no false claim in 30,000 of each kind, on fresh seeds. **The third count has enough of each kind, and one false `depends`, from flow records.** The first had too few `waits`.
+The aim was no false claim in 30,000 of each kind, on fresh seeds. **The fifth count has enough of each kind, and none is false.** The third had one false `depends`, from flow records, and the others too few `waits`.
 The build was the commit "Allow for queues in a gain's interval, check settled gains, and end edges by order". Later commits changed how holds are shared out and how gains are followed.
 
 | meshes | runs | simulated seconds | `calls` | `waits` | `depends` | false |
@@ -35,7 +35,7 @@ This ran on a33d7450, with seeds from 930000 and 940000. Later commits changed o
 
 ## A fourth count
 
-This ran on 8ef983fc's rules, with seeds from 960000. Flow records prove nothing there, and [no connection borrows a proof](bugs/short-subscribers-borrow-a-proof.md). It has too few `waits`.
+This ran on 8ef983fc's rules, with seeds from 960000. Flow records prove nothing there, and [no connection borrows a proof](bugs/short-subscribers-borrow-a-proof.md). It has too few `waits`, and the rule on borrowing was then undone.
 
 | meshes | runs | `calls` | `waits` | `depends` | false |
 | --- | --- | --- | --- | --- | --- |
@@ -43,6 +43,19 @@ This ran on 8ef983fc's rules, with seeds from 960000. Flow records prove nothing
 | `ripplemesh generate`, as above | 17 | 2,406 | 453 | 1,009 | 0 |
 | `random_pulse_traps.py` and `random_step_traps.py` | 25 | 1,542 | 67 | 275 | 0 |
 | From flow records, or under `--placebo` | 18 | 0 | 0 | 0 | 0 |
+
+## A fifth count
+
+This ran on e162864c, with the third count's meshes and seeds from 970000. Connections share their proof again, and flow records prove nothing.
+
+| meshes | runs | `calls` | `waits` | `depends` | false |
+| --- | --- | --- | --- | --- | --- |
+| `pooled_mesh.py` | 298 | 161,285 | 40,825 | 83,444 | 0 |
+| `ripplemesh generate` | 35 | 4,710 | 1,010 | 2,034 | 0 |
+| `random_pulse_traps.py` | 35 | 1,737 | 103 | 365 | 0 |
+| From flow records, or under `--placebo` | 53 | 0 | 0 | 0 | 0 |
+
+In the same hour a tester got a false `waits` from real processes within a minute. The simulator's clients are too well behaved for these counts to bound that.
 
 ## What the stricter rules cost
 
