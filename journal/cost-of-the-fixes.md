@@ -71,3 +71,59 @@ The same `bench pipeline` ran with `f4442280` as the later commit. The cluster's
 | After 2 | 0.640 | 0.322 | 0.745 | 0.571 | 143 | 1,473 |
 | Before 3 | 0.565 | 0.198 | 0.623 | 0.485 | 20 | 1,219 |
 | After 3 | 0.607 | 0.298 | 0.668 | 0.568 | 123 | 1,482 |
+
+## With the copy of waiting exports
+
+The same `bench pipeline` ran with `daa7a434` as the later commit, and after it `bench exports --seed 1 --services 1000 --hosts 400 --rate 3e5 --spans 4 --delay 10`. The second and third runs before the fixes waited 10 to 13 s for the host's CPUs, so the medians may understate the rise. Against the first alone, the cluster's CPU rose by 21%.
+The agent's kernel programs were not timed again, though they now also follow relayed calls, Unix names and IPv6 routes.
+
+CPU, in cores:
+
+| Run | Collectors | Controllers | Detectors | etcd | All | Each controller |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 0.537 | 0.185 | 0.606 | 0.419 | 1.747 | 0.099, 0.043, 0.043 |
+| After 1 | 0.591 | 0.289 | 0.662 | 0.523 | 2.066 | 0.147, 0.073, 0.070 |
+| Before 2 | 0.621 | 0.210 | 0.674 | 0.511 | 2.016 | 0.115, 0.048, 0.048 |
+| After 2 | 0.624 | 0.295 | 0.691 | 0.609 | 2.219 | 0.077, 0.149, 0.070 |
+| Before 3 | 0.597 | 0.204 | 0.661 | 0.484 | 1.946 | 0.111, 0.046, 0.047 |
+| After 3 | 0.601 | 0.294 | 0.680 | 0.545 | 2.120 | 0.075, 0.071, 0.148 |
+| Change of median | +1% | +45% | +3% | +13% | +9% | |
+| Ranges overlap | yes | no | yes | no | no | |
+
+Peak memory, in MiB:
+
+| Run | Collectors | Controllers | Detectors | etcd | All | Each controller | Controller's state |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 650 | 307 | 1,207 | 277 | 2,440 | 125, 93, 89 | 2.83 |
+| After 1 | 699 | 373 | 1,401 | 295 | 2,767 | 135, 118, 120 | 2.76 |
+| Before 2 | 656 | 298 | 1,197 | 277 | 2,427 | 128, 84, 86 | 2.85 |
+| After 2 | 679 | 349 | 1,398 | 294 | 2,719 | 116, 131, 101 | 2.73 |
+| Before 3 | 676 | 295 | 1,186 | 281 | 2,438 | 122, 89, 84 | 2.85 |
+| After 3 | 677 | 361 | 1,424 | 293 | 2,756 | 114, 116, 131 | 2.73 |
+| Change of median | +3% | +21% | +17% | +6% | +13% | | -4% |
+
+| Run | Records a second | Records verified | Mean round, ms | Longest round, ms | Slowest acknowledgement, ms | Sender late, s | Pulse spans shed | False claims |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 1,166,710 | 35,001,289 | 17.0 | 47 | 149 | 0 | 0 | 0 |
+| After 1 | 1,167,683 | 35,030,493 | 119.7 | 577 | 40 | 0 | 0 | 0 |
+| Before 2 | 1,167,648 | 35,029,436 | 18.4 | 52 | 39 | 0 | 0 | 0 |
+| After 2 | 1,167,779 | 35,033,362 | 108.3 | 547 | 37 | 0 | 0 | 0 |
+| Before 3 | 1,167,807 | 35,034,205 | 17.7 | 42 | 52 | 0 | 0 | 0 |
+| After 3 | 1,167,646 | 35,029,374 | 123.1 | 588 | 37 | 0 | 0 | 0 |
+
+In every run, the records verified equal those sent (30 s times the rate), so none was lost. Each run had ten rounds, too few to show whether the slower rounds last. The cause was not looked for.
+
+These are the exports, with 1,000 services on 400 hosts. The old harness was given the same delay.
+
+Every run offered 1,219,934 records a second and reported a delay of 10 s. Longer delays were not measured.
+
+| Run | Collectors' CPU, s | Records a CPU second | Collector's peak, MiB | Share stored | Share of spans complete | Share only counted | Dropped |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before 1 | 9.02 | 2,705,616 | 126.0 | 1 | 1 | 0 | 0 |
+| After 1 | 12.27 | 1,987,692 | 138.7 | 1 | 1 | 0 | 0 |
+| Before 2 | 9.91 | 2,462,093 | 124.4 | 1 | 1 | 0 | 0 |
+| After 2 | 10.93 | 2,232,565 | 136.8 | 1 | 1 | 0 | 0 |
+| Before 3 | 9.31 | 2,621,696 | 126.6 | 1 | 1 | 0 | 0 |
+| After 3 | 12.31 | 1,982,262 | 139.9 | 1 | 1 | 0 | 0 |
+| Change of median | +32% | -24% | +10% | | | | |
+| Ranges overlap | no | no | no | | | | |
