@@ -71,23 +71,20 @@ The files beside this one each record a design decision, with the options that l
 ## Open
 
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
-- [A connection that one collector counts and another lists is given twice](bugs/counted-and-listed-export-given-twice.md)
 - [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
 - [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
-- [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
-- [A collector whose disk has failed stores no exports](bugs/failed-disk-stores-no-exports.md)
 - [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
-- [Flow records give `depends` for a call that nobody awaits](bugs/flows-give-an-unawaited-call-a-dependency.md)
+- [Large gRPC messages inflate a rate](bugs/grpc-window-updates-count-as-requests.md)
+- [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
-- [Three tests fail now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 - [Rules from a map of under a day need no acceptance](bugs/young-map-cuts-a-daily-client.md)
@@ -95,22 +92,21 @@ The files beside this one each record a design decision, with the options that l
 ## Partly fixed
 
 - [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
-- [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
-- [An exempt Python, Java or Node server was held after it moved to another port](bugs/exempt-script-held-on-a-new-port.md)
-- [A query left out the counted exports of a span's second piece](bugs/exported-counts-of-a-second-piece.md)
+- [An exempt pod's new sandbox was held while its node was cut from the API server](bugs/exempt-pod-on-a-node-cut-from-the-api.md)
+- [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
 - [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
+- [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
 - [A controller's hung disk held up publishing](bugs/hung-disk-holds-up-publishing.md)
-- [A TLS server that hung could look fast](bugs/hung-tls-server-looks-fast.md)
-- [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
+- [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [Deleting the namespace deleted a storage class's volumes](bugs/namespace-takes-volumes.md)
 - [Naming a running cluster stopped its map and ended its exemptions](bugs/naming-a-running-cluster.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
-- [A record with no owner could stop `--egress` policies](bugs/ownerless-record-stops-egress-policies.md)
+- [The outside check failed programs that kept their promises](bugs/outside-check-demanded-too-much.md)
 - [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
 - [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
@@ -152,6 +148,7 @@ The files beside this one each record a design decision, with the options that l
 - [Three things that the agent took for granted](bugs/agent-assumed-its-surroundings.md)
 - [The agent took unreadable files for empty ones](bugs/agent-took-unreadable-for-empty.md)
 - [With joining off, agents never hear of a revocation](bugs/agents-never-hear-revocations.md)
+- [A node without a Ripplemap server stopped `--egress` policies](bugs/agents-own-calls-stopped-egress-policies.md)
 - [With the leader cut from one collector, its agents got no plans, and `status` gave a false reason](bugs/agents-stay-where-no-plans-come.md)
 - [A port's other name passed to whoever had the socket next](bugs/aliases-outlive-owners.md)
 - [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
@@ -161,6 +158,7 @@ The files beside this one each record a design decision, with the options that l
 - [The Backstage export gave services the wrong owners](bugs/backstage-owner-mangled.md)
 - [A routine backup put its folder's old versions out of reach](bugs/backup-cannot-give-expired-versions.md)
 - [A backup said that it held everything when it did not, and deleted files that were not its own](bugs/backup-trusts-its-folder.md)
+- [`bench exports` printed nothing](bugs/bench-exports-printed-nothing.md)
 - [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [One masqueraded call over a bridge spoiled all of its host's spans](bugs/bridge-translates-ahead-of-the-hook.md)
 - [A budget for a renamed service's old name was confirmed, and spared nothing](bugs/budget-for-an-old-name.md)
@@ -199,6 +197,7 @@ The files beside this one each record a design decision, with the options that l
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
 - [Conversations that followed each other within 100 ms were held at 36%](bugs/conversations-in-a-row-held-often.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
+- [A connection that one collector counts and another lists is given twice](bugs/counted-and-listed-export-given-twice.md)
 - [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [A controller's crash lost a retraction](bugs/crash-loses-a-retraction.md)
@@ -210,6 +209,7 @@ The files beside this one each record a design decision, with the options that l
 - [Damage to the waiting log went uncounted](bugs/damaged-waiting-log.md)
 - [A node's data folder has the only copy of its renewed certificate](bugs/data-folder-holds-only-renewal.md)
 - [An exempt service's calls were held ten minutes after its agent died](bugs/dead-agent-ended-an-exemption.md)
+- [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
 - [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
 - [Dead export sessions pushed out live ones](bugs/dead-export-sessions-evict-live-ones.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
@@ -225,7 +225,7 @@ The files beside this one each record a design decision, with the options that l
 - [A script was drafted as `command: python3`](bugs/discover-drafts-interpreter.md)
 - [A listed service's second port was drafted as another service](bugs/discover-splits-listed-service.md)
 - [A disk error could end a collector, or leave its ledger unsaved](bugs/disk-errors-in-upkeep.md)
-- [A DNS answer passed for a call while the agent was attaching](bugs/dns-answer-while-attaching-passed-for-a-call.md)
+- [The answer to a DNS query from before the agent passed for a call](bugs/dns-answer-while-attaching-passed-for-a-call.md)
 - [A call that was in doubt at both ends was listed twice](bugs/doubted-call-listed-twice.md)
 - [One generated name in five became a service of its own](bugs/drawn-suffix-without-a-digit.md)
 - [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
@@ -252,7 +252,10 @@ The files beside this one each record a design decision, with the options that l
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
 - [An evicted pod got its address back at a failover](bugs/evicted-pod-got-its-address-back.md)
+- [An exempt service's calls were held as docker-proxy passed them on](bugs/exempt-call-held-behind-docker-proxy.md)
+- [An exempt program was held when an allowed one's port was redirected to it](bugs/exempt-program-held-behind-a-redirect.md)
 - [An exempt program was held under another's wildcard socket](bugs/exempt-program-held-under-a-wildcard.md)
+- [An exempt Python, Java or Node server was held after it moved to another port](bugs/exempt-script-held-on-a-new-port.md)
 - [An exempt unit was held if it ran its program in a container](bugs/exempt-units-container-was-held.md)
 - [A lost datagram passed for another way of numbering](bugs/export-loss-fits-other-numbering.md)
 - [A loss of exports that could not be counted was not shown](bugs/export-losses-of-unknown-size.md)
@@ -262,6 +265,7 @@ The files beside this one each record a design decision, with the options that l
 - [Open connections to unlisted servers were left out of complete spans](bugs/exported-calls-without-a-known-client.md)
 - [An exported connection kept the catalog of its start](bugs/exported-connection-keeps-old-catalog.md)
 - [Two exported connections from one port were stored as one](bugs/exported-connections-merged.md)
+- [A query left out the counted exports of a span's second piece](bugs/exported-counts-of-a-second-piece.md)
 - [A stranger's dropped datagrams were calls on a host with only an exporter](bugs/exported-datagrams-of-strangers.md)
 - [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
 - [Queries printed unanswered exported connections with no doubt](bugs/exported-flows-lose-their-doubt.md)
@@ -277,6 +281,7 @@ The files beside this one each record a design decision, with the options that l
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [A failed write or deletion was never made up for](bugs/failed-calls-that-were-swallowed.md)
+- [A collector whose disk has failed stores no exports](bugs/failed-disk-stores-no-exports.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
 - [A write error on one small file lost exports uncounted](bugs/failed-tally-loses-exports.md)
 - [A new leader forgot that a relabelled pod is exempt](bugs/failover-forgot-a-pods-exemption.md)
@@ -287,6 +292,7 @@ The files beside this one each record a design decision, with the options that l
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [The fault checker passed a cluster that stood still during one machine's fault](bugs/fault-checker-misses-a-standstill.md)
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
+- [Flow records give `depends` for a call that nobody awaits](bugs/flows-give-an-unawaited-call-a-dependency.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A service whose first instance calls the others had over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
 - [After a restore, pods that had lived since the backup were confirmed outsiders](bugs/forgotten-pods-were-confirmed-outsiders.md)
@@ -305,7 +311,6 @@ The files beside this one each record a design decision, with the options that l
 - [A stranger became a client by sending to a group](bugs/group-stranger-becomes-client.md)
 - [Guessed servers pushed out a real one's clients](bugs/guessed-servers-push-out-real-ones.md)
 - [Half-closed connections were not listed](bugs/half-closed-connections-unlisted.md)
-- [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
 - [`health` added up different times, and called them now](bugs/health-added-up-different-times.md)
 - [`health` counted the TCP handshake in a latency](bugs/health-counts-the-handshake.md)
@@ -328,6 +333,7 @@ The files beside this one each record a design decision, with the options that l
 - [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
 - [Tests of HTTP servers crashed when a request got no answer](bugs/http-tests-crash-without-an-answer.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
+- [A TLS server that hung could look fast](bugs/hung-tls-server-looks-fast.md)
 - [An idle connection behind a redirect was listed at the wrong port](bugs/idle-connection-behind-a-redirect.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
@@ -341,9 +347,11 @@ The files beside this one each record a design decision, with the options that l
 - [Joined agents lose controllers that move](bugs/joined-agents-lose-moved-controllers.md)
 - [A list of JSON passed the bound on YAML](bugs/json-list-passes-yaml-bound.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
+- [Each of a cluster's twelve followers could buffer a gibibyte](bugs/kubernetes-answers-had-a-gibibyte-each.md)
 - [A caller's tests could keep a quiet service's own call unproved for good](bugs/lab-proves-its-last-call-late.md)
 - [A detector that was far behind reported a few seconds of lag](bugs/lag-counts-only-what-was-listed.md)
 - [One lagging member had a healthy etcd founded anew](bugs/lagging-member-erases-etcd.md)
+- [An install with larger volumes started empty beside the old ones](bugs/larger-claim-passes-over-its-volume.md)
 - [A stopped agent's last calls stayed off the map for ten minutes](bugs/last-span-unlisted.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
 - [With flow records, a server's late close passed for its answer](bugs/late-close-passed-for-an-answer.md)
@@ -357,7 +365,6 @@ The files beside this one each record a design decision, with the options that l
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
 - [A failed uninstall left a DaemonSet that erased the next install's data at each reboot](bugs/leftover-sweeper-wiped-servers.md)
 - [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
-- [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [Acknowledged batches were listed, but not read back](bugs/listed-but-not-read-back.md)
 - [Listing a container's address on one host cut callers at that address on the others](bugs/listed-container-cuts-its-namesakes.md)
 - [A container's address in the catalog got a floating address's client cut](bugs/listed-container-hides-a-floating-address.md)
@@ -376,6 +383,7 @@ The files beside this one each record a design decision, with the options that l
 - [One machine that lost large packets left the cluster without a leader](bugs/lost-large-packets-stop-etcd.md)
 - [One lost release cuts off all versions and tests before it](bugs/lost-release-cuts-off-the-past.md)
 - [After a lost release was given up, `new_since` called an old caller new](bugs/lost-release-makes-old-caller-new.md)
+- [A connection that has no route is no refusal](bugs/lost-route-is-no-refusal.md)
 - [Spans that an outdated template had misread stayed complete](bugs/lost-template-misreads-exports.md)
 - [A UDP client on a low port was listed as its server's server](bugs/low-port-client-turned-around.md)
 - [One host's calls to many addresses stopped the map](bugs/many-addresses-hang-controller.md)
@@ -386,6 +394,7 @@ The files beside this one each record a design decision, with the options that l
 - [Moving a collector to another site mixed the two sites' records](bugs/moved-collector-mixes-sites.md)
 - [Moving collectors dropped their edited retention, and records were deleted](bugs/moved-nodes-forget-their-settings.md)
 - [A shared address lost its clients when it moved to another host's entry](bugs/moved-shared-address-loses-clients.md)
+- [A Unix client with a name of its own was not recorded](bugs/named-unix-client-unseen.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
 - [Lowering a budget started holds on a namesake](bugs/namesakes-budget-ended-a-watch.md)
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
@@ -431,6 +440,7 @@ The files beside this one each record a design decision, with the options that l
 - [`status` forgets an overrun when collectors' disks are replaced in turn](bugs/overrun-count-lost-with-disks.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
+- [Calls that were under way as an agent started stopped `--egress` policies](bugs/ownerless-record-stops-egress-policies.md)
 - [The page differed from the commands, and from its own controls](bugs/page-differs-from-commands.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
@@ -438,6 +448,7 @@ The files beside this one each record a design decision, with the options that l
 - [A new pause lapsed if one disk was put back while another controller was away](bugs/pause-lapses-on-an-old-disk.md)
 - [`pause` failed while the cluster waited for `restore`](bugs/pause-refused-before-a-restore.md)
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
+- [Requests in three writes got a third of their gain](bugs/pieces-of-a-request-shrink-its-gain.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [An agent's Kubernetes token is shown to other clusters](bugs/pod-token-shown-to-other-clusters.md)
 - [The calls of pods that might be exempt were held](bugs/pods-that-might-be-exempt-were-held.md)
@@ -475,6 +486,8 @@ The files beside this one each record a design decision, with the options that l
 - [An agent that joins again in another site never starts](bugs/rejoined-agent-never-starts.md)
 - [A removal stored a constant for its evidence](bugs/removal-stored-a-constant.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [A collector on an empty disk showed no gap for the exports that it had missed](bugs/replaced-collector-hides-outage.md)
+- [`init` refused to replace a node under its old name](bugs/replacement-taken-for-a-move.md)
 - [Other sites went on holding replies for a site that had lost its collectors](bugs/replies-held-for-a-site-without-collectors.md)
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
@@ -485,6 +498,7 @@ The files beside this one each record a design decision, with the options that l
 - [Restarting the agent ended its rest](bugs/restart-ended-a-rest.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
 - [An exempt pod was held while it started again in a new sandbox](bugs/restarted-exempt-pod-was-held.md)
+- [Restarts of a detector kept an old rate current](bugs/restarts-keep-an-old-rate.md)
 - [A restore dropped the backup's rules](bugs/restore-drops-exemption-rules.md)
 - [A restore dropped the hosts that had joined since the backup](bugs/restore-drops-joined-hosts.md)
 - [`restore` dropped a new cluster's pause and exemption](bugs/restore-drops-new-clusters-pause.md)
@@ -519,6 +533,7 @@ The files beside this one each record a design decision, with the options that l
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
 - [A rule was kept while nobody watched](bugs/rule-kept-while-host-is-silent.md)
 - [A rule was kept though calls through an ignored interface broke it](bugs/rule-kept-with-an-ignored-interface.md)
+- [An exemption by port missed a program whose UDP port was idle](bugs/rule-misses-an-idle-udp-port.md)
 - [A dependency through an unlisted proxy was no suspect](bugs/rule-misses-unlisted-proxy.md)
 - [The rules cut the replies to a service's own UDP subscription](bugs/rules-cut-udp-subscription.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
@@ -539,6 +554,7 @@ The files beside this one each record a design decision, with the options that l
 - [Connections that timed out just after a span's end lost their caller](bugs/short-timeouts-lost-their-caller.md)
 - [A change that `status` had shown could vanish](bugs/shown-change-vanishes.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
+- [Ten minutes after an agent died, answers were sure again](bugs/silence-ends-an-instance.md)
 - [The agent's own connection stopped the holds on a host's local calls for ten minutes](bugs/silent-connection-stops-all-local-holds.md)
 - [A silent exporter's last records are missing from queries for 5 minutes](bugs/silent-exporters-last-records-wait.md)
 - [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
@@ -575,6 +591,7 @@ The files beside this one each record a design decision, with the options that l
 - [A subscriber won its bets by being slower than another client](bugs/subscriber-slower-than-a-loop.md)
 - [A term could begin without a confirmed pause or exemption](bugs/term-begins-without-a-pause.md)
 - [The test of a detector that is cut off had a race](bugs/test-of-a-cut-off-detector-had-a-race.md)
+- [Three tests failed now and then](bugs/tests-that-fail-on-a-stalled-machine.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
 - [Any token takes the name of a host whose key was revoked and replaced](bugs/token-takes-rekeyed-name.md)
@@ -588,6 +605,7 @@ The files beside this one each record a design decision, with the options that l
 - [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
 - [With two of five collectors gone, a restarted host went unread for nine minutes](bugs/two-lost-collectors-stall-a-host.md)
 - [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
+- [A UDP stranger gave a service of both protocols a false edge](bugs/udp-stranger-under-a-wildcard.md)
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
 - [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
 - [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
