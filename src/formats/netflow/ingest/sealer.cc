@@ -132,6 +132,7 @@ bool Sealer::SealSome(const PieceWriter::Sink& sink) {
     if (!seal(*order)) {
       if (++failures_ < kTriesInTurn) break;
       unread_.push_back(*order);
+      log_.NoteUnreadable(order->chain);
       if (order->next) carries_[{order->id.span + 1, order->id.host, order->id.boot}].damaged = true;
     }
     if (unread_.empty()) failures_ = 0;

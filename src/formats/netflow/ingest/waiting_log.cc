@@ -535,6 +535,11 @@ uint64_t WaitingLog::Read(const Chain& chain, const std::function<void(const New
   return lost;
 }
 
+void WaitingLog::NoteUnreadable(const Chain& chain) {
+  if (chain.first < earlier_end_.position) return;  // it is in no copy of this run
+  unreadable_end_ = std::max(unreadable_end_.load(), chain.last + chain.last_bytes);
+}
+
 bool WaitingLog::HasUnneededFile() {
   const absl::MutexLock lock(&mutex_);
   if (!recovered_ || files_.empty()) return false;

@@ -38,7 +38,7 @@ struct Chain {
 
 // Keeps exported records on disk from their arrival until their piece is stored. All pieces share one log, so
 // one write and one sync cover all that has arrived. Thread safe, but one thread makes all the calls of
-// Recover, Read and Release.
+// Recover, Read, NoteUnreadable and Release.
 class WaitingLog {
  public:
   static constexpr size_t kFileBytes = 64 * kMebibyte;
@@ -90,7 +90,7 @@ class WaitingLog {
   WaitingTally Tally();
   bool IsWritten(const Chain& chain) const { return chain.last + chain.last_bytes <= written_; }
 
-  // These four are for copying what this run appends.
+  // These five are for copying what this run appends.
   // Where the entries of the pieces that are not stored may be. The last part has no end.
   LogParts Needed();
   // The end of what Write has taken, even if it has failed.
@@ -98,6 +98,8 @@ class WaitingLog {
   // The first few MiB of entries from one's position on, or none. Throws Error if a read fails.
   Stretch EntriesFrom(uint64_t position);
   uint64_t RecordsAfter(const Mark& mark);
+  // The end of the last entry of all the chains that NoteUnreadable got, or 0.
+  uint64_t unreadable_end() const { return unreadable_end_; }
 
   // Reads all the files of earlier runs. Throws Error if one is there but can't be read. Call it until it
   // succeeds: nothing is deleted before then.
@@ -105,6 +107,8 @@ class WaitingLog {
   // Visits the entries of a chain in order. Returns how many records damage has put out of reach.
   // Throws Error if a file is there but can't be read.
   uint64_t Read(const Chain& chain, const std::function<void(const News&)>& visit);
+  // Says that reads of the chain keep failing, so that only its copy can be stored.
+  void NoteUnreadable(const Chain& chain);
   // Notes that the pieces are stored, and deletes the files that no other piece needs.
   void Release(std::span<const Chain> chains);
 
@@ -150,6 +154,7 @@ class WaitingLog {
   std::atomic<uint64_t> unsynced_bytes_ = 0;  // those too
   std::atomic<bool> write_failed_ = false;
   std::atomic<uint64_t> records_ = 0;
+  std::atomic<uint64_t> unreadable_end_ = 0;
   std::atomic<bool> uses_reserve_ = false;
   std::atomic<bool> sync_failed_ = false;
   std::atomic<bool> tally_in_doubt_ = false;

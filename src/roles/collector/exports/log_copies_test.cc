@@ -1,6 +1,8 @@
 // A LogCopier and its peers' CopyKeepers together.
 #include <gmock/gmock.h>
 
+#include "formats/netflow/ingest/log_copy.h"
+#include "formats/netflow/ingest/sealer.h"
 #include "formats/netflow/ingest/waiting_piece.h"
 #include "formats/records/codec.h"
 #include "roles/collector/exports/copy_keeper.h"
@@ -18,12 +20,18 @@ constexpr Micros kGoneAfter = 30 * kSecond;
 
 class LogCopies : public testing::Test {
  protected:
-  struct Peer {
+  struct Peer : pb::LogCopies::Service {
+    grpc::Status Keep(grpc::ServerContext* context, const pb::LogNews* news, pb::LogCopyEnd* end) override {
+      if (slow && !news->entries().empty()) SleepFor(kSecond);
+      return keeper->Keep(context, news, end);
+    }
+
     TemporaryFolder folder;
     Metrics metrics;
     std::optional<CopyKeeper> keeper;
     std::optional<RpcServer> server;
     std::atomic<bool> can_store = false;
+    std::atomic<bool> slow = false;
   };
 
   LogCopies() {
@@ -45,7 +53,7 @@ class LogCopies : public testing::Test {
     CopyPeers peers = {.can_store = [this](size_t peer) { return peers_[peer].can_store.load(); }};
     for (Peer& peer : peers_) {
       peer.server.emplace("127.0.0.1:0", authority_.Issue({Role::kCollector, "peer"}),
-                          std::vector<grpc::Service*>{&*peer.keeper});
+                          std::vector<grpc::Service*>{&peer});
       peers.links.push_back({.dial = [&] {
         return Dial(peer.server->address(), {Role::kCollector, "peer"},
                     authority_.Issue({Role::kCollector, "own"}), kMinute);
@@ -65,6 +73,25 @@ class LogCopies : public testing::Test {
   }
 
   bool HasCopy(size_t peer) const { return !is_empty(peers_[peer].folder.path()); }
+
+  bool HasTheLastEntry(size_t peer) {
+    return HasCopy(peer) &&
+           netflow::LogCopy(fs::directory_iterator(peers_[peer].folder.path())->path()).end() ==
+               log_->Taken().position;
+  }
+
+  // Reads of the log fail until a sealer has set the piece aside.
+  void FailToSeal(const netflow::Chain& chain) {
+    netflow::Drops drops(metrics_);
+    netflow::Sealer sealer(*log_, drops);
+    const fs::path file = folder_->path() / netflow::kLogFolder / netflow::LogFileName(0);
+    rename(file, folder_->path() / "away");
+    create_directory(file);
+    sealer.Add({.chain = chain});
+    for (int i = 0; i < 3; ++i) EXPECT_FALSE(sealer.SealSome([](const std::string&) {}));
+    remove(file);
+    rename(folder_->path() / "away", file);
+  }
 
   // The ports of the flows that the peer stores now.
   std::vector<uint16_t> Stored(size_t peer) {
@@ -134,6 +161,34 @@ TEST_F(LogCopies, AnotherPeerGetsAllThatWaitsIfTheFirstFails) {
   peers_[1].can_store = true;
   Take(2);
   EXPECT_THAT(StoredAfterItsDeath(1), ElementsAre(1, 2));
+}
+
+TEST_F(LogCopies, AnotherPeerGetsAllThatWaitsIfTheFirstIsSlow) {
+  Take(1);
+  peers_[0].slow = true;
+  peers_[1].can_store = true;
+  Take(2);
+  EXPECT_TRUE(Eventually([&] { return HasTheLastEntry(1); }));
+  EXPECT_THAT(StoredAfterItsDeath(1), ElementsAre(1, 2));
+}
+
+TEST_F(LogCopies, TheOnlyPeerKeepsTheCopyThoughItIsSlow) {
+  peers_[0].slow = true;
+  Take(1);
+  Take(2);
+  EXPECT_THAT(StoredAfterItsDeath(0), ElementsAre(1, 2));
+}
+
+TEST_F(LogCopies, APeerStoresWhatARunningCollectorCannotRead) {
+  for (const uint16_t port : {1, 2}) {
+    FailToSeal(Take(port));
+    std::vector<uint16_t> stored;
+    ASSERT_TRUE(Eventually([&] { return !(stored = Stored(0)).empty(); }));
+    EXPECT_THAT(stored, ElementsAre(port));
+  }
+  Take(3);
+  EXPECT_THAT(Stored(0), IsEmpty());
+  EXPECT_THAT(StoredAfterItsDeath(0), ElementsAre(3));
 }
 
 TEST_F(LogCopies, APeerThatHasLostItsCopyGetsItAgain) {
