@@ -80,6 +80,7 @@ The files beside this one each record a design decision, with the options that l
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
 - [Large gRPC messages inflate a rate](bugs/grpc-window-updates-count-as-requests.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
+- [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
@@ -197,6 +198,7 @@ The files beside this one each record a design decision, with the options that l
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
 - [Conversations that followed each other within 100 ms were held at 36%](bugs/conversations-in-a-row-held-often.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
+- [The copy of waiting exports stayed on a peer with a slow disk](bugs/copy-of-exports-stays-on-a-slow-peer.md)
 - [A connection that one collector counts and another lists is given twice](bugs/counted-and-listed-export-given-twice.md)
 - [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
@@ -282,6 +284,7 @@ The files beside this one each record a design decision, with the options that l
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [A failed write or deletion was never made up for](bugs/failed-calls-that-were-swallowed.md)
 - [A collector whose disk has failed stores no exports](bugs/failed-disk-stores-no-exports.md)
+- [Exports that waited on a failed disk stayed unstored at a healthy peer](bugs/failed-disk-strands-waiting-exports.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
 - [A write error on one small file lost exports uncounted](bugs/failed-tally-loses-exports.md)
 - [A new leader forgot that a relabelled pod is exempt](bugs/failover-forgot-a-pods-exemption.md)
