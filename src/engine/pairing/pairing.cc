@@ -22,6 +22,7 @@ constexpr float kNatsOfPush = -2.3;
 // A stall of both ends looks like a silent pause too, so rare ones must not add up.
 constexpr float kNatsOfExchange = -0.01;
 constexpr float kShownByPauses = 3;
+constexpr uint8_t kMostBetweenPauses = 32;  // exchanges
 constexpr float kMostNats = 10;
 constexpr uint32_t kUnknownCount = 1 << 30;
 
@@ -44,17 +45,17 @@ std::vector<Standing> Pairing::Add(const Channel& channel, SpanId span) {
     const auto hold = holds.find({request.at, request.name});
     Ask(Find(channel, request, true), clock_ + request.at, hold == holds.end() ? 0 : hold->second);
   };
-  std::vector<Standing> standings;
-  standings.reserve(channel.replies.size());
+  standings_.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
     for (; request != channel.requests.end() && request->at <= reply.at; ++request) ask(*request);
-    standings.push_back(Reply(Find(channel, reply, false), clock_ + reply.at));
+    standings_.push_back(Reply(Find(channel, reply, false), clock_ + reply.at));
   }
   std::for_each(request, channel.requests.end(), ask);
   clock_ += channel.recorded_until;
   ForgetOld();
-  return standings;
+  for (auto& [key, connection] : connections_) connection.pending.clear();
+  return std::exchange(standings_, {});
 }
 
 Pairing::Connection& Pairing::Find(const Channel& channel, const Message& message, bool is_request) {
@@ -81,8 +82,12 @@ void Pairing::Ask(Connection& connection, Micros now, uint16_t held_us) {
   if (!std::exchange(connection.open, true)) {
     const Micros pause = now - connection.replied;
     if (connection.cycle > 0 && static_cast<float>(pause) > std::max(connection.cycle, kSameBurstUs) &&
-        std::exchange(connection.unanswered, 0) == 0)
+        std::exchange(connection.unanswered, 0) == 0) {
       connection.by_pauses = std::min(connection.by_pauses + kNatsOfSilentPause, kMostNats);
+      connection.since_pause = 0;
+      for (const uint32_t reply : connection.pending) standings_[reply] = Standing::kAnswer;
+      connection.pending.clear();
+    }
     connection.in_row =
         pause < kAtOnce && !connection.opening ? std::min<uint8_t>(connection.in_row + 1, kLongestRow) : 0;
     connection.asked = now;
@@ -99,6 +104,7 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
     --connection.unanswered;
   } else if (cycle > kSameBurstUs) {
     connection.by_pauses = std::clamp(connection.by_pauses, -kMostNats, 0.F) + kNatsOfPush;
+    connection.pending.clear();
   }
   if (!std::exchange(connection.open, false)) return Standing::kUnasked;
   const bool opening = std::exchange(connection.opening, false);
@@ -106,15 +112,26 @@ Standing Pairing::Reply(Connection& connection, Micros now) {
   connection.cycle = is_first ? 0 : cycle;
   connection.latency = static_cast<float>(now - connection.asked);
   // A message soon after the watch began may have followed others.
-  const bool shown = opening ? static_cast<float>(connection.asked) > kFarLonger * connection.latency
-                             : connection.in_row == 0 && connection.by_pauses >= kShownByPauses;
+  const bool by_opening = opening && static_cast<float>(connection.asked) > kFarLonger * connection.latency;
+  const bool by_pauses = !opening && connection.in_row == 0 && connection.by_pauses >= kShownByPauses;
+  const bool shown = by_pauses ? connection.since_pause == 0 || connection.by_holds >= HeldRequests::kShownAt
+                               : by_opening || IsShownByHolds(connection, now);
+  if (by_pauses && !shown) connection.pending.push_back(static_cast<uint32_t>(standings_.size()));
   connection.seen_opening |= opening && connection.asked > kShortestSilence;
-  const Standing standing = shown || IsShownByHolds(connection, now) ? Standing::kAnswer : Standing::kUnshown;
   if (connection.held_us == 0) connection.unheld_latency = connection.latency;
   connection.usual =
       std::lerp(std::log1p(connection.latency), connection.usual, is_first ? 0 : kMemoryOfUsual);
-  if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
-  return standing;
+  AgePauses(connection);
+  return shown ? Standing::kAnswer : Standing::kUnshown;
+}
+
+// Pauses tell only of the exchanges among them. Once they stop, the client may have subscribed.
+void Pairing::AgePauses(Connection& connection) {
+  if (connection.by_pauses <= 0) return;
+  connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
+  if (++connection.since_pause <= kMostBetweenPauses) return;
+  connection.by_pauses = 0;
+  connection.pending.clear();
 }
 
 // Few holds fall on one connection, so at first it may rest on those of others that behave like it. Their

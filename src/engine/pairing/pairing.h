@@ -29,6 +29,7 @@ constexpr bool ShowsAnswers(Sensor sensor) { return sensor != Sensor::kConnectio
 //
 // - The client's message opened the connection.
 // - It came after a pause, on a connection whose server has kept silent whenever the client paused for long.
+//   One such pause comes just before it or soon after it, since a client can stop asking and subscribe.
 // - Holds on such messages have moved the server's. Only a server's own records have those holds.
 //
 // docs/internals/pairing.md gives the argument.
@@ -52,10 +53,12 @@ class Pairing {
     float by_pauses = 0;
     float by_holds = 0;
     std::map<uint8_t, HeldRequests> own_bets;  // by place in a row
+    std::vector<uint32_t> pending;             // the span's replies that the next silent pause would show
     uint32_t unanswered = 0;  // the client's messages less the server's, since the last long pause
     uint32_t stretch = 0;     // as of its last message
     uint16_t held_us = 0;     // the open request
     uint16_t borrowed = 0;    // answers that only other connections' holds have shown
+    uint8_t since_pause = 0;  // exchanges since the last silent one
     uint8_t age = 0;          // exchanges that only holds could show, until it has bets of its own
     uint8_t in_row = 0;       // messages of the client's, each of which followed the server's at once
     bool open = false;        // the client spoke last
@@ -73,16 +76,18 @@ class Pairing {
 
   Connection& Find(const Channel& channel, const Message& message, bool is_request);
   static bool IsOver(const Connection& connection, Micros now);
-  static void Ask(Connection& connection, Micros now, uint16_t held_us);
+  void Ask(Connection& connection, Micros now, uint16_t held_us);
   Standing Reply(Connection& connection, Micros now);
+  static void AgePauses(Connection& connection);
   bool IsShownByHolds(Connection& connection, Micros now);
   static void BetOnOwnLatencies(Connection& connection, Micros now, float won_by_kind);
   void ForgetOld();
 
   absl::flat_hash_map<uint64_t, Connection> connections_;  // by the peer's host and the client's port
   std::map<std::pair<int, int>, Kind> kinds_;
-  Micros clock_ = 0;      // at the start of the span
-  uint32_t stretch_ = 0;  // it counts the gaps in the records
+  std::vector<Standing> standings_;  // of the span's replies so far
+  Micros clock_ = 0;                 // at the start of the span
+  uint32_t stretch_ = 0;             // it counts the gaps in the records
   uint32_t untried_ = 0;
   SpanId goes_on_in_ = -1;
 };

@@ -130,6 +130,35 @@ TEST_F(Talk, ANoticeAfterAnAcknowledgedAnswerIsNoAnswer) {
   EXPECT_EQ(ShareShown(), 0);
 }
 
+// A client fetches pages, and then acknowledges updates.
+class PagesThenUpdates : public Talk {
+ protected:
+  Micros Visit(Micros now, int updates) {
+    for (int page = 0; page < 30; ++page) now = Server(Client(now + Between(2000, 60'000)) + 300, false);
+    for (int update = 0; update < updates; ++update) {
+      Client(now + 2000);
+      now = Server(now + Between(8000, 40'000));
+    }
+    return now;
+  }
+};
+
+TEST_F(PagesThenUpdates, ThePagesPausesShowNoUpdate) {
+  for (const int updates : {1, 20, 300}) {
+    Repeat([&](Micros now) {
+      ++port_;
+      return Visit(now, updates);
+    });
+    EXPECT_EQ(ShareShown(), 0) << updates;
+  }
+}
+
+TEST_F(PagesThenUpdates, KnownIssueAFewUpdatesBetweenPagesPassForAnswers) {
+  Repeat([&](Micros now) { return Visit(now, 20); });
+  const double shown = ShareShown();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 0.1), "shown");
+}
+
 TEST_F(Talk, ASubscriberDoesNotPassForALoopThatLooksLikeIt) {
   for (; port_ < 10; ++port_)
     Repeat([&](Micros now) { return Server(Client(now + 100) + Between(10'000, 11'000), false); });
