@@ -16,8 +16,21 @@ A first draft passed such mixes far more often, so an unmoved answer now costs m
 The final form took 174, 228 and over 400 s, at a load of 250 and with no control. So 0.4.0's 40 s are not back: half of the holds fall on the handshake, and the wait's own test starts only once answers are shown.
 `Talk.TwoDozenHoldsShowSuchAnAnswer` failed before that change.
 
-**Weighed, and not built.** Trusting a connection's second exchange, or the last before it closes. An acknowledged greeting and a first push have the same records, so false waits would come back.
+**Tried, and failed.** Prototypes counted a message behind a handshake without that connection's own proof. Each ran once on real processes, on a loaded machine, on a build in which connections shared no other proof.
+
+| It counted | Scene | False `depends` after |
+| --- | --- | --- |
+| A connection's first exchanges, up to the first that takes 5 ms | Subscribers connect, subscribe, and acknowledge the current value and three pushes | 55 s |
+| Those, if the client says no more | A mail client says QUIT, reads nothing, and closes 20 ms later | 32 s |
+| Those, once holds on that place in an opening have moved answers | The same, among many more clients that log in and ask | 107 s |
+| The first request after a message as long as TLS 1.3's Finished, if the client says no more | A TLS server sends a value at once. Clients acknowledge it, but not the pushes | 151 s |
+
+With the rule off, the first two scenes gave no false claim in 200 and 240 s. The third's control broke, and the fourth had none. With 60 pushes to a session, the first rule gave none in 200 s.
+The first and third rules proved the wait of nginx with TLS, the first in 62 s. The fourth didn't in 200 s.
+A plain opening is different, since its client has had nothing yet. Behind a handshake it may have all that it wanted. Today's shared bets are much like the third rule, so that scene may deceive them too. We did not run it on them.
+
+**Not tried.** Spending a service's holds on the message after the handshake.
 
 **Cost.** A service that makes calls and pushes to subscribers never stops wanting these holds. They are within its budget, and fall to about one a minute after a day.
 
-**Test.** `Depends.IsProvedWhereClientsShakeHandsBeforeEachRequest`, which was seen to fail on all four of its seeds. The earlier test of this bug cut off the holds itself, so no sound fix could pass it. `Talk.AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt` replaces it.
+**Test.** `Depends.IsProvedWhereClientsShakeHandsBeforeEachRequest`, which was seen to fail on all four of its seeds. The earlier test of this bug cut off the holds itself, so no sound fix could pass it. `Talk.AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt` replaces it. Expected to fail: `KnownIssue.AWaitBehindAHandshakeTakesOverAMinute`. In a minute, that simulation proved the wait on all of 8 seeds with no handshake, on 7 with one turn, and on 1 with two.

@@ -1,6 +1,8 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "mesh/truth/snapshot.h"
 #include "tests/engine/sharded_method.h"
 
@@ -84,13 +86,26 @@ TEST(Depends, FollowsHeldRepliesUpASlowChainAndAcrossShards) {
   EXPECT_THAT(Pulse(mesh, 15 * kMinute, {.placebo = true}).Edges("depends"), IsEmpty());
 }
 
-// A pulse holds a connection's first message, so only single holds can show that the second is a request.
-TEST(Depends, IsProvedWhereClientsShakeHandsBeforeEachRequest) {
+Mesh LoopWithHandshake(uint32_t turns) {
   Mesh mesh = Load("tests/engine/loop.json");
   std::get<CallsStep>(mesh.services[0].endpoints[0].steps[0]).calls[0].count = 1;
-  mesh.services[0].handshake_turns = 1;
+  mesh.services[0].handshake_turns = turns;
   mesh.services[1].endpoints[0].steps = {WorkStep{8, 0.6}};
   mesh.clients[0].rate = 60;
+  return mesh;
+}
+
+TEST(KnownIssue, AWaitBehindAHandshakeTakesOverAMinute) {
+  const auto is_proved = [](uint32_t turns) {
+    return std::ranges::any_of(Pulse(LoopWithHandshake(turns), kMinute).map.edges(), &pb::Edge::has_waits);
+  };
+  EXPECT_TRUE(is_proved(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_proved(2)), "is_proved");
+}
+
+// A pulse holds a connection's first message, so only single holds can show that the second is a request.
+TEST(Depends, IsProvedWhereClientsShakeHandsBeforeEachRequest) {
+  const Mesh mesh = LoopWithHandshake(1);
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     const Outcome outcome = Pulse(mesh, 5 * kMinute, {.seed = seed});
     EXPECT_THAT(outcome.Edges("depends"), Not(IsEmpty())) << seed;
