@@ -116,6 +116,7 @@ The files beside this one each record a design decision, with the options that l
 - [Short queries passed for HTTP/2's pings](bugs/short-queries-passed-for-pings.md)
 - [Subscribers with short sessions borrowed other clients' proof](bugs/short-subscribers-borrow-a-proof.md)
 - [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
+- [A subscriber kept the proof that its earlier requests had earned](bugs/subscriber-keeps-its-requests-proof.md)
 - [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
 - [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 - [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)

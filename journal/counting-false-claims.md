@@ -55,7 +55,7 @@ This ran on e162864c, with the third count's meshes and seeds from 970000. Conne
 | `random_pulse_traps.py` | 35 | 1,737 | 103 | 365 | 0 |
 | From flow records, or under `--placebo` | 53 | 0 | 0 | 0 | 0 |
 
-In the same hour a tester got a false `waits` from real processes within a minute. The simulator's clients are too well behaved for these counts to bound that.
+One later change lets [fewer messages count as answers](bugs/subscriber-keeps-its-requests-proof.md), and was run on only four meshes. It came from a tester who got a false `waits` from real processes within a minute. The simulator's clients are too well behaved for these counts to bound that.
 
 ## What the stricter rules cost
 
