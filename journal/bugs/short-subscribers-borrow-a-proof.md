@@ -18,7 +18,8 @@ So wherever long rows of messages occur, their lookalikes now borrow only once t
 
 **We tried that, and undid it.** With nothing lent, the case of a hundred passed. On the same 24 meshes and seeds, `calls` went from 5,947 to 5,930, `waits` from 1,356 to 1,228, and `depends` from 2,891 to 2,540, which seemed a fair price.
 Real software paid far more. No wait was proved behind TLS without keep-alive. The tutorial, whose one client nginx cuts off after each 1,000 requests, took 168 s in one run and did not end in five, some of them on an overloaded machine. With lending back, four runs took 89 to 107 s. The simulator has few such clients.
-The false edge needs a subscriber with short sessions that has the latency of about a hundred looping clients, and has been seen only in a unit test. So we judged the new bug the worse one.
+The false edge needs a client that doesn't wait, among others with its latency that do. We judged the new bug the worse one, when only a unit test had shown that.
+It has since been shown on real processes, in one run of a scene made for it. A client said QUIT and closed 20 ms later, beside two that logged in and asked, and gave a false `depends` after 103 s. So the choice is a close one. Lending only to connections of many exchanges should mend that scene and keep the tutorial, but would lose TLS without keep-alive. It was not tried.
 
 **Cost.** Two more sets of 256 latencies for each kind, and about 25 more holds before short loops can prove a wait, or far more if their latencies are noisy. Where subscribers are found, the loops that look like them prove no wait until they last long enough to bet alone.
 
