@@ -93,6 +93,7 @@ The files beside this one each record a design decision, with the options that l
 ## Partly fixed
 
 - [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
+- [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
 - [An exempt pod's new sandbox was held while its node was cut from the API server](bugs/exempt-pod-on-a-node-cut-from-the-api.md)
@@ -212,7 +213,6 @@ The files beside this one each record a design decision, with the options that l
 - [Damage to the waiting log went uncounted](bugs/damaged-waiting-log.md)
 - [A node's data folder has the only copy of its renewed certificate](bugs/data-folder-holds-only-renewal.md)
 - [An exempt service's calls were held ten minutes after its agent died](bugs/dead-agent-ended-an-exemption.md)
-- [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
 - [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
 - [Dead export sessions pushed out live ones](bugs/dead-export-sessions-evict-live-ones.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)

@@ -1,6 +1,6 @@
 # Ten minutes after an agent died, `perimeter --out` lifted its host's rules
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of Kubernetes and the operator's tools (a model).
 
@@ -11,6 +11,10 @@ State: fixed
 **Fix.** The service's footprints tell where it has run. It has left such a host only when that is retired or has no address, or other services have its ports there. Until then the host's file stays, unless `--host` names it, and its silence is the risk `silent`.
 
 **A second fix.** A host that runs another member gets a new file, which lacked the stopped one's ports. The file now guards the footprint's TCP ports at every address of that host, unless another service has one, or an unlisted program has answered calls there. We first meant to refuse such rules until the operator accepted them, but a service that has moved for good would then have needed that for ever. Guarding a port where nothing listens costs nothing.
+
+**What that missed,** by an independent tester of it (a model). A replica's own calls from before its adoption passed for an unlisted program's, so only calls that go on count now. An unlisted program that is called less than once a minute is then cut. And a helper such as `curl` left an instance with no port, which passed for the replica. Both have unit tests, but were not run again on real processes.
+
+**Still open.** A neighbour with the same port at another address is taken for the replica's successor, since a footprint has no addresses. There was no time to try a fix. `KnownIssueKeepsItsRulesBesideANeighbourWithItsPortAtAnotherAddress` shows it.
 
 **Cost.** A host that is gone for good needs `--accept silent` until it is retired, after 8 days. A file that is kept admits no new client.
 

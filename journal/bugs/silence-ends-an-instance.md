@@ -12,6 +12,8 @@ State: fixed
 
 **What failed.** We first went by footprints, which name every host on which a service has ever run. An independent tester of the fix (a model) moved a service, removed its old host, and got `?` during a real outage. The host's lease now keeps the names of what ran there last, through changes of leader (`Adopting.ASilentHostKeepsTheNamesOfWhatRanThereLastUntilItSpeaks`).
 
+The next tester had a dead agent return for 8 s, and its first, empty survey ended the doubt. Only a settled survey does now. That was run only as a unit test.
+
 **Cost.** Nothing tells a dead agent from a host that was taken away. So after a host is removed, those answers stay in doubt until another host takes its addresses, or it is retired after 8 days. That is a high price where hosts come and go daily.
 
 **Tests.** `Rules.AreInDoubtWhileAnAdoptedServiceMayRunOnAtASilentHost`, `HealthBookTest.AnAdoptedCallerMayRunOnAtASilentHostUntilThatIsGone` and `AbsentMember.ACallerThatMayRunOnAtASilentHostIsNotCutUnasked`.

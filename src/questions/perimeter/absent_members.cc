@@ -5,8 +5,16 @@
 namespace ripplemap::perimeter {
 namespace {
 
-bool RunsOn(const Catalog& catalog, ServiceId member, HostId host) {
-  return std::ranges::count(catalog.ServicesOn(host), member) > 0;
+// A helper of a server that has stopped lingers as an instance with no port.
+bool RunsOn(const Catalog& catalog, ServiceId member, const pb::Catalog::Footprint& place, HostId host) {
+  return std::ranges::count(catalog.ServicesOn(host), member) > 0 &&
+         (place.traces().ports().empty() || !catalog.InstanceSockets(member, host).empty());
+}
+
+// Calls from before a program was adopted stay listed for a day, under its address.
+bool GoesOn(const pb::Unexplained& call) {
+  return call.connections_per_s() > 0 || call.requests_per_s() > 0 || call.open_connections() > 0 ||
+         call.few_calls().count() > 0;
 }
 
 std::set<uint32_t> FreePorts(const Catalog& catalog, const pb::Catalog::Footprint& place, HostId host) {
@@ -18,7 +26,7 @@ std::set<uint32_t> FreePorts(const Catalog& catalog, const pb::Catalog::Footprin
 }
 
 bool IsVacant(const Catalog& catalog, ServiceId member, const pb::Catalog::Footprint& place, HostId host) {
-  return !RunsOn(catalog, member, host) &&
+  return !RunsOn(catalog, member, place, host) &&
          (place.traces().ports().empty() || !FreePorts(catalog, place, host).empty());
 }
 
@@ -47,7 +55,7 @@ std::map<uint16_t, ServiceId> PortsOfAbsentMembers(const Perimeter& perimeter, H
   for (const auto& member : perimeter.members()) {
     for (const pb::Catalog::Footprint& place : graph.entry(member.first).footprints()) {
       if (std::ranges::count(place.hosts(), graph.catalog().host(host).name()) == 0 ||
-          RunsOn(graph.catalog(), member.first, host))
+          RunsOn(graph.catalog(), member.first, place, host))
         continue;
       for (const uint32_t port : FreePorts(graph.catalog(), place, host))
         ports.try_emplace(port, member.first);
@@ -55,7 +63,8 @@ std::map<uint16_t, ServiceId> PortsOfAbsentMembers(const Perimeter& perimeter, H
   }
   if (ports.empty()) return ports;
   for (const query::Channel& call : graph.unexplained()) {
-    if (call.server_host == host && call.doubt == pb::CONFIRMED) ports.erase(call.traffic->port());
+    if (call.server_host == host && call.doubt == pb::CONFIRMED && GoesOn(*call.traffic))
+      ports.erase(call.traffic->port());
   }
   return ports;
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/file.h"
 #include "questions/perimeter/test_fixture.h"
 
@@ -86,10 +88,33 @@ TEST_F(AbsentMemberBesideAnother, KeepsItsRules) {
   EXPECT_THAT(Write(graph_, question_, "nftables").text, HasSubstr("10.0.9.2 . 4321 : jump service_"));
 }
 
+const std::string kCallToItsPort =
+    R"(unexplained { client_address: "192.0.2.7" server_address: "10.0.9.2" port: 4321 transport: "tcp" )";
+
 TEST_F(AbsentMemberBesideAnother, LeavesItsPortToAnUnlistedProgramThatIsCalledThere) {
-  Stop(
-      R"(unexplained { client_address: "192.0.2.7" server_address: "10.0.9.2" port: 4321 transport: "tcp" })");
+  Stop(kCallToItsPort + "connections_per_s: 2 }");
   EXPECT_THAT(ReadFile(folder_.path() / "two/a.nft"), testing::Not(HasSubstr("dport 4321")));
+}
+
+TEST_F(AbsentMemberBesideAnother, KeepsItsRulesThoughItsCallsFromBeforeItsAdoptionAreListed) {
+  Stop(kCallToItsPort + "}");
+  EXPECT_THAT(ReadFile(folder_.path() / "two/a.nft"), HasSubstr("dport 4321"));
+}
+
+TEST_F(AbsentMember, KeepsItsRulesThoughAHelperOfItsLingers) {
+  Merge(R"(catalog { hosts { name: "two" addresses: "10.0.9.2" }
+      services { name: "s" source: "agents" leased: true footprints { hosts: "two" traces { ports: 4321 } } }
+      leases { workloads { name: "s" source: "agents" }
+               instances { id: "1" source: "agents" workload: "s" host: "two" } } })");
+  WriteFiles();
+  EXPECT_THAT(ReadFile(folder_.path() / "two/a.nft"), HasSubstr("dport 4321"));
+}
+
+TEST_F(AbsentMember, KnownIssueKeepsItsRulesBesideANeighbourWithItsPortAtAnotherAddress) {
+  Place(R"("one")", R"(addresses: "10.0.9.3")",
+        R"(services { name: "next" hosts: "two" listeners { host: "two" address: "10.0.9.3" port: 4321 } })");
+  WriteFiles();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsGuarded()), "IsGuarded");
 }
 
 }  // namespace

@@ -156,7 +156,8 @@ void Adopter::Hear(const std::string& host, const pb::HostSurvey& report, Micros
   if (known.report && at < known.heard_at) return;  // from a controller that the agent has left
   known.heard_at = at;
   if (known.report && known.report->SerializeAsString() == report.SerializeAsString()) return;
-  hosts_are_due_ |= !known.report || !std::ranges::equal(known.report->addresses(), report.addresses());
+  hosts_are_due_ |= !known.report || !known.unheard.empty() ||
+                    !std::ranges::equal(known.report->addresses(), report.addresses());
   known.report = report;
   changed_hosts_.insert(host);
 }
@@ -476,7 +477,7 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     node.set_name(entry.name());
     node.set_site(entry.site());
     node.set_spared(host.spared);
-    if (host.report && !host.silent) host.unheard.clear();
+    if (host.report && host.report->settled() && !host.silent) host.unheard.clear();
     node.mutable_unheard_workloads()->Assign(host.unheard.begin(), host.unheard.end());
     *node.mutable_addresses() = entry.addresses();
     if (host.silent && !host.placed.empty()) {

@@ -232,6 +232,10 @@ TEST_F(Adopting, ASilentHostKeepsTheNamesOfWhatRanThereLastUntilItSpeaks) {
     EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), ElementsAre("db"));
     FailOver();
   }
+  says_["a"] = R"(addresses: "10.0.0.1")";
+  Pass(8 * kSecond);
+  EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), ElementsAre("db"))
+      << "it has yet to look for programs";
   says_["a"] = gone.mapped();
   Pass(kMinute);
   EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), IsEmpty());
