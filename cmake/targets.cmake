@@ -32,12 +32,15 @@ function(ripple_register_cases target name label)
                        PROPERTIES ${properties})
 endfunction()
 
-# ripple_library(NAME [CORES N] [DEPS ...] [TEST_DEPS ...])
-# Builds the folder's *.cc into library NAME, and its *_test.cc into the unit test NAME_test.
+# ripple_library(NAME [CORES N] [FOLDERS ...] [DEPS ...] [TEST_DEPS ...])
+# Builds the *.cc of this folder and of the FOLDERS in it into library NAME, and their *_test.cc into the unit test
+# NAME_test.
 function(ripple_library name)
-  cmake_parse_arguments(arg "" "CORES" "DEPS;TEST_DEPS" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  cmake_parse_arguments(arg "" "CORES" "FOLDERS;DEPS;TEST_DEPS" ${ARGN})
+  list(TRANSFORM arg_FOLDERS APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${arg_FOLDERS})
+  set(tests ${sources})
+  list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
   set(scope INTERFACE)
   if(sources)

@@ -60,11 +60,11 @@ DISPATCHER = "src/roles/controller/leader/dispatcher.cc"
 TRIAL = "src/engine/budget/trial.h"
 NO_CAP_ON_CHANCE = (TRIAL, "return odds < kTrialMaxOdds ?", "return odds == 0 ?")
 INJECTOR = "src/roles/agent/kernel/bpf/injector.h"
-LEDGER = "src/engine/mapper/ledger.cc"
+LEDGER = "src/engine/mapper/claims/ledger.cc"
 LIMITS = "src/roles/controller/leader/plan_limits.cc"
 WITNESSES = "src/roles/controller/leader/witnesses.cc"
 SHORT_DAY = (
-    ("src/engine/mapper/host_traffic.h", "ToRemove = kDay + 8 * kMinute", "ToRemove = 80 * kSecond"),
+    ("src/engine/mapper/seen/host_traffic.h", "ToRemove = kDay + 8 * kMinute", "ToRemove = 80 * kSecond"),
     ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
 )
 HEALTH = "src/engine/health/health_book.cc"
@@ -229,15 +229,15 @@ FLAWS = {
     "hasty-removal": flaw(
         "evidence",
         "before there was a day of complete records",
-        ("src/engine/mapper/review.cc", "now - last_seen < kSilenceToRemove", "false"),
-        ("src/engine/mapper/review.cc", "sighting.complete && sighting.last_seen == 0", "true"),
+        ("src/engine/mapper/claims/review.cc", "now - last_seen < kSilenceToRemove", "false"),
+        ("src/engine/mapper/claims/review.cc", "sighting.complete && sighting.last_seen == 0", "true"),
         ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
     ),
     "gaps-count-as-silence": flaw(
         "evidence",
         "legacy .*before there was a day of complete records",
         *SHORT_DAY,
-        ("src/engine/mapper/review.cc", "sighting.complete && sighting.last_seen == 0", "true"),
+        ("src/engine/mapper/claims/review.cc", "sighting.complete && sighting.last_seen == 0", "true"),
         drill=",".join(3 * ["blind-site"] + 7 * ["forgotten-budgets"]),  # time for a proof, and then gaps
         option="--removal-seconds=60",
         seconds=230,
@@ -377,8 +377,8 @@ FLAWS = {
     "unproved-steps": flaw(
         "B6",
         "'depends'. is not borne out",
-        ("src/engine/pulse/steps.cc", "(chain.Weakest().statistic <", "(chain.steps[0].statistic <"),
-        ("src/engine/pulse/steps.cc", "step.Stored()).set_threshold(threshold)", "step.Stored())"),
+        ("src/engine/depends/steps.cc", "(chain.Weakest().statistic <", "(chain.steps[0].statistic <"),
+        ("src/engine/depends/steps.cc", "step.Stored()).set_threshold(threshold)", "step.Stored())"),
         outside="agent",
     ),
     "unseen-time-is-idle": flaw(

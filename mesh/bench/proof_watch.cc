@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/mapper/timestamps.h"
+#include "engine/mapper/common/timestamps.h"
 #include "plumbing/base/clock.h"
 
 namespace ripplemesh::bench {

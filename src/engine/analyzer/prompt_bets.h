@@ -7,9 +7,9 @@
 
 #include "engine/analyzer/timed_channel.h"
 #include "engine/budget/trial.h"
-#include "engine/pulse/held_answer.h"
-#include "engine/pulse/later_calls.h"
-#include "engine/pulse/tracer.h"
+#include "engine/depends/held_answer.h"
+#include "engine/depends/later_calls.h"
+#include "engine/depends/tracer.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/bets.h"
 #include "proto/analysis.pb.h"

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "engine/core/stream.h"
-#include "engine/pulse/exchanges.h"
+#include "engine/depends/exchanges.h"
 
 namespace ripplemap {
 

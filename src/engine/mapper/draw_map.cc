@@ -10,10 +10,10 @@
 #include "engine/budget/budget.h"
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
-#include "engine/mapper/dependencies.h"
-#include "engine/mapper/late_leases.h"
-#include "engine/mapper/rounding.h"
-#include "engine/mapper/unexplained.h"
+#include "engine/mapper/common/rounding.h"
+#include "engine/mapper/gains/dependencies.h"
+#include "engine/mapper/seen/late_leases.h"
+#include "engine/mapper/seen/unexplained.h"
 
 namespace ripplemap {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "engine/mapper/claims.h"
-#include "engine/mapper/heirs.h"
-#include "engine/mapper/identities.h"
-#include "engine/mapper/inventory.h"
+#include "engine/mapper/claims/claims.h"
+#include "engine/mapper/claims/identities.h"
+#include "engine/mapper/seen/heirs.h"
+#include "engine/mapper/seen/inventory.h"
 #include "proto/map.pb.h"
 #include "proto/plan.pb.h"
 

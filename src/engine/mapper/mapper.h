@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "engine/catalog/catalog.h"
-#include "engine/mapper/plan_shares.h"
-#include "engine/mapper/section.h"
+#include "engine/mapper/common/section.h"
+#include "engine/mapper/plans/plan_shares.h"
 #include "plumbing/base/time.h"
 #include "proto/analysis.pb.h"
 #include "proto/evidence.pb.h"

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "engine/mapper/old_traffic.h"
-#include "engine/mapper/timestamps.h"
+#include "engine/mapper/common/timestamps.h"
+#include "engine/mapper/seen/old_traffic.h"
 #include "engine/span/claim_key.h"
 #include "engine/span/host_span.h"
 #include "plumbing/base/error.h"

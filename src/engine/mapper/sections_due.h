@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "engine/mapper/section.h"
-#include "engine/mapper/shard.h"
+#include "engine/mapper/common/section.h"
+#include "engine/mapper/common/shard.h"
 
 namespace ripplemap {
 

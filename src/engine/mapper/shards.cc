@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "engine/health/health_book.h"
-#include "engine/mapper/flow_key.h"
+#include "engine/mapper/seen/flow_key.h"
 #include "engine/span/claim_key.h"
 #include "plumbing/base/error.h"
 

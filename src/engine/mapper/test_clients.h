@@ -1,7 +1,7 @@
 // For tests only: an estate whose catalog changes and whose mapper restarts.
 #pragma once
 
-#include "engine/mapper/flow_key.h"
+#include "engine/mapper/seen/flow_key.h"
 #include "engine/mapper/test_estate.h"
 #include "engine/span/doubt.h"
 

@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "engine/depends/steps.h"
 #include "engine/pulse/gain_bound.h"
 #include "engine/pulse/gain_meter.h"
 #include "engine/pulse/pulse_board.h"
-#include "engine/pulse/steps.h"
 
 namespace ripplemap {
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <span>
 
-#include "engine/pulse/exchanges.h"
+#include "engine/depends/exchanges.h"
 #include "engine/span/latest.h"
 
 namespace ripplemap {

@@ -5,7 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "engine/pulse/exchanges.h"
+#include "engine/depends/exchanges.h"
+#include "engine/pulse/slots.h"
 
 namespace ripplemap {
 

@@ -3,7 +3,8 @@
 #include <optional>
 #include <span>
 
-#include "engine/pulse/exchanges.h"
+#include "engine/depends/exchanges.h"
+#include "engine/pulse/slots.h"
 
 namespace ripplemap {
 

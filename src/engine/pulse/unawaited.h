@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "engine/pulse/exchanges.h"
+#include "engine/depends/exchanges.h"
 
 namespace ripplemap {
 

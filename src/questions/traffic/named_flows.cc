@@ -1,7 +1,7 @@
 #include "questions/traffic/named_flows.h"
 
 #include "engine/catalog/pods.h"
-#include "engine/mapper/heirs.h"
+#include "engine/mapper/seen/heirs.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap::traffic {

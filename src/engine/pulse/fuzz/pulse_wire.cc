@@ -1,5 +1,5 @@
 // What agents pack into their batches and reports.
-#include "engine/pulse/held_answer.h"
+#include "engine/depends/held_answer.h"
 #include "engine/pulse/wire.h"
 #include "plumbing/base/fuzzing.h"
 #include "plumbing/base/packed_addresses.h"

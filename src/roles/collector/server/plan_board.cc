@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "engine/mapper/plan_shares.h"
+#include "engine/mapper/plans/plan_shares.h"
 #include "plumbing/base/log.h"
 #include "roles/collector/store/small_file.h"
 

@@ -3,7 +3,7 @@
 #include <span>
 #include <utility>
 
-#include "engine/mapper/plan_shares.h"
+#include "engine/mapper/plans/plan_shares.h"
 #include "roles/controller/shard/pieces.h"
 
 namespace ripplemap::controller {

@@ -1,0 +1,1 @@
+ripple_library(engine_depends DEPS engine_pairing engine_stats budget absl::flat_hash_map)

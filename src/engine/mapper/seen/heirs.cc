@@ -1,0 +1,64 @@
+#include "engine/mapper/seen/heirs.h"
+
+#include <algorithm>
+
+namespace ripplemap {
+
+HostId HeirOfHost(const Catalog& catalog, HostId host) {
+  if (!catalog.host(host).retired()) return host;
+  for (const std::string& text : catalog.host(host).addresses()) {
+    const HostId heir = catalog.FindHost(Address::Parse(text).value_or(Address()));
+    if (heir != kNoHost) return heir;
+  }
+  return kNoHost;
+}
+
+ServiceId HeirOfSocket(const Catalog& catalog, HostId host, const Destination& socket) {
+  const ServiceId local = host == kNoHost ? kNoService : catalog.FindService(host, socket);
+  if (local != kNoService || catalog.IsContainers(socket.address)) return local;
+  return catalog.FindServer(host, socket).service;
+}
+
+Heirs::Heirs(std::shared_ptr<const Catalog> catalog) : catalog_(std::move(catalog)) {
+  for (HostId id = 0; id < catalog_->host_count(); ++id) {
+    if (catalog_->host(id).retired()) retired_hosts_[catalog_->host(id).name()] = id;
+  }
+}
+
+std::vector<HostId> Heirs::HostsOf(ServiceId service) const {
+  std::vector<HostId> hosts;
+  for (const std::string& name : catalog_->service(service).hosts()) {
+    HostId host = catalog_->FindHost(name);
+    if (const auto retired = retired_hosts_.find(name); host == kNoHost && retired != retired_hosts_.end())
+      host = HeirOfHost(*catalog_, retired->second);
+    if (host != kNoHost) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+Heirs::Services Heirs::Find(ServiceId service, const Destination& socket, HostId seen_on) const {
+  Services heirs;
+  const auto add = [&](ServiceId heir) {
+    if (heir != kNoService && std::ranges::count(heirs, heir) == 0) heirs.push_back(heir);
+  };
+  if (!catalog_->service(service).retired()) add(service);
+  if (socket.address == Address()) {
+    for (const HostId host : HostsOf(service))
+      add(catalog_->FindService(host, {catalog_->OwnAddresses(host).front(), socket.port, socket.udp}));
+    return heirs;
+  }
+  const Catalog::Server server = catalog_->FindServer(seen_on, socket);
+  if (server.service == service || server.service == kNoService) return heirs;
+  const HostId host = catalog_->FindHost(socket.address, seen_on);
+  if (host == kNoHost || std::ranges::count(HostsOf(service), host) > 0) add(server.service);
+  return heirs;
+}
+
+Heirs::Services Heirs::OfCalls(ServiceId service, const Destination& socket, HostId seen_on) const {
+  if (socket.address != Address()) return Find(service, socket, seen_on);
+  const auto [entry, added] = of_usual_sockets_.try_emplace({service, socket});
+  if (added) entry->second = Find(service, socket, kNoHost);
+  return entry->second;
+}
+
+}  // namespace ripplemap
