@@ -7,12 +7,12 @@
 #include <map>
 #include <thread>
 
+#include "engine/governor/hold_governor.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/packed_addresses.h"
 #include "plumbing/config/config.h"
 #include "roles/agent/health.h"
-#include "roles/agent/hold_governor.h"
 #include "roles/agent/kernel/capture_check.h"
 #include "roles/agent/kernel/datapath.h"
 #include "roles/agent/kernel/hold_watchdog.h"

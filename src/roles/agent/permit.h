@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "engine/governor/hold_governor.h"
 #include "plumbing/base/time.h"
-#include "roles/agent/hold_governor.h"
 
 namespace ripplemap {
 

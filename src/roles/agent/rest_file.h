@@ -2,9 +2,9 @@
 
 #include <future>
 
+#include "engine/governor/hold_governor.h"
 #include "plumbing/base/durable_file.h"
 #include "plumbing/base/kernel_clocks.h"
-#include "roles/agent/hold_governor.h"
 
 namespace ripplemap {
 

@@ -9,13 +9,13 @@
 #include <numeric>
 #include <random>
 
+#include "engine/governor/hold_governor.h"
 #include "formats/records/route_keys.h"
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/descriptor.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "proto/recording.pb.h"
-#include "roles/agent/hold_governor.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/rig.h"
 

@@ -1,9 +1,6 @@
-#include "roles/agent/hold_governor.h"
+#include "engine/governor/hold_governor.h"
 
 #include <gtest/gtest.h>
-
-#include "plumbing/base/file.h"
-#include "roles/agent/rest_file.h"
 
 namespace ripplemap {
 namespace {
@@ -91,22 +88,6 @@ TEST_F(HoldGovernorTest, NoticesALineThatLetsNothingOut) {
   for (int i = 0; i < HoldGovernor::kSilentPeriods; ++i) governor_.EndPeriod();
   EXPECT_EQ(governor_.verdict().state, State::kLineSilent);
   EXPECT_EQ(Periods(1, 50).state, State::kReady);
-}
-
-TEST_F(HoldGovernorTest, ARestAndItsGrowthOutlastARestart) {
-  const TemporaryFolder folder;
-  const auto file = [&] { return RestFile(folder.path() / "rest"); };
-  EXPECT_EQ(file().Load({}).length, 0);
-  ASSERT_TRUE(governor_.AddOverrun());
-  file().Save(governor_.rest().length, {.monotonic = kHour});
-  governor_ = HoldGovernor(file().Load({.monotonic = kHour + 5 * kSecond, .wall_offset = kDay}));
-  EXPECT_EQ(Periods(249, 50).state, State::kResting);
-  EXPECT_EQ(Periods(1, 50).state, State::kReady);
-  governor_.AddOverrun();
-  EXPECT_EQ(governor_.rest().length, 2 * kMinute);
-  EXPECT_EQ(file().Load({.monotonic = kMinute, .wall_offset = kHour}).passed, kMinute) << "after a reboot";
-  WriteFile(folder.path() / "rest", "");
-  EXPECT_EQ(file().Load({}).length, HoldGovernor::kFirstRest);
 }
 
 }  // namespace

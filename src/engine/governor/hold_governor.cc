@@ -1,4 +1,4 @@
-#include "roles/agent/hold_governor.h"
+#include "engine/governor/hold_governor.h"
 
 #include <algorithm>
 #include <array>

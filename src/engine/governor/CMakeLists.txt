@@ -1,0 +1,1 @@
+ripple_library(engine_governor DEPS base budget)
