@@ -37,6 +37,7 @@ std::string OptionalKeys(const netflow::Flow& flow) {
 }
 
 void Print(const netflow::Flow& flow) {
+  if (flow.protocol == netflow::kNotIp) return;
   fmt::print(
       R"({{"src":"{}","dst":"{}","src_port":{},"dst_port":{},"protocol":{},"start":{},"end":{},"sampling":{}{}}})"
       "\n",

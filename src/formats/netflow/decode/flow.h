@@ -35,6 +35,13 @@ enum class Initiator : uint8_t { kUnknown, kSource, kDestination };
 // fits both a SYN that is sent again and a short call.
 enum class Bulk : uint8_t { kUnknown, kOnePacketRepeated, kFewSmall, kMore };
 
+// What the counts of one direction of a TCP record prove. kConnection is more than resets or SYN-ACKs could
+// be.
+enum class Counted : uint8_t { kUnknown, kConnection };
+
+// The protocol of a frame that is no IP packet. IANA reserves the number.
+inline constexpr uint8_t kNotIp = 255;
+
 // One exported record: some or all of one connection, in one direction or in both.
 struct Flow {
   Address source;
@@ -49,7 +56,7 @@ struct Flow {
   uint8_t protocol = 0;
   uint8_t tcp_flags = 0;  // of all its packets together; 0 if not exported
   bool denied = false;    // by the firewall or router that exported it
-  bool two_way = false;   // it covers the reverse direction too (RFC 5103)
+  bool two_way = false;   // it covers the reverse direction too
   bool ended = false;     // the exporter says that it saw the connection end
   bool waited = false;    // for its template, so it may have come long ago
   // Whether it shows a packet in each direction. softflowd puts the lower address first, whoever sent.
@@ -63,6 +70,8 @@ struct Flow {
   uint8_t added_reverse_flags = 0;
   std::optional<uint8_t> reverse_tcp_flags;
   Initiator initiator = Initiator::kUnknown;
+  Counted counted = Counted::kUnknown;  // it may be left unknown for a direction that has flags
+  Counted reverse_counted = Counted::kUnknown;
   uint32_t sampling = 1;  // 1 packet or flow in this many was seen, or kUnknownSampling
   std::optional<Micros> start;
   std::optional<Micros> reverse_start;

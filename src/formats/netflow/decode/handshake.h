@@ -32,6 +32,14 @@ inline bool ShowsEstablished(uint8_t flags, bool from_client) {
   return (flags & TH_SYN) != 0 ? from_client : (flags & TH_RST) == 0;
 }
 
+// Whether a TCP record proves that one of its ends, taken as the server, did more than turn its peer down.
+// That end's flags decide, and its counts if it has none. A record's mere presence proves nothing.
+inline bool ShowsAnswer(const Flow& flow, bool by_source) {
+  const uint8_t flags = by_source ? flow.tcp_flags : flow.reverse_tcp_flags.value_or(0);
+  if (flags == 0) return (by_source ? flow.counted : flow.reverse_counted) == Counted::kConnection;
+  return (flags & (TH_SYN | TH_ACK | TH_PUSH | TH_FIN)) != 0 && !OnlyReset(flags);
+}
+
 // Whether it may be the first record of its connection, or of a UDP exchange.
 inline bool MayOpen(const Flow& flow) { return flow.tcp_flags == 0 || (flow.tcp_flags & TH_SYN) != 0; }
 

@@ -10,88 +10,42 @@ constexpr uint8_t kLongLengthFollows = 255;
 
 using enum Slot;
 
-const std::map<uint32_t, Slot> kElements = {{1, kOctets},
-                                            {2, kPackets},
-                                            {4, kProtocol},
-                                            {6, kTcpFlags},
-                                            {7, kSourcePort},
-                                            {8, kSource4},
-                                            {10, kIngress},
-                                            {11, kDestinationPort},
-                                            {12, kDestination4},
-                                            {14, kEgress},
-                                            {21, kEndUptime},
-                                            {22, kStartUptime},
-                                            {27, kSource6},
-                                            {28, kDestination6},
-                                            {34, kSamplingInterval},
-                                            {48, kSampler},
-                                            {50, kSamplingInterval},
-                                            {85, kOctets},
-                                            {86, kPackets},
-                                            {89, kForwardingStatus},
-                                            {136, kEndReason},
-                                            {138, kObservationPoint},
-                                            {141, kLineCard},
-                                            {143, kProcess},
-                                            {149, kDomain},
-                                            {150, kStartSeconds},
-                                            {151, kEndSeconds},
-                                            {152, kStartMillis},
-                                            {153, kEndMillis},
-                                            {154, kStartMicros},
-                                            {155, kEndMicros},
-                                            {156, kStartNanos},
-                                            {157, kEndNanos},
-                                            {158, kStartDelta},
-                                            {159, kEndDelta},
-                                            {160, kBootMillis},
-                                            {164, kIgnoredPackets},
-                                            {166, kUnsentFlows},
-                                            {167, kUnsentPackets},
-                                            {225, kNatSource4},
-                                            {226, kNatDestination4},
-                                            {227, kNatSourcePort},
-                                            {228, kNatDestinationPort},
-                                            {233, kFirewallEvent},
-                                            {239, kInitiator},
-                                            {281, kNatSource6},
-                                            {282, kNatDestination6},
-                                            {302, kSampler},
-                                            {304, kPacketAlgorithm},
-                                            {305, kTaken},
-                                            {306, kSkipped},
-                                            {307, kTaken},
-                                            {308, kSkipped},
-                                            {309, kSampleSize},
-                                            {310, kPopulation},
-                                            {311, kProbability},
-                                            {329, kHashMin},
-                                            {330, kHashMax},
-                                            {331, kSelectedMin},
-                                            {332, kSelectedMax},
-                                            {390, kFlowAlgorithm},
-                                            {396, kTaken},
-                                            {397, kSkipped},
-                                            {398, kTaken},
-                                            {399, kSkipped},
-                                            {kReverse + 1, kReverseCount},
-                                            {kReverse + 2, kReverseCount},
-                                            {kReverse + 6, kReverseTcpFlags},
-                                            {kReverse + 22, kReverseStartUptime},
-                                            {kReverse + 85, kReverseCount},
-                                            {kReverse + 86, kReverseCount},
-                                            {kReverse + 150, kReverseStartSeconds},
-                                            {kReverse + 152, kReverseStartMillis},
-                                            {kReverse + 154, kReverseStartMicros},
-                                            {kReverse + 156, kReverseStartNanos},
-                                            {kReverse + 158, kReverseStartDelta},
-                                            // Cisco ASA's
-                                            {40001, kNatSource4},
-                                            {40002, kNatDestination4},
-                                            {40003, kNatSourcePort},
-                                            {40004, kNatDestinationPort},
-                                            {40005, kFirewallEvent}};
+// By IANA's numbers, but for the last group.
+// clang-format off
+const std::map<uint32_t, Slot> kElements = {
+    // The ends
+    {4, kProtocol}, {7, kSourcePort}, {8, kSource4}, {11, kDestinationPort}, {12, kDestination4}, {27, kSource6},
+    {28, kDestination6}, {193, kNextHeader}, {225, kNatSource4}, {226, kNatDestination4},
+    {227, kNatSourcePort}, {228, kNatDestinationPort}, {239, kInitiator}, {256, kEtherType},
+    {281, kNatSource6}, {282, kNatDestination6},
+    // What became of the flow. The counts of each flag (218 to 223) are left out, because Open vSwitch fills
+    // them with those of its whole bridge.
+    {6, kTcpFlags}, {kReverse + 6, kReverseTcpFlags}, {89, kForwardingStatus}, {136, kEndReason},
+    {233, kFirewallEvent},
+    // Counts
+    {1, kOctets}, {2, kPackets}, {23, kOutOctets}, {24, kOutPackets}, {25, kShortest}, {26, kLongest},
+    {85, kTotalOctets}, {86, kTotalPackets}, {231, kInitiatorPayload}, {232, kResponderPayload},
+    {298, kInitiatorPackets}, {299, kResponderPackets}, {kReverse + 1, kReverseOctets},
+    {kReverse + 2, kReversePackets}, {kReverse + 85, kReverseTotalOctets}, {kReverse + 86, kReverseTotalPackets},
+    // Times
+    {21, kEndUptime}, {22, kStartUptime}, {150, kStartSeconds}, {151, kEndSeconds}, {152, kStartMillis},
+    {153, kEndMillis}, {154, kStartMicros}, {155, kEndMicros}, {156, kStartNanos}, {157, kEndNanos},
+    {158, kStartDelta}, {159, kEndDelta}, {160, kBootMillis}, {323, kEventMillis},
+    {kReverse + 22, kReverseStartUptime}, {kReverse + 150, kReverseStartSeconds},
+    {kReverse + 152, kReverseStartMillis}, {kReverse + 154, kReverseStartMicros},
+    {kReverse + 156, kReverseStartNanos}, {kReverse + 158, kReverseStartDelta},
+    // Sampling
+    {34, kSamplingInterval}, {48, kSampler}, {50, kSamplingInterval}, {302, kSampler}, {304, kPacketAlgorithm},
+    {305, kTaken}, {306, kSkipped}, {307, kTaken}, {308, kSkipped}, {309, kSampleSize}, {310, kPopulation},
+    {311, kProbability}, {329, kHashMin}, {330, kHashMax}, {331, kSelectedMin}, {332, kSelectedMax},
+    {390, kFlowAlgorithm}, {396, kTaken}, {397, kSkipped}, {398, kTaken}, {399, kSkipped},
+    // The exporter's parts, and what they missed
+    {10, kIngress}, {14, kEgress}, {138, kObservationPoint}, {141, kLineCard}, {143, kProcess}, {149, kDomain},
+    {164, kIgnoredPackets}, {166, kUnsentFlows}, {167, kUnsentPackets},
+    // An older Cisco ASA's
+    {40001, kNatSource4}, {40002, kNatDestination4}, {40003, kNatSourcePort}, {40004, kNatDestinationPort},
+    {40005, kFirewallEvent}};
+// clang-format on
 
 // A field whose length doesn't suit its meaning is skipped like an unknown one.
 Slot SlotOf(const pb::ExporterMemory::Field& field) {
@@ -115,12 +69,11 @@ Layout::Layout(pb::ExporterMemory::Template definition) : definition_(std::move(
     if (DescribesSelector(slots_.back()) && !selector_elements.insert(field.element()).second)
       places_.Set(kChainedSelectors, 0, 0);
     places_.Set(slots_.back(), least_length_, field.length());
-    holds_flows_ |=
-        !definition_.options() && (slots_.back() == Slot::kSource4 || slots_.back() == Slot::kSource6);
     two_way_ |= field.element() >= kReverse;
     varies_ |= field.length() == kVariableLength;
     least_length_ += field.length() == kVariableLength ? 1 : field.length();
   }
+  holds_flows_ = !definition_.options() && Blank().Has(kSource4, kSource6, kEtherType);
 }
 
 std::optional<Record> Layout::Walk(Cursor& set) {

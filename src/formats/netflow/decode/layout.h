@@ -21,7 +21,10 @@ inline constexpr uint32_t kReverse = 1 << 16;
 enum class Slot : uint8_t {
   kSource4, kDestination4, kSource6, kDestination6, kSourcePort, kDestinationPort, kProtocol, kTcpFlags,
   kNatDestination4, kNatDestination6, kNatDestinationPort, kNatSource4, kNatSource6, kNatSourcePort,
-  kFirewallEvent, kForwardingStatus, kInitiator, kReverseTcpFlags, kReverseCount, kPackets, kOctets, kEndReason,
+  kFirewallEvent, kForwardingStatus, kInitiator, kReverseTcpFlags, kEndReason, kEventMillis, kEtherType, kNextHeader,
+  kPackets, kOctets, kTotalPackets, kTotalOctets, kShortest, kLongest, kOutPackets, kOutOctets,
+  kReversePackets, kReverseOctets, kReverseTotalPackets, kReverseTotalOctets,
+  kInitiatorPackets, kInitiatorPayload, kResponderPackets, kResponderPayload,
   kReverseStartNanos, kReverseStartMicros, kReverseStartDelta, kReverseStartMillis, kReverseStartUptime,
   kReverseStartSeconds,
   kStartNanos, kStartMicros, kStartDelta, kStartMillis, kStartUptime, kStartSeconds,
@@ -49,10 +52,11 @@ class Places {
     uint16_t offset = 0;
     uint16_t length = 0;
   };
-  static constexpr uint64_t Bit(Slot slot) { return uint64_t{1} << static_cast<unsigned>(slot); }
-  static_assert(static_cast<unsigned>(Slot::kIgnored) <= 64);
+  using Bits = __uint128_t;
+  static constexpr Bits Bit(Slot slot) { return Bits{1} << static_cast<unsigned>(slot); }
+  static_assert(static_cast<unsigned>(Slot::kIgnored) < 128);
 
-  uint64_t present_ = 0;
+  Bits present_ = 0;
   std::array<Place, static_cast<size_t>(Slot::kIgnored) + 1> places_{};
 };
 
@@ -96,7 +100,7 @@ class Record {
 
   const char* data_;
   const Places& places_;
-  uint64_t present_;
+  Places::Bits present_;
 };
 
 // A template, compiled so that a record's fields are found without walking it, unless some vary in length.

@@ -4,8 +4,10 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "formats/netflow/decode/counts.h"
 #include "formats/netflow/decode/handshake.h"
 
 namespace ripplemap::netflow {
@@ -14,17 +16,15 @@ using enum Slot;
 
 constexpr int64_t kNtpToUnixSeconds = 2'208'988'800;
 constexpr uint64_t kLatestMillis = uint64_t{1} << 44;  // five centuries ahead
-constexpr uint64_t kFlowDenied = 3;                    // a firewall event
-constexpr uint64_t kDropped = 2;                       // the top two bits of a forwarding status
+constexpr uint64_t kFlowCreated = 1;                   // these three are firewall events
+constexpr uint64_t kFlowDeleted = 2;
+constexpr uint64_t kFlowDenied = 3;
+constexpr uint64_t kDropped = 2;  // the top two bits of a forwarding status
 constexpr int kForwardingReasonBits = 6;
 constexpr uint64_t kEndDetected = 3;  // a flow's end reason
 
 constexpr uint8_t kLaterFlags = TH_PUSH | TH_FIN | TH_RST;
 constexpr uint8_t kDataFlags = TH_ACK | TH_PUSH;
-constexpr uint64_t kLongestBarePacket = 120;  // in bytes, with IPv6 and all of TCP's options
-constexpr uint64_t kMostSynsSent = 12;
-constexpr uint64_t kMostCopiesSeen = 3;  // of one packet, as it crosses a host's interfaces
-constexpr Micros kSoonestResend = 400 * kMillisecond;
 
 // Two plain words stay in registers, where an optional would go through memory for every record.
 struct Stamp {
@@ -96,34 +96,81 @@ bool ReadAddress(const Record& record, Slot v4, Slot v6, Address& address) {
   return true;
 }
 
-// A packet without data has an even length. Copies of it are alike, but a client may drop options from
-// a SYN that it sends again.
-Bulk BulkOf(const Record& record, const Flow& flow) {
-  const uint64_t packets = record.Number(kPackets);
-  const uint64_t octets = record.Number(kOctets);
-  if (packets == 0) return Bulk::kUnknown;
-  if (packets == 1) return Bulk::kOnePacketRepeated;
-  const uint64_t length = octets / packets;
-  const bool quick = flow.start && flow.end && *flow.end - *flow.start < kSoonestResend;
-  if (packets > (quick ? kMostCopiesSeen : kMostSynsSent) || length > kLongestBarePacket || octets % 2 != 0)
-    return Bulk::kMore;
-  if (octets == 0) return Bulk::kUnknown;
-  const bool alike = length % 2 == 0 && octets % packets == 0;
-  if (quick) return alike ? Bulk::kOnePacketRepeated : Bulk::kMore;
-  return alike && packets <= kMostCopiesSeen ? Bulk::kOnePacketRepeated : Bulk::kFewSmall;
+// NetObserv's agent gives SYN-ACK, FIN-ACK and RST-ACK bits of their own, in place of the usual ones. The
+// first is also Accurate ECN's, which comes with a SYN or with the other bits of ECN.
+uint8_t FlagsOf(uint64_t bits) {
+  constexpr uint64_t kEcn = 0xc0;
+  constexpr uint64_t kSynAck = 0x100;
+  constexpr uint64_t kFinAck = 0x200;
+  constexpr uint64_t kResetAck = 0x400;
+  if (bits < kSynAck) [[likely]]
+    return bits;
+  if ((bits & (kSynAck | kEcn | TH_SYN)) == kSynAck) bits |= TH_SYN | TH_ACK;
+  if ((bits & kFinAck) != 0) bits |= TH_FIN | TH_ACK;
+  if ((bits & kResetAck) != 0) bits |= TH_RST | TH_ACK;
+  return bits;
 }
 
-void ReadReverse(const Record& record, const Header& header, const Options& options, Flow& flow) {
+// Whether such a frame neither is nor wraps an IP packet.
+bool HoldsNoIp(uint64_t ether_type) {
+  // None given, IPv4, IPv6, three tags of VLANs, two of MPLS, PPPoE, MACsec, backbone bridging and NSH.
+  constexpr std::array<uint64_t, 12> kMayCarryIp = {0,      0x0800, 0x86dd, 0x8100, 0x88a8, 0x9100,
+                                                    0x8847, 0x8848, 0x8864, 0x88e5, 0x88e7, 0x894f};
+  return std::ranges::count(kMayCarryIp, ether_type) == 0;
+}
+
+void SetReverse(const Counts& counts, Flow& flow) {
   flow.two_way = true;
-  if (record.Has(kReverseTcpFlags)) flow.reverse_tcp_flags = record.Number(kReverseTcpFlags);
+  flow.has_reverse = counts.any();
+  flow.reverse_counted = Judge(counts);
+}
+
+// By RFC 5103.
+void ReadReverse(const Record& record, const Header& header, const Options& options, Flow& flow) {
+  SetReverse(ReverseCounts(record), flow);
+  if (record.Has(kReverseTcpFlags)) flow.reverse_tcp_flags = FlagsOf(record.Number(kReverseTcpFlags));
   const Stamp start = FinestTime(record, kReverseStart, header, options);
-  flow.has_forward =
-      !record.Has(kPackets, kOctets) || record.Number(kPackets) > 0 || record.Number(kOctets) > 0;
-  flow.has_reverse = record.Has(kReverseCount) ? record.Number(kReverseCount) > 0 : start.unit != 0;
   if (start.unit == 0) return;
+  flow.has_reverse |= !record.Has(kReversePackets, kReverseOctets, kReverseTotalPackets, kReverseTotalOctets);
   flow.reverse_start = start.time;
   flow.start = flow.start.value_or(start.time);
   flow.unit = std::max(flow.unit, start.unit);
+}
+
+void ReadOutCounts(const Record& record, Options& options, Flow& flow) {
+  const Counts in = ForwardCounts(record);
+  const Counts out = {record.Number(kOutPackets), record.Number(kOutOctets)};
+  options.out_is_reverse |= AreOtherPackets(in, out, flow.protocol);
+  if (options.out_is_reverse) SetReverse(out, flow);
+}
+
+// Whether it tells of a whole session, as an ASA's do. Palo Alto and Barracuda send events too, but one for
+// each direction with that one's packets, and Huawei's one-way records have a responder's count that is
+// always 0.
+bool IsOfSession(const Record& record) {
+  return (record.Has(kInitiatorPayload, kInitiatorPackets) &&
+          record.Has(kResponderPayload, kResponderPackets)) ||
+         (record.Has(kFirewallEvent) && !record.Has(kTcpFlags, kPackets, kOctets, kTotalPackets));
+}
+
+// Each event of a session repeats its start. A denied packet may be either end's, so it names no initiator.
+void ReadSession(const Record& record, Flow& flow) {
+  if (flow.denied) return;
+  const uint64_t event = record.Number(kFirewallEvent);
+  flow.ended |= event == kFlowDeleted;
+  if (const Micros time = FromMillis(record.Number(kEventMillis)); time != 0 && event == kFlowCreated) {
+    if (!flow.start) std::tie(flow.start, flow.unit) = std::pair(time, kMillisecond);
+  } else if (time != 0 && !flow.end) {
+    flow.end = time;
+  }
+  if (!record.Has(kInitiator)) flow.initiator = Initiator::kSource;
+  if (flow.initiator == Initiator::kUnknown) return;
+  const bool forth = flow.initiator == Initiator::kSource;
+  flow.two_way = true;
+  (forth ? flow.has_forward : flow.has_reverse) = true;
+  (forth ? flow.has_reverse : flow.has_forward) =
+      record.Number(kResponderPackets) > 0 || record.Number(kResponderPayload) > 0;
+  (forth ? flow.reverse_counted : flow.counted) = JudgeResponder(record);
 }
 
 // Most exporters send no more.
@@ -148,7 +195,8 @@ bool IsUsual(const Layout& layout, const Options& options) {
          });
 }
 
-// As AppendFlow, without its branches. It stops before a record that has a zero for an address or a time.
+// As AppendFlow, without its branches. It stops before a record that has a zero for an address, a time, its
+// packets or its TCP flags.
 void ReadUsualFlows(Cursor& set, Layout& layout, const Options& options, std::vector<Flow>& flows) {
   const Flow blank = {.template_id = static_cast<uint16_t>(layout.definition().id()),
                       .sampling = options.presumed_sampling,
@@ -159,17 +207,22 @@ void ReadUsualFlows(Cursor& set, Layout& layout, const Options& options, std::ve
     const uint32_t destination = number(kDestination4, 4);
     const Micros start = FromMillis(number(kStartMillis, 8));
     const Micros end = FromMillis(number(kEndMillis, 8));
-    if (source == 0 || destination == 0 || start == 0 || end == 0) [[unlikely]]
+    const uint8_t protocol = number(kProtocol, 1);
+    const uint8_t flags = FlagsOf(record->Number(kTcpFlags));
+    const uint64_t packets = record->Number(kPackets);
+    if (source == 0 || destination == 0 || start == 0 || end == 0 ||
+        (flags == 0 && protocol == IPPROTO_TCP) || (packets == 0 && record->Has(kPackets, kOctets)))
+        [[unlikely]]
       return;
     Flow& flow = flows.emplace_back(blank);
     flow.source = Address::FromV4(source);
     flow.real_destination = flow.destination = Address::FromV4(destination);
     flow.source_port = number(kSourcePort, 2);
     flow.real_destination_port = flow.destination_port = number(kDestinationPort, 2);
-    flow.protocol = number(kProtocol, 1);
-    flow.tcp_flags = record->Number(kTcpFlags);
+    flow.protocol = protocol;
+    flow.tcp_flags = flags;
     flow.ended = record->Number(kEndReason) == kEndDetected;
-    flow.one_packet = record->Number(kPackets) == 1;
+    flow.one_packet = packets == 1;
     flow.start = start;
     flow.end = end;
   }
@@ -194,8 +247,10 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   }
   flow.source_port = record.Number(kSourcePort);
   flow.destination_port = record.Number(kDestinationPort);
-  flow.protocol = record.Number(kProtocol);
-  flow.tcp_flags = record.Number(kTcpFlags);
+  flow.protocol = record.Number(record.Has(kProtocol) ? kProtocol : kNextHeader);
+  if (record.Has(kEtherType) && flow.protocol == 0 && HoldsNoIp(record.Number(kEtherType)))
+    flow.protocol = kNotIp;
+  flow.tcp_flags = FlagsOf(record.Number(kTcpFlags));
   flow.sampling = Plain(record).HasSlotsOf(record) && options.sampling.all().empty()
                       ? options.presumed_sampling
                       : SamplingOf(record, options.sampling, options.presumed_sampling);
@@ -217,8 +272,11 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   flow.unit = start.unit;
   if (const Stamp end = FinestTime(record, kEnd, header, options); end.unit != 0) flow.end = end.time;
   flow.ended = record.Number(kEndReason) == kEndDetected;
-  flow.one_packet = record.Number(kPackets) == 1;
-  if (flow.tcp_flags != 0 && !options.merges_flags) flow.bulk = BulkOf(record, flow);
+  const Counts counts = ForwardCounts(record);
+  flow.has_forward = counts.any() || !record.Has(kPackets, kOctets, kTotalPackets, kTotalOctets);
+  flow.one_packet = counts.packets == 1;
+  if (flow.tcp_flags == 0 && flow.protocol == IPPROTO_TCP) flow.counted = Judge(counts);
+  if (flow.tcp_flags != 0 && !options.merges_flags) flow.bulk = BulkOf(counts, flow);
 }
 
 bool CompleteFlags(std::span<Flow> flows, Options& options) {
@@ -241,14 +299,14 @@ bool CompleteFlags(std::span<Flow> flows, Options& options) {
     if (handshake == TH_SYN) flow.initiator = Initiator::kSource;
     flow.added_flags = kDataFlags & ~flow.tcp_flags;
     flow.tcp_flags |= kDataFlags;
-    if (flow.reverse_tcp_flags.value_or(0) == 0) continue;
+    if (flow.reverse_tcp_flags.value_or(0) == 0 || !ShowsAnswer(flow, /*by_source=*/false)) continue;
     flow.added_reverse_flags = kDataFlags & ~*flow.reverse_tcp_flags;
     *flow.reverse_tcp_flags |= kDataFlags;
   }
   return clear;
 }
 
-[[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
+[[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, Options& options,
                                 std::vector<Flow>& flows) {
   if (IsUsual(layout, options)) ReadUsualFlows(set, layout, options, flows);
   while (const std::optional<Record> record = layout.Next(set)) {
@@ -257,13 +315,25 @@ bool CompleteFlags(std::span<Flow> flows, Options& options) {
     } else {
       AppendFlow(*record, header, options, flows);
     }
-    flows.back().template_id = layout.definition().id();
-    if (layout.two_way()) ReadReverse(*record, header, options, flows.back());
+    Flow& flow = flows.back();
+    flow.template_id = layout.definition().id();
+    if (layout.two_way()) {
+      ReadReverse(*record, header, options, flow);
+    } else if (IsOfSession(*record)) {
+      ReadSession(*record, flow);
+    } else if (record->Has(kOutPackets)) {
+      ReadOutCounts(*record, options, flow);
+    }
+    if (record->Has(kShortest) && record->Has(kTotalPackets))
+      flow.sampling = Sparser(flow.sampling, options.scale.Follow(*record));
   }
 }
 
 bool LackEnds(const Record& blank, std::span<const Flow> flows) {
-  if (!blank.Has(kSource4, kSource6) || !blank.Has(kDestination4, kDestination6) || !blank.Has(kProtocol))
+  if (!flows.empty() && std::ranges::all_of(flows, [](const Flow& flow) { return flow.protocol == kNotIp; }))
+    return false;
+  if (!blank.Has(kSource4, kSource6) || !blank.Has(kDestination4, kDestination6) ||
+      !blank.Has(kProtocol, kNextHeader))
     return true;
   const bool has_ports = blank.Has(kSourcePort) && blank.Has(kDestinationPort);
   return std::ranges::any_of(flows, [&](const Flow& flow) {

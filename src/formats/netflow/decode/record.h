@@ -14,9 +14,11 @@ namespace ripplemap::netflow {
 
 // What is known about an observation domain.
 struct Options {
-  Micros boot = 0;            // 0 until known
-  bool merges_flags = false;  // a record has had the flags of several packets
+  Micros boot = 0;              // 0 until known
+  bool merges_flags = false;    // a record has had the flags of several packets
+  bool out_is_reverse = false;  // a record has shown that elements 23 and 24 count the way back
   Samplers sampling;
+  CountScale scale;
   uint32_t presumed_sampling = 1;  // while `sampling` is empty
   std::map<uint32_t, uint64_t>
       missed;  // by PlaceOf: packets and flows that the exporter admits to having dropped
@@ -24,8 +26,7 @@ struct Options {
 
 void AppendFlow(const Record& record, const Header& header, const Options& options, std::vector<Flow>& flows);
 // Appends a flow for each record in the set.
-void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
-               std::vector<Flow>& flows);
+void ReadFlows(Cursor& set, Layout& layout, const Header& header, Options& options, std::vector<Flow>& flows);
 
 // Some exporters give only the flags of a record's first packet. Until the domain has shown that it merges
 // them, this adds ACK and PSH where the counts show more than a handshake. Returns false if a record may be

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 namespace ripplemap::netflow {
@@ -70,6 +71,17 @@ bool Samplers::Set(uint64_t sampler, const Selector& selector) {
   sparsest_ = 1;
   for (const auto& [id, other] : all_) sparsest_ = Sparser(sparsest_, other.one_in);
   return true;
+}
+
+uint32_t CountScale::Follow(const Record& record) {
+  constexpr uint64_t kBitsOfEvidence = 32;  // 32 records for 1 in 2, and 6 for 1 in 64
+  const uint64_t total = record.Number(kTotalPackets);
+  const uint64_t last = std::exchange(last_total_, total);
+  const uint64_t step = std::max(total, last) - std::min(total, last);
+  factor_ = std::gcd(std::gcd(factor_, step), std::gcd(record.Number(kPackets), record.Number(kOctets)));
+  if (factor_ <= 1) factor_ = run_ = 0;
+  if (factor_ == 0 || ++run_ * (std::bit_width(factor_) - 1) < kBitsOfEvidence) return 1;
+  return OneIn(static_cast<double>(factor_), 1);
 }
 
 bool MayDeclareSampling(const Record& record) {

@@ -33,6 +33,18 @@ class Samplers {
   uint32_t sparsest_ = 1;
 };
 
+// Open vSwitch doesn't say that it samples, but counts each sampled packet as that many. So a factor that its
+// records' counts and the steps of its bridge's total all share, for longer than chance allows, is its rate.
+class CountScale {
+ public:
+  uint32_t Follow(const Record& record);
+
+ private:
+  uint64_t last_total_ = 0;
+  uint64_t factor_ = 0;  // of the last `run_` records
+  uint64_t run_ = 0;
+};
+
 uint32_t Sparser(uint32_t a, uint32_t b);
 
 // Whether the record has any field that tells of sampling.

@@ -10,15 +10,6 @@ namespace {
 
 constexpr uint8_t kClosingFlags = TH_FIN | TH_RST;
 
-// Whether the server sent more than a reset. A direction without flags, beside one with some, had no packets.
-bool ShowsAnswer(const Flow& flow, bool from_client) {
-  const uint8_t back = flow.reverse_tcp_flags.value_or(0);
-  if ((flow.tcp_flags | back) == 0 || (from_client && !flow.reverse_tcp_flags))
-    return from_client ? flow.has_reverse : flow.has_forward;
-  const uint8_t flags = from_client ? back : flow.tcp_flags;
-  return flags != 0 && !OnlyReset(flags);
-}
-
 }  // namespace
 
 // A two-way record with one start gives that of the whole connection. A direction without flags, in a record
@@ -30,13 +21,17 @@ Half HalfOf(size_t exporter, const Flow& flow, bool from_client, Micros now) {
   const Micros latest = now + Exporter::kClockTolerance;
   const Micros start =
       std::min(reverse && flow.reverse_start ? *flow.reverse_start : flow.start.value_or(now), latest);
-  const uint8_t flags = flow.protocol == IPPROTO_UDP ? 0 : reverse ? back : flow.tcp_flags;
   const bool udp = flow.protocol == IPPROTO_UDP;
   const bool of_client = from_client != reverse;
-  const Senders senders = udp ? Senders{.client = from_client ? flow.has_forward : flow.has_reverse,
-                                        .server = from_client ? flow.has_reverse : flow.has_forward}
-                              : Senders{.client = of_client && (flags == 0 || (flags & TH_SYN) != 0),
-                                        .server = ShowsAnswer(flow, from_client)};
+  const bool answer = ShowsAnswer(flow, /*by_source=*/!from_client);
+  uint8_t flags = udp ? 0 : reverse ? back : flow.tcp_flags;
+  // A server's record without flags may be of a reset. Unless it is an answer, it passes for a part that
+  // carried nothing, which starts no connection.
+  if (!udp && !of_client && flags == 0 && !answer) flags = TH_ACK;
+  const Senders senders =
+      udp ? Senders{.client = from_client ? flow.has_forward : flow.has_reverse,
+                    .server = from_client ? flow.has_reverse : flow.has_forward}
+          : Senders{.client = of_client && (flags == 0 || (flags & TH_SYN) != 0), .server = answer};
   return {.of_client = of_client,
           .udp = udp,
           .senders = senders,
