@@ -34,6 +34,8 @@ using Halves = std::pair<std::string, std::string>;
 constexpr uint32_t kLongestHeader = 16 << 10;
 constexpr uint64_t kLongestBody = 1024;
 constexpr uint64_t kLongestQuestion = 16 << 20;
+// Each takes over 100 bytes once it is parsed, however short it is. No address has room for so many.
+constexpr size_t kMostParameters = 200'000;
 // Bounds what the limits above leave out: a chunk's extensions, and trailers.
 constexpr size_t kLongestUnparsed = 2 * size_t{kLongestHeader};
 constexpr size_t kSmallAnswer = 64 << 10;
@@ -257,7 +259,7 @@ std::optional<asio::ssl::context> MakeTlsContext(const std::optional<Credentials
 std::multimap<std::string, std::string> ParseQuery(const std::string& text) {
   std::multimap<std::string, std::string> query;
   for (const absl::string_view pair : absl::StrSplit(text, '&', absl::SkipEmpty())) {
-    RequestScope::Check();
+    if (query.size() == kMostParameters) throw Error("there may be at most {} parameters", kMostParameters);
     const Halves parameter = absl::StrSplit(pair, absl::MaxSplits('=', 1));
     query.emplace(Unescape(parameter.first), Unescape(parameter.second));
   }

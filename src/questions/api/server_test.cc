@@ -218,6 +218,9 @@ TEST_F(ServerTest, OnlyAReaderMayPostALongPerimeter) {
                                  "application/x-www-form-urlencoded"));
   };
   EXPECT_THAT(post("/api/v1/perimeter", kReader, form).body, HasSubstr("100.64.19.198"));
+  std::string crumbs = "a&";
+  while (crumbs.size() < 8 << 20) crumbs += crumbs;
+  EXPECT_THAT(post("/api/v1/perimeter", kReader, crumbs).body, HasSubstr("at most 200000 parameters"));
   EXPECT_EQ(post("/api/v1/perimeter", kReader + "x", form.substr(0, 2000)).status, 413);
   EXPECT_EQ(post("/api/v1/pause", kOperator, form.substr(0, 2000)).status, 413);
 }
