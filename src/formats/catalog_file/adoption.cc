@@ -67,6 +67,29 @@ void CheckHeader(const CsvRow& header) {
   }
 }
 
+// A column that we don't understand may be the one that narrows a row, and only an operator's order may widen
+// what is held. So a row that allows holds on all programs of a host must say nothing else of them, and one
+// that allows them on all hosts must not seem to name a host.
+void RequireAllowanceIsMeant(const CsvRow& header, const CsvRow& row, const Fields& fields) {
+  const bool whole_hosts = std::ranges::none_of(
+      fields, [](const auto& field) { return field.first != "host" && Chooses(field.first); });
+  for (size_t i = 0; i < header.size(); ++i) {
+    if (WithoutNoBreaks(row[i]).empty()) continue;
+    if (!fields.contains("host") && kPlaceColumns.contains(FoldTitle(header[i]))) {
+      throw Error(
+          R"(allows holds on every host, but "{}" seems to name one. Give it a "host", which may be *)",
+          header[i]);
+    }
+    const std::string field = FieldOf(header[i]);
+    if (fields.contains("host") && whole_hosts && (field.empty() || field == "name")) {
+      throw Error(
+          R"(allows holds on every program of its host, but "{}" may mean only some. Give it a "port", )"
+          R"("unit", "container" or "command". To mean all, give it the command *)",
+          header[i]);
+    }
+  }
+}
+
 void ReadRow(const CsvRow& header, const CsvRow& row, pb::Catalog& catalog) {
   Fields fields;
   pb::Catalog::Service labelled;
@@ -94,15 +117,8 @@ void ReadRow(const CsvRow& header, const CsvRow& row, pb::Catalog& catalog) {
   if (choosers == 0 && !fields.contains("holds")) return;  // it runs nowhere that we watch
   // A host's name for itself is not that of its every program.
   if (choosers == 1 && fields.contains("host")) make_label("name", "application");
-  if (!fields.contains("host") && fields.contains("holds") &&
-      FoldKey(fields["holds"]) == kHolds[Rule::ALLOW]) {
-    for (size_t i = 0; i < header.size(); ++i) {
-      if (!row[i].empty() && kPlaceColumns.contains(FoldTitle(header[i])))
-        throw Error(
-            R"(allows holds on every host, but "{}" seems to name one. Give it a "host", which may be *)",
-            header[i]);
-    }
-  }
+  if (fields.contains("holds") && FoldKey(fields["holds"]) == kHolds[Rule::ALLOW])
+    RequireAllowanceIsMeant(header, row, fields);
   Rule rule;
   *rule.mutable_labels() = labelled.labels();
   AddRules(fields, rule, catalog);

@@ -80,6 +80,17 @@ TEST(CmdbExport, RowsThatChooseTheSameProgramsMustAgree) {
               FailsWith("allows holds on every host"));
 }
 
+TEST(CmdbExport, ARowAllowsHoldsOnAWholeHostOnlyIfItSaysNothingElse) {
+  for (const char* text :
+       {"App,Server,Listening on,Holds\ncache,a,6379,allow", "Server,Process,Holds\na,redis,allow",
+        "Server,TCP port,UDP port,Holds\na,,53,allow", "App,Server,Port,Holds\ncache,a,,allow"})
+    EXPECT_THAT([&] { RulesOfExport(text); }, FailsWith("allows holds on every program of its host"));
+  for (const char* text :
+       {"Server,IP,Labels,Holds\na,10.0.0.1,env=test,allow", "Server,Command,Team,Holds\na,*,pay,allow",
+        "Server,Listening on,Holds\na,6379,exempt", "App,Server,Unit,Team,Holds\nmail,,postfix,it,allow"})
+    EXPECT_EQ(RulesOfExport(text).size(), 1) << text;
+}
+
 TEST(CmdbExport, ACellThatCannotBeAListOfHostsIsRefused) {
   for (const std::string cell : {"db1 db2", "db1 (old)", "db[1-3]", "db1|db2", "N/A"})
     EXPECT_THAT([&] { RulesOfExport("holds,host\nexempt," + cell); }, FailsWith("is not a host's name"));
