@@ -17,7 +17,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has a problem with {{ $labels.part }}; its /healthz says which"}
       - alert: RipplemapNoLeader
-        expr: absent(ripplemap_controller_leading == 1)
+        # Where no job scrapes the controllers' own metrics, their absence says nothing.
+        expr: >
+          absent(ripplemap_controller_leading == 1)
+          and on () count(up{job="ripplemap"} or last_over_time(ripplemap_controller_leading[7d]))
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "No controller leads, so experiments and publishing have stopped"}
