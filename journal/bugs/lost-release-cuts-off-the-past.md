@@ -15,4 +15,8 @@ That must be within eight versions of the loss, and no two may have one number, 
 
 **Cost.** About 150 bytes in each release. The lost release's own version and tests stay lost. The search reads every release, and also gives up the one just before the lost one. It finds nothing if the lost release was a restore's under 0.4.0, since only that file said from which map the restore went on.
 
-**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`. The first two fail with the fix undone. `ChainOf040.*` and `Recovery.SoDoesTheControllersFolderWithNoIndex` test the search, and `KnownIssueTheReleaseBeforeALostOneComesBack` shows its cost.
+**Spare bridges.** A backup walks the whole chain anyway, so its head now keeps the link of each release that has only one. A restore from such a backup loses only the files that are lost, however many lie in a row.
+A release at the upgrade that lists all earlier ones was the other choice. It would be one more file whose loss matters, and does nothing for a backup that exists already.
+That is also why the search stays: without it, a backup from before 0.6.0 with one such file lost would give up every earlier version. The search can't do better, since an unfinished release has the same bytes as the one in force.
+
+**Tests.** `Chain.ALostReleaseCutsOffNoVersionOrTestBeforeIt`, which was the expected failure, `Recovery.TheIndexLeadsPastMoreLostReleasesThanTheLinksDo` and `Retention.ExpiryReachesPastLostReleases`. The first two fail with the fix undone. `ChainOf040.*` and `Recovery.SoDoesTheControllersFolderWithNoIndex` test the search, and `LostReleasesCostOnlyThemselves` the spare bridges.

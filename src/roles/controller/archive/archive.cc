@@ -20,6 +20,8 @@ constexpr std::chrono::milliseconds kWaitForSecondSite(500);
 // Calls to other members have deadlines like these, and those to the own disk have none.
 constexpr std::chrono::seconds kLongestMotion(11);
 constexpr std::chrono::minutes kLongestWrite(10);
+// A read from the own disk that takes longer is also asked of the other members.
+constexpr std::chrono::milliseconds kWaitForOwnDisk(250);
 constexpr const char* kOwnDiskIsLate = "its own disk does not answer";
 // Enough for all of a controller's shards at once. A member that is further behind is left to repair itself.
 constexpr int kMaxWritesInFlight = 32;
@@ -77,10 +79,11 @@ std::vector<size_t> NotEmpty(const Standings& standings) {
 }
 
 // The own copy and true, or else another's and false. A copy that can't be read now is not lost.
-std::pair<pb::Blob, bool> FetchNearest(ReplicaLink& local, const std::string& id,
+std::pair<pb::Blob, bool> FetchNearest(const std::string& id,
+                                       const std::function<std::optional<pb::Blob>()>& from_own,
                                        const std::function<pb::Blob()>& from_others) {
   try {
-    if (std::optional<pb::Blob> blob = local.Fetch(id)) return {std::move(*blob), true};
+    if (std::optional<pb::Blob> blob = from_own()) return {std::move(*blob), true};
   } catch (const Unreadable& error) {
     try {
       return {from_others(), false};
@@ -89,6 +92,11 @@ std::pair<pb::Blob, bool> FetchNearest(ReplicaLink& local, const std::string& id
     }
   }
   return {from_others(), false};
+}
+
+template <typename Answer>
+bool IsReady(const std::future<Answer>& answer) {
+  return answer.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
 }
 
 }  // namespace
@@ -159,8 +167,7 @@ bool Archive::CanWrite() const { return IsSafe(WorkingMembers()); }
 
 void Archive::LaunchThread(std::function<void()> call) {
   const std::scoped_lock lock(mutex_);
-  calls_.remove_if(
-      [](auto& started) { return started.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  calls_.remove_if(IsReady<void>);
   // A future keeps its function, and so what that has captured, until it is removed.
   calls_.push_back(
       std::async(std::launch::async, [held = std::move(call)]() mutable { std::exchange(held, nullptr)(); }));
@@ -298,12 +305,45 @@ void Archive::StoreLocally(const pb::Blob& blob) {
   local_->Store(write);
 }
 
+// A thread that calls a disk itself can't give up, so another one does. Once a read is late, later ones are
+// not awaited at all until it has ended.
+template <typename Answer>
+std::future<Answer> Archive::AskOwnDisk(std::function<Answer()> question) {
+  const auto task = std::make_shared<std::packaged_task<Answer()>>(std::move(question));
+  std::future<Answer> answer = task->get_future();
+  if (OwnHealth() == nullptr) {
+    (*task)();
+    return answer;
+  }
+  if (late_reads_ > 0) {
+    return std::async(std::launch::deferred, [task, late = std::move(answer)]() mutable {
+      (*task)();
+      return late.get();
+    });
+  }
+  // Both sides set it, and so the second knows that the caller has given up, or that the answer has come.
+  const auto met = std::make_shared<std::atomic<bool>>(false);
+  launcher_([this, task, met] {
+    (*task)();
+    if (met->exchange(true)) --late_reads_;
+  });
+  if (answer.wait_for(kWaitForOwnDisk) != std::future_status::ready && !met->exchange(true)) ++late_reads_;
+  return answer;
+}
+
 pb::Blob Archive::Read(const std::string& id) {
-  if (local_ == nullptr) return FetchFromOthers(id);
-  auto nearest = FetchNearest(*local_, id, [&] { return FetchFromOthers(id); });
-  pb::Blob blob = std::move(nearest.first);
-  if (!nearest.second) LeaveCopy(blob);
-  return blob;
+  const auto from_others = [&] { return FetchFromOthers(id); };
+  if (local_ == nullptr) return from_others();
+  auto own = AskOwnDisk<std::optional<pb::Blob>>([this, id] { return local_->Fetch(id); });
+  try {
+    if (!IsReady(own)) return from_others();
+  } catch (const Unavailable&) {
+    LogWarning("only its own disk may have a file, and that is slow", {{"file", id}});
+  }
+  auto [blob, is_own] = FetchNearest(
+      id, [&] { return own.get(); }, from_others);
+  if (!is_own) LeaveCopy(blob);
+  return std::move(blob);
 }
 
 Archive::Health* Archive::OwnHealth() {
@@ -334,13 +374,16 @@ void Archive::LeaveCopy(const pb::Blob& blob) {
 }
 
 bool Archive::Keep(const std::string& id) {
-  const auto [blob, own] = FetchNearest(*local_, id, [&] { return FetchFromOthers(id); });
+  const auto [blob, own] = FetchNearest(
+      id, [&] { return local_->Fetch(id); }, [&] { return FetchFromOthers(id); });
   if (!own) StoreLocally(blob);
   return !own;
 }
 
 size_t Archive::Prefetch(std::span<const std::string> ids, uint32_t earlier_releases) try {
-  if (local_ == nullptr || IsOwnDiskBusy() || local_->Has(ids.front())) return 0;
+  if (local_ == nullptr || IsOwnDiskBusy()) return 0;
+  auto has_first = AskOwnDisk<bool>([this, id = ids.front()] { return local_->Has(id); });
+  if (!IsReady(has_first) || has_first.get()) return 0;
   pb::BlobsRequest request;
   request.set_earlier(earlier_releases);
   for (const std::string& id : ids) {

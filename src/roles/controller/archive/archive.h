@@ -68,7 +68,8 @@ class Archive {
   // Passes pauses on to the local replica, without waiting for its disk.
   void Hear(const google::protobuf::RepeatedPtrField<pb::PauseFlag>& pauses);
 
-  // Throws BlobLost, or Unavailable.
+  // A member's own disk counts as one more replica: if it is slow, the others are asked. Throws BlobLost, or
+  // Unavailable.
   pb::Blob Read(const std::string& id);
   // The same, and throws Error unless the local replica then has it. Returns whether it had to be fetched.
   bool Keep(const std::string& id);
@@ -117,6 +118,9 @@ class Archive {
   void StartForEachMember(const std::function<void(size_t)>& call);
   Records Survey(bool even_the_failing);
   void Send(size_t member, Tally& tally);
+  // Returns once the answer is ready, or is late.
+  template <typename Answer>
+  std::future<Answer> AskOwnDisk(std::function<Answer()> question);
   pb::Blob FetchFromOthers(const std::string& id);
   void StoreLocally(const pb::Blob& blob);
   void LeaveCopy(const pb::Blob& blob);
@@ -130,6 +134,7 @@ class Archive {
   size_t site_count_;
   size_t machine_count_;
   const Launcher launcher_;
+  std::atomic<int> late_reads_ = 0;  // of the own disk, which have not ended
   std::mutex mutex_;
   std::list<std::future<void>> calls_;  // those to slow members outlast their callers; destruction waits
 };

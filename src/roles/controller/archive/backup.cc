@@ -119,6 +119,22 @@ void GiveUpLostReleases(Archive& archive, pb::Head& head) {
   });
 }
 
+// Releases up to 0.4.0 name only the one before them, so the loss of one would break the chain. A backup's
+// head therefore has a bridge for each, whether or not it is lost.
+void AddSpareBridges(Archive& archive, pb::Head& head) {
+  WalkChain(archive, head, head.release(), "", [&](const std::string& id, const pb::Release& release) {
+    if (release.earlier().empty() && !release.previous().empty())
+      (*head.mutable_bridges())[id] = release.previous();
+  });
+}
+
+// A cluster's head must fit in etcd.
+void DropSpareBridges(pb::Head& head) {
+  auto& bridges = *head.mutable_bridges();
+  for (auto bridge = bridges.begin(); bridge != bridges.end();)
+    bridge = IsGivenUp(head, bridge->first) ? std::next(bridge) : bridges.erase(bridge);
+}
+
 }  // namespace
 
 BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers, Disk& backup) {
@@ -130,7 +146,9 @@ BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> contro
   size_t copied = KeepAll(archive, WorkingBlobsOf(head));  // first, since controllers soon drop an old state
   copied += KeepAll(archive, BlobsOfNewestMap(head));
   pb::Head lossy = head;  // not stored, so that each run and each restore looks for the lost blobs again
+  lossy.mutable_bridges()->insert(earlier.bridges().begin(), earlier.bridges().end());
   GiveUpLostReleases(archive, lossy);
+  AddSpareBridges(archive, lossy);
   const std::vector<std::string> chain = ChainOf(lossy, archive);
   if (earlier.has_map() && lossy.given_up_size() > head.given_up_size() &&
       !IsGivenUp(lossy, earlier.release()) && std::ranges::count(chain, earlier.release()) == 0) {
@@ -144,6 +162,7 @@ BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> contro
   });
   // The folder keeps what expires in the cluster, and a restore brings that back until the next review.
   pb::Head whole = head;
+  whole.mutable_bridges()->swap(*lossy.mutable_bridges());
   if (earlier.has_map() && earlier.horizon().version() < head.horizon().version()) {
     *whole.mutable_horizon() = earlier.horizon();
     whole.mutable_horizon()->set_reviewed_at_us(head.ran_us());
@@ -170,6 +189,7 @@ pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers) {
   if (IsGivenUp(head, head.release())) Upload(BlobsOfNewestMap(head), source, cluster, head);
   CopyEarlierCatalogs(head, [&](const std::string& id) { cluster.Write({source.Read(id)}); });
   Upload(WorkingBlobsOf(head), source, cluster, head);
+  DropSpareBridges(head);
   return head;
 }
 

@@ -1,7 +1,5 @@
 #include "roles/controller/archive/backup.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "roles/controller/archive/chain_fixture.h"
 
 namespace ripplemap::controller {
@@ -131,14 +129,31 @@ class ChainOf040 : public Chain {
     return Experiments(History(archive).GetHistory(restored, "a", "b"));
   }
 
+  // As 0.5.0 and earlier releases made them.
+  void WriteBackupWithNoBridges() {
+    WriteBackup(head_, machines_.members, backup_);
+    backup_.Remove(kRecordFile);
+    LocalReplica(backup_).NoteInForce(head_);
+  }
+
   MemoryDisk backup_;
   int releases_ = 0;
 };
 
-TEST_F(ChainOf040, ALostReleaseCostsOnlyItselfAndTheOneBefore) {
+TEST_F(ChainOf040, LostReleasesCostOnlyThemselves) {
+  const std::vector<std::string> ids = {Append(), Append(), Append(/*with_map=*/false),
+                                        Append(), Append(), Append()};
+  WriteBackup(head_, machines_.members, backup_);
+  backup_.Remove(ids[2]);
+  backup_.Remove(ids[3]);
+  EXPECT_THAT(Restore(), testing::ElementsAre("1", "2", "5", "6"));
+  EXPECT_EQ(UploadBackup(backup_, machines_.members).bridges_size(), 2);
+}
+
+TEST_F(ChainOf040, InAnOldBackupALostReleaseCostsOnlyItselfAndTheOneBefore) {
   std::vector<std::string> ids;
   for (const bool with_map : {true, true, false, true, true, false, true}) ids.push_back(Append(with_map));
-  WriteBackup(head_, machines_.members, backup_);
+  WriteBackupWithNoBridges();
   backup_.Remove(ids[4]);
   EXPECT_THAT(Restore(), testing::ElementsAre("1", "2", "3", "6", "7"));
 }
@@ -152,17 +167,10 @@ TEST_F(ChainOf040, NoUnfinishedReleaseTakesTheLostOnesPlace) {
   head_ = before;
   const std::string lost = Append();
   Append();
-  WriteBackup(head_, machines_.members, backup_);
+  WriteBackupWithNoBridges();
   backup_.Write(unfinished, archive_.Read(unfinished).data());
   backup_.Remove(lost);
   EXPECT_THAT(Restore(), testing::ElementsAre("1", "2", "5"));
-}
-
-TEST_F(ChainOf040, KnownIssueTheReleaseBeforeALostOneComesBack) {
-  const std::vector<std::string> ids = {Append(), Append(), Append(/*with_map=*/false), Append()};
-  WriteBackup(head_, machines_.members, backup_);
-  backup_.Remove(ids[2]);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Restore(), testing::Contains("2")), "Restore");
 }
 
 TEST_F(ChainOf040, NorDoesAnotherClusters) {
@@ -175,7 +183,7 @@ TEST_F(ChainOf040, NorDoesAnotherClusters) {
   Append();
   const std::string lost = Append();
   Append();
-  WriteBackup(head_, machines_.members, backup_);
+  WriteBackupWithNoBridges();
   backup_.Remove(lost);
   EXPECT_THAT(Restore(), testing::ElementsAre("8"));
 }

@@ -1,8 +1,5 @@
-// An archive whose own replica has a disk on which no write returns.
+// An archive whose own replica has a disk on which no write returns, or no call at all.
 #include <absl/synchronization/notification.h>
-#include <gtest/gtest-spi.h>
-
-#include <thread>
 
 #include "plumbing/base/testing.h"
 #include "roles/controller/archive/archive.h"
@@ -14,20 +11,28 @@ namespace {
 
 class FrozenDisk final : public Disk {
  public:
-  std::optional<std::string> Read(const std::string& /*name*/) override {
-    last_reader = std::this_thread::get_id();
+  std::optional<std::string> Read(const std::string& name) override {
+    Has(name);
     return std::nullopt;
   }
-  bool Has(const std::string& /*name*/) override { return false; }
-  void Write(const std::string& /*name*/, std::string_view /*content*/) override {
-    if (!thawed.WaitForNotificationWithTimeout(absl::Minutes(1)))
-      ADD_FAILURE() << "a caller waits for the disk";
+  bool Has(const std::string& /*name*/) override {
+    ++reads;
+    if (reads_hang) Hang();
+    return false;
   }
+  void Write(const std::string& /*name*/, std::string_view /*content*/) override { Hang(); }
   void Remove(const std::string& /*name*/) override {}
   std::vector<std::string> List(std::string_view /*folder*/) override { return {}; }
 
   absl::Notification thawed;
-  std::atomic<std::thread::id> last_reader;
+  std::atomic<bool> reads_hang = false;
+  std::atomic<int> reads = 0;
+
+ private:
+  void Hang() const {
+    if (!thawed.WaitForNotificationWithTimeout(absl::Minutes(1)))
+      ADD_FAILURE() << "a caller waits for the disk";
+  }
 };
 
 class HungDisk : public testing::Test {
@@ -58,13 +63,16 @@ TEST_F(HungDisk, IsNotAwaitedForEverWhileAnotherControllerIsDown) {
   EXPECT_THAT([&] { archive_.Promise(1); }, FailsWith("own disk"));
 }
 
-// A thread that calls the disk itself can't give up.
-TEST_F(HungDisk, KnownIssueAReadWaitsForItThoughOthersHaveTheBlob) {
+TEST_F(HungDisk, NorDoesItIfReadsHangToo) {
   const pb::Blob blob = MakeBlob(kMapBlob, "sample");
   Archive(machines_.members, nullptr).Write({blob});
-  disk_.last_reader = std::thread::id();
-  archive_.Read(blob.id());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(disk_.last_reader.load(), std::this_thread::get_id()), "");
+  disk_.reads = 0;
+  disk_.reads_hang = true;
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(archive_.Read(blob.id()).data(), blob.data());
+    EXPECT_EQ(archive_.Prefetch({&blob.id(), 1}), 0);
+  }
+  EXPECT_LE(disk_.reads, 1) << "each waiting read keeps a thread";
 }
 
 }  // namespace
