@@ -73,7 +73,9 @@ def shop_versions(gains: dict[tuple[str, str], float]) -> list[dict[str, Any]]:
     older = {**newer, "version": 6, "edges": [*newer["edges"][1:], removed]}
     older["published"] = "2027-01-01T11:00:00Z"
     pulses = {**DEPENDS, "outcome": "confirmed", "slot_times": SLOT_TIMES}
-    return [older, {**newer, "tests": [STORED_TEST, pulses]}]
+    no_slots = {**SLOT_TIMES, "marked": [0] * 4, "unmarked": [0] * 4}
+    unpulsed = {**pulses, "experiment": "e-u", "slot_times": no_slots}
+    return [older, {**newer, "tests": [STORED_TEST, unpulsed, pulses]}]
 
 
 class SavedMapCase(unittest.TestCase):
@@ -289,6 +291,31 @@ class SavedMapTest(SavedMapCase):
         shapes = {self.page.find(f"path.{series}").get_attribute("d") for series in ("marked", "unmarked")}
         self.assertEqual(len(shapes), 2)
         self.assertRegex("".join(shapes), r"^[-\d.,LM]+$")
+        self.assertIn("13 marked slots", self.page.text())
+        self.page.open("/why?from=orders&to=auth&experiment=e-u")
+        self.assertIn("too few to plot", self.page.text())
+        self.assertEqual(self.page.find_all("path.marked"), [])
+
+    def test_a_service_has_the_gaps_of_its_dependencies(self) -> None:
+        self.page.open("/service?name=web")
+        self.assertIn("What the map doesn't know of its dependencies", self.page.text())
+
+    def test_a_time_that_is_not_understood_can_be_corrected(self) -> None:
+        self.page.open("/changes?since=last+week")
+        self.assertIn("NO ANSWER", self.page.text())
+        since = self.page.find(".card form input")
+        self.assertEqual(since.get_attribute("value"), "last week")
+        since.clear()
+        since.send_keys("6", Keys.ENTER)
+        self.page.wait_for("6 → 7")
+
+    def test_a_decision_keeps_what_was_typed_and_strict_rules_say_what_they_cut(self) -> None:
+        self.page.open("/perimeter?service=web")
+        self.page.find("input[name=name]").send_keys("typed")
+        self.page.driver.execute_script("arguments[0].click()", self.page.find("td button"))
+        self.page.wait_for("They are named typed")
+        self.page.open("/perimeter?service=ledger&strict=true")
+        self.assertRegex(self.page.text(), r"These rules may cut \d+ channels? that no edge proves")
 
     def test_a_wait_shows_its_own_experiments_statistic(self) -> None:
         self.page.open("/why?from=orders&to=auth&experiment=e-a")

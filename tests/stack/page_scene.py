@@ -1,6 +1,7 @@
 """An operator pauses real holds with the page's button, and resumes them."""
 
 import ctypes
+import re
 import sys
 import time
 
@@ -40,6 +41,7 @@ def play() -> None:
         time.sleep(WATCHING_S)
         after = totals()
         assert after["holds"] == before["holds"], (before, after)
+        assert re.search(r"(?i)holds a second\s+0\s", page.text()), page.text()
 
         estate.wait_for("the resume", lambda: press("button.primary", "Running"))
         estate.wait_for("another hold", lambda: totals()["holds"] > after["holds"])

@@ -4,9 +4,11 @@ import { ScaleLinear, scaleLinear, scaleTime } from "d3-scale";
 import { select } from "d3-selection";
 import { curveStepBefore, line } from "d3-shape";
 import { Child, h, Point } from "./dom";
+import { count } from "./format";
 import { Test } from "./types";
 
 const BOX = { width: 560, height: 250, left: 48, right: 16, top: 12, bottom: 40 };
+const FEWEST_SLOTS = 5;
 const X_RANGE = [BOX.left, BOX.width - BOX.right];
 
 type Scale = ScaleLinear<number, number>;
@@ -48,7 +50,7 @@ function histogram(title: string, unit: string, edges: number[], series: Record<
 }
 
 export function timingChart({ timing }: Test): Child {
-  if (!timing?.lag_ms.length) return null;
+  if (!timing?.lag_ms.length || ![...timing.marked, ...timing.sham].some(Boolean)) return null;
   const lags = timing.lag_ms;
   const edges = [Math.min(0, 2 * lags[0] - (lags[1] ?? lags[0])), ...lags];
   // Bins may differ in width, so the height is a density.
@@ -59,15 +61,18 @@ export function timingChart({ timing }: Test): Child {
 
 export function slotChart({ slot_times: times, from, to }: Test): Child {
   if (!times || times.excess_ms.length < 2) return null;
+  const sum = (counts: number[]) => counts.reduce((total, n) => total + n, 0);
+  const [marked, unmarked] = [sum(times.marked), sum(times.unmarked)];
+  const basis = `${count(marked, "marked slot")} and ${count(unmarked, "unmarked slot")}`;
+  if (Math.min(marked, unmarked) < FEWEST_SLOTS) {
+    return <p class="more">Its gain has {basis} so far, which are too few to plot. The proof doesn't rest on them.</p>;
+  }
   const half = (times.excess_ms[1] - times.excess_ms[0]) / 2;
   const edges = [times.excess_ms[0] - half, ...times.excess_ms.map((middle) => middle + half)];
   // Few slots are marked, so each series is scaled by its own total.
-  const percents = (counts: number[]) => {
-    const total = counts.reduce((sum, n) => sum + n, 0) || 1;
-    return counts.map((n) => (100 * n) / total);
-  };
-  return histogram(`Latency of ${from} while ${to} was held (% of slots)`, "ms longer than usual, on average in a slot", edges,
-    { unmarked: percents(times.unmarked), marked: percents(times.marked) });
+  const percents = (counts: number[], total: number) => counts.map((n) => (100 * n) / total);
+  return histogram(`Latency of ${from} while ${to} was held (% of ${basis})`, "ms longer than usual, on average in a slot", edges,
+    { unmarked: percents(times.unmarked, unmarked), marked: percents(times.marked, marked) });
 }
 
 export function progressChart({ progress, threshold }: Test): Child {

@@ -98,7 +98,7 @@ export interface Answers {
     obstacles: { reason: string; remedy: string; count: number; requests_per_s: number; example: string }[];
   };
   perimeter: Answer & {
-    internal_edges: number; edges_in: number; edges_out: number; unproven_count: number;
+    internal_edges: number; edges_in: number; edges_out: number; unproven_count: number; blocked_count: number;
     seen_inside: number; seen_in: number; seen_out: number; undecided_count: number; hosts: string[]; suggested_name: string;
     trial?: { noted: { host: string; client: string; client_address: string; service: string; server_address: string; port: number; packets: string; line: string }[] };
     services: string[]; neighbours: string[]; warnings: string[]; crossing: { direction: string; edge: Edge }[];

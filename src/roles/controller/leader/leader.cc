@@ -290,7 +290,6 @@ pb::ExperimentList Leader::GetExperiments() const {
     entry.set_service(catalog->service(service).name());
     entry.set_open_questions(experiment.figures.open_questions());
     entry.set_requests_per_s(experiment.figures.requests_per_s());
-    entry.set_holds_per_s(experiment.figures.holds_per_s());
     entry.set_budget_ppm(ripplemap::BudgetOf(policy, *catalog, service));
     const std::span<const HostId> hosts = catalog->HostsOf(service);
     if (IsOnlyWatched(policy, *catalog, service)) {
@@ -310,6 +309,8 @@ pb::ExperimentList Leader::GetExperiments() const {
       entry.set_reason(why_paused(hosts.front()));
     } else {
       entry.set_state(experiment.figures.open_questions() > 0 ? "running" : "idle");
+      // The figure is an average, which outlasts a pause.
+      entry.set_holds_per_s(experiment.figures.holds_per_s());
     }
   }
   return list;

@@ -1,10 +1,10 @@
-import { get } from "../api";
+import { Failure, get } from "../api";
 import { Fragment, h } from "../dom";
 import { count, number, time } from "../format";
 import { link, relink } from "../links";
 import { badge, card, csvButton, heading, MOST_ROWS, names, picker, serviceLink, table, unknowns } from "../parts";
 import { Answers } from "../types";
-import { Viewer } from "./view";
+import { View, Viewer } from "./view";
 
 function changeTable(diff: Answers["diff"], total: number): HTMLElement {
   const version = Math.max(diff.from_version, diff.to_version);
@@ -25,8 +25,8 @@ function totals({ counts, change_count }: Answers["diff"], chosen: string | null
   return <p>{chip(null, change_count)}{Object.entries(counts).sort().map(([change, total]) => chip(change, total))}</p>;
 }
 
-function sinceForm(): HTMLElement {
-  const input = (<input size="18" placeholder="24h, yesterday or a date" required />) as HTMLInputElement;
+function sinceForm(typed = ""): HTMLElement {
+  const input = (<input size="18" value={typed} placeholder="24h, yesterday or a date" required />) as HTMLInputElement;
   const submit = (event: Event) => {
     event.preventDefault();
     location.hash = relink({ since: input.value.trim() });
@@ -34,7 +34,7 @@ function sinceForm(): HTMLElement {
   return <form onsubmit={submit}><label>Since {input}</label></form>;
 }
 
-export const changesView: Viewer = async (params) => {
+async function diffView(params: URLSearchParams): Promise<View> {
   const { versions } = await get("versions");
   const version = Number(params.get("until") ?? params.get("version") ?? versions[0]?.version);
   const since = params.get("since") ?? versions.find((other) => other.version < version)?.version;
@@ -66,4 +66,11 @@ export const changesView: Viewer = async (params) => {
     </>
   );
   return { title: "Changes", version: Number(params.get("version") ?? version), body };
-};
+}
+
+export const changesView: Viewer = (params) =>
+  diffView(params).catch((error: Error) => {
+    // The form stays, so that a slip in it can be put right.
+    if (!(error instanceof Failure) || ![400, 404].includes(error.status) || !params.has("since")) throw error;
+    return { title: "Changes", body: <>{heading("No answer", error.message)}{card("Compare", null, sinceForm(params.get("since")!))}</> };
+  });

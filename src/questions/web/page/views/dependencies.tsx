@@ -14,7 +14,7 @@ function timeCard({ times, latency_ms }: Answers["dependencies"]): Child {
     ["Calls a request", (time) => known(time.calls_per_request), "number"],
     ["Each takes", (time) => known(time.call_ms, " ms"), "number"],
     ["Time a request", (time) => known(time.ms_per_request, " ms"), "number"],
-  ], { first: 6 }));
+  ], { first: 6 }), <p class="more">Only calls whose time is known are listed.</p>);
 }
 
 export function dependencyCards(answer: Answers["dependencies"]): Child {

@@ -1,6 +1,6 @@
 import { Failure, get, post } from "../api";
 import { Fragment, h } from "../dom";
-import { known, number, time } from "../format";
+import { known, number } from "../format";
 import { action, badge, card, figures, heading, meter, serviceLink, table } from "../parts";
 import { Answers } from "../types";
 import { Viewer } from "./view";
@@ -56,7 +56,7 @@ async function snapshot(mayOperate: boolean, refresh: (notice?: string) => Promi
         ["Holds over 5 ms", number(status.overruns)],
       )}
       {status.problems.length > 0 && card("Problems", null, table(status.problems, [["Where", (p) => p.subject], ["What", (p) => p.reason]]))}
-      {card("By service", <span class="more">As of {time(new Date().toISOString())}</span>,
+      {card("By service", <span class="more">Rates are recent averages.</span>,
         Array.isArray(listed) ? experimentTable(experiments) : <p class="error">{listed.message}</p>)}
     </>
   );
@@ -76,6 +76,7 @@ export const experimentsView: Viewer = async () => {
     const inUse = body.querySelector(":focus-visible, :active") || body.querySelectorAll("tbody tr").length > 2 * ROWS;
     const state = (view: HTMLElement) => view.querySelector("h1")?.textContent;
     warning.remove();
+    if (polled && state(fresh) !== state(body)) notice.textContent = "";
     if (!polled || !inUse || state(fresh) !== state(body)) body.replaceChildren(...(notice.textContent ? [notice] : []), fresh);
   };
   const poll = async () => {

@@ -31,14 +31,14 @@ async function suggestionsView(params: URLSearchParams): Promise<View> {
 
 function trafficCards({ crossing, unproven, edges_in, edges_out, unproven_count }: Answers["perimeter"]): HTMLElement[] {
   return [
-    card("Calls that cross", null, table(crossing, [
+    card("Proved calls that cross", null, table(crossing, [
       ["Way", (row) => badge(row.direction)],
       ["From", ({ edge }) => serviceLink(edge.from)],
       ["To", ({ edge }) => [serviceLink(edge.to), edge.stale && badge("stale")]],
       ["Calls", ({ edge }) => known(edge.calls_per_s, "/s"), "number"],
       ["", ({ edge }) => evidenceLink(edge.from, edge.to), "number"],
     ], { total: edges_in + edges_out })),
-    card("Traffic without proof", null, table(unproven, [
+    card("Traffic that crosses without proof", null, table(unproven, [
       ["Way", (row) => badge(row.direction)],
       ["From", (row) => (row.caller ? `${row.caller} on ${row.client}` : row.client)],
       ["To", (row) => row.server],

@@ -2,7 +2,7 @@
 import { download, get, getText } from "../api";
 import { Child, Fragment, h } from "../dom";
 import { count, number } from "../format";
-import { ask, here, Params, relink } from "../links";
+import { ask, Params, relink } from "../links";
 import { action, card, csvButton, saveButton, table } from "../parts";
 import { Answers } from "../types";
 
@@ -17,18 +17,24 @@ export function questionIn(params: URLSearchParams): Params {
   return Object.fromEntries(Object.keys({ ...LISTS, ...WORDS, ...FLAGS }).map((name) => [name, params.getAll(name)]));
 }
 
+/** What the form has now, drawn or not. */
+function choicesIn(form: HTMLFormElement): Record<string, string[]> {
+  const fields = new FormData(form);
+  const values = (between: RegExp) => (name: string) =>
+    [name, ((fields.get(name) ?? "") as string).split(between).map((text) => text.trim()).filter(Boolean)] as const;
+  const words = ["name", ...Object.keys({ ...WORDS, ...FLAGS })];
+  return Object.fromEntries([...Object.keys(LISTS).map(values(/\n/)), ...words.map(values(/[\s,]/))]);
+}
+
 function add(name: string, value: string): void {
-  location.hash = relink({ [name]: [...here().params.getAll(name), value] });
+  const choices = choicesIn(document.querySelector<HTMLFormElement>("form.choices")!);
+  ask(relink({ ...choices, [name]: [...choices[name], value] }));
 }
 
 export function choiceCard(params: URLSearchParams, suggestedName = ""): HTMLElement {
   const submit = (event: Event) => {
     event.preventDefault();
-    const form = new FormData(event.target as HTMLFormElement);
-    const values = (between: RegExp) => (name: string) =>
-      [name, ((form.get(name) ?? "") as string).split(between).map((text) => text.trim()).filter(Boolean)] as const;
-    const words = ["name", ...Object.keys({ ...WORDS, ...FLAGS })];
-    ask(relink(Object.fromEntries([...Object.keys(LISTS).map(values(/\n/)), ...words.map(values(/[\s,]/))])));
+    ask(relink(choicesIn(event.target as HTMLFormElement)));
   };
   const edit = (event: Event) => {
     const form = event.currentTarget as HTMLFormElement;
@@ -37,7 +43,7 @@ export function choiceCard(params: URLSearchParams, suggestedName = ""): HTMLEle
     if ((event.target as HTMLInputElement).type === "checkbox") form.requestSubmit();
   };
   return card("What is inside, and who is admitted", null,
-    <form onsubmit={submit} oninput={edit}>
+    <form class="choices" onsubmit={submit} oninput={edit}>
       <div class="fields">
         {Object.entries(LISTS).map(([name, text]) => (
           <label class="wide">{text}<textarea name={name} rows={3} placeholder="One on each line">{params.getAll(name).join("\n")}</textarea></label>
@@ -73,7 +79,7 @@ export function doubtsCard({ unproven, undecided_count }: Answers["perimeter"]):
     )));
 }
 
-export function rulesCard(question: Named, { hosts, warnings }: Answers["perimeter"], ...notes: Child[]): HTMLElement {
+export function rulesCard(question: Named, { hosts, warnings, blocked_count }: Answers["perimeter"], ...notes: Child[]): HTMLElement {
   const { name } = question;
   const kinds: [text: string, params: Params, file: string][] = [
     ...hosts.map((host): typeof kinds[0] => [`nftables for ${host}`, { format: "nftables", host }, `${name}.${host}.nft`]),
@@ -97,6 +103,7 @@ export function rulesCard(question: Named, { hosts, warnings }: Answers["perimet
   const lists = [csvButton("perimeter", question), saveButton("List to review", "perimeter", { ...question, format: "review" }, `${name}.txt`)];
   return card("Rules", lists,
     <p>They are named <code>{name}</code>, and replace only rules of that name.</p>,
+    blocked_count > 0 && <p class="error">These rules may cut {count(blocked_count, "channel")} that no edge proves. They are listed below.</p>,
     warnings.map((warning) => <p>{warning}</p>),
     notes,
     <div class="fields" onchange={() => shown.replaceChildren()}>

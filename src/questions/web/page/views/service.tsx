@@ -65,6 +65,7 @@ export const serviceView: Viewer = async (params) => {
       </div>
       {orderCard(answer)}
       {unknowns(answer.unknowns)}
+      {unknowns(dependencies.unknowns, "What the map doesn't know of its dependencies")}
       {unknowns(blast.unknowns, "What the map doesn't know of the blast radius")}
     </>
   );
