@@ -3,8 +3,8 @@
 namespace ripplemap {
 namespace {
 
-pb::Catalog::Footprint ToMessage(const Footprint::Key& key, const Footprint& footprint) {
-  pb::Catalog::Footprint message;
+pb::Catalog::Instance ToMessage(const Footprint::Key& key, const Footprint& footprint) {
+  pb::Catalog::Instance message;
   if (!key.unit.empty()) message.mutable_program()->set_unit(key.unit);
   if (!key.container.empty()) message.mutable_program()->set_container(key.container);
   *message.mutable_traces() = footprint.traces.ToMessage();
@@ -50,7 +50,7 @@ void Footprint::Add(Footprint more) {
 Footprints FootprintsIn(const pb::Catalog& catalog) {
   Footprints footprints;
   for (const pb::Catalog::Service& service : catalog.services()) {
-    for (const pb::Catalog::Footprint& stored : service.footprints()) {
+    for (const pb::Catalog::Instance& stored : service.instances()) {
       const Footprint footprint = {
           .traces = Traces::Of(stored.traces()),
           .former_names = {stored.former_names().begin(), stored.former_names().end()},
@@ -72,16 +72,16 @@ bool AddFootprints(const HostFootprints& more, HostFootprints& footprints) {
 
 void SetFootprints(const Footprints& footprints, pb::Catalog& catalog) {
   // By service, and then by all but the hosts, since most instances are alike.
-  std::map<std::string, std::map<std::string, pb::Catalog::Footprint>> messages;
+  std::map<std::string, std::map<std::string, pb::Catalog::Instance>> messages;
   for (const auto& [host, on_host] : footprints) {
     for (const auto& [key, footprint] : on_host) {
-      const pb::Catalog::Footprint message = ToMessage(key, footprint);
+      const pb::Catalog::Instance message = ToMessage(key, footprint);
       messages[key.service].try_emplace(message.SerializeAsString(), message).first->second.add_hosts(host);
     }
   }
   for (pb::Catalog::Service& service : *catalog.mutable_services()) {
-    service.clear_footprints();
-    for (auto& [bytes, message] : messages[service.name()]) *service.add_footprints() = std::move(message);
+    service.clear_instances();
+    for (auto& [bytes, message] : messages[service.name()]) *service.add_instances() = std::move(message);
   }
 }
 
@@ -91,7 +91,7 @@ void AddFootprints(const pb::Catalog& other, pb::Catalog& catalog) {
   std::set<std::string> names;
   for (const pb::Catalog::Service& service : catalog.services()) names.insert(service.name());
   for (const pb::Catalog::Service& service : other.services()) {
-    if (!service.footprints().empty() && !names.contains(service.name()))
+    if (!service.instances().empty() && !names.contains(service.name()))
       (*catalog.add_services() = service).set_retired(true);
   }
   SetFootprints(footprints, catalog);

@@ -99,7 +99,7 @@ TEST_F(Rules, StayInDoubtWhenASilentHostsInstancesHaveEnded) {
 
 TEST_F(Rules, AreInDoubtWhileAnAdoptedServiceMayRunOnAtASilentHost) {
   map_.mutable_catalog()->MergeFrom(FromText<pb::Catalog>(R"(
-      services { name: "adopted" source: "agents" leased: true footprints { hosts: ["app1", "cron1"] } }
+      services { name: "adopted" source: "agents" leased: true instances { hosts: ["app1", "cron1"] } }
       leases { workloads { name: "adopted" source: "agents" }
                instances { id: "1" source: "agents" workload: "adopted" host: "app1" } })"));
   const char* const rule = "from: 'adopted' to: '(outside)'";

@@ -6,7 +6,7 @@ namespace ripplemap::perimeter {
 namespace {
 
 // A helper of a server that has stopped lingers as an instance with no port.
-bool RunsOn(const Catalog& catalog, ServiceId member, const pb::Catalog::Footprint& place, HostId host) {
+bool RunsOn(const Catalog& catalog, ServiceId member, const pb::Catalog::Instance& place, HostId host) {
   return std::ranges::count(catalog.ServicesOn(host), member) > 0 &&
          (place.traces().ports().empty() || !catalog.InstanceSockets(member, host).empty());
 }
@@ -17,7 +17,7 @@ bool GoesOn(const pb::Unexplained& call) {
          call.few_calls().count() > 0;
 }
 
-std::set<uint32_t> FreePorts(const Catalog& catalog, const pb::Catalog::Footprint& place, HostId host) {
+std::set<uint32_t> FreePorts(const Catalog& catalog, const pb::Catalog::Instance& place, HostId host) {
   std::set<uint32_t> ports(place.traces().ports().begin(), place.traces().ports().end());
   for (const ServiceId present : catalog.ServicesOn(host)) {
     for (const ServiceSocket& socket : catalog.InstanceSockets(present, host)) ports.erase(socket.port);
@@ -25,7 +25,7 @@ std::set<uint32_t> FreePorts(const Catalog& catalog, const pb::Catalog::Footprin
   return ports;
 }
 
-bool IsVacant(const Catalog& catalog, ServiceId member, const pb::Catalog::Footprint& place, HostId host) {
+bool IsVacant(const Catalog& catalog, ServiceId member, const pb::Catalog::Instance& place, HostId host) {
   return !RunsOn(catalog, member, place, host) &&
          (place.traces().ports().empty() || !FreePorts(catalog, place, host).empty());
 }
@@ -36,7 +36,7 @@ std::set<HostId> HostsOfAbsentMembers(const Perimeter& perimeter) {
   const Catalog& catalog = perimeter.graph().catalog();
   std::set<HostId> hosts;
   for (const auto& member : perimeter.members()) {
-    for (const pb::Catalog::Footprint& place : perimeter.graph().entry(member.first).footprints()) {
+    for (const pb::Catalog::Instance& place : perimeter.graph().entry(member.first).instances()) {
       for (const std::string& name : place.hosts()) {
         const HostId host = catalog.FindHost(name);
         // One with no address has lost it to its successor.
@@ -53,7 +53,7 @@ std::map<uint16_t, ServiceId> PortsOfAbsentMembers(const Perimeter& perimeter, H
   const query::Graph& graph = perimeter.graph();
   std::map<uint16_t, ServiceId> ports;
   for (const auto& member : perimeter.members()) {
-    for (const pb::Catalog::Footprint& place : graph.entry(member.first).footprints()) {
+    for (const pb::Catalog::Instance& place : graph.entry(member.first).instances()) {
       if (std::ranges::count(place.hosts(), graph.catalog().host(host).name()) == 0 ||
           RunsOn(graph.catalog(), member.first, place, host))
         continue;

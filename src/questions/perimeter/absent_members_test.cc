@@ -20,7 +20,7 @@ class AbsentMember : public PerimeterTest {
     Merge(fmt::format(R"(catalog {{
         hosts {{ name: "one" addresses: "10.0.9.1" }} hosts {{ name: "two" addresses: "10.0.9.2" {} }}
         services {{ name: "s" hosts: [{}] port: 4321
-                    footprints {{ hosts: ["one", "two"] traces {{ ports: 4321 }} }} }} {} }} {})",
+                    instances {{ hosts: ["one", "two"] traces {{ ports: 4321 }} }} }} {} }} {})",
                       of_two, hosts, of_catalog, of_map));
   }
   Written WriteFiles() { return WriteForEachHost(graph_, question_, folder_.path()); }
@@ -64,7 +64,7 @@ TEST_F(AbsentMember, HasLeftARetiredHost) {
 
 TEST_F(AbsentMember, ACallerThatMayRunOnAtASilentHostIsNotCutUnasked) {
   const std::string caller = R"(hosts { name: "three" addresses: "10.0.9.3" }
-      services { name: "caller" leased: true footprints { hosts: "three" } })";
+      services { name: "caller" leased: true instances { hosts: "three" } })";
   const std::string call = R"(edges { from: "caller" to: "s" kind: "calls" })";
   Place(R"("one", "two")", "", caller, call);
   WriteFiles();
@@ -103,7 +103,7 @@ TEST_F(AbsentMemberBesideAnother, KeepsItsRulesThoughItsCallsFromBeforeItsAdopti
 
 TEST_F(AbsentMember, KeepsItsRulesThoughAHelperOfItsLingers) {
   Merge(R"(catalog { hosts { name: "two" addresses: "10.0.9.2" }
-      services { name: "s" source: "agents" leased: true footprints { hosts: "two" traces { ports: 4321 } } }
+      services { name: "s" source: "agents" leased: true instances { hosts: "two" traces { ports: 4321 } } }
       leases { workloads { name: "s" source: "agents" }
                instances { id: "1" source: "agents" workload: "s" host: "two" } } })");
   WriteFiles();

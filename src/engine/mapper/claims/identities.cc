@@ -52,7 +52,7 @@ bool IsCorrected(const Catalog& before, const Catalog& after, ServiceId id) {
 uint32_t HashOfEntry(pb::Catalog::Service service) {
   if (service.retired()) return 0;
   service.clear_labels();
-  service.clear_footprints();
+  service.clear_instances();
   const std::string bytes = service.SerializeAsString();
   return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size())) | 1;
 }

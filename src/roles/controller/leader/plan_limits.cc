@@ -27,10 +27,10 @@ bool IsExempt(const pb::Policy& policy, const Catalog& catalog, ServiceId id) {
 std::set<std::string> FormerHostsOfExempt(const Catalog& catalog, const pb::Policy& policy) {
   std::set<std::string> hosts;
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {
-    if (!catalog.service(id).leased() || catalog.service(id).footprints().empty() ||
+    if (!catalog.service(id).leased() || catalog.service(id).instances().empty() ||
         !IsExempt(policy, catalog, id))
       continue;
-    for (const pb::Catalog::Footprint& footprint : catalog.service(id).footprints())
+    for (const pb::Catalog::Instance& footprint : catalog.service(id).instances())
       hosts.insert(footprint.hosts().begin(), footprint.hosts().end());
   }
   return hosts;

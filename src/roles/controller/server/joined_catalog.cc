@@ -111,7 +111,7 @@ pb::Catalog::Host AsOrdered(pb::Catalog::Host host) {
 }
 
 pb::Catalog::Service AsOrdered(pb::Catalog::Service service) {
-  service.clear_footprints();
+  service.clear_instances();
   return service;
 }
 

@@ -132,7 +132,7 @@ TEST(JoinCatalogs, ARuleThatBothHaveChangedIsNamed) {
 TEST(JoinCatalogs, KeepsTheFootprintsOfBoth) {
   const auto with = [](const std::string& service, const std::string& host) {
     return FromText<pb::Catalog>(fmt::format(
-        R"(version: 1 services {{ name: "{}" source: "agents" leased: true footprints {{ hosts: "{}" }} }})",
+        R"(version: 1 services {{ name: "{}" source: "agents" leased: true instances {{ hosts: "{}" }} }})",
         service, host));
   };
   for (const char* service : {"pay", "ledger"}) {

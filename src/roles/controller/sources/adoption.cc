@@ -77,7 +77,7 @@ void ReusePlaces(const pb::Catalog& entries, Micros forgotten, pb::Catalog& cata
   for (const pb::Catalog::Service& service : catalog.services()) lacking.erase(service.name());
   for (pb::Catalog::Service& service : *catalog.mutable_services()) {
     if (!lacking.empty() && service.retired() && service.retired_us() != 0 &&
-        service.retired_us() < forgotten && service.footprints().empty() && !wanted.contains(service.name()))
+        service.retired_us() < forgotten && service.instances().empty() && !wanted.contains(service.name()))
       service.set_name(lacking.extract(lacking.begin()).value());
   }
 }
@@ -119,7 +119,7 @@ void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog, Micros forgo
   using Host = pb::Catalog::Host;
   ReusePlaces(entries, forgotten, catalog);
   Adopt(entries.services(), *catalog.mutable_services(), [](auto& service, auto next) {
-    next.mutable_footprints()->Swap(service.mutable_footprints());
+    next.mutable_instances()->Swap(service.mutable_instances());
     service = std::move(next);
   });
   Adopt(entries.hosts(), *catalog.mutable_hosts(), [](Host& host, const Host& next) {
