@@ -10,4 +10,8 @@ Sets with a reserved ID and bytes after a message's end, also skipped in silence
 
 **Test.** `Decoding.RecordsWithoutAddressesAreDoubted`.
 
-**Cost.** An exporter that also sends data records of another kind, such as link-layer flows, has no complete spans until it stops.
+**Cost.** An exporter that also sends data records of another kind has no complete spans until it stops.
+
+**The cost was too high for ARP.** Open vSwitch 3.1 exports every frame, and its guests can't do without ARP: 4 of 42 spans were complete. A record whose `ethernetType` is
+neither IP nor a wrapper that may hold IP is now ignored as `not TCP or UDP`, and 40 of 46 are complete. VLAN, MPLS and PPPoE frames without addresses are still doubted, as they may hide a call.
+The test is `Makers.OnlyFramesThatHoldNoIpAreHarmless`.

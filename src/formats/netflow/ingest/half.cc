@@ -32,12 +32,15 @@ Half HalfOf(size_t exporter, const Flow& flow, bool from_client, Micros now) {
       udp ? Senders{.client = from_client ? flow.has_forward : flow.has_reverse,
                     .server = from_client ? flow.has_reverse : flow.has_forward}
           : Senders{.client = of_client && (flags == 0 || (flags & TH_SYN) != 0), .server = answer};
+  // A firewall's word that a session has begun covers no time. The next event must not pass for its repeat,
+  // since only that one has the answer.
+  const bool only_begins = flow.two_way && flags == 0 && !flow.end && !senders.server;
   return {.of_client = of_client,
           .udp = udp,
           .senders = senders,
           .flags = flags,
           .pushed = flow.protocol == IPPROTO_TCP && ((flow.tcp_flags | back) & TH_PUSH) != 0,
-          .closed = flow.ended || (flags & kClosingFlags) != 0,
+          .closed = flow.ended || only_begins || (flags & kClosingFlags) != 0,
           .has_end = flow.end.has_value(),
           .exporter = exporter,
           .start = start,

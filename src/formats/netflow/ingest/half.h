@@ -12,7 +12,7 @@ struct Half {
   Senders senders;
   uint8_t flags = 0;
   bool pushed = false;  // either end sent data, by the record's flags
-  bool closed = false;  // by its flags or by the exporter's word
+  bool closed = false;  // by its flags or by the exporter's word, or else no later record continues it
   bool has_end = false;
   size_t exporter = 0;
   Micros start = 0;

@@ -4,6 +4,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "formats/netflow/ingest/parts.h"
+
 namespace ripplemap::netflow {
 namespace {
 
@@ -22,6 +24,15 @@ TEST(Half, PacketsOnTheWayBackAnswerADatagramButNotASyn) {
   EXPECT_FALSE(HalfOf(0, flow, /*from_client=*/true, 0).senders.server);
   flow.protocol = IPPROTO_UDP;
   EXPECT_TRUE(HalfOf(0, flow, /*from_client=*/true, 0).senders.server);
+}
+
+TEST(Half, ASessionsLastEventIsNoRepeatOfItsFirst) {
+  Flow flow = {.protocol = IPPROTO_TCP, .two_way = true, .start = kSecond};
+  Parts parts;
+  parts.Add(HalfOf(0, flow, /*from_client=*/true, kMinute), {}, kMinute);
+  flow.end = 2 * kSecond;
+  flow.reverse_counted = Counted::kConnection;
+  EXPECT_EQ(parts.Add(HalfOf(0, flow, /*from_client=*/true, kMinute), {}, kMinute).kind, Parts::Kind::kFirst);
 }
 
 }  // namespace
