@@ -1,5 +1,7 @@
 # On a small machine it runs alone, since a shop that is starved of CPU times out.
 ripple_python_test(stack CORES 4)
+ripple_python_test(bank CORES 4)
+ripple_python_test(funnel CORES 1)
 ripple_python_test(identity CORES 2)
 ripple_python_test(workloads CORES 2)
 ripple_python_test(joining CORES 2)

@@ -95,15 +95,17 @@ class Deployment:
     def ask(self, *arguments: str) -> Any:
         return json.loads(self.command(*arguments, "--format=json"))
 
+    def agent_metrics(self, host: str) -> dict[str, float]:
+        """By name with labels, less the prefix that all of an agent's own have."""
+        url = f"http://{self._network.addresses[host]}:{AGENT_METRICS_PORT}/metrics"
+        lines = self._network.run(MACHINES[0], "curl", "--silent", "--noproxy", "*", url).splitlines()
+        samples = [line.rsplit(" ", 1) for line in lines if not line.startswith("#")]
+        return {name.removeprefix("ripplemap_agent_"): float(value) for name, value in samples}
+
     def agent_totals(self, hosts: list[str] | None = None) -> dict[str, int]:
-        totals = dict.fromkeys(["requests", "holds", "overruns"], 0)
-        for host in hosts or self.hosts:
-            url = f"http://{self._network.addresses[host]}:{AGENT_METRICS_PORT}/metrics"
-            metrics = self._network.run(MACHINES[0], "curl", "--silent", "--noproxy", "*", url)
-            values = dict(line.rsplit(" ", 1) for line in metrics.splitlines())
-            for name in totals:
-                totals[name] += int(float(values[f"ripplemap_agent_{name}_total"]))
-        return totals
+        metrics = [self.agent_metrics(host) for host in hosts or self.hosts]
+        names = ["requests", "holds", "overruns"]
+        return {name: sum(int(values[f"{name}_total"]) for values in metrics) for name in names}
 
     def _export_flows(self) -> None:
         addresses = self._network.addresses

@@ -8,14 +8,15 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from deployment import MACHINES, Deployment, install
+from deployment import Deployment, install
+from description import SOURCE, USERS_HOST
+from estate import Estate, make_network
 from kills import kill_in_turn
 from measures import false_alarms, latency, read_visits, score_map
-from network import Network, Process
 from perimeter import enforce_perimeter
 from sandbox import enter_sandbox
 from software import Shop
-from stack import PLAIN_HOSTS, SERVICES, SOURCE, STACK, USERS_HOST, catalog
+from stack import SERVICES, SHOP
 
 BIN_DIR = SOURCE.parents[1] / "build/bin"
 WARM_UP_S = 5
@@ -59,20 +60,16 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> tuple[list[Any
     return timeline, periods
 
 
-def open_shop(options: argparse.Namespace, exports: bool) -> tuple[Network, Shop, Process, Deployment]:
-    """Starts the shop, its users, and Ripplemap. With `exports`, no HTTP connection is kept alive."""
-    network = Network([host["name"] for host in STACK["hosts"]] + MACHINES, options.out / "logs", PLAIN_HOSTS)
-    shop = Shop(network, keep_alive=not exports)
-    gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
-    browse = [sys.executable, "-B", SOURCE / "users.py", gateway, options.load]
-    users = network.start(USERS_HOST, "users", *browse)
-    install(options.ripplemap.resolve())
-    deployment = Deployment(network, catalog(network.addresses), exports=exports)
-    return network, shop, users, deployment
+def deploy(ripplemap: Path, estate: Estate) -> Deployment:
+    install(ripplemap.resolve())
+    return Deployment(estate.network, estate.description.catalog(estate.network.addresses))
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:
-    network, shop, users, deployment = open_shop(options, exports=False)
+    network = make_network(SHOP, options.out / "logs")
+    shop = Shop(network)
+    users = shop.start_users(options.load)
+    deployment = deploy(options.ripplemap, shop)
     hogs = [network.start(USERS_HOST, f"hog{n}", "sha256sum", "/dev/zero") for n in range(options.hogs)]
     time.sleep(WARM_UP_S)
 

@@ -3,13 +3,15 @@
 import csv
 import json
 import statistics
+import tempfile
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from description import Description, listed
 from sandbox import run
-from stack import AWAITED_CALLS, CALLS, CONSUMER, RECONNECT_LOOKUPS, STACK_FILE, Pair, as_in_the_mesh_file
+from stack import AWAITED_CALLS, CALLS, CONSUMER, RECONNECT_LOOKUPS, SHOP
 
 # The consumer answers nobody, so no answer of its own can wait.
 WAITS = {(caller, callee) for caller, callee in CALLS & AWAITED_CALLS if caller != CONSUMER}
@@ -23,20 +25,33 @@ class Visit:
     answered: bool
 
 
-def listed(pairs: set[Pair]) -> list[str]:
-    return [" -> ".join(pair) for pair in sorted(pairs)]
+def kinds_of(edge: Any) -> list[str]:
+    return [edge["kind"], "waits"] if edge.get("waits") else [edge["kind"]]
 
 
-def false_claims(ripplemesh: Path, edges: list[Any]) -> list[str]:
-    scored = [dict(edge) for edge in edges]
-    for edge in scored:
-        # The queue does reach its consumer, but doesn't call it.
-        if edge["kind"] == "calls" or edge["from"] == CONSUMER:
-            edge["from"], edge["to"] = as_in_the_mesh_file((edge["from"], edge["to"]))
-    file = Path("/run/scored-map.json")
-    file.write_text(json.dumps({"version": 1, "edges": scored}))
-    score = json.loads(run(ripplemesh, "score", STACK_FILE, file, "--details", "--format=json"))
-    return sorted(f"{claim['from']} {claim['kind']} {claim['to']}" for claim in score["wrong"])
+def false_claims(ripplemesh: Path, description: Description, edges: list[Any]) -> list[tuple[str, str, str]]:
+    """Returns the first service, the kind and the second service of each."""
+
+    def turned(claim: Any) -> tuple[str, str]:
+        pair = claim["from"], claim["to"]
+        # A queue does reach its consumer, but doesn't call it.
+        if claim["kind"] == "calls" or claim["from"] in description.queues:
+            return description.as_in_the_mesh_file(pair)
+        return pair
+
+    scored = [edge | dict(zip(("from", "to"), turned(edge))) for edge in edges]
+    with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
+        print(json.dumps({"version": 1, "edges": scored}), file=file, flush=True)
+        score = json.loads(
+            run(ripplemesh, "score", description.file, file.name, "--details", "--format=json")
+        )
+    wrong = {(claim["from"], claim["kind"], claim["to"]) for claim in score["wrong"]}
+    return sorted(
+        (edge["from"], kind, edge["to"])
+        for edge, as_scored in zip(edges, scored)
+        for kind in kinds_of(edge)
+        if (as_scored["from"], kind, as_scored["to"]) in wrong
+    )
 
 
 def score_map(ripplemesh: Path, content: Any) -> dict[str, Any]:
@@ -50,7 +65,7 @@ def score_map(ripplemesh: Path, content: Any) -> dict[str, Any]:
         "waits": {"found": len(WAITS & waits), "of": len(WAITS)},
         "reconnect_lookups": {"found": len(RECONNECT_LOOKUPS & proved), "of": len(RECONNECT_LOOKUPS)},
         "published": Counter(edge["kind"] for edge in edges),
-        "false": false_claims(ripplemesh, edges),
+        "false": [" ".join(claim) for claim in false_claims(ripplemesh, SHOP, edges)],
         "missed": listed(CALLS - proved),
         "unseen": listed(CALLS - proved - seen),
         "wrongly_seen": listed(seen - CALLS - RECONNECT_LOOKUPS),

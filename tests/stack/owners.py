@@ -13,12 +13,12 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from deployment import MACHINES, Deployment, install
-from lab import BIN_DIR
+from deployment import MACHINES
+from lab import BIN_DIR, deploy
 from network import CONTAINER_ADDRESS, Network, Process
 from sandbox import enter_sandbox
 from software import CRON_HOST, Shop
-from stack import CALLS, CONSUMER, CONTAINER, PLAIN_HOSTS, SERVICES, SOURCE, STACK, USERS_HOST, catalog
+from stack import CALLS, CONSUMER, CONTAINER, SERVICES, SHOP
 
 PERIOD_S = 30
 SPAN_S = 5
@@ -32,7 +32,7 @@ GROUPS = {name: 40000 + number for number, name in enumerate(SERVICES)} | {
 
 class LabelledNetwork(Network):
     def __init__(self, logs: Path) -> None:
-        super().__init__([host["name"] for host in STACK["hosts"]] + MACHINES, logs, PLAIN_HOSTS)
+        super().__init__([host["name"] for host in SHOP.mesh["hosts"]] + MACHINES, logs, SHOP.plain_hosts)
         self.callers: dict[str, str] = {}
         placed = [(name, host) for name in SERVICES for host in SERVICES[name]["hosts"]] + [(CRON, CRON_HOST)]
         for number, (name, host) in enumerate(placed, start=100):
@@ -98,11 +98,9 @@ def main() -> None:
     enter_sandbox()
     options.out.mkdir(parents=True)
     network = LabelledNetwork(options.out)
-    Shop(network)
-    gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
-    network.start(USERS_HOST, "users", sys.executable, "-B", SOURCE / "users.py", gateway, options.load)
-    install(options.ripplemap.resolve())
-    deployment = Deployment(network, catalog(network.addresses))
+    shop = Shop(network)
+    shop.start_users(options.load)
+    deployment = deploy(options.ripplemap, shop)
     deployment.command("resume")
     began_span = int(time.time()) // SPAN_S + 2
     while True:

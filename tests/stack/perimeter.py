@@ -4,9 +4,9 @@ import time
 from pathlib import Path
 
 from deployment import Deployment
-from measures import listed
+from description import listed
 from network import Network
-from stack import CALLS, CONTAINER, DOMAIN, RECONNECT_LOOKUPS, SERVICES
+from stack import CALLS, CONTAINER, RECONNECT_LOOKUPS, SERVICES, SHOP
 
 ENFORCED_S = 5
 REVIEWED = Path("/run/reviewed.txt")
@@ -19,7 +19,7 @@ def connects(network: Network, caller: str, callee: str) -> bool:
         for client in [CONTAINER] if caller == CONTAINER else SERVICES[caller]["hosts"]:
             for server in SERVICES[callee]["hosts"]:
                 if callee == "dns":
-                    network.run(client, "getent", "hosts", f"dns.{DOMAIN}")
+                    network.run(client, "getent", "hosts", f"dns.{SHOP.domain}")
                 else:
                     network.connect(client, server, SERVICES[callee]["port"])
     except RuntimeError:

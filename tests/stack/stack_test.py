@@ -11,8 +11,9 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from description import SOURCE
 from lab import BIN_DIR
-from stack import CALLS, SERVICES, SOURCE
+from stack import CALLS, SERVICES
 
 # It stops as soon as it has these. The rest take some minutes more.
 CALLS_WANTED = math.ceil(0.75 * len(CALLS))
