@@ -68,7 +68,7 @@ struct Owner {
 
 // As pb::IdentityDoubt.
 struct IdentityDoubt {
-  enum class Kind : uint8_t { kStranger, kUnnamed, kUnfound };
+  enum class Kind : uint8_t { kStranger, kUnnamed, kUnfound, kNeighbour };
   Kind kind = Kind::kStranger;
   ServiceId service = kNoService;
   std::string owner;
