@@ -50,6 +50,10 @@ void AddChartCommand(CLI::App& app) {
   command->add_option("--storage-class", options->values.storage_class, "That of the servers' volumes");
   command->add_option("--storage-size", options->values.storage_size, "What each server's claim asks for");
   command->add_option("--node-selector", options->values.node_selector, "Which nodes may have servers");
+  command->add_option("--tolerations", options->values.tolerations, "The servers', as JSON");
+  command->add_option("--digest", options->values.digest, "What the pods of up-to-date servers have noted");
+  command->add_flag("--accept-deleting-class", options->values.accept_deleting_class,
+                    "Accept a storage class that deletes a volume with its claim");
   command->add_option("--server", options->server, "The server's number");
   command->add_flag("--delete-data", options->values.delete_data,
                     "Have an uninstall delete the servers' data");

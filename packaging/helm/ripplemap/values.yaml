@@ -2,6 +2,7 @@
 image:
   repository: ripplemap
   tag: ""  # the chart's appVersion by default
+  architecture: amd64  # pods run only on such nodes. "" is for an image that has every node's
   pullPolicy: IfNotPresent
   pullSecrets: []  # such as [{name: registry}]
 
@@ -19,6 +20,7 @@ servers:
   controllers: 3
   # With no class, each new server keeps its data in this folder of its node.
   storageClass: ""
+  acceptDeletingClass: false  # whether that class's reclaimPolicy may be Delete
   storageSize: 100Gi
   nodeFolder: /var/lib/ripplemap-servers
   nodeFolderMiB: 102400  # there, a server refuses new records while its old ones take this much

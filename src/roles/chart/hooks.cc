@@ -146,7 +146,9 @@ void Prepare(Release& release, const Values& values) {
   EndLeftovers(release, "prepare");
   if (values.cluster.nodes().empty()) return;
   const Layout layout = LayoutOf(values.cluster);
-  const std::vector<Candidate> nodes = ListCandidates(release, values.node_selector);
+  if (!values.storage_class.empty() && !values.accept_deleting_class)
+    RequireRetainingClass(release, values.storage_class);
+  const std::vector<Candidate> nodes = ListCandidates(release, values.node_selector, values.tolerations);
   const std::map<size_t, Volume> volumes =
       InheritVolumes(release, layout, {values.storage_class, values.storage_size}, nodes);
   pb::Cluster cluster = values.cluster;
@@ -182,8 +184,12 @@ void KeepVolumes(Release& release, const Values& values) {
 
 void Roll(Release& release, const Values& values) {
   const Layout layout = LayoutOf(values.cluster);
+  // Helm removes only what its last successful revision had, and so leaves the servers of a failed one.
+  for (const auto& [server, pod] : ListServers(release)) {
+    if (server > layout.servers) DeleteServer(release, server);
+  }
   try {
-    RestartServers(release, layout);
+    RestartServers(release, layout, values.digest);
   } catch (const Error&) {
     KeepNewVolumes(release, layout);
     throw;

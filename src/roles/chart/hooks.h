@@ -10,9 +10,12 @@ namespace ripplemap::chart {
 struct Values {
   pb::Cluster cluster;  // the nodes at its Nth address are server N. It has none if there are only agents
   std::string storage_class;
-  std::string storage_size;   // that each claim asks for, if there is a storage class
-  std::string node_folder;    // for new volumes, if there is no storage class
-  std::string node_selector;  // likewise
+  std::string storage_size;        // that each claim asks for, if there is a storage class
+  std::string node_folder;         // for new volumes, if there is no storage class
+  std::string node_selector;       // likewise
+  std::string tolerations = "[]";  // likewise, as JSON
+  std::string digest;  // of the values. Each server's pod notes that of the values from which it was made
+  bool accept_deleting_class = false;
   bool delete_data = false;
   std::string unpacker;  // the manifests of two errands, and of the DaemonSet that cleans up after agents
   std::string eraser;
@@ -26,7 +29,8 @@ void Prepare(Release& release, const Values& values);
 // After an install with a storage class: waits for the servers' volumes, and has them outlast the namespace.
 void KeepVolumes(Release& release, const Values& values);
 
-// After an upgrade: restarts the servers in turn, and then the agents if their settings have changed.
+// After an upgrade: restarts the outdated servers in turn, and then the agents if their settings have
+// changed.
 void Roll(Release& release, const Values& values);
 
 // After an uninstall: removes what agents have left. The servers' data stays, unless `delete_data` is set.

@@ -1,10 +1,9 @@
 #include "roles/chart/hooks.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "plumbing/base/testing.h"
 #include "roles/chart/servers.h"
 #include "roles/chart/testing/fake_cluster.h"
+#include "roles/chart/volumes.h"
 
 namespace ripplemap::chart {
 namespace {
@@ -171,15 +170,16 @@ TEST_F(HooksTest, AnInstallWhoseVolumesNeverComeFails) {
   EXPECT_EQ(cluster_.Destroyed(), 0U);
 }
 
-TEST_F(HooksTest, KnownIssueAVolumeThatIsReplacedByHandIsKeptBeforeTheNextUpgrade) {
-  Deploy({.storage_class = "fast"});
+TEST_F(HooksTest, OnlyAClassThatKeepsAReplacedVolumeIsAccepted) {
+  ExpectRefusal({.storage_class = "fast", .accept_deleting_class = false}, "reclaimPolicy: Retain");
+  Deploy({.storage_class = "kept", .accept_deleting_class = false});
   release_.Delete(cluster_.PathsWith("/persistentvolumes/").at(0));
   release_.Delete(release_.Path("persistentvolumeclaims", "data-" + PodName(1)));
   release_.Delete(release_.Path("pods", PodName(1)));
   cluster_.Pass(kMinute);
   ASSERT_TRUE(cluster_.Serves());
   cluster_.DeleteNamespace();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.PathsWith("/persistentvolumes/").size(), 3U), "Which is: 2");
+  EXPECT_EQ(cluster_.PathsWith("/persistentvolumes/").size(), 3U);
 }
 
 TEST_F(HooksTest, AForgottenSiteIsRefused) {
@@ -263,20 +263,68 @@ TEST_F(HooksTest, ServersComeAtOnceAndLeaveOneAtATime) {
   Deploy();
 }
 
-TEST_F(HooksTest, ServersThatNeverRanLeaveTogetherOnceTheyAreGivenUp) {
+TEST_F(HooksTest, ServersThatNeverRanLeaveTogether) {
   Deploy();
   ExpectRefusal({.count = 5, .unschedulable = true}, "no further server is restarted");
+  Deploy();
+  EXPECT_EQ(cluster_.PathsWith("/persistentvolumes/").size(), 3U);
+}
+
+TEST_F(HooksTest, ARollRemovesTheServersThatHelmHasLeft) {
+  Deploy({.count = 4});
+  for (const size_t server : {3, 4})
+    cluster_.Put(release_.Path("statefulsets", ServerName(server), "apis/apps/v1"), Object::object());
+  values_.digest = ValuesFor({.count = 4}).digest;
+  Roll(release_, values_);
+  EXPECT_THAT(cluster_.PathsWith("/statefulsets/"), ElementsAre(HasSubstr(ServerName(3))));
+}
+
+TEST_F(HooksTest, PendingServersThatMayHaveRunLeaveOnlyOnceTheyAreGivenUp) {
+  Deploy({.count = 5});
+  ExpectRefusal({.count = 5, .unschedulable = true}, "no further server is restarted");
+  for (const size_t server : {4, 5}) cluster_.Remove(release_.Path("pods", PodName(server)));
+  cluster_.Pass(kMinute);
+  ExpectRefusal({}, "kubectl delete pv --wait=false ripplemap-server-4 ripplemap-server-5");
+  // Now each has the first pod of a claim, but not of its volume.
+  cluster_.DeleteNamespace();
+  cluster_.Deploy({.count = 5, .unschedulable = true});
+  cluster_.Pass(kMinute);
   ExpectRefusal({}, "kubectl delete pv --wait=false ripplemap-server-4 ripplemap-server-5");
   for (const size_t server : {4, 5}) cluster_.Remove(VolumePath(server));
+  cluster_.ForgetRecords();
   Deploy();
 }
 
-TEST(KnownIssue, TwoServersThatNeverRanCannotJustBeRemoved) {
-  FakeCluster cluster;
-  cluster.Deploy();
-  cluster.Pass(kMinute);
-  EXPECT_THROW(cluster.Deploy({.count = 5, .unschedulable = true}), Error);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(cluster.Deploy()), "the only copies");
+TEST_F(HooksTest, OnlyOutdatedServersAreRestarted) {
+  Deploy();
+  EXPECT_EQ(Restarted([&] { Deploy(); }), 0U);
+  // Helm's patience ends in the middle of a roll.
+  size_t restarted = 0;
+  for (int requests = 40; restarted == 0; requests += 5) {
+    cluster_.KillHookAfter(requests);
+    restarted = Restarted([&] { EXPECT_THROW(cluster_.Deploy({.image = 1}), Killed); });
+    cluster_.Pass(kMinute);
+  }
+  ASSERT_LT(restarted, 3U);
+  cluster_.EndFaults();
+  EXPECT_LE(Restarted([&] { Deploy({.image = 1}); }), 2U);
+  // The configs change here, though the values don't.
+  for (const std::string number : {"1", "2", "3"}) SetZone("node" + number, "zone" + number);
+  EXPECT_EQ(Restarted([&] { Deploy({.image = 1}); }), 3U);
+}
+
+TEST_F(HooksTest, ASelectedNodeIsUsableOnlyIfItsTaintsAreTolerated) {
+  (*cluster_.Find("/api/v1/nodes/node1"))["spec"]["taints"] =
+      Object::parse(R"([{"key": "gpu", "value": "a", "effect": "NoSchedule"}])");
+  const auto is_usable = [&](const char* tolerations) {
+    return ListCandidates(release_, "kubernetes.io/arch=amd64", tolerations).at(0).usable;
+  };
+  for (const char* others :
+       {"[]", R"([{"key": "gpu", "value": "b"}])", R"([{"key": "x", "operator": "Exists"}])",
+        R"([{"operator": "Exists", "effect": "NoExecute"}])"})
+    EXPECT_FALSE(is_usable(others)) << others;
+  for (const char* its : {R"([{"key": "gpu", "value": "a"}])", R"([{"operator": "Exists"}])"})
+    EXPECT_TRUE(is_usable(its)) << its;
 }
 
 TEST_F(HooksTest, AControllerComesAndLeavesThoughSomeDetectorsDoNotKnowOfIt) {
@@ -286,21 +334,23 @@ TEST_F(HooksTest, AControllerComesAndLeavesThoughSomeDetectorsDoNotKnowOfIt) {
 TEST_F(HooksTest, NoServingServerIsRestartedWhileAnotherIsAway) {
   Deploy();
   // At first the others are not ready. Then all three seem to be, until the node's silence is noticed.
+  Choices next;
   for (const Micros away : {0 * kSecond, 6 * kSecond, 34 * kSecond, 2 * kMinute}) {
     cluster_.StopNode("node3");
     cluster_.Pass(away);
-    EXPECT_EQ(Restarted([&] { ExpectRefusal({}, "ripplemap-server-3-0 is away"); }), 0U);
+    ++next.image;
+    EXPECT_EQ(Restarted([&] { ExpectRefusal(next, "ripplemap-server-3-0 is away"); }), 0U);
     cluster_.StartNode("node3");
-    EXPECT_EQ(Restarted([&] { Deploy(); }), 3U);
+    EXPECT_EQ(Restarted([&] { Deploy(next); }), 3U);
   }
 }
 
 TEST_F(HooksTest, AMistakeStopsOneServerAndTheNextUpgradeMendsIt) {
   Deploy();
   for (const Choices& mistake : {Choices{.unschedulable = true}, Choices{.crashing = true}}) {
-    for (int attempt = 0; attempt < 2; ++attempt)
+    for (const size_t restarts : {1, 0})
       EXPECT_EQ(Restarted([&] { ExpectRefusal(mistake, "ripplemap-server-1-0 is away or not healthy"); }),
-                1U);
+                restarts);
     Deploy();
   }
 }

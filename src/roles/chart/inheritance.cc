@@ -23,6 +23,12 @@ Volumes ChooseVolumes(Release& release, const Size& size, const std::optional<La
   RequireNonePassedOver(release, volumes);
   for (const Volume& volume : volumes) {
     if (volume.server > size.servers && volume.holding == Holding::kNothing) continue;
+    if (volume.server > size.servers && pods.contains(volume.server) &&
+        HasNeverRun(volume, pods.at(volume.server))) {
+      DeleteServer(release, volume.server);  // first, or it would make another claim
+      DeleteVolume(release, volume);
+      continue;
+    }
     if (volume.given_up && (pods[volume.server].running.empty() || NodeIsGone(volume, nodes))) {
       DeleteVolume(release, volume);
     } else if (volume.claimed && volume.name_space == release.name_space()) {
@@ -95,7 +101,7 @@ size_t AwaitHealthOfOthers(Release& release, size_t leaving, size_t servers) {
   return late;
 }
 
-// A pod that has no node has not run, but nothing tells whether an earlier one did.
+// A pod that has no node has not run, but an earlier one may have.
 std::string AdviceOnUnplaced(Release& release, const Volumes& volumes, const Size& size) {
   std::vector<std::string> names;
   for (const auto& [server, pod] : ListServers(release)) {
@@ -104,8 +110,7 @@ std::string AdviceOnUnplaced(Release& release, const Volumes& volumes, const Siz
   }
   if (names.empty()) return "";
   return ". If the servers that are pending have never run, give their volumes up with " +
-         GivingUp(fmt::format("{}", fmt::join(names, " "))) +
-         ", upgrade again, and then delete their StatefulSets and Services if Helm has left them";
+         GivingUp(fmt::format("{}", fmt::join(names, " ")));
 }
 
 // Everything has two copies while the servers are healthy, so then one volume may be left out.

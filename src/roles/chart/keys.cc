@@ -40,11 +40,15 @@ void StoreFolders(Release& release, const pb::Cluster& cluster) {
     }
   }
   WriteCluster(cluster, {}, root.path());
+  std::vector<std::pair<std::string, Files>> changes;
   for (const fs::path& folder : folders) {
     Files files;
     for (const fs::path& file : fs::directory_iterator(folder)) files[file.filename()] = ReadFile(file);
-    release.WriteSecret(SecretOf(folder), files);
+    if (files != release.ReadSecret(SecretOf(folder))) changes.emplace_back(SecretOf(folder), files);
   }
+  if (!changes.empty()) OutdateServers(release);  // first, since a later run would find no change
+  for (const auto& [secret, files] : changes) release.WriteSecret(secret, files);
+  if (!changes.empty()) OutdateServers(release);  // and again, for a pod that has started meanwhile
   release.WriteSecret(kTrustSecret,
                       {{kAuthorityFile, release.ReadSecret(SecretOf("reader"))[kAuthorityFile]}});
 }

@@ -7,7 +7,8 @@
 
 namespace ripplemap::chart {
 
-// Writes the Secrets, or brings them up to date. Keys are kept, and configs follow `cluster`.
+// Writes the Secrets, or brings them up to date. Keys are kept, and configs follow `cluster`. Any change
+// outdates the servers' pods.
 void StoreFolders(Release& release, const pb::Cluster& cluster);
 
 // That of the cluster in which the servers run. Nothing if they watch none.

@@ -56,8 +56,8 @@ std::vector<Seat> PlaceServers(const std::vector<Candidate>& nodes, const std::v
     if (node == nullptr) node = trial != nullptr ? trial : NextNode(nodes, chosen);
     if (node == nullptr) {
       throw Error(
-          "{} servers need a node each, but only {} nodes are ready, untainted and match "
-          "servers.nodeSelector",
+          "{} servers need a node each, but only {} nodes are ready, and fit image.architecture, "
+          "servers.nodeSelector and servers.tolerations",
           before.size(), usable);
     }
   }

@@ -5,11 +5,18 @@
 #include <nlohmann/json.hpp>
 
 namespace ripplemap::chart {
+namespace {
 
 constexpr Micros kApiPatience = kMinute;
 constexpr int kForbidden = 403;
 constexpr int kTooManyRequests = 429;
 constexpr int kServerError = 500;
+
+kubernetes::ApiRequest MergePatch(const std::string& path, const std::string& patch) {
+  return {.method = "PATCH", .path = path, .body = patch, .content_type = "application/merge-patch+json"};
+}
+
+}  // namespace
 
 std::string Release::Path(std::string_view collection, std::string_view name, std::string_view group) const {
   return fmt::format("/{}/namespaces/{}/{}{}{}", group, name_space_, collection, name.empty() ? "" : "/",
@@ -63,8 +70,10 @@ void Release::Apply(const std::string& path, const std::string& manifest) {
         .content_type = "application/apply-patch+yaml"});
 }
 
-void Release::Patch(const std::string& path, const std::string& patch) {
-  Call({.method = "PATCH", .path = path, .body = patch, .content_type = "application/merge-patch+json"});
+void Release::Patch(const std::string& path, const std::string& patch) { Call(MergePatch(path, patch)); }
+
+void Release::PatchIfFound(const std::string& path, const std::string& patch) {
+  CallIfFound(MergePatch(path, patch));
 }
 
 void Release::Delete(const std::string& path) { CallIfFound({.method = "DELETE", .path = path}); }

@@ -42,7 +42,8 @@ class Release {
   void Apply(const std::string& path, const std::string& manifest);
   // Changes an object by a JSON merge patch.
   void Patch(const std::string& path, const std::string& patch);
-  // Does nothing if there is no such object.
+  // These two do nothing if there is no such object.
+  void PatchIfFound(const std::string& path, const std::string& patch);
   void Delete(const std::string& path);
 
   // Empty if there is no such Secret.

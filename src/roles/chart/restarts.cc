@@ -17,10 +17,11 @@ constexpr int kCollectorsMetricsPort = 7421;
 
 class Restarts {
  public:
-  Restarts(Release& release, const Size& size) : release_(release), size_(size), watch_(release) {
+  Restarts(Release& release, const Size& size, const std::string& digest)
+      : release_(release), size_(size), watch_(release) {
     watch_.Look();
     for (const auto& [server, pod] : watch_.pods()) {
-      if (server <= size.servers) old_[server] = pod.uid;
+      if (server <= size.servers && pod.digest != digest) old_[server] = pod.uid;
       if (pod.known != Size()) continue;
       old_charts_size_.servers = std::max(old_charts_size_.servers, server);
       if (pod.Has("controller")) old_charts_size_.controllers = old_charts_size_.servers;
@@ -139,6 +140,8 @@ class Restarts {
 
 }  // namespace
 
-void RestartServers(Release& release, const Size& size) { Restarts(release, size).Run(); }
+void RestartServers(Release& release, const Size& size, const std::string& digest) {
+  Restarts(release, size, digest).Run();
+}
 
 }  // namespace ripplemap::chart

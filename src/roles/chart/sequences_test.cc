@@ -41,6 +41,7 @@ class Sequences : public testing::TestWithParam<int> {
     if (Below(3) == 0) choices.controllers = choices.count;
     if (Below(3) == 0) choices.folder = "/mnt/big";
     if (Below(10) == 0) choices.unschedulable = true;
+    choices.image = ++deploys_ / 2;  // so that some have nothing to restart
     story_ += fmt::format("\ndeploy {}/{} in {}", choices.count, choices.controllers, choices.folder);
     if (!Try([&] { cluster_.Deploy(choices); }) || choices.unschedulable) return;
     count_ = choices.count;
@@ -73,6 +74,7 @@ class Sequences : public testing::TestWithParam<int> {
   const std::string storage_class_ = GetParam() % 4 == 0 ? "kept" : "";
   FakeCluster cluster_;
   size_t count_ = 3;
+  int deploys_ = 0;
   std::set<std::string> down_;
   std::string story_;
 };

@@ -21,6 +21,8 @@ std::pair<size_t, ServerPod> ReadServer(const Json& object) {
   ServerPod pod = {.uid = metadata["uid"].String(),
                    .node = object["spec"]["nodeName"].String(),
                    .address = object["status"]["podIP"].String(),
+                   .digest = metadata["annotations"]["ripplemap.io/values"].String(),
+                   .created = metadata["creationTimestamp"].Time(),
                    .ending = IsEnding(object),
                    .ready = kubernetes::IsReady(object),
                    .known = {NumberIn(metadata["annotations"]["ripplemap.io/servers"]),
@@ -41,6 +43,18 @@ std::string PodName(size_t server) { return ServerName(server) + "-0"; }
 ServerPods ListServers(Release& release) {
   const auto pods = release.List(release.Path("pods"), PodsOf("server"), ReadServer);
   return {pods.begin(), pods.end()};
+}
+
+void DeleteServer(Release& release, size_t server) {
+  release.Delete(release.Path("services", ServerName(server)));
+  release.Delete(release.Path("statefulsets", ServerName(server), "apis/apps/v1"));
+}
+
+void OutdateServers(Release& release) {
+  for (const auto& [server, pod] : ListServers(release)) {
+    release.PatchIfFound(release.Path("pods", PodName(server)),
+                         R"({"metadata": {"annotations": {"ripplemap.io/values": null}}})");
+  }
 }
 
 void ServerWatch::Look() {

@@ -27,6 +27,8 @@ struct ServerPod {
   std::string uid;
   std::string node;
   std::string address;
+  std::string digest;  // of the values from which it was made. Empty once its Secrets have changed
+  Micros created = 0;
   bool ending = false;
   // Another server may stop. A pod that is not ready may well be serving, and have some record's only copy.
   bool ready = false;
@@ -40,6 +42,10 @@ struct ServerPod {
 using ServerPods = std::map<size_t, ServerPod>;
 
 ServerPods ListServers(Release& release);
+// Deletes its StatefulSet and its Service, but not its volume.
+void DeleteServer(Release& release, size_t server);
+// Has the next roll replace the server pods that there are now.
+void OutdateServers(Release& release);
 
 // Follows the servers. A pod's status outlives its node by most of a minute, so it counts only while the node
 // is seen to renew its lease.

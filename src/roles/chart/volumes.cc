@@ -25,6 +25,7 @@ constexpr const char* kSiteNote = "ripplemap.io/site";
 constexpr const char* kClusterNote = "ripplemap.io/cluster-name";
 constexpr const char* kHoldingNote = "ripplemap.io/holds-v1";
 constexpr const char* kErasingNote = "ripplemap.io/erasing";
+constexpr const char* kFirstClaimNote = "ripplemap.io/first-claim";
 constexpr const char* kDisposableNote = "ripplemap.io/disposable";
 constexpr std::array<std::string_view, 3> kHoldings = {"nothing", "records", "records and map"};
 
@@ -68,12 +69,21 @@ Volume ReadVolume(const Json& object, const std::optional<Layout>& configured) {
   if (notes[kClusterNote].Exists()) volume.cluster_name = notes[kClusterNote].String();
   volume.holding = ReadHolding(notes[kHoldingNote], volume.server, configured);
   volume.claimed = object["status"]["phase"].Text() == "Bound";
+  volume.created = object["metadata"]["creationTimestamp"].Time();
+  volume.awaited_first_claim = notes[kFirstClaimNote].Exists();
   volume.given_up = IsEnding(object);
   volume.erasing = notes[kErasingNote].Exists();
   volume.disposable = spec[kPolicy].Text() == "Delete" || notes[kDisposableNote].Exists();
   if (spec[kPolicy].Text() == "Delete" && object["status"]["phase"].Text() == "Released")
     volume.given_up = true;
   return volume;
+}
+
+bool Tolerates(const json& toleration, const Json& taint) {
+  const auto fits = [&](const char* field) { return toleration.value(field, "") == taint[field].Text(); };
+  const bool any_value = toleration.value("operator", "") == "Exists";
+  return (fits("effect") || toleration.value("effect", "").empty()) && (any_value || fits("value")) &&
+         (fits("key") || (any_value && toleration.value("key", "").empty()));
 }
 
 double BytesIn(const std::string& quantity) {
@@ -91,6 +101,26 @@ double BytesIn(const std::string& quantity) {
 
 }  // namespace
 
+// A StatefulSet makes a claim and its first pod together, so a pod of the claim's age has had no forerunner.
+bool HasNeverRun(const Volume& volume, const ServerPod& pod) {
+  constexpr Micros kTogether = 2 * kSecond;  // far less than a pod takes to start, serve and end
+  const bool has_first_claim = volume.awaited_first_claim || volume.created >= volume.claim_created;
+  return volume.claimed && has_first_claim && pod.node.empty() && pod.created >= volume.claim_created &&
+         pod.created <= volume.claim_created + kTogether;
+}
+
+void RequireRetainingClass(Release& release, const std::string& storage_class) {
+  const std::optional<Json> found = release.Get("/apis/storage.k8s.io/v1/storageclasses/" + storage_class);
+  if (!found || (*found)["reclaimPolicy"].Text() == "Retain" ||
+      (*found)["provisioner"].Text() == "kubernetes.io/no-provisioner")
+    return;
+  throw Error(
+      "the storage class {:?} deletes a volume with its claim, so deleting the namespace could delete a "
+      "server's data. Use a class with `reclaimPolicy: Retain`, or set servers.acceptDeletingClass=true, and "
+      "then upgrade whenever you have replaced a volume",
+      storage_class);
+}
+
 bool IsLargeEnough(const Volume& volume, const std::string& size) {
   return BytesIn(volume.capacity) >= BytesIn(size);
 }
@@ -106,11 +136,14 @@ std::vector<Volume> ListVolumes(Release& release, const std::optional<Layout>& c
   std::erase_if(volumes, [](const Volume& volume) { return volume.server == 0; });
   std::ranges::stable_sort(volumes, {}, &Volume::server);
   // A volume's phase lags behind its claim.
-  const std::vector<std::string> claims = release.List(
-      release.Path(kClaims), "", [](const Json& claim) { return claim["metadata"]["uid"].String(); });
+  const auto listed = release.List(release.Path(kClaims), "", [](const Json& claim) {
+    return std::pair(claim["metadata"]["uid"].String(), claim["metadata"]["creationTimestamp"].Time());
+  });
+  const std::map<std::string, Micros> claims(listed.begin(), listed.end());
   for (Volume& volume : volumes) {
-    if (volume.name_space == release.name_space())
-      volume.claimed = std::ranges::count(claims, volume.claim_uid) > 0;
+    if (volume.name_space != release.name_space()) continue;
+    volume.claimed = claims.contains(volume.claim_uid);
+    if (volume.claimed) volume.claim_created = claims.at(volume.claim_uid);
   }
   return volumes;
 }
@@ -130,6 +163,7 @@ void Keep(Release& release, const Volume& volume, Holding holding) {
 void Offer(Release& release, const Volume& volume) {
   if (volume.claim_uid.empty() && volume.name_space == release.name_space()) return;
   json patch;
+  patch["metadata"]["annotations"][kFirstClaimNote] = nullptr;
   patch["spec"]["claimRef"] = {
       {"namespace", release.name_space()}, {"uid", nullptr}, {"resourceVersion", nullptr}};
   release.Patch(VolumePath(volume.name), patch.dump());
@@ -148,6 +182,7 @@ void CreateVolume(Release& release, const Folder& folder, const Layout& layout) 
   volume["metadata"] = {{"name", name},
                         {"annotations",
                          {{kNodeNote, folder.node},
+                          {kFirstClaimNote, "true"},
                           {kSiteNote, layout.site},
                           {kHoldingNote, WordsFor(HoldingOf(folder.server, layout))}}}};
   if (layout.cluster_name) volume["metadata"]["annotations"][kClusterNote] = *layout.cluster_name;
@@ -189,21 +224,25 @@ void AwaitDeletedClaims(Release& release) {
   }
 }
 
-std::vector<Candidate> ListCandidates(Release& release, const std::string& selector) {
+std::vector<Candidate> ListCandidates(Release& release, const std::string& selector,
+                                      const std::string& tolerations) {
+  const json tolerated = json::parse(tolerations);
   std::set<std::string> selected;
   if (!selector.empty()) {
     for (const std::string& host : release.List(kNodes, selector, HostOf)) selected.insert(host);
   }
   return release.List(kNodes, "", [&](const Json& node) {
     const Json labels = node["metadata"]["labels"];
-    const bool tainted = std::ranges::any_of(node["spec"]["taints"].Items(), [](const Json& taint) {
-      return taint["effect"].Text() != "PreferNoSchedule";
+    const bool tainted = std::ranges::any_of(node["spec"]["taints"].Items(), [&](const Json& taint) {
+      return taint["effect"].Text() != "PreferNoSchedule" &&
+             std::none_of(tolerated.begin(), tolerated.end(),
+                          [&](const json& one) { return Tolerates(one, taint); });
     });
     return Candidate{.name = HostOf(node),
                      .zone = labels["topology.kubernetes.io/zone"].String(),
                      .usable = kubernetes::IsReady(node) && !node["spec"]["unschedulable"].IsTrue() &&
-                               labels["kubernetes.io/os"].Text() == "linux" &&
-                               (selector.empty() ? !tainted : selected.contains(HostOf(node)))};
+                               labels["kubernetes.io/os"].Text() == "linux" && !tainted &&
+                               (selector.empty() || selected.contains(HostOf(node)))};
   });
 }
 

@@ -27,14 +27,24 @@ struct Volume : Folder {
   std::string site;  // empty if it is unknown
   std::optional<std::string> cluster_name;
   Holding holding = Holding::kRecordsAndMap;
-  bool claimed = false;     // that claim exists
-  bool given_up = false;    // someone has deleted it, and it waits for its claim to go
-  bool erasing = false;     // an uninstall has begun to delete the servers' data
-  bool disposable = false;  // its storage class would delete it with its claim
+  Micros created = 0;
+  Micros claim_created = 0;
+  bool awaited_first_claim = false;  // a hook has made it, and has offered it to no later claim
+  bool claimed = false;              // that claim exists
+  bool given_up = false;             // someone has deleted it, and it waits for its claim to go
+  bool erasing = false;              // an uninstall has begun to delete the servers' data
+  bool disposable = false;           // its storage class would delete it with its claim
 };
 
 // Those of any namespace. `configured` is that of the servers' configs, if that is known.
 std::vector<Volume> ListVolumes(Release& release, const std::optional<Layout>& configured);
+
+// Whether it is sure that no server has ever run on the volume. `pod` is its server's.
+bool HasNeverRun(const Volume& volume, const ServerPod& pod);
+
+// Throws Error if the class would delete a volume with its claim. Hooks set each volume that they see to be
+// retained, but none runs when a volume is replaced by hand.
+void RequireRetainingClass(Release& release, const std::string& storage_class);
 
 // Whether Kubernetes would give it to a claim of that size. Throws Error if either is no quantity.
 bool IsLargeEnough(const Volume& volume, const std::string& size);
@@ -51,9 +61,9 @@ void DeleteVolume(Release& release, const Volume& volume);
 // Throws Error if a server's claim has been deleted, and doesn't go.
 void AwaitDeletedClaims(Release& release);
 
-// Every node. The selector is as for kubectl, and the taints of nodes that it selects are taken to be
-// tolerated.
-std::vector<Candidate> ListCandidates(Release& release, const std::string& selector = "");
+// Every node. The selector is as for kubectl, and the tolerations are a pod's, as JSON.
+std::vector<Candidate> ListCandidates(Release& release, const std::string& selector = "",
+                                      const std::string& tolerations = "[]");
 bool NodeIsGone(const Folder& folder, const std::vector<Candidate>& nodes);
 
 }  // namespace ripplemap::chart

@@ -8,10 +8,24 @@ image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.App
 imagePullPolicy: {{ .Values.image.pullPolicy }}
 {{- end }}
 
+{{/* Takes the root and a node selector, and adds to it what the image needs. */}}
+{{- define "ripplemap.nodes" -}}
+{{- $needs := dict "kubernetes.io/os" "linux" }}
+{{- with dig "architecture" "amd64" (first .).Values.image }}
+{{- $_ := set $needs "kubernetes.io/arch" . }}
+{{- end }}
+{{- merge $needs (last .) | toJson }}
+{{- end }}
+
+{{/* It changes with anything that a server's pod is made from. */}}
+{{- define "ripplemap.digest" -}}
+{{ list .Chart .Values | toJson | sha256sum | trunc 32 }}
+{{- end }}
+
 {{/* Takes the root and a node selector. */}}
 {{- define "ripplemap.pod" -}}
 imagePullSecrets: {{ toJson (first .).Values.image.pullSecrets }}
-nodeSelector: {{ merge (dict "kubernetes.io/os" "linux") (last .) | toJson }}
+nodeSelector: {{ include "ripplemap.nodes" . }}
 enableServiceLinks: false
 {{- end }}
 

@@ -10,7 +10,7 @@
 {{- $policy := dict "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
 {{- $annotations := merge (dict "helm.sh/hook" (values $hooks | sortAlpha | join ",") "helm.sh/hook-weight" "-1") $policy | toJson }}
 {{- $selector := list }}
-{{- range $key, $value := .Values.servers.nodeSelector }}
+{{- range $key, $value := include "ripplemap.nodes" (list . .Values.servers.nodeSelector) | fromJson }}
 {{- $selector = append $selector (printf "%s=%s" $key $value) }}
 {{- end }}
 apiVersion: v1
@@ -26,6 +26,7 @@ rules:
   - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [list, delete]}
   - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-sweeper], verbs: [create, patch]}
   - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ripplemap-agent], verbs: [get, patch]}
+  - {apiGroups: ["", apps], resources: [services, statefulsets], verbs: [delete]}
   - {apiGroups: [batch], resources: [jobs], resourceNames: [ripplemap-prepare, ripplemap-keep, ripplemap-roll, ripplemap-clear], verbs: [get, delete]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -36,6 +37,7 @@ rules:
   {{- if $servers }}
   - {apiGroups: [""], resources: [nodes], verbs: [list]}
   - {apiGroups: [""], resources: [persistentvolumes], verbs: [get, list, create, patch, delete]}
+  - {apiGroups: [storage.k8s.io], resources: [storageclasses], verbs: [get]}
   - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [get]}
   {{- end }}
 {{- range $kind := list "Role" "ClusterRole" }}
@@ -97,11 +99,12 @@ spec:
             - --delete-data={{ $.Values.servers.deleteData | default false }}
             {{- with $.Values.servers.storageClass }}
             - {{ print "--storage-class=" . | quote }}
+            - --accept-deleting-class={{ $.Values.servers.acceptDeletingClass | default false }}
             - {{ print "--storage-size=" $.Values.servers.storageSize | quote }}
             {{- end }}
-            {{- if $selector }}
             - --node-selector={{ join "," $selector }}
-            {{- end }}
+            - {{ $.Values.servers.tolerations | default list | toJson | print "--tolerations=" | quote }}
+            - --digest={{ include "ripplemap.digest" $ }}
           env: [{name: HOME, value: /tmp}]
           volumeMounts:
             - {name: files, mountPath: /etc/chart}

@@ -60,6 +60,7 @@ spec:
     metadata:
       labels: { {{ $labels }} }
       annotations:
+        ripplemap.io/values: {{ include "ripplemap.digest" $ | quote }}
         ripplemap.io/servers: {{ int $servers.count | quote }}
         ripplemap.io/controllers: {{ int $servers.controllers | quote }}
     spec:

@@ -1,6 +1,7 @@
 #include "roles/chart/testing/fake_api.h"
 
 #include <absl/strings/match.h>
+#include <absl/time/time.h>
 
 namespace ripplemap::chart {
 
@@ -63,6 +64,7 @@ Object* FakeApi::Find(const std::string& path) { return objects_.contains(path) 
 void FakeApi::Put(const std::string& path, Object object) {
   Object& metadata = object["metadata"];
   metadata["name"] = path.substr(path.rfind('/') + 1);
+  metadata["creationTimestamp"] = absl::FormatTime(absl::FromUnixMicros(now_), absl::UTCTimeZone());
   metadata["uid"] = std::to_string(++uids_);
   if (size_t begin = path.find("/namespaces/"); begin != std::string::npos) {
     begin = path.find('/', begin + 1) + 1;

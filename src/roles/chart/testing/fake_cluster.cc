@@ -41,6 +41,12 @@ void SetStatus(Object& pod, size_t server, bool copied, bool has_leader) {
   SetReady(pod, !crashing && copied && has_leader);
 }
 
+std::string DigestOf(const Choices& of) {
+  return Object::array({of.count, of.controllers, of.folder, of.delete_data, of.unschedulable, of.crashing,
+                        of.spool_mib, of.folder_mib, of.image})
+      .dump();
+}
+
 std::string Errand(const std::string& verb) {
   return R"({"metadata": {"labels": {"app.kubernetes.io/component": "mover"}}, "spec": {"nodeName": "@NODE@"},
              "disk": "@NODE@:@TOP@/@REST@", "does": ")" +
@@ -54,6 +60,8 @@ Values ValuesFor(const Choices& choices) {
       .storage_class = choices.storage_class,
       .storage_size = choices.storage_class.empty() ? "" : fmt::format("{}Gi", choices.storage_gib),
       .node_folder = choices.folder,
+      .digest = DigestOf(choices),
+      .accept_deleting_class = choices.accept_deleting_class,
       .delete_data = choices.delete_data,
       .unpacker = Errand("unpack"),
       .eraser = Errand("erase"),
@@ -75,6 +83,8 @@ Values ValuesFor(const Choices& choices) {
 
 FakeCluster::FakeCluster() {
   for (int number = 1; number <= 6; ++number) StartNode("node" + std::to_string(number));
+  Put("/apis/storage.k8s.io/v1/storageclasses/fast", {{"reclaimPolicy", "Delete"}});
+  Put("/apis/storage.k8s.io/v1/storageclasses/kept", {{"reclaimPolicy", "Retain"}});
 }
 
 void FakeCluster::Deploy(const Choices& choices) {
@@ -208,6 +218,7 @@ void FakeCluster::ReconcileServer(size_t server) {
                                   {"ripplemap.io/server", std::to_string(server)}};
     made["metadata"]["annotations"]["ripplemap.io/servers"] = std::to_string(applied_.count);
     made["metadata"]["annotations"]["ripplemap.io/controllers"] = std::to_string(applied_.controllers);
+    made["metadata"]["annotations"]["ripplemap.io/values"] = DigestOf(applied_);
     return Put(PodPath(server), made);
   }
   if (pod->contains("disk") || pod->value("unschedulable", false) || IsMarked(*Find(claim))) return;

@@ -13,6 +13,7 @@ struct Choices {
   size_t controllers = 3;
   std::string folder = "/var/lib/servers";
   std::string storage_class;  // all but "kept" delete a volume with its claim
+  bool accept_deleting_class = true;
   int storage_gib = 100;
   std::string name_space = "ripplemap";
   std::string site = "kubernetes";
@@ -22,6 +23,7 @@ struct Choices {
   bool crashing = false;       // their collectors
   uint32_t spool_mib = 0;
   int folder_mib = 100;
+  int image = 0;
 };
 Values ValuesFor(const Choices& choices);
 
