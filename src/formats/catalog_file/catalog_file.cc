@@ -31,11 +31,14 @@ CatalogFormat FormatOf(const std::filesystem::path& file) {
       "a catalog's name must end in .yaml, .yml, .json, .csv, .tsv or .txt; save a spreadsheet as CSV");
 }
 
-// "West" beside "west" would silently make two sites, and the same goes for services.
+// "West" beside "west" would silently make two sites, and so would "west." at the end of a sentence. The same
+// goes for services.
 void CheckSpellings(const pb::Catalog& catalog) {
   std::map<std::string, std::string> spellings;
   const auto check = [&](const std::string& name) {
-    const std::string& first = spellings.emplace(catalog_file::FoldCase(name), name).first->second;
+    const std::string& first =
+        spellings.emplace(catalog_file::FoldCase(name.substr(0, name.find_last_not_of(".,;: ") + 1)), name)
+            .first->second;
     if (first != name) throw Error("\"{}\" is spelt \"{}\" above", name, first);
   };
   for (const pb::Catalog::Host& host : catalog.hosts()) {

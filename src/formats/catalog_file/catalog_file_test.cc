@@ -284,6 +284,7 @@ TEST(CatalogFile, ErrorsNameThePlaceAndTheCause) {
   ExpectRefused(kHeader + "a,,h,10.0.0.1\n", kCsv, "service \"a\" has no port");
   ExpectRefused(kHeader + "a,80,h,10.0.0.1\nb,80,h,10.0.0.1\n", kCsv, "is already used by \"a\"");
   ExpectRefused(kHeader + "Émile,80,h,10.0.0.1\némile,80,i,10.0.0.2\n", kCsv, "is spelt \"Émile\" above");
+  ExpectRefused(kHeader + "a,80,h,10.0.0.1\na.,80,i,10.0.0.2\n", kCsv, "is spelt \"a\" above");
   ExpectRefused("```\n" + kHeader + "a,80,h,10.0.0.1\n```\n", kCsv, "line 1 is a Markdown code fence");
   ExpectRefused(kHeader + "a,80,h,10.0.0.1" + '\0', kCsv, "line 2: there is a NUL byte");
   ExpectRefused("hosts:\n\t- {name: a, addresses: 10.0.0.1}\n", kYaml, "line 2 is indented with a tab");

@@ -274,6 +274,12 @@ std::string Dispatcher::WhyUnread(const std::string& site) const {
   return {};
 }
 
+bool Dispatcher::WaitsForASite(const std::string& detector) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = detectors_.find(detector);
+  return found != detectors_.end() && !found->second.outages.empty();
+}
+
 std::vector<pb::ClusterStatus::Detector> Dispatcher::Detectors() const {
   const std::scoped_lock lock(mutex_);
   std::vector<pb::ClusterStatus::Detector> list;

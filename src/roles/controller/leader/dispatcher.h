@@ -53,6 +53,8 @@ class Dispatcher {
   bool HasDetectors() const;
   // Why some of the site's hosts are with a detector that can't read their records, or "".
   std::string WhyUnread(const std::string& site) const;
+  // Whether it says that it can't read some site, so that its lag is that site's and not its own.
+  bool WaitsForASite(const std::string& detector) const;
   // The site's hosts that may hold nothing, as no detector vouches that it is analysing their records.
   std::set<HostId> UnreadHosts(const std::string& site) const;
   std::vector<pb::ClusterStatus::Detector> Detectors() const;

@@ -230,7 +230,8 @@ void Leader::DescribeDetectors(pb::ClusterStatus& status) const {
     silent.erase(detector.name());
     *status.add_detectors() = detector;
     status.set_detector_lag_s(std::max(status.detector_lag_s(), detector.lag_s()));
-    if (detector.lag_s() > kLongLagSeconds) {
+    // A site that it can't read has a problem of its own, which says so.
+    if (detector.lag_s() > kLongLagSeconds && !Ready().dispatcher().WaitsForASite(detector.name())) {
       AddProblem("detector " + detector.name(), fmt::format("{:.0f} s behind", detector.lag_s()), status);
     }
   }

@@ -143,8 +143,10 @@ TEST_F(Term, PausesASiteThatItsDetectorCannotReadUntilAnotherTakesOver) {
   pb::SyncRequest cut_off = able;
   cut_off.add_held()->set_host(0);
   (*cut_off.mutable_unreadable_sites())["east"] = "reaches 0 of its 3 collectors";
+  cut_off.set_lag_s(600);
   leader_->Sync("d1", cut_off);
   EXPECT_TRUE(ComesToSay("experiments paused: detector d1 reaches 0 of its 3 collectors"));
+  EXPECT_THAT(leader_->GetStatus().DebugString(), testing::Not(testing::HasSubstr("s behind")));
   // In one step, d1 could be forgotten for its silence, and its outage would begin again.
   clock_.Advance(Dispatcher::kDetectorTimeout / 2);
   leader_->Sync("d1", cut_off);

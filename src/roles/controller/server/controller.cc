@@ -188,13 +188,13 @@ void Controller::DescribeControllers(std::span<const std::optional<pb::ReplicaRe
     if (const auto& record = records[i]) {
       controller.set_reachable(true);
       controller.set_version(record->published_version());
+      for (const std::string& problem : record->problems())
+        AddProblem("controller " + controller.name(), problem, status);
     } else {
       AddProblem("controller " + controller.name(), "out of reach", status);
     }
   }
-  for (const auto& [part, problem] : parts_.leader.metrics.Problems()) {
-    AddProblem("controller " + parts_.name, problem, status);
-  }
+  for (const auto& [part, problem] : Problems()) AddProblem("controller " + parts_.name, problem, status);
 }
 
 pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, const std::string& why) {

@@ -67,6 +67,7 @@ class Controller final : public Control {
   Witnesses& witnesses() { return elector_.witnesses(); }
   // Those on this controller's own disk, which may be old.
   pb::StoredSettings SavedSettings() const { return NewestSettings(parts_.replica.Describe()); }
+  auto Problems() const { return parts_.leader.metrics.Problems(); }
   LocalShards& shards() { return *shards_; }
 
  private:

@@ -34,6 +34,14 @@ TEST_F(Controllers, ALeaderWithoutEtcdSendsTheDetectorsAway) {
   EXPECT_TRUE(Eventually(one_answers));
 }
 
+TEST_F(Controllers, EachTellsTheOthersOfItsProblems) {
+  for (auto& running : running_) running->metrics.SetProblem(kDiskPart, "its disk hangs");
+  pb::ReplicaRecord record;
+  ASSERT_TRUE(
+      pb::Replica::Stub(Channel(Role::kController)).Describe(Within(kMinute).get(), {}, &record).ok());
+  EXPECT_THAT(record.problems(), testing::Contains("its disk hangs"));
+}
+
 TEST_F(Controllers, WithoutEtcdTheyRefuse) {
   etcd_.down = true;
   EXPECT_THROW(Client(Role::kReader, {})->GetMap(kNewestVersion), Unavailable);

@@ -169,7 +169,8 @@ class ShardService final : public pb::Shards::Service {
 
 class ReplicaService final : public pb::Replica::Service {
  public:
-  explicit ReplicaService(ReplicaLink& replica) : replica_(replica) {}
+  ReplicaService(ReplicaLink& replica, const Controller& controller)
+      : replica_(replica), controller_(controller) {}
 
   Status Store(ServerContext* context, const pb::ReplicaWrite* write, Empty* reply) override {
     return Serve(context, write->has_proposal() ? kControllers : kCopiers, reply, [&] {
@@ -186,7 +187,11 @@ class ReplicaService final : public pb::Replica::Service {
     return Serve(context, kCopiers, reply, [&] { return replica_.FetchSome(*request); });
   }
   Status Describe(ServerContext* context, const Empty* /*request*/, pb::ReplicaRecord* reply) override {
-    return Serve(context, kCopiers, reply, [&] { return replica_.Describe(); });
+    return Serve(context, kCopiers, reply, [&] {
+      pb::ReplicaRecord record = replica_.Describe();
+      for (const auto& [part, problem] : controller_.Problems()) record.add_problems(problem);
+      return record;
+    });
   }
   Status Agree(ServerContext* context, const pb::Motion* motion, pb::Standing* reply) override {
     return Serve(context, kControllers, reply, [&] { return replica_.Agree(*motion); });
@@ -194,6 +199,7 @@ class ReplicaService final : public pb::Replica::Service {
 
  private:
   ReplicaLink& replica_;
+  const Controller& controller_;
 };
 
 class BackupService final : public pb::Backup::Service {
@@ -222,7 +228,7 @@ ControllerServices::ControllerServices(Controller& controller, ReplicaLink& repl
   services_.push_back(std::make_unique<ControlService>(controller));
   services_.push_back(std::make_unique<LeaderService>(controller));
   services_.push_back(std::make_unique<ShardService>(controller.shards()));
-  services_.push_back(std::make_unique<ReplicaService>(replica));
+  services_.push_back(std::make_unique<ReplicaService>(replica, controller));
   services_.push_back(std::make_unique<BackupService>(controller));
 }
 
