@@ -2,6 +2,7 @@
 #include "roles/controller/server/controller.h"
 
 #include "plumbing/base/file.h"
+#include "proto/archive.grpc.pb.h"
 #include "roles/controller/server/test_controllers.h"
 
 namespace ripplemap::controller {
