@@ -69,6 +69,7 @@ Traffic::Traffic(const Options& options)
       catalog_(MeshCatalog(mesh_)),
       network_(mesh_, {.seed = options.seed,
                        .pulses = options.pulses,
+                       .realism = sim::Realism::None(),  // a benchmark's load must not come and go
                        .threads = SimulatorThreads(),
                        .regions = sim::ChooseRegions(mesh_, SimulatorThreads())}),
       shippers_(options.pulses ? catalog_.host_count() : 0) {}

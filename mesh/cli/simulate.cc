@@ -66,6 +66,13 @@ void AddCloudOptions(CLI::App& command, sim::Physics& physics) {
       ->needs(cloud);
 }
 
+void AddRealismOptions(CLI::App& command, sim::Realism& realism) {
+  command.add_flag("!--no-stalls", realism.stalls, "Make the hosts calm: no timer stalls");
+  command.add_flag("!--no-governor", realism.governor, "Go on holding however late the timers are");
+  command.add_flag("!--no-pool-ports", realism.pool_ports, "Give each pooled call a fresh port");
+  command.add_flag("!--no-mixed-sizes", realism.mixed_sizes, "Give all requests one size");
+}
+
 }  // namespace
 
 void AddSimulateCommand(CLI::App& app) {
@@ -86,6 +93,7 @@ void AddSimulateCommand(CLI::App& app) {
                     "Give each host's slots the offset of its records' clock");
   AddSensorOption(*command, arguments->sensor);
   AddCloudOptions(*command, arguments->traffic.physics);
+  AddRealismOptions(*command, arguments->traffic.realism);
   command->add_option("--method", arguments->method, "What makes the map")
       ->check(CLI::IsMember({"ripplemap"}) | CLI::IsMember(baselines::BaselineNames()))
       ->capture_default_str();

@@ -22,8 +22,8 @@ struct Floors {
   double waits = 0;
 };
 
-void ExpectRecall(const Mesh& mesh, double minutes, const Floors& floors) {
-  const MapScore score = MapTruthfully(mesh, minutes * kMinute).score;
+void ExpectRecall(const Mesh& mesh, double minutes, const Floors& floors, sim::Realism realism = {}) {
+  const MapScore score = MapTruthfully(mesh, minutes * kMinute, {.realism = realism, .threads = 2}).score;
   EXPECT_GE(score.own_due_recall.value(), floors.due_calls);
   EXPECT_GE(score.kinds[kWaits].own_recall.value(), floors.waits);
 }
@@ -50,8 +50,9 @@ TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
   ExpectRecall(Load("meshes/chain-traps.json"), 30, {.due_calls = 0.94, .waits = 0.62});
 }
 
+// Its floors were fitted to easy hosts. IsNotClaimedOfAJobThatGetsAheadInAQueue runs the scenes on hard ones.
 TEST(EngineTest, TakesNoCoincidenceForAWait) {
-  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.73});
+  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.73}, sim::Realism::None());
 }
 
 // With less strict rules for waits and chains, these scenes gave false claims within 20 minutes.
@@ -78,12 +79,13 @@ TEST(EngineTest, FindsNothingIfMarksHoldNothing) {
   EXPECT_THAT(outcome.tests, IsEmpty());
 }
 
-// One seed in ten proves a wait fewer, so most seeds must reach the floor.
+// One seed in ten proves a wait fewer, so most seeds must reach the floor, which was fitted to easy hosts.
 TEST(EngineTest, MapsEveryCallOfTheDemo) {
   std::vector<double> waits;
   for (uint64_t seed = 1; seed <= 7; ++seed) {
-    const MapScore score =
-        MapTruthfully(Load("meshes/demo.json"), 5 * kMinute, {.seed = seed, .threads = 2}).score;
+    const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute,
+                                         {.seed = seed, .realism = sim::Realism::None(), .threads = 2})
+                               .score;
     EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
     waits.push_back(score.kinds[kWaits].recall.value());
   }
@@ -164,7 +166,8 @@ TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.85, .waits = 0.07});
+  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.85, .waits = 0.07}, {.stalls = false});
+  MapTruthfully(SmallGeneratedMesh(), 5 * kMinute);
 }
 
 TEST(EngineTest, DrawsTheSameMapOnAnyNumberOfThreads) {

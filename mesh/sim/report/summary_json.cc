@@ -79,6 +79,8 @@ Json DescribeHolds(const TrafficCounters& counters) {
           {"reply_holds", counters.marks[kReplyOut]},
           {"waited_behind", counters.waited_behind},
           {"pulse_holds", counters.pulsed},
+          {"overruns", counters.timers.overruns},
+          {"time_at_rest", counters.timers.share_at_rest()},
           {"user_delay_ms", {{"mean", delay.mean}, {"p999", delay.one_in_1000}, {"worst", delay.worst}}},
           {"user_requests", counters.runs()},
           {"user_requests_held_once", counters.runs_held_once},

@@ -32,6 +32,23 @@ struct RunDelays {
   friend bool operator==(const RunDelays&, const RunDelays&) = default;
 };
 
+struct TimerCounters {
+  uint64_t overruns = 0;
+  uint64_t periods = 0;          // of the governors
+  uint64_t periods_at_rest = 0;  // of those, in which the host could hold nothing
+
+  double share_at_rest() const {
+    return periods == 0 ? 0 : static_cast<double>(periods_at_rest) / static_cast<double>(periods);
+  }
+  TimerCounters& operator+=(const TimerCounters& other) {
+    overruns += other.overruns;
+    periods += other.periods;
+    periods_at_rest += other.periods_at_rest;
+    return *this;
+  }
+  friend bool operator==(const TimerCounters&, const TimerCounters&) = default;
+};
+
 // What has happened since the start of the simulation.
 struct TrafficCounters {
   uint64_t calls = 0;
@@ -46,6 +63,7 @@ struct TrafficCounters {
   uint64_t runs_held_once = 0;
   uint64_t runs_held_more = 0;
   RunDelays run_delays;
+  TimerCounters timers;
 
   uint64_t holds() const { return marks[kRequestIn] + marks[kReplyOut] + waited_behind + pulsed; }
   uint64_t runs() const { return runs_unheld + runs_held_once + runs_held_more; }
@@ -61,6 +79,7 @@ struct TrafficCounters {
     waited_behind += other.waited_behind;
     pulsed += other.pulsed;
     run_delays += other.run_delays;
+    timers += other.timers;
     runs_unheld += other.runs_unheld;
     runs_held_once += other.runs_held_once;
     runs_held_more += other.runs_held_more;

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 namespace ripplemesh::sim {
@@ -18,7 +17,6 @@ static_assert(int{kRequestIn} == kTrialOnRequest && int{kReplyOut} == kTrialOnRe
 // Sooner than this after the last message in its direction, one is a trial only if the other side has spoken
 // in between. Where messages overlap, that is so for about half of them.
 constexpr Nanos kClearSilence = 2000 * kNanosPerMicro;
-constexpr Load kOneRequest{.requests = 1, .messages = 1};
 // A schedule's holds are trials that always mark.
 constexpr TrialRule kScheduled{.share = kTrialChanceScale,
                                .odds = kTrialMaxOdds,
@@ -57,19 +55,14 @@ Injectors::Injectors(const Program& program, Links& links, size_t host_count, co
       schedule_(options.hold_schedule),
       gates_(links.size()),
       queues_(links.size()),
-      pools_(links.size()),
-      hosts_(host_count) {
-  for (HostState& host : hosts_) {
-    host.injector.lease_until = std::numeric_limits<uint64_t>::max();
-    host.injector.longest_hold_us = kLongestHoldUs;
-    host.injector.room_us = kHoldLimitUs - (physics_.LatestRelease() / kNanosPerMicro);
-  }
-  FindPayers(options.seed);
+      pools_(links.size()) {
+  for (HostId host = 0; host < host_count; ++host) timers_.emplace_back(options, host);
+  FindPayers(options);
   for (LinkId link = 0; schedule_ != nullptr && link < links.size(); ++link)
     SetRule(link, kRequestIn, kScheduled);
 }
 
-void Injectors::FindPayers(uint64_t seed) {
+void Injectors::FindPayers(const TrafficOptions& options) {
   const std::span<const Process> processes = program_.processes();
   const auto pays = [](const Process& process) {
     return process.service != ripplemap::kNoService && !process.elsewhere;
@@ -81,7 +74,7 @@ void Injectors::FindPayers(uint64_t seed) {
     if (!pays(processes[id])) continue;
     payers[id] = instances_.size();
     instances_.push_back(
-        {.random = Random(seed, Random::Purpose::kInjector, id), .host = processes[id].host});
+        {.random = Random(options.seed, Random::Purpose::kInjector, id), .host = processes[id].host});
   }
   unearned_.resize(instances_.size());
   absl::flat_hash_map<std::pair<ProcessId, HostId>, uint32_t> credits;
@@ -90,7 +83,8 @@ void Injectors::FindPayers(uint64_t seed) {
     const HostId client = link.client.host;
     gates_[id][kRequestIn] = gates_[id][kReplyOut] = {
         .payer = payers[link.instance],
-        .credit = credits.try_emplace({link.instance, client}, credits.size()).first->second};
+        .credit = credits.try_emplace({link.instance, client}, credits.size()).first->second,
+        .size_class = options.realism.mixed_sizes ? link.size_class : uint8_t{0}};
   }
   credits_.resize(credits.size());
 }
@@ -129,8 +123,8 @@ void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
   const Gate& gate = gates_[link][kRequestIn];
   if (gate.own) return;
   Instance& instance = instances_[gate.payer];
-  AccountEarn(&instance.account, &CreditOf(gate), Advance(instance, now),
-              {.requests = requests, .messages = 1});
+  const Load load{.requests = requests, .messages = 1, .size_class = gate.size_class};
+  AccountEarn(&instance.account, &CreditOf(gate), Advance(instance, now, load), load);
 }
 
 Injectors::Verdict Injectors::Decide(const Passage& passage) {
@@ -151,8 +145,10 @@ std::optional<Injectors::Verdict> Injectors::Follow(const Passage& passage) {
   if (passage.now >= queue.held_until) return std::nullopt;
   int32_t spare = kMaxCredit;
   Instance& payer = PayerOf(passage);
-  const Load cost{.requests = passage.counted && passage.stop == kRequestIn ? 1U : 0U, .messages = 1};
-  if (AccountPays(&payer.account, CreditOf(passage, spare), Advance(payer, passage.now), queue.ppm, cost))
+  Load cost = OneRequestOn(passage.link);
+  cost.requests = passage.counted && passage.stop == kRequestIn ? 1 : 0;
+  if (AccountPays(&payer.account, CreditOf(passage, spare), Advance(payer, passage.now, cost), queue.ppm,
+                  cost))
     return Verdict{.delay = queue.held_until - passage.now, .waits_behind = true};
   // The hold ends here. Those already in it keep their times, which the kernel would bring forward.
   queue.held_until = passage.now;
@@ -169,8 +165,9 @@ Connection* Injectors::ConnectionOf(const Passage& passage) {
 
 Injectors::Verdict Injectors::Hold(const Passage& passage, ripplemap::Coin coin, uint32_t ppm) {
   Random& random = PayerOf(passage).random;
+  Timers& timers = timers_[PayerOf(passage).host];
   const Nanos untimed = physics_.untimed.Draw(random);
-  const Nanos delay = placebo_ ? 0 : coin.hold_us * kNanosPerMicro + physics_.DrawRelease(random);
+  const Nanos delay = placebo_ ? 0 : timers.Release(coin.hold_us, physics_.DrawRelease(random));
   coin.marked = true;
   coin.held_us = static_cast<uint16_t>(std::abs(delay - untimed) / kNanosPerMicro);
   if (passage.multiplexed) {
@@ -192,10 +189,11 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
   Connection* pool = ConnectionOf(passage);
   if (pool != nullptr && !ConnectionIsRested(pool, InjectorTime(passage.now))) return {};
   Instance& instance = PayerOf(passage);
+  if (!timers_[instance.host].Affords()) return {};
   int32_t spare = kMaxCredit;
   Moment moment{.kind = static_cast<TrialKind>(passage.stop),
                 .rule = gates_[passage.link][passage.stop].rule,
-                .cost = kOneRequest,
+                .cost = OneRequestOn(passage.link),
                 .random = instance.random() / kTrialChanceScale * kTrialChanceScale + passage.draw};
   if (passage.multiplexed)
     moment.rule.longest_hold_us = std::min<uint32_t>(moment.rule.longest_hold_us, kOverlappedHoldUs);
@@ -203,10 +201,10 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
     const ServiceId service = program_.processes()[links_[passage.link].instance].service;
     if (!schedule_->WantsHold(service, instance.host, InjectorTime(passage.now))) return {};
     moment.random = 0;
-    std::ranges::fill(hosts_[instance.host].injector.lanes, Lane{});  // a schedule may hold many at once
+    std::ranges::fill(InjectorOf(instance)->lanes, Lane{});  // a schedule may hold many at once
   }
-  const TrialResult result = TrialRun(&hosts_[instance.host].injector, &instance.account,
-                                      CreditOf(passage, spare), Advance(instance, passage.now), &moment);
+  const TrialResult result = TrialRun(InjectorOf(instance), &instance.account, CreditOf(passage, spare),
+                                      Advance(instance, passage.now, moment.cost), &moment);
   const ripplemap::Coin coin{.odds = result.odds, .hold_us = result.hold_us};
   if (result.outcome != kTrialMarked) return {.coin = coin};
   if (pool != nullptr) ConnectionNoteHold(pool, InjectorTime(passage.now), instance.longest_request_us);
@@ -215,14 +213,14 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
 
 SlotNote Injectors::DecideSlot(const Passage& passage, const PulseRule& rule, Pulser& pulser) {
   Instance& instance = PayerOf(passage);
-  const BudgetTime now = Advance(instance, passage.now);
+  const BudgetTime now = Advance(instance, passage.now, OneRequestOn(passage.link));
   const Connection* pooled = ConnectionOf(passage);
   const bool holdable = passage.eligible && !gates_[passage.link][kRequestIn].unsure &&
                         (pooled == nullptr || ConnectionIsRested(pooled, now.steady)) &&
                         CreditCovers(CreditOf(gates_[passage.link][kRequestIn]), 1);
   PulserDecide(&pulser, &rule,
-               PulserCanPay(&pulser, &rule, &hosts_[instance.host].injector, &instance.account, now,
-                            holdable ? kOneRequest : Load{}));
+               PulserCanPay(&pulser, &rule, InjectorOf(instance), &instance.account, now,
+                            holdable ? OneRequestOn(passage.link) : Load{}));
   SlotNote note{};
   PulserNote(&pulser, &rule, &instance.account, now, &note);
   return note;
@@ -237,18 +235,19 @@ uint32_t Injectors::Meet(const Passage& passage, uint64_t slot, Pulser& pulser) 
 Injectors::Verdict Injectors::HoldInPulse(const Passage& passage, uint32_t ppm, Pulser& pulser) {
   if (const std::optional<Verdict> behind = Follow(passage)) return *behind;
   Instance& instance = PayerOf(passage);
-  const BudgetTime now = Advance(instance, passage.now);
+  const BudgetTime now = Advance(instance, passage.now, OneRequestOn(passage.link));
   Connection* pooled = ConnectionOf(passage);
   if (pooled != nullptr && !ConnectionIsRested(pooled, now.steady)) return {};
   if (gates_[passage.link][kRequestIn].unsure) return {};
   const bool local = links_[passage.link].client.host == instance.host;
-  SlotHold hold{.ppm = ppm, .hold_us = pulser.hold_us, .door = local ? 1U : 2U, .cost = kOneRequest};
-  hold.lane = FindLane(&hosts_[instance.host].injector, &hold, now.steady);
-  const Ride ride = PulserHolds(&pulser, &hosts_[instance.host].injector, &instance.account,
+  SlotHold hold{
+      .ppm = ppm, .hold_us = pulser.hold_us, .door = local ? 1U : 2U, .cost = OneRequestOn(passage.link)};
+  hold.lane = FindLane(InjectorOf(instance), &hold, now.steady);
+  const Ride ride = PulserHolds(&pulser, InjectorOf(instance), &instance.account,
                                 &CreditOf(gates_[passage.link][kRequestIn]), now, &hold);
   if (ride.hold_us == 0) return {};
   if (pooled != nullptr) ConnectionNoteHold(pooled, now.steady, instance.longest_request_us);
-  if (ride.seat == 0) hosts_[instance.host].injector.lanes[ride.lane].door = hold.door;
+  if (ride.seat == 0) InjectorOf(instance)->lanes[ride.lane].door = hold.door;
   return Hold(passage, {.hold_us = ride.hold_us}, ppm);
 }
 
@@ -260,8 +259,10 @@ Nanos Injectors::KeepReplyOrder(LinkId link, Nanos arrived) {
 void Injectors::Earn(LinkId link, Load load) {
   const Gate& gate = gates_[link][kRequestIn];
   if (gate.own) return;
-  unearned_[gate.payer].requests += load.requests;
-  unearned_[gate.payer].messages += load.messages;
+  Load& unearned = unearned_[gate.payer][gate.size_class];
+  unearned.requests += load.requests;
+  unearned.messages += load.messages;
+  unearned.size_class = gate.size_class;
   Credit& credit = credits_[gate.credit];
   if (std::exchange(credit.tick, tick_) != tick_)
     CreditEarn(&credit.credit, std::exchange(credit.pending, 0));
@@ -272,16 +273,29 @@ void Injectors::EndTick(Nanos end) {
   for (ProcessId id = 0; id < instances_.size(); ++id) {
     Instance& instance = instances_[id];
     int32_t no_credit = 0;
-    if (const Load load = std::exchange(unearned_[id], {}); load.requests + load.messages > 0)
-      AccountEarn(&instance.account, &no_credit, Advance(instance, end - 1), load);
+    for (const Load load : std::exchange(unearned_[id], {})) {
+      if (load.requests + load.messages > 0)
+        AccountEarn(&instance.account, &no_credit, Advance(instance, end - 1, load), load);
+    }
   }
+  for (Timers& timers : timers_) timers.AdvanceTo(end);
   ++tick_;
 }
 
-BudgetTime Injectors::Advance(Instance& instance, Nanos now) {
+TimerCounters Injectors::CountTimers() const {
+  TimerCounters sum;
+  for (const Timers& timers : timers_) sum += timers.counters();
+  return sum;
+}
+
+Load Injectors::OneRequestOn(LinkId link) const {
+  return {.requests = 1, .messages = 1, .size_class = gates_[link][kRequestIn].size_class};
+}
+
+BudgetTime Injectors::Advance(Instance& instance, Nanos now, Load load) {
   const auto micros = static_cast<uint64_t>(InjectorTime(now));
   const BudgetTime time{micros, micros};
-  AccountAdvance(&instance.account, time, 0);
+  AccountAdvance(&instance.account, time, load.size_class);
   return time;
 }
 

@@ -11,6 +11,7 @@
 #include "mesh/sim/traffic/options.h"
 #include "mesh/sim/traffic/prefetch.h"
 #include "mesh/sim/traffic/program.h"
+#include "mesh/sim/traffic/timers.h"
 #include "proto/plan.pb.h"
 
 namespace ripplemesh::sim {
@@ -72,6 +73,8 @@ class Injectors {
   void Earn(LinkId link, Load load);
   void EndTick(Nanos end);
 
+  TimerCounters CountTimers() const;
+
   // Each fetches what Decide() will read. The second needs what the first has fetched.
   void WarmGate(LinkId link, Stop stop, bool multiplexed) const {
     Prefetch(&gates_[link][stop]);
@@ -83,7 +86,7 @@ class Injectors {
     PrefetchToWrite(&payer);
     Prefetch(&payer.account.messages);
     Prefetch(&payer.account.bytes);
-    Prefetch(&payer.account.sizes);
+    Prefetch(&payer.account.sizes[gate.size_class]);
     Prefetch(&credits_[gate.credit]);
   }
 
@@ -100,6 +103,7 @@ class Injectors {
     TrialRule rule{};
     uint32_t payer = 0;
     uint32_t credit = 0;
+    uint8_t size_class = 0;
     bool own = false;     // the link's calls may be the service's own
     bool unsure = false;  // as in OwnClients of plan.proto
   };
@@ -116,11 +120,8 @@ class Injectors {
     uint32_t longest_request_us = LongestRequestUs(0);
     Account account{};
   };
-  struct alignas(64) HostState {
-    Injector injector{};
-  };
 
-  void FindPayers(uint64_t seed);
+  void FindPayers(const TrafficOptions& options);
   void ApplyTo(const ChannelLayout& channel, const ripplemap::pb::HostPlan& plan);
   void SetRule(LinkId link, Stop stop, TrialRule rule);
   Verdict Try(const Passage& passage);
@@ -132,7 +133,9 @@ class Injectors {
   Instance& PayerOf(const Passage& passage);
   // `spare` under a schedule, which aims at no client.
   int32_t* CreditOf(const Passage& passage, int32_t& spare);
-  static BudgetTime Advance(Instance& instance, Nanos now);
+  Injector* InjectorOf(const Instance& instance) { return &timers_[instance.host].injector(); }
+  Load OneRequestOn(LinkId link) const;
+  static BudgetTime Advance(Instance& instance, Nanos now, Load load);
   int32_t& CreditOf(const Gate& gate);
 
   const Program& program_;
@@ -145,8 +148,8 @@ class Injectors {
   std::vector<std::vector<Connection>> pools_;
   std::vector<Credit> credits_;
   std::vector<Instance> instances_;  // by payer, like the next; all stand-ins share the first
-  std::vector<Load> unearned_;
-  std::vector<HostState> hosts_;
+  std::vector<std::array<Load, kRequestClasses>> unearned_;
+  std::vector<Timers> timers_;  // by host
   uint32_t tick_ = 0;
 };
 

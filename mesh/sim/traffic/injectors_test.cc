@@ -174,6 +174,25 @@ TEST(Injectors, RequestsOutsideTheShareEarnBudgetTooAndARuleMayUseLess) {
   EXPECT_NEAR(held_share(5000), 0.0048, 0.0002);
 }
 
+TEST(Injectors, QuietCallersOfDifferentSizesEarnApart) {
+  std::string services =
+      OneEndpoint('a', "h1", R"({"calls": [{"to": "b/e"}, {"to": "c/e"}, {"to": "d/e"}]})");
+  for (const char caller : {'b', 'c', 'd'}) {
+    services += "," + OneEndpoint(caller, "h2", R"({"calls": [{"to": "w/e"}, {"to": "x/e"}, {"to": "y/e"},
+                                                              {"to": "z/e"}]})");
+  }
+  for (const char store : {'w', 'x', 'y', 'z'}) services += "," + OneEndpoint(store, "h3", "");
+  // A hold takes 50 requests in a minute, and each caller sends 40.
+  const auto holds = [&](bool mixed_sizes) {
+    TrafficOptions options = IdealMachines();
+    options.realism.mixed_sizes = mixed_sizes;
+    const Mesh mesh = TestMesh(services, CallsA(40.0 / 60));
+    return Marks(RecordTrials(mesh, {.on_requests = 0.5}, 240, options)[3].inbound).size();
+  };
+  EXPECT_GT(holds(true), 0);
+  EXPECT_LT(holds(true), holds(false) * 9 / 10);
+}
+
 TEST(Injectors, HoldsEndLateAndTheKernelTimesThemNearly) {
   TrafficOptions options = IdealMachines();
   options.physics.release = Physics().release;

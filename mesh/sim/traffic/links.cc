@@ -5,11 +5,25 @@
 #include <string_view>
 #include <tuple>
 
+#include "engine/budget/account.h"
+#include "engine/span/scatter.h"
+
 namespace ripplemesh::sim {
 
 using ripplemap::HostId;
 using ripplemap::Sensor;
 using ripplemap::ServiceId;
+
+namespace {
+
+// Half of the services get only long requests, as an HTTP server does. At the others, as at a database or a
+// cache, each calling service has a size of its own. The half is a guess.
+uint8_t SizeClassOfCalls(ServiceId caller, ServiceId callee) {
+  const uint64_t of_callee = ripplemap::Scatter(callee);
+  return of_callee % 2 == 0 ? kRequestClasses - 1 : ripplemap::Scatter(of_callee + caller) % kRequestClasses;
+}
+
+}  // namespace
 
 class Links::Builder {
  public:
@@ -66,6 +80,7 @@ class Links::Builder {
                            .instance = server_id,
                            .shared_port = static_cast<uint16_t>(service.multiplex ? shared_port : 0),
                            .handshake_turns = static_cast<uint8_t>(service.handshake_turns),
+                           .size_class = SizeClassOfCalls(client.service, server.service),
                            .client_sees_messages = mesh_.hosts[client.host].sensor != Sensor::kConnections,
                            .server_sees_messages = mesh_.hosts[server.host].sensor != Sensor::kConnections,
                            .limited_workers = server.workers != 0 && !server.elsewhere,

@@ -43,6 +43,7 @@ struct alignas(64) Link {
   uint16_t earning = 0;      // the chance that a pooled call counts as a request, in 1/65536
   uint8_t pool = 1;          // how many connections its pooled calls share
   uint8_t handshake_turns = 0;
+  uint8_t size_class = 0;             // of its requests, as in Load
   bool client_sees_messages = false;  // or else only connections
   bool server_sees_messages = false;
   bool limited_workers = false;

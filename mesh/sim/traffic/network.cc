@@ -164,7 +164,7 @@ void Network::Apply(const ripplemap::pb::HostPlan& plan) {
 unsigned Network::threads_used() const { return state_->threads; }
 
 TrafficCounters Network::Counters() const {
-  TrafficCounters sum;
+  TrafficCounters sum{.timers = state_->commons.injectors.CountTimers()};
   for (const auto& region : state_->regions) sum += region->counters();
   return sum;
 }

@@ -10,6 +10,20 @@ namespace ripplemesh::sim {
 
 struct Portion;
 
+// What makes proofs harder on real hosts. Each part can be left out, to measure what it costs.
+struct Realism {
+  // The agent's governor limits a host's holds by how late they end.
+  bool governor = true;
+  // Now and then a host's timers stall for milliseconds.
+  bool stalls = true;
+  // A pooled call has the port of the connection that it borrows, and not a fresh one.
+  bool pool_ports = true;
+  // The callers of a service may send requests of different sizes, which earn budget apart.
+  bool mixed_sizes = true;
+
+  static Realism None() { return {false, false, false, false}; }
+};
+
 struct TrafficOptions {
   uint64_t seed = 1;
   // Marks are logged, and spend budget, but hold nothing.
@@ -21,6 +35,7 @@ struct TrafficOptions {
   // If set, it must outlive the traffic.
   const HoldSchedule* hold_schedule = nullptr;
   Physics physics;
+  Realism realism;
   // The most threads to use. The records don't depend on it.
   unsigned threads = 1;
   // A region for each host, or empty for one in all: see partition.h. It changes only the speed.

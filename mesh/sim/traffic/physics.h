@@ -46,22 +46,21 @@ struct Physics {
   Jittered connect{43'000, 65'000};
   // From a close until the process's next step.
   Jittered close{37'000, 110'000};
-  // A hold ends late by `release`, and with chance `stall_chance` by `stall` as well.
+  // A hold ends late by `release`, and with chance `slow_release_chance` by `slow_release` as well.
   Jittered release{40'000, 130'000};
-  Jittered stall{100'000, 700'000};
-  double stall_chance = 0.01;
+  Jittered slow_release{100'000, 700'000};
+  double slow_release_chance = 0.01;
   // The kernel times a hold for less than it lasts, by this much.
   Jittered untimed{8'000, 50'000};
   // Whether packets between hosts take a CloudDelay as well.
   bool cloud = false;
   uint32_t cloud_jitter = 600'000;
 
-  // How late a hold ends.
+  // How late a hold ends, if no stall catches it.
   Nanos DrawRelease(Random& random) const {
-    const Nanos stalled = random.Uniform() < stall_chance ? stall.Draw(random) : 0;
-    return stalled + release.Draw(random);
+    const Nanos slow = random.Uniform() < slow_release_chance ? slow_release.Draw(random) : 0;
+    return slow + release.Draw(random);
   }
-  Nanos LatestRelease() const { return release.least + release.spread + stall.least + stall.spread; }
 
   // Machines that take no time.
   static Physics Ideal() { return {{}, {}, {}, {}, {}, {}, {}, 0, {}}; }

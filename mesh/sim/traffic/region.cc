@@ -29,6 +29,7 @@ Region::Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOpt
       span_start_(commons.span_start),
       spare_chunks_(commons.spare_chunks),
       physics_(options.physics),
+      pool_ports_(options.realism.pool_ports),
       tasks_(commons.spare_tasks),
       mail_(commons.mail),
       turn_(id),

@@ -116,6 +116,10 @@ class alignas(64) Region {
 
   // What those share.
   Nanos Handshake(Task* call, Nanos syn_arrived) const;
+  // Whether it matters which of its pool's connections the call gets.
+  bool Borrows(const Task* call) const {
+    return call->pooled && (links_[call->link].follows_pool() || (pool_ports_ && !call->multiplexed()));
+  }
   bool IsConsidered(const Task* call, Stop stop) const {
     return Injectors::Considers(links_[call->link], stop, call->draws[stop], call->multiplexed());
   }
@@ -169,6 +173,7 @@ class alignas(64) Region {
   const Nanos& span_start_;
   SpareChunks& spare_chunks_;
   const Physics physics_;
+  const bool pool_ports_;
   TaskPool tasks_;
   EventQueue queue_;
   Backlog backlog_;
@@ -183,7 +188,8 @@ class alignas(64) Region {
   std::vector<Task*> started_;  // by the step at hand
   std::vector<Source> sources_;
   std::vector<Workers> workers_;  // by process
-  absl::flat_hash_map<LinkId, uint32_t> idle_connections_;
+  // The ports of each pool's idle connections. The last to come back is the next to be lent.
+  absl::flat_hash_map<LinkId, std::vector<uint16_t>> idle_ports_;
   std::vector<LinkId> newly_pooled_;
   Injectors& injectors_;
   Pulsers& pulsers_;

@@ -70,18 +70,20 @@ void Region::Dial(Task* call, Nanos now) {
   call->uncounted = true;
   call->held_by_server = false;
   if (!call->pooled) return Connect(call, now);
-  if (!link.follows_pool()) return Reuse(call, now);
+  if (!Borrows(call)) return Reuse(call, now);
   Send(call, Task::Event::kBorrow, now, call->home);
 }
 
 // A multiplexed connection is never taken out of its pool.
 void Region::Borrow(Task* call) {
-  uint32_t& idle = idle_connections_[call->link];
-  if (idle > 0) {
-    idle -= call->multiplexed() ? 0 : 1;
+  std::vector<uint16_t>& idle = idle_ports_[call->link];
+  if (!idle.empty()) {
+    if (pool_ports_) call->port = idle.back();
+    if (!call->multiplexed()) idle.pop_back();
     return Reuse(call, call->time);
   }
-  idle += call->multiplexed() ? 1 : 0;
+  if (!links_[call->link].follows_pool()) return Reuse(call, call->time);
+  if (call->multiplexed()) idle.push_back(call->port);
   newly_pooled_.push_back(call->link);
   Connect(call, call->time);
 }
@@ -203,8 +205,8 @@ void Region::Receive(Task* call, Nanos now) {
     --call->turns_left;
     return Request(call, read);
   }
+  if (Borrows(call)) return Send(call, Task::Event::kReturn, read, call->home);
   if (link.follows_pool()) {
-    if (call->pooled) return Send(call, Task::Event::kReturn, read, call->home);
     if (!link.client_sees_messages) NoteConnection(call, link.client, true, read);
     if (!link.server_sees_messages) NoteConnection(call, link.server, true, read + Hop(call));
   }
@@ -214,8 +216,7 @@ void Region::Receive(Task* call, Nanos now) {
 }
 
 void Region::Return(Task* call, Nanos now) {
-  if (links_[call->link].follows_pool() && call->pooled && !call->multiplexed())
-    ++idle_connections_[call->link];
+  if (Borrows(call) && !call->multiplexed()) idle_ports_[call->link].push_back(call->port);
   now += physics_.close.Draw(call->random);
   if (--call->repeats_left > 0) return Start(call, now);
   Task* parent = call->parent;

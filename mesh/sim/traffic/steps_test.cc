@@ -2,6 +2,8 @@
 // takes 100 us more.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "mesh/sim/traffic/test_support.h"
 
 namespace ripplemesh::sim {
@@ -113,6 +115,22 @@ TEST(Pools, APooledCallIsRecordedAndNeedsNoHandshake) {
   EXPECT_THAT(Times(hosts[1].outbound), ElementsAre(Pair(300, 1200), Pair(5'000'300, 1200)));
   ASSERT_EQ(hosts[1].last.other.size(), 1);
   EXPECT_THAT(hosts[1].last.owners[hosts[1].last.other[0].owner].services, ElementsAre(0));
+}
+
+TEST(Pools, ACallHasThePortOfTheConnectionThatItBorrows) {
+  // Calls come every 10 ms and take 25, so three are in flight at once.
+  Mesh mesh = TestMesh(OneEndpoint('a', "h1", R"({"work": {"median_ms": 25}})"), CallsA(100));
+  std::get<CallsStep>(mesh.clients[0].steps[0]).calls[0].reuse = 1;
+  const auto count_ports = [&](bool pool_ports) {
+    TrafficOptions options = IdealMachines();
+    options.realism.pool_ports = pool_ports;
+    const auto hosts = Record(mesh, 1, options);
+    std::set<uint16_t> ports;
+    for (const Exchange& request : hosts[1].inbound) ports.insert(request.port);
+    return ports.size();
+  };
+  EXPECT_EQ(count_ports(true), 3);
+  EXPECT_GT(count_ports(false), 450);
 }
 
 TEST(Multiplexing, RequestsWithNoSilenceBetweenThemMerge) {

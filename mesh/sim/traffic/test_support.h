@@ -40,7 +40,7 @@ inline std::string CallsA(double rate, std::string_view arrivals = "periodic", s
                      rate, arrivals, more);
 }
 
-inline TrafficOptions IdealMachines() { return {.physics = Physics::Ideal()}; }
+inline TrafficOptions IdealMachines() { return {.physics = Physics::Ideal(), .realism = {.stalls = false}}; }
 
 inline Mesh WithSensor(ripplemap::Sensor sensor, Mesh mesh) {
   for (Host& host : mesh.hosts) host.sensor = sensor;
