@@ -1,6 +1,6 @@
 # Ten minutes after an agent died, `perimeter --out` lifted its host's rules
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of Kubernetes and the operator's tools (a model).
 
@@ -14,8 +14,10 @@ State: partly fixed
 
 **What that missed,** by an independent tester of it (a model). A replica's own calls from before its adoption passed for an unlisted program's, so only calls that go on count now. An unlisted program that is called less than once a minute is then cut. And a helper such as `curl` left an instance with no port, which passed for the replica. Both have unit tests, but were not run again on real processes.
 
-**Still open.** A neighbour with the same port at another address is taken for the replica's successor, since a footprint has no addresses. There was no time to try a fix. `KnownIssueKeepsItsRulesBesideANeighbourWithItsPortAtAnotherAddress` shows it.
+**What those left open.** A neighbour with the same port at another address was taken for the replica's successor, since a footprint had no addresses. UDP ports were not guarded either.
 
-**Cost.** A host that is gone for good needs `--accept silent` until it is retired, after 8 days. A file that is kept admits no new client.
+**The last fix** is [one table of instances](../one-table-of-instances.md). Silence ends no instance, and a stopped one keeps its sockets with their protocols and addresses.
 
-**Tests.** `AbsentMember.*` and `AbsentMemberBesideAnother.*`. A footprint has no protocols, so a stopped replica's UDP ports are guarded only by a file that is kept.
+**Cost.** A host that is gone for good needs `--accept silent` until `ripplemap retire` names it. A file that is kept admits no new client.
+
+**Tests.** `StoppedMember.*`, `StoppedMemberBesideAnother.*` and `Adopting.SilenceEndsNoInstanceAndPutsOnlyItsHostInDoubt`.

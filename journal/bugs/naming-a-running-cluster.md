@@ -1,6 +1,6 @@
 # Naming a running cluster stopped its map and ended its exemptions
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of Kubernetes and the operator's tools (a model).
 
@@ -11,8 +11,8 @@ State: partly fixed
 **Fix.** The chart refuses another name before it changes anything, as it refuses another site. The servers' volumes have the name, so that holds after the namespace is deleted. For older volumes it comes from the controller's stored config.
 A name can also change in `otherClusters` or a controller's config. A running pod is then known by its UID, and brings its workload's limits to the new name. It also shows the cluster's old name, so workloads with no pod keep their budgets too.
 
-**Still open.** After such a change, the calls stay with the old names. No fix was tried.
+**A second fix.** The seen calls stayed with the old names. A map now lists them under the workload that has the old one among its origins, once no watch vouches for the old cluster. Edges are proved again under the new names, and the old ones stay in doubt until their source ends, after a day.
 
 **Cost.** A cluster that the chart's servers run in can't be renamed without deleting its data.
 
-**Tests.** `HooksTest.AClusterKeepsItsName`, `SoDoesOneWhoseVolumesAreOf040`, and `RenamedCluster.*`. Expected to fail: `Moving.KnownIssueARenamedClustersCallsFollowItsWorkloads`.
+**Tests.** `HooksTest.AClusterKeepsItsName`, `SoDoesOneWhoseVolumesAreOf040`, and `RenamedCluster.*`. Also `Moving.ARenamedClustersCallsFollowItsWorkloads`.

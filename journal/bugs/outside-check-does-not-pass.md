@@ -12,6 +12,6 @@ State: open
 
 - `status` counted one hold over 5 ms, and none at the end. Its site had been lost for good and an old backup restored in between, so the count probably went with that site's collectors.
 - A caller saw one hold over 5 ms that its agent neither counted nor rested for. Every core was compiling at the time.
-- A joined host's call was listed under its callee's name, and also once with only the callee's address and a count of 0. Such earlier calls should take the adopted name.
+- A joined host's call was listed under its callee's name, and also once with only the callee's address and a count of 0. Such earlier calls should take the adopted name. Two causes that give this were since [found and mended](earlier-calls-keep-old-names.md), though the run itself was not repeated.
 
 **Test.** Only `tests/outside/check.py` shows these.

@@ -1,4 +1,4 @@
-// The commands that change the settings: pause, resume, budget and false-rate.
+// The commands that change the settings: pause, resume, budget, false-rate and retire.
 #include <CLI/App.hpp>
 #include <CLI/Validators.hpp>
 #include <optional>
@@ -14,6 +14,7 @@ struct SettingsOptions {
   std::string service;
   std::string share;
   std::optional<double> false_rate;
+  std::vector<std::string> hosts;
 };
 
 void SetBudget(const SettingsOptions& options) {
@@ -43,6 +44,21 @@ void ShowOrSetFalseRate(const SettingsOptions& options) {
              (options.false_rate ? cluster->ChangeSettings(change) : cluster->GetSettings()).false_rate());
 }
 
+void Retire(const SettingsOptions& options) {
+  const std::unique_ptr<Control> cluster = ConnectToCluster(options.config);
+  pb::SettingsChange change;
+  change.mutable_retire_hosts()->Assign(options.hosts.begin(), options.hosts.end());
+  cluster->ChangeSettings(change);
+  const pb::Catalog catalog = cluster->GetCatalog();
+  for (const pb::Catalog::Host& host : catalog.hosts()) {
+    if (!host.retired() && std::ranges::count(options.hosts, host.name()) > 0)
+      throw Error("{} is not retired: its agent still runs, or a controller has yet to be upgraded",
+                  host.name());
+  }
+  fmt::print("Retired {}. A host comes back if its agent calls again, unless its key is revoked.\n",
+             fmt::join(options.hosts, ", "));
+}
+
 }  // namespace
 
 void AddSettingsCommands(CLI::App& app) {
@@ -59,6 +75,10 @@ void AddSettingsCommands(CLI::App& app) {
   budget->add_option("service", options->service)->required();
   budget->add_option("share", options->share, "exempt, full (2%), or a share such as 0.5%")->required();
   budget->callback([options] { SetBudget(*options); });
+
+  CLI::App* retire = add("retire", "Take joined hosts that are gone for good off the map");
+  retire->add_option("hosts", options->hosts)->required();
+  retire->callback([options] { Retire(*options); });
 
   CLI::App* rate = add("false-rate", "Show or set the share of new claims that may be false");
   rate->add_option("rate", options->false_rate, "Such as 0.0001, the default");

@@ -22,17 +22,20 @@ class LoadingRulesTest(RulesCase):
             self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
             self.assertTrue(self.lab.passes(Call(STRANGERS[1], UNLISTED["h2"][1], PORTS[0], False)))
 
-    def guard_container(self, listed: list[dict[str, object]]) -> None:
+    def guard_container(self, listed: list[dict[str, object]], surveyed: bool = False) -> None:
         service = {"name": "s", "hosts": ["h1"], "listeners": [{"port": PORTS[0]}, *listed],
                    "program": {"container": "box"}}
+        if surveyed:
+            service["instances"] = [{"hosts": ["h1"], "container_sockets": [{"address": BOX, "port": PORTS[0]}]}]
         self.save(catalog={"hosts": [{"name": name, "addresses": HOSTS[name]} for name in HOSTS],
                            "services": [service]})
         self.apply(["s"])
 
-    @unittest.expectedFailure
     def test_a_stranger_is_refused_at_a_containers_unlisted_address(self) -> None:
-        self.guard_container([])
+        self.guard_container([], surveyed=True)
         self.assertFalse(self.lab.passes(Call(STRANGERS[0], BOX, PORTS[0], False)))
+        self.assertTrue(self.lab.passes(Call(STRANGERS[0], BOX, PORTS[1], False)))
+        self.assertNotIn("NOT GUARDED", self.ask("s"))
 
     def test_a_containers_own_address_is_said_to_be_open_until_the_catalog_has_it(self) -> None:
         for listed in ([], [{"port": PORTS[0], "address": BOX}]):

@@ -40,6 +40,7 @@ Catalog::Catalog(pb::Catalog data) : listed_(std::make_shared<const ListedCatalo
   if (!listed_->data().has_leases()) return;
   LeaseBook book(*this);
   book.Apply(listed_->data().leases());
+  book.ReopenUnheard();
   leases_ = book.catalog()->leases();
 }
 

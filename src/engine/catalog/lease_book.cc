@@ -67,6 +67,30 @@ void LeaseBook::Apply(const pb::Leases& changes) {
   Publish();
 }
 
+void LeaseBook::ReopenUnheard() {
+  std::vector<pb::SourceHost> silent;
+  for (const auto& [name, host] : hosts_.entries) {
+    if (!host.data->unheard_workloads().empty() && host.data->end_us() == 0) silent.push_back(*host.data);
+  }
+  for (pb::SourceHost& host : silent) {
+    const HostId id = catalog_->FindHost(host.name());
+    if (id == kNoHost || catalog_->host(id).addresses().empty()) continue;
+    for (const std::string& workload : std::exchange(*host.mutable_unheard_workloads(), {})) {
+      if (std::ranges::count(catalog_->ServicesOn(id), FindLeased(workload)) > 0) continue;
+      pb::WorkloadInstance instance;
+      instance.set_id(fmt::format("{}//{}", host.name(), workload));
+      instance.set_workload(workload);
+      instance.set_host(host.name());
+      instance.set_command(kReopened);
+      instance.set_source(host.source());
+      Put(instance, instances_);
+      if (host.doubt().empty()) host.set_doubt("its agent was silent");
+    }
+    Put(host, hosts_);
+  }
+  if (!silent.empty()) Publish();
+}
+
 template <typename Message>
 void LeaseBook::Put(const Message& message, Shelf<Message>& shelf) {
   Entry<Message>& entry = shelf.entries[KeyOf(message)];

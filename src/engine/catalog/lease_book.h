@@ -10,6 +10,8 @@
 namespace ripplemap {
 
 inline constexpr uint32_t kLeaseFormat = 1;
+// It fits no process, since a command with a space has at most 15 bytes.
+inline constexpr const char* kReopened = "(as its host fell silent)";
 
 // One process's copy of the leases. They go by names, so they may come before the catalog that has those.
 // Its work grows with what changes, but for a new version of the catalog. Not thread-safe.
@@ -47,6 +49,9 @@ class LeaseBook {
   void SetCatalog(const Catalog& catalog);
   // Throws Error if they are in a newer format.
   void Apply(const pb::Leases& changes);
+  // Release 0.5.0 ended the instances of a silent host, and listed their workloads with it. This gives each
+  // of those an open lease again, with the command kReopened. Call it once all stored changes are applied.
+  void ReopenUnheard();
 
   // The same object until something changes.
   const std::shared_ptr<const Catalog>& catalog() const { return catalog_; }

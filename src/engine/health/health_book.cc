@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "engine/catalog/unheard_instances.h"
 #include "engine/health/call_counts.h"
 #include "engine/health/health_meter.h"
 #include "plumbing/base/error.h"
@@ -94,9 +93,6 @@ HealthBook::Cover HealthBook::CoverOf(Pair pair, const Edge& edge) const {
   const bool is_service = pair.first != kNoService;
   if (pair.first < catalog_->service_count()) {
     for (const HostId id : catalog_->HostsOf(pair.first)) await(id, find(id), IsCurrent(find(id)));
-  }
-  if (const auto silent = silent_hosts_.find(pair.first); silent != silent_hosts_.end()) {
-    for (const HostId id : silent->second) await(id, find(id), IsCurrent(find(id)));
   }
   for (const auto& [id, called] : edge.callers) {
     const Host& host = find(id);
@@ -202,7 +198,6 @@ void HealthBook::Advance(Micros now, std::shared_ptr<const Catalog> catalog,
         !hosts_.contains(*host) && IsListed(*host) && now - SpanStart(last_span(*host)) < kDay;
     host = awaited ? std::next(host) : unheard_.erase(host);
   }
-  silent_hosts_ = SilentHostsOfAdopted(*catalog_);
   for (auto& [pair, edge] : edges_) Settle(pair, edge);
   if (blocks_.empty() || now / kBlock > blocks_.rbegin()->first / kBlock) {
     if (before != 0) {

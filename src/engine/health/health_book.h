@@ -109,7 +109,6 @@ class HealthBook {
   Micros saved_at_ ABSL_GUARDED_BY(mutex_) = 0;
   // They have reported since then, but not to this book, so nothing tells whom their programs call.
   std::set<HostId> unheard_ ABSL_GUARDED_BY(mutex_);
-  std::map<ServiceId, std::set<HostId>> silent_hosts_ ABSL_GUARDED_BY(mutex_);  // of adopted services
 };
 
 }  // namespace ripplemap

@@ -370,7 +370,8 @@ TEST_F(HealthBookTest, AnAdoptedCallerMayRunOnAtASilentHostUntilThatIsGone) {
         FromText<pb::Catalog::Service>(fmt::format(R"(name: "adopted{}" leased: true)", caller));
   }
   *data.mutable_leases() =
-      FromText<pb::Leases>(R"(hosts { name: "b" unheard_workloads: ["adopted2", "adopted3"] })");
+      FromText<pb::Leases>(R"(workloads { name: "adopted2" } workloads { name: "adopted3" }
+                              hosts { name: "b" unheard_workloads: ["adopted2", "adopted3"] })");
   catalog_ = std::make_shared<Catalog>(data);
   Pass(kMinute, 10);
   EXPECT_TRUE(Read(book_).edges(0).has_now());

@@ -79,6 +79,7 @@ struct Mapper::State {
   // Other leases of the same version change where things are, and nothing that is known of them.
   void FollowLeases(std::shared_ptr<const Catalog> next) {
     const LeaseChanges changes = CompareLeases(*catalog, *next);
+    inventory.FollowLeases(*catalog, *next, changes.hosts);
     stays.FollowLeases(*catalog, *next, changes.services, inventory);
     if (!changes.services.empty()) dependencies.FollowCatalog(*catalog, *next, last_round.value_or(0));
     catalog = std::move(next);

@@ -321,6 +321,13 @@ class RouteTable {
            });
       routes_.back().access = Access::kOperator;
     }
+    Read("retire", "Takes a joined host that is gone for good off the map, until its agent calls again.",
+         {Required("host", "Its name.")}, [&control](const Arguments& in) {
+           pb::SettingsChange change;
+           change.add_retire_hosts(in.Text("host"));
+           return control.ChangeSettings(change);
+         });
+    routes_.back().access = Access::kOperator;
   }
 
   std::vector<Route> Finish() { return std::move(routes_); }

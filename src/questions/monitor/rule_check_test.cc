@@ -109,7 +109,7 @@ TEST_F(Rules, AreInDoubtWhileAnAdoptedServiceMayRunOnAtASilentHost) {
   *map_.mutable_catalog()->mutable_leases()->add_hosts() =
       FromText<pb::SourceHost>(R"(name: "cron1" source: "agents" unheard_workloads: "adopted")");
   EXPECT_EQ(Verdict(rule), kInDoubt);
-  EXPECT_THAT(Check(rule).gaps(), testing::Contains(testing::HasSubstr("may still run on cron1")));
+  EXPECT_THAT(Check(rule).gaps(), testing::Contains(testing::HasSubstr("cron1")));
 }
 
 TEST_F(Rules, FollowRelaysThatTheCatalogLacks) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "engine/catalog/instances.h"
 #include "questions/perimeter/nftables.h"
 
 namespace ripplemap::perimeter {
@@ -96,6 +97,10 @@ class Comparer {
               Try(marks, {IsRouted(catalog_, socket) ? Probe::kToContainer : Probe::kToHost, to}));
       }
       if (!compared) continue;
+      for (const ServiceSocket& socket : ContainerSockets(catalog_, id, host)) {
+        for (const Destination& to : DestinationsOf(socket))
+          doors.push_back(Try(marks, {Probe::kToContainer, to}));
+      }
       for (const Destination& to : WildcardsOf(catalog_, id, host)) {
         for (const Address& address : UnlistedAddresses())
           doors.push_back(Try(marks, {Probe::kToHost, {address, to.port, to.udp}}));

@@ -153,7 +153,9 @@ std::vector<std::string> WarnOfOpenContainers(const Perimeter& perimeter, const 
         if (!guest && service != kNoService && perimeter.IsInside(service)) member = service;
       }
       if (member == kNoService) continue;
+      const std::set<ServiceSocket> guarded = perimeter.ContainerSocketsOf(member, host);
       for (const Destination& socket : open) {
+        if (guarded.contains({socket.address, socket.port})) continue;
         warnings.insert(fmt::format(
             "NOT GUARDED: {} on {} also listens at {} port {}, which seems to be its container's. A machine "
             "with a route there gets past the rules. List that address in the catalog.",

@@ -59,7 +59,8 @@ std::vector<std::string> Firewall::Limits(const Target& target) const {
           ? "It limits new TCP connections, and UDP to every port that the catalog doesn't say is TCP."
           : "It limits new TCP connections, and UDP to listeners that the catalog says are UDP.");
   limits.emplace_back(
-      "A container's own address is guarded if the catalog lists it, against calls that its host routes.");
+      "A container's own address is guarded if its agent or the catalog tells it, against calls that its "
+      "host routes.");
   limits.emplace_back("A call that a machine masquerades counts as that machine's.");
   add(std::ranges::any_of(perimeter_.members(),
                           [this](const auto& member) { return !perimeter_.graph().IsWatched(member.first); }),

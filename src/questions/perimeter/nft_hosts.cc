@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "questions/perimeter/absent_members.h"
 #include "questions/perimeter/nft_egress.h"
 
 namespace ripplemap::perimeter::nft {
@@ -33,6 +32,12 @@ void GuardInstance(Guards& guards, ServiceId id, HostId host) {
       if (IsRouted(guards.catalog, socket)) part.containers.try_emplace(to, id);
     }
   }
+  for (const ServiceSocket& socket : guards.perimeter.ContainerSocketsOf(id, host)) {
+    for (const Destination& to : GuardedAt(guards.perimeter, socket)) {
+      guards.services.insert(id);
+      part.containers.try_emplace(to, id);
+    }
+  }
   for (const Destination& to : WildcardsOf(guards.catalog, id, host)) {
     if (!ports.contains({to.port, to.udp})) continue;
     guards.wildcards.insert(to);
@@ -40,16 +45,20 @@ void GuardInstance(Guards& guards, ServiceId id, HostId host) {
   }
 }
 
-// A member that has stopped must find its ports guarded when it starts again.
-void GuardAbsentMembers(Guards& guards, HostId host) {
-  for (const auto& [port, id] : PortsOfAbsentMembers(guards.perimeter, host)) {
-    for (const Address& address : guards.catalog.OwnAddresses(host)) {
-      if (!address.IsLoopback()) guards.verdicts.try_emplace({address, port, false}, JumpTo(id));
+void GuardStoppedMembers(Guards& guards, HostId host) {
+  const auto stopped = guards.perimeter.stopped().find(host);
+  if (stopped == guards.perimeter.stopped().end()) return;
+  for (const auto& [socket, id] : stopped->second) {
+    for (const Destination& to : GuardedAt(guards.perimeter, socket)) {
+      guards.services.insert(id);
+      if (to.udp) guards.udp_ports[id].insert(to.port);
+      if (to.address != Address()) {
+        guards.verdicts.try_emplace(to, JumpTo(id));
+      } else {
+        guards.wildcards.insert(to);
+        guards.parts[host].ports.try_emplace(to, id);
+      }
     }
-    const Destination anywhere = {Address(), port, false};
-    guards.services.insert(id);
-    guards.wildcards.insert(anywhere);
-    guards.parts[host].ports.try_emplace(anywhere, id);
   }
 }
 
@@ -73,7 +82,7 @@ Guards::Guards(const Perimeter& boundary, Target file)
     for (const ServiceId id : catalog.ServicesOn(host)) {
       if (perimeter.IsInside(id)) GuardInstance(*this, id, host);
     }
-    if (perimeter.HostsAMember(host)) GuardAbsentMembers(*this, host);
+    if (perimeter.HostsAMember(host) || !target.lifts_stopped) GuardStoppedMembers(*this, host);
     if (perimeter.IsSealed(host)) Seal(perimeter, host, parts[host]);
   }
   // Any host may hold or translate a shared address.

@@ -15,8 +15,9 @@ inline constexpr char kDefaultRuleName[] = "perimeter";
 // What a file of rules is for.
 struct Target {
   std::string name = kDefaultRuleName;
-  HostId host = kNoHost;  // or else it is for all the hosts inside
-  bool trial = false;     // it refuses nothing, and notes whom it would
+  HostId host = kNoHost;       // or else it is for all the hosts inside
+  bool trial = false;          // it refuses nothing, and notes whom it would
+  bool lifts_stopped = false;  // on a host where no member runs, it leaves the stopped ones unguarded
 
   // A trial has a table of its own, so that it leaves the rules in force.
   std::string TableName() const { return "ripplemap_" + name + (trial ? "_trial" : ""); }

@@ -4,6 +4,7 @@
 #include <regex>
 #include <utility>
 
+#include "engine/catalog/instances.h"
 #include "engine/catalog/transport.h"
 #include "questions/query/communities.h"
 #include "questions/query/names.h"
@@ -114,6 +115,17 @@ AddressSet Undenied(const Passage& passage, const std::vector<Passage>& denied) 
   return addresses;
 }
 
+// Whether a program that is no service answers at that port of the host. Calls from before a program was
+// adopted stay listed for a day, so only those that go on count.
+bool IsOfUnlistedProgram(const Graph& graph, HostId host, const ServiceSocket& socket) {
+  return std::ranges::any_of(graph.unexplained(), [&](const query::Channel& channel) {
+    const pb::Unexplained& call = *channel.traffic;
+    return channel.server_host == host && channel.doubt == pb::CONFIRMED && call.port() == socket.port &&
+           (call.connections_per_s() > 0 || call.requests_per_s() > 0 || call.open_connections() > 0 ||
+            call.few_calls().count() > 0);
+  });
+}
+
 void Allow(const Passage& passage, Servers& servers) {
   if (passage.to != kNoService) servers.services.insert(passage.to);
   if (passage.server) servers.others.insert(*passage.server);
@@ -171,6 +183,18 @@ bool Perimeter::IsSealed(HostId id) const {
          std::ranges::all_of(graph_.catalog().ServicesOn(id), [this](ServiceId on) { return IsInside(on); });
 }
 
+// Calls to a port that the service lacks, such as one for metrics, make no clients. A guard would cut them.
+std::set<ServiceSocket> Perimeter::ContainerSocketsOf(ServiceId id, HostId host) const {
+  std::set<ServiceSocket> sockets = ContainerSockets(graph_.catalog(), id, host);
+  std::erase_if(sockets, [&](const ServiceSocket& socket) {
+    return std::ranges::any_of(graph_.outside_calls(), [&](const query::Channel* call) {
+      return call->traffic->port() == socket.port && call->doubt == pb::CONFIRMED &&
+             Address::Parse(call->traffic->server_address()) == socket.address;
+    });
+  });
+  return sockets;
+}
+
 AddressSet Perimeter::AdmittedTo(ServiceId id) const {
   const Clients& clients = members_.at(id).clients;
   AddressSet admitted = clients.outsiders;
@@ -225,6 +249,12 @@ void Perimeter::AddMember(ServiceId id) {
     hosts_a_member_[host] = true;
     for (const ServiceSocket& socket : graph_.catalog().InstanceSockets(id, host)) {
       if (socket.shared) shared_sockets_.emplace(id, socket);
+    }
+  }
+  for (const auto& [host, sockets] : StoppedInstances(graph_.catalog(), id)) {
+    stopped_.try_emplace(host);
+    for (const ServiceSocket& socket : sockets) {
+      if (!IsOfUnlistedProgram(graph_, host, socket)) stopped_[host].try_emplace(socket, id);
     }
   }
   Member& member = members_[id];

@@ -104,6 +104,12 @@ class Perimeter {
   bool has_left_out() const { return has_left_out_; }
   bool CutsAny() const { return !unproven_.empty() && unproven_.front().cut; }
   bool IsInside(ServiceId id) const { return inside_[id]; }
+  // By host, the sockets of the members that have stopped there. A member must find them guarded when it
+  // starts.
+  using Stopped = std::map<HostId, std::map<ServiceSocket, ServiceId>>;
+  const Stopped& stopped() const { return stopped_; }
+  // Where the member listens at its containers' own addresses, beyond what the catalog lists.
+  std::set<ServiceSocket> ContainerSocketsOf(ServiceId id, HostId host) const;
   bool HostsAMember(HostId id) const { return id != kNoHost && hosts_a_member_[id]; }
   // Whether egress is limited, and the host runs only services inside.
   bool IsSealed(HostId id) const;
@@ -163,7 +169,6 @@ class Perimeter {
   void AddNeighbours();
   void AddUnlistedSockets();
   void WarnOfContainers();
-  void WarnOfSilentCallers();
   void WarnOfMissingClients();
   void AddWarnings();
   // Lists the traffic, and opens its passage unless it is cut. Returns whether it was opened.
@@ -185,6 +190,7 @@ class Perimeter {
   const Passages allowed_;
   const Passages denied_;
   std::vector<bool> hosts_a_member_;  // by host
+  Stopped stopped_;
   std::vector<HostId> hosts_;
   AddressSet inside_addresses_;
   std::set<std::pair<ServiceId, ServiceSocket>> shared_sockets_;

@@ -3,8 +3,7 @@
 
 #include <algorithm>
 
-#include "engine/catalog/unheard_instances.h"
-#include "questions/perimeter/absent_members.h"
+#include "engine/catalog/instances.h"
 #include "questions/perimeter/perimeter.h"
 
 namespace ripplemap::perimeter {
@@ -19,7 +18,10 @@ void Perimeter::WarnOfContainers() {
   for (const auto& member : members_) {
     const pb::Catalog::Service& service = graph_.entry(member.first);
     if (service.program().container().empty() || catalog.PortsOf(member.first).empty() ||
-        std::ranges::any_of(service.listeners(), at_container))
+        std::ranges::any_of(service.listeners(), at_container) ||
+        std::ranges::none_of(catalog.HostsOf(member.first), [&](HostId host) {
+          return ContainerSockets(catalog, member.first, host).empty();
+        }))
       continue;
     risks_.insert({Risk::kContainers, fmt::format("NOT GUARDED: {} runs in a container. If that has an "
                                                   "address of its own, a machine with a route to "
@@ -36,32 +38,15 @@ void Perimeter::WarnOfContainers() {
                              query::Count(may_route, "host"))});
 }
 
-void Perimeter::WarnOfSilentCallers() {
-  const auto silent = SilentHostsOfAdopted(graph_.catalog());
-  for (const auto& [id, member] : members_) {
-    for (const ServiceId caller : member.clients.services) {
-      const auto hosts = silent.find(caller);
-      if (hosts == silent.end()) continue;
-      for (const HostId host : hosts->second) {
-        if (HostsAMember(host) || SourcesOf(graph_, {.host = host}).Without(AdmittedTo(id)).empty()) continue;
-        risks_.insert(
-            {Risk::kSilent,
-             fmt::format(
-                 "MAY CUT: {} may still run on {}, which is silent, and the rules don't admit that host.",
-                 graph_.name(caller), graph_.catalog().host(host).name())});
-      }
-    }
-  }
-}
-
 // Only a member's own host is sure to record each of its calls.
 void Perimeter::WarnOfMissingClients() {
   std::vector<HostId> silent;
   std::ranges::copy_if(hosts_, std::back_inserter(silent),
                        [this](HostId id) { return graph_.IsSilent(id) || graph_.IsPartlyWatched(id); });
-  std::ranges::copy_if(HostsOfAbsentMembers(*this), std::back_inserter(silent), [this](HostId id) {
-    return graph_.IsSilent(id) || graph_.catalog().host(id).silent_since_us() != 0;
-  });
+  for (const auto& [id, sockets] : stopped_) {
+    if (!HostsAMember(id) && (graph_.IsSilent(id) || graph_.catalog().host(id).silent_since_us() != 0))
+      silent.push_back(id);
+  }
   if (!silent.empty()) {
     risks_.insert(
         {Risk::kSilent,
@@ -69,7 +54,6 @@ void Perimeter::WarnOfMissingClients() {
                      "lack calls that the rules would cut.",
                      query::Count(silent.size(), "host"), graph_.catalog().host(silent.front()).name())});
   }
-  WarnOfSilentCallers();
   const auto is_nameless = [](const Unproven& one) {
     return one.cut && one.inward && !one.passage.complete();
   };

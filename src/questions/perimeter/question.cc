@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 
 #include "plumbing/base/file.h"
-#include "questions/perimeter/absent_members.h"
 #include "questions/perimeter/dry_run.h"
 #include "questions/perimeter/in_force.h"
 #include "questions/perimeter/policy_dry_run.h"
@@ -27,12 +26,26 @@ void RequireNoCheck(const Question& question) {
   if (question.against || question.noted) throw Error("a check prints a table, JSON or CSV, not rules");
 }
 
+void WarnIfOutside(const Perimeter& perimeter, const Target& target, Written& written) {
+  if (target.host == kNoHost || perimeter.HostsAMember(target.host)) return;
+  const bool guards_stopped = !target.lifts_stopped && perimeter.stopped().contains(target.host);
+  written.warnings.push_back(fmt::format(
+      fmt::runtime(guards_stopped ? "STOPPED: what ran inside the perimeter on {} has stopped. Its "
+                                    "rules guard the ports that it had, and limit no egress."
+                                  : "NOT GUARDED: {} runs nothing inside the perimeter, so its "
+                                    "rules guard none of its own addresses."),
+      perimeter.graph().catalog().host(target.host).name()));
+}
+
 Written WriteNftablesFile(const query::Graph& graph, const Question& question) {
   if (question.hosts.size() > 1) throw Error("a file is for one host or for all; --out writes one for each");
   const Perimeter perimeter(graph, question.request);
   const Firewall firewall(perimeter);
   const HostId host = question.hosts.empty() ? kNoHost : RequireHost(graph, question.hosts.front());
-  return {firewall.ToNftables({question.name, host, question.trial}), WarningsOf(firewall.verdicts())};
+  const Target target = {question.name, host, question.trial};
+  Written written = {firewall.ToNftables(target), WarningsOf(firewall.verdicts())};
+  WarnIfOutside(perimeter, target, written);
+  return written;
 }
 
 // A name may have any letter, so those that mean something in a path are written as %XX.
@@ -114,22 +127,28 @@ Written WriteForEachHost(const query::Graph& graph, const Question& question,
            (question.name + (trial ? "_trial.nft" : ".nft"));
   };
   Written written = {.warnings = WarningsOf(firewall.verdicts())};
-  const std::set<HostId> awaited = HostsOfAbsentMembers(perimeter);
-  std::map<HostId, std::string> files;
-  for (const std::string& name : question.hosts) files[RequireHost(graph, name)];
+  std::map<HostId, Target> targets;
+  for (const std::string& name : question.hosts) {
+    const HostId host = RequireHost(graph, name);
+    // Naming a host is the order to lift the rules that were kept for its stopped members.
+    targets[host] = {question.name, host, question.trial, /*lifts_stopped=*/exists(path_of(host, false))};
+    WarnIfOutside(perimeter, targets[host], written);
+  }
   for (HostId host = 0; host < graph.catalog().host_count(); ++host) {
     const pb::Catalog::Host& entry = graph.catalog().host(host);
     if (entry.retired() && graph.catalog().FindHost(entry.name()) != kNoHost) continue;
     const bool has_file = exists(path_of(host, false)) || exists(path_of(host, true));
-    if (perimeter.HostsAMember(host) || (has_file && !awaited.contains(host))) files[host];
-    if (has_file && !files.contains(host)) {
+    if (perimeter.HostsAMember(host) || has_file != perimeter.stopped().contains(host))
+      targets.try_emplace(host, Target{question.name, host, question.trial});
+    if (has_file && !targets.contains(host)) {
       written.warnings.push_back(
           fmt::format("KEPT: {0} has run a service inside, and may still or again, so its file stays as it "
                       "was. If that has left for good, lift the rules with --host {0}.",
                       entry.name()));
     }
   }
-  for (auto& [host, text] : files) text = FileOf(firewall, {question.name, host, question.trial});
+  std::map<HostId, std::string> files;
+  for (const auto& [host, target] : targets) files[host] = FileOf(firewall, target);
 
   for (const auto& [host, text] : files) {
     const std::filesystem::path path = path_of(host, question.trial);

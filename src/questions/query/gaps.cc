@@ -6,7 +6,6 @@
 
 #include "engine/catalog/pods.h"
 #include "engine/catalog/prefix.h"
-#include "engine/catalog/unheard_instances.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -36,14 +35,6 @@ std::vector<std::pair<ServiceId, std::string>> FindUnnamed(const Graph& graph) {
   for (const ServiceId id : graph.services()) {
     if (graph.entry(id).leased() && graph.HostsOf(id).empty() && !RunsInPods(graph.catalog(), id))
       unnamed.emplace_back(id, "no agent reports an instance of it, but a silent host may have one");
-  }
-  for (const auto& [id, hosts] : SilentHostsOfAdopted(graph.catalog())) {
-    const std::span<const HostId> known = graph.HostsOf(id);
-    const auto lost =
-        std::ranges::find_if(hosts, [&](HostId host) { return std::ranges::count(known, host) == 0; });
-    if (!known.empty() && lost != hosts.end())
-      unnamed.emplace_back(
-          id, fmt::format("it may still run on {}, which is silent", graph.catalog().host(*lost).name()));
   }
   return unnamed;
 }

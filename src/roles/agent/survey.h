@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "engine/catalog/footprints.h"
+#include "engine/catalog/traces.h"
 #include "formats/records/batch.h"
 #include "proto/membership.pb.h"
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "engine/catalog/footprints.h"
+#include "engine/catalog/traces.h"
 #include "formats/records/batch.h"
 #include "plumbing/node/node.h"
 #include "plumbing/tasks/repeater.h"

@@ -2,7 +2,38 @@
 
 #include <algorithm>
 
+#include "engine/catalog/pods.h"
+
 namespace ripplemap {
+namespace {
+
+bool IsWatchedWorkload(const Catalog& catalog, ServiceId id) {
+  return RunsInPods(catalog, id) && catalog.WorkloadOf(id)->end_us() == 0 && catalog.WhyUnvouched(id).empty();
+}
+
+std::string_view WithoutCluster(const pb::Workload& workload) {
+  const std::string& cluster = workload.kubernetes().cluster();
+  return std::string_view(workload.name())
+      .substr(std::min(workload.name().size(), cluster.size() + !cluster.empty()));
+}
+
+// A watch knows its cluster's earlier names by its pods' UIDs, which outlast a renaming, and gives them as
+// its workloads' origins. Nothing watches the cluster under an earlier name any more.
+absl::flat_hash_map<ServiceId, ServiceId> FindRenamed(const Catalog& catalog) {
+  absl::flat_hash_map<ServiceId, ServiceId> renamed;
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (!IsWatchedWorkload(catalog, id)) continue;
+    for (const std::string& origin : catalog.WorkloadOf(id)->origins()) {
+      const ServiceId earlier = catalog.FindService(origin);
+      if (RunsInPods(catalog, earlier) && !IsWatchedWorkload(catalog, earlier) &&
+          WithoutCluster(*catalog.WorkloadOf(earlier)) == WithoutCluster(*catalog.WorkloadOf(id)))
+        renamed[earlier] = id;
+    }
+  }
+  return renamed;
+}
+
+}  // namespace
 
 HostId HeirOfHost(const Catalog& catalog, HostId host) {
   if (!catalog.host(host).retired()) return host;
@@ -52,6 +83,13 @@ Heirs::Services Heirs::Find(ServiceId service, const Destination& socket, HostId
   const HostId host = catalog_->FindHost(socket.address, seen_on);
   if (host == kNoHost || std::ranges::count(HostsOf(service), host) > 0) add(server.service);
   return heirs;
+}
+
+ServiceId Heirs::InRenamedCluster(ServiceId service) const {
+  if (!RunsInPods(*catalog_, service) || IsWatchedWorkload(*catalog_, service)) return service;
+  if (!renamed_) renamed_ = FindRenamed(*catalog_);
+  const auto found = renamed_->find(service);
+  return found == renamed_->end() ? service : found->second;
 }
 
 Heirs::Services Heirs::OfCalls(ServiceId service, const Destination& socket, HostId seen_on) const {

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,9 @@ class Heirs {
   // The services that now stand for calls which came to `service` at that socket, itself among them unless it
   // is retired. `seen_on` recorded them, and tells whose loopback or container the address is.
   Services OfCalls(ServiceId service, const Destination& socket, HostId seen_on) const;
+  // The name that a workload has since its Kubernetes cluster was renamed. Any other service, and kNoService,
+  // comes back as it is.
+  ServiceId InRenamedCluster(ServiceId service) const;
 
  private:
   // Where the service runs, or last ran.
@@ -37,6 +41,7 @@ class Heirs {
   std::shared_ptr<const Catalog> catalog_;
   absl::flat_hash_map<std::string_view, HostId> retired_hosts_;
   mutable absl::flat_hash_map<std::pair<ServiceId, Destination>, Services> of_usual_sockets_;
+  mutable std::optional<absl::flat_hash_map<ServiceId, ServiceId>> renamed_;
 };
 
 }  // namespace ripplemap

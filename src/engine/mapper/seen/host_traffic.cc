@@ -212,13 +212,14 @@ void HostTraffic::EraseWitnesses(ServiceId service, absl::FunctionRef<bool(const
   }
 }
 
-void HostTraffic::ErasePrograms(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed) {
-  if (rows_of_programs_ == 0) return;
-  rows_of_programs_ -= std::erase_if(flows_, [&](const Row& row) {
-    const bool spare = IsOfProgram(row.first) && is_spare(row);
-    if (spare) changed(row.first);
-    return spare;
-  });
+void HostTraffic::EraseCalls(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed) {
+  for (auto row = flows_.begin(); row != flows_.end() && row->first.side == Side::kCalls;) {
+    const auto current = row++;
+    if (!is_spare(*current)) continue;
+    changed(current->first);
+    rows_of_programs_ -= IsOfProgram(current->first);
+    flows_.erase(current);
+  }
 }
 
 // A range has the newest times and the least doubt of its clients, and its rate is counted anew.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include "engine/mapper/seen/late_leases.h"
 
@@ -15,6 +16,8 @@ constexpr Micros kAgentBehind = 30 * kSecond;
 constexpr Micros kExporterBehind = 3 * kMinute;
 // A host tells of its calls more often than this. It is within the margin of kSilenceToRemove.
 constexpr Micros kLongestUntold = 7 * kMinute;
+
+uint64_t KeyOf(const Address& address) { return absl::Hash<Address>()(address); }
 
 }  // namespace
 
@@ -69,6 +72,8 @@ void Inventory::Index(HostId id, const FlowKey& key, const Flow& flow) {
   const SectionKey section = key.SectionOn(id);
   if (key.side != Side::kRequests && shard_.Has(IdOf(section))) section_hosts_.emplace(section, id);
   if (key.side == Side::kCalls && !flow.confirmed()) doubters_.emplace(key.service, id);
+  if (key.side == Side::kCalls && key.service == kNoService)
+    address_callers_.emplace(KeyOf(key.socket.address), id);
 }
 
 Flow& Inventory::AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting) {
@@ -171,19 +176,45 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
   for (const ServiceId service : called) JoinWitnesses(id, service, arrival.at);
 }
 
-// A program's row from before its lease goes once its service has made the same call.
-void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary) {
+// A row from before its caller or its server had its present name goes once the same call is seen under that.
+// A server's is kept for a while, since its counts are part of the call's rate.
+void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
+  if (summary.flows().empty()) return;
   const auto goes_on = [&](const HostTraffic::Row& row) {
-    const Adoption adoption = AdoptionOf(catalog, id, row.first, row.second.last_seen);
+    const FlowKey& old = row.first;
+    const Adoption adoption = AdoptionOf(catalog, id, old, row.second.last_seen);
+    const bool has_new_server = old.service == kNoService && old.path.empty() &&
+                                row.second.last_seen < at - kLongestUnsummarized &&
+                                catalog.FindServer(id, old.socket).service != kNoService;
     const auto is_same = [&](const pb::HostSummary::Flow& flow) {
       const FlowKey key = KeyIn(flow);
-      return std::ranges::count(adoption.services, key.caller()) > 0 &&
-             static_cast<Doubt>(flow.doubt()) <= row.second.doubt &&
-             HaveOneServer(catalog, id, row.first, key);
+      const bool has_its_owner = key.owner_services == old.owner_services && key.owner_name == old.owner_name;
+      return key.side == Side::kCalls && static_cast<Doubt>(flow.doubt()) <= row.second.doubt &&
+             (std::ranges::count(adoption.services, key.caller()) > 0 ||
+              (has_new_server && has_its_owner && key.service != kNoService)) &&
+             HaveOneServer(catalog, id, old, key);
     };
-    return !adoption.services.empty() && std::ranges::any_of(summary.flows(), is_same);
+    return (has_new_server || !adoption.services.empty()) && std::ranges::any_of(summary.flows(), is_same);
   };
-  hosts_[id].ErasePrograms(goes_on, [&](const FlowKey& key) { Note(key.SectionOn(id)); });
+  hosts_[id].EraseCalls(goes_on, [&](const FlowKey& key) { Note(key.SectionOn(id)); });
+}
+
+// A caller lists a server by its address until a lease names that, and again once the lease has ended.
+void Inventory::FollowLeases(const Catalog& before, const Catalog& after, std::span<const HostId> changed) {
+  std::set<Address> addresses;
+  for (const HostId server : changed) {
+    for (const Catalog* catalog : {&before, &after})
+      std::ranges::copy(catalog->ClientAddresses(server, kNoHost), std::inserter(addresses, addresses.end()));
+  }
+  std::set<HostId> callers(changed.begin(), changed.end());
+  for (const Address& address : addresses)
+    std::ranges::copy(HostsUnder(address_callers_, KeyOf(address)), std::inserter(callers, callers.end()));
+  for (const HostId id : callers) {
+    hosts_[id].ForEachFlow(Side::kCalls, kNoService, [&](const FlowKey& key, const Flow&) {
+      if (before.FindServer(id, key.socket).service != after.FindServer(id, key.socket).service)
+        Note(key.SectionOn(id));
+    });
+  }
 }
 
 void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
@@ -206,7 +237,7 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
         if (!key.path.empty() && key.service != kNoService) NoteMove(SectionOfService(key.service), change);
       });
   host.BoundClients();
-  DropAdopted(catalog, id, summary);
+  DropAdopted(catalog, id, summary, at);
   if (!AnyDoubtedAfter(catalog, at - kLongestUnsummarized)) return;
   // Their rates become known again, though no count moves.
   for (const auto& [key, flow] : host.flows()) NoteMove(key.SectionOn(id), Rate::Change::kMoved);
@@ -219,6 +250,7 @@ void Inventory::AbsorbSightings(const Catalog& catalog, HostId id, const pb::Hos
   if (!arrival.late || !sightings.flows().empty()) host.arrived = arrival.arrived;
   AddTraffic(catalog, id, sightings, arrival, /*counted=*/false);
   host.BoundClients();
+  if (!arrival.late) DropAdopted(catalog, id, sightings, arrival.at);
 }
 
 void Inventory::FollowHosts(const Catalog& catalog, Micros now) {
@@ -266,7 +298,7 @@ void Inventory::ForgetOld(const Catalog& catalog, Micros now) {
       Note(key.SectionOn(id));
     });
   }
-  for (HostIndex* index : {&section_hosts_, &doubters_})
+  for (HostIndex* index : {&section_hosts_, &doubters_, &address_callers_})
     absl::erase_if(*index, [&](const auto& entry) { return changed[entry.second]; });
   for (HostId id = 0; id < hosts_.size(); ++id) {
     if (!changed[id]) continue;

@@ -56,6 +56,8 @@ class Inventory {
   // For the news of a stranger at the service's socket. Its own clients' reports may have come first.
   void DoubtNewClients(ServiceId service, Micros now);
   void ForgetOld(const Catalog& catalog, Micros now);
+  // Notes the calls whose server has got or lost a name, by other leases on the `changed` hosts.
+  void FollowLeases(const Catalog& before, const Catalog& after, std::span<const HostId> changed);
   // Notes what depends on the hosts whose agents or counts have come or gone since the last call.
   void FollowHosts(const Catalog& catalog, Micros now);
   // This shard's sections whose rows have changed since the last call.
@@ -82,7 +84,7 @@ class Inventory {
   HostTraffic::Flow& AddRow(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting);
   void KeepForSaving(HostId id, const FlowKey& key, const HostTraffic::Sighting& sighting);
   void Confirm(HostId client, ServiceId service);
-  void DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary);
+  void DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at);
   using Witnesses = std::vector<std::pair<FlowKey, Doubt>>;
   void AddWitnesses(HostId client, ServiceId service, const Witnesses& witnesses, const Arrival& arrival);
   void JoinWitnesses(HostId client, ServiceId service, Micros at);
@@ -93,10 +95,11 @@ class Inventory {
   std::vector<HostTraffic> hosts_;
   FormerNodes former_nodes_;
   UnlistedSources unlisted_sources_;
-  // These two may also have hosts whose rows have gone since ForgetOld() last ran.
+  // These three may also have hosts whose rows have gone since ForgetOld() last ran.
   HostIndex section_hosts_;
-  HostIndex doubters_;       // by the service to which their calls are in doubt
-  pb::MapperState unsaved_;  // sightings and sources
+  HostIndex doubters_;         // by the service to which their calls are in doubt
+  HostIndex address_callers_;  // by the hash of an address at which they have called no service
+  pb::MapperState unsaved_;    // sightings and sources
   absl::btree_set<SectionKey> news_;
   absl::btree_map<SectionKey, Rate::Change> moves_;
   // By host: whether it was watched, and current, and had current rates.

@@ -1,5 +1,6 @@
 #include "engine/mapper/seen/late_leases.h"
 
+#include "engine/catalog/instances.h"
 #include "engine/catalog/lease_index.h"
 #include "engine/catalog/pods.h"
 #include "engine/core/insert_once.h"
@@ -35,7 +36,10 @@ bool AnyDoubtedAfter(const Catalog& catalog, Micros time) {
 }
 
 Adoption AdoptionOf(const Catalog& catalog, HostId host, const FlowKey& key, Micros last_seen) {
-  if (key.side != Side::kCalls || !key.owner_services.empty() || key.owner_name.empty()) return {};
+  if (key.side != Side::kCalls) return {};
+  if (const ServiceId now = PresentNameOf(catalog, key.caller(), host); now != key.caller())
+    return {.services = {now}, .certain = true};
+  if (!key.owner_services.empty() || key.owner_name.empty()) return {};
   Adoption adoption = {.certain = true};
   for (const auto& lease : catalog.InstancesOn(host)) {
     if (lease->data.seen_as() != key.owner_name) continue;
@@ -43,6 +47,13 @@ Adoption AdoptionOf(const Catalog& catalog, HostId host, const FlowKey& key, Mic
     if (IsKnownByPorts(lease->data) && last_seen > lease->term.start + kLongestUnnamed) continue;
     InsertOnce(lease->service, adoption.services);
     adoption.certain &= !IsKnownByPorts(lease->data);
+  }
+  for (const ServiceId service : catalog.listed().ServicesOn(host)) {
+    for (const auto& [id, row] : RowsOf(catalog, service, host)) {
+      if (row.seen_as != key.owner_name || last_seen > row.listed_at + kLongestUnnamed) continue;
+      InsertOnce(service, adoption.services);
+      adoption.certain &= id.HasWorkload();
+    }
   }
   adoption.certain &= adoption.services.size() == 1;
   return adoption;

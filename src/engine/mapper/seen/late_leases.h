@@ -1,4 +1,4 @@
-// What becomes of records that were read before their source had told of an instance.
+// What becomes of records that were read before an instance had its present name.
 #pragma once
 
 #include <vector>
@@ -12,7 +12,8 @@ namespace ripplemap {
 void DistrustUnnamed(const Catalog& catalog, ServiceId service, RateSum& sum);
 bool AnyDoubtedAfter(const Catalog& catalog, Micros time);
 
-// The leased services that the program of one of a host's rows has since become.
+// The services that the caller in one of a host's rows has since become: by adoption, by being listed, or by
+// a new name.
 struct Adoption {
   std::vector<ServiceId> services;
   bool certain = false;  // there is one, and no other program can have had its name

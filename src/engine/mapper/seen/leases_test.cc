@@ -1,8 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include "engine/catalog/lease_book.h"
 #include "engine/catalog/test_leases.h"
-#include "engine/mapper/test_estate.h"
+#include "engine/mapper/test_clients.h"
 
 namespace ripplemap {
 namespace {
@@ -62,7 +60,7 @@ TEST_F(Moving, AnEdgeStaysFreshAndExplainsTheCallsFromItsOldHost) {
   EXPECT_THAT(map_.unexplained(), IsEmpty());
 }
 
-TEST_F(Moving, KnownIssueARenamedClustersCallsFollowItsWorkloads) {
+TEST_F(Moving, ARenamedClustersCallsFollowItsWorkloads) {
   Pass(2 * kMinute);
   const auto from = [](const char* name) {
     return Contains(testing::Property(&pb::Unexplained::from, name));
@@ -72,11 +70,42 @@ TEST_F(Moving, KnownIssueARenamedClustersCallsFollowItsWorkloads) {
   pb::Catalog data = book_.catalog()->listed().data();
   data.clear_leases();
   data.set_version(data.version() + 1);
-  *data.add_services() = FromText<pb::Catalog::Service>(R"(name: "east/front" source: "k" leased: true)");
+  *data.add_services() =
+      FromText<pb::Catalog::Service>(R"(name: "east/front" source: "k/east" leased: true)");
   book_.SetCatalog(Catalog(data));
-  Tell(R"(workloads { name: "east/front" source: "k" origins: "front" kubernetes { cluster: "east" } })");
+  const std::string east = R"(sources { name: "k/east" }
+      workloads { name: "east/front" source: "k/east" origins: "front" kubernetes { cluster: "east" } })";
+  Tell(east);
   Pass(2 * kMinute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(map_.unexplained(), from("east/front")), "east/front");
+  EXPECT_THAT(map_.unexplained(), from("front")) << "a cluster is still watched under that name";
+  Tell(east, "it has yet to tell this leader what it has");
+  Pass(2 * kMinute);
+  EXPECT_THAT(map_.unexplained(), from("east/front"));
+  EXPECT_THAT(map_.unexplained(), testing::Not(from("front")));
+}
+
+TEST_F(Moving, ACallIsListedOnceThoughItsServerGotItsLeaseLater) {
+  const auto call = [&](ServiceId to) { return At("10.244.0.2", 80, CallsBy({kStore}, to)); };
+  const auto servers = [&] {
+    std::vector<std::string> names;
+    for (const pb::Unexplained& entry : map_.unexplained())
+      names.push_back(entry.to() + entry.server_address());
+    return names;
+  };
+  flows_ = {{kData, {call(kNoService)}}};
+  Pass(kMinute);
+  flows_.clear();
+  Pass(kHour);
+  ASSERT_THAT(servers(), ElementsAre("10.244.0.2"));
+  MoveTo(kApp);
+  Pass(2 * kMinute);
+  EXPECT_THAT(servers(), ElementsAre("front"));
+  flows_ = {{kData, {call(kFront)}}};
+  Pass(2 * kMinute);
+  flows_.clear();
+  MoveTo(kNoHost);
+  Pass(2 * kMinute);
+  EXPECT_THAT(servers(), ElementsAre("front"));
 }
 
 TEST_F(Moving, AVanishedCallGoesThoughNoInstanceLastsADay) {
@@ -204,6 +233,20 @@ class Adopted : public Moving {
         R"(instances {{ id: "p" source: "k" workload: "front" host: "app" seen_as: "web" start_us: {} {} }})",
         SpanStart(span_), known_by));
   }
+  void Amend(const std::function<void(pb::Catalog&)>& edit) {
+    pb::Catalog data = book_.catalog()->data();
+    data.set_version(data.version() + 1);
+    edit(data);
+    book_.SetCatalog(Catalog(data));
+    mapper_->SetCatalog(book_.catalog());
+  }
+  void List(const std::string& workload) {
+    Amend([&](pb::Catalog& data) {
+      *data.mutable_services(kFront) = FromText<pb::Catalog::Service>(fmt::format(
+          R"(name: "front" port: 80 hosts: "app" instances {{ hosts: "app" seen_as: "web" listed_us: {} {} }})",
+          SpanStart(span_), workload));
+    });
+  }
   std::vector<std::string> CallersAfter(const std::vector<pb::HostSummary::Flow>& flows) {
     flows_[kApp] = flows;
     Pass(5 * kMinute);
@@ -225,6 +268,31 @@ TEST_F(Adopted, ByItsPortItIsOnlySuspectedOfThoseThatItDoesNotRepeat) {
   Adopt("host_ports { port: 80 }");
   EXPECT_THAT(CallersAfter({}), ElementsAre("web [front]"));
   EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
+}
+
+TEST_F(Adopted, OrListedLateItsEarlierCallsAreItsServices) {
+  List(R"(program { container: "web" })");
+  EXPECT_THAT(CallersAfter({}), ElementsAre("front [front]"));
+}
+
+TEST_F(Adopted, OrListedLateByItsPortItTakesOnlyTheCallsThatItRepeats) {
+  List("");
+  EXPECT_THAT(CallersAfter({}), ElementsAre("web [front]"));
+  EXPECT_THAT(CallersAfter({CallsBy({kFront}, kStore)}), ElementsAre("front [front]"));
+}
+
+TEST_F(Adopted, AndThenRenamedItsCallsTakeTheNewName) {
+  Adopt(R"(container: "web")");
+  CallersAfter({CallsBy({kFront}, kStore)});
+  const auto shop = static_cast<ServiceId>(catalog_->service_count());
+  Amend([](pb::Catalog& data) {
+    *data.add_services() = FromText<pb::Catalog::Service>(
+        R"(name: "shop" port: 80 hosts: "app" instances { hosts: "app" program { container: "web" } })");
+    *data.mutable_services(kFront)->mutable_instances() = data.services().rbegin()->instances();
+  });
+  MoveTo(kNoHost);
+  EXPECT_THAT(CallersAfter({}), ElementsAre("shop [shop]"));
+  EXPECT_THAT(CallersAfter({CallsBy({shop}, kStore)}), ElementsAre("shop [shop]"));
 }
 
 TEST_F(Adopted, ItsServersRowFromBeforeItHadANameIsNoSecondCall) {

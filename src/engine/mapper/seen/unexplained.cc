@@ -74,7 +74,9 @@ class Lister {
   using Seen = SeenEntries::Seen;
 
   void Add(Seen seen, ServiceId service, const Flow& flow, HostId recorder) {
-    seen.key.service = service;
+    seen.key.service = sources_.heirs.InRenamedCluster(service);
+    if (const ServiceId caller = seen.key.caller(); caller != kNoService)
+      seen.key.owner_services = {sources_.heirs.InRenamedCluster(caller)};
     if (flow.reason == Doubt::kName && sources_.identities.HasOnlyStrangers(service, catalog_))
       seen.doubt = Doubt::kName;
     if (IsProbeOrTunnel(catalog_, seen, inventory_.IsWatched({&recorder, 1}, sources_.now))) return;
@@ -137,6 +139,7 @@ class Lister {
     size_t edges = 0;
     for (const ServiceId caller : key.owner_unknown() ? here : key.owner_services) {
       if (caller == callee) continue;
+      if (sources_.heirs.InRenamedCluster(caller) != caller) return false;
       if (sources_.claims.Published(ClaimOf(caller, ClaimKind::kCalls, callee)) == nullptr ||
           (std::ranges::count(here, caller) == 0 && !RunsInPods(catalog_, caller)))
         return false;

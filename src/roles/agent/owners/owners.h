@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "engine/catalog/footprints.h"
+#include "engine/catalog/traces.h"
 #include "formats/records/batch.h"
 #include "proto/plan.pb.h"
 #include "roles/agent/kernel/bpf_map.h"

@@ -1,9 +1,9 @@
-// The one place that says which limits an adopted program is under. It goes by footprints, which only grow,
-// so nothing but a change of the rules or of the policy can widen its answer.
+// The one place that says which limits an adopted program is under. It goes by the table of instances,
+// whose rows only grow, so nothing but a change of the rules or of the policy can widen its answer.
 #pragma once
 
 #include "engine/catalog/budget_share.h"
-#include "engine/catalog/footprints.h"
+#include "engine/catalog/instances.h"
 #include "proto/plan.pb.h"
 #include "roles/controller/limits/rules.h"
 
@@ -24,10 +24,12 @@ struct Limit {
 };
 
 // By service, for those that have run on the host and have less than the full budget.
-std::map<std::string, Limit> LimitsOn(const std::string& host, const HostFootprints& footprints,
+std::map<std::string, Limit> LimitsOn(const std::string& host, const HostInstances& rows,
                                       const Orders& orders);
 
-// Drops those of retired hosts and services, but for those that are under a limit.
-void ForgetRetired(const pb::Catalog& catalog, const pb::Policy& policy, Footprints& footprints);
+// Drops the rows of retired hosts and services, those that a listed service no longer needs, and stopped ones
+// of an adopted service that has had over kMostWorkloads on one host. Any on which a limit rests stay.
+inline constexpr size_t kMostWorkloads = 8;
+void ForgetSpareRows(const Catalog& catalog, const pb::Policy& policy, InstanceTable& table);
 
 }  // namespace ripplemap::controller

@@ -7,7 +7,7 @@
 namespace ripplemap::controller {
 namespace {
 
-// A footprint has no container's address, so a listed one may be any container's.
+// A row need not have its container's address, so a listed one may be any container's.
 bool Takes(const ListedCatalog& listed, ServiceId service, HostId host, const Traces& traces) {
   return MayName(listed.service(service).program(), traces) ||
          std::ranges::any_of(listed.InstanceSockets(service, host), [&](const ServiceSocket& socket) {
@@ -36,18 +36,18 @@ std::set<std::string> Takers(const ListedCatalog& listed, const pb::Catalog::Hos
 
 std::set<Takeover> TakeoversBy(const pb::Catalog& before, const pb::Catalog& after,
                                const pb::Policy& policy) {
-  Footprints footprints = FootprintsIn(before);
-  if (footprints.empty()) return {};
+  InstanceTable rows = InstancesIn(before);
+  if (rows.empty()) return {};
   const ListedCatalog earlier(before);
   const ListedCatalog later(after);
   const AdoptionRules rules(after);
   std::set<Takeover> takeovers;
   for (const pb::Catalog::Host& host : before.hosts()) {
-    const auto limits = LimitsOn(host.name(), footprints[host.name()], {rules, policy});
-    for (const auto& [key, footprint] : footprints[host.name()]) {
+    const auto limits = LimitsOn(host.name(), rows[host.name()], {rules, policy});
+    for (const auto& [key, row] : rows[host.name()]) {
       if (!limits.contains(key.service)) continue;
-      const std::set<std::string> had = Takers(earlier, host, footprint.traces);
-      for (const std::string& taker : Takers(later, host, footprint.traces)) {
+      const std::set<std::string> had = Takers(earlier, host, row.traces);
+      for (const std::string& taker : Takers(later, host, row.traces)) {
         if (!had.contains(taker)) takeovers.insert({key.service, taker, limits.at(key.service).budget_ppm});
       }
     }

@@ -135,10 +135,10 @@ std::vector<Rule> AdoptionRules::IdleExemptions(const pb::Catalog& published) co
     for (const int position : ExemptionsOf(instance.host(), TracesOf(ProgramOf(instance))))
       used.insert(position);
   }
-  for (const auto& [host, footprints] : FootprintsIn(published)) {
-    for (const auto& [key, footprint] : footprints) {
+  for (const auto& [host, rows] : InstancesIn(published)) {
+    for (const auto& [key, row] : rows) {
       if (!adopted.contains(key.service)) continue;
-      for (const int position : ExemptionsOf(host, footprint.traces)) used.insert(position);
+      for (const int position : ExemptionsOf(host, row.traces)) used.insert(position);
     }
   }
   std::vector<Rule> idle;

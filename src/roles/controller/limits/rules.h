@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/catalog/footprints.h"
+#include "engine/catalog/instances.h"
 #include "proto/membership.pb.h"
 
 namespace ripplemap::controller {

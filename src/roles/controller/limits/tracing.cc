@@ -1,8 +1,8 @@
 #include "roles/controller/limits/tracing.h"
 
 #include <algorithm>
-#include <regex>
 
+#include "engine/catalog/host_ports.h"
 #include "formats/records/program.h"
 #include "plumbing/base/port.h"
 
@@ -49,7 +49,7 @@ void AddWithinBounds(Traces more, Traces& traces) {
   traces.Add(std::move(more));
 }
 
-// Makes each exemption that fits the program fit its footprint too.
+// Makes each exemption that fits the program fit its row too.
 void KeepExemptions(const std::string& host, const pb::Sighted& program, const AdoptionRules& rules,
                     Traces& traces) {
   Traces all = TracesOf(program);
@@ -71,15 +71,14 @@ struct Likeness {
   bool script = false;  // within the same units and containers, or none, an unknown one may be any
 };
 
-Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprint::Key& earlier_key,
+Likeness Compare(const InstanceId& key, const Traces& traces, const InstanceId& earlier_key,
                  const Traces& earlier) {
   const bool command = Meet(traces.commands, earlier.commands);
   const bool surroundings = traces.units == earlier.units && traces.containers == earlier.containers;
   const std::set<std::string> scripts = ScriptsAmong(traces.commands);
   const std::set<std::string> earlier_scripts = ScriptsAmong(earlier.commands);
   const bool lacks_script = scripts.empty() || earlier_scripts.empty();
-  return {.place = !(key.unit + key.container).empty() && key.unit == earlier_key.unit &&
-                   key.container == earlier_key.container,
+  return {.place = key.SharesWorkload(earlier_key),
           .within = traces.units.contains(earlier_key.unit),
           .port = Meet(traces.ports, earlier.ports),
           .command = command,
@@ -87,73 +86,70 @@ Likeness Compare(const Footprint::Key& key, const Traces& traces, const Footprin
           .script = Meet(scripts, earlier_scripts) || (command && surroundings && lacks_script)};
 }
 
-// Without their versions.
-std::set<std::string> StemsOf(const std::set<std::string>& commands) {
-  static const std::regex kVersion(R"(([-_.]v?)?\d.*)");
-  std::set<std::string> stems;
-  for (const std::string& command : commands) stems.insert(std::regex_replace(command, kVersion, ""));
-  return stems;
-}
-
-// Only a server's command is steady enough to go by, and an interpreter's may be its script's elsewhere.
-bool AreUnrelated(const Traces& a, const Traces& b) {
-  const auto is_known_server = [](const Traces& one) { return !one.ports.empty() && !one.commands.empty(); };
-  const auto is_telling = [](const Traces& one) { return std::ranges::none_of(one.commands, IsInterpreter); };
-  return is_known_server(a) && is_known_server(b) && !Meet(StemsOf(a.commands), StemsOf(b.commands)) &&
-         (!Meet(a.ports, b.ports) || (is_telling(a) && is_telling(b)));
+void AddSockets(const Naming& naming, InstanceRow& row) {
+  using Listener = pb::Catalog::Listener;
+  for (const pb::WorkloadPort& port : naming.program.ports()) {
+    if (row.sockets.size() >= (IsEphemeralPort(port.port()) ? kMostTraces : kMostPorts)) continue;
+    row.sockets.insert(
+        {AddressOf(port), static_cast<uint16_t>(port.port()), port.udp() ? Listener::UDP : Listener::TCP});
+  }
+  for (const uint32_t port : naming.program.own_ports()) {
+    if (IsEphemeralPort(port)) continue;
+    for (const Address& address : naming.container_addresses)
+      row.container_sockets.insert({address, static_cast<uint16_t>(port)});
+  }
 }
 
 }  // namespace
 
-std::string DistinctName(const pb::Sighted& program, const HostFootprints& known, const Traces& namesakes) {
-  const Footprint::Key own = {program.name(), program.program().unit(), program.program().container()};
-  if ((own.unit.empty() && own.container.empty()) || known.contains(own)) return program.name();
-  const auto name_by = [&](const std::string& command) { return program.name() + "-" + command; };
-  for (const auto& [key, footprint] : known) {
-    if (key.unit == own.unit && key.container == own.container &&
-        std::ranges::count(footprint.traces.commands, key.service, name_by) > 0)
-      return key.service;
-  }
-  return !program.command().empty() && AreUnrelated(TracesOf(program), namesakes) ? name_by(program.command())
-                                                                                  : program.name();
+std::string SeenAs(const pb::Sighted& program) {
+  return NameOf(
+      OwnerRecord{.unit = program.unit(), .container = program.container(), .command = program.command()});
 }
 
-HostFootprints TracePrograms(const std::string& host, std::span<const Naming> namings,
-                             const HostFootprints& known, const Orders& orders,
-                             const std::set<std::string>& unseen) {
-  std::set<Footprint::Key> running;
+HostInstances TracePrograms(const std::string& host, std::span<const Naming> namings,
+                            const HostInstances& known, const Orders& orders,
+                            const std::set<std::string>& unseen) {
+  std::set<InstanceId> running;
   for (const Naming& naming : namings) {
     if (!naming.program.lingers()) running.insert(naming.key());
   }
   const std::map<std::string, Limit> limits = LimitsOn(host, known, orders);
-  HostFootprints found;
+  HostInstances found;
   for (const Naming& naming : namings) {
-    const Footprint::Key key = naming.key();
+    const InstanceId key = naming.key();
     const bool is_first = !known.contains(key);
     const Traces traces = LastingTraces(naming.program);
-    Footprint& footprint = found.try_emplace(key, is_first ? Footprint() : known.at(key)).first->second;
-    AddWithinBounds(traces, footprint.traces);
-    KeepExemptions(host, naming.program, orders.rules, footprint.traces);
-    footprint.Add({.possible_names = naming.other_names});
-    footprint.possible_names.erase(naming.service);
-    if (!naming.is_new && footprint.elders.empty()) continue;
+    const auto [entry, added] = found.try_emplace(key, is_first ? InstanceRow() : known.at(key));
+    InstanceRow& row = entry->second;
+    if (added) std::erase_if(row.container_sockets, [](const auto& one) { return one.address != Address(); });
+    AddSockets(naming, row);
+    if (naming.listed_at > row.listed_at) {
+      row.listed_at = naming.listed_at;
+      row.seen_as = SeenAs(naming.program);
+    }
+    AddWithinBounds(traces, row.traces);
+    KeepExemptions(host, naming.program, orders.rules, row.traces);
+    row.possible_names.insert(naming.other_names.begin(), naming.other_names.end());
+    row.possible_names.erase(naming.service);
+    if (!naming.is_new && row.elders.empty()) continue;
     for (const auto& [other, earlier] : known) {
-      const bool is_elder = footprint.elders.contains(other.service) && !unseen.contains(other.service);
+      const bool is_elder = row.elders.contains(other.service) && !unseen.contains(other.service);
       if (other.service == naming.service || (!naming.is_new && !is_elder)) continue;
       const Likeness like = Compare(key, traces, other, earlier.traces);
       const bool follows = !running.contains(other);
       const bool is_alike = traces.units == earlier.traces.units ? like.command : like.telling_command;
       if (naming.is_new && (like.place || (follows && like.port && is_alike))) {
-        footprint.former_names.insert(other.service);
+        row.former_names.insert(other.service);
       }
-      if (!limits.contains(other.service) || footprint.former_names.contains(other.service)) continue;
+      if (!limits.contains(other.service) || row.former_names.contains(other.service)) continue;
       const bool may_replace = (is_first || is_elder) && (like.within || like.telling_command || like.script);
       // A new version may start before the old one stops.
       const bool is_twin = is_first && !naming.stands_apart;
       if ((follows && like.port) || (may_replace && (follows || is_twin))) {
-        footprint.possible_names.insert(other.service);
+        row.possible_names.insert(other.service);
       } else if (may_replace) {
-        footprint.elders.insert(other.service);
+        row.elders.insert(other.service);
       }
     }
   }

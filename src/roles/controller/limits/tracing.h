@@ -1,4 +1,4 @@
-// Follows a host's programs from one name to the next.
+// Writes a host's programs into the table of instances, and follows their limits from one name to the next.
 #pragma once
 
 #include <span>
@@ -16,18 +16,19 @@ struct Naming {
   // It came together with its host's other programs, or a rule allows its port, unit or container. So it is
   // no new version of one.
   bool stands_apart = false;
+  std::vector<Address> container_addresses;  // as in InstanceRow::container_sockets
+  Micros listed_at = 0;                      // as in InstanceRow
 
-  Footprint::Key key() const { return {service, program.program().unit(), program.program().container()}; }
+  InstanceId key() const { return {service, program.program().unit(), program.program().container()}; }
 };
 
-// The name of a program for which no rule has one. That is its own, unless other hosts have given that to an
-// unrelated program. `namesakes` has the traces of all that have had its own.
-std::string DistinctName(const pb::Sighted& program, const HostFootprints& known, const Traces& namesakes);
+// The name under which the program's calls are recorded while it is no service.
+std::string SeenAs(const pb::Sighted& program);
 
-// What those programs add to the footprints that the host has. `unseen` has the services that may still run
+// What those programs add to the rows that the host has. `unseen` has the services that may still run
 // there, though they are not among them.
-HostFootprints TracePrograms(const std::string& host, std::span<const Naming> namings,
-                             const HostFootprints& known, const Orders& orders,
-                             const std::set<std::string>& unseen = {});
+HostInstances TracePrograms(const std::string& host, std::span<const Naming> namings,
+                            const HostInstances& known, const Orders& orders,
+                            const std::set<std::string>& unseen = {});
 
 }  // namespace ripplemap::controller

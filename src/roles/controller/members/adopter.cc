@@ -10,7 +10,8 @@
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/host_ports.h"
 #include "engine/catalog/lease_book.h"
-#include "formats/records/program.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/port.h"
 #include "roles/controller/members/host_keys.h"
 #include "roles/controller/sources/adoption.h"
 
@@ -21,6 +22,7 @@ using Rule = AdoptionRules::Rule;
 
 constexpr Micros kWarningPeriod = 15 * kSecond;
 constexpr Micros kTimeToSurvey = 20 * kSecond;  // for a new agent to report the programs that are calling
+constexpr Micros kTimeToBind = kMinute;  // for a survey to show the program of a service that was just listed
 constexpr const char* kGoneSince = "gone_since";
 constexpr const char* kBudgetOf = "budget_of";  // the services whose lower budgets it has inherited
 
@@ -59,7 +61,7 @@ std::string PlaceOf(const pb::Sighted& program) {
 }
 
 // Whether one of the host's programs with that command is under a limit.
-bool LimitsCommand(const std::string& host, const std::string& command, const HostFootprints& known,
+bool LimitsCommand(const std::string& host, const std::string& command, const HostInstances& known,
                    const Orders& orders) {
   return std::ranges::any_of(known, [&](const auto& entry) {
     return entry.second.traces.commands.contains(command) &&
@@ -67,15 +69,41 @@ bool LimitsCommand(const std::string& host, const std::string& command, const Ho
   });
 }
 
-// The service of the operator's file that has the program or one of its sockets, or kNoService.
-ServiceId ListedAs(const ListedCatalog& listed, HostId host, const pb::Sighted& program) {
+// The services of the operator's file that have the program or one of its sockets.
+std::set<ServiceId> ListedAs(const ListedCatalog& listed, HostId host, const pb::Sighted& program) {
+  std::set<ServiceId> services;
   for (const ServiceId service : listed.ServicesOn(host)) {
-    if (Names(listed.service(service).program(), program)) return service;
+    if (Names(listed.service(service).program(), program)) services.insert(service);
   }
-  pb::WorkloadInstance sockets;
-  *sockets.mutable_addresses() = program.addresses();
-  *sockets.mutable_host_ports() = program.ports();
-  return ListedAtSocketOf(sockets, host, listed);
+  pb::WorkloadInstance one;
+  *one.mutable_addresses() = program.addresses();
+  services.insert(ListedAtSocketOf(one, host, listed));
+  for (const pb::WorkloadPort& port : program.ports()) {
+    one.Clear();
+    *one.add_host_ports() = port;
+    services.insert(ListedAtSocketOf(one, host, listed));
+  }
+  services.erase(kNoService);
+  return services;
+}
+
+// A listed container's address must leave its row once it has stopped, or its rules would cut the next there.
+void ClearLeftAddresses(const pb::HostSurvey& survey, const HostInstances& known, HostInstances& found) {
+  const auto is_left = [&](const ServiceSocket& socket) {
+    const auto has_it = [&](const pb::Sighted& program) {
+      return std::ranges::count(program.addresses(), socket.address, Address::Parse) > 0;
+    };
+    return socket.address != Address() &&
+           (survey.settled() || std::ranges::any_of(survey.programs(), has_it));
+  };
+  for (const auto& [id, row] : known) {
+    if (!found.contains(id) && std::ranges::any_of(row.container_sockets, is_left)) found[id] = {};
+  }
+}
+
+bool IsDueToRetire(const pb::Catalog::Host& host, Micros now) {
+  return host.source() == kAgentsSource && host.silent_since_us() != 0 &&
+         now - host.silent_since_us() > Adopter::kRetireAfter;
 }
 
 }  // namespace
@@ -84,17 +112,34 @@ bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog) {
   return HostKeys::HasJoined(host) || (host.source().empty() && !catalog.adopt().empty());
 }
 
-void SaveFootprints(const Footprints& found, const pb::Policy& policy, pb::Catalog& catalog) {
-  Footprints footprints = FootprintsIn(catalog);
-  ForgetRetired(catalog, policy, footprints);
+void RetireHost(const std::string& name, pb::Catalog& catalog) {
+  const auto host = std::ranges::find(*catalog.mutable_hosts(), name, &pb::Catalog::Host::name);
+  if (host == catalog.mutable_hosts()->end()) throw Error("the cluster has no host {:?}", name);
+  if (host->retired()) return;
+  if (host->source().empty())
+    throw Error("the catalog's file lists {}; take it out, and run `ripplemap catalog apply --retire`", name);
+  if (host->source() != kAgentsSource)
+    throw Error("{} is a node of {}, and is retired when its Node is deleted", name, host->source());
+  for (const pb::Catalog::Service& service : catalog.services()) {
+    if (!service.retired() && std::ranges::count(service.hosts(), name) > 0)
+      throw Error("the catalog's file has {} on {}; take that out and apply it first", service.name(), name);
+  }
+  host->set_retired(true);
+  host->set_retired_by_command(true);
+}
+
+void SaveInstances(const InstanceTable& found, const pb::Policy& policy, const Catalog& placed,
+                   pb::Catalog& catalog) {
+  InstanceTable table = InstancesIn(catalog);
+  ForgetSpareRows(Catalog(catalog).WithLeases(placed.leases()), policy, table);
   std::set<std::string> unlisted;
-  for (const auto& [host, more] : found) {
-    AddFootprints(more, footprints[host]);
-    for (const auto& [key, footprint] : more) unlisted.insert(key.service);
+  for (const auto& [host, rows] : found) {
+    AddInstances(rows, table[host]);
+    for (const auto& [id, row] : rows) unlisted.insert(id.service);
   }
   for (const pb::Catalog::Service& service : catalog.services()) unlisted.erase(service.name());
   for (const std::string& name : unlisted) *catalog.add_services() = LeasedEntry(name, kAgentsSource);
-  SetFootprints(footprints, catalog);
+  SetInstances(table, catalog);
 }
 
 Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_warning_(now + kDoubtAfter) {
@@ -106,16 +151,17 @@ Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_w
     service.told = *workload;
     for (const auto& lease : catalog.InstancesOf(id)) {
       const std::string& name = lease->data.host();
-      // The last leader may have had no time to save its footprint, and one of 0.4.0 saved none.
+      // The last leader may have had no time to save its row, and one of 0.4.0 saved none.
       const Naming naming = {.program = ProgramOf(lease->data), .service = workload->name()};
-      HostFootprints found = TracePrograms(name, {&naming, 1}, {}, {*rules_, policy_});
+      HostInstances found = TracePrograms(name, {&naming, 1}, {}, {*rules_, policy_});
       found.begin()->second.former_names =
           absl::StrSplit(LabelOf(*workload, kBudgetOf), "; ", absl::SkipEmpty());
-      if (!footprints_[name].contains(found.begin()->first)) Remember(name, found);
+      if (!table_[name].contains(found.begin()->first) && lease->data.command() != kReopened)
+        Remember(name, found);
       if (!lease->term.open()) continue;
       Host& host = hosts_[name];
       host.heard_at = now;
-      service.wishes[lease->data.id()] = &(host.placed[lease->data.id()] = {lease->data, *workload}).wish;
+      service.instances[lease->data.id()] = &(host.placed[lease->data.id()] = {lease->data, *workload});
     }
   }
   for (HostId id = 0; id < catalog.host_count(); ++id) {
@@ -123,7 +169,6 @@ Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_w
     if (node == nullptr || node->source() != kAgentsSource) continue;
     Host& host = hosts_[node->name()];
     host.heard_at = now;
-    host.unheard = {node->unheard_workloads().begin(), node->unheard_workloads().end()};
     if (node->spared()) host.unknown_until = now + kDoubtAfter;
     if (!node->doubt().empty())
       host.doubted_before = node->doubted_since_us() != 0 ? node->doubted_since_us() : now;
@@ -131,24 +176,44 @@ Adopter::Adopter(const Catalog& catalog, Micros now) : catalog_(catalog), next_w
 }
 
 void Adopter::TakeCatalog(const Catalog& catalog, Micros now) {
+  if (catalog.data().version() != catalog_.data().version()) NoteListings(catalog, now);
   catalog_ = catalog;
   rules_ = std::make_unique<AdoptionRules>(catalog_.data());
-  footprints_ = FootprintsIn(catalog_.data());
+  table_ = InstancesIn(catalog_.data());
   for (const auto& [host, found] : std::exchange(unsaved_, {})) Remember(host, found);
-  namesakes_.clear();
-  for (const auto& [host, known] : footprints_) {
-    for (const auto& [key, footprint] : known) namesakes_[key.service].Add(footprint.traces);
-  }
+  names_ = ServiceNames(table_);
   for (const pb::Catalog::Host& entry : catalog_.data().hosts()) {
     const bool is_awaited =
         MayAdoptOn(entry, catalog_.data()) && (HostKeys::HasJoined(entry) || rules_->ExemptsOn(entry.name()));
-    if ((is_awaited && !entry.retired()) || footprints_.contains(entry.name()))
+    if ((is_awaited && !entry.retired()) || table_.contains(entry.name()))
       hosts_.try_emplace(entry.name(), Host{.heard_at = now});
   }
 }
 
-void Adopter::Remember(const std::string& host, const HostFootprints& found) {
-  if (AddFootprints(found, footprints_[host])) unsaved_[host] = footprints_[host];
+// The calls that such a service's program has made so far were recorded under the program's own name.
+void Adopter::NoteListings(const Catalog& next, Micros now) {
+  const ListedCatalog& before = catalog_.listed();
+  for (HostId id = 0; id < std::min(before.host_count(), next.host_count()); ++id) {
+    if (before.host(id).retired() || next.listed().ServicesOn(id).empty()) continue;
+    Host& host = hosts_.try_emplace(next.host(id).name(), Host{.heard_at = now}).first->second;
+    for (const ServiceId service : next.listed().ServicesOn(id)) {
+      if (std::ranges::count(before.ServicesOn(id), service) == 0) host.listed_at[service] = now;
+    }
+    if (!host.report) continue;
+    for (const pb::Sighted& program : host.report->programs()) {
+      if (!ListedAs(before, id, program).empty()) continue;
+      for (const ServiceId service : ListedAs(next.listed(), id, program)) host.listed_at[service] = now;
+    }
+  }
+}
+
+void Adopter::Remember(const std::string& host, const HostInstances& found) {
+  for (const auto& [id, row] : found) {
+    const auto [known, added] = table_[host].try_emplace(id);
+    const InstanceRow before = known->second;
+    known->second.Update(row);
+    if (added || known->second != before) unsaved_[host][id] = known->second;
+  }
 }
 
 void Adopter::Hear(const std::string& host, const pb::HostSurvey& report, Micros at) {
@@ -156,15 +221,14 @@ void Adopter::Hear(const std::string& host, const pb::HostSurvey& report, Micros
   if (known.report && at < known.heard_at) return;  // from a controller that the agent has left
   known.heard_at = at;
   if (known.report && known.report->SerializeAsString() == report.SerializeAsString()) return;
-  hosts_are_due_ |= !known.report || !known.unheard.empty() ||
-                    !std::ranges::equal(known.report->addresses(), report.addresses());
+  hosts_are_due_ |= !known.report || !std::ranges::equal(known.report->addresses(), report.addresses());
   known.report = report;
   changed_hosts_.insert(host);
 }
 
 pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy, Micros now) {
   const bool all = is_first_ || catalog.data().version() != catalog_.data().version() ||
-                   !MessageDifferencer::Equals(policy, policy_) || now - reviewed_all_at_ >= kEndAfter;
+                   !MessageDifferencer::Equals(policy, policy_) || now - reviewed_all_at_ >= kNoteAfter;
   if (all) {
     TakeCatalog(catalog, now);
     policy_ = policy;
@@ -183,12 +247,11 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
       changed_hosts_.insert(name);
       for (auto& [id, placed] : host.placed) {
         if (silent && placed.unseen_since == 0) placed.unseen_since = host.last_heard();
-        if (silent) host.unheard.insert(placed.instance.workload());
       }
     }
     if (silent) host.unknown_until = now + kTimeToSurvey;
     if (now > host.unknown_until && std::exchange(host.unknown_until, 0) != 0) changed_hosts_.insert(name);
-    if (all || changed_hosts_.contains(name) || (now - host.heard_at > kEndAfter && !host.placed.empty())) {
+    if (all || changed_hosts_.contains(name)) {
       ReviewInstances(name, host, now, report);
       ReviewLimits(name, host);
     }
@@ -201,10 +264,28 @@ pb::SourceReport Adopter::Step(const Catalog& catalog, const pb::Policy& policy,
   return report;
 }
 
-std::string Adopter::NameOn(const std::string& host, const pb::Sighted& program) {
-  std::string name = DistinctName(program, footprints_[host], namesakes_[program.name()]);
-  namesakes_[name].Add(TracesOf(program));
-  return name;
+bool Adopter::NameListed(HostId id, const Host& host, const pb::Sighted& program,
+                         std::vector<Naming>& namings) const {
+  const std::set<ServiceId> services = ListedAs(catalog_.listed(), id, program);
+  for (const ServiceId service : services) {
+    Naming naming = {.program = program, .service = catalog_.service(service).name()};
+    if (const auto listed = host.listed_at.find(service);
+        listed != host.listed_at.end() && host.heard_at - listed->second <= kTimeToBind)
+      naming.listed_at = listed->second;
+    // Nothing tells which of a container's ports belongs to which of its services.
+    for (const std::string& text : program.addresses()) {
+      const std::optional<Address> address = Address::Parse(text);
+      if (address && services.size() == 1 && !catalog_.IsContainers(*address) &&
+          !std::ranges::all_of(program.own_ports(), IsEphemeralPort))
+        naming.container_addresses.push_back(*address);
+    }
+    // It is adopted if it ever leaves its listed port, and its limit must then follow it.
+    const bool is_limited = MayAdoptOn(catalog_.host(id), catalog_.data()) &&
+                            ChosenBudget(policy_, naming.service) < kFullBudgetPpm;
+    if (is_limited || naming.listed_at != 0 || !naming.container_addresses.empty())
+      namings.push_back(std::move(naming));
+  }
+  return !services.empty();
 }
 
 std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& program) {
@@ -217,12 +298,12 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   const bool is_service = serves || has_place || (!rule.command().empty() && !program.command().empty());
   if (!is_service || rule.ignore() || (!HostKeys::HasJoined(host) && !verdict)) return std::nullopt;
 
-  const std::string wanted = rule.name().empty() ? NameOn(host.name(), program) : rule.name();
+  const std::string wanted = rule.name().empty() ? names_.Give(program, table_[host.name()]) : rule.name();
   const ServiceId namesake = catalog_.FindService(wanted);
   const bool is_taken = namesake != kNoService && catalog_.service(namesake).source() != kAgentsSource;
   Placed placed = {.wanted_name = wanted, .allowed_by_name = AllowsByName(rule, program.program())};
   pb::Workload& wish = placed.wish;
-  wish.set_name(is_taken ? wanted + "-adopted" : wanted);
+  wish.set_name(is_taken ? wanted + kAdoptedSuffix : wanted);
   *wish.mutable_labels() = rule.labels();
   wish.set_watched_only(rule.holds() != Rule::ALLOW);
   wish.set_longest_request_ms(rule.longest_request_ms());
@@ -234,8 +315,7 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
   instance.set_unit(program.program().unit());
   instance.set_container(program.program().container());
   if (!serves && !has_place) instance.set_command(program.command());
-  instance.set_seen_as(NameOf(
-      OwnerRecord{.unit = program.unit(), .container = program.container(), .command = program.command()}));
+  instance.set_seen_as(SeenAs(program));
   *instance.mutable_host_ports() = program.ports();
   *instance.mutable_addresses() = program.addresses();
   return placed;
@@ -243,43 +323,47 @@ std::optional<Adopter::Placed> Adopter::Place(HostId id, const pb::Sighted& prog
 
 void Adopter::ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report) {
   const HostId id = catalog_.FindHost(name);
-  if (id == kNoHost || !MayAdoptOn(catalog_.host(id), catalog_.data()) || now - host.heard_at > kEndAfter)
-    return SetInstances(host, {}, report);
-  if (!host.report || host.silent) return SetInstances(host, host.placed, report);
+  if (id == kNoHost ||
+      (host.silent && (catalog_.host(id).addresses().empty() || IsDueToRetire(catalog_.host(id), now))))
+    return SetLeases(host, {}, report);
+  const bool adopts = MayAdoptOn(catalog_.host(id), catalog_.data());
   std::map<std::string, Placed> wanted;
-  if (!host.report->settled()) wanted = host.placed;
+  if (adopts) wanted = host.placed;
+  if (!host.report || host.silent) return SetLeases(host, std::move(wanted), report);
+  // A new agent may leave out what still runs, unless it reports that program or another at its socket.
+  std::erase_if(wanted, [&](const auto& old) {
+    return host.report->settled() || std::ranges::any_of(host.report->programs(), [&](const auto& program) {
+             const pb::WorkloadInstance& instance = old.second.instance;
+             const bool is_it = old.first.starts_with(fmt::format("{}/{}/", name, program.id())) &&
+                                instance.container() == program.program().container();
+             return is_it || SharesASocket(instance, program);
+           });
+  });
   std::vector<Naming> namings;
   for (const pb::Sighted& program : host.report->programs()) {
-    const std::string stem = fmt::format("{}/{}/", name, program.id());
-    std::erase_if(wanted, [&](const auto& other) {
-      return other.first.starts_with(stem) || SharesASocket(other.second.instance, program);
-    });
-    if (const ServiceId listed = ListedAs(catalog_.listed(), id, program); listed != kNoService) {
-      // It is adopted if it ever leaves its listed port.
-      const std::string& service = catalog_.service(listed).name();
-      if (ChosenBudget(policy_, service) < kFullBudgetPpm) namings.push_back({program, service});
-    } else if (const std::optional<Placed> placed = Place(id, program)) {
-      const auto before = host.placed.find(placed->instance.id());
-      namings.push_back(
-          {.program = program,
-           .service = placed->wish.name(),
-           .other_names = {program.name(), placed->wanted_name},
-           .is_new = before == host.placed.end() || HasNewPort(before->second.instance, program),
-           .stands_apart = placed->allowed_by_name});
-      wanted[placed->instance.id()] = *placed;
-    }
+    if (NameListed(id, host, program, namings) || !adopts) continue;
+    const std::optional<Placed> placed = Place(id, program);
+    if (!placed) continue;
+    const auto before = host.placed.find(placed->instance.id());
+    namings.push_back({.program = program,
+                       .service = placed->wish.name(),
+                       .other_names = {program.name(), placed->wanted_name},
+                       .is_new = before == host.placed.end() || HasNewPort(before->second.instance, program),
+                       .stands_apart = placed->allowed_by_name,
+                       .container_addresses = {Address()}});
+    wanted[placed->instance.id()] = *placed;
   }
   Trace(name, host, *host.report, namings);
-  SetInstances(host, std::move(wanted), report);
+  SetLeases(host, std::move(wanted), report);
 }
 
 void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& survey,
                     std::span<Naming> namings) {
-  const HostFootprints& known = footprints_[name];
+  const HostInstances& known = table_[name];
   const Orders orders = {*rules_, policy_};
   // A new agent may leave out what still runs, unless it has reported that before.
   std::set<std::string> unseen;
-  for (const auto& [key, footprint] : known) {
+  for (const auto& [key, row] : known) {
     if (!survey.settled() && !host.reported.contains(key.service)) unseen.insert(key.service);
   }
   host.reported.clear();
@@ -297,10 +381,12 @@ void Adopter::Trace(const std::string& name, Host& host, const pb::HostSurvey& s
       host.early_ports.insert(newcomer.own_ports().begin(), newcomer.own_ports().end());
     if (is_free || early_places.contains(PlaceOf(newcomer))) host.early_places.insert(PlaceOf(newcomer));
   }
-  Remember(name, TracePrograms(name, namings, known, orders, unseen));
+  HostInstances found = TracePrograms(name, namings, known, orders, unseen);
+  ClearLeftAddresses(survey, known, found);
+  Remember(name, found);
 }
 
-// A footprint that was made from a lease has no command, so it can't show that a rule has ceased to fit.
+// A row that was made from a lease has no command, so it can't show that a rule has ceased to fit.
 bool Adopter::StaysExempt(const std::string& name, const Host& host, const std::string& service,
                           const Traces& traces) const {
   const auto is_reported = [&](const auto& entry) {
@@ -320,9 +406,9 @@ void Adopter::ReviewLimits(const std::string& name, Host& host) {
   }
   bool spared = !host.exemptions.empty() || rules_->ExemptsOn(name) ||
                 (host.unknown_until != 0 && rules_->ExemptsAnywhere());
-  std::map<std::string, Limit> limits = LimitsOn(name, footprints_[name], {*rules_, policy_});
-  for (const auto& [key, footprint] : footprints_[name]) {
-    if (StaysExempt(name, host, key.service, footprint.traces))
+  std::map<std::string, Limit> limits = LimitsOn(name, table_[name], {*rules_, policy_});
+  for (const auto& [key, row] : table_[name]) {
+    if (StaysExempt(name, host, key.service, row.traces))
       limits[key.service].budget_ppm = limits[key.service].imposed_ppm = 0;
     if (!limits.contains(key.service) && services_.contains(key.service) &&
         limits_[key.service].erase(name) > 0)
@@ -357,20 +443,22 @@ void Adopter::WarnOfIdleExemptions(Micros now, pb::SourceReport& report) {
   if (!warning_.empty()) report.add_warnings(warning_);
 }
 
-void Adopter::SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report) {
+void Adopter::SetLeases(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report) {
   const std::map<std::string, Placed> before = std::exchange(host.placed, std::move(wanted));
   for (const auto& [id, placed] : before) {
-    services_[placed.wish.name()].wishes.erase(id);
+    services_[placed.wish.name()].instances.erase(id);
     changed_services_.insert(placed.wish.name());
     if (host.placed.contains(id)) continue;
+    services_[placed.wish.name()].last_seen = placed.unseen_since;
     if (placed.unseen_since == 0) {
       report.add_gone_instances(id);
     } else {
       (*report.add_instances() = placed.instance).set_end_us(placed.unseen_since);
     }
   }
-  for (const auto& [id, placed] : host.placed) {
-    services_[placed.wish.name()].wishes[id] = &placed.wish;
+  for (auto& [id, placed] : host.placed) {
+    services_[placed.wish.name()].instances[id] = &placed;
+    placed.is_unheard = host.silent;
     changed_services_.insert(placed.wish.name());
     if (is_first_ || !before.contains(id) ||
         !MessageDifferencer::Equals(before.at(id).instance, placed.instance))
@@ -381,15 +469,19 @@ void Adopter::SetInstances(Host& host, std::map<std::string, Placed> wanted, pb:
 // Where its instances differ, the most careful counts.
 void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceReport& report) {
   Service& service = services_.at(name);
-  pb::Workload workload = service.wishes.empty() ? service.told : pb::Workload();
+  pb::Workload workload = service.instances.empty() ? service.told : pb::Workload();
   workload.set_name(name);
   auto& labels = *workload.mutable_labels();
-  if (!service.wishes.empty())
-    workload.set_longest_request_ms(service.wishes.begin()->second->longest_request_ms());
-  for (const auto& [id, wish] : service.wishes) {
-    labels.insert(wish->labels().begin(), wish->labels().end());
-    workload.set_watched_only(workload.watched_only() || wish->watched_only());
-    workload.set_longest_request_ms(LongerRequest(workload.longest_request_ms(), wish->longest_request_ms()));
+  if (!service.instances.empty())
+    workload.set_longest_request_ms(service.instances.begin()->second->wish.longest_request_ms());
+  // Nothing is held on a silent host, and no new rule reaches its instances, so they stop no other's holds.
+  const bool any_is_heard =
+      std::ranges::any_of(service.instances, [](const auto& entry) { return !entry.second->is_unheard; });
+  for (const auto& [id, placed] : service.instances) {
+    const pb::Workload& wish = placed->wish;
+    labels.insert(wish.labels().begin(), wish.labels().end());
+    if (wish.watched_only() && !(placed->is_unheard && any_is_heard)) workload.set_watched_only(true);
+    workload.set_longest_request_ms(LongerRequest(workload.longest_request_ms(), wish.longest_request_ms()));
   }
   std::set<std::string> budget_names;
   uint32_t budget_ppm = kFullBudgetPpm;
@@ -402,8 +494,8 @@ void Adopter::ReviewService(const std::string& name, Micros now, pb::SourceRepor
   labels.erase(kBudgetOf);
   if (!budget_names.empty()) labels[kBudgetOf] = fmt::to_string(fmt::join(budget_names, "; "));
 
-  if (service.wishes.empty()) {
-    absl::Time since = absl::FromUnixSeconds(now / kSecond);
+  if (service.instances.empty()) {
+    absl::Time since = absl::FromUnixSeconds((service.last_seen != 0 ? service.last_seen : now) / kSecond);
     absl::ParseTime(absl::RFC3339_sec, LabelOf(workload, kGoneSince), &since, nullptr);
     labels[kGoneSince] = absl::FormatTime(absl::RFC3339_sec, since, absl::UTCTimeZone());
     const ServiceId id = catalog_.FindService(name);
@@ -463,9 +555,9 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     if (entry.source() == kAgentsSource) {
       *entry.mutable_addresses() = {awarded[entry.name()].begin(), awarded[entry.name()].end()};
       if (host.report && !host.silent) entry.clear_silent_since_us();
-      if (entry.silent_since_us() == 0 && now - host.heard_at > kEndAfter)
+      if (entry.silent_since_us() == 0 && now - host.heard_at > kNoteAfter)
         entry.set_silent_since_us(host.heard_at);
-      entry.set_retired(entry.silent_since_us() != 0 && now - entry.silent_since_us() > kRetireAfter);
+      entry.set_retired(entry.retired_by_command() || IsDueToRetire(entry, now));
       if (entry.silent_since_us() != catalog_.host(id).silent_since_us())
         silences_[entry.name()] = entry.silent_since_us();
     }
@@ -477,8 +569,6 @@ void Adopter::ReviewHosts(Micros now, pb::SourceReport& report) {
     node.set_name(entry.name());
     node.set_site(entry.site());
     node.set_spared(host.spared);
-    if (host.report && host.report->settled() && !host.silent) host.unheard.clear();
-    node.mutable_unheard_workloads()->Assign(host.unheard.begin(), host.unheard.end());
     *node.mutable_addresses() = entry.addresses();
     if (host.silent && !host.placed.empty()) {
       node.set_doubt("its agent no longer reaches the controllers' join port");

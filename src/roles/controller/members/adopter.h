@@ -9,25 +9,32 @@
 #include "engine/catalog/catalog.h"
 #include "proto/plan.pb.h"
 #include "roles/controller/limits/tracing.h"
+#include "roles/controller/members/names.h"
 
 namespace ripplemap::controller {
 
 // Of the hosts that have joined, and of the services that are adopted.
 inline constexpr const char* kAgentsSource = "agents";
 
-// A host with a key from `init` is surveyed only if the catalog has rules.
+// On a host with a key from `init`, programs are adopted only if the catalog has rules.
 bool MayAdoptOn(const pb::Catalog::Host& host, const pb::Catalog& catalog);
 
-// Adds them to the catalog, with an entry for each new service, and drops those that have served their time.
-void SaveFootprints(const Footprints& found, const pb::Policy& policy, pb::Catalog& catalog);
+// Retires a host that has joined, until its agent calls again. Throws Error if it is any other.
+void RetireHost(const std::string& name, pb::Catalog& catalog);
 
-// Turns what agents say of their hosts into a source's reports, for one term of the leader. It has no clock,
-// and times are of the day. Not thread-safe.
+// Adds the rows to the catalog, with an entry for each new service, and drops the spare ones. `placed` has
+// the leases.
+void SaveInstances(const InstanceTable& found, const pb::Policy& policy, const Catalog& placed,
+                   pb::Catalog& catalog);
+
+// Turns what agents say of their hosts into rows of the table of instances, and into a source's reports of
+// their leases. It keeps the invariants in engine/catalog/instances.h. One lasts for a term of the leader. It
+// has no clock, and times are of the day. Not thread-safe.
 class Adopter {
  public:
-  // How long a host is silent before it is in doubt, and before its instances end.
+  // How long a host is silent before its instances are unheard, and before the catalog notes its silence.
   static constexpr Micros kDoubtAfter = 45 * kSecond;
-  static constexpr Micros kEndAfter = 10 * kMinute;
+  static constexpr Micros kNoteAfter = 10 * kMinute;
   // How long a host or a service is gone before it is retired. A weekly job stays.
   static constexpr Micros kRetireAfter = 8 * kDay;
 
@@ -40,8 +47,8 @@ class Adopter {
 
   // By host, each `silent_since_us` that the catalog should have and doesn't, as of the last step.
   std::map<std::string, Micros> silences() const { return silences_; }
-  // Likewise, all the footprints of each host of which the catalog lacks some.
-  Footprints unsaved() const { return unsaved_; }
+  // Likewise, all the rows of each host of which the catalog lacks some.
+  InstanceTable unsaved() const { return unsaved_; }
 
  private:
   // An instance, and what it asks of its service.
@@ -51,6 +58,7 @@ class Adopter {
     std::string wanted_name;       // empty while it is known only from its lease
     bool allowed_by_name = false;  // a rule has its port, unit or container
     Micros unseen_since = 0;       // set when its host falls silent, until its agent reports it again
+    bool is_unheard = false;
   };
   struct Host {
     std::optional<pb::HostSurvey> report;
@@ -59,11 +67,11 @@ class Adopter {
     Micros doubted_before = 0;  // since when the last leader had it in doubt, if it did
     Micros unknown_until = 0;   // anything may run here until then, as its agent has been silent
     bool spared = false;
-    std::set<int> exemptions;              // the positions of those that fit its programs
-    std::map<std::string, Placed> placed;  // by the instance's ID
-    std::string told;                      // its last SourceHost
-    std::set<std::string> unheard;         // as SourceHost.unheard_workloads
-    std::set<std::string> reported;        // the services in its last survey
+    std::set<int> exemptions;               // the positions of those that fit its programs
+    std::map<std::string, Placed> placed;   // by the instance's ID
+    std::string told;                       // its last SourceHost
+    std::map<ServiceId, Micros> listed_at;  // of those that the file has listed here in this term
+    std::set<std::string> reported;         // the services in its last survey
     // The ports of the newcomers that it had while no program with their command was under a limit.
     std::set<uint32_t> early_ports;
     std::set<std::string> early_places;  // their units and containers
@@ -71,16 +79,20 @@ class Adopter {
     Micros last_heard() const { return report || doubted_before == 0 ? heard_at : doubted_before; }
   };
   struct Service {
-    std::map<std::string, const pb::Workload*> wishes;  // by the instance's ID
+    std::map<std::string, const Placed*> instances;  // by the instance's ID
     pb::Workload told;
+    Micros last_seen = 0;  // of the instance that ended last, if that was unheard
   };
 
   void TakeCatalog(const Catalog& catalog, Micros now);
   std::optional<Placed> Place(HostId id, const pb::Sighted& program);
-  std::string NameOn(const std::string& host, const pb::Sighted& program);
-  void SetInstances(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
+  void NoteListings(const Catalog& next, Micros now);
+  // Returns whether the file lists the program.
+  bool NameListed(HostId id, const Host& host, const pb::Sighted& program,
+                  std::vector<Naming>& namings) const;
+  void SetLeases(Host& host, std::map<std::string, Placed> wanted, pb::SourceReport& report);
   void ReviewInstances(const std::string& name, Host& host, Micros now, pb::SourceReport& report);
-  void Remember(const std::string& host, const HostFootprints& found);
+  void Remember(const std::string& host, const HostInstances& found);
   void Trace(const std::string& name, Host& host, const pb::HostSurvey& survey, std::span<Naming> namings);
   bool StaysExempt(const std::string& name, const Host& host, const std::string& service,
                    const Traces& traces) const;
@@ -93,9 +105,9 @@ class Adopter {
 
   Catalog catalog_;
   std::unique_ptr<const AdoptionRules> rules_;
-  Footprints footprints_;
-  Footprints unsaved_;
-  std::map<std::string, Traces> namesakes_;  // by service, those of all its footprints
+  InstanceTable table_;
+  InstanceTable unsaved_;
+  ServiceNames names_;
   std::map<std::string, std::map<std::string, Limit>>
       limits_;  // by service, and by each host that it has run on
   pb::Policy policy_;

@@ -48,7 +48,7 @@ class Adopting : public testing::Test {
       desk_.Report(report);
       pb::Catalog next = catalog().data();
       AdoptEntries(desk_.EntriesToAdopt(), next);
-      if (!adopter_->unsaved().empty()) SaveFootprints(adopter_->unsaved(), policy_, next);
+      if (!adopter_->unsaved().empty()) SaveInstances(adopter_->unsaved(), policy_, catalog(), next);
       for (pb::Catalog::Host& host : *next.mutable_hosts()) {
         if (adopter_->silences().contains(host.name()))
           host.set_silent_since_us(adopter_->silences().at(host.name()));
@@ -218,27 +218,163 @@ TEST_F(Adopting, AnAddressOfTwoHostsIsNeithersUntilOneIsSilent) {
   says_.erase("a");
   Pass(4 * kMinute);
   EXPECT_EQ(catalog().FindHost(Address::FromV4(0x0a000001)), 1U);
-  EXPECT_NE(catalog().NodeOf(0)->doubt(), "");
+  EXPECT_THAT(On(0), IsEmpty()) << "its successor shows that it is gone";
 }
 
-TEST_F(Adopting, ASilentHostKeepsTheNamesOfWhatRanThereLastUntilItSpeaks) {
-  RunOnA(Unit("db", 5432) + Unit("web", 80));
-  RunOnA(Unit("db", 5432));
-  Pass(5 * kMinute);
-  const auto gone = says_.extract("a");
+TEST_F(Adopting, SilenceEndsNoInstanceAndPutsOnlyItsHostInDoubt) {
+  says_.erase("a");
   for (int term = 0; term < 2; ++term) {
-    Pass(kHour);
-    EXPECT_THAT(On(0), IsEmpty());
-    EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), ElementsAre("db"));
+    Pass(kDay);
+    EXPECT_THAT(On(0), ElementsAre("db", "web"));
+    EXPECT_TRUE(catalog().IsUnheardOn(catalog().FindService("web"), 0));
+    EXPECT_FALSE(catalog().IsUnheardOn(catalog().FindService("web"), 1));
     FailOver();
   }
   says_["a"] = R"(addresses: "10.0.0.1")";
   Pass(8 * kSecond);
-  EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), ElementsAre("db"))
-      << "it has yet to look for programs";
-  says_["a"] = gone.mapped();
+  EXPECT_THAT(On(0), ElementsAre("db", "web")) << "it has yet to look for programs";
+  RunOnA(Unit("db", 5432));
+  EXPECT_THAT(On(0), ElementsAre("db"));
+  EXPECT_FALSE(catalog().IsUnheardOn(catalog().FindService("db"), 0));
+}
+
+TEST_F(Adopting, AnUnheardInstanceKeepsNoOtherFromBeingAllowed) {
+  const std::string survey = says_.extract("a").mapped();
+  Pass(kHour);
+  Apply(R"(adopt { host: "b" holds: ALLOW })");
+  EXPECT_EQ(Budget("web"), kFullBudgetPpm);
+  EXPECT_EQ(Budget("db"), 0U);
+  says_["a"] = survey;
+  Pass(kSecond);
+  EXPECT_EQ(Budget("web"), 0U);
+}
+
+TEST_F(Adopting, WhatRelease050EndedForSilenceIsUnheardUntilItsAgentSpeaks) {
+  says_.erase("a");
+  LeaseBook old(catalog());
+  old.Apply(FromText<pb::Leases>(R"(workloads { name: "db" source: "agents" } sources { name: "agents" }
+      hosts { name: "a" site: "s" addresses: "10.0.0.1" source: "agents" unheard_workloads: "db" })"));
+  std::destroy_at(&desk_);
+  std::construct_at(&desk_, std::move(old), [this] { return now_; });
+  FailOver();
+  Pass(kHour);
+  EXPECT_THAT(On(0), ElementsAre("db"));
+  EXPECT_TRUE(catalog().IsUnheardOn(catalog().FindService("db"), 0));
+  EXPECT_THAT(desk_.Problems(), IsEmpty());
+  RunOnA(Unit("web", 80));
+  EXPECT_THAT(On(0), ElementsAre("web"));
+}
+
+TEST_F(Adopting, ACommandRetiresAHostAtOnceThoughItWasJustHeard) {
+  says_.erase("a");
+  pb::Catalog next = catalog().data();
+  RetireHost("a", next);
+  desk_.SetCatalog(Catalog(NextVersion(catalog().data(), next)));
+  AdoptEntries(desk_.EntriesToAdopt(), next);
+  EXPECT_TRUE(next.hosts(0).retired()) << "the source has yet to hear of it";
+  for (int term = 0; term < 2; ++term) {
+    Pass(kSecond);
+    EXPECT_EQ(catalog().FindHost("a"), kNoHost);
+    EXPECT_THAT(catalog().HostsOf(catalog().FindService("web")), ElementsAre(1));
+    EXPECT_THAT(StoppedInstances(catalog(), catalog().FindService("web")), IsEmpty());
+    EXPECT_THAT(desk_.Problems(), IsEmpty());
+    FailOver();
+  }
+}
+
+TEST_F(Adopting, NoCommandRetiresWhatTheFileLists) {
+  Apply(R"(hosts { name: "c" site: "s" addresses: "10.0.0.3" })");
+  pb::Catalog next = catalog().data();
+  EXPECT_THAT([&] { RetireHost("c", next); }, FailsWith("apply --retire"));
+  EXPECT_THAT([&] { RetireHost("d", next); }, FailsWith("no host \"d\""));
+}
+
+std::string Container(const std::string& name, const std::string& more) {
+  return fmt::format(
+      R"(programs {{ id: "{0}" name: "{0}" container: "{0}" program {{ container: "{0}" }} {1} }})", name,
+      more);
+}
+
+TEST_F(Adopting, WorkloadsOfDifferentKindsNeverShareAName) {
+  Apply(R"(adopt { unit: "web" holds: ALLOW })");
+  const std::string plain = R"(programs { id: "x-90" name: "x-90" ports { port: 90 } })";
+  says_["b"] += Container("db", "ports { port: 5432 }") + Unit("x-90", 90);
   Pass(kMinute);
-  EXPECT_THAT(catalog().NodeOf(0)->unheard_workloads(), IsEmpty());
+  for (int term = 0; term < 2; ++term) {
+    RunOnA(Unit("db", 5432) + Unit("web", 80) + Container("web", "ports { port: 81 }") + plain);
+    EXPECT_THAT(On(0), ElementsAre("db", "web", "web-container", "x-90-process"));
+    EXPECT_THAT(On(1), ElementsAre("db-container", "web", "x-90"));
+    EXPECT_FALSE(Service("web").watched_only());
+    FailOver();
+  }
+  Apply(R"(adopt { container: "db" name: "db" })");
+  EXPECT_THAT(On(1), testing::Contains("db"));
+}
+
+TEST_F(Adopting, WorkloadsThatSharedANameArePartedWithTheirLimit) {
+  Apply(kAllow + R"(adopt { container: "db" name: "db" })");
+  says_["b"] += Container("db", "ports { port: 5432 }");
+  Choose("db", 100);
+  Apply(kAllow);
+  EXPECT_THAT(On(1), ElementsAre("db-container", "web"));
+  EXPECT_EQ(Budget("db-container"), 100U);
+}
+
+TEST_F(Adopting, TwoWorkloadsAtOneSocketAreBothAdopted) {
+  says_["a"] = R"(addresses: "10.0.0.1")" + Unit("web", 80) + Unit("vault", 80);
+  Pass(kMinute);
+  EXPECT_THAT(On(0), ElementsAre("db", "vault", "web"));
+}
+
+TEST_F(Adopting, AStoppedInstanceKeepsItsSocketsAndStoppingMakesNoVersion) {
+  RunOnA(R"(programs { id: "dns" name: "dns" program { unit: "dns.service" }
+                       ports { port: 53 udp: true address: "10.0.0.1" } })");
+  const uint32_t version = catalog().data().version();
+  RunOnA("");
+  EXPECT_EQ(catalog().data().version(), version);
+  const ServiceSocket socket = {Address::FromV4(0x0a000001), 53, pb::Catalog::Listener::UDP};
+  EXPECT_THAT(StoppedInstances(catalog(), catalog().FindService("dns")),
+              ElementsAre(testing::Pair(0, ElementsAre(socket))));
+}
+
+TEST_F(Adopting, WorkloadsThatComeAndGoUnderOneNameDoNotGrowTheTable) {
+  Apply(R"(adopt { container: "run*" name: "job" } adopt { container: "run3" holds: EXEMPT })");
+  for (int run = 0; run < 40; ++run) RunOnA(Container(fmt::format("run{}", run), "ports { port: 90 }"));
+  EXPECT_LE(RowsOf(catalog(), catalog().FindService("job"), 0).size(), kMostWorkloads + 1);
+  EXPECT_EQ(Budget("job"), 0U);
+}
+
+TEST_F(Adopting, AContainerHasTheAddressOfItsWorkloadForAsLongAsItRunsThere) {
+  Apply(
+      R"(hosts { name: "a" site: "s" addresses: "10.0.0.1" } services { name: "shop" port: 8080 hosts: "a" })");
+  const auto at = [](int last) { return ElementsAre(ServiceSocket{Address::FromV4(0xac110000 + last), 80}); };
+  const auto sockets = [&](const char* name) {
+    return ContainerSockets(catalog(), catalog().FindService(name), 0);
+  };
+  for (const int last : {2, 4}) {
+    RunOnA(Container("box",
+                     fmt::format(R"(ports {{ port: 8080 }} addresses: "172.17.0.{}" own_ports: 80)", last)) +
+           Container("cache", fmt::format(R"(addresses: "172.17.0.{}" own_ports: 80)", last + 1)));
+    EXPECT_THAT(sockets("shop"), at(last));
+    EXPECT_THAT(sockets("cache"), at(last + 1));
+  }
+  RunOnA("");
+  EXPECT_THAT(sockets("shop"), IsEmpty());
+  EXPECT_THAT(sockets("cache"), IsEmpty());
+}
+
+TEST_F(Adopting, AServiceThatIsListedLateHasItsEarlierNames) {
+  Apply(
+      R"(hosts { name: "a" site: "s" addresses: "10.0.0.1" } services { name: "books" port: 5432 hosts: "a" })");
+  const ServiceId books = catalog().FindService("books");
+  EXPECT_THAT(RowsOf(catalog(), books, 0),
+              ElementsAre(testing::Pair(testing::_, testing::Field(&InstanceRow::seen_as, "db.service"))));
+  EXPECT_EQ(PresentNameOf(catalog(), catalog().FindService("db"), 0), books);
+}
+
+TEST_F(Adopting, AnotherWorkloadAtItsPortIsNotItsNewName) {
+  RunOnA(Unit("shop", 5432));
+  EXPECT_EQ(PresentNameOf(catalog(), catalog().FindService("db"), 0), catalog().FindService("db"));
 }
 
 TEST_F(Adopting, WhatIsGoneIsRetiredAfterEightDaysThoughLeadersChangeAndCanComeBack) {
@@ -321,14 +457,14 @@ std::string Command(const std::string& command, int port) {
                      command, port);
 }
 
-TEST_F(Adopting, AnExemptionWithNoFootprintStandsUntilItsProgramIsReported) {
+TEST_F(Adopting, AnExemptionWithNoRowStandsUntilItsProgramIsReported) {
   const std::string vault = kAllow + R"(adopt { command: "vault" holds: EXEMPT })";
   const std::string programs = Command("pay", 8080) + Command("shop", 81);
   RunOnA(programs);
   Apply(vault + R"(adopt { command: "pay" holds: EXEMPT })");
   says_.erase("a");
   pb::Catalog old = catalog().data();
-  SetFootprints({}, old);  // as 0.4.0 left it
+  SetInstances({}, old);  // as 0.4.0 left it
   desk_.SetCatalog(Catalog(NextVersion(catalog().data(), old)));
   for (const Micros time : {kSecond, kHour, kDay, 20 * kDay}) {
     FailOver();

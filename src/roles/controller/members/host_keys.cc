@@ -105,6 +105,7 @@ bool HostKeys::Admit(const pb::Invitation& invitation, const Holder& holder, con
   if (!is_listed) host.set_source(kAgentsSource);
   if (host.retired()) host.clear_addresses();  // others may have them by now
   host.set_retired(false);
+  host.clear_retired_by_command();
   Record(holder, key, host);
   host.clear_silent_since_us();
   return is_listed;

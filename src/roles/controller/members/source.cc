@@ -61,13 +61,13 @@ LeaseSource AgentsSource(std::map<std::string, std::shared_ptr<WatchedChannel>> 
     });
     helpers.emplace_back(kSecond, [&](const std::stop_token&) {
       std::unique_lock lock(mutex);
-      const Footprints unsaved = adopter.unsaved();
+      const InstanceTable unsaved = adopter.unsaved();
       lock.unlock();
       try {
         if (!unsaved.empty())
-          amend([&](pb::Catalog& catalog) { SaveFootprints(unsaved, policy(), catalog); });
+          amend([&](pb::Catalog& catalog) { SaveInstances(unsaved, policy(), *sink.catalog(), catalog); });
       } catch (const std::exception& error) {
-        LogWarning("can't note where the adopted services run", {{"cause", error.what()}});
+        LogWarning("can't save the table of instances", {{"cause", error.what()}});
       }
     });
 

@@ -18,9 +18,9 @@ constexpr size_t kMaxPolicyBytes = 256 << 10;
 constexpr size_t kMaxCatalogBytes = kMaxMessageBytes - (16 << 20);
 
 void Replace(const pb::Catalog::Service& wanted, pb::Catalog::Service& service) {
-  auto footprints = std::move(*service.mutable_instances());
+  auto rows = std::move(*service.mutable_instances());
   service = wanted;
-  *service.mutable_instances() = std::move(footprints);
+  *service.mutable_instances() = std::move(rows);
 }
 
 void Replace(const pb::Catalog::Host& wanted, pb::Catalog::Host& host) {

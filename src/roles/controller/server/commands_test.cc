@@ -1,6 +1,7 @@
 // Commands that are late, repeated, slow or at odds with others.
 #include <gtest/gtest-spi.h>
 
+#include "engine/catalog/test_leases.h"
 #include "proto/controller.grpc.pb.h"
 #include "roles/controller/server/test_controllers.h"
 
@@ -14,6 +15,19 @@ TEST_F(Controllers, APauseThatIsOlderThanAResumeIsRefused) {
   for (const bool exact : {true, false})
     EXPECT_THROW(client->ChangeSettingsOn({.revision = revision, .exact = exact}, Pause()), Outdated);
   EXPECT_FALSE(client->GetSettings().policy().paused());
+}
+
+TEST_F(Controllers, AnOperatorRetiresAllTheNamedHostsOrNone) {
+  running_[0]->controller.editor().Amend([](pb::Catalog& catalog) {
+    *catalog.add_hosts() = FromText<pb::Catalog::Host>(R"(name: "joined" source: "agents")");
+  });
+  const auto client = Client(Role::kOperator);
+  const auto is_retired = [&] { return Catalog(client->GetCatalog()).FindHost("joined") == kNoHost; };
+  EXPECT_THROW(client->ChangeSettings(FromText<pb::SettingsChange>(R"(retire_hosts: ["joined", "jioned"])")),
+               Error);
+  EXPECT_FALSE(is_retired());
+  client->ChangeSettings(FromText<pb::SettingsChange>(R"(retire_hosts: "joined")"));
+  EXPECT_TRUE(is_retired());
 }
 
 // As 0.3.0's clients send it.

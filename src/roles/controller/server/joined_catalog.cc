@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <set>
 
-#include "engine/catalog/footprints.h"
+#include "engine/catalog/instances.h"
 #include "plumbing/base/error.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/joined_rules.h"
@@ -96,10 +96,10 @@ void TakeLaterKeys(const pb::Catalog& saved, const pb::Catalog& present, pb::Cat
 }
 
 // A limit may rest on those of either.
-void JoinFootprints(const pb::Catalog& saved, const pb::Catalog& present, pb::Catalog& catalog) {
-  const Footprints before = FootprintsIn(catalog);
-  AddFootprints(present, catalog);
-  if (FootprintsIn(catalog) != before) catalog = NextVersion(saved, std::move(catalog));
+void JoinInstances(const pb::Catalog& saved, const pb::Catalog& present, pb::Catalog& catalog) {
+  const InstanceTable before = InstancesIn(catalog);
+  AddInstances(present, catalog);
+  if (InstancesIn(catalog) != before) catalog = NextVersion(saved, std::move(catalog));
 }
 
 // Without what the cluster writes there by itself.
@@ -170,7 +170,7 @@ JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
   joined.catalog = MergeCatalog(saved, joined.catalog);
   AddSourcesHosts(saved, present, joined.catalog);
   TakeLaterKeys(saved, present, joined.catalog);
-  JoinFootprints(saved, present, joined.catalog);
+  JoinInstances(saved, present, joined.catalog);
   if (later.has_applied()) *joined.catalog.mutable_applied() = later.applied();
   if (present.recovered() > saved.recovered()) *joined.catalog.mutable_recovered() = present.recovered();
   return joined;

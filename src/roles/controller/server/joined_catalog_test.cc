@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "engine/catalog/footprints.h"
+#include "engine/catalog/instances.h"
 #include "engine/catalog/test_leases.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/testing/fakes.h"
@@ -129,14 +129,14 @@ TEST(JoinCatalogs, ARuleThatBothHaveChangedIsNamed) {
   EXPECT_THAT(joined.left_out, ElementsAre("the backup's rule"));
 }
 
-TEST(JoinCatalogs, KeepsTheFootprintsOfBoth) {
+TEST(JoinCatalogs, KeepsTheInstancesOfBoth) {
   const auto with = [](const std::string& service, const std::string& host) {
     return FromText<pb::Catalog>(fmt::format(
         R"(version: 1 services {{ name: "{}" source: "agents" leased: true instances {{ hosts: "{}" }} }})",
         service, host));
   };
   for (const char* service : {"pay", "ledger"}) {
-    EXPECT_THAT(FootprintsIn(JoinCatalogs(with("pay", "a"), with(service, "b")).catalog),
+    EXPECT_THAT(InstancesIn(JoinCatalogs(with("pay", "a"), with(service, "b")).catalog),
                 ElementsAre(testing::Key("a"), testing::Key("b")));
   }
 }

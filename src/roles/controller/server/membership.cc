@@ -230,8 +230,10 @@ pb::CheckInReply Membership::CheckIn(const Holder& caller, std::string_view cert
   for (const std::string& due : request.renew()) reply.add_renewed(doorkeeper_.Renew(caller.identity, due));
   if (caller.identity.role == Role::kAgent && request.has_host())
     reports_.Note(caller.identity.name, request.host());
-  // One that has only just joined, or that comes back from retirement, is not in this catalog yet.
-  reply.set_adopts(host == kNoHost || MayAdoptOn(current->host(host), current->data()));
+  // One that has only just joined, or that comes back from retirement, is not in this catalog yet. A listed
+  // service has its container's addresses from the survey.
+  reply.set_adopts(host == kNoHost || MayAdoptOn(current->host(host), current->data()) ||
+                   !current->ServicesOn(host).empty());
   return reply;
 }
 

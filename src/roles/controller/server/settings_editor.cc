@@ -8,6 +8,7 @@
 #include "plumbing/base/log.h"
 #include "plumbing/pki/revocations.h"
 #include "roles/controller/archive/release.h"
+#include "roles/controller/members/adopter.h"
 #include "roles/controller/registry/backing.h"
 #include "roles/controller/registry/heirs.h"
 #include "roles/controller/registry/settings.h"
@@ -145,7 +146,7 @@ pb::Settings SettingsEditor::MakePauseSafe(const Basis& basis, const pb::Motion&
 
 pb::Settings SettingsEditor::Change(const Basis& basis, const pb::SettingsChange& change) {
   const Command command = CommandFor(change);
-  if (OnlyPauses(command)) return Pause(basis);
+  if (OnlyPauses(command) && change.retire_hosts().empty()) return Pause(basis);
   std::string catalog_id;
   std::optional<Catalog> catalog(std::in_place, pb::Catalog());
   const pb::StoredSettings changed = Edit(basis, command, [&](pb::StoredSettings& stored) {
@@ -154,21 +155,30 @@ pb::Settings SettingsEditor::Change(const Basis& basis, const pb::SettingsChange
       catalog_id = stored.catalog();
     }
     ApplyChange(change, *catalog, *stored.mutable_settings());
+    if (change.retire_hosts().empty()) return;
+    AmendIn(stored, [&](pb::Catalog& amended) {
+      for (const std::string& host : change.retire_hosts()) RetireHost(host, amended);
+    });
   });
   return changed.settings();
 }
 
+pb::Catalog SettingsEditor::AmendIn(pb::StoredSettings& stored,
+                                    const std::function<void(pb::Catalog&)>& edit) {
+  const pb::Catalog current = ReadCatalog(archive_, stored.catalog());
+  pb::Catalog amended = current;
+  edit(amended);
+  if (google::protobuf::util::MessageDifferencer::Equals(amended, current)) return amended;
+  amended = NextVersion(current, ListedCatalog(amended).data());
+  *amended.mutable_applied() =
+      google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(hooks_.agreed_time());
+  archive_.Write({SetCatalog(amended, stored)});
+  return amended;
+}
+
 pb::Catalog SettingsEditor::Amend(const std::function<void(pb::Catalog&)>& edit) {
   pb::Catalog amended;
-  Edit({}, Command(), [&](pb::StoredSettings& stored) {
-    const pb::Catalog current = ReadCatalog(archive_, stored.catalog());
-    edit(amended = current);
-    if (google::protobuf::util::MessageDifferencer::Equals(amended, current)) return;
-    amended = NextVersion(current, ListedCatalog(amended).data());
-    *amended.mutable_applied() =
-        google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(hooks_.agreed_time());
-    archive_.Write({SetCatalog(amended, stored)});
-  });
+  Edit({}, Command(), [&](pb::StoredSettings& stored) { amended = AmendIn(stored, edit); });
   return amended;
 }
 

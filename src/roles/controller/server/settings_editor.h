@@ -43,6 +43,7 @@ class SettingsEditor {
   void CopyAgain(const pb::StoredSettings& stored);
 
  private:
+  pb::Catalog AmendIn(pb::StoredSettings& stored, const std::function<void(pb::Catalog&)>& edit);
   // Runs `edit` on the settings in force until no other change has come in between. Returns those in force,
   // once they are confirmed.
   pb::StoredSettings Edit(const Basis& basis, const Command& command,

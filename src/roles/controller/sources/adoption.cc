@@ -122,11 +122,13 @@ void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog, Micros forgo
     next.mutable_instances()->Swap(service.mutable_instances());
     service = std::move(next);
   });
+  // The source may not have heard of the command yet.
   Adopt(entries.hosts(), *catalog.mutable_hosts(), [](Host& host, const Host& next) {
+    host.set_retired_by_command(host.retired_by_command() && host.source() == next.source());
     host.set_name(next.name());
     host.set_site(next.site());
     host.set_source(next.source());
-    host.set_retired(next.retired());
+    host.set_retired(next.retired() || host.retired_by_command());
     host.clear_addresses();
   });
   std::set<std::string> taken;

@@ -16,7 +16,7 @@ pb::Catalog::Service LeasedEntry(const std::string& name, const std::string& sou
 pb::Catalog EntriesToAdopt(const LeaseBook& book, const std::set<std::string>& vouching, Micros now);
 
 // Leaves alone the names and the addresses that the operator's file has. A new workload takes the place of
-// one that was retired before `forgotten`, unless a limit rests on that one's footprints.
+// one that was retired before `forgotten`, unless a limit rests on that one's instances.
 void AdoptEntries(const pb::Catalog& entries, pb::Catalog& catalog, Micros forgotten = 0);
 
 // That time, for a leader whose term began at `began`, by the time of day, and has lasted `steady`. It has

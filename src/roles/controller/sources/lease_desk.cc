@@ -21,6 +21,7 @@ constexpr Micros kDoubtsApart = 3 * kMinute;
 
 LeaseDesk::LeaseDesk(LeaseBook inherited, std::function<Micros()> time_of_day)
     : time_of_day_(std::move(time_of_day)), book_(std::move(inherited)) {
+  book_.ReopenUnheard();
   for (const auto& [name, state] : book_.sources())
     sources_[name] = {.state = state, .heard_at = time_of_day_()};
   Step();
