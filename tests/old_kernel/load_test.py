@@ -15,7 +15,8 @@ from pathlib import Path
 KERNEL = "/usr/lib/debian-installer/images/12/amd64/text/debian-installer/amd64/linux"
 MACHINE = "qemu-system-x86_64 -accel tcg -cpu Nehalem -m 2048 -nodefaults -display none -serial stdio"
 # The kernel panics when its first process ends, which ends the machine.
-BOOT = ["-no-reboot", "-kernel", KERNEL, "-append", "console=ttyS0 quiet panic=-1 no_timer_check"]
+BOOT = ["-no-reboot", "-kernel", KERNEL]
+OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check"
 
 
 def pack_as_first_process(program: str, folder: Path) -> Path:
@@ -35,12 +36,18 @@ def pack_as_first_process(program: str, folder: Path) -> Path:
 
 
 class OldKernelTest(unittest.TestCase):
-    def test_the_programs_load_with_every_sensor(self) -> None:
+    def expect(self, words: str, options: str = "") -> None:
         with tempfile.TemporaryDirectory() as folder:
             archive = pack_as_first_process(sys.argv[1], Path(folder))
-            command = [*MACHINE.split(), *BOOT, "-initrd", str(archive)]
+            command = [*MACHINE.split(), *BOOT, "-append", f"{OPTIONS} {options}", "-initrd", str(archive)]
             console = subprocess.check_output(command, stdin=subprocess.DEVNULL, errors="replace")
-        self.assertTrue("All programs loaded." in console, console.partition("Kernel panic")[0][-8000:])
+        self.assertTrue(words in console, console.partition("Kernel panic")[0][-8000:])
+
+    def test_the_programs_load_with_every_sensor(self) -> None:
+        self.expect("All programs loaded.")
+
+    def test_the_error_names_a_lockdown(self) -> None:
+        self.expect("the agent needs lockdown=integrity or none", "lockdown=confidentiality")
 
 
 if __name__ == "__main__":

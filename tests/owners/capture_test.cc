@@ -35,6 +35,33 @@ std::vector<bpf_insn> PushPriorityTag() {
           {.code = BPF_JMP | BPF_CALL, .imm = BPF_FUNC_skb_vlan_push}};
 }
 
+// As a BPF data plane does, this hands every IPv4 packet that comes in on one interface to another, by
+// `helper`.
+void Redirect(const char* from, const char* to, bpf_func_id helper) {
+  int target = 0;
+  VisitNode(TestNetwork::kServer, [&] { target = static_cast<int>(if_nametoindex(to)); });
+  AttachOther(
+      TestNetwork::kServer, from, Hook::kIngress,
+      {{.code = BPF_LDX | BPF_MEM | BPF_W, .dst_reg = 2, .src_reg = 1, .off = offsetof(__sk_buff, protocol)},
+       {.code = BPF_JMP | BPF_JNE, .dst_reg = 2, .off = 6, .imm = htons(ETH_P_IP)},
+       Set(1, target),
+       Set(2, 0),
+       Set(3, 0),
+       Set(4, 0),
+       {.code = BPF_JMP | BPF_CALL, .imm = helper},
+       {.code = BPF_JMP | BPF_EXIT}});
+}
+
+// What the CNI bandwidth plugin does for a pod with `kubernetes.io/egress-bandwidth`. Throws Error if it
+// fails.
+void Shape(const std::string& interface) {
+  ShellIn(TestNetwork::kServer,
+          fmt::format("ip link add bwp-{0} up type ifb && tc qdisc add dev {0} ingress && "
+                      "tc filter add dev {0} parent ffff: prio 1 protocol all u32 match u32 0 0 "
+                      "action mirred egress redirect dev bwp-{0}",
+                      interface));
+}
+
 class CaptureTest : public OwnersTest {
  protected:
   CaptureTest() {
@@ -133,7 +160,7 @@ TEST_F(CaptureTest, AcknowledgementsShowThatPacketsEnterAContainerUnseen) {
   Begin();
   AttachOther(kHost, "to-box", Hook::kEgress);
   EXPECT_EQ(Start("box", "ask_times 10 8000 10.9.0.2").Wait(kMinute), 0);
-  EXPECT_THAT(Check(), HasSubstr("TCP acknowledged"));
+  EXPECT_THAT(Check(), HasSubstr("the container behind to-box can't be watched"));
 }
 
 TEST_F(CaptureTest, OrdinaryTrafficAndNewContainersLeaveNoDoubt) {
@@ -212,6 +239,114 @@ TEST_F(CaptureTest, ADatagramOnStackedInterfacesIsRecordedOnce) {
   WatchFor(0);
   EXPECT_EQ(Count(kEventRequest, kSideOutbound), 1);
   EXPECT_EQ(Count(kEventReply, kSideOutbound), 1);
+}
+
+class DataPlaneTest : public CaptureTest {
+ protected:
+  void BeginWithPod(bpf_func_id way_in) {
+    AddContainer("pod", "172.17.5.5", /*bridged=*/false);
+    // A data plane would rewrite the frame's address instead.
+    ShellIn("pod", "ip link set eth0 address 02:00:00:00:00:05");
+    ShellIn(kHost, "ip link set wire address 02:00:00:00:00:05");
+    ShellIn(kOtherHost, "ip neigh flush all; ip route replace 172.17.0.0/16 via 10.9.0.2");
+    Start("pod", "echo 8000");
+    Start("pod", "hold_port 8125");
+    ShellIn("pod", "until ss -Hltn | grep -q :8000; do sleep 0.02; done");
+    Redirect("wire", "to-pod", way_in);
+    Redirect("to-pod", "wire", BPF_FUNC_redirect_neigh);
+    Begin();
+  }
+};
+
+TEST_F(DataPlaneTest, OneDatagramThatGoesStraightIntoAPodIsNoticed) {
+  BeginWithPod(BPF_FUNC_redirect_peer);
+  ShellIn(kOtherHost, "bash -c 'echo >/dev/udp/172.17.5.5/8125'; sleep 0.1");
+  EXPECT_THAT(Check(), HasSubstr("the container behind to-pod can't be watched"));
+  EXPECT_THAT(Check(), HasSubstr("BPF data plane")) << "a quiet span proves nothing";
+}
+
+// This is all the evidence on a kernel that doesn't count such packets.
+TEST_F(DataPlaneTest, OneHandshakeShowsThatPacketsEnterAPodUnseen) {
+  BeginWithPod(BPF_FUNC_redirect_neigh);
+  AttachOther(kHost, "to-pod", Hook::kEgress);
+  EXPECT_EQ(Ask(1, "172.17.5.5"), 0);
+  EXPECT_THAT(Check(), HasSubstr("the container behind to-pod can't be watched"));
+  ASSERT_EQ(Start("pod", "ask_times 0 7001 10.9.0.1").Wait(kMinute), 0);
+  EXPECT_THAT(Check(), HasSubstr("the container behind to-pod can't be watched"));
+}
+
+TEST_F(DataPlaneTest, RedirectsThatPassThePodsInterfaceAreWatched) {
+  BeginWithPod(BPF_FUNC_redirect_neigh);
+  EXPECT_EQ(Ask(10, "172.17.5.5"), 10);
+  ASSERT_EQ(Start("pod", "ask_times 10 7001 10.9.0.1").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_EQ(calls_[7001].size(), 10);
+  EXPECT_EQ(Check(), "");
+}
+
+class BandwidthPluginTest : public CaptureTest {
+ protected:
+  // Returns how many of its calls were recorded.
+  size_t CallFrom(const std::string& pod) {
+    calls_.clear();
+    EXPECT_EQ(Start(pod, "ask_times 400 8000 10.9.0.2").Wait(kMinute), 0);
+    WatchFor(0);
+    return calls_[8000].size();
+  }
+
+  static inline const FilterHooks kBeforeTcx;
+};
+
+TEST_F(BandwidthPluginTest, ItFindsItsPlaceFreeOnANewPod) {
+  Begin({.hooks = kBeforeTcx});
+  AddContainer("pod", "172.17.5.5", /*bridged=*/false);
+  Refresh();
+  EXPECT_NO_THROW(Shape("to-pod"));
+}
+
+TEST_F(BandwidthPluginTest, APodThatItLeavesAloneIsWatchedAfterAGap) {
+  Begin({.hooks = kBeforeTcx});
+  AddContainer("box", "172.17.0.2");
+  EXPECT_EQ(CallFrom("box"), 400) << "Docker's containers needn't wait";
+  Refresh();
+  AddContainer("pod", "172.17.5.5", /*bridged=*/false);
+  ShellIn("pod", "bash -c 'echo >/dev/udp/10.9.0.2/9'");
+  EXPECT_TRUE(Refresh());
+  EXPECT_TRUE(WatchUntil([&] {
+    if (interfaces().HasNews()) VisitNode(kHost, [&] { interfaces().Poll(); });
+    return ShellIn(kHost, "tc qdisc show dev to-pod").find("clsact") != std::string::npos;
+  }));
+  EXPECT_EQ(CallFrom("pod"), 400);
+}
+
+TEST_F(BandwidthPluginTest, ItsPodIsNamedAndStopsNoOther) {
+  AddContainer("slow", "172.17.5.5", /*bridged=*/false);
+  Shape("to-slow");
+  AddContainer("box", "172.17.0.2");
+  Begin({.hooks = kBeforeTcx});
+  EXPECT_EQ(CallFrom("box"), 400);
+  EXPECT_EQ(CallFrom("slow"), 0);
+  EXPECT_FALSE(Refresh());
+  EXPECT_EQ(Check(), "");
+  EXPECT_THAT(interfaces().Refusals(), testing::ElementsAre(HasSubstr("interface to-slow can't be watched")));
+  RemoveContainer("slow");
+  Refresh();
+  EXPECT_THAT(interfaces().Refusals(), testing::IsEmpty());
+}
+
+TEST_F(BandwidthPluginTest, WhatPassesAnUplinkWithSuchAQdiscIsMissed) {
+  Shape("wire");
+  Begin({.hooks = kBeforeTcx});
+  EXPECT_EQ(Ask(10), 0);
+  EXPECT_TRUE(Refresh());
+}
+
+TEST_F(BandwidthPluginTest, WithTcxItsPodIsWatched) {
+  Begin();
+  AddContainer("pod", "172.17.5.5", /*bridged=*/false);
+  Shape("to-pod");
+  EXPECT_EQ(CallFrom("pod"), 400);
+  EXPECT_EQ(Check(), "");
 }
 
 TEST(BlindAgentTest, SealsNoSpanAsCompleteAndSaysWhy) {

@@ -223,6 +223,7 @@ class Agent {
     if (std::optional<Patrol::Findings> findings = patrol_.Take()) {
       found_ = *std::move(findings);
       for (const auto& [part, fault] : found_.faults) NoteFault(part, fault);
+      recorder_.set_has_unhooked_interfaces(!found_.refusals.empty());
       if (found_.missed) recorder_.AddLoss(0, clocks_);
     }
     SealCheckedSpans();
@@ -262,6 +263,7 @@ class Agent {
     }
     findings.addresses = interfaces.addresses();
     findings.ways_to_containers = interfaces.WaysToContainers();
+    findings.refusals = interfaces.Refusals();
     return findings;
   }
 
@@ -372,6 +374,7 @@ class Agent {
     health.set_spooled_bytes(spool_.bytes());
     if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(found_.addresses, programs_));
     owners_.Report(health);
+    for (const std::string& refusal : found_.refusals) health.add_strangers(refusal);
     instance_counts_.Report(health);
     ExportMetrics(health, programs_.counters(), node_.metrics);
     spool_.SetHealth(std::move(health));

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "plumbing/base/address.h"
 #include "plumbing/base/time.h"
@@ -25,6 +26,7 @@ class Patrol {
     std::map<std::string, std::string> faults;  // for each part that was checked: "" if it is sound
     std::set<Address> addresses;
     std::set<int> ways_to_containers;
+    std::vector<std::string> refusals;  // as Interfaces::Refusals()
   };
   // With `check`, it finds out whether anything was missed. Without, it only follows the interfaces. No two
   // run at once.

@@ -390,10 +390,11 @@ Shipper::Summing Recorder::WriteOwned(SpanId span) {
 void Recorder::WritePulses(SpanId span) {
   const auto logs = pulses_.Take(span, [this](uint64_t time_ns) { return HeldUs(time_ns); });
   const std::optional<Micros> ahead = options_.ahead_of_leader();
-  if (!ahead && logs.empty() && !options_.ignores_interfaces) return;
+  const bool partly = options_.ignores_interfaces || has_unhooked_interfaces_;
+  if (!ahead && logs.empty() && !partly) return;
   if (spool_full_) return Drop(span, logs.size());
   pb::HostPulses pulses;
-  pulses.set_ignores_interfaces(options_.ignores_interfaces);
+  pulses.set_ignores_interfaces(partly);
   if (ahead) pulses.set_clock_ahead_us(*ahead);
   for (const auto& [service, log] : logs) {
     pb::HostPulses::Instance& instance = *pulses.add_instances();

@@ -65,6 +65,8 @@ class Recorder {
   void AddLoss(uint64_t events, const ClockReading& clocks);
   // While the spool is full, records are dropped and counted.
   void set_spool_full(bool full) { spool_full_ = full; }
+  // An interface that can't be hooked leaves the host partly watched, as an ignored one does.
+  void set_has_unhooked_interfaces(bool has) { has_unhooked_interfaces_ = has; }
 
   // Whether SealNext is due. Every event up to the reading must have been added before it is called.
   bool SealIsDue(const ClockReading& clocks, Micros overdue_by = 0) const;
@@ -156,6 +158,7 @@ class Recorder {
   Micros OriginOf(SpanId span, const ClockReading& clocks);
 
   Options options_;
+  bool has_unhooked_interfaces_ = false;
   PieceId next_seal_;
   Shipper shipper_;
   std::optional<Closing> closing_;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "engine/catalog/budgets.h"
+#include "engine/catalog/pods.h"
 #include "engine/mapper/common/timestamps.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/stats/bets.h"
@@ -86,6 +87,9 @@ class Review {
   }
 
   bool HasDayOfRecords(ServiceId service, HostId host) const {
+    // Its pod may be the very one whose interface isn't watched.
+    if (sources_.inventory.host(host).ignores_interfaces && RunsInPods(sources_.catalog, service))
+      return false;
     return sources_.stays.RecordedFor(service, host, sources_.inventory) >= kSilenceToRemove;
   }
 

@@ -129,6 +129,20 @@ TEST_F(Moving, ADayWithoutRecordsIsNoSilenceOnTheNextHostEither) {
   EXPECT_THAT(map_.removed(), IsEmpty());
 }
 
+TEST_F(Moving, APodsSilenceOnAPartlyWatchedHostRemovesNothing) {
+  Prove();
+  flows_[kApp].clear();
+  pb::HostReport report = ReportOf(kApp);
+  report.mutable_summary()->set_ignores_interfaces(true);
+  flows_.erase(kApp);
+  for (Micros passed = 0; passed < 26 * kHour; passed += kMinute) {
+    report.set_span(span_ + kMinute / kSpanLength);
+    mapper_->Absorb(report);
+    Pass(kMinute);
+  }
+  EXPECT_THAT(map_.removed(), IsEmpty());
+}
+
 TEST_F(Moving, AJobKeepsItsEdgesBetweenItsRuns) {
   Prove();
   flows_[kApp].clear();

@@ -1,8 +1,10 @@
 #include "roles/agent/kernel/capture_check.h"
 
 #include <bpf/libbpf.h>
+#include <net/if.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 namespace ripplemap {
@@ -15,6 +17,8 @@ constexpr uint64_t kStrayGaps = 2;
 
 CaptureCheck::CaptureCheck(const Programs& programs, Interfaces& interfaces)
     : counts_(bpf_object__find_map_fd_by_name(programs.object(), "capture_counts")),
+      interfaces_(interfaces),
+      bypassed_links_(programs.object(), "bypassed_links"),
       receptions_(Arrivals(interfaces), PacketsReceivedByKernel),
       deliveries_(Arrivals(interfaces), PacketsTakenByKernel) {}
 
@@ -34,10 +38,43 @@ CaptureCounts CaptureCheck::Counts() const {
   return sum;
 }
 
+std::set<std::string> CaptureCheck::TakeBypassedLinks() {
+  std::map<int, Link> far_ends;
+  for (const auto& [ifindex, link] : interfaces_.ContainerLinks()) {
+    if (std::optional<Link> far = FarEndOf(link)) far_ends[ifindex] = *std::move(far);
+  }
+  std::set<std::string> names;
+  std::erase_if(uneven_links_, [&](int ifindex) { return !far_ends.contains(ifindex); });
+  // The host's ends are read last, so packets that pass meanwhile can't make a far end's count the higher.
+  for (const auto& [ifindex, near] : far_ends.empty() ? std::map<int, Link>() : ListLinks()) {
+    const auto far = far_ends.find(ifindex);
+    if (far == far_ends.end()) continue;
+    if (far->second.packets_in > near.packets_out || far->second.packets_out > near.packets_in)
+      uneven_links_.insert(ifindex);
+    if (uneven_links_.contains(ifindex)) names.insert(near.name);
+  }
+  for (const uint32_t ifindex : bypassed_links_.Keys(kMaxInterfaces)) {
+    bypassed_links_.Erase(ifindex);
+    std::array<char, IF_NAMESIZE> name{};
+    names.insert(if_indextoname(ifindex, name.data()) != nullptr ? name.data()
+                                                                 : "an interface that has gone");
+  }
+  return names;
+}
+
 void CaptureCheck::Run() {
+  const bool is_first = !gaps_;
   const uint64_t total = Counts().gaps;
   const uint64_t gaps = total - std::exchange(gaps_, total).value_or(total);
-  if (const uint64_t missed = std::max(receptions_.Missed(), deliveries_.Missed()); missed != 0) {
+  const uint64_t missed = std::max(receptions_.Missed(), deliveries_.Missed());
+  if (const std::set<std::string> links = TakeBypassedLinks(); !links.empty() && !is_first) {
+    throw Error(
+        "the container behind {}{} can't be watched, since packets go around the host's end of its link; "
+        "look "
+        "for a BPF data plane, such as Cilium's BPF host routing, netkit or Calico's BPF mode",
+        *links.begin(), links.size() > 1 ? fmt::format(" (and {} more)", links.size() - 1) : "");
+  }
+  if (missed != 0) {
     throw Error(
         "the kernel took in {} packets that did not pass the agent; look for IPsec, nested VLAN tags or "
         "another tool's BPF program",

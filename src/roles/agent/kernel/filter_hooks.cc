@@ -27,7 +27,10 @@ void EnsureClsact(int ifindex) {
       tcmsg{.tcm_ifindex = ifindex, .tcm_handle = TC_H_MAKE(TC_H_CLSACT, 0), .tcm_parent = TC_H_CLSACT});
   clsact.PutString(TCA_KIND, "clsact");
   Netlink(NETLINK_ROUTE)
-      .Execute(clsact, "adding a clsact qdisc (needs CONFIG_NET_SCH_INGRESS, and no ingress qdisc)");
+      .Execute(
+          clsact,
+          "adding a clsact qdisc (needs CONFIG_NET_SCH_INGRESS; before Linux 6.6, an ingress qdisc such as "
+          "the CNI bandwidth plugin's is in its way)");
 }
 
 }  // namespace
@@ -68,6 +71,15 @@ void FilterHooks::Detach(int ifindex, Hook hook, uint32_t program_id) const {
   const bpf_tc_hook where = HookAt(ifindex, hook);
   const bpf_tc_opts filter = OurFilter();
   CheckSystem(bpf_tc_detach(&where, &filter), "removing a filter");
+}
+
+bool FilterHooks::WouldAddQdisc(int ifindex) const {
+  bool taken = false;
+  Netlink(NETLINK_ROUTE).Dump({RTM_GETQDISC, NLM_F_DUMP, tcmsg{}}, "listing qdiscs", [&](nlmsghdr& reply) {
+    const auto& qdisc = *static_cast<const tcmsg*>(nlmsg_data(&reply));
+    taken |= qdisc.tcm_ifindex == ifindex && qdisc.tcm_parent == TC_H_CLSACT;
+  });
+  return !taken;
 }
 
 }  // namespace ripplemap

@@ -34,6 +34,8 @@ class Hooks {
   virtual HookState StateOf(int ifindex, Hook hook) const = 0;
   // Does nothing if it isn't attached.
   virtual void Detach(int ifindex, Hook hook, uint32_t program_id) const = 0;
+  // Whether Attach() would fill the interface's only place for an ingress qdisc, which others may want.
+  virtual bool WouldAddQdisc(int /*ifindex*/) const { return false; }
 };
 
 // For Linux 6.6 and later. Traffic is not disturbed, and nothing is left behind.
@@ -58,6 +60,7 @@ class FilterHooks final : public Hooks {
   bool IsAttached(int ifindex, Hook hook, uint32_t program_id) const override;
   HookState StateOf(int ifindex, Hook hook) const override;
   void Detach(int ifindex, Hook hook, uint32_t program_id) const override;
+  bool WouldAddQdisc(int ifindex) const override;
 };
 
 // The better of the two that this kernel has.

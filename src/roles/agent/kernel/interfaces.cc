@@ -7,12 +7,28 @@
 #include <algorithm>
 #include <string>
 
+#include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
 #include "roles/agent/kernel/delay_line.h"
 #include "roles/agent/kernel/wire_address.h"
 
 namespace ripplemap {
 namespace {
+
+// How long a pod's chain of plugins is given. Nothing announces its end, so these are guesses, which were
+// fitted to nothing. The longer one is for a host on which the bandwidth plugin has been seen. If a slow
+// chain fails for the shorter one, the plugin has been seen by then, and the kubelet's next try gets the
+// longer one.
+constexpr Micros kPluginTime = 2 * kSecond;
+constexpr Micros kSlowPluginTime = 30 * kSecond;
+
+// The bandwidth plugin makes one for a pod just before it adds its qdisc, and so does Calico.
+bool IsShaper(const Link& link) { return link.kind == "ifb" && link.name.starts_with("bw"); }
+
+// Docker runs no CNI plugins.
+bool IsDockersBridge(const Link& link) {
+  return link.name.starts_with("docker") || link.name.starts_with("br-");
+}
 
 Descriptor SubscribeToInterfaces() {
   Descriptor news(CheckSystem(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE),
@@ -51,11 +67,12 @@ void Interfaces::Detach(const Hooks& hooks, WatcherIds watchers) {
 
 bool Interfaces::HasNews() const {
   pollfd socket{.fd = announcements_.get(), .events = POLLIN};
-  return poll(&socket, 1, 0) > 0;
+  const Micros due = next_due_;
+  return poll(&socket, 1, 0) > 0 || (due != 0 && due <= MonotonicNow());
 }
 
 void Interfaces::Poll() {
-  bool announced = false;
+  bool announced = HasNews();
   while (recv(announcements_.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) announced = true;
   try {
     if (announced) Follow();
@@ -83,12 +100,29 @@ std::set<int> Interfaces::WaysToContainers() const {
   return ways;
 }
 
+std::map<int, Link> Interfaces::ContainerLinks() const {
+  std::map<int, Link> links = links_;
+  std::erase_if(links, [&](const auto& entry) {
+    return !entry.second.to_container || !container_links_.Find(entry.first);
+  });
+  return links;
+}
+
+std::vector<std::string> Interfaces::Refusals() const {
+  std::vector<std::string> refusals;
+  for (const auto& [ifindex, unhooked] : unhooked_) {
+    if (!unhooked.refusal.empty()) refusals.push_back(unhooked.refusal);
+  }
+  return refusals;
+}
+
 uint64_t Interfaces::UnwatchedPackets() {
-  if (ignored_.empty()) return 0;
+  if (ignored_.empty() && unhooked_.empty()) return unwatched_packets_;
   std::map<int, uint64_t> packets_in;
   for (const auto& [ifindex, link] : ListLinks()) {
+    const bool ignored = ignored_.contains(link.name) && ifindex != kLoopbackIndex;
     // A port's packets come in again on its bridge or bond.
-    if (!ignored_.contains(link.name) || ifindex == kLoopbackIndex || link.master != 0) continue;
+    if (!(ignored || unhooked_.contains(ifindex)) || link.master != 0) continue;
     packets_in[ifindex] = link.packets_in;
     unwatched_packets_ += link.packets_in - std::min(link.packets_in, packets_in_[ifindex]);
   }
@@ -107,25 +141,61 @@ bool Interfaces::IsWanted(int ifindex, const Link& link) const {
 }
 
 void Interfaces::Follow() {
+  next_due_ = 0;
   const std::map<int, Link> before = std::exchange(links_, ListLinks());
   for (const auto& [ifindex, link] : before) {
-    if (!links_.contains(ifindex)) container_links_.Erase(ifindex);
+    if (links_.contains(ifindex)) continue;
+    container_links_.Erase(ifindex);
+    missed_ |= unhooked_.erase(ifindex) != 0;
   }
   std::erase_if(revisions_, [&](const auto& entry) { return !links_.contains(entry.first.first); });
   SetAddresses();
-  SetGuestLinks();
+  has_shaped_pods_ |= std::ranges::any_of(links_, [](const auto& entry) { return IsShaper(entry.second); });
   for (const auto& [ifindex, link] : links_) {
     if (link.master != 0) programs_.control().has_masters = 1;
-    try {
-      if (IsWanted(ifindex, link)) {
-        Watch(ifindex, link);
-      } else {
-        Leave(ifindex);
-      }
-    } catch (const Error& error) {
-      // Containers come and go at any time.
-      if (ListLinks().contains(ifindex)) throw Error("interface {}: {}", link.name, error.what());
+    if (IsWanted(ifindex, link)) {
+      TryToWatch(ifindex, link);
+    } else {
+      unhooked_.erase(ifindex);
+      Leave(ifindex);
     }
+  }
+  SetGuestLinks();
+}
+
+// A plugin may join it to its bridge, or turn forwarding on, after it has been announced.
+bool Interfaces::MayBePod(const Link& link) const {
+  const auto master = links_.find(link.master);
+  return link.kind == "veth" && link.peer_network && !link.on_network &&
+         (master == links_.end() || !IsDockersBridge(master->second));
+}
+
+void Interfaces::TryToWatch(int ifindex, const Link& link) {
+  const Micros now = MonotonicNow();
+  Unhooked& unhooked = unhooked_.try_emplace(ifindex, Unhooked{.since = now}).first->second;
+  const uint64_t packets = link.packets_in + link.packets_out;
+  const bool has_carried = std::exchange(unhooked.packets, packets) != packets;
+  const Micros due = unhooked.since + (has_shaped_pods_ ? kSlowPluginTime : kPluginTime);
+  try {
+    if (now < due && !revisions_.contains({ifindex, Hook::kEgress}) && MayBePod(link) &&
+        hooks_.WouldAddQdisc(ifindex)) {
+      if (next_due_ == 0 || due < next_due_) next_due_ = due;
+      missed_ |= has_carried;
+      return;
+    }
+    Watch(ifindex, link);
+    unhooked_.erase(ifindex);
+  } catch (const Error& error) {
+    Leave(ifindex);
+    // Containers come and go at any time.
+    if (unhooked.refusal.empty() && !ListLinks().contains(ifindex)) return void(unhooked_.erase(ifindex));
+    missed_ |= unhooked.refusal.empty() || (has_carried && !link.to_container);
+    if (unhooked.refusal.empty())
+      LogWarning("can't watch an interface", {{"name", link.name}, {"cause", error.what()}});
+    unhooked.refusal = fmt::format(
+        "interface {} can't be watched, so {}: {}", link.name,
+        link.to_container ? "its container's calls are missing" : "spans in which it is used are incomplete",
+        error.what());
   }
 }
 
@@ -156,11 +226,11 @@ void Interfaces::Watch(int ifindex, const Link& link) {
 }
 
 void Interfaces::Leave(int ifindex) {
+  container_links_.Erase(ifindex);
   if (revisions_.erase({ifindex, Hook::kEgress}) == 0) return;
   revisions_.erase({ifindex, Hook::kIngress});
   hooks_.Detach(ifindex, Hook::kIngress, programs_.entries().ingress.id);
   hooks_.Detach(ifindex, Hook::kEgress, programs_.entries().egress.id);
-  container_links_.Erase(ifindex);
 }
 
 // Returns false if the program has been first since the last call.
@@ -180,6 +250,9 @@ void Interfaces::SetGuestLinks() {
     const auto master = links_.find(link.master);
     if (link.to_guests &&
         (master == links_.end() ? IsWanted(ifindex, link) : IsWanted(master->first, master->second)))
+      guest_links[ifindex] = true;
+    const auto unhooked = unhooked_.find(ifindex);
+    if (link.to_container && unhooked != unhooked_.end() && !unhooked->second.refusal.empty())
       guest_links[ifindex] = true;
   }
   BpfMap<uint32_t, bool>(programs_.object(), "guest_links").Replace(guest_links);

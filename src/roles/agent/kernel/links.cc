@@ -42,7 +42,7 @@ void AddLink(nlmsghdr& reply, std::map<int, Link>& links) {
   link.up = (header.ifi_flags & IFF_UP) != 0;
   link.master = Read<int>(find(IFLA_MASTER)).value_or(0);
   link.peer_network = Read<uint32_t>(find(IFLA_LINK_NETNSID));
-  if (!link.peer_network) link.lower = Read<int>(find(IFLA_LINK)).value_or(0);
+  (link.peer_network ? link.peer : link.lower) = Read<int>(find(IFLA_LINK)).value_or(0);
   const auto counts = Read<rtnl_link_stats64>(find(IFLA_STATS64)).value_or(rtnl_link_stats64{});
   link.packets_in = counts.rx_packets;
   link.packets_out = counts.tx_packets;
@@ -174,6 +174,15 @@ std::map<int, Link> ListLinks() {
   MarkContainers(links);
   MarkMachines(links);
   return links;
+}
+
+std::optional<Link> FarEndOf(const Link& link) {
+  NetlinkMessage request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = link.peer});
+  request.Put(IFLA_TARGET_NETNSID, link.peer_network.value());
+  std::map<int, Link> found;
+  Netlink(NETLINK_ROUTE).Ask(request, [&](nlmsghdr& reply) { AddLink(reply, found); });
+  if (found.empty()) return std::nullopt;
+  return found.begin()->second;
 }
 
 int DirectWayTo(const Address& address) {

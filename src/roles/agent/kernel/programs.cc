@@ -43,6 +43,25 @@ AgentSkeleton* OpenSkeleton() {
   return skeleton;
 }
 
+// Lockdown withdraws this helper from every program, and a container can't read the setting itself. Debian
+// 12's libbpf has a probe for helpers, but doesn't know how newer kernels word their refusal.
+void RequireKernelReads() {
+  const std::array<bpf_insn, 6> read_nothing = {
+      {{.code = BPF_ALU64 | BPF_MOV | BPF_X, .dst_reg = 1, .src_reg = 10},
+       {.code = BPF_ALU64 | BPF_ADD, .dst_reg = 1, .imm = -8},
+       {.code = BPF_ALU64 | BPF_MOV, .dst_reg = 2, .imm = 8},
+       {.code = BPF_ALU64 | BPF_MOV, .dst_reg = 3},
+       {.code = BPF_JMP | BPF_CALL, .imm = BPF_FUNC_probe_read_kernel},
+       {.code = BPF_JMP | BPF_EXIT}}};
+  const int program = bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, nullptr, "GPL", read_nothing.data(),
+                                    read_nothing.size(), nullptr);
+  if (program >= 0) close(program);
+  if (program != -EINVAL) return;
+  throw Error(
+      "the kernel lets no BPF program read its memory, as with lockdown=confidentiality (see "
+      "/sys/kernel/security/lockdown); the agent needs lockdown=integrity or none");
+}
+
 template <typename Info>
 Info InfoOf(int object, Info info = {}) {
   uint32_t size = sizeof info;
@@ -140,6 +159,7 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   bpf_program__set_autoload(skeleton_->progs.on_v6_lookup,
                             libbpf_find_vmlinux_btf_id("fib6_table_lookup", BPF_TRACE_RAW_TP) > 0);
   adopted_ = options.predecessor != 0 && Adopt(options.predecessor);
+  RequireKernelReads();
   RunWithDetour([&] {
     CheckSystem(AgentSkeleton__load(skeleton_.get()),
                 "loading the BPF programs (they need Linux 6.1 or later with CONFIG_BPF_SYSCALL and "

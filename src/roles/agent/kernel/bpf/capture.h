@@ -17,6 +17,9 @@ DEFINE_HASH(guest_links, kMaxInterfaces, uint32_t, bool);
 // When one of those last answered at each of the plan's sockets, on the monotonic clock in nanoseconds.
 DEFINE_MAP(guest_answers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxGuestAnswers, struct Listener, uint64_t);
 
+// The interfaces of containers that have acknowledged what never passed on its way to them.
+DEFINE_MAP(bypassed_links, BPF_MAP_TYPE_LRU_HASH, 0, kMaxInterfaces, uint32_t, bool);
+
 RIPPLE_INLINE struct CaptureCounts* GetCaptureCounts(void) {
   const uint32_t only = 0;
   return bpf_map_lookup_elem(&capture_counts, &only);
@@ -46,8 +49,19 @@ RIPPLE_INLINE void CountGap(void) {
   if (counts) counts->gaps += 1;
 }
 
+__noinline int NoteBypass(struct __sk_buff* skb) {
+  return bpf_map_update_elem(&bypassed_links, COPY((uint32_t)skb->ifindex), COPY((bool)true), BPF_ANY);
+}
+
+// A container can't answer a SYN or a SYN-ACK until that has passed, so no race explains such an answer.
+RIPPLE_INLINE void CheckHandshake(struct __sk_buff* skb, const struct Visit* visit, const struct Flow* flow) {
+  const struct tcphdr* tcp = &visit->packet.tcp;
+  if (!visit->hook.container || !visit->leaving || visit->udp || !tcp->ack || tcp->rst) return;
+  if (tcp->syn ? !flow : flow && !flow->serves && flow->phase == kFlowSynSeen) NoteBypass(skb);
+}
+
 // For a packet of an established TCP connection, before its payload is sensed.
-RIPPLE_INLINE void CheckAcknowledgement(const struct Visit* visit, struct Flow* flow) {
+RIPPLE_INLINE void CheckAcknowledgement(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   const struct Stream* own = visit->from_client ? &flow->requests : &flow->replies;
   struct Stream* other = visit->from_client ? &flow->replies : &flow->requests;
@@ -56,5 +70,6 @@ RIPPLE_INLINE void CheckAcknowledgement(const struct Visit* visit, struct Flow* 
   const uint32_t gap = ack - (other->last_us != 0 ? other->next : bpf_ntohl(own->ack));
   if (gap <= 1 || gap > kLargestGapBytes) return;  // a FIN counts as one byte
   other->next = ack;
+  if (visit->hook.container && visit->leaving && other->last_us == 0) NoteBypass(skb);
   CountGap();
 }
