@@ -161,6 +161,8 @@ TEST_F(CaptureTest, AcknowledgementsShowThatPacketsEnterAContainerUnseen) {
   AttachOther(kHost, "to-box", Hook::kEgress);
   EXPECT_EQ(Start("box", "ask_times 10 8000 10.9.0.2").Wait(kMinute), 0);
   EXPECT_THAT(Check(), HasSubstr("the container behind to-box can't be watched"));
+  EXPECT_EQ(Start("box", "ask_times 0 8000 10.9.0.2").Wait(kMinute), 0);
+  EXPECT_THAT(Check(), HasSubstr("the container behind to-box can't be watched"));
 }
 
 TEST_F(CaptureTest, OrdinaryTrafficAndNewContainersLeaveNoDoubt) {
@@ -270,8 +272,6 @@ TEST_F(DataPlaneTest, OneHandshakeShowsThatPacketsEnterAPodUnseen) {
   BeginWithPod(BPF_FUNC_redirect_neigh);
   AttachOther(kHost, "to-pod", Hook::kEgress);
   EXPECT_EQ(Ask(1, "172.17.5.5"), 0);
-  EXPECT_THAT(Check(), HasSubstr("the container behind to-pod can't be watched"));
-  ASSERT_EQ(Start("pod", "ask_times 0 7001 10.9.0.1").Wait(kMinute), 0);
   EXPECT_THAT(Check(), HasSubstr("the container behind to-pod can't be watched"));
 }
 
