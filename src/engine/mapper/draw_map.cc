@@ -128,6 +128,13 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
         "`longest_request` under 100 ms."};
   }
   if (holds_a_minute >= 1) return std::nullopt;
+  const auto is_partly_watched = [&](HostId id) { return sources.inventory.host(id).ignores_interfaces; };
+  if (RunsInPods(sources.catalog, service) &&
+      std::ranges::any_of(sources.catalog.HostsOf(service), is_partly_watched)) {
+    return Diagnosis{
+        "few of its requests are seen, and its node has an interface that isn't watched",
+        "Look for its nodes in `ripplemap status`. If that interface is another pod's, more traffic."};
+  }
   return Diagnosis{"it gets too few requests for one to be delayed within its budget",
                    "More traffic. Calls that it waits for can still be proved from its callees' budgets."};
 }

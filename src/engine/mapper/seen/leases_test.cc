@@ -141,6 +141,8 @@ TEST_F(Moving, APodsSilenceOnAPartlyWatchedHostRemovesNothing) {
     Pass(kMinute);
   }
   EXPECT_THAT(map_.removed(), IsEmpty());
+  EXPECT_THAT(map_.untested(),
+              Contains(testing::Property(&pb::Untested::reason, HasSubstr("isn't watched"))));
 }
 
 TEST_F(Moving, AJobKeepsItsEdgesBetweenItsRuns) {
