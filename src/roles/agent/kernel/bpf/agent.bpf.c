@@ -138,7 +138,6 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (visit->bytes != 0) ReadClock(visit);
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);
 
-  CheckHandshake(skb, visit, flow);
   if (flow && visit->udp) flow = CheckUdpFlow(skb, visit, flow);
   if (flow) {
     visit->from_client = flow->serves != visit->leaving;
@@ -156,7 +155,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (!flow && visit->udp && !visit->leaving && IsForGroup(skb)) OnGroupDatagram(skb, visit);
   if (!flow) return kPass;
   if (visit->udp && has_payload) FollowQuestion(skb, visit, flow);
-  if (!visit->udp) CheckAcknowledgement(skb, visit, flow);
+  if (!visit->udp) CheckAcknowledgement(visit, flow);
   if (!has_payload && !flow->serves) LearnOwner(skb, visit, flow);  // a subscriber sends nothing else
 
   const bool follows = flow->holding != kHoldingNothing && JoinLane(skb, visit, flow);
@@ -198,6 +197,7 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
   if (passage & kLeaves) {
     visit.leaving = true;
     visit.hook.container = ingress;
+    if (ingress && !visit.udp && !(passage & kBackFromLine)) CheckWayIn(skb, &visit);
     const int verdict = PassEnd(skb, &visit, passage & kBackFromLine);
     if (verdict != kPass) return verdict;
     if (!ingress && skb->tc_index == 0) skb->tc_index = kTagLeft;

@@ -44,32 +44,41 @@ __noinline int NoteGuestAnswer(struct __sk_buff* skb, const struct Packet* packe
   return 0;
 }
 
+// A FIN counts as one byte.
+RIPPLE_INLINE bool IsGap(uint32_t bytes) { return bytes > 1 && bytes <= kLargestGapBytes; }
+
 RIPPLE_INLINE void CountGap(void) {
   struct CaptureCounts* counts = GetCaptureCounts();
   if (counts) counts->gaps += 1;
 }
 
-__noinline int NoteBypass(struct __sk_buff* skb) {
-  return bpf_map_update_elem(&bypassed_links, COPY((uint32_t)skb->ifindex), COPY((bool)true), BPF_ANY);
-}
-
-// A container can't answer a SYN or a SYN-ACK until that has passed, so no race explains such an answer.
-RIPPLE_INLINE void CheckHandshake(struct __sk_buff* skb, const struct Visit* visit, const struct Flow* flow) {
-  const struct tcphdr* tcp = &visit->packet.tcp;
-  if (!visit->hook.container || !visit->leaving || visit->udp || !tcp->ack || tcp->rst) return;
-  if (tcp->syn ? !flow : flow && !flow->serves && flow->phase == kFlowSynSeen) NoteBypass(skb);
+// For a TCP packet that leaves a container. It can't acknowledge a SYN, a SYN-ACK or the first bytes that
+// come to it until those have passed, so no race explains such a gap. It looks the flow up for itself, since
+// VisitEnd() has no stack to spare.
+__noinline int CheckWayIn(struct __sk_buff* skb, const struct Visit* visit) {
+  if (!visit || !visit->packet.tcp.ack || visit->packet.tcp.rst) return 0;
+  const struct Flow* flow = FlowAt(KeyAt(visit, true));
+  bool unseen = visit->packet.tcp.syn && !flow;
+  if (flow && !visit->packet.tcp.syn) {
+    const struct Stream* own = flow->serves ? &flow->replies : &flow->requests;
+    const struct Stream* other = flow->serves ? &flow->requests : &flow->replies;
+    const uint32_t gap = bpf_ntohl(visit->packet.tcp.ack_seq) - bpf_ntohl(own->ack);
+    unseen = flow->phase == kFlowEstablished ? own->last_us != 0 && other->last_us == 0 && IsGap(gap)
+                                             : flow->phase == kFlowSynSeen && !flow->serves;
+  }
+  if (unseen) bpf_map_update_elem(&bypassed_links, COPY((uint32_t)skb->ifindex), COPY((bool)true), BPF_ANY);
+  return 0;
 }
 
 // For a packet of an established TCP connection, before its payload is sensed.
-RIPPLE_INLINE void CheckAcknowledgement(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
+RIPPLE_INLINE void CheckAcknowledgement(const struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   const struct Stream* own = visit->from_client ? &flow->requests : &flow->replies;
   struct Stream* other = visit->from_client ? &flow->replies : &flow->requests;
   if (!tcp->ack || tcp->rst || tcp->syn || (other->last_us == 0 && own->last_us == 0)) return;
   const uint32_t ack = bpf_ntohl(tcp->ack_seq);
   const uint32_t gap = ack - (other->last_us != 0 ? other->next : bpf_ntohl(own->ack));
-  if (gap <= 1 || gap > kLargestGapBytes) return;  // a FIN counts as one byte
+  if (!IsGap(gap)) return;
   other->next = ack;
-  if (visit->hook.container && visit->leaving && other->last_us == 0) NoteBypass(skb);
   CountGap();
 }
