@@ -15,3 +15,5 @@ State: partly fixed
 **Left.** These pods aren't watched, and the whole node is in doubt. `coverage` says only that no complete records come, and points to `status`. The test machine's kernel has no netkit, so that rests on the driver's source: a redirected packet counts as sent at the pod's end, and not as received at the host's.
 
 **Test.** `DataPlaneTest`.
+
+**What failed.** Two versions put the new check inside `VisitEnd`, whose frame then passed 96 bytes, and Linux 6.1 refused the programs for their stack. It now runs before that function, at the price of one more lookup for each TCP packet that a container sends.
