@@ -6,15 +6,16 @@ State: fixed, but for edges
 
 **How it showed.** A service that was listed after its first calls broke `{calls: store, except: [orders]}`, under its process's name. And one call was listed twice: under its callee's name, and under the callee's address with a count of 0.
 
-**Causes.** A row of seen calls has the names of its own time, and today's are found when a map is drawn. That went wrong in four ways.
+**Causes.** A row of seen calls has the names of its own time, and today's are found when a map is drawn. That went wrong in five ways.
 
 - Only a lease said what a program had been called, and a listed service has none.
 - Nothing led from an adopted service's old name to the one that a rule or the file gave it.
 - A new lease had its own service and host drawn again, and not the callers that had listed it by address.
 - When the lease ended, such a row went back to the address, beside the named one.
+- A server kept a client that had no agent both at its unnamed socket and under its new service. An upgrade on real processes showed this.
 
 **Fix.** A service that is listed late gets a row in [the table of instances](../one-table-of-instances.md), with its program's name and the time. Two rows of one workload on one host tell a renaming. A change of leases has the callers of those addresses drawn again. An old row goes once the same call is seen under the new names.
 
-**What is left.** An edge keeps the name under which it was proved, until that service is retired. The time of a listing is known only to the leader that sees it, so one that is applied with no leader renames nothing.
+**What is left.** If a renamed service's two names belong to different shards, the old one's never sees the new calls, so a call is listed twice for a day. Sending sightings to every shard was built and failed: a service's first call goes out in a summary, and not as a sighting. An edge keeps the name under which it was proved, until that service is retired. The time of a listing is known only to the leader that sees it, so one that is applied with no leader renames nothing.
 
-**Tests.** `Adopted.*`, `Moving.ACallIsListedOnceThoughItsServerGotItsLeaseLater` and `Adopting.AServiceThatIsListedLateHasItsEarlierNames`.
+**Tests.** `Adopted.*`, `Clients.OfAServiceThatIsListedLateAreListedOnce`, `Moving.ACallIsListedOnceThoughItsServerGotItsLeaseLater` and `Adopting.AServiceThatIsListedLateHasItsEarlierNames`.

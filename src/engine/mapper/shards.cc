@@ -11,7 +11,7 @@ namespace ripplemap {
 
 namespace {
 
-pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard, bool sighted = false) {
+pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) {
   pb::HostSummary share;
   share.set_spans(whole.spans());
   *share.mutable_spans_by_beat() = whole.spans_by_beat();
@@ -20,10 +20,8 @@ pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard, 
   share.set_sees_unix(whole.sees_unix());
   share.set_ignores_interfaces(whole.ignores_interfaces());
   for (const pb::HostSummary::Flow& flow : whole.flows()) {
-    // A service's calls replace its rows under earlier names. The host's shard has those of programs, and any
-    // shard may have those of a renamed service.
-    if (Concerns(flow, host, shard) || (!flow.inbound() && (sighted || shard.Has(host))))
-      *share.add_flows() = flow;
+    // The host's shard has the rows of its programs and unnamed sockets, which their services' rows replace.
+    if (Concerns(flow, host, shard) || shard.Has(host)) *share.add_flows() = flow;
   }
   for (const pb::HostSummary::Source& source : whole.sources()) {
     if (shard.Has(source.service())) *share.add_sources() = source;
@@ -72,8 +70,7 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     }
     if (report.has_pulses()) *part.mutable_pulses() = ShareOf(report.pulses(), shard);
     if (report.has_summary()) *part.mutable_summary() = ShareOf(report.summary(), report.host(), shard);
-    if (report.has_sightings())
-      *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard, /*sighted=*/true);
+    if (report.has_sightings()) *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard);
     if (report.has_health()) *part.mutable_health() = ShareOf(report.health(), shard);
   }
   for (const pb::Evidence& evidence : report.evidence())

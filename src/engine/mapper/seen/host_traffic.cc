@@ -212,14 +212,13 @@ void HostTraffic::EraseWitnesses(ServiceId service, absl::FunctionRef<bool(const
   }
 }
 
-void HostTraffic::EraseCalls(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed) {
-  for (auto row = flows_.begin(); row != flows_.end() && row->first.side == Side::kCalls;) {
-    const auto current = row++;
-    if (!is_spare(*current)) continue;
-    changed(current->first);
-    rows_of_programs_ -= IsOfProgram(current->first);
-    flows_.erase(current);
-  }
+void HostTraffic::EraseRows(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed) {
+  std::erase_if(flows_, [&](const Row& row) {
+    if (!is_spare(row)) return false;
+    changed(row.first);
+    rows_of_programs_ -= IsOfProgram(row.first);
+    return true;
+  });
 }
 
 // A range has the newest times and the least doubt of its clients, and its rate is counted anew.

@@ -116,8 +116,8 @@ class HostTraffic {
   void DoubtNewRows(ServiceId service, Micros now, Listener changed);
   // Erases the witnesses' rows for which `is_spare` is true.
   void EraseWitnesses(ServiceId service, absl::FunctionRef<bool(const Flow&)> is_spare, Listener changed);
-  // The same for the rows of its own calls.
-  void EraseCalls(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed);
+  // The same for rows of any kind.
+  void EraseRows(absl::FunctionRef<bool(const Row&)> is_spare, Listener changed);
   // Brings the rows of clients within their limits. Call it after adding some.
   void BoundClients();
   // Notes a summary of that many complete spans, which is dated `at`.

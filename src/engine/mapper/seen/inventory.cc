@@ -17,6 +17,22 @@ constexpr Micros kExporterBehind = 3 * kMinute;
 // A host tells of its calls more often than this. It is within the margin of kSilenceToRemove.
 constexpr Micros kLongestUntold = 7 * kMinute;
 
+// Whether the row is of a client at a socket with no service, and the summary has it under that socket's
+// service.
+bool IsClientOfNewService(const Catalog& catalog, HostId id, const HostTraffic::Row& row,
+                          const pb::HostSummary& summary) {
+  const FlowKey& old = row.first;
+  if (old.side != Side::kClient || old.service != kNoService || old.client.free_bits > 0) return false;
+  const ServiceId service = catalog.FindService(id, old.socket);
+  return service != kNoService &&
+         std::ranges::any_of(summary.flows(), [&](const pb::HostSummary::Flow& flow) {
+           return flow.inbound() && flow.service() == service && flow.udp() == old.socket.udp &&
+                  static_cast<Doubt>(flow.doubt()) <= row.second.doubt &&
+                  (AddressIn(flow.client_address()) == old.client.first ||
+                   std::ranges::count(flow.clients(), row.second.peer) > 0);
+         });
+}
+
 uint64_t KeyOf(const Address& address) { return absl::Hash<Address>()(address); }
 
 }  // namespace
@@ -179,9 +195,9 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
 // A row from before its caller or its server had its present name goes once the same call is seen under that.
 // A server's is kept for a while, since its counts are part of the call's rate.
 void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
-  if (summary.flows().empty()) return;
   const auto goes_on = [&](const HostTraffic::Row& row) {
     const FlowKey& old = row.first;
+    if (old.side != Side::kCalls) return IsClientOfNewService(catalog, id, row, summary);
     const Adoption adoption = AdoptionOf(catalog, id, old, row.second.last_seen);
     const bool has_new_server = old.service == kNoService && old.path.empty() &&
                                 row.second.last_seen < at - kLongestUnsummarized &&
@@ -196,7 +212,7 @@ void Inventory::DropAdopted(const Catalog& catalog, HostId id, const pb::HostSum
     };
     return (has_new_server || !adoption.services.empty()) && std::ranges::any_of(summary.flows(), is_same);
   };
-  hosts_[id].EraseCalls(goes_on, [&](const FlowKey& key) { Note(key.SectionOn(id)); });
+  hosts_[id].EraseRows(goes_on, [&](const FlowKey& key) { Note(key.SectionOn(id)); });
 }
 
 // A caller lists a server by its address until a lease names that, and again once the lease has ended.
@@ -250,7 +266,6 @@ void Inventory::AbsorbSightings(const Catalog& catalog, HostId id, const pb::Hos
   if (!arrival.late || !sightings.flows().empty()) host.arrived = arrival.arrived;
   AddTraffic(catalog, id, sightings, arrival, /*counted=*/false);
   host.BoundClients();
-  if (!arrival.late) DropAdopted(catalog, id, sightings, arrival.at);
 }
 
 void Inventory::FollowHosts(const Catalog& catalog, Micros now) {

@@ -220,5 +220,18 @@ TEST_F(Clients, OneThatWasListedSinceTheCheckpointOutlivesAFailover) {
   EXPECT_THAT(Seen(), testing::Contains("11.0.0.1 > store"));
 }
 
+TEST_F(Clients, OfAServiceThatIsListedLateAreListedOnce) {
+  const std::string server = catalog_->host(kData).addresses(0);
+  const auto late = static_cast<ServiceId>(catalog_->service_count());
+  flows_[kData] = {At(server, 9000, VisitTo(kNoService)), At(server, 9000, VisitTo(kNoService, "11.0.0.2"))};
+  Pass(kMinute);
+  flows_[kData].clear();
+  AddService("late", 9000);
+  Apply();
+  SeeOnce(VisitTo(late));
+  EXPECT_THAT(Seen(), testing::IsSupersetOf({"11.0.0.1 > late", "11.0.0.2 > late"}));
+  EXPECT_EQ(std::ranges::count(Seen(), "11.0.0.1 > late"), 1);
+}
+
 }  // namespace
 }  // namespace ripplemap
