@@ -361,16 +361,16 @@ FLAWS = {
         ("src/formats/netflow/ingest/exporter.cc", "Sequence::MissingSince(earlier->second, message)", "0"),
         outside="collector_frozen_and_another_killed",
     ),
-    "lost-disks-uncounted": flaw(
+    "ended-runs-unjudged": flaw(
         "X1",
         "did not count",
-        ("src/formats/netflow/ingest/account.cc", "kLostDisk, records)", "kLostDisk, 0 * records)"),
+        ("src/roles/collector/exports/ended_runs.cc", "  parts_.finish(id, run.last);", ""),
         outside="collectors_emptied_in_turn",
     ),
     UPGRADE_FLAW: flaw(
         "X1",
         "did not count",
-        ("src/formats/netflow/ingest/waiting_log.cc", 'kSecondFormat = ".v2"', 'kSecondFormat = ".v0"'),
+        ("src/roles/collector/exports/upgrade/old_exports.cc", "ScanV3(file, position, log);", "continue;"),
         option="--upgrade-from={older}",
         outside="false_rate_changed",
     ),

@@ -3,7 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "clients/collector/site_client.h"
-#include "formats/netflow/ingest/piece.h"
+#include "formats/netflow/ingest/starts.h"
+#include "formats/records/intake_host.h"
 #include "mesh/bench/ipfix.h"
 #include "mesh/bench/nfcapd.h"
 #include "mesh/bench/testbed.h"
@@ -169,21 +170,27 @@ nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& s
              spans * kSpanLength / kSecond, options.delay_seconds);
   const double cpu_before = site.CpuSeconds();
   const SpanId first = Replay(stream, spans, site.port(), options.delay_seconds * kSecond);
-  for (Micros waited = 0; waited < kLongestSeal && site.Metric("export_waiting_bytes") > 0; waited += kSecond)
-    SleepFor(kSecond);
+  // The last span is sealed once the collector's own time has passed its delay.
+  const Micros due = SpanStart(first + spans + 1) + options.delay_seconds * kSecond;
+  const auto sealed_until = [&] {
+    return SystemClock().Now() - static_cast<Micros>(site.Metric("export_lag_seconds") * kSecond) - kSecond;
+  };
+  while (sealed_until() < due && SystemClock().Now() < due + kLongestSeal) SleepFor(kSecond);
   const double cpu_seconds = site.CpuSeconds() - cpu_before;
   const double peak_mib = site.PeakMib();
 
   SiteClient client = site.Client();
+  double site_bytes = 0;  // in two copies
+  for (const CollectorStatus& one : client.Collectors())
+    site_bytes += static_cast<double>(one.state.stored_bytes());
   uint64_t stored = 0;
-  uint64_t only_counted = 0;  // a host with a connection or two a span never shows how fine its clock is
   double complete = 0;
   for (SpanId span = first; span < first + spans; ++span) {
     for (const auto& [key, copies] : client.List(span, span + 1).host_spans) {
+      if (key.second == kIntakeHost) continue;
       for (const PieceCopies& piece : copies.pieces) {
         for (const Batch& batch : client.ReadPiece(piece)) {
           stored += batch.flows.size();
-          for (const CensusRecord& entry : batch.census) only_counted += entry.count;
         }
         complete += piece.complete() ? 1 : 0;
       }
@@ -191,15 +198,15 @@ nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& s
   }
   complete /= static_cast<double>(catalog.host_count()) * spans;
   const uint64_t expected = stream.starts * spans;
-  if (complete == 1 && stored + only_counted != expected) {
-    throw Error("{} connections were stored, not {}", stored + only_counted, expected);
+  if (complete == 1 && stored != expected) {
+    throw Error("{} connections were stored, not {}", stored, expected);
   }
   const double share = static_cast<double>(stored) / static_cast<double>(expected);
   return {{"offered_per_s", stream.records * kSecond / kSpanLength},
           {"records_per_cpu_s", share * static_cast<double>(stream.records * spans) / cpu_seconds},
           {"share_stored", share},
           {"share_of_spans_complete", complete},
-          {"share_only_counted", static_cast<double>(only_counted) / static_cast<double>(expected)},
+          {"bytes_per_record", site_bytes / 2 / static_cast<double>(stream.records * spans)},
           {"dropped_records", site.Metric("export_dropped_records_total")},
           {"collector_peak_mib", peak_mib},
           {"collectors_cpu_s", cpu_seconds},

@@ -85,7 +85,7 @@ def who_counts(run: Run, t: float) -> tuple[Run | None, tuple[str, ...]]:
         return heir, AFTER_A_CRASH
     if run.crashed and not run.asked:  # in a crash loop, so nobody could read its own counts
         return run.survivor or run, AFTER_A_CRASH
-    return run, ("loss", "disk full")
+    return run, ("loss", "no room")
 
 
 def judge_exports() -> None:

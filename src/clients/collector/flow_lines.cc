@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "formats/records/coarse_starts.h"
 #include "formats/records/refusals.h"
 #include "formats/records/resolve.h"
 #include "formats/records/unanswered.h"
@@ -106,10 +107,13 @@ class LineWriter {
 std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& options) {
   LineWriter out(batch.header, complete, options);
   const Unanswered unanswered(std::span(&batch, 1));
+  const bool coarse = HasCoarseStarts(batch);
   for (const FlowRecord& flow : batch.flows) {
+    if (coarse && !flow.refused && !options.everything) continue;
     out.Add(NameOf(flow.kind, kKinds), flow.ends, flow.direction, false, [&](Json& line) {
       AddStart(flow.ends, flow.start, flow.coin, line);
       line["duration_us"] = flow.duration_us == FlowRecord::kStillOpen ? Json() : Json(flow.duration_us);
+      if (coarse) line["coarse"] = true;
       const bool opening = batch.header.source == Source::kAgent && IsOpening(flow);
       if (flow.refused && !opening) line["refused"] = true;
       if (opening || unanswered.MayHave(flow)) line["doubt"] = "HANDSHAKE";

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "formats/records/coarse_starts.h"
 #include "formats/records/testing/sample_catalog.h"
 
 namespace ripplemap {
@@ -38,6 +39,13 @@ TEST(FlowLines, PrintsAChannelWithItsOwnerAndMarksARefusedFlow) {
   EXPECT_THAT(lines, testing::HasSubstr(R"("refused":true)"));
   EXPECT_THAT(lines, testing::HasSubstr(R"("count":7,"requests":7,"trials":0,"marks":0,)"
                                         R"("owner":{"unit":"","container":"","command":"dig"})"));
+}
+
+TEST(FlowLines, ACoarseStartDoesNotPassForAFineOne) {
+  const Batch batch = {
+      .header = {.source = Source::kExporter}, .flows = {{}}, .pulses = std::string(kCoarseStarts)};
+  EXPECT_EQ(FlowLines(batch, true, {}), "");
+  EXPECT_THAT(FlowLines(batch, true, {.everything = true}), testing::HasSubstr(R"("coarse":true)"));
 }
 
 TEST(FlowLines, AFlowWhoseDirectionIsUnknownHasAKindOfItsOwn) {

@@ -12,6 +12,7 @@
 #include "clients/collector/exported_records.h"
 #include "clients/collector/site_client.h"
 #include "clients/collector/sum_calls.h"
+#include "formats/records/intake_host.h"
 #include "formats/sums/host_sum.h"
 #include "plumbing/base/error.h"
 #include "plumbing/tasks/in_parallel.h"
@@ -160,7 +161,7 @@ class SiteQuery {
       // A collector with a longer retention than the rest has only its share of such spans.
       NoteExpiry(span, listing);
       for (const auto& [key, copies] : listing.host_spans) {
-        if (query_.hosts && !query_.hosts(key.second)) continue;
+        if (key.second == kIntakeHost || (query_.hosts && !query_.hosts(key.second))) continue;
         Visit(copies);
       }
       // A host with a wrong clock can leave records years before the rest.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "clients/collector/listing.h"
+#include "formats/records/intake_host.h"
 
 namespace ripplemap {
 namespace {
@@ -108,8 +109,11 @@ SumPlan PlanSums(std::span<const pb::Holdings> collectors) {
   }
   SumPlan plan = {.requests = std::vector<pb::SumRequest>(collectors.size())};
   for (auto& [host, boots] : hosts) {
-    if (SpanSet overlaps = LeaveOutRepeats(boots); !overlaps.empty())
+    if (host == kIntakeHost) {
+      for (auto& [boot, copies] : boots) copies.unsummed = copies.spans;
+    } else if (SpanSet overlaps = LeaveOutRepeats(boots); !overlaps.empty()) {
       plan.overlaps[host] = std::move(overlaps);
+    }
     for (const auto& [boot, copies] : boots) Assign(host, boot, copies, plan);
   }
   return plan;

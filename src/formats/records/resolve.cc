@@ -62,7 +62,9 @@ class SpanBuilder {
     } else {
       AddChannels();
     }
-    for (const Batch& batch : batches_) result_.pulses += batch.pulses;
+    for (const Batch& batch : batches_) {
+      if (batch.header.source != Source::kExporter) result_.pulses += batch.pulses;
+    }
     AddCensus();
     AddUncountedPools();
     AddRefusals(catalog_, owners_, batches_, result_);

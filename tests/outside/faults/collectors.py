@@ -95,11 +95,11 @@ def collector_dead_until_restored_then_another_emptied(lab: Lab) -> None:
 
 
 @fault
-def waiting_exports_cut_short_or_removed(lab: Lab) -> None:
+def record_of_judged_exports_cut_short_or_removed(lab: Lab) -> None:
     one_in_each = [random.choice(lab.role("collector", site)) for site in SITES]
     lab.kill(*one_in_each)
     for n, share in zip(one_in_each, (0, 0.5, 0.99)):
-        for f in files(lab, n, "exporters/waiting/*")[-1:]:
+        for f in files(lab, n, "unjudged.v1")[-1:]:
             os.truncate(f, int(f.stat().st_size * share)) if share else f.unlink()
             lab.log("damaged", node=n, files=[str(f)])
     lab.sync(*one_in_each)

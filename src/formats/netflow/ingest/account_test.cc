@@ -63,10 +63,10 @@ class Accounting : public Assembly, public testing::WithParamInterface<std::tupl
   }
 
   void Deliver(const std::string& message, Session session = 0) {
-    assembler_->Receive(0, session == 0 ? session_ : session, message, now_);
+    Receive(0, session == 0 ? session_ : session, message, now_);
     SendSets(1, "");
     assembler_->ConfirmCatalog(now_);
-    assembler_->Advance(now_);
+    Advance();
   }
 
   void Run(uint32_t steps) {
@@ -79,9 +79,8 @@ class Accounting : public Assembly, public testing::WithParamInterface<std::tupl
   }
 
   void Restart(bool cleanly) {
-    if (cleanly) assembler_->Close(now_);
-    Seal();
-    NoteStored();
+    if (cleanly) Close();
+    account_->Save();
     StartQuietly(kDelaySeconds);
     if (over_tcp_) Reconnect();
   }
@@ -91,7 +90,7 @@ class Accounting : public Assembly, public testing::WithParamInterface<std::tupl
     Reconnect();
     Run(1 + Below(4));
     Deliver(last, session_ - 1);
-    if (over_tcp_ && Below(2) == 0) assembler_->EndSession(0, session_ - 1);
+    if (over_tcp_ && Below(2) == 0) exporters_[0].EndSession(session_ - 1);
   }
 
   void HarmDatagrams() {
@@ -142,14 +141,23 @@ TEST_P(Accounting, Balances) {
   Run(120);
   Close();
 
-  size_t stored = 0;
-  for (const Batch& batch : further_) stored += ConnectionsIn(batch);
+  // After a crash, a second piece may repeat some. Readers give those once.
+  std::set<std::pair<Endpoints, Micros>> stored;
+  const auto add = [&](const Batch& batch) {
+    std::set<std::pair<Endpoints, Micros>> own;
+    for (const FlowRecord& flow : batch.flows) {
+      if (batch.header.piece.span >= kSpan) own.emplace(flow.ends, flow.start);
+    }
+    EXPECT_EQ(own.size(), ConnectionsIn(batch));
+    stored.merge(own);
+  };
+  std::ranges::for_each(further_, add);
   for (const auto& [key, batch] : batches_) {
-    stored += ConnectionsIn(batch);
+    add(batch);
     if (key.first != "b" || batch.header.seal.value_or(ripplemap::Seal{.gap = true}).lossy()) continue;
     EXPECT_EQ(ConnectionsIn(batch), sent_[key.second]) << key.second - kSpan;
   }
-  EXPECT_EQ(stored, arrived_);
+  EXPECT_EQ(stored.size(), arrived_);
   const char* counter = protocol_ == kNetflow9 ? "dropped_messages" : "dropped_records";
   EXPECT_EQ(Counted(counter, "loss") + Counted(counter, "collector down"), lost_);
   EXPECT_FALSE(batches_.at({"b", calm}).header.seal.value().lossy());
@@ -180,7 +188,6 @@ TEST_P(Accounting, AHostWithIpv6HasNoCompleteSpanByNetflow5) {
     SetCatalog(addresses, service);
     const SpanId span = SpanOf(now_) + 2;
     Run(80);
-    Seal();
     return !batches_.at({"b", span}).header.seal.value_or(ripplemap::Seal{.gap = true}).lossy();
   };
   EXPECT_TRUE(is_complete("10.0.0.2", ""));
@@ -194,19 +201,6 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Accounting,
                          testing::Combine(testing::Values(Transport{kNetflow5, 0}, Transport{kNetflow9, 0},
                                                           Transport{kIpfix, 0}, Transport{kIpfix, kOverTcp}),
                                           testing::Range(0, 5)));
-
-TEST(Account, CountsALostLogOnceHoweverManyPeersRecallIt) {
-  const TemporaryFolder folder;
-  Metrics metrics;
-  Drops drops(metrics);
-  for (int run = 0; run < 2; ++run) {
-    WaitingLog waiting(folder.path(), metrics);
-    Account account(folder.path(), waiting, drops, metrics);
-    for (const uint64_t log : {uint64_t{7}, uint64_t{7}, account.log()}) account.NoteLostLog(log, 200);
-    account.Save();
-  }
-  EXPECT_EQ(drops.Totals().at(Drops::NameOf(Drop::kLostDisk)), 200);
-}
 
 }  // namespace
 }  // namespace ripplemap::netflow

@@ -105,7 +105,6 @@ class LateAnswers : public Assembly, public testing::WithParamInterface<bool> {
     RunUntil(kT + (GetParam() ? 10 : 40) * kSecond);
     if (!GetParam()) return;
     Close();
-    NoteStored();
     Start(true);
   }
 

@@ -1,8 +1,12 @@
+// Reads stored flows back when their turn has come, and makes each watched host's pieces of them: it finds
+// the client of each flow, joins a connection's directions and parts, and leaves out repeats.
+//
+// It has a time of its own, which follows the intake's and may fall far behind without changing any result.
+// When it seals a span at that time, it has read every flow that had arrived by then and tells of the span.
+// So memory holds the records of about two spans, however long the exporters' delay or its own lag.
 #pragma once
 
 #include <deque>
-#include <filesystem>
-#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -11,90 +15,77 @@
 #include "formats/netflow/ingest/filer.h"
 #include "formats/netflow/ingest/open_spans.h"
 #include "formats/netflow/ingest/orienter.h"
+#include "formats/netflow/ingest/shelf.h"
 
 namespace ripplemap::netflow {
 
-// Takes the exporters' messages, works out which end of each record is the client, and has it filed.
-// Not thread safe, but for its Account.
+// Not thread safe, but the exporters and the shelf may be in use by an Intake on another thread.
 class Assembler {
  public:
   static constexpr Micros kCatalogPeriod = OpenSpans::kCatalogPeriod;
 
-  // They must outlive it.
-  struct Outputs {
+  // The references must outlive it.
+  struct Parts {
+    std::deque<Exporter>& exporters;
+    Shelf& shelf;
     Metrics& metrics;
     Drops& drops;
-    WaitingLog& log;
-    Sealer& sealer;
+    PieceWriter::Sink sink;  // gets each piece's batches together and in order
   };
 
-  // `own_ports` are those on which collectors take agents' records and exports. Templates are kept in
-  // `folder`. Throws Unreadable, or Error that names the field if the config is wrong.
-  Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Outputs outputs,
-            std::set<uint16_t> own_ports = {});
+  // `own_ports` are those on which collectors take agents' records. Its pieces' boots share their kBitsOfLog
+  // with `run`, and its time begins at `now`.
+  Assembler(const pb::FlowExports& config, Parts parts, std::set<uint16_t> own_ports, uint64_t run,
+            Micros now);
 
   // Traffic from `now` on is resolved by this catalog, and earlier traffic by the one before. It may
   // have changed at any time since that was last confirmed, so those spans are incomplete for a host whose
-  // addresses or sockets differ. Until the first call, flows wait, up to a limit.
+  // addresses or sockets differ. So are all spans up to the first catalog.
   void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
   // The catalog was still the newest at `time`. Call every kCatalogPeriod: only a span that ended before such
   // a time can be complete.
   void ConfirmCatalog(Micros time) { spans_.ConfirmCatalog(time); }
+  bool has_catalog() const { return !eras_.empty(); }
 
-  // `exporter` is its position in the config.
-  void Receive(size_t exporter, Session session, std::string_view message, Micros now);
+  // Moves its time towards `until`, by a span at most if flows wait, and seals what is then due. The intake
+  // must have advanced to `until`. It needs a catalog. Throws Error if a batch can't be read now.
+  void Advance(Micros until);
+  Micros time() const { return time_; }
+  // For an intake that has closed: judges some of the flows that wait, without waiting for their delay, into
+  // incomplete spans. Once none is left it seals all, forgets the catalog and returns false. Throws as
+  // Advance.
+  bool FinishSome();
 
-  // Call before the first message of a TCP connection, and after its last.
-  void EndSession(size_t exporter, Session session) { exporters_[exporter].EndSession(session); }
-
-  // Call many times a second. Writes what has come to the log, and orders the seals that are due.
-  void Advance(Micros now);
-
-  // Orders the seal of all that waits, in incomplete spans, and forgets the catalog.
-  void Close(Micros now);
-
-  // Another thread should save it, since thousands of files change at once when a collector first starts.
-  Account& account() { return account_; }
-
-  // How many flows wait for a catalog, or for a sign of their client. They are in a file, but not in the log.
-  size_t undecided() const { return orienter_.waiting().size() + unplaced_.size(); }
+  // Once all that the sink has got is stored, no flow that arrived before this span is needed again.
+  SpanId JudgedBefore() const;
 
   // The names of the hosts that can be tested by their exporters: all are sending, and have a declared delay.
   std::vector<std::string> ExportedHosts(Micros now) const;
 
  private:
-  void SealAll(Micros now);
-  void RecallUndecided();
-  void NoteUndecided(Micros now);
-  void NoteMemory(Exporter& exporter);
-  void NoteAccount(const std::map<std::string, uint64_t>& untold);
+  void SealAll();
+  void AddMessage(size_t exporter, Micros now, std::span<Flow> flows);
   void Add(size_t exporter, Flow& flow, Micros now);
   void AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
   bool AddPair(size_t exporter, Flow& first, Flow& second, Micros now);
   void AddUnoriented(size_t exporter, const Flow& flow, Micros now);
-  void AddWaiting(Micros now, bool all);
+  void AddWaiting(bool all);
   void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
-  void Maintain(Micros now);
+  Micros LongestDelay() const;
 
   const pb::FlowExports config_;
-  const std::set<uint16_t> own_ports_;
+  std::set<uint16_t> own_ports_;
+  std::deque<Exporter>& exporters_;
+  Shelf& shelf_;
   Metrics& metrics_;
-  prometheus::Counter& unoriented_total_;
   Drops& drops_;
-  WaitingLog& log_;
-  std::deque<Exporter> exporters_;
-  Account account_;
-  std::vector<Flow> flows_;                        // of the message at hand
-  std::vector<std::pair<size_t, Flow>> unplaced_;  // with their exporters, until there is a catalog
+  prometheus::Counter& unoriented_total_;
   Eras eras_;
   Orienter orienter_;
+  Attempts attempts_;
   OpenSpans spans_;
   Filer filer_;
-  const std::filesystem::path undecided_file_;
-  size_t saved_undecided_ = 0;
-  size_t unsaved_undecided_ = 0;  // that have come since
-  Micros undecided_saved_at_ = 0;
-  Micros maintained_at_ = 0;
+  Micros time_;
   SpanId pruned_at_ = 0;
 };
 

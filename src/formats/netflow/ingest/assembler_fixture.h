@@ -1,4 +1,4 @@
-// For tests of the Assembler.
+// For tests of the Intake and the Assembler, which take turns on one thread here.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -8,11 +8,16 @@
 
 #include "formats/netflow/decode/builder.h"
 #include "formats/netflow/ingest/assembler.h"
-#include "formats/records/codec.h"
+#include "formats/netflow/ingest/ended_run.h"
+#include "formats/netflow/ingest/intake.h"
+#include "formats/netflow/ingest/memory_intake.h"
+#include "formats/records/coarse_starts.h"
+#include "formats/records/intake_host.h"
 #include "formats/records/retraction.h"
 #include "formats/records/unanswered.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/yaml.h"
+#include "roles/collector/exports/account.h"
 
 namespace ripplemap::netflow {
 
@@ -46,13 +51,13 @@ class Assembly : public testing::Test {
  protected:
   Assembly() { Start(true); }
 
-  // What a process that has taken exports would leave behind.
-  void Crash() {
-    assembler_.reset();
-    sealer_.reset();
-    log_.reset();
+  // Judges what the last run has left, as a peer would.
+  size_t FinishLastRun() {
+    const SpanId last = store_.batches.empty() ? 0 : store_.batches.rbegin()->first.span;
+    return FinishRun({store_, [&] { return catalog_; }, {kCollectorPort}, Sink(), [] {}}, run_, last);
   }
 
+  // The last run ends as in a crash, unless it was closed.
   void StartQuietly(uint32_t delay_seconds) {
     pb::FlowExports config;
     ParseYaml("exporters: [{address: 10.0.0.2}, {address: 10.9.9.9, hosts: [b]}, {address: 10.0.0.1}]", "",
@@ -61,12 +66,15 @@ class Assembly : public testing::Test {
       exporter.set_delay_seconds(delay_seconds);
       exporter.set_generation(generation_);
     }
-    Crash();
-    log_.emplace(folder_.path(), metrics_, Account::SavedTally(folder_.path()));
-    sealer_.emplace(*log_, drops_);
-    assembler_.emplace(config, folder_.path(), Assembler::Outputs{metrics_, drops_, *log_, *sealer_},
-                       std::set{kCollectorPort});
-    Seal();
+    if (intake_) FinishLastRun();
+    run_ = RandomBoot();
+    account_.emplace(folder_.path(), drops_, metrics_);
+    exporters_ = account_->RecallExporters(config);
+    shelf_.emplace(store_, /*max_kept_bytes=*/0);  // so that every batch is read back
+    intake_.emplace(config, exporters_, *shelf_, run_, now_,
+                    [this](const auto& batch) { store_.Add(*batch); });
+    assembler_.emplace(config, Assembler::Parts{exporters_, *shelf_, metrics_, drops_, Sink()},
+                       std::set{kCollectorPort}, run_, now_);
     SetCatalog("10.0.0.2");
   }
 
@@ -78,31 +86,41 @@ class Assembly : public testing::Test {
     }
   }
 
-  // Does the other threads' work.
-  void Seal() {
-    const auto keep = [&](const std::string& bytes) {
+  PieceWriter::Sink Sink() {
+    return [this](const std::string& bytes) {
       const Batch batch = DecodeBatch(bytes);
       const PieceId& id = batch.header.piece;
-      if (id.boot == kRetractionBoot) {
+      if (id.host == kIntakeHost) {
+        store_.Add(bytes);
+      } else if (id.boot == kRetractionBoot) {
         retracted_.emplace(id.host, id.span);
       } else if (!batches_.try_emplace({id.host, id.span}, batch).second) {
         further_.push_back(batch);
       }
     };
-    while (seals_ && sealer_->SealSome(keep)) {
-    }
-    assembler_->account().Save();
-    log_->Sync();
+  }
+
+  // Does one round of each thread's work.
+  void Advance() {
+    intake_->Advance(now_);
+    while (seals_ && assembler_->has_catalog() && assembler_->time() != now_) assembler_->Advance(now_);
+    intake_->NoteJudged(assembler_->JudgedBefore());
+    account_->Note(account_->Describe(exporters_, /*thorough=*/true));
+    drops_.Publish(now_);
   }
 
   void Close() {
-    assembler_->Close(now_);
-    Seal();
+    const SpanId last = intake_->Close(now_);
+    while (assembler_->FinishSome()) {
+    }
+    store_.Add(EncodeEndOfRun(run_, last));
+    for (Exporter& exporter : exporters_) exporter.Maintain(now_);
+    account_->Note(account_->Describe(exporters_, /*thorough=*/true, /*goes_on=*/false));
+    account_->Save();
   }
 
-  void NoteStored() {
-    sealer_->NoteStored();
-    log_->Write();
+  void Receive(size_t exporter, Session session, std::string_view message, Micros now) {
+    intake_->Receive(exporter, session, message, now, has_room_);
   }
 
   // The sum of a counter's values that have the cause.
@@ -121,13 +139,14 @@ class Assembly : public testing::Test {
     ParseYaml("{hosts: [{name: a, addresses: [10.0.0.1]}, {name: b, addresses: [" + address_of_b +
                   "]}], services: [{name: s, port: 50000, hosts: [b]}" + neighbour + "]}",
               "", catalog);
-    assembler_->SetCatalog(std::make_shared<const Catalog>(catalog), now_);
+    catalog_ = std::make_shared<const Catalog>(catalog);
+    assembler_->SetCatalog(catalog_, now_);
   }
 
   void SendSets(size_t exporter, const std::string& sets) {
     const Header header{
         .protocol = kIpfix, .sequence = sequences_[exporter], .export_time = now_ + clock_error_};
-    assembler_->Receive(exporter, port_, BuildMessage(header, sets), now_);
+    Receive(exporter, port_, BuildMessage(header, sets), now_);
   }
 
   void Send(size_t exporter, const std::vector<Export>& exports, uint16_t id = 256) {
@@ -160,8 +179,7 @@ class Assembly : public testing::Test {
   // Exporter 0 sends one flow in another domain.
   void SendAsSecondProcess(Session port) {
     const std::string sets = TemplateSet(256, {{8, 4}}) + Set(256, Bytes(kA, 4));
-    assembler_->Receive(0, port, BuildMessage({.protocol = kIpfix, .domain = 2, .export_time = now_}, sets),
-                        now_);
+    Receive(0, port, BuildMessage({.protocol = kIpfix, .domain = 2, .export_time = now_}, sets), now_);
   }
 
   // Lets time pass, with an empty message each second from all but the silent exporter.
@@ -172,9 +190,9 @@ class Assembly : public testing::Test {
         if (exporter != silent) SendSets(exporter, "");
       }
       if (controllers_answer_) assembler_->ConfirmCatalog(now_);
-      assembler_->Advance(now_);
-      Seal();
+      Advance();
     }
+    account_->Save();
   }
 
   const Batch& Sealed(const std::string& host, SpanId span) {
@@ -198,8 +216,14 @@ class Assembly : public testing::Test {
   std::vector<Batch> further_;  // of spans that had one already
   std::set<std::pair<std::string, SpanId>> retracted_;
   uint32_t generation_ = 0;
-  std::optional<WaitingLog> log_;
-  std::optional<Sealer> sealer_;
+  bool has_room_ = true;
+  std::shared_ptr<const Catalog> catalog_;
+  MemoryIntake store_;
+  uint64_t run_ = 0;
+  std::optional<Account> account_;
+  std::deque<Exporter> exporters_;
+  std::optional<Shelf> shelf_;
+  std::optional<Intake> intake_;
   std::optional<Assembler> assembler_;
 };
 

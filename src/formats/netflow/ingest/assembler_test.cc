@@ -156,11 +156,11 @@ TEST_F(Assembly, ATwoWayRecordGivesItsClientsStartWhicheverEndComesFirst) {
   }
 }
 
-TEST_F(Assembly, AConnectionSeenOnlyFromItsServerIsCountedAndLeavesTheSpanUntimed) {
+TEST_F(Assembly, AConnectionSeenOnlyFromItsServerIsAConnection) {
   RunUntil(kT + 10 * kSecond);
-  Send(0, {{}, {.client_port = 2, .reverse = true}});
-  EXPECT_THAT(Sealed("b", kSpan).flows, IsEmpty());
-  EXPECT_EQ(Sealed("b", kSpan).census.at(0).count, 2);
+  Send(0, {{}, {.client_port = 2, .reverse = true}, {.reverse = true}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
+  EXPECT_THAT(Sealed("b", kSpan).census, IsEmpty());
 }
 
 TEST_F(Assembly, OnlyCompletedHandshakesAreConnections) {
@@ -322,30 +322,64 @@ TEST_F(Assembly, FlowTimesThatTrailTheHeaderSpoilTheOpenSpans) {
   EXPECT_FALSE(Complete("a", kSpan));
 }
 
-TEST_F(Assembly, SampledCoarseAndUdpFlowsAreCountedButNeverTimed) {
+TEST_F(Assembly, ConnectionsAreConnectionsWhateverTheClocksResolution) {
   RunUntil(kT + 15 * kSecond);
-  Send(0, {{.client_port = 1}, {.sampling = 100}});
-  Send(0, {{.start = kT + 6 * kSecond, .protocol = 17}});
-  for (uint16_t i = 0; i < 70; ++i) Send(2, {{.start = kT + 10 * kMillisecond * i, .client_port = i}});
-  EXPECT_THAT(Sealed("b", kSpan).flows, IsEmpty());
-  EXPECT_EQ(Sealed("b", kSpan).census.at(0).count, 2);
-  EXPECT_FALSE(Complete("b", kSpan));
-  EXPECT_TRUE(Sealed("b", kSpan + 1).census.at(0).udp);
-  EXPECT_THAT(Sealed("a", kSpan).flows, IsEmpty());
-  EXPECT_EQ(Sealed("a", kSpan).census.at(0).count, 70);
+  for (const Micros tick : {10 * kMillisecond, kSecond}) {
+    for (uint16_t i = 0; i < 70; ++i) {
+      const Micros start = kT + 71 * kMillisecond * i;
+      const auto stamp = [&](Micros time) { return time - time % tick; };
+      const Micros end = stamp(start + 90 * kMillisecond);
+      const Micros answer = stamp(start + 80 * kMillisecond);
+      const auto port = static_cast<uint16_t>(i + tick / kMillisecond);
+      Send(2, {{.start = stamp(start), .length = end - stamp(start), .client_port = port}});
+      Send(2, {{.start = answer, .length = end - answer, .client_port = port, .reverse = true}});
+    }
+  }
+  EXPECT_THAT(Sealed("a", kSpan).flows, SizeIs(140));
+  EXPECT_THAT(Sealed("a", kSpan + 1).flows, IsEmpty());
+  for (const SpanId span : {kSpan, kSpan + 1}) EXPECT_THAT(Sealed("a", span).census, IsEmpty());
+  EXPECT_TRUE(Complete("a", kSpan));
+  EXPECT_TRUE(HasCoarseStarts(Sealed("a", kSpan)));
 }
 
-TEST_F(Assembly, ARouterAloneCannotTimeAHostWithNeighbours) {
-  SetCatalog("10.0.0.2", ", {name: t, port: 81, hosts: [b]}");
-  RunUntil(kT + 10 * kSecond);
-  Send(1, {{}});
-  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
-  Send(1, {{.start = now_}});
-  const SpanId span = SpanOf(now_);
-  now_ += kSecond;
+// Its headers have whole seconds, and each connection's two directions come in different parts of a second.
+TEST_F(Assembly, ShortConnectionsByNetflow9AreNoPool) {
+  const auto uptime = [](Micros time) { return static_cast<uint32_t>((time - kT + kHour) / kMillisecond); };
+  std::vector<FieldSpec> fields(kFields.begin(), kFields.end() - 3);
+  fields.insert(fields.end(), {{22, 4}, {21, 4}});
+  uint32_t sequence = 0;
+  for (Micros start = kT - 10 * kSecond + 7000; start < kT + 10 * kSecond; start += kSecond) {
+    const std::string times = Bytes(uptime(start), 4) + Bytes(uptime(start) + 2, 4);
+    const std::string port = Bytes(uptime(start) % 30'000, 2);
+    for (const bool answer : {false, true}) {
+      now_ = start + (answer ? 100 : 900) * kMillisecond + answer * kSecond;
+      const std::string ends = answer ? Bytes(kB, 4) + Bytes(kA, 4) + Bytes(kService, 2) + port
+                                      : Bytes(kA, 4) + Bytes(kB, 4) + port + Bytes(kService, 2);
+      const Header header = {
+          .protocol = kNetflow9, .sequence = sequence++, .export_time = now_, .uptime_ms = uptime(now_)};
+      Receive(2, 9,
+              BuildMessage(header, TemplateSet(256, fields, kNetflow9) +
+                                       Set(256, ends + Bytes(IPPROTO_TCP, 1) + Bytes(kWhole, 1) + times)),
+              now_);
+    }
+  }
+  EXPECT_THAT(Sealed("a", kSpan).flows, SizeIs(5));
+  EXPECT_TRUE(HasCoarseStarts(Sealed("a", kSpan)));
+  EXPECT_THAT(Sealed("a", kSpan).census, IsEmpty());
+}
+
+TEST_F(Assembly, SampledConnectionsAreListedInIncompleteSpans) {
+  RunUntil(kT + 15 * kSecond);
+  Send(0, {{.client_port = 1}, {.sampling = 100}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
+  EXPECT_FALSE(Complete("b", kSpan));
+}
+
+TEST_F(Assembly, ARouterAloneListsTheConnectionsOfAHostWithNeighbours) {
   SetCatalog("10.0.0.3", ", {name: t, port: 81, hosts: [b]}");  // b's own exporter is no longer b's
-  EXPECT_THAT(Sealed("b", span).flows, IsEmpty());
-  EXPECT_THAT(Sealed("b", span).census, SizeIs(1));
+  RunUntil(kT + 10 * kSecond);
+  Send(1, {{.server = kB + 1}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
 }
 
 TEST_F(Assembly, AnExporterThatComesBackFromAnotherPortIsSoonWholeAgain) {

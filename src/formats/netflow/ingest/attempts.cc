@@ -11,6 +11,7 @@ constexpr size_t kMostKnown = 1 << 20;
 constexpr Micros kShortestPause = 900 * kMillisecond;
 constexpr Micros kLongestFirstPause = 4 * kSecond;
 constexpr Micros kEvenPauses = 5 * kSecond;
+constexpr Micros kLongestAttempt = 10 * kMinute;  // Linux gives up after about 2 by default
 constexpr Micros kLongestPause = 135 * kSecond;
 
 // With doubling, a pause is as long as all before it and the first again. A timer may be an eighth late.
@@ -38,9 +39,7 @@ bool Attempts::Continues(const Half& half, const Endpoints& ends) {
   const bool in_step = pause >= ShortestPauseAfter(asking) && pause <= LongestPauseAfter(asking) &&
                        (length < kShortestPause || length >= pause * 3 / 4);
   const bool repeats_start = half.start == known.first && half.end - known.last >= kShortestPause;
-  const auto reset = last_resets_.find(ends);
-  const bool was_reset = reset != last_resets_.end() && reset->second >= known.last - kSameStart;
-  const bool continues = repeats_start || (in_step && !was_reset);
+  const bool continues = repeats_start || (in_step && !WasReset(ends, known));
   known = continues ? Known{known.first, half.end} : fresh;
   return continues;
 }
@@ -49,6 +48,23 @@ void Attempts::NoteReset(const Endpoints& ends, Micros time) {
   if (last_resets_.size() >= kMostKnown && !last_resets_.contains(ends)) return;
   Micros& last = last_resets_[ends];
   last = std::max(last, time);
+}
+
+Micros Attempts::OverAt(const RefusedRecord& record) const {
+  const auto found = known_.find({record.ends, record.exporter});
+  // If another attempt has followed from its port, this one is over.
+  if (found == known_.end() || found->second.first > record.start ||
+      (record.marks & RefusedRecord::kDenied) != 0)
+    return record.start;
+  const Known& known = found->second;
+  const Micros asking = known.last - known.first;
+  if (WasReset(record.ends, known) || asking > kLongestAttempt) return record.start;
+  return known.last + LongestPauseAfter(asking);
+}
+
+bool Attempts::WasReset(const Endpoints& ends, const Known& known) const {
+  const auto reset = last_resets_.find(ends);
+  return reset != last_resets_.end() && reset->second >= known.last - kSameStart;
 }
 
 void Attempts::ForgetBefore(Micros instant) {

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "formats/netflow/ingest/half.h"
-#include "formats/netflow/ingest/piece.h"
 
 namespace ripplemap::netflow {
 
@@ -18,6 +17,9 @@ class Attempts {
   bool Continues(const Half& half, const Endpoints& ends);
   // After a reset, the next SYN begins another attempt.
   void NoteReset(const Endpoints& ends, Micros time);
+  // When the record's attempt has failed for sure, unless a further record shows that it went on: at its
+  // start if it was turned down, and otherwise once the next SYN is overdue.
+  Micros OverAt(const RefusedRecord& record) const;
   // Forgets what no record that starts after `instant` can continue.
   void ForgetBefore(Micros instant);
 
@@ -26,6 +28,8 @@ class Attempts {
     Micros first;  // its SYNs
     Micros last;
   };
+
+  bool WasReset(const Endpoints& ends, const Known& known) const;
 
   absl::flat_hash_map<std::pair<Endpoints, size_t>, Known> known_;  // with the exporter
   absl::flat_hash_map<Endpoints, Micros> last_resets_;

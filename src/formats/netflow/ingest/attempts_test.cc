@@ -44,6 +44,30 @@ TEST_F(Refusing, SoAreThePartsThatAnActiveTimeoutCutsThemInto) {
   EXPECT_TRUE(Complete("b", kSpan));
 }
 
+TEST_F(Refusing, AHandshakeThatEndsWellIsNoRefusalHoweverLongItTook) {
+  const std::vector<int> syns = {0, 1003, 3019, 7211, 15'403, 31'531, 65'067};
+  for (size_t lost = 1; lost < syns.size(); ++lost) {
+    const Micros origin = SpanStart(SpanOf(now_) + 7) + 4 * kSecond;
+    for (size_t i = 0; i <= lost; ++i) {
+      const Micros start = origin + syns[i] * kMillisecond;
+      RunUntil(start + 19 * kSecond);  // as late as its delay allows
+      Send(0, {{.start = start, .flags = i < lost ? uint8_t{TH_SYN} : kWhole}});
+    }
+    EXPECT_EQ(RefusalsSince(origin), 0) << lost;
+    EXPECT_EQ(Sealed("b", SpanOf(origin + syns[lost] * kMillisecond)).flows.size(), 1) << lost;
+    EXPECT_TRUE(Complete("b", SpanOf(origin)));
+  }
+}
+
+TEST_F(Refusing, AnAttemptIsInDoubtWhileItGoesOnAndFailsInTheSpanInWhichItIsOver) {
+  RunUntil(kT + 16 * kSecond);
+  Send(0, {{.start = kT, .length = 15 * kSecond, .flags = TH_SYN}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, testing::IsEmpty());
+  EXPECT_EQ(Sealed("b", kSpan).census.at(0).doubt, Doubt::kHandshake);
+  EXPECT_EQ(Sealed("b", kSpan + 7).flows.at(0).kind, StartKind::kFailure);
+  EXPECT_EQ(RefusalsSince(kT), 1);
+}
+
 TEST_F(Refusing, AResetEndsAnAttemptWhicheverRecordComesFirst) {
   const Export ask = {.flags = TH_SYN};
   const Export reset = {.flags = TH_RST | TH_ACK, .reverse = true};

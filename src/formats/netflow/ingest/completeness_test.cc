@@ -41,14 +41,6 @@ TEST_F(Assembly, ARecordOfTheTimeBeforeARestartIsStored) {
   EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
 }
 
-TEST_F(Assembly, ARecordThatComesBeforeTheCatalogIsStored) {
-  RunUntil(kT + 2 * kSecond);
-  Close();
-  Send(0, {{}});
-  SetCatalog("10.0.0.2");
-  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
-}
-
 TEST_F(Assembly, OnlyDatagramsFromTheServerShowThatAFlowWasAnswered) {
   Extend(0, {{2, 4}, {0x8000 + 2, 4}});
   RunUntil(kT + 24 * kSecond);
@@ -99,30 +91,6 @@ TEST_F(Assembly, FlowsThatWaitForAKnownClientAreStoredAtTheClose) {
   Send(0, {{.flags = TH_ACK | TH_PUSH, .server_port = 5432}});
   Close();
   EXPECT_THAT(batches_.at({"b", kSpan}).census, SizeIs(1));
-}
-
-TEST_F(Assembly, WhatTheCloseSealsOutlastsAStopUntilItIsStored) {
-  RunUntil(kT + 2 * kSecond);
-  Send(0, {{.client_port = 1}});
-  RunUntil(kT + 40 * kSecond);
-  Send(0, {{.client_port = 2}, {.start = now_ - kSecond, .client_port = 3}});  // the first is late
-  Close();
-  further_.clear();
-  Start(true);
-  std::set<uint16_t> ports;
-  for (const Batch& batch : further_) {
-    if (batch.header.piece.span < kSpan) continue;
-    for (const FlowRecord& flow : batch.flows) ports.insert(flow.ends.client_port);
-  }
-  EXPECT_THAT(ports, testing::ElementsAre(1, 2, 3));
-}
-
-TEST_F(Assembly, ALateRecordIsForgottenOnceItIsStored) {
-  RunUntil(kT + 40 * kSecond);
-  Send(0, {{}});
-  RunUntil(kT + 50 * kSecond);
-  NoteStored();
-  EXPECT_TRUE(is_empty(folder_.path() / "waiting"));
 }
 
 TEST_F(Assembly, LateRecordsOfAnOpenConnectionMakeLaterSpansWaitLonger) {
@@ -195,8 +163,8 @@ TEST_F(Assembly, ARouterCannotTellWhichInstanceHasASharedAddress) {
   SetCatalog("10.0.0.2", SharedService("a, b"));
   RunUntil(kT + 10 * kSecond);
   Send(1, {{}, {.server_port = 81, .client = kOutsider, .server = kFloating}});
-  EXPECT_THAT(Sealed("b", kSpan).flows, IsEmpty());
-  EXPECT_THAT(Sealed("b", kSpan).census, SizeIs(2));
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  EXPECT_EQ(std::ranges::count(Sealed("b", kSpan).census, 1, &CensusRecord::count), 1);
 }
 
 TEST_F(Assembly, WithoutFlagsAPortThatIsUsedAgainStartsAConnection) {
@@ -267,7 +235,10 @@ TEST_F(Assembly, ACatalogThatNumbersItsHostsAfreshMovesNoRecordToAnotherHost) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}});
   pb::Catalog catalog;
-  ParseYaml("hosts: [{name: b, addresses: [10.0.0.2]}, {name: a, addresses: [10.0.0.1]}]", "", catalog);
+  ParseYaml(
+      "{hosts: [{name: b, addresses: [10.0.0.2]}, {name: a, addresses: [10.0.0.1]}], "
+      "services: [{name: s, port: 50000, hosts: [b]}]}",
+      "", catalog);
   assembler_->SetCatalog(std::make_shared<const Catalog>(catalog), now_);
   EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
   EXPECT_FALSE(Complete("b", kSpan));
@@ -308,11 +279,10 @@ TEST_F(Assembly, ASilentExporterIsNamedButLeavesItsCollectorHealthy) {
 
 TEST_F(Assembly, RecordsThatWaitedAtACrashAreStoredAsIncomplete) {
   RunUntil(kT + 2 * kSecond);
-  Send(0, {{}, {.flags = TH_SYN, .client_port = 1}, {.flags = 0, .protocol = 17}});
+  Send(0, {{}, {.flags = TH_SYN | TH_RST, .client_port = 1}, {.flags = 0, .protocol = 17}});
   RunUntil(kT + 10 * kSecond);
   Send(0, {{.client_port = 2}, {.reverse = true}, {.flags = 0, .reverse = true, .protocol = 17}});
   RunUntil(kT + 11 * kSecond);
-  NoteStored();
   Start(true);
   ASSERT_TRUE(batches_.contains({"b", kSpan}));
   EXPECT_FALSE(Complete("b", kSpan));
@@ -321,34 +291,6 @@ TEST_F(Assembly, RecordsThatWaitedAtACrashAreStoredAsIncomplete) {
   EXPECT_EQ(std::ranges::count(batch.flows, true, &FlowRecord::refused), 1);
   ASSERT_EQ(batch.census.size(), 1);
   EXPECT_TRUE(batch.census[0].answered);
-}
-
-// A query can then tell that another collector's piece has the same connections.
-TEST_F(Assembly, ACrashLeavesUntimedConnectionsUntimed) {
-  RunUntil(kT + 2 * kSecond);
-  Send(0, {{}});
-  RunUntil(kT + 8 * kSecond);
-  for (uint16_t i = 0; i < 70; ++i)  // its clock turns out to be coarse
-    Send(0, {{.start = kT + 6 * kSecond + 10 * kMillisecond * i, .client_port = i}});
-  RunUntil(kT + 9 * kSecond);
-  Start(true);
-  EXPECT_THAT(Sealed("b", kSpan).flows, testing::IsEmpty());
-  EXPECT_THAT(Sealed("b", kSpan).census, testing::SizeIs(1));
-}
-
-TEST_F(Assembly, ASealedSpanOutlastsCrashesUntilItIsStored) {
-  RunUntil(kT + 2 * kSecond);
-  Send(0, {{}});
-  ASSERT_TRUE(Complete("b", kSpan));
-  const auto is_recovered = [&] {
-    batches_.clear();
-    Start(true);
-    return batches_.contains({"b", kSpan});
-  };
-  EXPECT_TRUE(is_recovered());
-  EXPECT_TRUE(is_recovered());
-  NoteStored();
-  EXPECT_FALSE(is_recovered());
 }
 
 TEST_F(Assembly, ACallToAHostsUnlistedAddressIsRecorded) {
@@ -393,12 +335,8 @@ TEST_F(Assembly, AnExporterWhoseDelayIsNotDeclaredIsRecordedButItsHostsAreNotTes
 // The declared delay was too short.
 TEST_F(Assembly, ALateRecordRetractsTheSpansThatLackIt) {
   ASSERT_TRUE(Complete("b", kSpan));
-  NoteStored();
-  seals_ = false;
   Send(0, {{}});
   RunUntil(now_ + kSecond);
-  seals_ = true;
-  Start(true);
   EXPECT_FALSE(Complete("b", kSpan));
   EXPECT_THAT(retracted_, SizeIs(1));
 }
@@ -417,7 +355,7 @@ TEST_F(Assembly, TheLastMessagesOfAReplacedProcessDoNotMakeItAwaited) {
     SendSets(0, TemplateSet(256, kFields));
     Send(0, {{.start = now_}});
     RunUntil(now_ + lateness);
-    assembler_->Receive(0, old_port, BuildMessage({.protocol = kIpfix, .export_time = now_}, ""), now_);
+    Receive(0, old_port, BuildMessage({.protocol = kIpfix, .export_time = now_}, ""), now_);
     EXPECT_TRUE(Complete("b", SpanOf(now_) + 6)) << lateness;
   }
   Start(true);
@@ -437,17 +375,15 @@ TEST_F(Assembly, DatagramsBetweenTwoListedUdpPortsHaveNoDirection) {
 }
 
 TEST(OpenPiece, ASynWhoseCountsFitACallAndARefusalIsInDoubt) {
-  OpenPiece piece;
-  const std::vector<RefusedRecord> attempts = {
-      {.ends = {Address::FromV4(kA), Address::FromV4(kB), 40000, kService},
-       .marks = RefusedRecord::kUnclear,
-       .start = kT}};
-  piece.Add({.refused = ArrayBytes(attempts)});
+  std::array<SpanRecords, 2> records;
+  records[0].refused = {{.ends = {Address::FromV4(kA), Address::FromV4(kB), 40000, kService},
+                         .marks = RefusedRecord::kUnclear,
+                         .start = kT}};
   Batch batch;
   PieceWriter writer({kSpan, "b", 1}, Source::kExporter,
                      [&](const std::string& bytes) { batch = DecodeBatch(bytes); });
-  StartSorter sorter;
-  piece.Seal(kSpan, {}, sorter, writer);
+  Carry carry;
+  OpenPiece().Seal(kSpan, records, {}, {Attempts(), kT + kHour}, carry, writer);
   EXPECT_THAT(batch.flows, IsEmpty());
   EXPECT_THAT(batch.census, testing::ElementsAre(testing::Field(&CensusRecord::doubt, Doubt::kHandshake)));
 }
@@ -483,13 +419,6 @@ TEST_F(Assembly, SynsThatAConnectionFollowsFromTheirPortAreNoSureRefusal) {
   EXPECT_THAT(batch.census,
               testing::Contains(testing::AllOf(testing::Field(&CensusRecord::doubt, Doubt::kHandshake),
                                                testing::Field(&CensusRecord::count, 2))));
-}
-
-TEST_F(KnownIssue, AHandshakeThatOutlastsTheNextSpanIsAlsoARefusal) {
-  RunUntil(kT + 12 * kSecond);
-  Send(0, {{.start = kT, .length = 7 * kSecond, .flags = TH_SYN}, {.start = kT + 11 * kSecond}});
-  const auto refusals = std::ranges::count(Sealed("b", kSpan).flows, true, &FlowRecord::refused);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusals, 0), "refusals");
 }
 
 // The second address is b's too. Its own exporter would record both calls, and its rules would admit both.

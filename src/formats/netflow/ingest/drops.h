@@ -19,11 +19,9 @@ enum class Drop : uint8_t {
   kFutureStart,
   kTooOld,
   kUnknownClient,
-  kNoCatalog,
-  kDiskFull,
+  kNoRoom,
   kDamagedLog,
   kCrash,
-  kNoSecondCopy,
   kCollectorDown,
   kLostDisk,
   // Messages, whose records can't be counted.

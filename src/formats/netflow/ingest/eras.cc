@@ -4,9 +4,11 @@
 
 namespace ripplemap::netflow {
 
-void Eras::Begin(Placement placement, Micros now) {
+void Eras::Begin(Placement placement, Micros now, Micros time) {
   eras_.push_back({now, std::move(placement)});
-  while (eras_.size() > 1 && SpanOf(now - eras_[1].since) > kMaxOpenSpans) eras_.pop_front();
+  while (std::ssize(eras_) > kMaxOpenSpans ||
+         (eras_.size() > 1 && SpanOf(time - eras_[1].since) > kMaxOpenSpans))
+    eras_.pop_front();
 }
 
 bool Eras::KeepsHostIds(const Catalog& next) const {

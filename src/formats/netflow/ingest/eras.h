@@ -15,8 +15,8 @@ class Eras {
     Placement placement;
   };
 
-  // Forgets those that ended before any span that can still be open.
-  void Begin(Placement placement, Micros now);
+  // Forgets those that ended before any span that can still be open at `time`, which is the Assembler's.
+  void Begin(Placement placement, Micros now, Micros time);
   void Clear() { eras_.clear(); }
   bool empty() const { return eras_.empty(); }
   // Whether each host has the same ID in `next`. Not so after the controllers start afresh, or go back to a

@@ -3,9 +3,10 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
-#include "formats/netflow/ingest/saved_message.h"
+#include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::netflow {
@@ -34,8 +35,22 @@ bool ClockDiffers(Micros export_time, Micros now) {
   return export_time - now > Exporter::kMostClockError || now - latest > Exporter::kMostClockError;
 }
 
-pb::ExporterMemory Recall(const std::filesystem::path& file, uint32_t generation) {
-  auto memory = RecallMessage<pb::ExporterMemory>(file);
+// NetFlow gives times as uptimes, and the time of day in whole seconds. Each message's times would thus be
+// early by another part of a second, and a connection's two directions would not fit. But each header bounds
+// the time of the boot, and the stream keeps one that lies within the bounds.
+void SteadyTimes(Stream& stream, const Header& header, std::span<Flow> flows) {
+  const Micros earliest = header.export_time - header.uptime_ms * kMillisecond;
+  stream.boot = std::clamp(stream.boot, earliest, earliest + kSecond - kMillisecond);
+  for (Flow& flow : flows) {
+    const bool from_seconds = flow.start.value_or(0) % kSecond == 0 && flow.end.value_or(0) % kSecond == 0;
+    if (flow.unit != kSecond || flow.waited || from_seconds) continue;
+    for (std::optional<Micros>* time : {&flow.start, &flow.reverse_start, &flow.end}) {
+      if (*time) **time += stream.boot - earliest;
+    }
+  }
+}
+
+pb::ExporterMemory OfGeneration(pb::ExporterMemory memory, uint32_t generation) {
   if (memory.generation() == generation) return memory;
   memory.clear_flow_domains();
   memory.clear_shows_answers();
@@ -51,10 +66,8 @@ pb::ExporterMemory Recall(const std::filesystem::path& file, uint32_t generation
 
 }  // namespace
 
-Exporter::Exporter(const Settings& settings, std::filesystem::path memory_file, Metrics& metrics,
-                   Drops& drops)
+Exporter::Exporter(const Settings& settings, pb::ExporterMemory memory, Metrics& metrics, Drops& drops)
     : labels_{{"exporter", settings.address.ToString()}},
-      memory_file_(std::move(memory_file)),
       metrics_(metrics),
       drops_(drops),
       flows_total_(metrics.Counter("export_flows_total", "Flow records decoded.", labels_)),
@@ -62,7 +75,7 @@ Exporter::Exporter(const Settings& settings, std::filesystem::path memory_file, 
           metrics.Counter("export_untimed_flows_total", "Flow records that can't time a hold.", labels_)),
       delay_seconds_(
           metrics.Gauge("export_delay_seconds", "How long a span waits for the exporter.", labels_)),
-      memory_(Recall(memory_file_, settings.generation)),
+      memory_(OfGeneration(std::move(memory), settings.generation)),
       decoder_(memory_),
       streams_(memory_),
       shows_answers_(memory_.shows_answers()),
@@ -74,10 +87,12 @@ Exporter::Exporter(const Settings& settings, std::filesystem::path memory_file, 
                  : set_delay_) {}
 
 void Exporter::Resume(const pb::ExportAccount::Place& place) {
+  const absl::MutexLock lock(&mutex_);
   earlier_places_[{place.domain(), place.session(), place.protocol()}] = place;
 }
 
-void Exporter::AddPlaces(Account::Places& places) const {
+void Exporter::AddPlaces(StreamPlaces& places) const {
+  const absl::MutexLock lock(&mutex_);
   for (const auto& [key, place] : earlier_places_) *places.Add() = place;
   for (const auto& [key, stream] : streams_.all()) {
     pb::ExportAccount::Place place;
@@ -89,18 +104,21 @@ void Exporter::AddPlaces(Account::Places& places) const {
 }
 
 bool Exporter::SendsOverTcp() const {
+  const absl::MutexLock lock(&mutex_);
   return std::ranges::any_of(streams_.all(), [](const auto& entry) {
     return entry.second.awaited && (std::get<1>(entry.first) & kOverTcp) != 0;
   });
 }
 
 bool Exporter::CanSendIpv6() const {
+  const absl::MutexLock lock(&mutex_);
   return std::ranges::any_of(streams_.all(), [](const auto& entry) {
     return entry.second.awaited && std::get<2>(entry.first) != kNetflow5;
   });
 }
 
 void Exporter::EndSession(Session session) {
+  const absl::MutexLock lock(&mutex_);
   decoder_.ForgetTemplates(session);
   for (auto& [key, stream] : streams_.all()) {
     if (std::get<1>(key) != session) continue;
@@ -110,6 +128,7 @@ void Exporter::EndSession(Session session) {
 }
 
 void Exporter::Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows) {
+  const absl::MutexLock lock(&mutex_);
   flows.clear();
   const Message message = decoder_.Decode(bytes, flows, session);
   if (message.fault != nullptr) {
@@ -125,6 +144,7 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
     if (continuity == Continuity::kRepeated) return flows.clear();
     Count(Drop::kMalformed, message.skipped_bytes);
     const char* cause = Follow(stream, message, continuity, now);
+    if (message.header.protocol != kIpfix) SteadyTimes(stream, message.header, flows);
     if (cause == nullptr) cause = DoubtAbout(flows, now);
     if (cause != nullptr) Break(cause, now);
     JudgeClock(stream, now, flows);
@@ -141,6 +161,7 @@ void Exporter::CountMissing(const Streams::Key& key, uint64_t missing) {
 }
 
 void Exporter::CountLosses(Micros now) {
+  const absl::MutexLock lock(&mutex_);
   for (auto& [key, stream] : streams_.all()) CountMissing(key, stream.sequence.TakeMissing(now));
 }
 
@@ -229,19 +250,31 @@ void Exporter::JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows) 
 }
 
 bool Exporter::HasCoarseClock(SpanId span) const {
+  const absl::MutexLock lock(&mutex_);
   return coarse_ || std::ranges::any_of(unproven_ticks_,
                                         [&](const TickMeter& tick) { return tick.MayHaveMistimed(span); });
+}
+
+void Exporter::NoteDropped(size_t flows, Micros now) {
+  const absl::MutexLock lock(&mutex_);
+  Count(Drop::kNoRoom, flows);
+  NoteMissed("no room", now - kClockTolerance, now);
+}
+
+bool Exporter::has_waiting_sets() const {
+  const absl::MutexLock lock(&mutex_);
+  return decoder_.waiting_sets() > 0;
 }
 
 void Exporter::NoteMissed(const std::string& cause, Micros after, Micros now) {
   const Micros until = now + kClockTolerance;
   if (gaps_.empty() || after > gaps_.back().until) gaps_.push_back({after, 0});
   Gap& gap = gaps_.back();
-  CountDoubt(cause, now);
+  NoteDoubt(cause, now);
   gap = {std::min(gap.after, after), std::max(gap.until, until)};
 }
 
-void Exporter::CountDoubt(const std::string& cause, Micros now) {
+void Exporter::NoteDoubt(const std::string& cause, Micros now) {
   prometheus::Labels labels = labels_;
   labels["cause"] = cause;
   metrics_.Counter("export_breaks_total", "Times that an exporter's records may have been missed.", labels)
@@ -254,18 +287,24 @@ void Exporter::CountDoubt(const std::string& cause, Micros now) {
   break_cause_ = cause;
 }
 
+void Exporter::CountDoubt(const std::string& cause, Micros now) {
+  const absl::MutexLock lock(&mutex_);
+  NoteDoubt(cause, now);
+}
+
 void Exporter::Break(const std::string& cause, Micros now) {
-  CountDoubt(cause, now);
+  NoteDoubt(cause, now);
   whole_since_ = last_break_ + kClockTolerance;
 }
 
 std::optional<Micros> Exporter::NoteLate(Micros from, Micros end, Micros now) {
+  const absl::MutexLock lock(&mutex_);
   // What is from before the last gap may have had an earlier record, unless this one is stale itself.
   const Micros awaited_from = std::max(from, unbroken_since_);
   const Micros since = std::min(awaited_from, end);
   const Micros lateness = now - held_up_ - since;
   // The span in which a collector starts is never open, so even a punctual record can miss it.
-  if (lateness <= (from < unbroken_since_ ? delay_ : set_delay_)) return std::nullopt;
+  if (lateness <= (from < unbroken_since_ ? delay() : set_delay_)) return std::nullopt;
   metrics_
       .Counter("export_late_starts_total", "Records that came after a span of theirs was sealed.", labels_)
       .Increment();
@@ -278,30 +317,33 @@ std::optional<Micros> Exporter::NoteLate(Micros from, Micros end, Micros now) {
   }
   delay_ = needed;
   LogWarning("an exporter is slower than its delay_seconds",
-             {{"exporter", address()}, {"waiting_seconds", delay_ / kSecond}});
+             {{"exporter", address()}, {"waiting_seconds", delay() / kSecond}});
   return since;
 }
 
-Progress Exporter::ProgressOf(SpanId span, Micros now) const {
+std::optional<Micros> Exporter::TakeHindsight(Micros time) {
+  const absl::MutexLock lock(&mutex_);
+  while (marks_.size() > 1 && marks_[1].at <= time) marks_.pop_front();
+  return std::exchange(hindsight_, std::nullopt);
+}
+
+Progress Exporter::ProgressOf(SpanId span, Micros time) const {
+  const absl::MutexLock lock(&mutex_);
   const Micros due = SpanStart(span + 1) + delay_;
-  if (now < due) return Progress::kWaiting;
+  if (time < due) return Progress::kWaiting;
   if (std::max(whole_since_, doubted_until_) > SpanStart(span) || streams_.empty() ||
       streams_.LacksAProcess())
     return Progress::kBroken;
   if (std::ranges::any_of(gaps_,
                           [&](const Gap& gap) { return gap.after < due && SpanStart(span) < gap.until; }))
     return Progress::kBroken;
-  const bool behind = streams_.Any([&](const Stream& stream) { return stream.export_time < due; });
-  return behind ? Progress::kWaiting : Progress::kWhole;
-}
-
-bool Exporter::IsSilentAbout(SpanId span, Micros now) const {
-  const Micros due = SpanStart(span + 1) + delay_;
-  return now >= due + kSpanLength &&
-         streams_.Any([&](const Stream& stream) { return stream.has_flows && stream.export_time < due; });
+  const auto later = std::ranges::upper_bound(marks_, time, {}, &Mark::at);
+  if (later == marks_.begin()) return Progress::kBroken;
+  return std::prev(later)->exported_until < due ? Progress::kWaiting : Progress::kWhole;
 }
 
 bool Exporter::IsSending(Micros now) const {
+  const absl::MutexLock lock(&mutex_);
   return !streams_.LacksAProcess() &&
          streams_.Any([&](const Stream& stream) { return now - stream.heard <= delay_ + kSpanLength; });
 }
@@ -314,9 +356,9 @@ std::string Exporter::Problem(Micros now) const {
         "and restart this collector",
         generation_ + 1);
   }
-  if (has_waiting_sets()) return "some of its records wait for their template";
+  if (decoder_.waiting_sets() > 0) return "some of its records wait for their template";
   if (now < doubted_until_) return fmt::format("its spans are incomplete: {}", kTooLate);
-  if (break_cause_ != kNewStream && now - last_break_ < std::max(delay_, 2 * kSpanLength))
+  if (break_cause_ != kNewStream && now - last_break_ < std::max(delay(), 2 * kSpanLength))
     return "its spans are incomplete: " + break_cause_;
   if (now - last_untimed_ < delay_ && now - last_break_ > delay_) {
     return "its start times are missing, wrongly scaled or coarser than 1 ms, so they can't time a hold";
@@ -325,18 +367,20 @@ std::string Exporter::Problem(Micros now) const {
 }
 
 void Exporter::Settle() {
+  const absl::MutexLock lock(&mutex_);
   for (auto& [key, stream] : streams_.all()) CountMissing(key, stream.sequence.TakeAllMissing());
   decoder_.NoteWaitingSets();
 }
 
 void Exporter::Maintain(Micros now) {
+  const absl::MutexLock lock(&mutex_);
   if (watched_since_ == 0) watched_since_ = now;
   if (now - watched_since_ > kLongestSilence) {
     for (auto& [key, place] : std::exchange(earlier_places_, {})) CountUnheardEnd(place);
   }
   while (!gaps_.empty() && now - gaps_.front().until > kLongestDoubt) gaps_.pop_front();
   if (const std::optional<Micros> missing_until = streams_.RetireSilent(now, delay_)) {
-    CountDoubt(kSilence, now);
+    NoteDoubt(kSilence, now);
     whole_since_ = std::max(whole_since_, *missing_until + kClockTolerance);
   }
   decoder_.Abandon([&](const Header& header) {
@@ -355,8 +399,18 @@ void Exporter::Maintain(Micros now) {
     }
   }
 
+  while (!marks_.empty() && marks_.back().at >= now) marks_.pop_back();  // the clock was set back
+  // An Assembler that lags moves a span at a time, and one that lags longer than gaps are kept proves
+  // nothing.
+  if (marks_.size() > 2 && now - marks_[marks_.size() - 2].at <= kSpanLength) marks_.pop_back();
+  while (!marks_.empty() && now - marks_.front().at > kLongestDoubt - kLongestDelay) marks_.pop_front();
+  Mark& mark = marks_.emplace_back(Mark{now, streams_.empty() ? 0 : std::numeric_limits<Micros>::max()});
+  for (const auto& [key, stream] : streams_.all()) {
+    if (stream.awaited) mark.exported_until = std::min(mark.exported_until, stream.export_time);
+  }
+
   for (size_t cause = 0; cause < kDropCauses; ++cause)
-    drops_.Add(static_cast<Drop>(cause), std::exchange(new_drops_[cause], 0), address());
+    drops_.Add(static_cast<Drop>(cause), new_drops_[cause].exchange(0), address());
   flows_total_.Increment(static_cast<double>(std::exchange(new_flows_, 0)));
   untimed_total_.Increment(static_cast<double>(std::exchange(new_untimed_flows_, 0)));
   delay_seconds_.Set(static_cast<double>(delay_) / kSecond);
@@ -366,6 +420,7 @@ void Exporter::Maintain(Micros now) {
 }
 
 std::optional<std::string> Exporter::TakeChangedMemory() {
+  const absl::MutexLock lock(&mutex_);
   const std::vector<uint32_t> domains = streams_.FlowDomains();
   std::optional<pb::ExporterMemory> templates = decoder_.TakeChangedMemory();
   if (!templates && std::ranges::equal(domains, memory_.flow_domains()) &&
@@ -379,6 +434,37 @@ std::optional<std::string> Exporter::TakeChangedMemory() {
   memory_.set_grown_delay_us(delay_);
   memory_.set_set_delay_us(set_delay_);
   return memory_.SerializeAsString();
+}
+
+std::deque<Exporter> MakeExporters(const pb::FlowExports& config,
+                                   const std::function<pb::ExporterMemory(const Address&)>& recall,
+                                   Metrics& metrics, Drops& drops) {
+  if (config.exporters().empty()) throw Error("exporters: at least one is needed");
+  std::deque<Exporter> exporters;
+  std::set<Address> seen;
+  std::vector<std::string> undeclared;
+  for (const pb::FlowExports::Exporter& exporter : config.exporters()) {
+    const std::string field = fmt::format("exporters[{}]", exporters.size());
+    const std::optional<Address> address = Address::Parse(exporter.address());
+    if (!address) throw Error("{}.address: expected an IP address, not {:?}", field, exporter.address());
+    if (!seen.insert(*address).second)
+      throw Error("{}.address: {} is listed twice", field, exporter.address());
+    const Micros delay = exporter.delay_seconds() * kSecond;
+    if (delay > Exporter::kLongestDelay) {
+      throw Error("{}.delay_seconds: the most is {}", field, Exporter::kLongestDelay / kSecond);
+    }
+    if (delay == 0) undeclared.push_back(address->ToString());
+    exporters.emplace_back(Exporter::Settings{*address, delay, exporter.generation()},
+                           recall ? recall(*address) : pb::ExporterMemory(), metrics, drops);
+  }
+  if (undeclared.empty()) return exporters;
+  metrics.SetOutsideProblem(
+      "delay_seconds",
+      fmt::format("it is not set for exporter {}{}, whose hosts are recorded but not tested. "
+                  "Set it to the exporter's longest timeout",
+                  undeclared.front(),
+                  undeclared.size() > 1 ? fmt::format(" and {} more", undeclared.size() - 1) : ""));
+  return exporters;
 }
 
 }  // namespace ripplemap::netflow

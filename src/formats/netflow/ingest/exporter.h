@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <array>
+#include <atomic>
 #include <deque>
-#include <filesystem>
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
@@ -10,16 +13,19 @@
 #include <vector>
 
 #include "formats/netflow/decode/decoder.h"
-#include "formats/netflow/ingest/account.h"
 #include "formats/netflow/ingest/drops.h"
 #include "formats/netflow/ingest/streams.h"
 #include "plumbing/metrics/metrics.h"
+#include "proto/config.pb.h"
 
 namespace ripplemap::netflow {
 
 enum class Progress { kWaiting, kWhole, kBroken };
 
-// One allowed exporter, and what its messages prove about which of its records have arrived. Not thread safe.
+using StreamPlaces = google::protobuf::RepeatedPtrField<pb::ExportAccount::Place>;
+
+// One allowed exporter, and what its messages prove about which of its records have arrived. Thread safe: the
+// Intake gives it the messages, and the Assembler asks it about spans.
 class Exporter {
  public:
   static constexpr Micros kMostClockError = kSecond;
@@ -40,13 +46,12 @@ class Exporter {
     uint32_t generation = 0;
   };
 
-  // It recalls templates, waiting sets, domains and a delay that has grown from `memory_file`. Throws
-  // Unreadable.
-  Exporter(const Settings& settings, std::filesystem::path memory_file, Metrics& metrics, Drops& drops);
+  // `memory` has templates, waiting sets, domains and a delay that has grown.
+  Exporter(const Settings& settings, pb::ExporterMemory memory, Metrics& metrics, Drops& drops);
 
   // Where one of its streams stood as the last run ended, and where they stand now.
   void Resume(const pb::ExportAccount::Place& place);
-  void AddPlaces(Account::Places& places) const;
+  void AddPlaces(StreamPlaces& places) const;
 
   bool SendsOverTcp() const;
   // Not if it sends only NetFlow v5.
@@ -61,7 +66,9 @@ class Exporter {
 
   // Whether it has ever exported a server's direction of a TCP connection.
   bool shows_answers() const { return shows_answers_; }
-  void NoteAnswer() { shows_answers_ = true; }
+  void NoteAnswer() {
+    if (!shows_answers_) shows_answers_ = true;
+  }
 
   // Whether the flow's start can time a hold: present, not sampled, and fine.
   static bool Times(const Flow& flow) {
@@ -72,38 +79,38 @@ class Exporter {
 
   // Counts records or messages of its own that are not stored.
   void Count(Drop cause, uint64_t count = 1) { new_drops_[static_cast<size_t>(cause)] += count; }
-  // Some records that it exported after `after` are missing. That spoils the spans which they could be of.
-  void NoteMissed(const std::string& cause, Micros after, Micros now);
+  // The flows of its last message found no room. That spoils the spans which they could be of.
+  void NoteDropped(size_t flows, Micros now);
 
   // A record brought news of the time from `from` to `end` after some of it was sealed. Later spans wait that
   // much longer. If they can't, they are incomplete for as long as another such record may be on its way.
   // Returns the time from which complete spans may lack the record, unless it came within the set delay.
   std::optional<Micros> NoteLate(Micros from, Micros end, Micros now);
   // The time from which sealed spans have turned out to lack records or to misread them, since the last call.
-  std::optional<Micros> TakeHindsight() { return std::exchange(hindsight_, std::nullopt); }
+  // `time` is the Assembler's, and no later call of ProgressOf has an earlier one.
+  std::optional<Micros> TakeHindsight(Micros time);
 
   // Counts a reason why some span of its hosts is incomplete.
   void CountDoubt(const std::string& cause, Micros now);
 
-  // Whole once every stream has run unbroken from before the span until `delay` after it.
-  Progress ProgressOf(SpanId span, Micros now) const;
-  // Whether the span is overdue, and a stream of flows has sent nothing since it was due.
-  bool IsSilentAbout(SpanId span, Micros now) const;
+  // Whole if every stream has run unbroken from before the span until `delay` after it, and that had arrived
+  // by `time`.
+  Progress ProgressOf(SpanId span, Micros time) const;
 
   // Whether it has sent anything within the time in which traffic on its hosts would show.
   bool IsSending(Micros now) const;
 
   // Call several times a second.
   void CountLosses(Micros now);
-  // Call about once a second: looks for silent streams, and updates the metrics.
+  // Call about once a second, when all its flows are on the shelf: looks for silent streams, and updates the
+  // metrics.
   void Maintain(Micros now);
 
-  // What `memory_file` should now hold, if that has changed.
+  // The ExporterMemory for the next run, if that has changed.
   std::optional<std::string> TakeChangedMemory();
   // Before the last call of Maintain: nothing is put off any longer.
   void Settle();
-  bool has_waiting_sets() const { return decoder_.waiting_sets() > 0; }
-  const std::filesystem::path& memory_file() const { return memory_file_; }
+  bool has_waiting_sets() const;
 
   const std::string& address() const { return labels_.begin()->second; }
   Micros delay() const { return delay_; }
@@ -116,6 +123,14 @@ class Exporter {
     Micros until = 0;  // and started before this
   };
 
+  struct Mark {
+    Micros at = 0;
+    Micros exported_until = 0;  // by each stream, in the messages that had arrived
+  };
+
+  // These need the mutex.
+  void NoteMissed(const std::string& cause, Micros after, Micros now);
+  void NoteDoubt(const std::string& cause, Micros now);
   void CountMissing(const Streams::Key& key, uint64_t missing);
   void CountUnheardEnd(pb::ExportAccount::Place& place);
   void CountMissedWhileDown(const Message& message);
@@ -126,26 +141,27 @@ class Exporter {
   std::string Problem(Micros now) const;
 
   const prometheus::Labels labels_;
-  const std::filesystem::path memory_file_;
   Metrics& metrics_;
   Drops& drops_;
   prometheus::Counter& flows_total_;
   prometheus::Counter& untimed_total_;
   prometheus::Gauge& delay_seconds_;
+  mutable absl::Mutex mutex_;  // for all that follows and is neither constant nor atomic
   std::string problem_;
   pb::ExporterMemory memory_;  // as in the file
   Decoder decoder_;
   Streams streams_;
   std::map<Streams::Key, pb::ExportAccount::Place> earlier_places_;  // of streams not heard in this run
   std::optional<Micros> hindsight_;
-  bool shows_answers_;
+  std::atomic<bool> shows_answers_;
+  std::deque<Mark> marks_;  // since the Assembler's time
   bool coarse_ = false;
   std::vector<TickMeter> unproven_ticks_;
   std::deque<Gap> gaps_;
   const uint32_t generation_;
   const bool declared_;
   const Micros set_delay_;
-  Micros delay_;
+  std::atomic<Micros> delay_;
   Micros whole_since_ = std::numeric_limits<Micros>::max();
   Micros unbroken_since_ = 0;  // when a sequence last began or jumped
   Micros held_up_ = 0;         // how long the last message was on its way, at least
@@ -153,10 +169,16 @@ class Exporter {
   Micros watched_since_ = 0;
   Micros last_break_ = 0;
   std::string break_cause_;
-  std::array<uint64_t, kDropCauses> new_drops_{};
+  std::array<std::atomic<uint64_t>, kDropCauses> new_drops_{};
   uint64_t new_flows_ = 0;
   uint64_t new_untimed_flows_ = 0;
   Micros last_untimed_ = 0;
 };
+
+// In the order of the config. `recall`, if given, has each one's memory. Throws Error that names the field if
+// the config is wrong.
+std::deque<Exporter> MakeExporters(const pb::FlowExports& config,
+                                   const std::function<pb::ExporterMemory(const Address&)>& recall,
+                                   Metrics& metrics, Drops& drops);
 
 }  // namespace ripplemap::netflow

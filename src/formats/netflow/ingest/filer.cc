@@ -28,26 +28,12 @@ bool HaveSameHosts(const Placed& a, const Placed& b) {
          std::ranges::equal(a.possible_servers, b.possible_servers);
 }
 
-// A router may see only the replies of a connection, which must not make its own span untimed.
+// A router may see only the replies of a connection, which tell of no call that its own host took.
 bool Concerns(const Half& half, const Placed& placed) {
   return placed.watched() && (!placed.guessed || half.udp || half.of_client);
 }
 
 }  // namespace
-
-// Calls `change` with the piece of each watched end. Returns false if one's span is already sealed.
-template <typename Change>
-bool Filer::ChangePieces(const Placed& placed, SpanId span, Change change) {
-  bool in_time = true;
-  placed.ForEachHost([&](HostId host, Direction direction, bool sure) {
-    WaitingPiece* piece = spans_.PieceOf(host, span);
-    in_time &= piece != nullptr;
-    if (piece == nullptr) return;
-    change(*piece, direction, host);
-    if (!sure) piece->MarkUntimed();
-  });
-  return in_time;
-}
 
 uint8_t Filer::WatcherOf(HostId host, size_t exporter) const {
   const std::vector<size_t>& watchers = eras_.newest().placement.WatchersOf(host);
@@ -68,47 +54,56 @@ bool Filer::IsTooOld(const Half& half, HostId host) const {
 
 // A seal is final, so the record goes into a further piece of the first span that lacks it. If that is long
 // ago, it goes into the last. Returns false if it is too old.
-bool Filer::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed) {
+bool Filer::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start) {
   bool kept = true;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
     const SpanId first_open = spans_.FirstOpen(id);
-    if (spans_.PieceOf(id, SpanOf(from)) != nullptr) return;
+    if (spans_.RecordsOf(id, SpanOf(from)) != nullptr) return;
     if (IsTooOld(half, id)) {
       kept = false;
       return;
     }
     const bool recent = SpanOf(from) >= first_open - kMaxOpenSpans;
     const SpanId span = recent ? SpanOf(from) : std::min(SpanOf(half.end), first_open - 1);
-    WaitingPiece& piece = spans_.LatePiece(id, span);
+    SpanRecords& piece = spans_.LateRecords(id, span);
     if (is_start && sure && span == SpanOf(half.start)) {
-      piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
-                     MarksOf(half, id));
-      if (!timed) piece.MarkUntimed();
+      piece.coarse |= half.coarse;
+      piece.starts.Add(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
+                       MarksOf(half, id));
     } else {
-      piece.AddActive(placed.ends, direction, half.udp, half.senders);
+      piece.active.push_back({placed.ends, direction, half.udp, half.senders});
     }
   });
   return kept;
 }
 
-// Returns false if it came too late.
+// A start at each host that may have answered would count several times, so those get none. Returns false if
+// it came too late.
 bool Filer::AddStart(const Half& half, const Placed& placed) {
   const SpanId span = SpanOf(half.start);
-  return ChangePieces(placed, span, [&](WaitingPiece& piece, Direction direction, HostId host) {
-    piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
-                   MarksOf(half, host));
+  bool in_time = true;
+  placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
+    SpanRecords* piece = spans_.RecordsOf(id, span);
+    in_time &= piece != nullptr;
+    if (piece == nullptr) return;
+    if (!sure) return piece->active.push_back({placed.ends, direction, half.udp, half.senders});
+    piece->coarse |= half.coarse;
+    piece->starts.Add(placed.ends, direction, half.start - SpanStart(span), DurationOf(half),
+                      MarksOf(half, id));
   });
+  return in_time;
 }
 
 // Returns false if it came too late for some span.
-bool Filer::AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed) {
+bool Filer::AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last) {
+  if (first > last) return true;
   bool in_time = true;
-  for (SpanId span = std::max(first, last - kMaxOpenSpans); span <= last; ++span) {
-    in_time &= ChangePieces(placed, span, [&](WaitingPiece& piece, Direction direction, HostId) {
-      piece.AddActive(placed.ends, direction, half.udp, half.senders);
-      if (untimed) piece.MarkUntimed();
-    });
-  }
+  placed.ForEachHost([&](HostId id, Direction direction, bool) {
+    const SpanId from = std::max(first, spans_.FirstOpen(id));
+    SpanRecords* piece = from <= last ? spans_.RecordsOf(id, from) : nullptr;
+    in_time &= piece != nullptr && from == first;
+    if (piece != nullptr) piece->active.push_back({placed.ends, direction, half.udp, half.senders, last});
+  });
   return in_time;
 }
 
@@ -122,9 +117,9 @@ void Filer::AddWithoutData(const Half& half, const Placed& placed) {
   bool kept = false;
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
     if (!sure || IsTooOld(half, id)) return;
-    WaitingPiece* piece = spans_.PieceOf(id, SpanOf(half.end));
-    (piece != nullptr ? *piece : spans_.LatePiece(id, SpanOf(half.end)))
-        .AddRefused({placed.ends, static_cast<uint16_t>(direction), marks});
+    SpanRecords* piece = spans_.RecordsOf(id, SpanOf(half.end));
+    (piece != nullptr ? *piece : spans_.LateRecords(id, SpanOf(half.end)))
+        .refused.push_back({placed.ends, direction, marks});
     kept = true;
   });
   if (!kept) Count(half.exporter, Drop::kNoConnection);
@@ -139,15 +134,14 @@ void Filer::AddAttempt(const Flow& flow, const Half& half, const Placed& placed,
   if (((flow.tcp_flags | flow.reverse_tcp_flags.value_or(0)) & TH_RST) != 0)
     attempts_.NoteReset(placed.ends, half.end);
   if (resent) return Count(half.exporter, Drop::kNoConnection);
+  const uint8_t marks = flow.denied ? RefusedRecord::kDenied : Refused(flow) ? 0 : RefusedRecord::kUnclear;
   bool in_time = true;
-  placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
-    WaitingPiece* piece = spans_.PieceOf(id, span);
+  placed.ForEachHost([&](HostId id, Direction direction, bool) {
+    SpanRecords* piece = spans_.RecordsOf(id, span);
     in_time &= piece != nullptr;
-    if (piece != nullptr && !sure) piece->MarkUntimed();
-    (piece != nullptr ? *piece : spans_.LatePiece(id, span))
-        .AddRefused({placed.ends, static_cast<uint16_t>(direction),
-                     Refused(flow) ? uint8_t{0} : RefusedRecord::kUnclear, WatcherOf(id, half.exporter),
-                     start});
+    (piece != nullptr ? *piece : spans_.LateRecords(id, span))
+        .refused.push_back(
+            {placed.ends, direction, marks, WatcherOf(id, half.exporter), start, half.exporter});
   });
   if (!in_time && !flow.waited) NoteLate(half.exporter, placed, half.start, half.end, now);
 }
@@ -159,72 +153,76 @@ void Filer::NoteLate(size_t exporter, const Placed& placed, Micros from, Micros 
   placed.ForEachHost([&](HostId id, Direction, bool) { spans_.Retract(id, first, SpanOf(end)); });
 }
 
-// For a timed TCP record. Returns false if it came too late for some span.
+// For a TCP record. Returns false if it came too late for some span.
 bool Filer::AddConnection(const Half& half, const Placed& placed, Parts::Part part) {
   using enum Parts::Kind;
   const SpanId first = SpanOf(half.start);
   const SpanId last = SpanOf(half.end);
   bool in_time = part.kind == kLater || AddStart(half, placed) || part.kind == kFirstAgain;
   const bool was_open = part.kind == kLater || part.kind == kFirstOrLater;
-  if (was_open && CarriedData(half))
-    return AddActive(half, placed, SpanOf(part.news_from), last, false) && in_time;
+  if (was_open && CarriedData(half)) return AddActive(half, placed, SpanOf(part.news_from), last) && in_time;
   if (part.kind == kLater) AddWithoutData(half, placed);
   // The span in which it ends must show it, unless its start's record tells of that end.
   const SpanId last_open = !was_open && Outlasts(half) ? last : last - 1;
-  return AddActive(half, placed, std::max(first + 1, SpanOf(part.news_from)), last_open, false) && in_time;
+  return AddActive(half, placed, std::max(first + 1, SpanOf(part.news_from)), last_open) && in_time;
 }
 
 // Returns false if it came too late for some span.
-bool Filer::AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed) {
-  // An untimed piece keeps no start, but counts them.
-  const bool is_start =
-      part.kind == Parts::Kind::kFirst && (timed || (half.of_client && (half.flags & TH_SYN) != 0));
-  if (is_start && !timed && SpanOf(half.end) - SpanOf(half.start) < kMaxOpenSpans) AddStart(half, placed);
-  const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
-                              : AddConnection(half, placed, part);
-  if (in_time) return true;
-  if (!KeepLate(half, placed, part.news_from, is_start, timed)) Count(half.exporter, Drop::kTooOld);
+bool Filer::AddPart(const Half& half, const Placed& placed, Parts::Part part, bool may_start) {
+  if (may_start ? AddConnection(half, placed, part)
+                : AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end)))
+    return true;
+  if (!KeepLate(half, placed, part.news_from, may_start && part.kind == Parts::Kind::kFirst))
+    Count(half.exporter, Drop::kTooOld);
   return false;
 }
 
-[[gnu::flatten, gnu::noinline]] bool Filer::AddWhole(size_t exporter, const Flow& flow) {
-  const Placed placed = eras_.newest().placement.Place(exporter, flow, true);
+[[gnu::flatten, gnu::noinline]] bool Filer::AddWhole(size_t exporter, const Placement& placement,
+                                                     const Flow& flow) {
+  const Placed placed = placement.Place(exporter, flow, true);
   if (!placed.watched() || !placed.possible_servers.empty() || parts_.full()) return false;
   const Micros start = flow.start.value_or(0);
   const SpanId span = SpanOf(start);
   struct End {
-    WaitingPiece* piece;
+    SpanRecords* piece;
     Direction direction;
     uint8_t watcher;
   };
   std::array<End, 2> ends{};
   size_t count = 0;
   placed.ForEachHost([&](HostId id, Direction direction, bool) {
-    ends[count++] = {spans_.PieceOf(id, span), direction, WatcherOf(id, exporter)};
+    ends[count++] = {spans_.RecordsOf(id, span), direction, WatcherOf(id, exporter)};
   });
   if (ends[0].piece == nullptr || ends[count - 1].piece == nullptr) return false;
   const Micros duration = std::max<Micros>(flow.end.value_or(0) - start, 0);
-  for (const auto& [piece, direction, watcher] : std::span(ends).first(count))
-    piece->AddStart(placed.ends, direction, start - SpanStart(span), duration,
-                    {.watcher = watcher, .answered = true});
+  for (const auto& [piece, direction, watcher] : std::span(ends).first(count)) {
+    piece->coarse |= !Exporter::Times(flow);
+    piece->starts.Add(placed.ends, direction, start - SpanStart(span), duration,
+                      {.watcher = watcher, .answered = true});
+  }
   return true;
 }
 
 // Returns false if it came too late.
 bool Filer::Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now) {
-  return ChangePieces(placed, span, [&](WaitingPiece& piece, Direction, HostId) {
-    if (!piece.incomplete()) exporters_[exporter].CountDoubt(cause, now);
-    piece.MarkIncomplete();
+  bool in_time = true;
+  placed.ForEachHost([&](HostId id, Direction, bool) {
+    SpanRecords* piece = spans_.RecordsOf(id, span);
+    in_time &= piece != nullptr;
+    if (piece != nullptr && !std::exchange(piece->incomplete, true))
+      exporters_[exporter].CountDoubt(cause, now);
   });
+  return in_time;
 }
 
 // A connection may outlast a change of the catalog. Its time before that is filed under the hosts that had
 // its addresses then, and the rest under those that have them now.
 [[gnu::noinline]] void Filer::AddByEachCatalog(const Flow& flow, bool from_client, const Half& half,
                                                Parts::Part part, Micros now) {
-  const bool timed = !half.udp && Exporter::Times(flow);
+  // With neither a time nor a SYN, nothing tells a new connection from an open one.
+  const bool may_start = !half.udp && (flow.start || (half.flags & TH_SYN) != 0);
   const auto add = [&](const Half& some, const Placed& placed, Parts::Part its) {
-    if (!Concerns(some, placed) || AddPart(some, placed, its, timed)) return;
+    if (!Concerns(some, placed) || AddPart(some, placed, its, may_start)) return;
     // A part that repeats its start doesn't say how long the connection was idle.
     const bool was_idle =
         its.news_from > some.start && now - its.news_from > Exporter::kLongestDelay - kSpanLength;
@@ -264,7 +262,7 @@ bool Filer::Spoil(size_t exporter, const Placed& placed, SpanId span, const char
   if (!ShowsEstablished(half.flags, half.of_client))
     return half.senders.server ? AddWithoutData(half, placed) : Count(exporter, Drop::kNoConnection);
   if (parts_.full()) Spoil(exporter, placed, SpanOf(half.start), kTooMany, now);
-  if (!half.udp && Exporter::Times(flow)) half.end = resets_.EndOf(half, placed.ends);
+  if (!half.udp && flow.start) half.end = resets_.EndOf(half, placed.ends);
   const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
   AddByEachCatalog(flow, way.from_client, half, part, now);
   if (way.or_back)
@@ -280,8 +278,9 @@ void Filer::AddUnknownStart(size_t exporter, const Flow& flow, const Placed& pla
 
 void Filer::Prune(Micros now, Micros delay) {
   parts_.Prune(now, delay);
-  resets_.ForgetBefore(now - delay);
-  attempts_.ForgetBefore(now - delay);
+  resets_.ForgetBefore(now - delay - kSpanLength);
+  // A seal still asks about an attempt once that is over.
+  attempts_.ForgetBefore(now - delay - kMinute);
 }
 
 }  // namespace ripplemap::netflow

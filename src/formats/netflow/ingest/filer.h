@@ -21,13 +21,14 @@ class Filer {
   };
 
   // The references must outlive it.
-  Filer(std::deque<Exporter>& exporters, const Eras& eras, OpenSpans& spans)
-      : exporters_(exporters), eras_(eras), spans_(spans) {}
+  Filer(std::deque<Exporter>& exporters, const Eras& eras, Attempts& attempts, OpenSpans& spans)
+      : exporters_(exporters), eras_(eras), attempts_(attempts), spans_(spans) {}
 
+  // `now` is when the flow arrived.
   void Add(size_t exporter, const Flow& flow, Way way, Micros now);
   // All that Add would do with the client's record of a short connection and with its answer, if both ends
   // are certain and their spans open. Otherwise it does nothing, and returns false.
-  bool AddWhole(size_t exporter, const Flow& flow);
+  bool AddWhole(size_t exporter, const Placement& placement, const Flow& flow);
   // A connection's start can't be recorded without its client, so this makes its span incomplete.
   void AddUnknownStart(size_t exporter, const Flow& flow, const Placed& placed, Micros now);
 
@@ -41,23 +42,21 @@ class Filer {
   void AddWithoutData(const Half& half, const Placed& placed);
   void AddByEachCatalog(const Flow& flow, bool from_client, const Half& half, Parts::Part part, Micros now);
   void NoteLate(size_t exporter, const Placed& placed, Micros from, Micros end, Micros now);
-  bool AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed);
+  bool AddPart(const Half& half, const Placed& placed, Parts::Part part, bool may_start);
   bool Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
-  bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);
+  bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last);
   bool IsTooOld(const Half& half, HostId host) const;
-  bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start, bool timed);
-  template <typename Change>
-  bool ChangePieces(const Placed& placed, SpanId span, Change change);
+  bool KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start);
   void Count(size_t exporter, Drop cause) { exporters_[exporter].Count(cause); }
 
   std::deque<Exporter>& exporters_;
   const Eras& eras_;
+  Attempts& attempts_;
   OpenSpans& spans_;
   Parts parts_;
   Resets resets_;
-  Attempts attempts_;
 };
 
 }  // namespace ripplemap::netflow

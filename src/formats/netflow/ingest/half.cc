@@ -42,6 +42,7 @@ Half HalfOf(size_t exporter, const Flow& flow, bool from_client, Micros now) {
           .pushed = flow.protocol == IPPROTO_TCP && ((flow.tcp_flags | back) & TH_PUSH) != 0,
           .closed = flow.ended || only_begins || (flags & kClosingFlags) != 0,
           .has_end = flow.end.has_value(),
+          .coarse = !Exporter::Times(flow),
           .exporter = exporter,
           .start = start,
           .end = std::clamp(flow.end.value_or(start), start, latest)};

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "formats/netflow/decode/flow.h"
-#include "formats/netflow/ingest/news.h"
+#include "formats/netflow/ingest/span_records.h"
 
 namespace ripplemap::netflow {
 
@@ -14,6 +14,7 @@ struct Half {
   bool pushed = false;  // either end sent data, by the record's flags
   bool closed = false;  // by its flags or by the exporter's word, or else no later record continues it
   bool has_end = false;
+  bool coarse = false;  // its start may be over a millisecond off
   size_t exporter = 0;
   Micros start = 0;
   Micros end = 0;

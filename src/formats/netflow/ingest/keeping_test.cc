@@ -1,9 +1,6 @@
 // Records are kept on disk however long they wait, and each one that isn't is counted.
-#include <gtest/gtest-spi.h>
 
 #include "formats/netflow/ingest/assembler_fixture.h"
-#include "formats/netflow/ingest/undecided_file.h"
-#include "formats/records/export_boot.h"
 #include "plumbing/base/test_heap.h"
 
 namespace ripplemap::netflow {
@@ -57,9 +54,14 @@ TEST_F(Keeping, MemoryDoesNotGrowWithWhatWaits) {
   RunUntil(kT - kSecond);
   SendASecond();
   for (int second = 0; second < 10; ++second) SendASecond();
-  const size_t before = HeapInUse();
+  const auto heap_without_store = [&] {
+    size_t bytes = HeapInUse();
+    for (const auto& [batch, content] : store_.batches) bytes -= content.capacity();
+    return bytes;
+  };
+  const size_t before = heap_without_store();
   for (int second = 0; second < 20; ++second) SendASecond();
-  EXPECT_LT(HeapInUse(), before + 120'000);  // 2 bytes for each record
+  EXPECT_LT(heap_without_store(), before + 120'000);  // 2 bytes for each record
   RunUntil(now_ + 100 * kSecond);
   EXPECT_EQ(StoredFlows(kSpan), 90'000);
   EXPECT_THAT(IncompleteSpans("b", kSpan + 6), IsEmpty());
@@ -72,16 +74,15 @@ TEST_F(Keeping, SpansThatCannotBeStoredForAnHourStayWhole) {
   SendASecond();
   RunUntil(kT + kHour);
   seals_ = true;
-  Seal();
+  Advance();
   EXPECT_EQ(StoredFlows(kSpan), 3000);
   EXPECT_TRUE(Complete("b", kSpan));
 }
 
 TEST_F(Keeping, ACrashKeepsWhatCameBeforeTheLastRoundLateRecordsToo) {
   RunUntil(kT + 41 * kSecond);
-  NoteStored();
   Send(0, {{.client_port = 1}, {.start = now_, .client_port = 2}});
-  assembler_->Advance(now_ + 100 * kMillisecond);
+  intake_->Advance(now_ + 100 * kMillisecond);
   Start(true);
   EXPECT_EQ(StoredFlows(kSpan), 2);
 }
@@ -110,7 +111,6 @@ TEST_F(Keeping, ASilentExportersLastRecordsAreStoredUnsealedAndTheirSpanCanStill
   const Batch preview = batches_.extract({"b", kSpan}).mapped();
   EXPECT_THAT(preview.flows, SizeIs(1));
   EXPECT_FALSE(preview.header.seal);
-  NoteStored();
 
   RunUntil(kT + 2 * kMinute, /*silent=*/0);
   EXPECT_FALSE(batches_.contains({"b", kSpan}));
@@ -188,9 +188,8 @@ TEST_F(Keeping, ALossThatFitsAnotherWayOfNumberingIsALoss) {
 
 TEST_F(Keeping, SetsWhoseTemplateCanNoLongerComeAreCounted) {
   for (const Session session : {Session{7}, 7 | kOverTcp, 8 | kOverTcp})
-    assembler_->Receive(0, session, BuildMessage({.protocol = kIpfix, .export_time = now_}, Set(999, "data")),
-                        now_);
-  assembler_->EndSession(0, 7 | kOverTcp);
+    Receive(0, session, BuildMessage({.protocol = kIpfix, .export_time = now_}, Set(999, "data")), now_);
+  exporters_[0].EndSession(7 | kOverTcp);
   RunUntil(now_ + kSecond);
   EXPECT_EQ(Counted("dropped_messages", "no template"), 1);
   Start(true);
@@ -198,46 +197,6 @@ TEST_F(Keeping, SetsWhoseTemplateCanNoLongerComeAreCounted) {
   EXPECT_EQ(Counted("dropped_messages", "no template"), 2);
   RunUntil(now_ + 2 * Exporter::kLongestSilence);
   EXPECT_EQ(Counted("dropped_messages", "no template"), 3);
-}
-
-TEST_F(Keeping, TheNextRunCountsWhatACrashOrAStopTookFromMemory) {
-  RunUntil(kT + 2 * kSecond);
-  Send(0, {{.server_port = 60000}});
-  RunUntil(now_ + kSecond);
-  remove(UndecidedFile(folder_.path()));  // the crash came before it was saved
-  Start(true);
-  EXPECT_EQ(Counted("dropped_records", "crash"), 1);
-  Send(0, {{.server_port = 60000}});
-  Close();
-  const double unshown = Counted("dropped_records", "client unknown");
-  for (int run = 0; run < 2; ++run) {
-    Start(true);
-    RunUntil(now_ + kSecond);
-  }
-  EXPECT_EQ(Counted("dropped_records", "client unknown") - unshown, 1);
-  EXPECT_EQ(Counted("dropped_records", "crash"), 1);
-}
-
-TEST_F(Keeping, AFileThatCannotBeReadIsKeptAndHoldsUpNoLaterSpan) {
-  RunUntil(kT + 2 * kSecond);
-  NoteStored();
-  Send(0, {{}});
-  RunUntil(kT + 3 * kSecond);
-  seals_ = false;
-  Start(true);
-  seals_ = true;
-  const std::filesystem::path file = *std::filesystem::directory_iterator(folder_.path() / "waiting");
-  rename(file, folder_.path() / "away");
-  create_symlink(file, file);
-  EXPECT_TRUE(Complete("b", kSpan + 2));
-  EXPECT_THAT(sealer_->read_error(), testing::HasSubstr(file.filename()));
-  NoteStored();
-  ASSERT_TRUE(is_symlink(file));
-  rename(folder_.path() / "away", file);
-  Seal();
-  EXPECT_EQ(sealer_->read_error(), "");
-  EXPECT_EQ(further_.back().flows.at(0).start, kT + kSecond);
-  EXPECT_EQ(Counted("dropped_records", "damaged log"), 0);
 }
 
 TEST_F(Keeping, ADatagramThatWasOvertakenIsNeitherLostNorARestart) {
@@ -258,11 +217,10 @@ TEST_F(Keeping, ASpanWithALossKeepsTheStartsThatCame) {
   RunUntil(kT + 2 * kSecond);
   ++sequences_[0];
   Send(0, {{.client_port = 1, .reverse = true}, {.client_port = 2}, {.client_port = 3}});
-  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
-  EXPECT_EQ(Sealed("b", kSpan).census.at(0).count, 1);
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(3));
 }
 
-TEST_F(Keeping, AnExportersFirstStartsAreKeptOnlyIfItsClockProvesFine) {
+TEST_F(Keeping, AnExportersFirstStartsPassForFineOnlyIfItsClockProvesSo) {
   for (const Micros tick : {kMillisecond, 10 * kMillisecond}) {
     const SpanId span = SpanOf(now_) + 20;
     RunUntil(SpanStart(span) + kSecond);
@@ -270,7 +228,8 @@ TEST_F(Keeping, AnExportersFirstStartsAreKeptOnlyIfItsClockProvesFine) {
     SendSets(0, TemplateSet(id, kFields));
     for (uint16_t i = 0; i < 20; ++i)
       Send(0, {{.start = SpanStart(span) + 41 * kMillisecond * i / tick * tick, .client_port = i}}, id);
-    EXPECT_THAT(Sealed("b", span).flows, SizeIs(tick == kMillisecond ? 20 : 0));
+    EXPECT_THAT(Sealed("b", span).flows, SizeIs(20));
+    EXPECT_EQ(HasCoarseStarts(Sealed("b", span)), tick != kMillisecond);
   }
 }
 
@@ -282,8 +241,8 @@ TEST_F(Keeping, EachRecordThatIsNotStoredIsCountedWithItsCause) {
            {.protocol = IPPROTO_GRE},
            {.flags = TH_RST, .reverse = true},
            {.server_port = 443, .client = 0x0b000001, .server = 0x0b000002}});
-  assembler_->Receive(0, 1, "junk", now_);
-  assembler_->Receive(0, 1, Bytes(5, 4) + Bytes(1, 4) + Bytes(0, 20), now_);
+  Receive(0, 1, "junk", now_);
+  Receive(0, 1, Bytes(5, 4) + Bytes(1, 4) + Bytes(0, 20), now_);
   for (size_t i = 0; i < Decoder::kMaxWaitingSets + 3; ++i) SendSets(1, Set(999, "data"));
   RunUntil(kT + kMinute);
   for (const char* cause : {"start in the future", "over a day old", "client unknown"})
@@ -301,71 +260,94 @@ TEST_F(Keeping, ALateRefusalIsStoredEvenIfItsStartIsAbsurd) {
   EXPECT_EQ(StoredFlows(kSpan), 2);
 }
 
-TEST_F(Keeping, RecordsThatGetNoCatalogWaitForTheNextRun) {
+// Nothing but the stored batches is left of the collector.
+TEST_F(Keeping, FlowsThatWaitForAKnownClientOutlastTheirCollectorAndItsDisk) {
   RunUntil(kT + 2 * kSecond);
-  Close();
-  Send(0, {{.client_port = 7}});
-  Close();
-  Start(true);
-  RunUntil(kT + kMinute);
+  Send(0, {{.client_port = 7, .server_port = 60000},
+           {.flags = TH_ACK | TH_PUSH, .server_port = 5432},
+           {.start = kT + kSecond + kMillisecond, .client_port = 7, .reverse = true, .server_port = 60000}});
+  intake_->Advance(now_);
+  FinishLastRun();
   EXPECT_EQ(StoredFrom(7), 1);
-  Close();
-  NoteStored();
-  Start(true);
-  RunUntil(now_ + kMinute);
-  EXPECT_EQ(StoredFrom(7), 1);
+  EXPECT_EQ(batches_.at({"b", kSpan}).census.at(0).server_port, 5432);
+  EXPECT_TRUE(batches_.at({"b", kSpan}).header.seal.value().lossy());
 }
 
-TEST_F(Keeping, FlowsThatWaitForAKnownClientOutlastACrash) {
+TEST_F(Keeping, AnEndedRunIsJudgedFromWhereItHadGotAndOnlyOnce) {
   RunUntil(kT + 2 * kSecond);
-  Send(0, {{.client_port = 7, .server_port = 60000}});
-  RunUntil(now_ + 2 * kSecond);
-  Start(true);
-  Send(0, {{.start = kT + kSecond + kMillisecond, .client_port = 7, .reverse = true, .server_port = 60000}});
-  RunUntil(kT + kMinute);
-  EXPECT_EQ(StoredFrom(7), 1);
-  EXPECT_EQ(Counted("dropped_records", "crash"), 0);
-}
-
-TEST_F(Keeping, KnownIssueAFlowThatWaitsForAKnownClientIsInTheCopy) {
-  const auto is_in_a_copy = [&](uint16_t server_port) {
-    const uint64_t from = log_->Taken().position;
-    Send(0, {{.start = now_, .flags = TH_ACK | TH_PUSH, .server_port = server_port}});
-    RunUntil(now_ + kSecond);
-    return !log_->EntriesFrom(from).bytes.empty();
-  };
-  RunUntil(kT + 2 * kSecond);
-  EXPECT_TRUE(is_in_a_copy(kService));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_in_a_copy(5432)), "is_in_a_copy");
-}
-
-TEST_F(Keeping, ALogThatCannotBeWrittenDropsOnlyWhatOverflowsIt) {
-  RunUntil(kT + 2 * kSecond);
-  NoteStored();
-  Start(true);
-  std::filesystem::rename(folder_.path() / "waiting", folder_.path() / "away");
-  RunUntil(kT + 12 * kSecond);
-  Send(0, {{.start = now_, .client_port = 1}});
-  Chain filler;
-  log_->Append({}, {.starts = std::string(WaitingLog::kMaxUnwrittenBytes, 0)}, false, filler);
-  Send(0, {{.start = now_, .client_port = 2}});
-  RunUntil(kT + kMinute);
-  std::filesystem::rename(folder_.path() / "away", folder_.path() / "waiting");
-  RunUntil(now_ + kSecond);
-  EXPECT_THAT(Sealed("b", kSpan + 2).flows, SizeIs(1));
-  EXPECT_FALSE(Complete("b", kSpan + 2));
-  EXPECT_EQ(Counted("dropped_records", "disk full"), 1);
-}
-
-TEST_F(Keeping, ADamagedLogLeavesItsSpanIncomplete) {
-  RunUntil(kT + 2 * kSecond);
-  NoteStored();
   Send(0, {{}});
-  RunUntil(kT + 3 * kSecond);
-  const std::filesystem::path file = *std::filesystem::directory_iterator(folder_.path() / "waiting");
-  resize_file(file, file_size(file) - 1);
+  RunUntil(kT + 2 * kMinute);
+  Send(0, {{.start = now_, .client_port = 7}});
+  RunUntil(now_ + kSecond);
+  store_.out_of_reach = true;
+  EXPECT_THROW(FinishLastRun(), Error);
+  store_.out_of_reach = false;
+  EXPECT_EQ(FinishLastRun(), 1);
+  EXPECT_EQ(FinishLastRun(), 0);
+  EXPECT_EQ(StoredFrom(7), 1);
+}
+
+TEST_F(Keeping, ARunThatWasTakenForEndedAndWentOnIsJudgedAgain) {
+  RunUntil(kT + 2 * kSecond);
+  FinishLastRun();
+  RunUntil(kT + 7 * kSecond);
+  Send(0, {{.start = now_, .client_port = 7}});
+  RunUntil(now_ + kSecond);
+  FinishLastRun();
+  EXPECT_EQ(StoredFrom(7), 1);
+}
+
+TEST_F(Keeping, FlowsWaitForTheFirstCatalogAndTheirSpansAreIncomplete) {
+  RunUntil(kT);
+  while (assembler_->FinishSome()) {  // it forgets the catalog
+  }
+  RunUntil(kT + kMinute);
+  Send(0, {{.start = now_, .client_port = 7}});
+  RunUntil(kT + kHour);
+  SetCatalog("10.0.0.2");
+  RunUntil(now_ + kSecond);
+  EXPECT_EQ(StoredFrom(7), 1);
+  EXPECT_FALSE(Complete("b", kSpan + 12));
+  EXPECT_TRUE(Complete("b", SpanOf(now_) + 1));
+}
+
+// The exporter's last message proves the span whole, but the assembler has not yet got to the one before.
+TEST_F(Keeping, AnAssemblerThatLagsSealsNoSpanBeforeItsRecordsHaveComeInItsOwnTime) {
+  RunUntil(kT + 2 * kSecond);
+  seals_ = false;
+  RunUntil(kT + 2 * kMinute, /*silent=*/0);
+  Send(0, {{}});
+  RunUntil(kT + 3 * kMinute);
+  seals_ = true;
+  EXPECT_THAT(Sealed("b", kSpan + 40).flows, IsEmpty());
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  EXPECT_TRUE(Complete("b", kSpan));
+}
+
+TEST_F(Keeping, FlowsThatFindNoRoomAreCountedAndLeaveTheirSpanIncomplete) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.client_port = 1}});
+  has_room_ = false;
+  Send(0, {{.client_port = 2}});
+  has_room_ = true;
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
   EXPECT_FALSE(Complete("b", kSpan));
-  EXPECT_EQ(Counted("dropped_records", "damaged log"), 1);
+  EXPECT_EQ(Counted("dropped_records", "no room"), 1);
+}
+
+TEST_F(Keeping, ABatchThatIsOutOfReachIsAwaitedAndOneThatIsLostIsCounted) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  store_.out_of_reach = true;
+  EXPECT_THROW(RunUntil(kT + kMinute), Error);
+  store_.out_of_reach = false;
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  const SpanId span = SpanOf(now_);
+  Send(0, {{.start = now_}});
+  RunUntil(now_ + kSecond);
+  store_.batches.clear();
+  EXPECT_FALSE(Complete("b", span));
+  EXPECT_EQ(Counted("dropped_records", "lost disk"), 1);
 }
 
 TEST(StartList, NumbersTheIpv6PairsOfEachEntryAfresh) {
@@ -375,7 +357,7 @@ TEST(StartList, NumbersTheIpv6PairsOfEachEntryAfresh) {
     StartList entry;
     entry.Add({.client = Address::Parse(client).value_or(Address()), .client_port = ++port},
               Direction::kInbound, 0, 1);
-    all.Add({.starts = entry.packed(), .v6_pairs = entry.v6_pairs()});
+    all.Add(entry);
   }
   StartSorter sorter;
   std::map<std::string, size_t> starts;
@@ -386,27 +368,10 @@ TEST(StartList, NumbersTheIpv6PairsOfEachEntryAfresh) {
 
 TEST_F(Assembly, AStoredCountTellsItsConnectionsApart) {
   RunUntil(kT + 2 * kSecond);
-  Send(0, {{.flags = TH_ACK | TH_PUSH, .client_port = 8}, {.client_port = 7, .reverse = true}});
+  Send(0, {{.flags = TH_ACK | TH_PUSH, .client_port = 8}, {.flags = TH_ACK | TH_PUSH, .client_port = 7}});
   const std::vector<CensusRecord>& census = Sealed("b", kSpan).census;
   ASSERT_EQ(census.size(), 1);
-  EXPECT_EQ(census[0].connections, (std::vector<CountedConnection>{{7, 1000}, {8}}));
-}
-
-TEST_F(Assembly, ItsBootTellsAPiecesFurtherRecordsFromACopy) {
-  RunUntil(kT + 2 * kSecond);
-  Send(0, {{}});
-  const uint64_t first = Sealed("b", kSpan).header.piece.boot;
-  const auto difference_of_the_last = [&] {
-    std::erase_if(further_, [](const Batch& batch) { return batch.header.piece.span != kSpan; });
-    return further_.at(further_.size() - 1).header.piece.boot ^ first;
-  };
-  Start(true);
-  EXPECT_NE(difference_of_the_last(), 0);
-  EXPECT_EQ(difference_of_the_last() & kBitsOfShare, 0);
-  further_.clear();
-  Send(0, {{.client_port = 7}});
-  RunUntil(now_ + 2 * kSpanLength);
-  EXPECT_EQ(difference_of_the_last() & kBitsOfLog, 0);
+  EXPECT_EQ(census[0].connections, (std::vector<CountedConnection>{{7}, {8}}));
 }
 
 }  // namespace

@@ -1,56 +1,62 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <bitset>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "formats/netflow/ingest/exporter.h"
+#include "formats/netflow/ingest/piece.h"
 #include "formats/netflow/ingest/placement.h"
-#include "formats/netflow/ingest/sealer.h"
-#include "formats/netflow/ingest/waiting_piece.h"
 
 namespace ripplemap::netflow {
 
 inline constexpr SpanId kMaxOpenSpans =
     2 * (Exporter::kLongestDelay + Exporter::kLongestSilence) / kSpanLength;
 
-// The spans of each host that still take records. It moves their records to the log, and orders each seal
-// when it is due. A piece is complete only if all of its host's exporters prove it. Not thread safe.
+// The spans of each host that still take records. It seals each when it is due. A piece is complete only if
+// all of its host's exporters prove it. Not thread safe.
 class OpenSpans {
  public:
   static constexpr Micros kCatalogPeriod = 5 * kSecond;
+  // With more than this in its spans, none that is due waits any longer.
+  static constexpr size_t kMostWaitingBytes = 512 << 20;
 
-  // The references must outlive it. `log_number` is the Account's.
-  OpenSpans(std::deque<Exporter>& exporters, WaitingLog& log, Sealer& sealer, uint64_t log_number)
-      : exporters_(exporters), log_(log), sealer_(sealer), log_number_(log_number) {}
+  // The references must outlive it. `run` and `sink` are as the Assembler's.
+  OpenSpans(std::deque<Exporter>& exporters, const Attempts& attempts, Drops& drops, uint64_t run,
+            PieceWriter::Sink sink)
+      : exporters_(exporters), attempts_(attempts), drops_(drops), run_(run), sink_(std::move(sink)) {}
 
-  // These two are as Assembler::SetCatalog and ConfirmCatalog say. `placement` must last until the next has
-  // been given, or until SealAll.
-  void Follow(const Placement& placement, Micros now);
+  // These two are as Assembler::SetCatalog and ConfirmCatalog say, and `time` is the Assembler's. `placement`
+  // must last until the next has been given, or until SealAll.
+  void Follow(const Placement& placement, Micros now, Micros time);
   void ConfirmCatalog(Micros time) { confirmed_at_ = time; }
 
   SpanId FirstOpen(HostId id) const { return hosts_[id].first_open; }
+  // Of all hosts.
+  SpanId FirstOpen() const;
   // Null if the span is sealed, or is far ahead since the clock has just jumped.
-  WaitingPiece* PieceOf(HostId id, SpanId span) {
+  SpanRecords* RecordsOf(HostId id, SpanId span) {
     Host& host = hosts_[id];
     const SpanId position = span - host.first_open;
     if (position < 0 || position >= kMaxOpenSpans) return nullptr;
     if (position >= std::ssize(host.open)) host.open.resize(position + 1);
     return &host.open[position];
   }
-  // A further, incomplete piece of a span that is sealed.
-  WaitingPiece& LatePiece(HostId id, SpanId span);
+  // For a further, incomplete piece of a span that is sealed.
+  SpanRecords& LateRecords(HostId id, SpanId span) { return late_[{id, span}]; }
 
   // Says that the sealed spans from `first` to `last` are incomplete after all.
   void Retract(HostId id, SpanId first, SpanId last);
+  // Says that every host's open spans up to this one lack records.
+  void DoubtAll(SpanId last);
 
-  // Call it before either kind of seal.
-  void LogNews();
-  void SealDue(Micros now);
+  // No span that is sealed from now on is complete, or waits for its exporters.
+  void StopWatching();
+
+  void SealDue(Micros time);
   // Seals all that waits, in incomplete spans, and forgets the hosts.
-  void SealAll();
+  void SealAll(Micros time);
 
  private:
   // A template that is older than this proves nothing, and a record that is later spoils the spans to come.
@@ -58,33 +64,40 @@ class OpenSpans {
 
   struct Host {
     SpanId first_open = 0;
-    SpanId first_unshown = 0;               // earlier spans have had their preview
-    std::vector<WaitingPiece> open;         // from `first_open` on
+    SpanId first_watched = 0;       // an earlier span is incomplete, and gets a piece only if it has records
+    SpanId first_unshown = 0;       // earlier spans have had their preview
+    std::vector<SpanRecords> open;  // from `first_open` on
+    std::deque<std::pair<SpanId, SpanId>> doubted;  // the first and last of each run of incomplete spans
     std::bitset<kMaxRetracted> incomplete;  // of the spans that it has sealed or retracted, latest first
+    Carry carry;
+    Carry shown;  // from one preview to the next
   };
 
   uint64_t NewBoot() const;
-  bool TimesEveryStart(HostId id, SpanId span) const;
   const std::string& NameOf(HostId id) const { return placement_->catalog().host(id).name(); }
-  bool ShowsAnswers(HostId id) const;
-  void SealLate();
-  void SealWaiting(HostId id);
-  void SealFirstSpan(HostId id, bool whole);
-  void SealDueSpans(HostId id, Micros now);
-  void PreviewOverdueSpans(HostId id, Micros now);
+  Micros DelayOf(HostId id) const;
+  void Seal(HostId id, const PieceId& piece, std::span<SpanRecords> records, OpenPiece::Marks marks,
+            Micros time, Carry& carry);
+  void SealLate(Micros time);
+  void SealWaiting(HostId id, Micros time);
+  void SealFirstSpan(HostId id, bool whole, Micros time);
+  Progress ProgressOf(HostId id, Micros time);
+  bool AwaitsResends(HostId id, Micros time) const;
+  void PreviewOverdueSpans(HostId id, Micros time);
 
   std::deque<Exporter>& exporters_;
-  WaitingLog& log_;
-  Sealer& sealer_;
-  const uint64_t log_number_;
+  const Attempts& attempts_;
+  Drops& drops_;
+  const uint64_t run_;
+  const PieceWriter::Sink sink_;
   const Placement* placement_ = nullptr;
   uint64_t boot_ = NewBoot();
   uint64_t preview_boot_ = RandomBoot();
-  uint64_t late_boot_ = NewBoot();
   std::vector<Host> hosts_;
-  absl::btree_map<std::pair<HostId, SpanId>, WaitingPiece> late_;  // what came after its span's seal
+  std::map<std::pair<HostId, SpanId>, SpanRecords> late_;  // what came after its span's seal
   Micros late_sealed_at_ = 0;
   Micros confirmed_at_ = 0;
+  OpenPiece piece_;
 };
 
 }  // namespace ripplemap::netflow

@@ -21,6 +21,7 @@ class Orienter {
     size_t exporter = 0;
     Flow flow;
     Micros until = 0;
+    Micros arrived = 0;
   };
   // The initiator is unknown for a flow whose time has run out.
   using Sink = std::function<void(const Waiting& waiting, Initiator initiator)>;

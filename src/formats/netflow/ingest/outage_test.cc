@@ -7,31 +7,18 @@ namespace fs = std::filesystem;
 
 class Outage : public Assembly {
  protected:
-  // The log then has no file open.
   Outage() {
     RunUntil(kT - 10 * kSecond);
-    Stop();
+    Close();
     Start(true);
   }
 
-  void Stop() {
-    Close();
-    NoteStored();
-    Seal();
-  }
-
-  // Writes to it fail until it is mended.
-  void Break(const std::string& name) {
-    const fs::path path = folder_.path() / name;
-    fs::rename(path, aside_.path() / name);
-    fs::create_symlink(path, path);
-  }
-  void MendAndStart() {
-    for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(aside_.path()), {})) {
-      fs::remove_all(folder_.path() / path.filename());
-      fs::rename(path, folder_.path() / path.filename());
-    }
-    seals_ = true;
+  // With the files that were put aside, if any.
+  void Restart() {
+    fs::copy(aside_.path(), folder_.path(),
+             fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+    for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(aside_.path()), {}))
+      fs::remove(path);
     Start(true);
     RunUntil(now_ + kSecond);
   }
@@ -49,7 +36,7 @@ class Outage : public Assembly {
   }
 
   void Connect() {
-    assembler_->Receive(2, 9 | kOverTcp, BuildMessage({.protocol = kIpfix, .export_time = now_}, ""), now_);
+    Receive(2, 9 | kOverTcp, BuildMessage({.protocol = kIpfix, .export_time = now_}, ""), now_);
   }
 
   size_t Stored() { return batches_[{"b", kSpan}].flows.size(); }
@@ -58,47 +45,9 @@ class Outage : public Assembly {
   TemporaryFolder aside_;
 };
 
-TEST_F(Outage, ATallyThatCannotBeWrittenKeepsNoRecordOutOfTheLog) {
-  Break("waiting.tally");
-  SendThree();
-  EXPECT_FALSE(metrics_.Problems().empty());
-  MendAndStart();
-  EXPECT_EQ(Stored(), 3);
-  EXPECT_EQ(Shown(), "");
-}
-
-TEST_F(Outage, AStopStoresWhatTheLogCannotTake) {
-  for (const char* name : {"waiting.tally", "waiting"}) Break(name);
-  SendThree();
-  Stop();
-  MendAndStart();
-  EXPECT_EQ(Stored(), 3);
-  EXPECT_EQ(Shown(), "");
-}
-
-TEST_F(Outage, WhatNeitherTheLogNorTheStoreTakesIsCountedOnce) {
-  for (const char* name : {"waiting.tally", "waiting"}) Break(name);
-  seals_ = false;
-  SendThree();
-  Stop();
-  MendAndStart();
-  MendAndStart();
-  EXPECT_EQ(Shown(), "9 records (crash)");  // with the six that Start sends
-}
-
-TEST_F(Outage, AnOutdatedTallyCallsNothingLostThatWasStored) {
-  SendThree();
-  Start(true);
-  Break("waiting.tally");
-  Stop();
-  MendAndStart();
-  EXPECT_EQ(Stored(), 3);
-  EXPECT_EQ(Shown(), "");
-}
-
 TEST_F(Outage, OverUdpAPowerCutIsCounted) {
   SendThreeAndLosePower();
-  MendAndStart();
+  Restart();
   EXPECT_EQ(Shown(), "3 records (collector down)");
 }
 
@@ -106,10 +55,10 @@ TEST_F(Outage, OverTcpAPowerCutLeavesAGapAndAStopNone) {
   Connect();
   SendThreeAndLosePower();
   sequences_[0] -= 3;
-  MendAndStart();
+  Restart();
   Connect();
-  Stop();
-  MendAndStart();
+  Close();
+  Restart();
   EXPECT_EQ(Shown(), "1 uncounted gap (crash)");
 }
 
@@ -118,13 +67,13 @@ TEST_F(Outage, AnExporterThatRestartsUnheardLeavesOneGap) {
   for (const bool keeps_port : {true, false}) {
     Send(0, {{.start = now_}});
     RunUntil(now_ + kSecond);
-    Stop();
+    Close();
     sequences_ = {};
     port_ += !keeps_port;
-    MendAndStart();
+    Restart();
     EXPECT_EQ(Counted("dropped_gaps", "collector down"), gaps += 3);
   }
-  MendAndStart();
+  Restart();
   RunUntil(now_ + Exporter::kLongestSilence + kSpanLength);
   EXPECT_EQ(Shown(), "6 uncounted gaps (collector down)");
 }
@@ -132,49 +81,42 @@ TEST_F(Outage, AnExporterThatRestartsUnheardLeavesOneGap) {
 TEST_F(Outage, SoDoesOneThatIsNeverHeardAgainButNoPortThatItHadLeft) {
   ++port_;
   for (size_t exporter = 0; exporter < 3; ++exporter) SendSets(exporter, "");
-  Stop();
+  Close();
   StartQuietly(20);
   RunUntil(now_ + Exporter::kLongestSilence + kSpanLength, /*silent=*/1);
   EXPECT_EQ(Shown(), "1 uncounted gap (collector down)");
 }
 
 TEST_F(Outage, SoDoesADamagedAccount) {
-  Stop();
+  Close();
   WriteFile(folder_.path() / "account", "RMF1 damaged");
-  MendAndStart();
+  Restart();
   EXPECT_EQ(Shown(), "1 uncounted gap (collector down)");
 }
 
 TEST_F(Outage, DamageToOnePlaceInTheAccountCostsNoCount) {
   const fs::path file = folder_.path() / "account";
-  const uint64_t log = assembler_->account().log();
   double missed = 0;
   for (const bool at_the_end : {false, true}) {
-    Stop();
+    Close();
     std::string bytes = ReadFile(file);
     WriteFile(file, bytes.replace(at_the_end ? bytes.size() - 8 : 0, 8, "damaged!"));
     sequences_[0] += 4;
-    MendAndStart();
-    EXPECT_EQ(assembler_->account().log(), log);
+    Restart();
     EXPECT_EQ(Shown(), fmt::format("{} records (collector down)", missed += 4));
   }
 }
 
 TEST_F(Outage, ALostDiskLeavesOneGap) {
-  for (int i = 0; i < 2; ++i) assembler_->account().NoteLostDisk();
+  for (int i = 0; i < 2; ++i) account_->NoteLostDisk();
   EXPECT_EQ(Counted("dropped_gaps", "collector down"), 1);
 }
 
-TEST_F(Outage, ALogThatOutlivesItsAccountIsNoLostDisk) {
+TEST_F(Outage, SoDoesAMissingAccount) {
   SendThree();
-  const uint64_t log = assembler_->account().log();
   fs::remove(folder_.path() / "account");
-  for (int run = 0; run < 2; ++run) {
-    MendAndStart();
-    assembler_->account().NoteLostLog(log, 3);
-  }
+  for (int run = 0; run < 2; ++run) Restart();
   EXPECT_EQ(Stored(), 3);
-  EXPECT_EQ(Counted("dropped_records", "lost disk"), 0);
   EXPECT_EQ(Shown(), "1 uncounted gap (collector down)");
 }
 

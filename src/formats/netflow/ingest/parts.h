@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "formats/netflow/ingest/half.h"
-#include "formats/netflow/ingest/piece.h"
 
 namespace ripplemap::netflow {
 

@@ -20,9 +20,7 @@ Endpoints EndsOf(const FlowChannel& channel, const FlowChannel::Start& start) {
 
 ChannelKey KeyOf(const FlowChannel& channel) { return {EndsOf(channel, {}), channel.direction}; }
 
-ChannelKey KeyOf(const RefusedRecord& record) {
-  return ChannelOf(record.ends, static_cast<Direction>(record.direction));
-}
+ChannelKey KeyOf(const RefusedRecord& record) { return ChannelOf(record.ends, record.direction); }
 
 ChannelSigns SignsOf(const absl::flat_hash_map<ChannelKey, ChannelSigns>& signs, const ChannelKey& channel) {
   const auto found = signs.find(channel);
@@ -38,156 +36,217 @@ uint64_t RandomBoot() {
   return std::uniform_int_distribution<uint64_t>()(random);
 }
 
-void OpenPiece::Inherit(const Carry& carry) {
-  starts_.Add({.starts = carry.starts.packed(), .v6_pairs = carry.starts.v6_pairs()});
-  asked_ = carry.asked;
-  signs_beside_ = carry.channels;
-}
+// The work on one piece.
+class OpenPiece::Draft {
+ public:
+  Draft(OpenPiece& piece, SpanId span, std::span<const SpanRecords> records, bool shows_answers, Carry carry);
 
-void OpenPiece::Add(const News& news) {
-  starts_.Add(news);
-  shows_answers_ |= news.shows_answers;
-  ForEachItem<ActiveRecord>(news.active, [&](const ActiveRecord& record) {
-    Senders& all = active_[{record.ends, record.direction, record.udp}].senders;
+  // Returns whether it has written any record.
+  bool Write(const Outlook& outlook, Carry& carry, PieceWriter& writer);
+  uint64_t strays() const { return strays_; }
+
+ private:
+  using Attempt = std::pair<Endpoints, Direction>;
+
+  void ForeseeAnswers();
+  void FinishHandshakes();
+  std::vector<FlowRecord> DecideAttempts(const Outlook& outlook, Carry& carry);
+  void NoteSigns(std::span<const StartSorter::Channel> channels);
+  bool IsAnswered(const ChannelKey& channel) const;
+  void WriteStarts(const FlowChannel& channel, PieceWriter& writer) const;
+  void AddRefusals(std::vector<FlowRecord>& failures);
+  void AddIdleConnections();
+  void WriteCensus(PieceWriter& writer, Carry& carry) const;
+
+  StartList& starts_;
+  StartSorter& sorter_;
+  const SpanId span_;
+  const std::span<const SpanRecords> records_;
+  const bool shows_answers_;
+  const absl::flat_hash_set<ActiveFlow> asked_;  // as the span began
+  absl::flat_hash_map<ActiveFlow, Senders> active_;
+  absl::flat_hash_map<Attempt, std::vector<RefusedRecord>> refused_;  // with earlier spans' undecided ones
+  absl::flat_hash_set<Attempt> unclear_;
+  std::vector<RefusedRecord> without_data_;
+  absl::flat_hash_map<ChannelKey, ChannelSigns> signs_;
+  absl::flat_hash_map<ChannelKey, ChannelSigns> signs_beside_;  // in the spans before and after
+  uint64_t strays_ = 0;
+};
+
+OpenPiece::Draft::Draft(OpenPiece& piece, SpanId span, std::span<const SpanRecords> records,
+                        bool shows_answers, Carry carry)
+    : starts_(piece.starts_),
+      sorter_(piece.sorter_),
+      span_(span),
+      records_(records),
+      shows_answers_(shows_answers),
+      asked_(std::move(carry.asked)),
+      signs_beside_(std::move(carry.channels)) {
+  starts_.Clear();
+  starts_.Add(carry.starts);
+  starts_.Add(records[0].starts);
+  for (const ActiveRecord& record : records[0].active) {
+    Senders& all = active_[{record.ends, record.direction, record.udp}];
     all.client |= record.senders.client;
     all.server |= record.senders.server;
-  });
-  ForEachItem<RefusedRecord>(news.refused, [&](const RefusedRecord& record) {
-    const Attempt attempt = {record.ends, static_cast<Direction>(record.direction)};
-    if ((record.marks & RefusedRecord::kNoData) != 0) {
+  }
+  for (const RefusedRecord& record : carry.undecided)
+    refused_[{record.ends, record.direction}].push_back(record);
+  for (const RefusedRecord& record : records[0].refused) {
+    if (record.is_attempt()) {
+      refused_[{record.ends, record.direction}].push_back(record);
+    } else if ((record.marks & RefusedRecord::kNoData) != 0) {
       without_data_.push_back(record);
-    } else if ((record.marks & RefusedRecord::kUnclear) != 0) {
-      unclear_.insert(attempt);
     } else {
-      refused_[attempt].push_back(record);
+      unclear_.insert({record.ends, record.direction});
     }
-  });
+  }
 }
 
-void OpenPiece::Foresee(const News& news) {
+void OpenPiece::Draft::ForeseeAnswers() {
   const auto note_answer = [&](const ChannelKey& channel) { signs_beside_[channel].answer = true; };
-  StartList starts;
-  starts.Add(news);
-  starts.ForEachAnswer(note_answer);
-  NoteSequels(starts, kSpanLength);
-  ForEachItem<ActiveRecord>(news.active, [&](const ActiveRecord& record) {
-    if (record.udp) return;
-    const Attempt attempt = {record.ends, record.direction};
-    if (refused_.contains(attempt)) active_later_.insert(attempt);
-    if (record.senders.server) note_answer(ChannelOf(record.ends, record.direction));
-  });
-  ForEachItem<RefusedRecord>(news.refused, [&](const RefusedRecord& record) {
+  const SpanRecords& next = records_[1];
+  next.starts.ForEachAnswer(note_answer);
+  for (const ActiveRecord& record : next.active) {
+    if (!record.udp && record.senders.server) note_answer(ChannelOf(record.ends, record.direction));
+  }
+  for (const RefusedRecord& record : next.refused) {
     if ((record.marks & RefusedRecord::kAnswer) != 0) note_answer(KeyOf(record));
-  });
+  }
 }
 
 // A record that was cut off in the handshake looks refused. It wasn't if data followed without another start.
-void OpenPiece::FinishHandshakes(SpanId span, StartSorter& sorter) {
+void OpenPiece::Draft::FinishHandshakes() {
   absl::flat_hash_map<Attempt, Micros> followed;
-  for (const auto& [attempt, records] : refused_) {
-    const ActiveFlow flow = {attempt.first, attempt.second, false};
-    if (active_.contains(flow) || active_later_.contains(attempt))
-      followed.emplace(attempt, records[0].start);
-  }
-  if (followed.empty()) return;
-  for (const FlowChannel& channel : sorter.Sort(starts_, span)) {
-    for (const FlowChannel::Start& start : channel.starts) {
-      if (start.duration_us != kOnlyAnswered) followed.erase({EndsOf(channel, start), channel.direction});
+  for (const SpanRecords& records : records_.first(2)) {
+    for (const ActiveRecord& record : records.active) {
+      const auto found = record.udp ? refused_.end() : refused_.find({record.ends, record.direction});
+      if (found != refused_.end()) followed.emplace(found->first, found->second[0].start);
     }
   }
+  if (followed.empty()) return;
+  const auto has_start = [&](const Endpoints& ends, Direction direction, Micros) {
+    followed.erase({ends, direction});
+  };
+  for (const FlowChannel& channel : sorter_.Sort(starts_, span_)) {
+    for (const FlowChannel::Start& start : channel.starts) {
+      if (!IsOnlyAnswered(start)) has_start(EndsOf(channel, start), channel.direction, start.time);
+    }
+  }
+  records_[1].starts.ForEach(has_start);
   for (const auto& [attempt, start] : followed) {
     refused_.erase(attempt);
-    starts_.Add(attempt.first, attempt.second, start - SpanStart(span), FlowRecord::kStillOpen);
+    if (start >= SpanStart(span_))
+      starts_.Add(attempt.first, attempt.second, start - SpanStart(span_), FlowRecord::kStillOpen);
   }
 }
 
-// A connection that follows from a refused one's port may have begun with its resent SYN.
-void OpenPiece::NoteSequels(const StartList& starts, Micros after_span_start) {
-  if (refused_.empty()) return;
-  starts.ForEach([&](const Endpoints& ends, Direction direction, Micros offset) {
-    const auto found = refused_.find({ends, direction});
-    if (found != refused_.end() &&
-        after_span_start + offset > found->second[0].start % kSpanLength + kSameStart)
-      started_later_.insert(found->first);
-  });
+// Leaves the span's sure refusals in `refused_`, and returns the failures of earlier spans' attempts. A
+// connection that starts from an attempt's port before that is over may have begun with its resent SYN.
+std::vector<FlowRecord> OpenPiece::Draft::DecideAttempts(const Outlook& outlook, Carry& carry) {
+  const auto leave_in_doubt = [&](const RefusedRecord& record) {
+    if (record.start >= SpanStart(span_)) unclear_.insert({record.ends, record.direction});
+    return true;
+  };
+  for (SpanId later = 0; later < std::ssize(records_); ++later) {
+    records_[later].starts.ForEach([&](const Endpoints& ends, Direction direction, Micros offset) {
+      const auto found = refused_.find({ends, direction});
+      if (found == refused_.end()) return;
+      const Micros start = SpanStart(span_ + later) + offset;
+      std::erase_if(found->second, [&](const RefusedRecord& record) {
+        return start >= record.start && start < outlook.attempts.OverAt(record) && leave_in_doubt(record);
+      });
+    });
+  }
+  std::vector<FlowRecord> failures;
+  for (auto& [attempt, records] : refused_) {
+    bool failed = false;  // several exporters may tell of it
+    std::erase_if(records, [&](const RefusedRecord& record) {
+      const Micros over = outlook.attempts.OverAt(record);
+      const bool earlier = record.start < SpanStart(span_);
+      if (!earlier && over <= std::max(outlook.heard_until, record.start)) return false;
+      if (over > outlook.heard_until || over >= SpanStart(span_ + 1)) {
+        carry.undecided.push_back(record);
+      } else if (!std::exchange(failed, true)) {
+        failures.push_back({.ends = record.ends,
+                            .start = std::max(over, SpanStart(span_)),
+                            .direction = record.direction,
+                            .kind = StartKind::kFailure,
+                            .refused = true});
+      }
+      return leave_in_doubt(record);
+    });
+  }
+  return failures;
 }
 
-void OpenPiece::NoteSigns(std::span<const StartSorter::Channel> channels) {
+void OpenPiece::Draft::NoteSigns(std::span<const StartSorter::Channel> channels) {
   for (const StartSorter::Channel& channel : channels)
     signs_[KeyOf(channel)] = {.connection = true, .answer = channel.answered};
-  for (const auto& [flow, activity] : active_) {
+  for (const auto& [flow, senders] : active_) {
     const auto& [ends, direction, udp] = flow;
     if (udp) continue;
     ChannelSigns& signs = signs_[ChannelOf(ends, direction)];
     signs.connection = true;
-    signs.answer |= activity.senders.server;
+    signs.answer |= senders.server;
   }
   for (const RefusedRecord& record : without_data_) {
     if ((record.marks & RefusedRecord::kAnswer) != 0) signs_[KeyOf(record)].answer = true;
   }
 }
 
-bool OpenPiece::IsAnswered(const ChannelKey& channel) const {
+bool OpenPiece::Draft::IsAnswered(const ChannelKey& channel) const {
   return SignsOf(signs_, channel).answer || SignsOf(signs_beside_, channel).answer;
 }
 
-bool OpenPiece::LacksItsStart(const FlowChannel& channel, const FlowChannel::Start& start) const {
-  if (!IsOnlyAnswered(start)) return false;
-  // Its client may have begun to ask spans ago.
-  const auto open = active_.find({EndsOf(channel, start), channel.direction, false});
-  return open == active_.end() || !open->second.senders.client;
-}
-
-void OpenPiece::WriteStarts(SpanId span, const FlowChannel& channel, bool untimed, PieceWriter& writer) {
+// A connection that only its server's direction shows starts with that, unless its client began to ask in an
+// earlier span.
+void OpenPiece::Draft::WriteStarts(const FlowChannel& channel, PieceWriter& writer) const {
   if (channel.starts.empty()) return;
-  if (!untimed && !IsAnswered(KeyOf(channel)))
+  if (!IsAnswered(KeyOf(channel)))
     writer.Add(Unanswered::MarkOf(EndsOf(channel, {}), channel.direction, !shows_answers_));
-  if (!untimed && std::ranges::none_of(channel.starts, IsOnlyAnswered)) return writer.Add(channel);
+  if (std::ranges::none_of(channel.starts, IsOnlyAnswered)) return writer.Add(channel);
   for (const FlowChannel::Start& start : channel.starts) {
-    const Endpoints ends = EndsOf(channel, start);
-    if (untimed || IsOnlyAnswered(start)) {
-      Activity& activity = active_[{ends, channel.direction, false}];
-      activity.senders.client = true;
-      activity.starts_ms.push_back(static_cast<int16_t>((start.time - SpanStart(span)) / kMillisecond));
-    } else {
-      writer.Add(FlowRecord{ends, start.time, start.duration_us, channel.direction});
+    FlowRecord flow = {EndsOf(channel, start), start.time, start.duration_us, channel.direction};
+    if (IsOnlyAnswered(start)) {
+      const auto open = active_.find({flow.ends, channel.direction, false});
+      if (open != active_.end() && open->second.client) continue;
+      flow.duration_us = FlowRecord::kStillOpen;
     }
+    writer.Add(flow);
   }
 }
 
-std::vector<FlowRecord> OpenPiece::Refusals(SpanId span, StartSorter& sorter) const {
+void OpenPiece::Draft::AddRefusals(std::vector<FlowRecord>& failures) {
   // Copies of one packet are this close, as it crosses an exporter's interfaces.
   constexpr uint32_t kOneAttempt = 2 * kMillisecond;
-  if (refused_.empty()) return {};
   StartList attempts;
   for (const auto& [attempt, records] : refused_) {
     for (const RefusedRecord& record : records) {
       attempts.Add(attempt.first, attempt.second,
-                   std::clamp<Micros>(record.start - SpanStart(span), 0, kSpanLength - 1), kOneAttempt,
+                   std::clamp<Micros>(record.start - SpanStart(span_), 0, kSpanLength - 1), kOneAttempt,
                    {.watcher = record.watcher});
     }
   }
-  std::vector<FlowRecord> refusals;
-  for (const FlowChannel& channel : sorter.Sort(attempts, span)) {
+  for (const FlowChannel& channel : sorter_.Sort(attempts, span_)) {
     for (const FlowChannel::Start& start : channel.starts) {
-      refusals.push_back({.ends = EndsOf(channel, start),
+      failures.push_back({.ends = EndsOf(channel, start),
                           .start = start.time,
                           .direction = channel.direction,
                           .refused = true});
     }
   }
-  return refusals;
 }
 
 // Parts without data are mostly the tails of stored connections. Otherwise, if both ends sent and neither
 // closed, they keep an idle one alive.
-void OpenPiece::AddIdleConnections() {
+void OpenPiece::Draft::AddIdleConnections() {
   constexpr uint8_t kBothStay = RefusedRecord::kClientStays | RefusedRecord::kServerStays;
   std::erase_if(without_data_, [&](const RefusedRecord& record) {
     return SignsOf(signs_, KeyOf(record)).connection || SignsOf(signs_beside_, KeyOf(record)).connection;
   });
   const auto flow_of = [](const RefusedRecord& record) {
-    return ActiveFlow(record.ends, static_cast<Direction>(record.direction), false);
+    return ActiveFlow(record.ends, record.direction, false);
   };
   absl::flat_hash_map<ActiveFlow, uint8_t> marks;
   for (const RefusedRecord& record : without_data_) marks[flow_of(record)] |= record.marks;
@@ -200,65 +259,38 @@ void OpenPiece::AddIdleConnections() {
   }
 }
 
-Carry OpenPiece::Seal(SpanId span, Marks marks, StartSorter& sorter, PieceWriter& writer,
-                      const std::function<bool()>& read_next) {
-  const bool has_refused = !refused_.empty();
-  if (has_refused) marks.incomplete |= !read_next();
-  FinishHandshakes(span, sorter);
-  NoteSequels(starts_, 0);
-  for (const Attempt& attempt : started_later_) {
-    if (refused_.erase(attempt) > 0) unclear_.insert(attempt);
+bool OpenPiece::Draft::Write(const Outlook& outlook, Carry& carry, PieceWriter& writer) {
+  std::vector<FlowRecord> failures;
+  if (!refused_.empty()) {
+    FinishHandshakes();
+    failures = DecideAttempts(outlook, carry);
+    AddRefusals(failures);
   }
-  const std::vector<FlowRecord> refusals = Refusals(span, sorter);
-  Carry carry;
-  const std::span<const StartSorter::Channel> channels = sorter.Sort(starts_, span, &carry.starts);
+  const std::span<const StartSorter::Channel> channels = sorter_.Sort(starts_, span_, &carry.starts);
   NoteSigns(channels);
   const auto is_answered = [&](const auto& entry) { return entry.second.answer || IsAnswered(entry.first); };
-  if (!has_refused && shows_answers_ && !std::ranges::all_of(signs_, is_answered))
-    marks.incomplete |= !read_next();
-  const bool lacks_starts = std::ranges::any_of(channels, [&](const FlowChannel& channel) {
-    return std::ranges::any_of(
-        channel.starts, [&](const FlowChannel::Start& start) { return LacksItsStart(channel, start); });
-  });
-  for (const FlowChannel& channel : channels)
-    WriteStarts(span, channel, marks.untimed || (lacks_starts && !marks.incomplete), writer);
-  for (const FlowRecord& refusal : refusals) writer.Add(refusal);
+  if (shows_answers_ && !std::ranges::all_of(signs_, is_answered)) ForeseeAnswers();
+  for (const FlowChannel& channel : channels) WriteStarts(channel, writer);
+  for (const FlowRecord& failure : failures) writer.Add(failure);
   AddIdleConnections();
   WriteCensus(writer, carry);
-  const bool empty =
-      active_.empty() && unclear_.empty() && refusals.empty() &&
-      std::ranges::all_of(channels, [](const FlowChannel& channel) { return channel.starts.empty(); });
-  if (marks.preview) {
-    writer.Flush();
-  } else if (!marks.further || !empty) {
-    writer.Close({.gap = marks.incomplete});
-  }
   carry.channels = std::move(signs_);
-  return carry;
+  return !active_.empty() || !unclear_.empty() || !failures.empty() ||
+         std::ranges::any_of(channels, [](const FlowChannel& channel) { return !channel.starts.empty(); });
 }
 
-void OpenPiece::Clear() {
-  StartList starts = std::move(starts_);
-  starts.Clear();
-  *this = {};
-  starts_ = std::move(starts);
-}
-
-void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
+void OpenPiece::Draft::WriteCensus(PieceWriter& writer, Carry& carry) const {
   std::map<CensusRecord, CensusRecord> channels;
-  const auto count = [&](const ActiveFlow& flow, Doubt doubt,
-                         std::span<const int16_t> starts_ms) -> CensusRecord& {
+  const auto count = [&](const ActiveFlow& flow, Doubt doubt) -> CensusRecord& {
     const auto& [ends, direction, udp] = flow;
     CensusRecord channel = {ends.client, ends.server, ends.server_port, direction, udp};
     channel.doubt = doubt;
     CensusRecord& record = channels.try_emplace(channel, channel).first->second;
-    if (starts_ms.empty()) record.connections.push_back({ends.client_port});
-    for (const int16_t start_ms : starts_ms) record.connections.push_back({ends.client_port, start_ms});
+    record.connections.push_back({ends.client_port});
     record.count = record.connections.size();
     return record;
   };
-  for (const auto& [flow, activity] : active_) {
-    const Senders& senders = activity.senders;
+  for (const auto& [flow, senders] : active_) {
     const auto& [ends, direction, udp] = flow;
     // Where either end may be the client, each one's packets are recorded as a call. If the catalog lacks
     // both addresses, either may be this host's.
@@ -267,18 +299,30 @@ void OpenPiece::WriteCensus(PieceWriter& writer, Carry& carry) const {
                            (direction == Direction::kInbound && active_.contains({back, direction, udp}));
     const bool accepted = udp || IsAnswered(ChannelOf(ends, direction));
     const Doubt doubt = both_ways ? Doubt::kDirection : accepted ? Doubt::kConfirmed : Doubt::kHandshake;
-    CensusRecord& record = count(flow, doubt, activity.starts_ms);
+    CensusRecord& record = count(flow, doubt);
     record.answered |= doubt == Doubt::kHandshake && !shows_answers_;
     if (!udp) continue;
     if (senders.client && !senders.server) carry.asked.insert(flow);
     // What a port sends to a peer that has not asked, as a relay does, is no reply.
     record.answered |= both_ways || (senders.server && (senders.client || asked_.contains(flow)));
   }
-  for (const auto& [ends, direction] : unclear_) count({ends, direction, false}, Doubt::kHandshake, {});
+  for (const auto& [ends, direction] : unclear_) count({ends, direction, false}, Doubt::kHandshake);
   for (auto& [channel, record] : channels) {
     std::ranges::sort(record.connections);  // so that two collectors' pieces are alike
     writer.Add(std::move(record));
   }
+}
+
+uint64_t OpenPiece::Seal(SpanId span, std::span<const SpanRecords> records, Marks marks,
+                         const Outlook& outlook, Carry& carry, PieceWriter& writer) {
+  Draft draft(*this, span, records, marks.shows_answers, std::exchange(carry, {}));
+  const bool any = draft.Write(outlook, carry, writer);
+  if (marks.preview) {
+    writer.Flush();
+  } else if (any || !marks.further) {
+    writer.Close({.gap = marks.incomplete});
+  }
+  return draft.strays();
 }
 
 }  // namespace ripplemap::netflow

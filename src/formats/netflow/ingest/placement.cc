@@ -5,10 +5,7 @@
 namespace ripplemap::netflow {
 
 Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExports& config)
-    : catalog_(std::move(catalog)),
-      watchers_(catalog_->host_count()),
-      seen_within_(catalog_->host_count()),
-      has_ipv6_(catalog_->host_count()) {
+    : catalog_(std::move(catalog)), watchers_(catalog_->host_count()), has_ipv6_(catalog_->host_count()) {
   for (ServiceId service = 0; service < catalog_->service_count(); ++service) {
     for (const HostId host : catalog_->HostsOf(service)) {
       for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host))
@@ -23,7 +20,6 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
       if (host == kNoHost) return unknown_hosts_.push_back(name);
       watchers_[host].push_back(position);
       Watch(view, host, own);
-      if (host == own || exporter.sees_within_hosts()) seen_within_[host] = true;
     };
     if (exporter.hosts().empty()) watch(own, exporter.address());
     for (const std::string& name : exporter.hosts()) watch(catalog_->FindHost(name), name);

@@ -44,11 +44,6 @@ class Placement {
   const Catalog& catalog() const { return *catalog_; }
   // Exporters go by their position in the config.
   const std::vector<size_t>& WatchersOf(HostId host) const { return watchers_[host]; }
-  // Whether some exporter sees one of the host's services call another, or it has only one. If not, a
-  // neighbour's call could pass for the marked service's own.
-  bool SeesEveryDoor(HostId host) const {
-    return seen_within_[host] || catalog_->ServicesOn(host).size() <= 1;
-  }
   // Whether the catalog gives it or its services an IPv6 address, other than loopback.
   bool HasIpv6(HostId host) const { return has_ipv6_[host]; }
   // What the config names and the catalog lacks.
@@ -133,7 +128,6 @@ class Placement {
   std::shared_ptr<const Catalog> catalog_;
   std::vector<std::vector<size_t>> watchers_;  // by host
   std::vector<View> views_;                    // by exporter
-  std::vector<bool> seen_within_;              // by host
   std::vector<bool> has_ipv6_;                 // by watched host
   std::bitset<1 << 16> service_ports_;
   // Answers of Serves that hold for every exporter. The catalog takes four look-ups for each.

@@ -24,16 +24,13 @@ void StartList::Clear() {
   v6_numbers_.clear();
 }
 
-void StartList::Add(const News& news) {
+void StartList::Add(const StartList& other) {
   const size_t before = starts_.size();
-  const size_t count = news.starts.size() / sizeof(PackedStart);
-  starts_.resize(before + count);
-  news.starts.copy(reinterpret_cast<char*>(starts_.data() + before), count * sizeof(PackedStart));
-  if (news.v6_pairs.empty()) return;
+  starts_.insert(starts_.end(), other.starts_.begin(), other.starts_.end());
+  if (other.v6_pairs_.empty()) return;
   std::vector<uint64_t> numbers;
-  ForEachItem<std::array<Address, 2>>(news.v6_pairs, [&](const std::array<Address, 2>& pair) {
-    numbers.push_back(NumberOf({.client = pair[0], .server = pair[1]}));
-  });
+  numbers.reserve(other.v6_pairs_.size());
+  for (const auto& [client, server] : other.v6_pairs_) numbers.push_back(NumberOf({client, server}));
   for (PackedStart& start : std::span(starts_).subspan(before)) {
     if ((start.offset_and_flags & kV6Flag) != 0) start.addresses = numbers.at(start.addresses);
   }
@@ -77,7 +74,7 @@ void StartList::ForEachAnswer(const std::function<void(const ChannelKey&)>& visi
   channel_of_.resize(std::max(channel_of_.size(), list.size()));
   items_.resize(std::max(items_.size(), list.size()));
   for (size_t i = 0; i < list.size(); ++i) {
-    const PackedStart& start = list.starts_[i];
+    const StartList::PackedStart& start = list.starts_[i];
     const uint64_t addresses = start.addresses;
     const uint32_t flags = start.offset_and_flags % (1 << StartList::kFlagBits);
     const auto [entry, added] = numbers_.try_emplace(
@@ -93,7 +90,7 @@ void StartList::ForEachAnswer(const std::function<void(const ChannelKey&)>& visi
   std::exclusive_scan(ends_.begin(), ends_.end(), ends_.begin(), 0U);
   const Micros origin = SpanStart(span) - kSameStart;
   for (size_t i = 0; i < list.size(); ++i) {
-    const PackedStart& start = list.starts_[i];
+    const StartList::PackedStart& start = list.starts_[i];
     const uint32_t bits = start.offset_and_flags;
     items_[ends_[channel_of_[i]]++] = {{origin + (bits % StartList::kAnsweredFlag >> StartList::kFlagBits),
                                         start.duration_us, start.client_port},

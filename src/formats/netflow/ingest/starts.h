@@ -7,7 +7,17 @@
 #include <utility>
 #include <vector>
 
-#include "formats/netflow/ingest/news.h"
+#include "formats/records/batch.h"
+
+namespace ripplemap {
+
+template <typename H>
+H AbslHashValue(H state, const Endpoints& ends) {
+  return H::combine_contiguous(std::move(state), reinterpret_cast<const char*>(&ends), sizeof ends);
+}
+static_assert(std::has_unique_object_representations_v<Endpoints>);
+
+}  // namespace ripplemap
 
 namespace ripplemap::netflow {
 
@@ -49,13 +59,10 @@ class StartList {
   }
 
   size_t size() const { return starts_.size(); }
+  size_t bytes() const { return starts_.size() * sizeof(PackedStart) + v6_pairs_.size() * kBytesOfV6Pair; }
   // Keeps the memory.
   void Clear();
-  // As in News.
-  std::string_view packed() const { return ArrayBytes(starts_); }
-  std::string_view v6_pairs() const { return ArrayBytes(v6_pairs_); }
-  // Adds another list's starts.
-  void Add(const News& news);
+  void Add(const StartList& other);
   // Visits the channel of each start that shows a server's answer.
   void ForEachAnswer(const std::function<void(const ChannelKey&)>& visit) const;
   // Visits each start, with its offset.
@@ -64,6 +71,16 @@ class StartList {
  private:
   friend class StartSorter;
 
+  // Millions of these pass each second, and writing them is much of the cost of a record.
+  struct [[gnu::packed]] PackedStart {
+    uint64_t addresses;  // both IPv4 addresses, or a position in the list of IPv6 pairs
+    uint16_t client_port;
+    uint16_t server_port;
+    uint32_t duration_us;
+    uint32_t offset_and_flags;  // not bit-fields, which would be read before they are written
+  };
+
+  static constexpr size_t kBytesOfV6Pair = 80;  // in the list and in the table
   static constexpr unsigned kFlagBits = 3;
   static constexpr uint32_t kV6Flag = 4;              // above the direction
   static constexpr uint32_t kAnsweredFlag = 1 << 26;  // above the offset

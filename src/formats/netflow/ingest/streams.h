@@ -14,6 +14,7 @@ namespace ripplemap::netflow {
 struct Stream {
   Sequence sequence;
   Micros export_time = 0;
+  Micros boot = 0;  // when its uptime was 0, to within a second
   Micros began = 0;
   Micros heard = 0;
   uint64_t heard_in = 0;  // which of the exporter's messages

@@ -1,33 +1,44 @@
 #include "roles/collector/exports/exports.h"
 
 #include <google/protobuf/util/message_differencer.h>
+#include <xxhash.h>
 
-#include "formats/netflow/ingest/ingest.h"
-#include "formats/netflow/ingest/saved_message.h"
-#include "formats/records/codec.h"
+#include "formats/netflow/ingest/ended_run.h"
+#include "formats/records/export_boot.h"
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/log.h"
+#include "plumbing/base/stop_signal.h"
 #include "questions/client/control_client.h"
+#include "roles/collector/exports/ended_runs.h"
+#include "roles/collector/exports/export_server.h"
+#include "roles/collector/exports/saved_message.h"
+#include "roles/collector/exports/site_intake.h"
+#include "roles/collector/exports/upgrade/old_exports.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr Micros kRetryPeriod = kSecond;
-constexpr Micros kStopPatience = 3 * kSecond;
-constexpr Micros kStopPoll = 50 * kMillisecond;
+namespace fs = std::filesystem;
 
-std::set<uint16_t> OwnPorts(const pb::Config& config) {
+constexpr Micros kRetryPeriod = kSecond;
+constexpr Micros kSearchPeriod = 2 * kSecond;
+// A run that goes on stores a batch in each span.
+constexpr Micros kLeastPatience = 3 * kSpanLength;
+
+fs::path ExportersFolder(const Node& node) { return fs::path(node.config.data_dir()) / "exporters"; }
+fs::path CatalogFile(const Node& node) { return ExportersFolder(node) / "catalog.v1"; }
+
+std::set<uint16_t> CollectorPorts(const pb::Config& config) {
   std::set<uint16_t> ports;
-  const auto add = [&](const std::string& address) {
-    if (const std::optional<Endpoint> endpoint = Endpoint::Parse(address)) ports.insert(endpoint->port);
-  };
-  add(config.collector().flow_exports().listen());
-  for (const pb::Peer& collector : config.collectors()) add(collector.address());
+  for (const pb::Peer& collector : config.collectors()) {
+    if (const std::optional<Endpoint> endpoint = Endpoint::Parse(collector.address()))
+      ports.insert(endpoint->port);
+  }
   return ports;
 }
 
 // Records that it places are in incomplete spans until the controllers confirm it. Null if there is none.
-std::shared_ptr<const Catalog> SavedCatalog(const std::filesystem::path& file) {
+std::shared_ptr<const Catalog> SavedCatalog(const fs::path& file) {
   try {
     auto catalog = netflow::RecallMessage<pb::Catalog>(file);
     if (catalog.ByteSizeLong() > 0) return std::make_shared<const Catalog>(std::move(catalog));
@@ -37,24 +48,10 @@ std::shared_ptr<const Catalog> SavedCatalog(const std::filesystem::path& file) {
   return nullptr;
 }
 
-// Returns once all is stored, or nothing has been for a while.
-void Drain(netflow::Ingest& ingest) {
-  ingest.Close();
-  size_t left = 0;
-  for (Micros waited = 0; waited < kStopPatience; waited += kStopPoll) {
-    const size_t before = std::exchange(left, ingest.unstored_pieces());
-    if (left != before) waited = 0;
-    if (left == 0) return;
-    SleepFor(kStopPoll);
-  }
-  LogWarning(
-      "stopping with exported flows unstored: the next start stores those on disk, and counts the rest", {});
-}
-
-void FollowCatalog(const Node& node, const std::filesystem::path& file, netflow::Ingest& ingest) {
+void FollowCatalog(const Node& node, const std::shared_ptr<const Catalog>& saved,
+                   netflow::ExportServer& server) {
   const std::unique_ptr<Control> controllers = ConnectToControllers(node.config, node.credentials);
   std::shared_ptr<const Catalog> known;
-  bool saved = false;
   do {
     try {
       const Micros asked_at = SystemClock().Now();
@@ -63,46 +60,104 @@ void FollowCatalog(const Node& node, const std::filesystem::path& file, netflow:
       const bool changed =
           !known || !google::protobuf::util::MessageDifferencer::Equals(catalog, known->data());
       if (changed) known = std::make_shared<const Catalog>(std::move(catalog));
-      ingest.ConfirmCatalog(changed ? known : nullptr, asked_at);
+      server.ConfirmCatalog(changed ? known : nullptr, asked_at);
+      if (changed) server.account().Note({{CatalogFile(node), Framed(known->data().SerializeAsString())}});
       node.metrics.SetProblem("exports", "");
-      saved = saved && !changed;
-      if (!saved) DurableFile(file).Save(known->data().SerializeAsString());
-      saved = true;
     } catch (const Error& error) {
-      LogDebug("can't read or save the catalog", {{"cause", error.what()}});
-      if (!known && (known = SavedCatalog(file))) ingest.ConfirmCatalog(known, 0);
+      LogDebug("can't read the catalog", {{"cause", error.what()}});
+      if (!known && (known = saved)) server.ConfirmCatalog(known, 0);
       if (!known)
         node.metrics.SetProblem("exports", fmt::format("there is no catalog yet: {}", error.what()));
     }
   } while (SleepFor(known ? netflow::Assembler::kCatalogPeriod : kRetryPeriod, node.stop));
 }
 
+// Stores what earlier releases, earlier runs and lost peers have left.
+class Leftovers {
+ public:
+  // `saved` is the catalog that the last run had, or null.
+  Leftovers(const Node& node, const ExportHost& host, uint64_t run, std::shared_ptr<const Catalog> saved,
+            netflow::Drops& drops)
+      : node_(node),
+        run_(run),
+        saved_(std::move(saved)),
+        drops_(drops),
+        outbox_(std::make_shared<Outbox>(host.append, node.metrics, kPart)),
+        site_(host.site),
+        runs_({SystemClock(), host.list_own, site_, std::bind_front(&Leftovers::Finish, this)},
+              fs::path(node.config.data_dir()) / "unjudged.v1", run,
+              std::max(host.restore_after, kLeastPatience)) {}
+
+  void Step(const std::stop_token& stop) {
+    stop_ = stop;
+    Try("exports from before the upgrade", [&] {
+      if (!converted_) netflow::StoreOldExports(node_.config.data_dir(), drops_, Sink(), AwaitStored());
+      converted_ = true;
+    });
+    Try(kPart, [&] { runs_.Step(); });
+  }
+
+ private:
+  static constexpr const char* kPart = "earlier exports";
+
+  void Try(const std::string& part, const std::function<void()>& job) {
+    try {
+      job();
+      node_.metrics.SetProblem(part, "");
+    } catch (const Error& error) {
+      if (!stop_.stop_requested()) node_.metrics.SetProblem(part, error.what());
+    }
+  }
+
+  PieceWriter::Sink Sink() {
+    return
+        [this](std::string batch) { outbox_->Send(std::make_shared<const std::string>(std::move(batch))); };
+  }
+  std::function<void()> AwaitStored() {
+    return [this] { outbox_->AwaitStored(stop_); };
+  }
+
+  void Finish(uint64_t run, SpanId last) {
+    const auto catalog = [&] {
+      if (saved_ && ((run ^ run_) & kBitsOfLog) == 0) return saved_;
+      return std::make_shared<const Catalog>(
+          ConnectToControllers(node_.config, node_.credentials)->GetCatalog());
+    };
+    const size_t flows =
+        netflow::FinishRun({site_, catalog, CollectorPorts(node_.config), Sink(), AwaitStored()}, run, last);
+    if (flows > 0) LogInfo("judged the exported flows that a collector left waiting", {{"flows", flows}});
+  }
+
+  const Node& node_;
+  const uint64_t run_;
+  const std::shared_ptr<const Catalog> saved_;
+  netflow::Drops& drops_;
+  const std::shared_ptr<Outbox> outbox_;
+  SiteIntake site_;
+  EndedRuns runs_;
+  std::stop_token stop_;
+  bool converted_ = false;
+};
+
 }  // namespace
 
-Micros LongestExportWait(const pb::FlowExports& config) {
-  Micros longest = 0;
-  for (const pb::FlowExports::Exporter& exporter : config.exporters()) {
-    const Micros set = exporter.delay_seconds() * kSecond;
-    longest = std::max(longest, (set != 0 ? set : netflow::Exporter::kDefaultDelay) + 2 * kSpanLength);
-  }
-  return longest;
-}
+void ServeFlowExports(const Node& node, const ExportHost& host) {
+  const std::string& name = node.config.name();
+  const uint64_t run = WithBitsOf(XXH3_64bits(name.data(), name.size()), kBitsOfLog, netflow::RandomBoot());
+  const std::shared_ptr<const Catalog> saved = SavedCatalog(CatalogFile(node));
+  netflow::Drops drops(node.metrics);
+  Leftovers leftovers(node, host, run, saved, drops);
+  const Repeater finishing(kSearchPeriod, [&](const std::stop_token& stop) { leftovers.Step(stop); });
+  if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
 
-void ServeFlowExports(const Node& node, const Outbox::Append& append, const ExportReporter& report,
-                      CopyPeers peers) {
-  const auto outbox = std::make_shared<Outbox>(append, node.metrics);
-  std::optional<netflow::Ingest> ingest;
-  const auto folder = std::filesystem::path(node.config.data_dir()) / "exporters";
-  const auto send = [&](std::string batch) {
-    const std::optional<Seal> seal = CheckBatch(batch).header.seal;
-    outbox->Send(std::move(batch), seal);
-  };
+  SiteIntake site(host.site);
+  std::optional<netflow::ExportServer> server;
   // Agents and peers are served meanwhile.
-  while (!ingest) {
+  while (!server) {
     try {
-      ingest.emplace(
-          node.config.collector().flow_exports(), folder, SystemClock(), node.metrics, send,
-          [&] { return outbox->empty(); }, OwnPorts(node.config));
+      server.emplace(node.config.collector().flow_exports(), ExportersFolder(node),
+                     netflow::ExportServer::Parts{SystemClock(), node.metrics, drops, host.append, site,
+                                                  CollectorPorts(node.config), run});
     } catch (const Unreadable& error) {
       node.metrics.SetProblem("exports", fmt::format("can't read its saved state: {}", error.what()));
       if (!SleepFor(kRetryPeriod, node.stop)) return;
@@ -111,21 +166,10 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append, const Expo
     }
   }
   node.metrics.SetProblem("exports", "");
-  LogCopier copier(ingest->log(), std::move(peers), node.metrics);
-  const std::jthread retries([&](const std::stop_token& stop) {
-    while (SleepFor(kRetryPeriod, stop)) {
-      outbox->RetryFailed();
-      pb::WaitingExports waiting;
-      waiting.set_log(ingest->account().log());
-      waiting.set_records((copier.Lags() ? copier.UncopiedRecords() : 0) + ingest->undecided());
-      const ExportLosses losses = report(ingest->ExportedHosts(), waiting);
-      if (losses.disk) ingest->account().NoteLostDisk();
-      for (const pb::WaitingExports& lost : losses.logs)
-        ingest->account().NoteLostLog(lost.log(), lost.records());
-    }
+  const Repeater reporting(kRetryPeriod, [&](const std::stop_token&) {
+    if (host.report(server->ExportedHosts())) server->account().NoteLostDisk();
   });
-  FollowCatalog(node, folder / "catalog.v1", *ingest);
-  Drain(*ingest);
+  FollowCatalog(node, saved, *server);
 }
 
 }  // namespace ripplemap

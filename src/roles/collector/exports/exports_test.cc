@@ -25,7 +25,8 @@ TEST(FlowExports, WaitForAnUnreadableAccountWithoutEndingTheCollector) {
     stop.request_stop();
     const Node stopping{config,         node.credentials, node.keyring,
                         node.check_ins, node.metrics,     stop.get_token()};
-    EXPECT_NO_THROW(ServeFlowExports(stopping, {}, {}, {}));
+    EXPECT_NO_THROW(ServeFlowExports(
+        stopping, {.list_own = [](const auto&) -> pb::Inventory { throw Error("no disk"); }}));
     EXPECT_THAT(node.metrics.Problems()["exports"], testing::HasSubstr("account"));
   });
 }

@@ -1,47 +1,97 @@
 #include "roles/collector/exports/outbox.h"
 
+#include <vector>
+
+#include "plumbing/base/clock.h"
+
 namespace ripplemap {
 
-void Outbox::Send(std::string batch, const std::optional<Seal>& seal) {
-  const std::shared_ptr<Piece> piece = piece_;
-  ++piece->unstored;
-  bytes_ += batch.size();
-  Attempt(std::make_shared<const Entry>(Entry{std::move(batch), piece}));
-  if (!seal) return;
-  piece->complete = !seal->lossy();
-  piece_ = std::make_shared<Piece>();
-  Release(*piece);
+void Outbox::Send(std::shared_ptr<const std::string> batch, const std::optional<Seal>& seal) {
+  absl::ReleasableMutexLock lock(&mutex_);
+  const uint64_t number = sent_++;
+  entries_[number] = {batch, piece_};
+  bytes_ += batch->size();
+  ++piece_->unstored;
+  if (seal) std::exchange(piece_, std::make_shared<Piece>())->seal = seal;
+  lock.Release();
+  Attempt(number, *batch);
 }
 
-void Outbox::Release(Piece& piece) {
-  if (--piece.unstored > 0) return;
+void Outbox::Attempt(uint64_t number, const std::string& batch) {
+  append_(
+      batch,
+      [self = shared_from_this(), number](const std::string& error) { self->NoteResult(number, error); },
+      [self = shared_from_this(), number] {
+        const absl::MutexLock lock(&self->mutex_);
+        const auto found = self->entries_.find(number);
+        if (found != self->entries_.end()) found->second.on_own_disk = true;
+      });
+}
+
+void Outbox::NoteResult(uint64_t number, const std::string& error) {
+  const absl::MutexLock lock(&mutex_);
+  error_ = error;
+  if (!error.empty()) {
+    entries_.at(number).failed = true;
+    return;
+  }
+  const Entry entry = std::move(entries_.extract(number).mapped());
+  bytes_ -= entry.batch->size();
+  if (--entry.piece->unstored > 0 || !entry.piece->seal) return;
   metrics_
       .Counter("export_spans_total", "Hosts' spans sealed from exports, and stored.",
-               {{"complete", piece.complete ? "yes" : "no"}})
+               {{"complete", entry.piece->seal->lossy() ? "no" : "yes"}})
       .Increment();
 }
 
-void Outbox::Attempt(const std::shared_ptr<const Entry>& entry) {
-  append_(entry->batch, [self = shared_from_this(), entry](const std::string& error) {
-    if (error.empty()) {
-      self->Release(*entry->piece);
-      self->bytes_ -= entry->batch.size();
-      return;
+void Outbox::RetryFailed() {
+  std::vector<std::pair<uint64_t, std::shared_ptr<const std::string>>> again;
+  absl::ReleasableMutexLock lock(&mutex_);
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    auto& [number, entry] = *next;
+    if (entry.failed && entry.on_own_disk && sole_ == Sole::kForget && bytes_ > kMostBytes / 2) {
+      bytes_ -= entry.batch->size();
+      next = entries_.erase(next);
+      continue;
     }
-    const std::scoped_lock lock(self->mutex_);
-    self->failed_.push_back(entry);
-    self->error_ = error;
-  });
+    if ((error_.empty() || again.empty()) && std::exchange(entry.failed, false))
+      again.emplace_back(number, entry.batch);
+    ++next;
+  }
+  metrics_.SetProblem(part_, again.empty() || error_.empty() ? "" : "they lack a second copy: " + error_);
+  lock.Release();
+  for (const auto& [number, batch] : again) Attempt(number, *batch);
 }
 
-void Outbox::RetryFailed() {
-  std::vector<std::shared_ptr<const Entry>> entries;
-  {
-    const std::scoped_lock lock(mutex_);
-    entries.swap(failed_);
-    metrics_.SetProblem("exported flows", entries.empty() ? "" : "they wait on this disk alone: " + error_);
+void Outbox::AwaitStored(const std::stop_token& stop) {
+  constexpr Micros kPoll = 20 * kMillisecond;
+  for (Micros waited = kPoll; !empty(); waited += kPoll) {
+    if (!SleepFor(kPoll, stop)) throw Error("the collector is stopping");
+    if (waited % kSecond == 0) RetryFailed();
   }
-  for (const auto& entry : entries) Attempt(entry);
+  metrics_.SetProblem(part_, "");
+}
+
+bool Outbox::empty() const {
+  const absl::MutexLock lock(&mutex_);
+  return entries_.empty();
+}
+
+bool Outbox::full() const {
+  const absl::MutexLock lock(&mutex_);
+  return bytes_ >= kMostBytes;
+}
+
+uint64_t Outbox::sent() const {
+  const absl::MutexLock lock(&mutex_);
+  return sent_;
+}
+
+uint64_t Outbox::on_disk() const {
+  const absl::MutexLock lock(&mutex_);
+  const auto first =
+      std::ranges::find_if(entries_, [](const auto& entry) { return !entry.second.on_own_disk; });
+  return first == entries_.end() ? sent_ : first->first;
 }
 
 }  // namespace ripplemap

@@ -1,53 +1,78 @@
 #pragma once
 
-#include <atomic>
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
 #include <functional>
+#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
+#include <stop_token>
 #include <string>
-#include <vector>
 
 #include "formats/records/batch.h"
+#include "plumbing/base/file.h"
 #include "plumbing/metrics/metrics.h"
 
 namespace ripplemap {
 
-// Keeps batches until the collector has stored them, and only then counts their spans. Thread safe.
+// Keeps batches until two machines have them. It must be owned by a shared_ptr. Thread safe.
 class Outbox : public std::enable_shared_from_this<Outbox> {
  public:
-  // Stores a batch, and later calls back from any thread, with an error that is empty on success.
-  using Append = std::function<void(std::string batch, std::function<void(const std::string& error)>)>;
+  static constexpr size_t kMostBytes = 128 * kMebibyte;
 
-  // Must be owned by a shared_ptr. It has no bound, so send more only once it is empty.
-  Outbox(Append append, Metrics& metrics) : append_(std::move(append)), metrics_(metrics) {}
+  // As Collector::Append.
+  using Append = std::function<void(std::string batch, std::function<void(const std::string& error)> done,
+                                    std::function<void()> on_own_disk)>;
+  // What to do with a batch that only the collector's own disk has, once half the room is taken.
+  enum class Sole : uint8_t {
+    kKeep,
+    kForget,  // collectors copy such batches again when a peer returns
+  };
 
-  // One thread at a time may call it, with each piece's batches together and in order. The last has a `seal`.
-  void Send(std::string batch, const std::optional<Seal>& seal = {});
-  // Also shows, as the node's problem, whether any had failed.
+  // Failures show as the node's problem with `part`.
+  Outbox(Append append, Metrics& metrics, std::string part, Sole sole = Sole::kKeep)
+      : append_(std::move(append)), metrics_(metrics), part_(std::move(part)), sole_(sole) {}
+
+  // It takes a batch even when it is full. Batches up to one with a `seal` are a piece, whose span is counted
+  // once all of them are stored.
+  void Send(std::shared_ptr<const std::string> batch, const std::optional<Seal>& seal = {});
+  // Call it about once a second. While the last attempt has failed, it tries only one batch.
   void RetryFailed();
-  bool empty() const { return bytes_ == 0; }
+  // Retries until it is empty. Throws Error if it is stopped first.
+  void AwaitStored(const std::stop_token& stop);
+
+  bool empty() const;
+  bool full() const;
+  // How many batches it has been given, and how many of the first ones are on at least one disk.
+  uint64_t sent() const;
+  uint64_t on_disk() const;
 
  private:
   struct Piece {
-    std::atomic<size_t> unstored = 1;  // batches, and one more until its seal is sent
-    bool complete = false;
+    size_t unstored = 0;
+    std::optional<Seal> seal;
   };
   struct Entry {
-    std::string batch;
+    std::shared_ptr<const std::string> batch;
     std::shared_ptr<Piece> piece;
+    bool failed = false;
+    bool on_own_disk = false;
   };
 
-  void Attempt(const std::shared_ptr<const Entry>& entry);
-  void Release(Piece& piece);
+  void Attempt(uint64_t number, const std::string& batch);
+  void NoteResult(uint64_t number, const std::string& error);
 
   const Append append_;
   Metrics& metrics_;
-  std::shared_ptr<Piece> piece_ = std::make_shared<Piece>();  // that the next batch belongs to
-  std::atomic<size_t> bytes_ = 0;
-  std::mutex mutex_;
-  std::vector<std::shared_ptr<const Entry>> failed_;  // guarded by mutex_
-  std::string error_;                                 // likewise
+  const std::string part_;
+  const Sole sole_;
+  mutable absl::Mutex mutex_;
+  std::map<uint64_t, Entry> entries_ ABSL_GUARDED_BY(mutex_);  // by their number in the order of sending
+  std::shared_ptr<Piece> piece_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Piece>();  // of the next batch
+  uint64_t sent_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::string error_ ABSL_GUARDED_BY(mutex_);  // of the last attempt that has ended
 };
 
 }  // namespace ripplemap

@@ -4,9 +4,7 @@
 #include <utility>
 
 #include "plumbing/base/file.h"
-#include "plumbing/base/stop_signal.h"
 #include "plumbing/config/retention.h"
-#include "roles/collector/exports/copy_keeper.h"
 #include "roles/collector/exports/exports.h"
 #include "roles/collector/server/site_folder.h"
 #include "roles/collector/server/sum_service.h"
@@ -55,7 +53,6 @@ Collector::Options OptionsFrom(const Node& node) {
   options.retention = RetentionMinutes(own) * kMinute;
   if (own.max_mib() > 0) options.max_bytes = uint64_t{own.max_mib()} * kMebibyte;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
-  options.export_wait = LongestExportWait(node.config.collector().flow_exports());
   return options;
 }
 
@@ -66,7 +63,6 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
     : name_(options.name),
       kernel_(options.place.kernel),
       retention_(options.retention),
-      earlier_exports_stored_at_(clock.Steady() + options.export_wait),
       clock_(clock),
       metrics_(metrics),
       sharers_(disk),
@@ -91,7 +87,6 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                 .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
       sums_(MakeSumService(disk, store_, ledger_, service_.badge(), [this] { return CaughtUp(); })),
       server_(options.listen, credentials, {&service_, sums_.get()}, [&](grpc::ServerBuilder& builder) {
-        if (options.copies != nullptr) builder.RegisterService(options.copies);
         builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, kIdleThreads);
         const WriteService::Parts parts{.service = service_,
                                         .clock = clock_,
@@ -126,18 +121,17 @@ Collector::~Collector() {
   writes_.reset();
 }
 
-void Collector::Append(std::string batch, const Done& done) {
+void Collector::Append(std::string batch, const Done& done, const std::function<void()>& on_own_disk) {
   const auto batches = std::make_shared<std::vector<CheckedBatch>>();
   batches->emplace_back(std::move(batch));
-  writes_->Write(batches, done);
+  writes_->Write(batches, done, on_own_disk);
 }
 
-ExportLosses Collector::ReportExports(std::vector<std::string> hosts, const pb::WaitingExports& waiting) {
-  ExportLosses lost = {.disk = view_.BeganBehind(), .logs = view_.LostExports()};
+bool Collector::ReportExports(std::vector<std::string> hosts) {
+  const bool began_behind = view_.BeganBehind();
   const std::scoped_lock lock(mutex_);
   exported_hosts_ = std::move(hosts);
-  waiting_exports_ = waiting;
-  return lost;
+  return began_behind;
 }
 
 pb::CollectorState Collector::State(const pb::StateRequest& request) const {
@@ -149,8 +143,6 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
     state.mutable_exported_hosts()->Assign(exported_hosts_.begin(), exported_hosts_.end());
     for (const auto& [part, why] : metrics_.OutsideProblems()) (*state.mutable_export_problems())[part] = why;
   }
-  if (const std::scoped_lock lock(mutex_); waiting_exports_.log() != 0)
-    *state.mutable_waiting_exports() = waiting_exports_;
   state.set_name(name_);
   state.set_disk(store_.disk_id());
   state.set_epoch(store_.epoch());
@@ -218,27 +210,20 @@ void Collector::PublishMetrics() {
   metrics_.SetProblem("disk", state.alone() ? "" : state.refusal());
   metrics_.SetProblem("reads", store_.unread());
   metrics_.SetProblem("peers", view_.Alone() ? kNoSecondCopy : "");
-  const bool lacks_exports = view_.BeganBehind() && clock_.Steady() < earlier_exports_stored_at_;
-  metrics_.SetProblem(
-      "earlier exports",
-      lacks_exports ? "those that this disk has lost may still wait on one other disk alone" : "");
   metrics_.SetProblem("copies", WhyCopiesMayBeFew(state));
 }
 
 void RunCollector(const Node& node) {
-  Collector::Options options = OptionsFrom(node);
+  const Collector::Options options = OptionsFrom(node);
   const auto folder = std::filesystem::path(node.config.data_dir()) / "flows";
   const std::unique_ptr<Disk> disk = OpenSiteFolder(folder, node.config.site(), options.peers);
-  CopyKeeper copies(folder / "copies", CheckPeers(options.peers).front().badge, options.restore_after,
-                    SystemClock(), node.metrics);
-  options.copies = &copies;
   Collector collector(options, node.credentials, *disk, SystemClock(), node.metrics);
-  const Outbox::Append append = std::bind_front(&Collector::Append, &collector);
-  const Repeater orphans(kSecond, [&](const std::stop_token& stop) { copies.StoreOrphans(append, stop); });
   node.Started();
-  if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
-  ServeFlowExports(node, append, std::bind_front(&Collector::ReportExports, &collector),
-                   {options.peers, std::bind_front(&Collector::PeerCanStore, &collector)});
+  ServeFlowExports(node, {.append = std::bind_front(&Collector::Append, &collector),
+                          .list_own = std::bind_front(&Collector::ListOwn, &collector),
+                          .report = std::bind_front(&Collector::ReportExports, &collector),
+                          .site = DialCollectors(node.config, node.credentials)[node.config.site()],
+                          .restore_after = options.restore_after});
 }
 
 }  // namespace ripplemap

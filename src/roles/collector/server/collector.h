@@ -15,8 +15,6 @@
 
 namespace ripplemap {
 
-struct ExportLosses;
-
 // One running collector. docs/internals/collector.md says how it keeps records. Thread-safe.
 class Collector {
  public:
@@ -31,8 +29,6 @@ class Collector {
     Micros restore_after = 30 * kSecond;
     uint64_t max_bytes = UINT64_MAX;   // of its folder
     size_t backlog_limit = 512 << 20;  // with more bytes waiting for the disks, agents are slowed down
-    Micros export_wait = 0;            // as from LongestExportWait
-    grpc::Service* copies = nullptr;   // a CopyKeeper, which must outlive it
   };
 
   // Serves until it is destroyed. The references must outlive it. Throws Error if it can't start.
@@ -41,15 +37,15 @@ class Collector {
   ~Collector();
 
   // Stores a batch that was made in this process, such as one of an exporter's flows, on two machines.
-  // Returns at once. `done` runs on the collector's own thread, so it must be quick, and isn't called if the
-  // collector stops first. After an error the same bytes may be appended again. Throws Error if they aren't a
-  // batch.
-  void Append(std::string batch, const Done& done);
+  // Returns at once. The functions run on the collector's own thread, so they must be quick, and aren't
+  // called if the collector stops first. `on_own_disk` says that this disk has the batch, whatever comes of
+  // the other copy. After an error the same bytes may be appended again. Throws Error if they aren't a batch.
+  void Append(
+      std::string batch, const Done& done, const std::function<void()>& on_own_disk = [] {});
 
-  // An ExportReporter.
-  ExportLosses ReportExports(std::vector<std::string> hosts, const pb::WaitingExports& waiting);
-
-  bool PeerCanStore(size_t peer) const { return view_.CanStore(peer); }
+  // These two are as in ExportHost.
+  bool ReportExports(std::vector<std::string> hosts);
+  pb::Inventory ListOwn(const pb::ListRequest& request) { return store_.List(request); }
 
   pb::CollectorState State(const pb::StateRequest& request = {}) const;
 
@@ -62,12 +58,10 @@ class Collector {
   const std::string name_;
   const std::string kernel_;
   const Micros retention_;
-  const Micros earlier_exports_stored_at_;  // by the steady clock
   const Clock& clock_;
   Metrics& metrics_;
   mutable std::mutex mutex_;
   std::vector<std::string> exported_hosts_;  // guarded by mutex_
-  pb::WaitingExports waiting_exports_;       // likewise
   SharersFile sharers_;                      // before the store, to see whether the disk is new
   BatchStore store_;
   SpanLedger ledger_;

@@ -46,9 +46,28 @@ Micros Ingest::Backlog() const {
   return std::max({oldest, committer_.Busy(), 2 * committer_.Pace()});
 }
 
-void Ingest::WriteAnywhere(const Batches& batches, Done done) {
-  if (stopped_ || committer_.Refusal().empty()) return Write(batches, std::move(done));
-  forwarder_.CopyTwice(batches, std::move(done));
+void Ingest::WriteAnywhere(const Batches& batches, Done done, const std::function<void()>& on_own_disk) {
+  if (stopped_) return done(Refusal());
+  if (!committer_.Refusal().empty()) return forwarder_.CopyTwice(batches, std::move(done));
+  const Done on_copy =
+      [write = std::make_shared<PendingWrite>(PendingWrite{std::move(done)})](const std::string& error) {
+        if (write->done && (--write->copies_left == 0 || !error.empty()))
+          std::exchange(write->done, nullptr)(error);
+      };
+  const auto place = awaiting_disk_.insert(awaiting_disk_.end(), on_copy);
+  committer_.Submit(batches, [this, place, on_own_disk](const std::string& error) {
+    loop_.Post([this, place, on_own_disk, error] {
+      if (error.empty()) on_own_disk();
+      (*place)(error);
+      awaiting_disk_.erase(place);
+    });
+  });
+  forwarder_.Copy(batches, on_copy);
+}
+
+void Ingest::Tick() {
+  if (awaiting_disk_.empty() || committer_.Refusal() != kDiskStalled) return;
+  for (const Done& on_copy : awaiting_disk_) on_copy(kDiskStalled);
 }
 
 void Ingest::Write(const Batches& batches, Done done, const std::string& spared) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <set>
 #include <string>
 
@@ -21,8 +22,11 @@ class Ingest {
   // batches, it tells whether some could be stored now, and waits until two disks show that. `spared` is as
   // in Forwarder.
   void Write(const Batches& batches, Done done, const std::string& spared = "");
-  // For batches whose sender can't turn to another collector. If this disk takes none, two peers do.
-  void WriteAnywhere(const Batches& batches, Done done);
+  // For batches whose sender can't turn to another collector. It makes whichever copy it can, and if this
+  // disk takes none, two peers do. `on_own_disk` is as in Collector::Append.
+  void WriteAnywhere(const Batches& batches, Done done, const std::function<void()>& on_own_disk);
+  // Fails those writes that wait for a disk which has stalled, so that their next attempt goes past it.
+  void Tick();
 
   // How long the oldest records have waited here, a peer's copies among them. It is at least two commits,
   // which is what a new record may wait: otherwise a slow disk would look quick whenever a commit had just
@@ -47,6 +51,7 @@ class Ingest {
   prometheus::Counter& refusals_;
   size_t backlog_bytes_ = 0;
   std::multiset<Micros> waiting_since_;  // of each write that has no answer yet
+  std::list<Done> awaiting_disk_;        // of WriteAnywhere
   bool stopped_ = false;
 };
 

@@ -177,28 +177,6 @@ TEST_F(SharedClock, OneMachineWithTwoCollectorsCannotHastenTheTime) {
   EXPECT_EQ(view_.AgreedTime(kDay), kDay);
 }
 
-TEST(PeerView, RecallsWhatWaitedInAPeersLostLogOfExports) {
-  MemoryDisk disk;
-  const Machines machines({"a", "1"}, {{.machine = "b"}}, disk);
-  PeerView witness({.name = "a"}, machines, kSecond, 0);
-  const auto lost_after = [&](uint64_t log, uint64_t records) {
-    std::vector<CollectorStatus> heard = {{.name = "b"}};
-    heard[0].state.mutable_waiting_exports()->set_log(log);
-    heard[0].state.mutable_waiting_exports()->set_records(records);
-    witness.Update(heard, 1, 0);
-    heard = {{.name = "a"}};
-    witness.Describe(heard[0].state);
-    *heard[0].state.mutable_sharers() = witness.sharers();
-    PeerView own({.name = "b"}, machines, kSecond, 0);
-    own.Update(heard, 1, 0);
-    return own.LostExports().empty() ? 0 : own.LostExports()[0].records();
-  };
-  EXPECT_EQ(lost_after(7, 100), 0);
-  EXPECT_EQ(lost_after(7, 200), 0);
-  EXPECT_EQ(lost_after(0, 0), 0) << "it is starting";
-  EXPECT_EQ(lost_after(8, 5), 200);
-}
-
 // Two peers that keep records for a day are silent, and the third keeps them for a minute, as this one does.
 TEST(Machines, AListingLacksNoBatchWhileOnlyOneIsOutOfReach) {
   const Authority authority;
@@ -350,23 +328,6 @@ TEST(SiteBadge, AMovedCollectorServesNobodyOfItsFormerSiteButARenamedOneDoes) {
   EXPECT_TRUE(StoreNothing(links[0]).ok());
   links = restart_in(SiteBadge("site", {"site-0", "site-1", "site-2", "added"}));
   EXPECT_TRUE(StoreNothing(links[0]).ok());
-}
-
-TEST(LostExports, AreThoseOfTheLastDiskAlone) {
-  MemoryDisk disk;
-  PeerView view({.name = "own"}, Machines({"a", "1"}, {{.machine = "b"}}, disk), kSecond, 0);
-  const auto lost_after = [&](uint64_t log, uint64_t waiting) {
-    std::vector<CollectorStatus> peers = {{.name = "b"}};
-    peers[0].state.mutable_waiting_exports()->set_log(log);
-    peers[0].state.mutable_waiting_exports()->set_records(waiting);
-    view.Update(peers, 1, 0);
-    pb::CollectorState state;
-    view.Describe(state);
-    return (*state.mutable_lost_exports())["b"].records();
-  };
-  EXPECT_EQ(lost_after(1, 300), 0);
-  EXPECT_EQ(lost_after(2, 0), 300);
-  EXPECT_EQ(lost_after(3, 0), 0);
 }
 
 }  // namespace

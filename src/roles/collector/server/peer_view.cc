@@ -58,16 +58,11 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
       continue;
     }
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
-    if (status.state.disk() != peer.state.disk()) peer.lost_exports.Clear();
     began_behind_ |= refilling_ && peer.state.disk() == 0 && status.state.sharers().generation() > 0;
     peer.state = status.state;
     peer.done_without.clear();
     if (peer.state.caught_up() && peer.state.settled())
       peer.done_without.insert(peer.state.done_without().begin(), peer.state.done_without().end());
-    if (const pb::WaitingExports& exports = peer.state.waiting_exports(); exports.log() != 0) {
-      if (exports.log() != peer.exports.log()) peer.lost_exports = peer.exports;
-      peer.exports = exports;
-    }
     peer.answered_at = now;
     retentions_[peer.name] = peer.state.retention_us();
     machines_.Note(i, peer.state.kernel());
@@ -201,21 +196,7 @@ void PeerView::Describe(pb::CollectorState& state) const {
   }
   for (const Peer& peer : peers_) {
     if (updated_at_ - peer.answered_at > kAloneAfter) state.add_unreached(peer.name);
-    if (peer.lost_exports.records() > 0) (*state.mutable_lost_exports())[peer.name] = peer.lost_exports;
   }
-}
-
-std::vector<pb::WaitingExports> PeerView::LostExports() const {
-  const std::scoped_lock lock(mutex_);
-  std::vector<pb::WaitingExports> lost;
-  for (const Peer& peer : peers_) {
-    const auto found = peer.state.lost_exports().find(own_.name);
-    // A peer that has yet to see this disk tells of the one before the last.
-    const bool knows_disk =
-        std::ranges::count(peer.state.sharers().generations(), own_.disk, &pb::Sharers::Sighting::disk) > 0;
-    if (knows_disk && found != peer.state.lost_exports().end()) lost.push_back(found->second);
-  }
-  return lost;
 }
 
 bool PeerView::CanStore(size_t peer) const {

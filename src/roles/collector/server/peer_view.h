@@ -67,10 +67,8 @@ class PeerView {
   // This run began on an empty or old disk, in a site that was not new. It is known before it has caught up.
   bool BeganBehind() const;
   Micros gone_after() const { return gone_after_; }
-  // Fills in `one_machine`, `unreached` and `lost_exports`.
+  // Fills in `one_machine` and `unreached`.
   void Describe(pb::CollectorState& state) const;
-  // What the peers recall of exports that waited on a disk which this collector has lost.
-  std::vector<pb::WaitingExports> LostExports() const;
 
   // Nothing while some peer is silent but not yet gone.
   std::optional<Survey> TakeSurvey() const;
@@ -99,8 +97,6 @@ class PeerView {
     std::optional<Micros> called_at;
     uint64_t restored_for = 0;
     std::set<std::string> done_without;  // by its last answer, less those that have returned since
-    pb::WaitingExports exports;          // the last that it told of
-    pb::WaitingExports lost_exports;
   };
 
   // All need the mutex.

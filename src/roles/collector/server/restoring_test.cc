@@ -137,20 +137,16 @@ TEST_F(Restoring, ReplacingEachDiskAsSoonAsTheLastIsHealthyLosesNothing) {
   EXPECT_EQ(FailureOfQuery(span_), "");
 }
 
-TEST_F(Restoring, AnEmptiedDiskIsNotHealthyWhileItsExportsMayWaitOnOneOther) {
+TEST_F(Restoring, ACollectorTellsItsExportsWhetherItsDiskWasEmptied) {
   ASSERT_TRUE(ComesToRelyOnBoth(2) && AllCaughtUp());
   ASSERT_TRUE(Eventually([&] { return !SavedSharers(0).refilling(); }));
-  const auto waits = [&](bool emptied, Micros export_wait) {
+  for (const bool emptied : {false, true}) {
     site_.Crash(Choice(0));
     if (emptied) site_.disk(Choice(0)).Restore({});
-    site_.Start(Choice(0), [&](Collector::Options& options) { options.export_wait = export_wait; });
+    site_.Start(Choice(0));
     EXPECT_TRUE(Eventually([&] { return !site_.metrics(Choice(0)).Problems().contains("copies"); }));
-    EXPECT_EQ(site_.collector(Choice(0)).ReportExports({}, {}).disk, emptied);
-    return site_.metrics(Choice(0)).Problems().contains("earlier exports");
-  };
-  EXPECT_FALSE(waits(/*emptied=*/false, kHour));
-  EXPECT_TRUE(waits(/*emptied=*/true, kHour));
-  EXPECT_FALSE(waits(/*emptied=*/true, 1));
+    EXPECT_EQ(site_.collector(Choice(0)).ReportExports({}), emptied);
+  }
 }
 
 TEST_F(Restoring, NoneIsHealthyUntilALostPeersCopiesAreMadeAgain) {

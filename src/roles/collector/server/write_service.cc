@@ -42,6 +42,7 @@ void WriteService::Start() {
   });
   loop_->Repeat([this] {
     forwarder_.Tick();
+    ingest_.Tick();
     const Micros now = SystemClock().Steady();
     ShowCrowding(now);
     for (const std::weak_ptr<AgentSession>& weak : sessions_) {
@@ -71,8 +72,8 @@ void WriteService::StopAccepting() {
   });
 }
 
-void WriteService::Write(const Batches& batches, const Done& done) {
-  loop_->Post([this, batches, done] { ingest_.WriteAnywhere(batches, done); });
+void WriteService::Write(const Batches& batches, const Done& done, const std::function<void()>& on_own_disk) {
+  loop_->Post([this, batches, done, on_own_disk] { ingest_.WriteAnywhere(batches, done, on_own_disk); });
 }
 
 void WriteService::RelayPlans() {

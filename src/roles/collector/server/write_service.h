@@ -40,7 +40,7 @@ class WriteService {
   // Call before the server is shut down.
   void StopAccepting();
 
-  void Write(const Batches& batches, const Done& done);
+  void Write(const Batches& batches, const Done& done, const std::function<void()>& on_own_disk);
   void RelayPlans();
   // Why this collector's disk takes no batches; empty if it does.
   std::string DiskRefusal() const { return committer_->Refusal(); }

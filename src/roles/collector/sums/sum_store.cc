@@ -1,5 +1,6 @@
 #include "roles/collector/sums/sum_store.h"
 
+#include "formats/records/intake_host.h"
 #include "formats/sums/host_sum.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/tasks/in_parallel.h"
@@ -186,6 +187,7 @@ class SumStore::Summer {
     const std::vector<Pieces::value_type> jobs(pieces.begin(), pieces.end());
     ForEach(jobs.size(), [&](size_t i) {
       for (const pb::Piece* piece : jobs[i].second) {
+        if (piece->host() == kIntakeHost) continue;
         for (const uint32_t index : piece->batches()) {
           const auto bytes = sums_.store_.Read({piece->span(), piece->host(), piece->boot()}, index);
           if (!bytes) throw Gone(piece->host());

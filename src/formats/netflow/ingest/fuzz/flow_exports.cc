@@ -1,7 +1,7 @@
 // Feeds messages, each after a 2-byte length, through the decoder and on into sealed batches.
 #include "formats/netflow/ingest/assembler.h"
-#include "formats/records/codec.h"
-#include "plumbing/base/file.h"
+#include "formats/netflow/ingest/intake.h"
+#include "formats/netflow/ingest/memory_intake.h"
 #include "plumbing/base/fuzzing.h"
 #include "plumbing/config/yaml.h"
 
@@ -12,20 +12,25 @@ void ripplemap::Fuzz(std::string_view input) {
             catalog);
   pb::FlowExports config;
   ParseYaml("exporters: [{address: 10.0.0.1, delay_seconds: 1}]", "", config);
-  const TemporaryFolder folder;
   Metrics metrics;
   netflow::Drops drops(metrics);
-  netflow::WaitingLog log(folder.path(), metrics);
-  netflow::Sealer sealer(log, drops);
-  netflow::Assembler assembler(config, folder.path(), {metrics, drops, log, sealer});
+  std::deque<netflow::Exporter> exporters = MakeExporters(config, {}, metrics, drops);
+  netflow::MemoryIntake store;
+  netflow::Shelf shelf(store);
+  netflow::Intake intake(config, exporters, shelf, /*run=*/0, kNow, [](const auto&) {});
+  netflow::Assembler assembler(
+      config, {exporters, shelf, metrics, drops, [](const std::string& batch) { DecodeBatch(batch); }}, {},
+      /*run=*/0, kNow);
   assembler.SetCatalog(std::make_shared<const Catalog>(catalog), kNow - 2 * kSpanLength);
 
   netflow::Cursor messages(input);
   while (!messages.rest().empty()) {
     const std::string_view part = messages.Take(messages.Read<uint16_t>());
     const std::vector<char> message(part.begin(), part.end());  // so that ASan sees a read past its end
-    assembler.Receive(0, 1, {message.data(), message.size()}, kNow);
+    intake.Receive(0, 1, {message.data(), message.size()}, kNow);
   }
-  assembler.Advance(kNow + 2 * kSpanLength);
-  sealer.SealSome([](const std::string& batch) { DecodeBatch(batch); });
+  intake.Advance(kNow);
+  for (int span = 1; span <= 2; ++span) assembler.Advance(kNow + span * kSpanLength);
+  while (assembler.FinishSome()) {
+  }
 }

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/netflow/ingest/flow_rows.h"
+#include "plumbing/base/file.h"
+
+namespace ripplemap::netflow {
+
+// A batch of kIntakeHost.
+struct IntakeBatch {
+  SpanId span = 0;
+  uint64_t boot = 0;
+  uint32_t index = 0;
+
+  friend auto operator<=>(const IntakeBatch&, const IntakeBatch&) = default;
+};
+
+// The batches of kIntakeHost that a site has stored. Each call throws Error if so many collectors are out of
+// reach that a batch's absence would prove nothing.
+class IntakeStore {
+ public:
+  virtual ~IntakeStore() = default;
+
+  // Those of the spans from `first` to `end` - 1, in order.
+  virtual std::vector<IntakeBatch> List(SpanId first, SpanId end) = 0;
+  // What the batch carries, or nothing if it has expired or is lost.
+  virtual std::optional<std::string> Read(const IntakeBatch& batch) = 0;
+};
+
+// The batches of flows that wait for their turn to be judged. It keeps their bytes only up to a limit, and
+// reads the others back from the site, so a long delay costs no memory. One thread may put while another
+// takes.
+class Shelf {
+ public:
+  static constexpr size_t kMaxKeptBytes = 128 * kMebibyte;
+  static constexpr size_t kMaxBatches = 1 << 20;  // about 100 MiB, and hours of any exporter
+
+  struct Taken {
+    size_t flows = 0;
+    std::optional<std::string> rows;  // nothing if the site has lost them
+  };
+
+  // `store` must outlive it.
+  explicit Shelf(IntakeStore& store, size_t max_kept_bytes = kMaxKeptBytes)
+      : store_(store), max_kept_bytes_(max_kept_bytes) {}
+
+  // `bytes` are the whole batch, or null. Whoever stores them must hold on to them until a disk has them.
+  void Put(const IntakeBatch& batch, FlowRowsHead head, const std::shared_ptr<const std::string>& bytes);
+  // The first batch that is due in `span` or earlier. Those that are due together come in the order in which
+  // they were put. If it throws Error, the batch stays.
+  std::optional<Taken> Take(SpanId span);
+
+  std::optional<SpanId> FirstDue() const;
+  size_t flows() const;
+  bool full() const;
+
+ private:
+  struct Entry {
+    IntakeBatch batch;
+    size_t flows = 0;
+    std::weak_ptr<const std::string> bytes;
+    std::shared_ptr<const std::string> kept;
+  };
+
+  IntakeStore& store_;
+  const size_t max_kept_bytes_;
+  mutable absl::Mutex mutex_;
+  std::multimap<SpanId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  size_t kept_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t flows_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace ripplemap::netflow
