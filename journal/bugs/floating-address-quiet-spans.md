@@ -1,6 +1,6 @@
 # A service at a floating address has no process between its requests
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the clients (a model).
 
@@ -13,3 +13,5 @@ An unrelated server on that port would then be the service, with no request at a
 A call that is listed without proof is better than a false edge. Naming the service's program in the catalog avoids it.
 
 **Test.** `KnownIssueOfRedirects.AFloatingAddressBelongsToItsProcessBetweenRequests`.
+
+**Fix.** The listener has the address once it has answered there, or is the workload that did, for as long as the host has the address. See [Which workload has a socket](../which-workload-has-a-socket.md). The test is now `RedirectTest.AFloatingAddressBelongsToItsProcessBetweenRequests`.

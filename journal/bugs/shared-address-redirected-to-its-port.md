@@ -1,6 +1,6 @@
 # A service behind a redirect to the same port had no process
 
-State: open
+State: fixed
 
 **Found by** an independent tester of perimeters (a model).
 
@@ -26,3 +26,5 @@ Taking every listed shared address for a listener's, with no answer, is wrong wh
 They are listed as unexplained (`KnownIssueOfRedirects.ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsProcess`). A fix needs translations on loopback, which we have not tried. Listing the bare port too avoids it.
 
 **Tests.** `KnownIssueOfRedirects.*` show the bug. `RedirectTest.*` hold what a fix must not break.
+
+**Fix.** The name lasts 15 s after each answer, so a stand-in loses it, and translations are followed on loopback. See [Which workload has a socket](../which-workload-has-a-socket.md). The known issues' tests are now among `RedirectTest.*`. A service whose requests are over 15 s apart still has no process between them, unless the catalog names its program.

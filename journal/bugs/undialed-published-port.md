@@ -1,6 +1,6 @@
 # A container's service got the calls of another whose published port nobody dialed
 
-State: the false claim is fixed; the cost to proofs stays open
+State: fixed, but for a port that has never been dialed
 
 **Found by** an independent tester (a model) of [the fix for `docker-proxy`](container-behind-docker-proxy.md), on real processes.
 
@@ -25,3 +25,5 @@ so `--strict` cut the client, and said so. The default rules admitted it. The te
 **Since then.** Any service's container is now in doubt in that case, so the false claim is gone (`Resolve.ANamedContainerIsInDoubtWhileItMayServeAPublishedPortThatNobodyDials`). The cost remains only beside a listed service that has sent nothing since the agent began. See [An address is no identity](../an-address-is-no-identity.md).
 
 **The rate.** Calls with no owner make an edge's rate unknown, and no longer low (`Rates.AreUnknownAndNotLowWhileSomeCallsHaveNoOwner`, which needed no change). The unknown owner itself can't be mended from the records: the expected failure and `SecondPort.MayBeAnotherServicesSoTheOwnerIsUnknown` differ only in the number of an unlisted port.
+
+**Since [Which workload has a socket](../which-workload-has-a-socket.md).** An idle listed service now has an owner, and a container keeps a published port that was dialed once, through restarts of itself and of the agent. The cost remains only beside a listed port that has no listener on the host and has never been dialed (`SocketsTest.AContainerThatIsMadeAnewHasItsPublishedPortBeforeAnybodyDialsIt`).

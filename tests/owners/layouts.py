@@ -310,6 +310,48 @@ def connect_once(port: str, address: str, ending: str) -> None:
         time.sleep(3600)
 
 
+def share_port(port: str) -> None:
+    answer(socket.create_server(("", int(port)), reuse_port=True))
+
+
+def socket_pair() -> tuple[socket.socket, socket.socket]:
+    with listen(0, "127.0.0.1") as listener:
+        return socket.create_connection(listener.getsockname()), listener.accept()[0]
+
+
+def wakes_itself(callee: str) -> None:
+    """Keeps one pair, and makes a brief one for each call."""
+    kept = socket_pair()
+
+    def work() -> None:
+        for writer, reader in kept, socket_pair():
+            writer.send(b"x")
+            reader.recv(1)
+        call(callee)
+
+    repeat(work)
+
+
+def holds_pair() -> None:
+    writer, reader = socket_pair()
+    with writer, reader:
+        time.sleep(3600)
+
+
+def sidecar(port: str) -> None:
+    """Passes each connection on to the socket that its client dialed, with the mark 7."""
+    original_destination = 80
+    listener = listen(port)
+    while True:
+        with listener.accept()[0] as client, socket.socket() as server:
+            dialed = client.getsockopt(socket.SOL_IP, original_destination, 16)
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, 7)
+            server.connect((socket.inet_ntoa(dialed[4:8]), int.from_bytes(dialed[2:4], "big")))
+            while request := client.recv(16):
+                server.sendall(request)
+                client.sendall(server.recv(16))
+
+
 def hold_port(port: str) -> None:
     """As docker-proxy does, while NAT takes the port's traffic away."""
     with listen(port), udp_socket(port):

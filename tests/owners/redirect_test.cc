@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 
 #include "mesh/lab/sandbox.h"
@@ -173,32 +171,30 @@ TEST_F(RedirectTest, AUdpClientDoesNotHaveThePortThatItIsTranslatedTo) {
   EXPECT_EQ(owners().Server(*Address::Parse("10.9.0.2"), 53, true), nullptr);
 }
 
-using KnownIssueOfRedirects = RedirectTest;
-
-TEST_F(KnownIssueOfRedirects, AFloatingAddressBelongsToItsProcessBetweenRequests) {
+TEST_F(RedirectTest, AFloatingAddressBelongsToItsProcessBetweenRequests) {
   ListSharedAddress();
   ShellIn(kHost, "nft flush ruleset && ip address add 10.96.0.10/32 dev wire");
   ripplemesh::VisitNode(kHost, [&] { interfaces().Poll(); });
   Call(kShared);
-  WatchFor(kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(CallerHasSharedAddress()), "CallerHasSharedAddress");
+  WatchFor(kDrainTime + kSecond);
+  EXPECT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(); }));
 }
 
-TEST_F(KnownIssueOfRedirects, ASharedAddressBelongsToTheProcessThatAnswersUnderIt) {
+TEST_F(RedirectTest, ASharedAddressBelongsToTheProcessThatAnswersUnderIt) {
   ListSharedAddress();
   Call(kShared);
   ASSERT_TRUE(WatchUntil([&] { return LastCallerOf(7001) != nullptr; }));
   WatchFor(kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(CallerHasSharedAddress()), "CallerHasSharedAddress");
+  EXPECT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(); }));
 }
 
-TEST_F(KnownIssueOfRedirects, ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsProcess) {
+TEST_F(RedirectTest, ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsProcess) {
   ListSharedAddress();
   AddNatRule("output", "ip daddr 10.96.0.10 tcp dport 80 redirect");
   ShellIn(kHost, "ip route add 10.96.0.10 via 10.9.0.1");
   ASSERT_EQ(Start(kHost, "ask_times 3 80 10.96.0.10").Wait(kMinute), 0);
   ASSERT_TRUE(WatchUntil([&] { return ServerAt("127.0.0.1") != nullptr; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(CallerHasSharedAddress()), "CallerHasSharedAddress");
+  EXPECT_TRUE(WatchUntil([&] { return CallerHasSharedAddress(); }));
 }
 
 TEST_F(RedirectTest, AStandInsOwnClientsAreNotTheServicesOnceItsAddressHasLeft) {

@@ -183,6 +183,7 @@ struct Mapper::State {
     for (const pb::Evidence& evidence : report.evidence()) {
       if (!identities.Trusts(FromOf(evidence.claim()), at) || !identities.Trusts(ToOf(evidence.claim()), at))
         continue;
+      if (identities.HasNeighbour(ToOf(evidence.claim()), at)) continue;
       if (inventory.HasOnlyDoubts(host, ToOf(evidence.claim()))) continue;
       if (!shard.Has(FromOf(evidence.claim()))) continue;
       if (IsTested(KindOf(evidence.claim()))) {

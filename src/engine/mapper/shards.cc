@@ -65,7 +65,8 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     const Shard shard = {.index = index, .count = shards};
     for (const pb::IdentityDoubt& doubt : report.doubts()) {
       // Any shard may have callers of a service that a stranger passes for.
-      if (doubt.kind() == pb::IdentityDoubt::STRANGER || shard.Has(doubt.service()))
+      if (doubt.kind() == pb::IdentityDoubt::STRANGER || doubt.kind() == pb::IdentityDoubt::NEIGHBOUR ||
+          shard.Has(doubt.service()))
         *part.add_doubts() = doubt;
     }
     if (report.has_pulses()) *part.mutable_pulses() = ShareOf(report.pulses(), shard);

@@ -258,7 +258,7 @@ TEST(CatalogFile, ColumnsThatWereLabelsStayLabels) {
   const pb::Catalog catalog =
       ParseCatalog("service,port,host,ip,unit,protocol\na,80,h,10.0.0.1,retail,TCP\n", kCsv);
   EXPECT_EQ(FormatCatalog(catalog, kCsv),
-            "service,port,host,address,site,label:protocol,label:unit\na,80,h,10.0.0.1,,TCP,retail\n");
+            "service,port,host,address,site,label:protocol,label:unit\na,80/tcp,h,10.0.0.1,,TCP,retail\n");
 }
 
 TEST(CatalogFile, TwoServicesMayShareANumberByProtocol) {

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <optional>
 #include <regex>
-#include <set>
 
 #include "formats/catalog_file/text.h"
 
@@ -171,18 +170,11 @@ void AddListener(const Listener& listener, pb::Catalog::Service& service) {
 }
 
 void ShortenPorts(pb::Catalog& catalog) {
-  std::set<uint32_t> udp_ports;
-  for (const pb::Catalog::Service& service : catalog.services()) {
-    for (const Listener& listener : service.listeners()) {
-      if (listener.protocol() == Listener::UDP) udp_ports.insert(listener.port());
-    }
-  }
   for (pb::Catalog::Service& service : *catalog.mutable_services()) {
     if (service.listeners().empty()) continue;
     const Listener& first = service.listeners(0);
     if (!first.host().empty() || !first.address().empty() || first.shared()) continue;
-    const bool lone_tcp = service.listeners_size() == 1 && !udp_ports.contains(first.port());
-    if (first.protocol() != Listener::BOTH && !lone_tcp) continue;
+    if (first.protocol() != Listener::BOTH) continue;
     service.set_port(first.port());
     service.mutable_listeners()->erase(service.listeners().begin());
   }

@@ -23,8 +23,7 @@ bool ParseProtocol(const std::string& text, Listener::Protocol& protocol);
 std::vector<Listener> ListenersOf(const pb::Catalog::Service& service);
 void AddListener(const Listener& listener, pb::Catalog::Service& service);
 
-// Moves each service's first listener to its `port`, if it is nothing but a port. A lone TCP port is one too,
-// unless some service names the same number for UDP.
+// Moves each service's first listener to its `port`, if it is nothing but a port.
 void ShortenPorts(pb::Catalog& catalog);
 
 // The ports of the service's instance on `host`, as text.

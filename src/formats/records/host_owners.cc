@@ -29,6 +29,7 @@ HostOwners::HostOwners(const Catalog& catalog, HostId host, std::span<const Batc
   MatchProxied(batches);
   MatchPrograms();
   MatchStrangers();
+  MatchNeighbours(batches);
   MatchLeases();
   const bool in_doubt = MatchRequests(batches);
   SettleSuspects();
@@ -170,6 +171,45 @@ void HostOwners::MatchPrograms() {
   }
 }
 
+const HostOwners::Found* HostOwners::TcpOwnerBeside(const Destination& socket, ServiceId service) const {
+  const auto is_bare = [&](const ServiceSocket& listed) {
+    return listed.port == socket.port && listed.protocol == pb::Catalog::Listener::BOTH;
+  };
+  if (!socket.udp || service == kNoService ||
+      std::ranges::none_of(catalog_.InstanceSockets(service, host_), is_bare))
+    return nullptr;
+  const Found* on_tcp = nullptr;
+  for (const Found& owner : found_) {
+    if (!owner.record->taken.empty() || !Has(owner.services, service)) continue;
+    for (const ListenerRecord& listener : owner.record->listeners) {
+      if (listener.port != socket.port) continue;
+      if (listener.udp) return nullptr;
+      on_tcp = &owner;
+    }
+  }
+  return on_tcp;
+}
+
+// A server that never answers and never calls is not judged by its agent, so only its place tells.
+void HostOwners::MatchNeighbours(std::span<const Batch> batches) {
+  absl::flat_hash_set<Destination> tried;
+  for (const Batch& batch : batches) {
+    for (const ChannelRecord& channel : batch.channels) {
+      const Destination to = {channel.server, channel.server_port, true};
+      if (!channel.inbound || !channel.udp || channel.owner == 0 || !tried.insert(to).second) continue;
+      const ServiceId service = ServiceAt(to);
+      const Found* tenant = TcpOwnerBeside(to, service);
+      const OwnerRecord& taker = batch.owners[channel.owner - 1];
+      if (tenant == nullptr || IsPortProxy(taker) || IsPortProxy(*tenant->record) ||
+          (taker.taken.empty() && taker.unit == tenant->record->unit &&
+           taker.container == tenant->record->container))
+        continue;
+      neighbours_sockets_.insert(to);
+      doubts_.insert({IdentityDoubt::Kind::kNeighbour, service, NameOf(taker)});
+    }
+  }
+}
+
 void HostOwners::MatchStrangers() {
   for (Found& owner : found_) {
     for (const ListenerRecord& socket : owner.record->taken) {
@@ -181,7 +221,8 @@ void HostOwners::MatchStrangers() {
         owner.displaced.push_back(service);
         std::erase(owner.services, service);
         std::erase(owner.suspected, service);
-        doubts_.insert({IdentityDoubt::Kind::kStranger, service, NameOf(*owner.record)});
+        if (TcpOwnerBeside(socket, service) == nullptr)
+          doubts_.insert({IdentityDoubt::Kind::kStranger, service, NameOf(*owner.record)});
       }
     }
   }
@@ -347,6 +388,7 @@ uint32_t HostOwners::ServerOf(ServiceId service) const {
 }
 
 ServiceId HostOwners::ServiceAt(const Destination& to) const {
+  if (to.udp && neighbours_sockets_.contains(to)) return kNoService;
   if (!service_by_pods_socket_.empty() && catalog_.listed().FindService(host_, to) == kNoService) {
     auto socket = service_by_pods_socket_.find(to);
     if (socket == service_by_pods_socket_.end() && catalog_.listed().FindHost(to.address, host_) == host_)

@@ -20,6 +20,7 @@ namespace ripplemap {
 // port, or if the catalog names its program. It is not if it took that socket from another workload. A name
 // that only traffic has shown makes it a suspect: it is then unknown, or shared if it has another service.
 // A leased service is never known by a socket, but only by its pod's UID or its program.
+// A bare port is the TCP server's, if another workload has the number for UDP.
 // Records with the same services become one owner, and so do those with none and the same name.
 // While a service takes requests and no owner has it, every owner without a service could be it, and is
 // unknown. So is a service's container, while it may be serving another's published port too.
@@ -70,7 +71,10 @@ class HostOwners {
   void MatchListeners();
   void MatchProxied(std::span<const Batch> batches);
   void MatchPrograms();
+  // The owner that has the socket's service at the same number for TCP alone, or null.
+  const Found* TcpOwnerBeside(const Destination& socket, ServiceId service) const;
   void MatchStrangers();
+  void MatchNeighbours(std::span<const Batch> batches);
   void MatchLeases();
   void SettleSuspects();
   void DoubtUnfound();
@@ -91,6 +95,8 @@ class HostOwners {
   absl::flat_hash_set<Address> servers_;         // addresses here that listen or were called
   absl::flat_hash_set<Address> sources_;         // of calls made here
   absl::flat_hash_set<std::pair<Address, Destination>> unlisted_calls_;  // from those that may be anywhere
+  absl::flat_hash_set<Destination>
+      neighbours_sockets_;  // a bare port covers them, but its service lacks them
   absl::flat_hash_set<Address> container_addresses_;
   absl::flat_hash_set<Address> guest_addresses_;  // called here, but not the host's
   absl::flat_hash_set<Address> loopbacks_;        // at which a socket bound to every address took requests

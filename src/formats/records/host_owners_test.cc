@@ -30,6 +30,20 @@ TEST(Resolve, AClientsUdpSocketOnAServicesPortDoesNotMakeItThatService) {
   EXPECT_EQ(OwnerOf(span, 0).name, "dig?");
 }
 
+TEST(Resolve, NorDoesAUdpServerThereOrItsRequests) {
+  const ListenerRecord socket = {.port = 8000, .udp = true};
+  ChannelRecord datagram = Request("10.0.0.1", 8000, 1);
+  datagram.udp = true;
+  for (const OwnerRecord& stats : {OwnerRecord{.command = "stats", .listeners = {socket}, .taken = {socket}},
+                                   OwnerRecord{.unit = "stats", .listeners = {socket}}}) {
+    const HostSpan span = Resolve({WithOwners({stats, {.command = "shop", .listeners = {{.port = 8000}}}},
+                                              {datagram, Call("10.0.0.2", 8002, 1)})});
+    ASSERT_EQ(span.channels.size(), 1U);
+    EXPECT_THAT(OwnerOf(span, 0).services, IsEmpty());
+    EXPECT_THAT(span.doubts, ElementsAre(IdentityDoubt{IdentityDoubt::Kind::kNeighbour, 0, "stats"}));
+  }
+}
+
 TEST(Resolve, AJobIsUnknownWhileItCouldBeAServiceThatHasNoOwner) {
   const HostSpan span =
       Resolve({WithOwners({{.command = "job"}}, {Call("10.0.0.2", 8002, 1), Request("10.0.0.1", 8000, 0)})});

@@ -135,6 +135,11 @@ void AddServices(const Traffic& traffic, pb::Catalog& draft) {
       }
     }
   }
+  // An idle instance is drafted only as the standby of a busy or a known one.
+  std::erase_if(found, [&](const auto& entry) {
+    return std::ranges::all_of(entry.second, [](const auto& one) { return one.second.idle; }) &&
+           known.FindService(entry.first.name) == kNoService;
+  });
   std::set<std::string> names;
   for (const pb::Catalog::Service& service : draft.services())
     names.insert(absl::AsciiStrToLower(service.name()));

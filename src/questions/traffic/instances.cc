@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "engine/catalog/pods.h"
 #include "engine/catalog/tunnels.h"
@@ -20,7 +21,8 @@ constexpr char kOwnCommand[] = "ripplemap";
 
 class Finder {
  public:
-  Finder(const Catalog& known, HostId id, const Host& host, const std::set<Address>& routed)
+  // Without `routed`, it finds workloads.
+  Finder(const Catalog& known, HostId id, const Host& host, const std::set<Address>* routed)
       : known_(known), id_(id), host_(host), routed_(routed) {}
 
   std::vector<Instance> Find() {
@@ -115,9 +117,9 @@ class Finder {
     const auto is_published = [&](const Destination& socket) {
       return IsAtHost(socket) && WasCalled(socket);
     };
-    if (std::ranges::none_of(sockets, is_published)) return;
+    if (routed_ == nullptr || std::ranges::none_of(sockets, is_published)) return;
     for (const Destination& socket : sockets) {
-      if (!IsAtHost(socket) && !routed_.contains(socket.address)) passing_.insert(socket);
+      if (!IsAtHost(socket) && !routed_->contains(socket.address)) passing_.insert(socket);
     }
   }
 
@@ -159,6 +161,26 @@ class Finder {
     return services;
   }
 
+  // A caller's idle UDP socket may be a client's, and an idle port that the kernel chose seldom takes any
+  // call. Only calls show which container is behind a proxy.
+  bool Serves(const OwnerRecord& owner, Destination socket) const {
+    if (WasCalled(socket) || (!socket.udp && host_.callers.contains(owner))) return true;
+    socket.udp &= !host_.callers.contains(owner);
+    return !IsEphemeralPort(socket.port) && !IsPortProxy(owner) &&
+           std::ranges::count(owner.listeners, socket) > 0;
+  }
+
+  // Returns whether the owner gets the socket.
+  bool Take(const OwnerRecord& owner, const Destination& socket) {
+    const auto is_same = [&](const OwnerRecord* taker) {
+      return taker->unit == owner.unit && taker->container == owner.container;
+    };
+    std::vector<const OwnerRecord*>& takers = takers_[socket];
+    const bool may_share = routed_ == nullptr && !IsPortProxy(owner) && std::ranges::none_of(takers, is_same);
+    takers.push_back(&owner);
+    return taken_.insert(socket).second || may_share;
+  }
+
   void AddServer(const OwnerRecord& owner) {
     Instance instance = {.name = NameOf(ProgramOf(owner)),
                          .command = owner.command,
@@ -167,11 +189,11 @@ class Finder {
     bool serves = false;
     bool listed = false;
     for (const Destination& socket : SocketsOf(owner)) {
-      const bool wanted = WasCalled(socket) || (!socket.udp && host_.callers.contains(owner));
+      const bool wanted = Serves(owner, socket);
       listed |= IsListed(socket);
       serves |= wanted;
       if (socket.port != 0 && wanted && !IsListed(socket) && !passing_.contains(socket) &&
-          !transfer_ports_.contains(socket.port) && taken_.insert(socket).second)
+          !transfer_ports_.contains(socket.port) && Take(owner, socket))
         instance.sockets.insert(socket);
     }
     if (serves || listed) {
@@ -187,6 +209,8 @@ class Finder {
       std::erase_if(instance.sockets, [this](const Destination& socket) { return !WasCalled(socket); });
       if (instance.sockets.empty() || !known_.service(instance.listed_as).source().empty()) return;
     }
+    instance.idle = !host_.callers.contains(owner) &&
+                    std::ranges::none_of(instance.sockets, std::bind_front(&Finder::WasCalled, this));
     if (IsInterpreter(instance.name) || IsPortProxy(owner)) instance.name.clear();
     instances_.push_back(std::move(instance));
   }
@@ -239,10 +263,11 @@ class Finder {
   const Catalog& known_;
   const HostId id_;
   const Host& host_;
-  const std::set<Address>& routed_;
+  const std::set<Address>* const routed_;
   std::vector<Instance> instances_;
   std::vector<const OwnerRecord*> servers_;  // those that are drafted or listed
   std::set<Destination> taken_;
+  std::map<Destination, std::vector<const OwnerRecord*>> takers_;
   std::set<Destination> passing_;
   std::set<uint16_t> transfer_ports_;
   std::set<Destination> proxy_listeners_;
@@ -258,7 +283,11 @@ std::string NameOf(const pb::Catalog::Program& program) {
 
 std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host,
                                     const std::set<Address>& routed) {
-  return Finder(known, id, host, routed).Find();
+  return Finder(known, id, host, &routed).Find();
+}
+
+std::vector<Instance> FindWorkloads(const Catalog& known, HostId id, const Host& host) {
+  return Finder(known, id, host, nullptr).Find();
 }
 
 }  // namespace ripplemap::traffic

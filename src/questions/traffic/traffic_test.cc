@@ -486,7 +486,9 @@ TEST(Discover, NamesServicesByContainerUnitOrCommand) {
                          .refused = true});
   Traffic traffic;
   AddBatch("east", first, traffic);
-  AddBatch("west", BatchOf("b", At("10.0.0.2"), {dns, cart}), traffic);
+  Batch second = BatchOf("b", At("10.0.0.2"), {dns, cart});
+  second.owners.push_back(first.owners[2]);  // an idle standby
+  AddBatch("west", second, traffic);
 
   const Catalog draft(DiscoverCatalog(traffic, {}));
   std::vector<std::string> services;
@@ -496,7 +498,7 @@ TEST(Discover, NamesServicesByContainerUnitOrCommand) {
                                    fmt::join(draft.PortsOf(id), "+"), service.program().unit()));
   }
   EXPECT_THAT(services, ElementsAre("cart a+b 80", "dnsmasq a+b 53", "mailer a mailer.service",
-                                    "nginx a 80+443", "port-8000 a 8000", "postgresql a 5432"));
+                                    "nginx a 80+443", "port-8000 a 8000", "postgresql a+b 5432"));
   EXPECT_EQ(draft.host(1).site(), "west");
   EXPECT_THAT(draft.host(1).addresses(), ElementsAre("10.0.0.2"));
   EXPECT_EQ(DiscoverCatalog(traffic, draft.data()).DebugString(), draft.data().DebugString());

@@ -296,7 +296,8 @@ class Agent {
       if (IsOverrun(held)) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
     }
     owners_.Attribute(event);
-    if (programs_.control().has_containers != 0) return translations_.Add(event);
+    if (programs_.control().has_containers != 0 || programs_.counters().translations != 0)
+      return translations_.Add(event);
     recorder_.Add(event, clocks_);
   }
 

@@ -7,7 +7,6 @@
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 #include "plumbing/base/port.h"
-#include "questions/traffic/host_addresses.h"
 #include "questions/traffic/instances.h"
 
 namespace ripplemap {
@@ -51,12 +50,12 @@ void Survey::Add(std::span<const Batch> batches, const std::set<Address>& addres
     if (!address.IsLoopback()) host.add_addresses(address.ToString());
   }
   for (Entry& entry : entries_) KeepAlive(entry, seen.owners, now);
-  for (const traffic::Instance& found : FindInstances(Catalog(alone), 0, seen, RoutedAddresses(traffic))) {
+  for (const traffic::Instance& found : FindWorkloads(Catalog(alone), 0, seen)) {
     OwnerRecord program = {.unit = found.unit, .container = found.container, .command = found.command};
     if (const auto owner = std::ranges::find_if(seen.owners, std::bind_front(IsSameProgram, program));
         owner != seen.owners.end())
       program.pod = owner->pod;
-    Note(program, AsBound(program, found.sockets, seen.owners), now);
+    Note(program, AsBound(program, found.sockets, seen.owners), seen.owners, now);
   }
   for (Entry& entry : entries_)
     std::erase_if(entry.sockets, [&](const auto& socket) { return now - socket.second.last > kPortLinger; });
@@ -140,7 +139,8 @@ void Survey::NoteTraces(Entry& entry, const std::set<OwnerRecord>& owners,
   entry.traces.Add(std::move(found));
 }
 
-void Survey::Note(const OwnerRecord& owner, const std::set<Destination>& sockets, Micros now) {
+void Survey::Note(const OwnerRecord& owner, const std::set<Destination>& sockets,
+                  const std::set<OwnerRecord>& owners, Micros now) {
   const auto shares_a_socket = [&](const Entry& entry) {
     return std::ranges::any_of(entry.sockets, [&](const auto& had) {
       return sockets.contains(had.first) ||
@@ -165,7 +165,13 @@ void Survey::Note(const OwnerRecord& owner, const std::set<Destination>& sockets
       std::erase_if(other.sockets, [&](const auto& had) {
         const bool yields = had.second.last != now && IsOfHost(had.first.address) &&
                             IsOfHost(socket.address) && Overlap(had.first, socket);
-        return &other != &*entry && (had.first == socket || yields);
+        const auto shares_it = [&](const OwnerRecord& rival) {
+          return IsSameProgram(rival, other.owner) &&
+                 (rival.unit != owner.unit || rival.container != owner.container) && !IsPortProxy(rival) &&
+                 std::ranges::count(rival.listeners, socket) > 0;
+        };
+        return &other != &*entry && (had.first == socket || yields) &&
+               std::ranges::none_of(owners, shares_it);
       });
     }
     entry->sockets.try_emplace(socket, Seen{now, now}).first->second.last = now;
@@ -242,10 +248,10 @@ pb::Sighted Survey::Describe(const Entry& entry) const {
 }
 
 std::vector<pb::Sighted> Survey::Programs() const {
-  std::map<std::string, pb::Sighted> by_id;
+  std::map<std::pair<std::string, bool>, pb::Sighted> by_id;  // a unit and a container may have one name
   for (const Entry& entry : entries_) {
     const pb::Sighted program = Describe(entry);
-    if (!program.name().empty()) by_id[program.id()].MergeFrom(program);
+    if (!program.name().empty()) by_id[{program.id(), !program.container().empty()}].MergeFrom(program);
   }
   std::vector<pb::Sighted> programs;
   programs.reserve(by_id.size());

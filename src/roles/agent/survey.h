@@ -48,7 +48,8 @@ class Survey {
     Traces traces;
   };
 
-  void Note(const OwnerRecord& owner, const std::set<Destination>& sockets, Micros now);
+  void Note(const OwnerRecord& owner, const std::set<Destination>& sockets,
+            const std::set<OwnerRecord>& owners, Micros now);
   std::set<Destination> AsBound(const OwnerRecord& program, const std::set<Destination>& sockets,
                                 const std::set<OwnerRecord>& owners) const;
   static void KeepAlive(Entry& entry, const std::set<OwnerRecord>& owners, Micros now);

@@ -65,6 +65,30 @@ TEST_F(Surveying, AServerStaysWhileItIsIdleAndGoesAfterItEnds) {
   EXPECT_THAT(Watch(2 * kMinute, {}), IsEmpty());
 }
 
+TEST_F(Surveying, AServerThatNobodyCallsIsReportedWithItsProtocols) {
+  const OwnerRecord dns = {.unit = "dns.service",
+                           .listeners = {{.port = 53}, {.port = 53, .udp = true}, {.port = 40'000}}};
+  EXPECT_THAT(Watch(2 * kMinute, {dns}, /*busy=*/false), ElementsAre("dns 53 53"));
+}
+
+TEST_F(Surveying, TwoUnitsOnOneSocketAreBothReported) {
+  const OwnerRecord pay = Server("pay.service", "java", 80);
+  for (const char* name : {"cart", "shop"}) {
+    EXPECT_THAT(Watch(2 * kMinute, {Server(name + std::string(".service"), "java", 80), pay}),
+                testing::UnorderedElementsAre(name + std::string(" 80@::"), "pay 80@::"));
+  }
+}
+
+TEST_F(Surveying, AContainerWithAPublishedPortHasItsOwnAddressToo) {
+  Watch(kMinute, {{.container = "cache", .listeners = {{kOwn, 81}, {*Address::Parse("172.17.0.2"), 80}}},
+                  {.listeners = {{*Address::Parse("172.17.0.2"), 0}}},
+                  Server("cache.service", "redis", 82)});
+  const std::vector<pb::Sighted> programs = survey_.Programs();
+  ASSERT_EQ(programs.size(), 2U) << "a unit and a container with one name stay apart";
+  EXPECT_THAT(programs[1].addresses(), ElementsAre("172.17.0.2"));
+  EXPECT_EQ(programs[1].ports().at(0).port(), 81U);
+}
+
 TEST_F(Surveying, ASupervisorsServersStayApart) {
   EXPECT_THAT(Watch(kMinute, {Server("pm.service", "python3", 81),
                               Server("pm.service", "python3", 82),

@@ -11,6 +11,7 @@ namespace {
 
 // Detectors learn of a catalog within this long, and hosts' spans end within it of each other.
 constexpr Micros kSettling = 3 * kSpanLength;
+constexpr Micros kMemoryOfNeighbour = 2 * kMinute;
 constexpr Micros kTimeToFind = 10 * kMinute;
 
 bool HasOtherProgram(const Catalog& before, const Catalog& after, ServiceId id) {
@@ -63,10 +64,13 @@ std::vector<ServiceId> Identities::Absorb(const pb::HostReport& report, std::spa
                                           Micros at) {
   std::vector<ServiceId> changed;
   if (doubts_.empty() && report.doubts().empty()) return changed;
+  for (const pb::IdentityDoubt& doubt : report.doubts()) {
+    if (doubt.kind() == pb::IdentityDoubt::NEIGHBOUR) neighbour_seen_[doubt.service()] = at;
+  }
   for (const ServiceId service : here) {
     // The list has the gravest kind first.
     const auto told = std::ranges::find(report.doubts(), service, &pb::IdentityDoubt::service);
-    if (told == report.doubts().end()) {
+    if (told == report.doubts().end() || told->kind() == pb::IdentityDoubt::NEIGHBOUR) {
       if (doubts_.erase({service, report.host()}) > 0) changed.push_back(service);
       continue;
     }
@@ -99,7 +103,7 @@ void Identities::ForgetLeftHosts(const Catalog& catalog) {
 
 std::vector<ServiceId> Identities::FollowCatalog(const Catalog& before, const Catalog& after, Micros now) {
   ForgetLeftHosts(after);
-  for (auto* times : {&misnamed_until_, &stranger_seen_})
+  for (auto* times : {&misnamed_until_, &stranger_seen_, &neighbour_seen_})
     absl::erase_if(*times, [&](const auto& entry) { return entry.second < now - 2 * kDay; });
   std::vector<ServiceId> corrected;
   for (ServiceId id = 0; id < before.service_count(); ++id) {
@@ -119,6 +123,11 @@ bool Identities::Trusts(ServiceId service, Micros at) const {
   return at > MisnamedUntil(service) && !HasStranger(service);
 }
 
+bool Identities::HasNeighbour(ServiceId service, Micros at) const {
+  const auto seen = neighbour_seen_.find(service);
+  return seen != neighbour_seen_.end() && at < seen->second + kMemoryOfNeighbour;
+}
+
 bool Identities::HasOnlyStrangers(ServiceId service, const Catalog& catalog) const {
   return HasStranger(service) && std::ranges::all_of(catalog.HostsOf(service), [&](HostId host) {
            const auto doubt = doubts_.find({service, host});
@@ -127,7 +136,7 @@ bool Identities::HasOnlyStrangers(ServiceId service, const Catalog& catalog) con
 }
 
 std::optional<pb::HostReport> Identities::DoubtCallsToStrangers(const pb::HostReport& report) const {
-  if (doubts_.empty() && stranger_seen_.empty()) return std::nullopt;
+  if (doubts_.empty() && stranger_seen_.empty() && neighbour_seen_.empty()) return std::nullopt;
   std::optional<pb::HostReport> doubted;
   for (const bool is_summary : {false, true}) {
     const pb::HostSummary& traffic = is_summary ? report.summary() : report.sightings();
@@ -135,8 +144,9 @@ std::optional<pb::HostReport> Identities::DoubtCallsToStrangers(const pb::HostRe
     for (int i = 0; i < traffic.flows_size(); ++i) {
       const ServiceId service = traffic.flows(i).service();
       const auto seen = stranger_seen_.find(service);
+      const bool to_neighbour = traffic.flows(i).udp() && HasNeighbour(service, start);
       if (traffic.flows(i).doubt() != pb::CONFIRMED ||
-          !(HasStranger(service) || (seen != stranger_seen_.end() && seen->second > start)))
+          !(to_neighbour || HasStranger(service) || (seen != stranger_seen_.end() && seen->second > start)))
         continue;
       pb::HostReport& copy = doubted ? *doubted : doubted.emplace(report);
       (is_summary ? copy.mutable_summary() : copy.mutable_sightings())->mutable_flows(i)->set_doubt(pb::NAME);

@@ -31,6 +31,9 @@ class Identities {
   // Whether the span that ends `at` has the service's name right, as far as is known.
   bool Trusts(ServiceId service, Micros at) const;
   bool HasStranger(ServiceId service) const { return Has(service, pb::IdentityDoubt::STRANGER); }
+  // Whether another workload has lately taken datagrams at its bare port. Its callers' hosts take those for
+  // calls to it, so no call to it is proved. Its own calls are.
+  bool HasNeighbour(ServiceId service, Micros at) const;
   bool HasOnlyStrangers(ServiceId service, const Catalog& catalog) const;
   // The report with a doubt on each call that a stranger may have answered, or nothing if it has none.
   std::optional<pb::HostReport> DoubtCallsToStrangers(const pb::HostReport& report) const;
@@ -52,6 +55,7 @@ class Identities {
   absl::btree_map<std::pair<ServiceId, HostId>, Doubt> doubts_;
   absl::btree_map<ServiceId, Micros> misnamed_until_;
   absl::btree_map<ServiceId, Micros> stranger_seen_;  // when one last was
+  absl::btree_map<ServiceId, Micros> neighbour_seen_;
 };
 
 }  // namespace ripplemap

@@ -60,6 +60,19 @@ TEST_F(Identifying, NothingIsProvedOfEitherEndWhileAStrangerHasItsSocket) {
   EXPECT_TRUE(IsFresh());
 }
 
+TEST_F(Identifying, AUdpNeighbourStopsOnlyTheProofOfCallsToTheService) {
+  Tell(kData, pb::IdentityDoubt::NEIGHBOUR, kStore);
+  Pass(kMinute);
+  Prove();
+  EXPECT_THAT(Edges(), IsEmpty());
+  for (const pb::HostReport& part : SplitReport(ReportOf(kData), 3)) EXPECT_EQ(part.doubts_size(), 1);
+  doubts_.clear();
+  Tell(kApp, pb::IdentityDoubt::NEIGHBOUR, kFront);
+  Pass(3 * kMinute);
+  Prove();
+  EXPECT_TRUE(IsFresh());
+}
+
 TEST_F(Identifying, ACallersEvidenceThatCameAheadOfTheNewsIsDropped) {
   Tell(kData, pb::IdentityDoubt::STRANGER, kStore);
   Prove();

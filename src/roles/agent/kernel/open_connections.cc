@@ -121,7 +121,8 @@ OpenConnections ListOpenConnections() {
                                     .client_port = client_end.second,
                                     .server_port = server_end.second},
                            .direction = local ? Direction::kLocal : remote_direction,
-                           .inode = socket.inode};
+                           .inode = socket.inode,
+                           .server_inode = local ? other_end->second->inode : 0};
   }
   return open;
 }

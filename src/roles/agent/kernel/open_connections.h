@@ -10,8 +10,9 @@ namespace ripplemap {
 struct OpenConnection {
   Endpoints ends;
   Direction direction = Direction::kOutbound;
-  uint32_t owner_id = 0;  // of its client, as the kernel's events give it
-  uint32_t inode = 0;     // of its socket here, or of the client's if both are
+  uint32_t owner_id = 0;      // of its client, as the kernel's events give it
+  uint32_t inode = 0;         // of its socket here, or of the client's if both are
+  uint32_t server_inode = 0;  // if both are
 };
 
 // By socket cookie, which is never reused.

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 
+#include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 #include "plumbing/base/kernel_clocks.h"
+#include "plumbing/base/port.h"
 #include "roles/agent/kernel/links.h"
 #include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
@@ -23,6 +25,16 @@ constexpr Micros kFollowingPeriod = 100 * kMillisecond;
 constexpr size_t kMaxContainerAddresses = 8;
 // It holds the sockets of services that have yet to start.
 constexpr std::string_view kSystemdUnit = "init.scope";
+
+// These bind a container's published port only to keep others off it.
+bool ReservesPorts(const OwnerRecord& owner) {
+  constexpr std::array kRuntimes = {"conmon", "crio", "dockerd", "kube-proxy", "kubelet"};
+  return IsPortProxy(owner) || std::ranges::count(kRuntimes, owner.command) > 0;
+}
+
+bool AreApart(const OwnerRecord& a, const OwnerRecord& b) {
+  return a.pod != b.pod || (a.pod.empty() && (a.unit != b.unit || a.container != b.container));
+}
 
 std::string WhatIsListed(const pb::HostPlan& plan) {
   std::string listed = fmt::format("{}", fmt::join(plan.namesakes(), " "));
@@ -57,9 +69,15 @@ std::string DescribeStranger(const OwnerRecord& owner, const Workload& workload,
   const char* kind = !name.container().empty() ? "container" : !name.unit().empty() ? "unit" : "command";
   return fmt::format(
       "another workload ({}: {}) has taken the listed port {} at {}, so nothing is held there or proved. Put "
-      "the "
-      "catalog right, or name that workload in the service's entry",
+      "the catalog right, or name that workload in the service's entry",
       kind, name.container() + name.unit() + name.command(), socket.port, socket.address.ToString());
+}
+
+std::string DescribeNeighbour(const OwnerRecord& owner, uint16_t port) {
+  return fmt::format(
+      "another workload ({0}) has the listed port {1} for UDP, so no call to the service is proved while it "
+      "takes datagrams. Write the service's port as `{1}/tcp`",
+      NameOf(owner), port);
 }
 
 Place PlaceIn(const Sighting& sighting) {
@@ -91,6 +109,7 @@ Owners::Owners(const bpf_object* programs, const Translations& translations, Ten
       tenants_(std::move(tenants)),
       inspector_(programs),
       tree_([this](const ProcessId& id, uint64_t network) { return inspector_.Inspect(id, network); }),
+      own_pairs_(programs, "own_pairs"),
       local_addresses_(programs, "local_addresses"),
       sightings_(nullptr, ring_buffer__free) {
   const auto add = [](void* owners, void* sighting, size_t /*bytes*/) {
@@ -103,6 +122,7 @@ Owners::Owners(const bpf_object* programs, const Translations& translations, Ten
 }
 
 void Owners::Poll() {
+  sweep_.Poll();
   ring_buffer__consume(sightings_.get());
   const Micros now = MonotonicNow();
   if (now >= followed_at_ + kFollowingPeriod) FollowTenants(now);
@@ -123,6 +143,17 @@ void Owners::SetPlan(const pb::HostPlan& plan) {
   if (udp_ports == udp_ports_ && listed == listed_) return;
   tenants_.SetPlan(translations_.plan(), MonotonicNow());
   listed_ = std::move(listed);
+  PlanSockets shared;
+  bare_ports_.clear();
+  for (const pb::InstancePlan& instance : translations_.plan().instances()) {
+    for (const pb::InstancePlan::Socket& socket : instance.listeners()) {
+      if (socket.shared()) *shared.Add() = socket;
+      if (socket.protocol() == pb::Catalog::Listener::BOTH)
+        bare_ports_.emplace(instance.service(), socket.port());
+    }
+  }
+  auto before = std::exchange(shared_, {});
+  for (const ListenerRecord& socket : ReadSockets(shared)) shared_[socket] = before[socket];
   udp_ports_ = udp_ports;
   inspector_.set_udp_ports(std::move(udp_ports));
   ResolveAllIfOlderThan(0);
@@ -131,40 +162,77 @@ void Owners::SetPlan(const pb::HostPlan& plan) {
 
 void Owners::SetLeases(const pb::HostPlan& plan) {
   lessees_.SetPlan(plan);
-  FollowLessees(MonotonicNow());
+  FollowServers(MonotonicNow());
 }
 
-void Owners::FollowLessees(Micros now) {
-  if (lessees_.empty()) return;
+void Owners::FollowServers(Micros now) {
   std::set<const OwnerRecord*> servers;
+  std::map<std::pair<uint64_t, ListenerRecord>, const OwnerRecord*> holders;  // by network
+  Rivals rivals;
   for (const uint32_t id : listening_) {
     const Entry& entry = entries_.at(id);
-    if (!servers.contains(entry.owner) && tree_.IsRunning(entry.server, now)) servers.insert(entry.owner);
+    if (servers.contains(entry.owner) || !tree_.IsRunning(entry.server, now)) continue;
+    const OwnerRecord& owner = *entry.owner;
+    // An exemption may name a script, which is unknown until the process has sent something.
+    if (entry.sender.notice != kBySweep) servers.insert(&owner);
+    for (const ListenerRecord& socket : owner.listeners) {
+      if (std::ranges::count(owner.learned, socket) > 0) continue;
+      const OwnerRecord& other = *holders.try_emplace({entry.sender.network, socket}, &owner).first->second;
+      if (AreApart(owner, other)) rivals[socket] = fmt::format("{} and {}", NameOf(other), NameOf(owner));
+    }
   }
-  changed_ |= lessees_.Follow(servers);
+  changed_ |= std::exchange(rivals_, rivals) != rivals;
+  if (!lessees_.empty()) changed_ |= lessees_.Follow(servers);
+}
+
+const Owners::Rivals::value_type* Owners::RivalsAt(const pb::InstancePlan& instance) const {
+  for (const auto& entry : rivals_) {
+    const ListenerRecord& shared = entry.first;
+    for (const ListenerRecord& socket : ReadSockets(instance.listeners())) {
+      if (socket == shared || Covers(socket, shared) || (Covers(shared, socket) && IsHosts(socket.address)))
+        return &entry;
+    }
+  }
+  return nullptr;
 }
 
 void Owners::FollowTenants(Micros now) {
   followed_at_ = now;
-  FollowLessees(now);
+  FollowServers(now);
   std::set<ServiceId> present;
   std::map<ServiceId, std::string> strangers;
+  std::set<ServicePort> on_tcp;
+  std::set<ServicePort> on_udp;
+  std::vector<std::pair<const Entry*, const Tenants::Standing*>> unwelcome;
   // A server that forks for each connection has thousands of entries, and one is enough.
   std::set<std::pair<const ProcessTree::Process*, const OwnerRecord*>> met;
   std::erase_if(at_listed_sockets_, [&](uint32_t id) {
     const auto found = entries_.find(id);
     if (found == entries_.end() || !tree_.IsRunning(found->second.server, now)) return true;
     const Entry& entry = found->second;
-    for (const auto& [service, socket, stranger, namesake] : entry.standings) {
-      if (!stranger) {
-        present.insert(service);
-      } else if (!strangers.contains(service)) {
-        strangers[service] = DescribeStranger(*entry.owner, entry.workload, socket, namesake);
+    for (const Tenants::Standing& standing : entry.standings) {
+      if (standing.stranger) {
+        unwelcome.emplace_back(&entry, &standing);
+      } else {
+        present.insert(standing.service);
+        (standing.socket.udp ? on_udp : on_tcp).emplace(standing.service, standing.socket.port);
       }
     }
     return entry.standings.empty() || !met.emplace(entry.server.get(), entry.owner).second;
   });
-  changed_ |= present != present_ || strangers != strangers_;
+  std::erase_if(
+      on_tcp, [&](const ServicePort& port) { return on_udp.contains(port) || !bare_ports_.contains(port); });
+  neighbours_.clear();
+  for (const auto& [entry, standing] : unwelcome) {
+    const auto& [service, socket, stranger, namesake] = *standing;
+    if (socket.udp && on_tcp.contains({service, socket.port})) {
+      neighbours_[service] = DescribeNeighbour(*entry->owner, socket.port);
+    } else if (!strangers.contains(service)) {
+      strangers[service] = DescribeStranger(*entry->owner, entry->workload, socket, namesake);
+    }
+  }
+  changed_ |= present != present_ || strangers != strangers_ || on_tcp != tcp_only_;
+  tcp_only_ = std::move(on_tcp);
   present_ = std::move(present);
   strangers_ = std::move(strangers);
 }
@@ -172,7 +240,12 @@ void Owners::FollowTenants(Micros now) {
 void Owners::Restrict(pb::HostPlan& plan) const {
   for (pb::InstancePlan& instance : *plan.mutable_instances()) {
     const ServiceId service = instance.service();
-    if (!strangers_.contains(service) && (present_.contains(service) || !tenants_.Knows(service))) continue;
+    for (pb::InstancePlan::Socket& socket : *instance.mutable_listeners()) {
+      if (socket.protocol() == pb::Catalog::Listener::BOTH && tcp_only_.contains({service, socket.port()}))
+        socket.set_protocol(pb::Catalog::Listener::TCP);
+    }
+    const bool is_missing = tenants_.Knows(service) && !present_.contains(service);
+    if (!is_missing && !strangers_.contains(service) && RivalsAt(instance) == nullptr) continue;
     instance.set_budget_ppm(0);
     instance.clear_on_requests();
     instance.clear_on_replies();
@@ -181,14 +254,23 @@ void Owners::Restrict(pb::HostPlan& plan) const {
 
 void Owners::Report(pb::AgentHealth& health) const {
   for (const auto& [service, line] : strangers_) health.add_strangers(line);
+  for (const auto& [service, line] : neighbours_) health.add_strangers(line);
+  for (const pb::InstancePlan& instance : translations_.plan().instances()) {
+    const auto* rivals = RivalsAt(instance);
+    if (rivals != nullptr && !strangers_.contains(instance.service())) {
+      health.add_strangers(fmt::format("{} both listen on port {}, so nothing is held there", rivals->second,
+                                       rivals->first.port));
+    }
+  }
   tenants_.ReportCommands(health);
 }
 
 std::vector<OwnerRecord> Owners::TakeOthers() {
   ResolveAllIfOlderThan(kFresh);
   std::set<OwnerRecord> servers;
-  for (const auto& [id, entry] : entries_) {
-    if (!entry.standings.empty() && !ProcessTree::HasEnded(entry.server)) servers.insert(*entry.owner);
+  for (const uint32_t id : listening_) {
+    if (const Entry& entry = entries_.at(id); !ProcessTree::HasEnded(entry.server))
+      servers.insert(*entry.owner);
   }
   std::vector<OwnerRecord> others(servers.begin(), servers.end());
   std::map<const OwnerRecord*, size_t> places;
@@ -238,12 +320,15 @@ void Owners::Add(const Sighting& sighting) {
   }
   if (sender.in_container != 0) {
     Container& container = containers_[sender.network];
-    if (sender.over_unix == 0) {
+    if (sender.notice != kByUnixSocket) {
       if (container.addresses.size() < kMaxContainerAddresses) container.addresses.insert(wire.address);
       container.links.insert(sender.link);
     }
   }
   const auto seen = static_cast<Micros>(sighting.time_ns / kNanosPerMicro);
+  if (const auto shared = shared_.find(wire);
+      shared != shared_.end() && !translations_.IsOfHost(wire.address))
+    shared->second = seen;
   const Invocation invocation = ReadInvocation(
       std::span(sighting.arguments, std::min<size_t>(sighting.argument_bytes, kArgumentBytes)));
   Entry& entry = entries_[sighting.owner] = {
@@ -253,6 +338,7 @@ void Owners::Add(const Sighting& sighting) {
       .place = PlaceIn(sighting),
       .command = invocation.Complete(ReadName(sighting.lineage[0].command))};
   Resolve(entry, seen);
+  if (sender.notice == kBySweep) followed_at_ = 0;
   for (const auto& [service, socket, stranger, namesake] : entry.standings) {
     if (stranger ? !strangers_.contains(service) : !present_.contains(service)) followed_at_ = 0;
   }
@@ -273,9 +359,15 @@ void Owners::Resolve(Entry& entry, Micros now) {
                         .container = entry.place.container,
                         .command = owner->command,
                         .pod = entry.place.pod};
+  const bool swept = entry.sender.notice == kBySweep;
+  // A bound UDP socket may be a client's, but not if its process has neither sent nor received.
+  if (swept) owner->listeners.merge(owner->unused);
   NameListeners(*owner, entry.sender, record);
-  const bool serves =
-      !record.listeners.empty() && (record.unit != kSystemdUnit || entry.sender.over_unix == 0);
+  if (!swept) heard_.insert(entry.server.get());
+  // A server's other entries know more of it.
+  const bool is_needless = swept && (heard_.contains(entry.server.get()) || ReservesPorts(record));
+  const bool serves = !record.listeners.empty() && !is_needless &&
+                      (record.unit != kSystemdUnit || entry.sender.notice == kByPacket);
   entry.idle_udp_ports = owner->idle_udp_ports;
   entry.program = serves || owner->is_main ? owner->program : "";
   if (serves) {
@@ -287,6 +379,10 @@ void Owners::Resolve(Entry& entry, Micros now) {
     Launch& launch = entry.workload.launch = ProcessTree::LaunchOf(entry.process, entry.server);
     launch.container = entry.place.container;
     if (!launch.container.empty()) launch.folder = 0;  // an overlay numbers its folders anew at each start
+    AddBoundSockets(entry, *owner, now, record);
+    if (swept && !ProcessTree::HasEnded(entry.server)) tenants_.Reserve(record, now);
+  }
+  if (serves && !swept) {
     entry.standings = tenants_.Judge({.owner = record,
                                       .workload = entry.workload,
                                       .answered = owner->answered,
@@ -309,12 +405,18 @@ void Owners::ResolveAllIfOlderThan(Micros age) {
   resolved_at_ = now;
   servers_.clear();
   server_cache_.clear();
-  for (auto& [id, entry] : entries_) Resolve(entry, now);
+  // Of two workloads that are both found at a vacant socket, the older is its tenant.
+  std::vector<std::tuple<bool, uint64_t, uint32_t>> order;
+  for (const auto& [id, entry] : entries_)
+    order.emplace_back(entry.sender.notice != kBySweep, entry.sender.process.started_ns, id);
+  std::ranges::sort(order);
+  for (const auto& [heard, started_ns, id] : order) Resolve(entries_.at(id), now);
 }
 
 void Owners::Forget(Micros now) {
   std::set<const OwnerRecord*> used = servers_;
   std::set<uint64_t> networks;
+  heard_.clear();
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto current = next++;
     const auto& [id, entry] = *current;
@@ -325,6 +427,7 @@ void Owners::Forget(Micros now) {
       continue;
     }
     used.insert(entry.owner);
+    if (entry.sender.notice != kBySweep) heard_.insert(entry.server.get());
     networks.insert(entry.sender.network);
   }
   server_cache_.clear();
@@ -354,6 +457,46 @@ void Owners::NameListeners(const ProcessTree::Owner& owner, const Sender& sender
       record.learned.push_back(alias);
   }
   record.listeners.assign(named.begin(), named.end());
+}
+
+// Gives a server the listed sockets that it has not bound itself, but that are known to lead to it. A
+// container keeps its published ports. A listener on every address keeps a floating address for as long as
+// the host has that. Nothing tells when a rule stops leading a foreign address here, so that one lasts only
+// while in use.
+void Owners::AddBoundSockets(const Entry& entry, const ProcessTree::Owner& owner, Micros now,
+                             OwnerRecord& record) const {
+  if (entry.sender.in_container == 0 && shared_.empty()) return;
+  Listeners sockets(record.listeners.begin(), record.listeners.end());
+  const Listeners bound = tenants_.SocketsOf(entry.workload);
+  const auto is_hosts = [&](const ListenerRecord& socket) { return translations_.IsOfHost(socket.address); };
+  const auto is_published = [&](const ListenerRecord& socket) {
+    return std::ranges::any_of(containers_, [&](const auto& other) {
+      return std::ranges::count(translations_.PublishedBy(other.second.links), socket, &Alias::second) > 0;
+    });
+  };
+  // Two containers may have one name, so what traffic shows comes first.
+  for (const ListenerRecord& socket : bound) {
+    if (entry.sender.in_container != 0 && !entry.place.container.empty() && !sockets.contains(socket) &&
+        is_hosts(socket) && !is_published(socket))
+      sockets.insert(socket);
+  }
+  for (const auto& [socket, led_here] : shared_) {
+    if (!owner.listeners.contains({.port = socket.port, .udp = socket.udp}) || entry.sender.in_container != 0)
+      continue;
+    Micros answered = 0;
+    bool is_proxy = false;  // a transparent one answers for whatever is dialed
+    for (const auto& [at, time] : owner.answered_at) {
+      if (at.port != socket.port || at.udp != socket.udp) continue;
+      if (at == socket) answered = std::max(answered, time);
+      if (at.address.IsLoopback()) answered = std::max(answered, translations_.LastLoopedBack(socket));
+      is_proxy |= !shared_.contains(at) && !is_hosts(at);
+    }
+    const Micros last_led = std::min(answered, std::max(led_here, translations_.LastLoopedBack(socket)));
+    if (is_hosts(socket) ? answered != 0 || bound.contains(socket)
+                         : last_led != 0 && last_led > now - kDrainTime && !is_proxy)
+      sockets.insert(socket);
+  }
+  record.listeners.assign(sockets.begin(), sockets.end());
 }
 
 // "Every address" means the host's, not its containers'.
@@ -393,9 +536,13 @@ const OwnerRecord* Owners::Server(const Address& address, uint16_t port, bool ud
   const std::set<OwnerRecord>& takers = exact.empty() ? others : exact;
   if (takers.empty()) return nullptr;
   OwnerRecord all = *takers.begin();
-  if (std::ranges::any_of(takers, [&](const OwnerRecord& owner) { return owner.pod != all.pod; }))
-    return nullptr;
-  for (const auto list : {&OwnerRecord::listeners, &OwnerRecord::learned, &OwnerRecord::taken}) {
+  // One record for two workloads would give the one's name to what the other has done.
+  const auto is_another = [&](const OwnerRecord& owner) {
+    return owner.pod != all.pod || owner.taken != all.taken ||
+           (owner.container.empty() && all.container.empty() && owner.unit != all.unit);
+  };
+  if (std::ranges::any_of(takers, is_another)) return nullptr;
+  for (const auto list : {&OwnerRecord::listeners, &OwnerRecord::learned}) {
     Listeners sockets;
     for (const OwnerRecord& owner : takers) sockets.insert((owner.*list).begin(), (owner.*list).end());
     (all.*list).assign(sockets.begin(), sockets.end());
@@ -403,7 +550,44 @@ const OwnerRecord* Owners::Server(const Address& address, uint16_t port, bool ud
   return cached->second = &*records_.insert(std::move(all)).first;
 }
 
+// The kernel knows most pairs from their SYNs. This finds the others, and has it pass over their packets.
+void Owners::TakeOutPairs(OpenConnections& open) {
+  const auto may_be_pair = [&](const OpenConnection& connection) {
+    const Endpoints& ends = connection.ends;
+    return connection.server_inode != 0 && IsEphemeralPort(ends.server_port) &&
+           !translations_.IsPlanned({ends.server, ends.server_port});
+  };
+  absl::flat_hash_map<uint32_t, std::set<const ProcessTree::Process*>> holders;  // by inode
+  std::erase_if(open, [&](const auto& entry) {
+    const OpenConnection& connection = entry.second;
+    if (!may_be_pair(connection)) return false;
+    if (own_pairs_.Find(ToWire(connection.ends))) return true;
+    holders[connection.inode];
+    holders[connection.server_inode];
+    return false;
+  });
+  if (holders.empty()) return;
+  ResolveAllIfOlderThan(kFresh);
+  for (const auto& [id, entry] : entries_) {
+    for (const uint32_t inode : ProcessTree::ConnectionsOf(entry.process)) {
+      if (const auto found = holders.find(inode); found != holders.end())
+        found->second.insert(entry.server.get());
+    }
+  }
+  std::erase_if(open, [&](const auto& entry) {
+    const OpenConnection& connection = entry.second;
+    if (!may_be_pair(connection)) return false;
+    const auto& clients = holders.at(connection.inode);
+    if (clients.size() != 1 || clients != holders.at(connection.server_inode)) return false;
+    const Endpoints& ends = connection.ends;
+    own_pairs_.Set(ToWire(ends), true);
+    own_pairs_.Set(ToWire(Endpoints{ends.server, ends.client, ends.server_port, ends.client_port}), true);
+    return true;
+  });
+}
+
 void Owners::Attribute(OpenConnections& open) {
+  TakeOutPairs(open);
   absl::flat_hash_map<uint32_t, OpenConnection*> wanted;
   for (auto& [cookie, connection] : open) {
     if (connection.owner_id == 0 && connection.direction != Direction::kInbound) {

@@ -15,6 +15,7 @@
 #include "roles/agent/owners/lessees.h"
 #include "roles/agent/owners/names.h"
 #include "roles/agent/owners/process_tree.h"
+#include "roles/agent/owners/sweep.h"
 #include "roles/agent/owners/tenants.h"
 #include "roles/agent/owners/translations.h"
 
@@ -24,6 +25,10 @@ namespace ripplemap {
 
 // Turns the IDs that OwnerOfSender() gives in the kernel into owners. Many IDs may have one owner. Ask as
 // late as you can, at a span's seal: a process's owner gets clearer while it runs.
+//
+// A sweep also gives IDs to the servers that have sent nothing. Their command lines are unknown, so none of
+// them becomes a socket's tenant or a stranger there. They are listed, and they count as a socket's second
+// workload.
 //
 // Equal records are the same object, which lasts until the next Poll(). Not thread-safe.
 class Owners {
@@ -43,7 +48,8 @@ class Owners {
   void SetPlan(const pb::HostPlan& plan);
 
   // Takes the holds out of a plan for each instance whose socket a stranger has, or whose tenant is not
-  // running, since the next to answer there may be a stranger.
+  // running, since the next to answer there may be a stranger. So too if two workloads have its socket. A
+  // bare port loses its UDP half while the tenant has only the other.
   void Restrict(pb::HostPlan& plan) const;
   // Whether that, or Placed(), has changed since the last call.
   bool TakeChange() { return std::exchange(changed_, false); }
@@ -65,7 +71,7 @@ class Owners {
   bool IsHosts(const Address& address) const;
   bool IsAgent(uint32_t id) const;
   // Gives IDs to the host's calls that have none, because they have been idle since before the agent. It
-  // looks among the processes that have sent anything else.
+  // looks among the processes that it knows. Takes out the socket pairs of which one program has both ends.
   void Attribute(OpenConnections& open);
   // Gives those IDs to the messages that are pushed to such a connection.
   void Attribute(Event& event);
@@ -88,6 +94,11 @@ class Owners {
     std::vector<Tenants::Standing> standings;
   };
 
+  // The sockets that two workloads have at once, with the names of both.
+  using Rivals = std::map<ListenerRecord, std::string>;
+
+  using ServicePort = std::pair<ServiceId, uint16_t>;
+
   struct Container {
     std::set<Address> addresses;
     std::set<uint32_t> links;
@@ -96,7 +107,12 @@ class Owners {
   void Add(const Sighting& sighting);
   void Resolve(Entry& entry, Micros now);
   void FollowTenants(Micros now);
-  void FollowLessees(Micros now);
+  void FollowServers(Micros now);
+  // Null unless two workloads have one of the instance's sockets.
+  const Rivals::value_type* RivalsAt(const pb::InstancePlan& instance) const;
+  void AddBoundSockets(const Entry& entry, const ProcessTree::Owner& owner, Micros now,
+                       OwnerRecord& record) const;
+  void TakeOutPairs(OpenConnections& open);
   void ResolveAllIfOlderThan(Micros age);
   void Forget(Micros now);
   void NameListeners(const ProcessTree::Owner& owner, const Sender& sender, OwnerRecord& record) const;
@@ -107,7 +123,9 @@ class Owners {
   Tenants tenants_;
   Lessees lessees_;
   Inspector inspector_;
+  Sweep sweep_{inspector_};
   ProcessTree tree_;
+  BpfMap<Tuple, bool> own_pairs_;
   BpfMap<WireAddress, bool> local_addresses_;
   std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> sightings_;
   absl::flat_hash_map<uint32_t, Entry> entries_;
@@ -116,11 +134,18 @@ class Owners {
   std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
   std::map<uint64_t, Container> containers_;                   // by network
   std::set<uint16_t> udp_ports_;
+  // The plan's sockets at shared addresses, and when each last answered though the host lacked its address.
+  std::map<ListenerRecord, Micros> shared_;
+  std::set<const ProcessTree::Process*> heard_;  // the servers for which some process has sent a packet
+  Rivals rivals_;
   std::string listed_;                    // the plan's services, sockets and programs
   std::set<uint32_t> at_listed_sockets_;  // the entries that have standings
   std::set<uint32_t> listening_;          // the entries whose owners have listeners
   std::set<ServiceId> present_;           // whose tenants are running
   std::map<ServiceId, std::string> strangers_;
+  std::map<ServiceId, std::string> neighbours_;  // strangers that leave the service its TCP port
+  std::set<ServicePort> bare_ports_;
+  std::set<ServicePort> tcp_only_;  // those at which the running tenant has no UDP socket
   bool changed_ = false;
   Micros followed_at_ = 0;
   std::map<Endpoints, uint32_t> idle_calls_;

@@ -17,6 +17,8 @@ struct ProcessTree::Process {
     bool answered_by_copy = false;   // by a descendant that was only forked
     bool answered_by_other = false;  // by one that runs another program
     bool inherited = false;          // an ancestor had it too
+    bool reusable = false;           // another process may have a socket of its own there
+    std::map<Address, Micros> answered_at;
     std::map<ListenerRecord, std::pair<ListenerRecord, Micros>> names;  // for each alias, its last answer
 
     bool IsOwn() const { return answered || answered_by_copy; }
@@ -29,6 +31,7 @@ struct ProcessTree::Process {
   Invocation invocation;  // known once it has sent a packet itself
   std::map<ListenerRecord, Use> listeners;
   std::map<uint16_t, Micros> idle_udp_since;
+  Listeners unused;
   std::vector<uint32_t> connections;  // sorted
   Micros last_alive = 0;
   Micros last_look = 0;
@@ -46,6 +49,7 @@ using Process = ProcessTree::Process;
 constexpr Micros kLookPeriod = kSecond / 2;
 constexpr Micros kRestPerFile = 100;  // about 300 times what it takes to look at one
 constexpr size_t kMaxListeners = 1024;
+constexpr size_t kMostAnsweringAddresses = 64;   // a transparent proxy has any number
 constexpr Micros kLongestUdpCall = 3 * kSecond;  // for which a resolver may bind any port
 
 // The parent, if the process was started by the program that the parent now runs, and in its cgroup.
@@ -81,6 +85,8 @@ Micros LentFor(const Process& process) {
 
 void AddListener(const ListenerRecord& listener, const Process::Use& use, ProcessTree::Owner& owner) {
   owner.listeners.insert(listener);
+  for (const auto& [address, time] : use.answered_at)
+    owner.answered_at[{address, listener.port, listener.udp}] = time;
   for (const auto& [name, answer] : use.names) {
     owner.listeners.insert(name);
     owner.names.insert(name);
@@ -137,7 +143,11 @@ void ProcessTree::NoteAnswer(Process& process, const Alias& answered, Micros now
     if (held == nullptr) NoteListener(process, socket, now);
   }
   const auto note_name = [&](Process::Use& use) {
-    if (name != socket) use.names[name] = {socket, now};
+    if (name != socket) {
+      use.names[name] = {socket, now};
+    } else if (use.answered_at.size() < kMostAnsweringAddresses || use.answered_at.contains(socket.address)) {
+      use.answered_at[socket.address] = now;
+    }
   };
   Process::Use& own = process.listeners[held != nullptr ? *held : socket];
   own.answered = true;
@@ -170,12 +180,14 @@ void ProcessTree::Look(Process& process, Micros now) {
   std::erase_if(process.idle_udp_since,
                 [&](const auto& port) { return !view->idle_udp_ports.contains(port.first); });
   for (const uint16_t port : view->idle_udp_ports) process.idle_udp_since.try_emplace(port, now);
+  process.unused = std::move(view->unused);
   process.command = view->command;
   process.connections = std::move(view->connections);
   std::ranges::sort(process.connections);
   for (const ListenerRecord& listener : view->listeners) {
     if (!process.listeners.contains(listener)) NoteListener(process, listener, now);
     process.listeners[listener].last_held = now;
+    process.listeners[listener].reusable = view->reusable.contains(listener);
   }
   for (const ListenerRecord& socket : view->served) {
     const ListenerRecord* held = FindHeld(process, socket);
@@ -255,7 +267,9 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   bool has_workers = false;
   bool answered = false;
   for (const auto& [listener, use] : process.listeners) {
-    if (!use.IsOwn() && (use.answered_by_other || IsOnlyAnsweredByOthers(process, listener))) continue;
+    const bool is_apart = use.reusable && !use.inherited;
+    if (!use.IsOwn() && (use.answered_by_other || (!is_apart && IsOnlyAnsweredByOthers(process, listener))))
+      continue;
     AddListener(listener, use, owner);
     opened |= !use.inherited;
     answered |= use.answered || use.last_served != 0;
@@ -265,6 +279,9 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   for (const auto& [port, since] : process.idle_udp_since) {
     if (process.last_look - since > kLongestUdpCall) owner.idle_udp_ports.insert(port);
   }
+  for (const ListenerRecord& socket : process.unused) {
+    if (owner.idle_udp_ports.contains(socket.port)) owner.unused.insert(socket);
+  }
   owner.answered = answered;
   owner.is_main = !process.parent || process.parent->facts.id.cgroup != process.facts.id.cgroup;
   // Workers may have other titles than their server, and it is they that always answer.
@@ -273,7 +290,7 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   // Of a server with several pools of workers, this one's takes its requests on a Unix socket.
   const bool serves_others = process.listens_on_unix && owner.listeners.empty();
   // A listener that it has inherited and never answered from may just have leaked.
-  if (!answered) owner = {.command = command};
+  if (!answered) owner = {.command = command, .unused = std::move(owner.unused)};
 
   Process* starter = Starter(process);
   if (starter == nullptr || serves_others || (starter->supervisor && !answered)) return owner;

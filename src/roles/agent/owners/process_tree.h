@@ -33,15 +33,18 @@ struct ProcessView {
   uint32_t file_count = 0;
   Listeners listeners;
   Listeners served;                   // the local ends of the connections that it has accepted
+  Listeners reusable;                 // the listeners that SO_REUSEPORT lets another process bind too
   bool takes_datagrams = false;       // a flow has begun with a datagram to one of its listeners
   std::set<uint16_t> idle_udp_ports;  // bound, but no flow has begun so. Ephemeral ones are left out
+  Listeners unused;                   // those of their sockets that have never received anything
   bool listens_on_unix = false;
-  std::vector<uint32_t> connections;  // the inode numbers of its sockets that have called
-  std::vector<ProcessId> children;    // those that run another program, in its cgroup
+  std::vector<uint32_t>
+      connections;  // the inode numbers of its sockets that have called, or have a loopback client
+  std::vector<ProcessId> children;  // those that run another program, in its cgroup
 };
 
-// The processes that have sent packets, with their ancestors, and the rules that say whose calls theirs are.
-// docs/owners.md lists the rules. Times are monotonic. Not thread-safe.
+// The processes that have sent packets or listen, with their ancestors, and the rules that say whose calls
+// theirs are. docs/owners.md lists the rules. Times are monotonic. Not thread-safe.
 class ProcessTree {
  public:
   // A program that a service starts works for that service only if it ends this soon.
@@ -55,11 +58,13 @@ class ProcessTree {
   struct Owner {
     std::string command;
     Listeners listeners;
-    Listeners names;  // those of them that are only redirected to it
+    Listeners names;                               // those of them that are only redirected to it
+    std::map<ListenerRecord, Micros> answered_at;  // when a listener on every address last did so at each
     // The rest is for telling workloads apart.
     Handle server;        // the ancestor that it works for, if any
     std::string program;  // as in Invocation; empty unless this process has answered, or opened a listener
     std::set<uint16_t> idle_udp_ports;  // as in ProcessView, if it has kept them for a while
+    Listeners unused;                   // the same
     bool takes_datagrams = false;
     bool answered = false;
     bool is_main = false;  // of its cgroup

@@ -26,6 +26,8 @@ constexpr size_t kMostTenants = 16;  // of one socket. The catalog's pattern may
 constexpr Micros kTimeToLeave = kHour;
 // A new leader doesn't know of a namesake whose host is down, and that is when it may move here.
 constexpr Micros kMemoryOfNamesake = kDay;
+// Of two programs that were both there before the agent, either may be the first to answer.
+constexpr Micros kTimeToFindAll = kMinute;
 constexpr Micros kForEver = std::numeric_limits<Micros>::max();
 
 bool IsAmong(const Workload& workload, const std::vector<Workload>& list) {
@@ -45,6 +47,18 @@ Tenants::Tenants(std::filesystem::path file) : file_(std::move(file)) {
                {{"file", file_.string()}, {"cause", error.what()}});
   }
   Index();
+}
+
+// Releases up to 0.5.0 gave a TCP service's bare port to any program that had it for UDP.
+void Tenants::EvictNeighbours() {
+  for (auto& [service, socket] : sockets_) {
+    const std::vector<Socket*> twins = TwinsOf(socket);
+    if (!socket.listed.udp || std::ranges::none_of(twins, &Socket::answered)) continue;
+    std::erase_if(socket.tenants, [&](const Workload& tenant) {
+      return std::ranges::none_of(twins, [&](const Socket* twin) { return IsAmong(tenant, twin->tenants); });
+    });
+    socket.answered &= !socket.tenants.empty();
+  }
 }
 
 void Tenants::Load(const std::string& text) {
@@ -135,6 +149,7 @@ void Tenants::SetPlan(const pb::HostPlan& plan, Micros now) {
           socket.leaving_until = now + kTimeToLeave;
         }
         socket.is_hosts = !entry.container() && !entry.shared();
+        socket.bare = entry.protocol() == pb::Catalog::Listener::BOTH;
         const bool has_namesake = std::ranges::count(plan.namesakes(), socket.service) > 0;
         unsaved_ |= has_namesake && socket.namesake_until == 0;
         socket.namesake_until =
@@ -147,6 +162,7 @@ void Tenants::SetPlan(const pb::HostPlan& plan, Micros now) {
   sockets_ = std::move(next);
   programs_ = std::move(programs);
   Index();
+  EvictNeighbours();
 }
 
 void Tenants::ReportCommands(pb::AgentHealth& health) const {
@@ -204,11 +220,52 @@ Tenants::Standing Tenants::Recognise(const Applicant& candidate, const Socket& s
   return {socket.service, socket.listed, true, namesake};
 }
 
-bool Tenants::HasTcpTenant(ServiceId service) const {
+bool Tenants::HasTcpTenant(ServiceId service, Micros now) const {
   const auto [first, end] = sockets_.equal_range(service);
-  return std::any_of(first, end, [](const auto& entry) {
-    return !entry.second.listed.udp && !entry.second.tenants.empty();
+  return std::any_of(first, end, [now](const auto& entry) {
+    return !entry.second.listed.udp && (!entry.second.tenants.empty() || now < entry.second.reserved_until);
   });
+}
+
+std::vector<Tenants::Socket*> Tenants::TwinsOf(const Socket& socket) const {
+  std::vector<Socket*> twins = by_port_.at(socket.listed.port);
+  std::erase_if(twins, [&](const Socket* other) {
+    // Each of a service's containers is a workload of its own.
+    const bool is_apart =
+        other->listed.address != socket.listed.address && !(other->is_hosts && socket.is_hosts);
+    return !socket.bare || other->service != socket.service || other->listed.udp == socket.listed.udp ||
+           is_apart;
+  });
+  return twins;
+}
+
+bool Tenants::IsAt(const ListenerRecord& listener, const Socket& socket) {
+  return listener == socket.listed ||
+         (socket.is_hosts && (Covers(listener, socket.listed) || Covers(socket.listed, listener)));
+}
+
+void Tenants::Reserve(const OwnerRecord& owner, Micros now) {
+  for (const ListenerRecord& listener : owner.listeners) {
+    const auto on_port = by_port_.find(listener.port);
+    if (listener.udp || on_port == by_port_.end()) continue;
+    for (Socket* socket : on_port->second) {
+      if (!IsAt(listener, *socket)) continue;
+      socket->reserved_for = {.unit = owner.unit, .container = owner.container, .command = owner.command};
+      socket->reserved_until = now + 2 * kSpanLength;
+    }
+  }
+}
+
+// Containers may share a name or a command line, so only the one that was there last counts.
+Listeners Tenants::SocketsOf(const Workload& workload) const {
+  Listeners found;
+  for (const auto& [service, socket] : sockets_) {
+    if (!socket.answered || !socket.exact || socket.tenants.empty()) continue;
+    const Workload& last = socket.tenants.back();
+    if (last.MayBe(workload) && (workload.launch.container.empty() || workload.launch.Repeats(last.launch)))
+      found.insert(socket.listed);
+  }
+  return found;
 }
 
 bool Tenants::Knows(ServiceId service) const {
@@ -241,14 +298,30 @@ Tenants::Standing Tenants::Admit(const Applicant& candidate, bool exact, Socket&
   if (now > socket.namesake_until) unsaved_ |= std::exchange(socket.namesake_until, 0) != 0;
   const bool handed_over = !IsAmong(candidate.workload, socket.tenants) && now < socket.leaving_until &&
                            !socket.tenants.empty() && IsAmong(socket.tenants.back(), socket.leaving);
-  const bool first = socket.tenants.empty() || (candidate.answered && !socket.answered) || handed_over;
+  // Where nothing else tells, a number is its TCP server's.
+  const std::vector<Socket*> twins = TwinsOf(socket);
+  const auto bars = [&](const Socket* twin) {
+    if (twin->listed.udp) return twin->answered && now >= twin->new_until;
+    const OwnerRecord& owner = candidate.owner;
+    const OwnerRecord names = {.unit = owner.unit, .container = owner.container, .command = owner.command};
+    return !twin->tenants.empty() || (now < twin->reserved_until && twin->reserved_for != names);
+  };
+  const bool vacant = socket.tenants.empty() || (candidate.answered && !socket.answered) || handed_over;
+  const bool barred = vacant && std::ranges::any_of(twins, bars) && !(handed_over && !socket.listed.udp);
+  const bool first = vacant && !barred;
   const Standing standing = first ? Standing{socket.service, socket.listed} : Recognise(candidate, socket);
   // One that has ended may have had the socket under an earlier catalog.
   if (standing.stranger || !candidate.running) return standing;
-  if (first) {
+  if (vacant) {
     socket.tenants.clear();
     socket.answered = candidate.answered;
     socket.exact = exact;
+    socket.new_until = now + kTimeToFindAll;
+  }
+  for (Socket* twin : twins) {
+    if (!first || !twin->listed.udp || IsAmong(candidate.workload, twin->tenants)) continue;
+    twin->tenants.clear();
+    twin->answered = false;
   }
   Remember(candidate.workload, socket);
   return standing;
@@ -264,19 +337,19 @@ std::vector<Tenants::Standing> Tenants::Judge(const Candidate& candidate, Micros
     };
     if (std::ranges::none_of(candidate.owner.listeners, is_it)) applicant.others.push_back(&socket);
   }
-  for (const ListenerRecord& listener : candidate.owner.listeners) {
+  std::vector<ListenerRecord> listeners = candidate.owner.listeners;
+  std::ranges::stable_sort(listeners, {}, &ListenerRecord::udp);
+  for (const ListenerRecord& listener : listeners) {
     const auto on_port = by_port_.find(listener.port);
     if (on_port == by_port_.end()) continue;
     for (Socket* socket : on_port->second) {
       const ListenerRecord& listed = socket->listed;
       const bool exact = listener == listed;
-      const bool covered = listener.udp == listed.udp && socket->is_hosts &&
-                           (listener.address == Address() || listed.address == Address());
-      if (!exact && !covered) continue;
+      if (!IsAt(listener, *socket)) continue;
       // A UDP socket on every address gets only what no other has asked for.
       if (listed.udp && socket->exact && !exact) continue;
       // Any client's may have a TCP service's number.
-      if (listed.udp && !candidate.takes_datagrams && HasTcpTenant(socket->service) &&
+      if (listed.udp && !candidate.takes_datagrams && HasTcpTenant(socket->service, now) &&
           Recognise(applicant, *socket).stranger)
         continue;
       standings.push_back(Admit(applicant, exact, *socket, now));

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <future>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "formats/records/batch.h"
@@ -16,6 +17,7 @@ namespace ripplemap {
 
 // Remembers which workload has each of the host's listed sockets. The first to answer at one is its tenant.
 // Any other is a stranger there, until the catalog names it as the service or gives the socket to another.
+// A bare port has one tenant for TCP and UDP together.
 // A command line that two services have names neither, so then the way in which it was started must fit too.
 // Not thread-safe.
 class Tenants {
@@ -45,6 +47,11 @@ class Tenants {
   void SetPlan(const pb::HostPlan& plan, Micros now);
   // Also takes the candidate as the tenant of those that have none. `now` is monotonic.
   std::vector<Standing> Judge(const Candidate& candidate, Micros now);
+  // For a server that has sent nothing, and so can't be told from others yet. It keeps its bare TCP
+  // ports from another program that has them for UDP.
+  void Reserve(const OwnerRecord& owner, Micros now);
+  // The listed sockets at whose very address this workload has answered, in this run or an earlier one.
+  std::set<ListenerRecord> SocketsOf(const Workload& workload) const;
   // Whether a tenant has answered for the service, so that it is known when that one is missing.
   bool Knows(ServiceId service) const;
   // The leader answers with HostPlan.namesakes.
@@ -57,9 +64,13 @@ class Tenants {
     ServiceId service = kNoService;
     ListenerRecord listed;
     bool is_hosts = false;  // a socket on every address covers it
+    bool bare = false;      // its entry names no protocol
     std::vector<Workload> tenants;
-    bool answered = false;      // or else the tenant only holds it, as a supervisor may
-    bool exact = false;         // the tenant is bound to this very address
+    bool answered = false;  // or else the tenant only holds it, as a supervisor may
+    bool exact = false;     // the tenant is bound to this very address
+    Micros new_until = 0;   // the tenant has only just been found
+    OwnerRecord reserved_for;
+    Micros reserved_until = 0;  // as in Reserve()
     Micros namesake_until = 0;  // as in HostPlan.namesakes
     // It has just come from another service, whose workload may have yet to leave.
     std::vector<Workload> leaving;
@@ -78,7 +89,11 @@ class Tenants {
   Namesake NamesakeOf(const Applicant& candidate, const Socket& socket, const Workload& tenant) const;
   // Of the socket's service, by any of its sockets.
   Standing Recognise(const Applicant& candidate, const Socket& socket) const;
-  bool HasTcpTenant(ServiceId service) const;
+  bool HasTcpTenant(ServiceId service, Micros now) const;
+  // The other protocol's half of a bare port, at each of its addresses.
+  std::vector<Socket*> TwinsOf(const Socket& socket) const;
+  static bool IsAt(const ListenerRecord& listener, const Socket& socket);
+  void EvictNeighbours();
   void Remember(const Workload& workload, Socket& socket);
   Standing Admit(const Applicant& candidate, bool exact, Socket& socket, Micros now);
 

@@ -97,6 +97,66 @@ TEST_F(TenantsTest, AUdpServerIsAStrangerAtTheSocketOfAServiceOfBothProtocols) {
   EXPECT_TRUE(IsStranger("vault", true, true, /*udp=*/true));
 }
 
+TEST_F(TenantsTest, AUdpServerOnATcpServicesNumberIsAStrangerWhicheverAnswersFirst) {
+  EXPECT_FALSE(IsStranger("stats", true, true, /*udp=*/true));
+  EXPECT_FALSE(IsStranger("shop"));
+  EXPECT_TRUE(IsStranger("stats", true, true, /*udp=*/true));
+  Restart();
+  Apply();
+  EXPECT_TRUE(IsStranger("stats", true, true, /*udp=*/true));
+  EXPECT_FALSE(IsStranger("shop", true, true, /*udp=*/true));
+}
+
+TEST_F(TenantsTest, SoItIsBesideATcpServerThatHasSentNothing) {
+  tenants_->Reserve({.unit = "shop", .listeners = {{.port = 80}}}, now_);
+  EXPECT_TRUE(IsStranger("stats", true, true, /*udp=*/true));
+  EXPECT_FALSE(IsStranger("shop", true, true, /*udp=*/true));
+}
+
+TEST_F(TenantsTest, AServiceThatListsBothProtocolsMayHaveAProgramForEach) {
+  instance_.mutable_listeners(0)->set_protocol(pb::Catalog::Listener::TCP);
+  const pb::InstancePlan::Socket first = instance_.listeners(0);
+  *instance_.add_listeners() = first;
+  instance_.mutable_listeners(1)->set_protocol(pb::Catalog::Listener::UDP);
+  Apply();
+  EXPECT_FALSE(IsStranger("stunnel"));
+  EXPECT_FALSE(IsStranger("unbound", true, true, /*udp=*/true));
+}
+
+TEST_F(TenantsTest, ALaterTcpServerIsAStrangerOnAUdpServicesNumber) {
+  IsStranger("stats", true, true, /*udp=*/true);
+  now_ += kHour;
+  EXPECT_TRUE(IsStranger("shop"));
+  EXPECT_FALSE(IsStranger("stats", true, true, /*udp=*/true));
+}
+
+TEST_F(TenantsTest, AUdpNeighbourThatAnEarlierReleaseSavedAsATenantIsAStranger) {
+  constexpr auto kSocket = R"({{"service": 0, "address": "10.0.0.1", "port": 80, "udp": {}, "is_hosts": true,
+      "answered": true, "exact": false, "has_namesake": false, "tenants": [{{"place": "{}", "program": "",
+      "container": "", "folder": 1, "arguments": 1, "started_ns": 1}}]}})";
+  WriteFile(file_, fmt::format(R"({{"format": 3, "sockets": [{}, {}]}})", fmt::format(kSocket, false, "shop"),
+                               fmt::format(kSocket, true, "stats")));
+  tenants_.emplace(file_);
+  Apply();
+  EXPECT_TRUE(IsStranger("stats", true, true, /*udp=*/true));
+  EXPECT_TRUE(IsStranger("billing"));
+  EXPECT_FALSE(IsStranger("shop"));
+}
+
+TEST_F(TenantsTest, APublishedPortStaysWithTheContainerThatAnsweredThereLast) {
+  const ListenerRecord published = {*Address::Parse("10.0.0.1"), 80};
+  const auto in = [](const char* id, uint64_t start) {
+    return Workload{.program = "node server.js", .launch = {.container = id, .started_ns = start}};
+  };
+  const OwnerRecord owner = {.listeners = {published}};
+  tenants_->Judge({owner, in("aaaaaaaaaaaa", 1), true, true}, now_);
+  Restart();
+  EXPECT_EQ(tenants_->SocketsOf(in("aaaaaaaaaaaa", 2)), std::set{published});
+  EXPECT_TRUE(tenants_->SocketsOf(in("bbbbbbbbbbbb", 3)).empty());
+  tenants_->Judge({owner, in("bbbbbbbbbbbb", 3), true, true}, now_);
+  EXPECT_TRUE(tenants_->SocketsOf(in("aaaaaaaaaaaa", 2)).empty());
+}
+
 TEST_F(TenantsTest, ADamagedFileIsLearnedAnew) {
   WriteFile(file_, R"({"format": 1, "sockets": [{"service")");
   tenants_.emplace(file_);

@@ -19,6 +19,7 @@ static_assert(kFlowMemory + kSweepPeriod < kSealGrace);
 constexpr size_t kMaxPublished = 4096;
 constexpr size_t kMaxQuestions = 1024;     // to the tracker, in one census
 constexpr Micros kRestAfterListing = 200;  // times as long as it took
+constexpr Micros kLoopMemory = 10 * kMinute;
 constexpr Micros kEndedMemory = 2 * kDrainTime;
 // A datagram is reported within this long of being translated, and a container's reply of its request.
 constexpr uint64_t kNoteLagNs = 100 * kMillisecond * kNanosPerMicro;
@@ -79,7 +80,7 @@ std::optional<Translation> Translations::FindFor(const Event& event, uint64_t at
 }
 
 void Translations::Add(Event event) {
-  if (event.side == kSideLocal || event.kind == kEventFailure || !HasTuple(event.kind)) return sink_(event);
+  if (event.kind == kEventFailure || !HasTuple(event.kind)) return sink_(event);
   if (event.kind == kEventEnd) return AddEnd(event);
   const Key key = KeyOf(event.tuple, event.udp);
   RecentFlow& flow = flows_[key];
@@ -107,7 +108,7 @@ void Translations::Add(Event event) {
 void Translations::AddEnd(Event event) {
   Event turned = event;
   turned.tuple = {event.tuple.server, event.tuple.client, event.tuple.server_port, event.tuple.client_port};
-  turned.side = event.side == kSideInbound ? kSideOutbound : kSideInbound;
+  if (event.side != kSideLocal) turned.side = event.side == kSideInbound ? kSideOutbound : kSideInbound;
   for (const Event& end : {event, turned}) {
     const auto known = flows_.find(KeyOf(end.tuple, false));
     if (known == flows_.end()) continue;
@@ -132,6 +133,7 @@ void Translations::Poll(Micros now) {
   next_sweep_ = now + kSweepPeriod;
   ForgetEndedContainers(now);
   ForgetLostNames(now);
+  std::erase_if(loops_, [&](const auto& entry) { return entry.second.last_dialed < now - kLoopMemory; });
   ForgetFlowsBefore(now - kFlowMemory);
 }
 
@@ -160,7 +162,8 @@ void Translations::Rename(OpenConnections& open) {
     if (const auto known = open_.find(cookie); known != open_.end()) {
       connection.ends = known->second;
     } else if (const auto found = Find(KeyOf(ToWire(connection.ends), false), UINT64_MAX)) {
-      connection.ends = open_[cookie] = FromWire(found->translated);
+      connection.ends = open_[cookie] =
+          FromWire(GoesByDialed(*found, false) ? found->original : found->translated);
     }
   }
   RenameInbound(open);
@@ -209,9 +212,48 @@ void Translations::AskWhatWasDialed(const OpenConnections& open) {
   }
 }
 
+bool Translations::GoesByDialed(const Translation& translation, bool udp) const {
+  const ListenerRecord dialed = ServerOf(translation.original, udp);
+  const ListenerRecord reached = ServerOf(translation.translated, udp);
+  return translation.looped != 0 && reached.address.IsLoopback() && !IsPlanned(reached) &&
+         (IsPlanned(dialed) || !IsOfHost(dialed.address));
+}
+
+// The caller's end goes to the socket that was dialed, and the server's end stays with the one that answers.
+// If that one is a service, the call is to it, and also to the dialed one once calls are seen to go on there.
+void Translations::DeliverLooped(Event event, const Translation& translation) {
+  const ListenerRecord dialed = ServerOf(translation.original, event.udp != 0);
+  Loop unkept;
+  Loop& loop = loops_.size() < kMaxPublished || loops_.contains(dialed) ? loops_[dialed] : unkept;
+  loop.last_dialed = TimeOf(event);
+  Event call = event;
+  call.tuple = translation.original;
+  const bool by_dialed = GoesByDialed(translation, dialed.udp);
+  if (by_dialed && planned_.contains(dialed) && dialed.port == translation.translated.server_port) {
+    loop.last_served = TimeOf(event);
+    return sink_(call);
+  }
+  const bool passed_on = loop.last_passed != 0 && loop.last_passed > TimeOf(event) - kLoopMemory;
+  call.side = kSideOutbound;
+  if (event.side != kSideInbound && (by_dialed || passed_on)) sink_(call);
+  if (by_dialed && event.side == kSideOutbound) return;
+  if (by_dialed) event.side = kSideInbound;
+  sink_(event);
+}
+
+Micros Translations::LastLoopedBack(const ListenerRecord& dialed) const {
+  const auto found = loops_.find(dialed);
+  return found == loops_.end() ? 0 : found->second.last_served;
+}
+
 void Translations::Deliver(Event event, const std::optional<Translation>& found) {
+  if (found && found->looped != 0) return DeliverLooped(event, *found);
   const bool udp = event.udp != 0;
   Tuple& tuple = event.tuple;
+  if (!loops_.empty() && event.kind == kEventRequest && event.side == kSideOutbound) {
+    const auto loop = loops_.find(ServerOf(found ? found->original : tuple, udp));
+    if (loop != loops_.end()) loop->second.last_passed = TimeOf(event);
+  }
   ListenerRecord server = ServerOf(found ? found->translated : tuple, udp);
   if (found) {
     const ListenerRecord dialed = ServerOf(found->original, udp);

@@ -19,7 +19,8 @@
 namespace ripplemap {
 
 // Follows the host's NAT for its containers, so that records name both ends as the catalog and the other host
-// know them. It learns from traffic, and never reads the rules. Not thread-safe.
+// know them. A call that the host leads back to a sidecar of its own is named by the socket that was dialed.
+// It learns from traffic, and never reads the rules. Not thread-safe.
 class Translations {
  public:
   using Sink = std::function<void(const Event&)>;
@@ -50,6 +51,8 @@ class Translations {
   // The sockets behind these interfaces that have been reached through an address of the host, or one in the
   // plan. A container keeps them for a while after its end, for its last records.
   std::set<Alias> PublishedBy(const std::set<uint32_t>& links) const;
+  // When a call of the host's own to this listed socket was last led to the same port on loopback, or 0.
+  Micros LastLoopedBack(const ListenerRecord& dialed) const;
   // Whether, since the last call, an event was read so late that its translation may have been forgotten.
   // `stored` is Counters::translations.
   bool TakeDoubt(uint64_t stored);
@@ -74,6 +77,13 @@ class Translations {
     Micros last_used = 0;
   };
 
+  // Of a socket whose callers the host leads back to itself.
+  struct Loop {
+    Micros last_dialed = 0;
+    Micros last_served = 0;  // at the same port
+    Micros last_passed = 0;  // when a call from the host really went there, as a sidecar's does
+  };
+
   static Key KeyOf(const Tuple& tuple, bool udp);
   // The one in force at that time.
   std::optional<Translation> Find(const Key& key, uint64_t at_ns);
@@ -84,6 +94,9 @@ class Translations {
   void AddEnd(Event event);
   void Settle(RecentFlow& flow, const std::optional<Translation>& translation);
   void Deliver(Event event, const std::optional<Translation>& found);
+  void DeliverLooped(Event event, const Translation& translation);
+  // Whether a looped call is known only by the socket that it dialed.
+  bool GoesByDialed(const Translation& translation, bool udp) const;
   void ForgetFlowsBefore(Micros time);
   void Learn(const Alias& alias, const Publication& use);
   void ForgetEndedContainers(Micros now);
@@ -104,6 +117,7 @@ class Translations {
   std::set<ListenerRecord> planned_;
   std::map<Alias, Publication> published_;
   std::multimap<Micros, std::pair<Alias, uint32_t>> ended_;  // by when its link went
+  std::map<ListenerRecord, Loop> loops_;
   bool doubt_ = false;
   uint64_t stored_ = 0;
   bool changed_ = false;

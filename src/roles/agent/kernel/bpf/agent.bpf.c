@@ -10,9 +10,11 @@
 #include "roles/agent/kernel/bpf/last_reply.h"
 #include "roles/agent/kernel/bpf/new_callees.h"
 #include "roles/agent/kernel/bpf/new_listeners.h"
+#include "roles/agent/kernel/bpf/own_pairs.h"
 #include "roles/agent/kernel/bpf/passage.h"
 #include "roles/agent/kernel/bpf/relayed_calls.h"
 #include "roles/agent/kernel/bpf/shadowed_sockets.h"
+#include "roles/agent/kernel/bpf/sweep.h"
 #include "roles/agent/kernel/bpf/unix_calls.h"
 
 __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
@@ -193,6 +195,7 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
   // Only what has crossed a bridge or its like comes in with one.
   if (visit.hook.loopback || (ingress && control.has_masters))
     visit.spared = MatchTranslated(skb, &visit.packet.tuple, ingress);
+  if (record_owners && visit.hook.loopback && !visit.udp && IsOfOwnPair(skb, &visit)) return kPass;
   visit.bytes = PayloadBytes(skb, &visit.packet);
   if (passage & kLeaves) {
     visit.leaving = true;

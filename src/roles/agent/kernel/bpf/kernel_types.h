@@ -11,15 +11,42 @@
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
 
+struct list_head {
+  struct list_head* next;
+  struct list_head* prev;
+};
+
 struct net {
   uint64_t net_cookie;
+  struct list_head dev_base_head;
 };
 
 typedef struct {
   struct net* net;
 } possible_net_t;
 
+struct in_device {
+  struct in_ifaddr {
+    struct in_ifaddr* ifa_next;
+    uint32_t ifa_local;
+  } * ifa_list;
+};
+
+struct inet6_dev {
+  struct list_head addr_list;
+};
+
+struct inet6_ifaddr {
+  struct in6_addr addr;
+  uint16_t scope;
+  struct list_head if_list;
+};
+
 struct net_device {
+  int ifindex;
+  struct list_head dev_list;
+  struct in_device* ip_ptr;
+  struct inet6_dev* ip6_ptr;
   possible_net_t nd_net;
   const unsigned char* dev_addr;
 };
@@ -60,6 +87,9 @@ struct sock {
   uint16_t sk_protocol;
   uint16_t sk_type;
   uint8_t sk_userlocks;
+  struct sock_reuseport {
+    uint16_t num_socks;
+  } * sk_reuseport_cb;
 };
 
 struct flowi4 {
@@ -203,12 +233,9 @@ struct signal_struct {
   struct pid* pids[4];
 };
 
-struct list_head {
-  struct list_head* next;
-};
-
 struct task_struct {
   int tgid;
+  struct list_head tasks;
   struct list_head children;
   struct list_head sibling;
   struct task_struct* group_leader;

@@ -25,7 +25,8 @@ DEFINE_MAP(past_occupants, BPF_MAP_TYPE_LRU_HASH, 0, kMaxListeners, uint64_t, ui
 uint64_t last_listener_doubt_ends_us;
 
 // For a request. Gives 0 if no socket listens there. None comes from port 0, so this finds no connection's
-// socket, and always the same of several that share a port.
+// socket, and always the same of several that share a port. One that joins those makes the port's socket new
+// too.
 __noinline uint64_t ListeningInode(struct __sk_buff* skb, const struct Visit* visit, bool redirected) {
   if (!visit) return 0;
   const struct Listener dialed = ServerSocket(visit);
@@ -34,7 +35,10 @@ __noinline uint64_t ListeningInode(struct __sk_buff* skb, const struct Visit* vi
   const struct End server = {&socket->address, socket->port};
   const struct End nobody = {server.address, 0};
   const struct sock* sk = FindSocket(skb, nobody, server, visit->udp, visit->hook.container);
-  return sk ? BPF_CORE_READ(sk, sk_socket, file, f_inode, i_ino) : 0;
+  if (!sk) return 0;
+  // Some UDP servers add a socket for each client.
+  const uint64_t sharers = visit->udp ? 0 : BPF_CORE_READ(sk, sk_reuseport_cb, num_socks);
+  return BPF_CORE_READ(sk, sk_socket, file, f_inode, i_ino) + (sharers << 32);
 }
 
 // `inode` is 0 if it is unknown. Returns whether the socket is in doubt.

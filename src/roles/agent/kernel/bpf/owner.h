@@ -111,7 +111,7 @@ RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender, uint32_t owner,
   struct Sighting* sighting = bpf_ringbuf_reserve(&sightings, sizeof *sighting, 0);
   if (!sighting) return owner;
   if (owner == 0) owner = __sync_fetch_and_add(&last_owner, 1) + 1;
-  const struct task_struct* process = CurrentProcess();
+  const struct task_struct* process = (const struct task_struct*)sender->process.task;
   sighting->time_ns = bpf_ktime_get_ns();
   sighting->owner = owner;
   sighting->sender = *sender;
@@ -121,7 +121,9 @@ RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender, uint32_t owner,
   BPF_CORE_READ_STR_INTO(&sighting->hostname, process, nsproxy, uts_ns, name.nodename);
   const struct ArgumentReader* reader = GetArgumentReader();
   sighting->argument_bytes =
-      AbridgeArguments(BPF_CORE_READ(process, mm, arg_start), BPF_CORE_READ(process, mm, arg_end));
+      sender->notice == kBySweep
+          ? 0
+          : AbridgeArguments(BPF_CORE_READ(process, mm, arg_start), BPF_CORE_READ(process, mm, arg_end));
   if (reader) bpf_probe_read_kernel(sighting->arguments, kArgumentBytes, reader->kept);
   const bool yes = true;
   if (sender->in_container) bpf_map_update_elem(&container_networks, &sender->network, &yes, BPF_ANY);
@@ -171,7 +173,7 @@ RIPPLE_INLINE uint32_t OwnerOfCurrentProcess(uint64_t network) {
   Identify(CurrentProcess(), &sender.process);
   sender.network = network;
   sender.in_container = network != own_network;
-  sender.over_unix = true;
+  sender.notice = kByUnixSocket;
   const struct KnownSender* known = bpf_map_lookup_elem(&senders, &sender);
   return known ? known->owner : ReportSender(&sender, 0, 0);
 }
@@ -190,7 +192,9 @@ __noinline int InspectFile(uint64_t address) {
   const struct sock* sk = BPF_CORE_READ(socket, sk);
   const uint8_t state = BPF_CORE_READ(sk, __sk_common.skc_state);
   const bool accepted = state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE && WasAccepted(sk);
-  if (state == BPF_TCP_ESTABLISHED && !accepted) {
+  const bool may_be_paired =
+      BPF_CORE_READ(sk, __sk_common.skc_daddr) == BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr);
+  if (state == BPF_TCP_ESTABLISHED && (!accepted || may_be_paired)) {
     answer->connections[answer->connection_count++ % kFilesInPage] = BPF_CORE_READ(file, f_inode, i_ino);
   }
   if (state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE && !accepted) return 0;
@@ -203,6 +207,8 @@ __noinline int InspectFile(uint64_t address) {
 
   struct HeldSocket held = {.socket = {.port = BPF_CORE_READ(sk, __sk_common.skc_num), .udp = udp}};
   held.use = accepted ? kSocketAccepted : udp && !IsUdpServer(sk) ? kSocketIsBound : kSocketListens;
+  if (held.use == kSocketIsBound && HasNeverReceived(sk)) held.use = kSocketIsUnused;
+  held.reusable = BPF_CORE_READ(sk, sk_reuseport_cb) != 0;
   ReadBoundAddress(sk, &held.socket.address);
   answer->sockets[answer->socket_count++ % kFilesInPage] = held;
   return 0;

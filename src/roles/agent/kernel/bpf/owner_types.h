@@ -19,6 +19,8 @@ enum {
   kUnixPathBytes = 108,
   kFilesInPage = 256,
   kMaxChildren = 64,
+  kProcessesInPage = 64,
+  kMaxPairEnds = 8192,
 };
 
 // The host's end of a container's veth.
@@ -41,7 +43,8 @@ struct TranslationKey {
 struct Translation {
   struct Tuple original;
   struct Tuple translated;
-  uint32_t forwarded;    // its client is no socket of the host itself, and nor is its server
+  uint16_t forwarded;    // its client is no socket of the host itself, and nor is its server
+  uint16_t looped;       // it is a call of the host's own that is led back over loopback
   uint32_t server_link;  // the interface to its server's container, or 0
   uint64_t from_ns;
   uint64_t until_ns;  // when another connection took the tuple, or 0
@@ -73,6 +76,13 @@ struct ProcessFacts {
   char command[kCommandBytes];
 };
 
+// How a process came to the agent's notice.
+enum Notice {
+  kByPacket,
+  kByUnixSocket,  // Sender::wire and Sender::link are then not set
+  kBySweep,       // it need not have sent anything, so its arguments are unknown
+};
+
 // What an owner ID stands for.
 struct Sender {
   struct ProcessId process;
@@ -81,8 +91,8 @@ struct Sender {
   struct Listener wire;
   uint16_t socket_port;  // differs from wire.port if the host redirects that port
   uint8_t in_container;
-  uint8_t over_unix;  // `wire` and `link` are then not set
-  uint64_t link;      // the interface to its container
+  uint8_t notice;
+  uint64_t link;  // the interface to its container
 };
 
 // Reports a sender's first packet, and a server's again now and then.
@@ -115,12 +125,14 @@ struct UnixCount {
 enum SocketUse {
   kSocketListens,   // for UDP: a flow has begun with a datagram to it
   kSocketIsBound,   // a UDP socket that could be a listener
+  kSocketIsUnused,  // the same, and it has never received anything, as a working client would have
   kSocketAccepted,  // a TCP connection that the process serves
 };
 
 struct HeldSocket {
   struct Listener socket;
-  uint32_t use;
+  uint16_t use;
+  uint16_t reusable;  // by SO_REUSEPORT
 };
 
 // A question to the program `inspect_process` about a page of a process's open files, and its answer.
@@ -139,5 +151,23 @@ struct Inspection {
   char command[kCommandBytes];
   struct ProcessId children[kMaxChildren];  // of its main thread, that run other programs in its cgroup
   struct HeldSocket sockets[kFilesInPage];
-  uint32_t connections[kFilesInPage];  // the inode numbers of TCP sockets that were opened by a call
+  uint32_t connections[kFilesInPage];  // the inode numbers of TCP sockets that have called, or have a
+                                       // loopback client
+};
+
+// A process in the host's network namespace, or in that of a watched container.
+struct ListedProcess {
+  struct ProcessId id;
+  uint64_t parent;   // its task
+  uint64_t network;  // the namespace's cookie
+  uint64_t link;     // the interface to its container, or 0
+};
+
+// A question to the program `list_processes`, and its answer.
+struct ProcessPage {
+  struct ProcessId
+      last;  // at which the page before ended. It is all zero before the first and after the last
+  uint64_t count;
+  struct ListedProcess processes[kProcessesInPage];
+  struct ListedProcess wanted;  // for the program `sight_process`
 };

@@ -43,7 +43,8 @@ __noinline uint32_t FindPassage(struct __sk_buff* skb, bool ingress) {
   if (container || ifindex == kLoopbackIndex) passage |= kArrives;
   if (back) return passage;
   const bool forwarded = skb->ingress_ifindex != 0;
-  if (control.has_containers && (forwarded || container)) NoteTranslation(skb, container != 0);
+  if (ifindex == kLoopbackIndex || (control.has_containers && (forwarded || container)))
+    NoteTranslation(skb, container != 0);
   const uint32_t from = skb->ingress_ifindex;
   if (forwarded && !container && bpf_map_lookup_elem(&guest_links, &from)) return passage | kFromGuest;
   return hosts_too && !forwarded && skb->tc_index != kTagLeft ? passage | kLeaves : passage;

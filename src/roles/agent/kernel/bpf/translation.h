@@ -161,12 +161,13 @@ __noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
   ReadTranslation(skb, entry, now);
   now->seen_ns = bpf_ktime_get_ns();
   now->forwarded = forwarded;
+  now->looped = skb->ifindex == kLoopbackIndex;
   now->server_link = into_container && !reply ? skb->ifindex : 0;
 
   scratch->key.udp = protocol == IPPROTO_UDP;
   scratch->key.tuple = now->original;
   StoreTranslation();
   scratch->key.tuple = now->translated;
-  if (now->server_link != 0) StoreTranslation();
+  if (now->server_link != 0 || now->looped) StoreTranslation();
   return 0;
 }
