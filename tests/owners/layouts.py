@@ -83,6 +83,21 @@ def in_cgroup(folder: str, *arguments: str) -> None:
     os.execv(sys.executable, command(*arguments))
 
 
+def ztunnel(*pods: str) -> None:
+    """Opens sockets in other pods' networks, as Istio's ambient mode does. The pods call port 7001 and on."""
+    def serve(pod: str, callee: int) -> None:
+        with Path("/run/netns", pod).open() as network:
+            assert ctypes.CDLL(None).setns(network.fileno(), 0) == 0
+        service("15008", str(callee))
+
+    for callee, pod in enumerate(pods, 7001):
+        thread(serve, pod, callee)
+
+
+def pause() -> None:
+    threading.Event().wait()
+
+
 def named(hostname: str, *arguments: str) -> None:
     socket.sethostname(hostname)
     os.execv(sys.executable, command(*arguments))

@@ -337,6 +337,14 @@ void Owners::Add(const Sighting& sighting) {
       .process = tree_.Add(sighting.lineage, sender.network, answered, seen, invocation),
       .place = PlaceIn(sighting),
       .command = invocation.Complete(ReadName(sighting.lineage[0].command))};
+  if (sender.in_container != 0 && sighting.home != 0) {
+    Container& container = containers_[sender.network];
+    entry.visits = sighting.home != sender.network && !entry.place.pod.empty();
+    if (sighting.home == sender.network && sender.process.started_ns < container.resident_since_ns) {
+      container.resident = entry.place;
+      container.resident_since_ns = sender.process.started_ns;
+    }
+  }
   Resolve(entry, seen);
   if (sender.notice == kBySweep) followed_at_ = 0;
   for (const auto& [service, socket, stranger, namesake] : entry.standings) {
@@ -350,6 +358,11 @@ void Owners::Resolve(Entry& entry, Micros now) {
   entry.server = entry.process;
   entry.standings.clear();
   listening_.erase(entry.id);
+  if (entry.visits) {
+    sweep_.Want(entry.sender.network);
+    entry.place = containers_.at(entry.sender.network).resident;
+    if (entry.place.pod.empty()) return;
+  }
   std::optional<ProcessTree::Owner> owner = tree_.OwnerOf(entry.process, now);
   // Whichever process it works for, that is in the same pod.
   if (!owner && !entry.place.pod.empty()) owner.emplace();

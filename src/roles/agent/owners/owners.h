@@ -30,6 +30,10 @@ namespace ripplemap {
 // them becomes a socket's tenant or a stranger there. They are listed, and they count as a socket's second
 // workload.
 //
+// A socket in a pod's network is that pod's, though another pod's process may have opened it there, as
+// Istio's ztunnel does. Such a visitor's sockets have no owner until a process that lives in the network is
+// known.
+//
 // Equal records are the same object, which lasts until the next Poll(). Not thread-safe.
 class Owners {
  public:
@@ -82,6 +86,7 @@ class Owners {
     Sender sender{};
     ProcessTree::Handle process;
     Place place;
+    bool visits = false;
     std::string command;                // its own, which may be a helper's
     std::string program;                // its owner's, if that serves or is its unit's main process
     std::set<uint16_t> idle_udp_ports;  // its owner's
@@ -102,6 +107,8 @@ class Owners {
   struct Container {
     std::set<Address> addresses;
     std::set<uint32_t> links;
+    Place resident;  // of its oldest known process
+    uint64_t resident_since_ns = UINT64_MAX;
   };
 
   void Add(const Sighting& sighting);

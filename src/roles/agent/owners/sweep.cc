@@ -26,6 +26,10 @@ void Sweep::Poll() {
     do {
       std::ranges::copy(inspector_.NextProcesses(), std::back_inserter(waiting_));
     } while (!inspector_.HasListedAll());
+    for (const ListedProcess& process : waiting_) {
+      if (wanted_.erase(process.network) != 0) inspector_.Sight(process);
+    }
+    wanted_.clear();
   }
   for (; !waiting_.empty() && (next_sweep_ == 0 || MonotonicNow() < began + kSlice); waiting_.pop_front())
     Visit(waiting_.front());

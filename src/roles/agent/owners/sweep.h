@@ -16,12 +16,15 @@ class Sweep {
 
   // Call it every few milliseconds. The first call makes a whole sweep, and any other takes a moment.
   void Poll();
+  // Has the next sweep report that network's oldest process, which in a pod is its sandbox's.
+  void Want(uint64_t network) { wanted_.insert(network); }
 
  private:
   void Visit(const ListedProcess& process);
 
   Inspector& inspector_;
   std::deque<ListedProcess> waiting_;
+  std::set<uint64_t> wanted_;
   std::map<std::pair<uint64_t, uint64_t>, Listeners>
       listeners_;     // by task and cgroup, of those that this sweep has passed
   Micros spent_ = 0;  // on this sweep

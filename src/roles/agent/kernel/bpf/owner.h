@@ -115,6 +115,7 @@ RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender, uint32_t owner,
   sighting->time_ns = bpf_ktime_get_ns();
   sighting->owner = owner;
   sighting->sender = *sender;
+  sighting->home = BPF_CORE_READ(process, nsproxy, net_ns, net_cookie);
   DescribeLineage(process, sighting->lineage);
   NameCgroups(BPF_CORE_READ(process, cgroups, dfl_cgrp), sighting->cgroups);
   NameCgroups(MemoryCgroupOf(process), sighting->memory_cgroups);

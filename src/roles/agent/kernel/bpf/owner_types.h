@@ -100,6 +100,7 @@ struct Sighting {
   uint64_t time_ns;
   uint64_t owner;
   struct Sender sender;
+  uint64_t home;  // the cookie of the process's own network namespace, or 0 if its main thread has ended
   struct ProcessFacts lineage[kLineageLength];  // the sender, its parent, and so on; then zeros
   char cgroups[kCgroupDepth][kNameBytes];       // its cgroup's name, that one's parent's, and so on
   char memory_cgroups[kCgroupDepth]
