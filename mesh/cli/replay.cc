@@ -23,6 +23,7 @@ using ripplemap::SpanId;
 struct ReplayOptions {
   std::string map;
   std::string records;
+  std::string out;
   bool agents_sums = false;
 };
 
@@ -76,6 +77,7 @@ void Replay(const ReplayOptions& options) {
   std::vector<ripplemap::HostAnalyzer> analyzers(catalog->host_count());
   ripplemap::Mapper mapper(catalog, {});
   std::vector<ripplemap::pb::Briefing> briefings(analyzers.size());
+  ripplemap::SavedMap last;
   for (const auto& [span, hosts] : records) {
     std::vector<ripplemap::HostSpan> complete;
     ripplemap::ReplyTrialsByClient reply_trials;
@@ -93,7 +95,9 @@ void Replay(const ReplayOptions& options) {
       one.reply_trials = std::move(reply_trials[host]);
       mapper.Absorb(analyzers[host].Analyze(*catalog, briefings[host], std::move(one)));
     }
-    const ripplemap::RoundResult round = mapper.Decide(ripplemap::SpanStart(span + 1));
+    if (span == records.rbegin()->first) mapper.SetCatalog(catalog);  // which asks for a version
+    const ripplemap::RoundResult round = mapper.Round(ripplemap::SpanStart(span + 1));
+    if (round.map) last.map = *round.map;
     for (const ripplemap::pb::Briefing& briefing : round.briefings) briefings[briefing.host()] = briefing;
     for (const ripplemap::pb::TestRecord& test : round.tests) {
       if (test.kind() != "depends") continue;
@@ -103,6 +107,7 @@ void Replay(const ReplayOptions& options) {
                  test.gain().has_high() ? test.gain().high() : INFINITY);
     }
   }
+  if (!options.out.empty()) ripplemap::WriteFileDurably(options.out, ripplemap::ToJson(last));
 }
 
 }  // namespace
@@ -114,6 +119,7 @@ void AddReplayCommand(CLI::App& app) {
   command->add_option("records", options->records, "A folder with the collectors' logs")
       ->required()
       ->check(CLI::ExistingDirectory);
+  command->add_option("--out", options->out, "Write the map that they give to this file");
   command->add_flag("--agents-sums", options->agents_sums,
                     "Keep the sums that agents made, in place of summing the stored messages again");
   command->callback([options] { Replay(*options); });

@@ -50,6 +50,7 @@ pb::HostSummary Sightings::FindNew(const HostSpan& span) {
     if (!Tell(fingerprint, span.span) && clients.empty()) continue;
     flow.set_requests(std::min(flow.requests(), 1U));
     flow.clear_holds();
+    flow.clear_leads();
     flow.clear_open_connections();
     *news.add_flows() = std::move(flow);
   }

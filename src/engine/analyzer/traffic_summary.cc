@@ -39,6 +39,7 @@ void TrafficSummary::AddChannel(const Channel& channel, const std::vector<uint32
     Counts& counts = At({channel.inbound, channel.service, owner, use.socket}, use.doubt);
     counts.requests[beat_] += use.requests;
     if (channel.inbound) AddClient(use.peer, counts.clients);
+    counts.lead = std::max(counts.lead, use.lead);
     return counts;
   };
   Counts* last = nullptr;
@@ -64,6 +65,7 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   const bool listed = other.service != kNoService;
   const auto add = [&](bool counted) -> Counts& {
     Counts& counts = At(key, other.doubt);
+    counts.lead = std::max(counts.lead, other.lead);
     if (counted) (other.kind == kOpen ? counts.open_now : counts.requests[beat_]) += other.count;
     return counts;
   };
@@ -114,8 +116,14 @@ void TrafficSummary::Add(const HostSpan& span) {
     At({true, service, owners[kUnknownOwner], socket}, Doubt::kConfirmed).unlisted = true;
   if (sources_.size() < kMostFlows)
     sources_.insert(span.unlisted_sources.begin(), span.unlisted_sources.end());
-  for (auto& [key, counts] : flows_)
+  for (UnlistedServer server : span.unlisted_servers) {
+    server.owner = owners[server.owner];
+    servers_.insert(std::move(server));
+  }
+  for (auto& [key, counts] : flows_) {
     counts.open_connections = std::max(counts.open_connections, std::exchange(counts.open_now, 0));
+    ++counts.spans_by_lead[static_cast<size_t>(std::exchange(counts.lead, Lead::kUntimed))];
+  }
 }
 
 bool TrafficSummary::due() const {
@@ -161,7 +169,20 @@ pb::HostSummary TrafficSummary::Take() {
     flow.set_tried(counts.tried);
     flow.set_open_connections(counts.open_connections);
     flow.mutable_clients()->Assign(counts.clients.begin(), counts.clients.end());
+    if (const auto [untimed, client, passed_on, server] = counts.spans_by_lead;
+        client + passed_on + server > 0) {
+      flow.mutable_leads()->set_client(client);
+      flow.mutable_leads()->set_passed_on(passed_on);
+      flow.mutable_leads()->set_server(server);
+    }
     if (key.service == kNoService || key.client != Address()) flows_.erase(key);
+  }
+  for (const UnlistedServer& server : std::exchange(servers_, {})) {
+    pb::HostSummary::Flow& flow = *summary.add_unlisted_servers();
+    *flow.mutable_owner() = owners[server.owner];
+    flow.set_port(server.port);
+    flow.set_udp(server.udp);
+    flow.set_path(server.path);
   }
   for (const auto& [service, address] : std::exchange(sources_, {})) {
     pb::HostSummary::Source& source = *summary.add_sources();

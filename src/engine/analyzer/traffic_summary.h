@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -52,6 +54,8 @@ class TrafficSummary {
     uint32_t open_connections = 0;
     uint32_t open_now = 0;
     std::vector<HostId> clients;  // in rising order
+    Lead lead = Lead::kUntimed;   // in the span that is being added
+    std::array<uint32_t, 4> spans_by_lead{};
   };
 
   void CountSpan(SpanId span);
@@ -64,6 +68,7 @@ class TrafficSummary {
   std::map<std::pair<std::vector<ServiceId>, std::string>, uint32_t> owners_;
   absl::flat_hash_map<Key, Counts> flows_;
   decltype(HostSpan::unlisted_sources) sources_;
+  std::set<UnlistedServer> servers_;  // with the owners' numbers
   Sensor sensor_ = Sensor::kConnections;
   bool sees_unix_ = false;
   uint32_t spans_ = 0;

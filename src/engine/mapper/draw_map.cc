@@ -11,7 +11,9 @@
 #include "engine/catalog/budgets.h"
 #include "engine/catalog/pods.h"
 #include "engine/mapper/common/rounding.h"
+#include "engine/mapper/common/timestamps.h"
 #include "engine/mapper/gains/dependencies.h"
+#include "engine/mapper/plans/planner.h"
 #include "engine/mapper/seen/late_leases.h"
 #include "engine/mapper/seen/unexplained.h"
 
@@ -68,6 +70,31 @@ std::optional<Diagnosis> DiagnoseLeases(const MapSources& sources, ServiceId ser
                    "Allow holds with `ripplemap budget NAME full`, or by a rule or an annotation."};
 }
 
+// `busiest` is the highest rate of requests over the network at one instance.
+Diagnosis DiagnoseFewRequests(const MapSources& sources, ServiceId service, double busiest) {
+  bool calls = false;
+  bool takes_requests = false;
+  double over_unix = 0;
+  for (const HostId host : sources.catalog.HostsOf(service)) {
+    for (const auto& [key, flow] : sources.inventory.host(host).flows()) {
+      if (key.side > Side::kRequests) break;
+      calls |= key.side == Side::kCalls && key.caller() == service;
+      takes_requests |= key.service == service && (key.side == Side::kRequests || !key.path.empty());
+      if (key.service == service && !key.path.empty()) over_unix += flow.requests.per_s();
+    }
+  }
+  if (over_unix > busiest) {
+    return {"its requests come over a Unix socket, where none can be delayed and no answer is timed",
+            "Have its clients call a TCP port of it, even on loopback, and list that port."};
+  }
+  if (calls && !takes_requests) {
+    return {"no request to it is recorded, as for a worker, so what it waits for can't be shown",
+            "None is needed for its calls, which can be proved from its callees' budgets."};
+  }
+  return {"it gets too few requests for one to be delayed within its budget",
+          "More traffic. Calls that it waits for can still be proved from its callees' budgets."};
+}
+
 std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId service) {
   if (const Identities::Doubt* doubt = sources.identities.DoubtOf(service, sources.now))
     return Diagnose(*doubt, sources.catalog);
@@ -79,6 +106,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   bool timed = false;
   bool names_callers = false;
   bool never_held = !sources.policy.paused();
+  bool has_own_clients = false;
   double busiest = 0;
   for (const HostId id : sources.catalog.HostsOf(service)) {
     const HostTraffic& host = sources.inventory.host(id);
@@ -96,6 +124,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
     timed = true;
     names_callers |= host.sensor == Sensor::kOwners;
     busiest = std::max(busiest, host.RequestsPerSecondTo(service));
+    has_own_clients |= sources.planner.HasOwnClients(service, id);
     never_held = never_held && host.IsNeverHeld(service, [&](ServiceId callee) {
       return sources.claims.Published(ClaimOf(service, ClaimKind::kCalls, callee)) == nullptr;
     });
@@ -120,6 +149,15 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   // With less, minutes may well pass without a trial.
   constexpr double kSureHoldsAMinute = 10;
   const double holds_a_minute = busiest * 60 * budget_ppm / double{kBudgetPpmScale};
+  if (never_held && holds_a_minute >= kSureHoldsAMinute && has_own_clients) {
+    return Diagnosis{
+        "it calls itself, or a server that may pass its calls back, so the requests of those clients and of "
+        "all "
+        "on their hosts are never delayed",
+        "Give it a client on another host, or stop those calls, and list any proxy beside it as a service. "
+        "Calls "
+        "that it waits for can still be proved from its callees' budgets."};
+  }
   if (never_held && holds_a_minute >= kSureHoldsAMinute) {
     return Diagnosis{
         "none of its requests has been delayed for minutes, though it has calls to prove",
@@ -135,8 +173,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
         "few of its requests are seen, and its node has an interface that isn't watched",
         "Look for its nodes in `ripplemap status`. If that interface is another pod's, more traffic."};
   }
-  return Diagnosis{"it gets too few requests for one to be delayed within its budget",
-                   "More traffic. Calls that it waits for can still be proved from its callees' budgets."};
+  return DiagnoseFewRequests(sources, service, busiest);
 }
 
 // 0 if it is unknown.
@@ -174,6 +211,18 @@ void ListUnlistedListeners(const MapSources& sources, ServiceId service, pb::Map
   }
 }
 
+void ListUnlistedServers(const MapSources& sources, HostId host, pb::Map& map) {
+  sources.inventory.host(host).ForEachFlow(Side::kRequests, kNoService, [&](const FlowKey& key, const auto&) {
+    pb::UnlistedServer& server = *map.add_unlisted_servers();
+    server.set_host(sources.catalog.host(host).name());
+    server.set_port(key.socket.port);
+    server.set_udp(key.socket.udp);
+    server.set_path(key.path);
+    server.set_owner(key.owner_name);
+    for (const ServiceId id : key.owner_services) server.add_services(sources.catalog.service(id).name());
+  });
+}
+
 void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   if (sources.catalog.service(service).retired()) return;
   const std::string& name = sources.catalog.service(service).name();
@@ -206,6 +255,9 @@ void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb
       } else if (flow_key.CouldBeFrom(FromOf(key))) {
         calls.AddPossible(flow.requests);
       }
+      if (const pb::Lead lead = host.LeadOf(flow_key, flow);
+          lead > edge.lead() && flow_key.CouldBeFrom(FromOf(key)))
+        edge.set_lead(lead);
     });
   }
   const double calls_per_s = calls.per_s();
@@ -267,6 +319,9 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
       map.add_partly_watched_hosts(host.name());
     if (!host.retired() && sources.inventory.IsWatched({&id, 1}, sources.now))
       map.add_watched_hosts(host.name());
+    if (const Micros left = sources.inventory.host(id).ShortOfDay(); left > 0 && !host.retired())
+      (*map.mutable_young_hosts())[host.name()] = StampOf(((sources.now + left) / kHour + 1) * kHour);
+    if (!host.retired()) ListUnlistedServers(sources, id, map);
     ListUnexplained(sources, section, map);
   }
 }

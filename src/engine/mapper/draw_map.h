@@ -10,6 +10,7 @@
 namespace ripplemap {
 
 class Dependencies;
+class Planner;
 
 inline constexpr uint32_t kMapFormat = 2;
 
@@ -22,6 +23,7 @@ struct MapSources {
   const Claims& claims;
   const Dependencies& dependencies;
   const Identities& identities;
+  const Planner& planner;
   double false_rate;
   Micros now;
 };

@@ -249,6 +249,7 @@ struct Mapper::State {
             .claims = claims,
             .dependencies = dependencies,
             .identities = identities,
+            .planner = planner,
             .false_rate = options.false_rate,
             .now = last_round.value_or(0)};
   }

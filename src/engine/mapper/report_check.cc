@@ -59,6 +59,9 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
           flow.doubt() != static_cast<uint32_t>(Doubt::kNoMessage))
         throw Error("a report has an unknown kind of doubt");
     }
+    for (const pb::HostSummary::Flow& server : summary->unlisted_servers()) {
+      for (const ServiceId id : server.owner().services()) service(id);
+    }
     for (const pb::HostSummary::Source& source : summary->sources()) service(source.service());
   }
   for (const pb::IdentityDoubt& doubt : report.doubts()) service(doubt.service());

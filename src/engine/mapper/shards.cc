@@ -23,6 +23,7 @@ pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) 
     // The host's shard has the rows of its programs and unnamed sockets, which their services' rows replace.
     if (Concerns(flow, host, shard) || shard.Has(host)) *share.add_flows() = flow;
   }
+  if (shard.Has(host)) *share.mutable_unlisted_servers() = whole.unlisted_servers();
   for (const pb::HostSummary::Source& source : whole.sources()) {
     if (shard.Has(source.service())) *share.add_sources() = source;
   }

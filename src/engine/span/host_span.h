@@ -10,6 +10,7 @@
 
 #include "engine/catalog/catalog.h"
 #include "engine/span/doubt.h"
+#include "engine/span/lead.h"
 #include "engine/span/message.h"
 #include "engine/span/route.h"
 #include "plumbing/base/address.h"
@@ -47,6 +48,7 @@ struct OtherTraffic {
   std::string path;    // of a Unix socket, instead
   Doubt doubt = Doubt::kConfirmed;
   uint32_t silent = 0;  // of `count`: new connections that carried no message
+  Lead lead = Lead::kUntimed;
 };
 
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other
@@ -56,6 +58,16 @@ struct UnlistedListener {
   Destination socket;
 
   friend auto operator<=>(const UnlistedListener&, const UnlistedListener&) = default;
+};
+
+// Who took requests at a port or a Unix socket of the host that is no service's.
+struct UnlistedServer {
+  uint32_t owner = 0;  // a place in HostSpan::owners
+  uint16_t port = 0;
+  bool udp = false;
+  std::string path;
+
+  friend auto operator<=>(const UnlistedServer&, const UnlistedServer&) = default;
 };
 
 // The smallest group of a host's programs whose calls can be told from the others'.
@@ -99,6 +111,7 @@ struct Channel {
     // If the channel's owner is unknown: the pod that has the source address. The call is listed as its, and
     // tested as nobody's.
     uint32_t holder = kUnknownOwner;
+    Lead lead = Lead::kUntimed;
   };
   bool inbound = false;
   ServiceId service = kNoService;
@@ -137,6 +150,7 @@ struct HostSpan {
   bool old_agent = false;  // as in Batch
   bool sees_unix = false;  // `other` has the calls over Unix sockets
   std::set<UnlistedListener> unlisted_listeners;
+  std::set<UnlistedServer> unlisted_servers;
   // The services elsewhere that it called from addresses that the catalog lacks, with those addresses.
   std::set<std::pair<ServiceId, Address>> unlisted_sources;
   std::string pulses;  // a serialized pb::HostPulses, from its agent

@@ -11,6 +11,7 @@
 
 #include "engine/catalog/usual_socket.h"
 #include "formats/records/channel_draft.h"
+#include "formats/records/leads.h"
 #include "formats/records/lone_trials.h"
 #include "formats/records/path_names.h"
 #include "formats/records/refusals.h"
@@ -67,6 +68,7 @@ class SpanBuilder {
     }
     AddCensus();
     AddUncountedPools();
+    AddOwnersOfUnlistedPorts();
     AddRefusals(catalog_, owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
     AddUnixCalls(owners_, batches_, result_);
@@ -117,11 +119,16 @@ class SpanBuilder {
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner,
                   Caller listed) {
     const Doubt doubt = listed.doubt;
+    const Lead lead = result_.sensor == Sensor::kConnections ? Lead::kUntimed : leads_.Of(record, owner);
     const uint32_t requests = record.request_count - record.extra_turns;
     if (doubt != Doubt::kToGroup && (IsOutside(parties) || (path.inbound && doubt != Doubt::kConfirmed))) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
-      AddOther(kind, path, parties, listed.owner, doubt).count += requests;
+      OtherTraffic& other = AddOther(kind, path, parties, listed.owner, doubt);
+      other.count += requests;
+      other.lead = std::max(other.lead, lead);
     }
+    if (path.inbound && parties.service == kNoService && result_.sensor == Sensor::kOwners && requests > 0)
+      result_.unlisted_servers.insert({owner, path.server_port, path.udp});
     if (parties.service == kNoService) return;
     AddIfUnlistedSource(path, parties);
     // Requests are the service's whoever takes them, so a worker that drains two services hides none.
@@ -136,6 +143,7 @@ class SpanBuilder {
                         requests, path.inbound ? kUnknownOwner : listed.owner};
     // They count as the service's requests, so that it is tested, but vouch for no client.
     if (path.inbound && doubt == Doubt::kHandshake) use = {.socket = use.socket, .requests = requests};
+    use.lead = lead;
     entry->second.channel.uses.push_back(use);
   }
 
@@ -218,6 +226,22 @@ class SpanBuilder {
       std::bitset<UINT16_MAX + 1> ports;
       for (const Message& request : record->requests) ports[request.connection] = true;
       AddOther(OtherTraffic::Kind::kOpen, path, names_.PartiesOf(path), owner).count += ports.count();
+    }
+  }
+
+  // An idle connection has no message whose reader could show who is at its port.
+  void AddOwnersOfUnlistedPorts() {
+    absl::flat_hash_set<std::pair<uint16_t, bool>> called;
+    for (const OtherTraffic& other : result_.other) {
+      if (other.inbound && other.service == kNoService) called.emplace(other.server_port, other.socket.udp);
+    }
+    for (size_t batch = 0; batch < batches_.size() && !called.empty(); ++batch) {
+      for (uint32_t owner = 1; owner <= batches_[batch].owners.size(); ++owner) {
+        for (const ListenerRecord& socket : batches_[batch].owners[owner - 1].listeners) {
+          if (called.contains({socket.port, socket.udp}))
+            result_.unlisted_servers.insert({owners_.Find(batch, owner), socket.port, socket.udp});
+        }
+      }
     }
   }
 
@@ -431,6 +455,7 @@ class SpanBuilder {
   std::span<const Batch> batches_;
   HostOwners owners_;
   PathNames names_;
+  Leads leads_{owners_, batches_};
   HostSpan result_;
   std::optional<Offset> exporter_lead_;
   OtherTraffic left_out_;

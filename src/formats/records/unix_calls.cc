@@ -28,6 +28,7 @@ void AddCallsToRelays(std::multimap<uint32_t, OtherTraffic> unlisted, HostSpan& 
     const uint32_t relay = callers.extract(callers.begin()).value();
     while (auto call = unlisted.extract(relay)) {
       callers.insert(call.mapped().owner);
+      span.unlisted_servers.insert({.owner = relay, .path = call.mapped().path});
       span.other.push_back(std::move(call.mapped()));
     }
   }

@@ -265,8 +265,11 @@ ChannelLog::Placement Recorder::Place(const ChannelRecord& record, SpanId span) 
 void Recorder::AddCensus(OpenConnections open, const ClockReading& clocks) {
   const SpanId now = SpanOf(clocks.Wall());
   if (now == last_census_span_ + 1 && clocks.Wall() < SpanStart(now) + kSealGrace) {
-    for (const auto& [cookie, connection] : open) {
-      if (!last_census_.contains(cookie)) continue;
+    for (auto& [cookie, connection] : open) {
+      const auto before = last_census_.find(cookie);
+      if (before == last_census_.end()) continue;
+      // The kernel forgets a flow once its server closes it, though a pool may keep the socket for long.
+      if (connection.owner_id == 0) connection.owner_id = before->second.owner_id;
       Count(last_census_span_, {.client = connection.ends.client,
                                 .server = connection.ends.server,
                                 .server_port = connection.ends.server_port,

@@ -381,6 +381,12 @@ TEST_F(RecorderTest, TheCensusCountsWhatWasOpenThroughout) {
   EXPECT_FALSE(batch.header.seal->lossy());
 }
 
+TEST_F(RecorderTest, AnOpenConnectionKeepsItsOwnerWhenTheKernelForgetsIt) {
+  recorder_.AddCensus({{1, {.ends = FromWire(kTuple), .owner_id = kWorker}}}, At(0));
+  recorder_.AddCensus({{1, {.ends = FromWire(kTuple)}}}, At(kSpanLength));
+  EXPECT_NE(Sealed().census.at(0).owner, 0U);
+}
+
 TEST_F(RecorderTest, ALateCensusLeavesItsSpanIncomplete) {
   recorder_.AddCensus({}, At(0));
   recorder_.AddCensus({}, At(kSpanLength + kSealGrace));

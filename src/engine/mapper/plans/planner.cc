@@ -229,6 +229,13 @@ void Planner::MakeSiblingsDue(HostId id, const Catalog& catalog) {
   }
 }
 
+bool Planner::HasOwnClients(ServiceId service, HostId host) const {
+  const auto found = hosts_[host].own_clients.find(service);
+  if (found == hosts_[host].own_clients.end()) return false;
+  const pb::OwnClients& clients = found->second;
+  return clients.all() || !clients.hosts().empty() || !clients.addresses().empty();
+}
+
 pb::OwnClients Planner::OwnClientsOf(ServiceId service, HostId server, const Catalog& catalog) const {
   ClientUnion own;
   ClientUnion unsure;

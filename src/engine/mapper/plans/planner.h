@@ -40,6 +40,8 @@ class Planner {
   void NoteHeard(HostId host) { hosts_[host].heard = hosts_[host].reports = true; }
   // A serialized Wishes.
   const std::string& wishes(HostId host) const { return hosts_[host].wishes; }
+  // Whether the host has found clients that may be passing the service's own calls back.
+  bool HasOwnClients(ServiceId service, HostId host) const;
 
   // Those that have changed since the last call. A host that has stopped reporting loses its wishes,
   // since marks for it would be wasted.

@@ -18,7 +18,7 @@ namespace ripplemap {
 // Whose records a row comes from. The numbers are stored.
 enum class Side : uint8_t {
   kCalls,     // the host's own calls, by one owner
-  kRequests,  // all requests to one of its services' sockets
+  kRequests,  // all requests to one of its services' sockets. With no service, who took some at another port
   kClient,    // the requests of one client of the host's, which is known by its address
   kWitness,   // the host's calls, as their server recorded them, while its own rows lack them
 };

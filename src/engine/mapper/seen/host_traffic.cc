@@ -85,6 +85,12 @@ bool HostTraffic::HasStopped(const Flow& flow) const {
   return stops > 1 && flow.lately * stops > kCallsMissed;
 }
 
+pb::Lead HostTraffic::LeadOf(const FlowKey& key, const Flow& flow) const {
+  const bool timed = key.side == Side::kCalls && key.path.empty() &&
+                     (sensor != Sensor::kConnections || flow.open_connections == 0);
+  return std::max(flow.leads.lead(), timed || key.socket.udp ? pb::CLIENT_LEADS : pb::UNTIMED);
+}
+
 void HostTraffic::Count(const FlowKey& key, bool called) {
   rows_of_programs_ += IsOfProgram(key);
   has_new_clients_ |= key.side == Side::kClient;
@@ -165,6 +171,10 @@ void HostTraffic::EndSummary(const pb::HostSummary& summary, Listener changed, R
     flow.lately += static_cast<float>(requests);
     if (requests > 0 || flow.new_connections > 0)
       flow.open_connections = std::exchange(flow.new_connections, 0);
+    // An open connection with no owner makes suspects of a whole host, so the map must say when it has ended.
+    const bool ended = key.side == Side::kCalls && key.owner_unknown() && sensor == Sensor::kOwners &&
+                       flow.seen_tick < spans;
+    if (ended && std::exchange(flow.open_connections, 0) > 0) changed(key);
     const bool was_unheld = IsUnheld(flow);
     if (key.side == Side::kRequests) {
       flow.holds.Add({static_cast<float>(std::exchange(flow.new_holds, 0)), counted.seconds},

@@ -9,6 +9,7 @@
 
 #include "engine/mapper/rates/rate.h"
 #include "engine/mapper/seen/flow_key.h"
+#include "engine/mapper/seen/lead_history.h"
 #include "engine/span/doubt.h"
 #include "engine/span/message.h"
 
@@ -59,6 +60,7 @@ class HostTraffic {
     uint32_t new_holds = 0;
     uint32_t new_connections = 0;
     bool newly_tried = false;
+    LeadHistory leads;
 
     bool confirmed() const { return doubt == Doubt::kConfirmed; }
   };
@@ -105,6 +107,10 @@ class HostTraffic {
   }
   // Whether that is much longer than their rate would explain.
   bool HasStopped(const Flow& flow) const;
+  // For calls that this host made, or that it recorded for want of their client's records.
+  pb::Lead LeadOf(const FlowKey& key, const Flow& flow) const;
+  // How much its complete records lack of a day, so that a daily job may not be in them.
+  Micros ShortOfDay() const { return std::max<Micros>(kDay - static_cast<Micros>(spans) * kSpanLength, 0); }
 
   // Each of these tells `changed` of the rows that a map would now show differently.
   Row& Add(FlowKey key, const Sighting& sighting, Listener changed);

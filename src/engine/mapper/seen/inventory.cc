@@ -181,6 +181,7 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
         row.new_holds += flow.holds();
         row.newly_tried |= flow.tried();
         row.new_connections += flow.open_connections();
+        if (row.leads.Add(flow.leads())) NoteLead(id, key);
       }
     }
     if (key.side == Side::kCalls) called.insert(key.service);
@@ -190,6 +191,27 @@ void Inventory::AddTraffic(const Catalog& catalog, HostId id, const pb::HostSumm
   }
   for (const auto& [of, witnesses] : witnessed) AddWitnesses(of.first, of.second, witnesses, arrival);
   for (const ServiceId service : called) JoinWitnesses(id, service, arrival.at);
+}
+
+// The edge of each service that may have made the calls shows it too.
+void Inventory::NoteLead(HostId id, const FlowKey& key) {
+  Note(key.SectionOn(id));
+  for (const ServiceId caller : key.owner_services) Note(SectionOfService(caller));
+}
+
+// Where a port has no row, any program may have it, so the limit only adds suspects.
+void Inventory::AddUnlistedServers(HostId id, const pb::HostSummary& summary, Micros at) {
+  if (!shard_.Has(id)) return;
+  std::set<std::pair<Destination, std::string>> sockets;
+  hosts_[id].ForEachFlow(Side::kRequests, kNoService,
+                         [&](const FlowKey& key, const Flow&) { sockets.emplace(key.socket, key.path); });
+  for (const pb::HostSummary::Flow& server : summary.unlisted_servers()) {
+    FlowKey key = KeyIn(server);
+    key.side = Side::kRequests;
+    key.service = kNoService;
+    if (sockets.size() < HostTraffic::kMostSockets) sockets.emplace(key.socket, key.path);
+    if (sockets.contains({key.socket, key.path})) AddRow(id, key, {.at = at, .arrived = at});
+  }
 }
 
 // A row from before its caller or its server had its present name goes once the same call is seen under that.
@@ -235,7 +257,9 @@ void Inventory::FollowLeases(const Catalog& before, const Catalog& after, std::s
 
 void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary& summary, Micros at) {
   HostTraffic& host = hosts_[id];
+  const bool was_young = host.ShortOfDay() > 0;
   host.BeginSummary(summary.spans(), at);
+  if (was_young && host.ShortOfDay() == 0) Note(SectionOfHost(id));
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
   if (std::exchange(host.ignores_interfaces, summary.ignores_interfaces()) != summary.ignores_interfaces())
@@ -252,6 +276,7 @@ void Inventory::Absorb(const Catalog& catalog, HostId id, const pb::HostSummary&
         NoteMove(key.SectionOn(id), change);
         if (!key.path.empty() && key.service != kNoService) NoteMove(SectionOfService(key.service), change);
       });
+  AddUnlistedServers(id, summary, at);
   host.BoundClients();
   DropAdopted(catalog, id, summary, at);
   if (!AnyDoubtedAfter(catalog, at - kLongestUnsummarized)) return;

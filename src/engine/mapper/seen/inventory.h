@@ -77,6 +77,8 @@ class Inventory {
 
   static std::vector<HostId> HostsUnder(const HostIndex& index, uint64_t key);
   void Note(SectionKey section);
+  void NoteLead(HostId id, const FlowKey& key);
+  void AddUnlistedServers(HostId id, const pb::HostSummary& summary, Micros at);
   void NoteMove(SectionKey section, Rate::Change change);
   void Index(HostId id, const FlowKey& key, const HostTraffic::Flow& flow);
   void AddTraffic(const Catalog& catalog, HostId id, const pb::HostSummary& traffic, const Arrival& arrival,

@@ -26,6 +26,7 @@ void StoreRow(const FlowKey& key, const Flow& flow, pb::MapperState::Row& row) {
   row.set_ticks(static_cast<int64_t>(flow.seen_tick - flow.first_tick));
   row.set_untried_spans(flow.untried_spans);
   row.set_lately(flow.lately);
+  flow.leads.Store(row);
   if (key.side != Side::kWitness) flow.requests.Store(*row.mutable_requests());
   if (key.side != Side::kRequests) return;
   row.mutable_holds()->set_count(flow.holds.count);
@@ -59,7 +60,8 @@ Flow FlowIn(const pb::MapperState::Row& row, int64_t shift) {
           .lately = row.lately(),
           .requests = Rate::In(row.requests()),
           .holds = {row.holds().count(), row.holds().seconds()},
-          .untried_spans = row.untried_spans()};
+          .untried_spans = row.untried_spans(),
+          .leads = LeadHistory::In(row)};
 }
 
 void LoadTimes(const pb::MapperState::Host& stored, HostTraffic& host) {

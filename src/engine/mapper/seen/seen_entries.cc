@@ -45,6 +45,11 @@ const char* RemedyFor(const Seen& seen, Sensor sensor) {
   if (key.service == kNoService && seen.doubt != Doubt::kDirection) return "Add the server to the catalog.";
   if (seen.doubt != Doubt::kConfirmed) return RemedyFor(seen.doubt);
   if (seen.host == kNoHost) return "Add the client to the catalog.";
+  if (key.side != Side::kCalls && seen.client_watched) {
+    return "Only the server recorded these calls, though the client's agent is reporting. A transparent "
+           "proxy "
+           "or NAT may make them from the client's address. Otherwise that agent was down at the time.";
+  }
   if (key.side != Side::kCalls)
     return "Only the server recorded these calls. A transparent proxy may make them from the client's "
            "address. If none does, check the agent on the client's host.";
@@ -126,6 +131,9 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
     if (part.seen.doubt != seen.doubt) break;
     rate.Add(part.flow->requests, part.counted_until);
     open_connections += part.flow->open_connections;
+    const pb::Lead lead = part.recorder->LeadOf(key, *part.flow);
+    if (lead > entry.lead() && seen.host != kNoHost && (lead != pb::UNTIMED || key.service != kNoService))
+      entry.set_lead(lead);
   }
   NameClient(catalog, seen, entry);
   if (key.service != kNoService) {

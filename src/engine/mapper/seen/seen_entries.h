@@ -17,6 +17,7 @@ class SeenEntries {
     HostId host = kNoHost;  // the client's
     Doubt doubt = Doubt::kConfirmed;
     std::vector<ServiceId> suspects;  // that its owner may have become
+    bool client_watched = false;      // an agent records all of the traffic of `host`
   };
 
   // `recorder` is the host whose row it is.

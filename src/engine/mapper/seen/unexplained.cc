@@ -84,6 +84,8 @@ class Lister {
     if (seen.key.side != Side::kCalls && MayBeAgents(catalog_, seen.host, seen.key) &&
         inventory_.IsWatched({&seen.host, 1}, sources_.now))
       return;
+    seen.client_watched = seen.host != kNoHost && inventory_.IsWatched({&seen.host, 1}, sources_.now) &&
+                          !inventory_.host(seen.host).ignores_interfaces;
     Adoption adoption = AdoptionOf(catalog_, recorder, seen.key, flow.last_seen);
     if (adoption.certain) {
       seen.key = seen.key.From(adoption.services[0]);

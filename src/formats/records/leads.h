@@ -1,0 +1,60 @@
+// Finds which end of a connection sets off its exchanges.
+//
+// A dependency can run against a connection. A primary waits for the standby that dialed it, a dispatcher for
+// its workers, and a gateway for the far end of a reverse tunnel. Both ends take turns there just as on a
+// pool, but the idle time lies elsewhere. On a pool the client ends the long silences. Here the server ends
+// them, and the client answers at once.
+//
+// So a server's message is a *summons* if the client's next, on any connection, follows sooner than the
+// silence that the message ended. The server leads if the silences before summonses fill over half of the
+// time. A busy pool or a slow server can fill that too, but each of those waits lies within a wait of the
+// client's own clients. Such waits are only *passed on*.
+//
+// A client that takes no requests and never rests has the very same records, and so does a long poll on which
+// nobody's answer depends. The result can therefore make a suspect, but no claim.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "formats/records/batch.h"
+#include "formats/records/host_owners.h"
+
+namespace ripplemap {
+
+// For one host's span. The arguments must outlive it.
+class Leads {
+ public:
+  Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_(owners), batches_(batches) {}
+
+  // `owner` is the place of the owner that made the calls.
+  Lead Of(const ChannelRecord& calls, uint32_t owner);
+
+ private:
+  // A silence on one connection that the server ended.
+  struct Wait {
+    Offset begin = 0;
+    Offset end = 0;
+  };
+  // The waits of an owner's own clients.
+  struct Served {
+    std::vector<Wait> waits;  // by rising end, each with the earliest begin of it and all later ones
+    Offset recorded_until = kWholeSpan;
+
+    bool Covers(Wait wait) const;
+  };
+
+  void FindWaits(const ChannelRecord& record, size_t most, std::vector<Wait>& waits);
+  const Served& ServedBy(uint32_t owner);
+
+  const HostOwners& owners_;
+  std::span<const Batch> batches_;
+  absl::flat_hash_map<uint32_t, Served> served_;
+  // These two only keep their memory from one record to the next.
+  absl::flat_hash_map<uint16_t, Offset> last_message_;
+  std::vector<Wait> summonses_;
+};
+
+}  // namespace ripplemap

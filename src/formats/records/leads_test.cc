@@ -1,0 +1,116 @@
+// Which end leads some calls, who answers at an unlisted port, and which refusals count.
+#include <random>
+
+#include "formats/records/test_records.h"
+
+namespace ripplemap {
+namespace {
+
+using namespace test_records;
+
+// s0 has the port 8000 on h0, and calls s1 on h1.
+class Turns : public testing::Test {
+ protected:
+  Turns() {
+    calls_.requests.clear();
+    served_.requests.clear();
+  }
+
+  // Calls `visit` at random times, this far apart on average.
+  void Every(Offset mean_gap, const auto& visit) {
+    std::exponential_distribution<> gap(1.0 / mean_gap);
+    for (auto at = static_cast<Offset>(gap(random_)); at < kWholeSpan - 50'000; at += 1 + gap(random_))
+      visit(at);
+  }
+  static void Add(std::vector<Message>& messages, Offset at, uint16_t connection = 1) {
+    messages.insert(std::ranges::upper_bound(messages, at, {}, &Message::at),
+                    {.at = at, .connection = connection});
+  }
+  Lead Find() {
+    calls_.request_count = calls_.requests.size();
+    const HostSpan span =
+        Resolve({WithOwners({{.command = "s0", .listeners = {{.port = 8000}}}}, {calls_, served_})});
+    const auto calls = std::ranges::find(span.channels, false, &Channel::inbound);
+    if (calls != span.channels.end()) return calls->uses.at(0).lead;
+    return std::ranges::find(span.other, false, &OtherTraffic::inbound)->lead;
+  }
+
+  std::mt19937 random_{1};
+  ChannelRecord calls_ = Call("10.0.0.2", 8001, 1);
+  ChannelRecord served_ = Request("10.0.0.1", 8000, 1);
+};
+
+TEST_F(Turns, AClientLeadsItsPoolEvenIfEachQueryFollowsTheLastAtOnce) {
+  Every(50'000, [&](Offset at) {
+    for (int query = 0; query < 4; ++query, at += 1050) {
+      Add(calls_.requests, at);
+      Add(calls_.replies, at + 1000);
+    }
+  });
+  EXPECT_EQ(Find(), Lead::kClient);
+}
+
+TEST_F(Turns, APrimaryLeadsItsStandbyThoughThatServesReadsToo) {
+  Every(50'000, [&](Offset at) {
+    Add(calls_.replies, at);
+    Add(calls_.requests, at + 100);
+    Add(calls_.requests, at + 900);
+  });
+  Every(5'000, [&](Offset at) {
+    Add(served_.requests, at, at);
+    Add(served_.replies, at + 3000, at);
+  });
+  EXPECT_EQ(Find(), Lead::kServer);
+  calls_.server_port = 5432;
+  EXPECT_EQ(Find(), Lead::kServer) << "the catalog need not have the server";
+}
+
+TEST_F(Turns, ADispatcherLeadsAWorkerThatPollsOnNewConnections) {
+  uint16_t port = 1;
+  Every(100'000, [&](Offset at) {
+    Add(calls_.replies, at, port);
+    Add(calls_.requests, at + 10'000, ++port);
+  });
+  EXPECT_EQ(Find(), Lead::kServer);
+}
+
+TEST_F(Turns, ASubscriberThatNeverSpeaksCanKeepNobodyWaiting) {
+  Every(50'000, [&](Offset at) { Add(calls_.replies, at); });
+  EXPECT_EQ(Find(), Lead::kClient);
+}
+
+TEST_F(Turns, ABusyPoolOnlyPassesOnItsOwnClientsWaits) {
+  Every(2'000, [&](Offset at) {
+    Add(served_.requests, at, at);
+    Add(calls_.requests, at + 100, at);
+    Add(calls_.replies, at + 20'000, at);
+    Add(served_.replies, at + 20'100, at);
+  });
+  EXPECT_EQ(Find(), Lead::kPassedOn);
+}
+
+TEST(UnlistedServers, AreNamedByWhoTookTheRequests) {
+  const HostSpan span = Resolve(
+      {WithOwners({{.command = "pooler", .listeners = {{.port = 6432}}}}, {Request("10.0.0.1", 6432, 1)})});
+  ASSERT_EQ(span.unlisted_servers.size(), 1);
+  EXPECT_EQ(span.unlisted_servers.begin()->port, 6432);
+  EXPECT_EQ(span.owners[span.unlisted_servers.begin()->owner].name, "pooler");
+}
+
+TEST(Refusals, AreNoFailuresIfTheSameClientThenGetsThroughByTheOtherIpVersion) {
+  Batch batch = WithOwners({{.command = "client"}, {.command = "other"}}, {Call("127.0.0.1", 8001, 1)});
+  batch.channels[0].request_count = 5;
+  batch.counted_refusals = {{.client = At("::1"), .server = At("::1"), .server_port = 8001, .count = 7}};
+  CensusRecord& owned = batch.census.emplace_back(batch.counted_refusals[0]);
+  owned.owner = 1;
+  owned.doubt = Doubt::kHandshake;
+  EXPECT_THAT(Resolve({batch}).refusals, testing::ElementsAre(std::pair(1, 2)));
+  batch.channels[0].request_count = 7;
+  EXPECT_THAT(Resolve({batch}).refusals, testing::IsEmpty());
+  EXPECT_THAT(Resolve({batch}).owned_refusals, testing::IsEmpty());
+  owned.owner = 2;
+  EXPECT_THAT(Resolve({batch}).refusals, testing::ElementsAre(std::pair(1, 7)));
+}
+
+}  // namespace
+}  // namespace ripplemap
