@@ -9,6 +9,7 @@
 #include "questions/query/headlines.h"
 #include "questions/query/moment.h"
 #include "questions/query/unknowns.h"
+#include "questions/query/words.h"
 
 namespace ripplemap::monitor {
 namespace {
@@ -25,6 +26,12 @@ Figures FiguresOf(const pb::CallCounts& daily) {
   constexpr double kSecondsInDay = 86'400;
   Figures figures;
   figures.set_requests_per_s(static_cast<double>(daily.requests()) / kSecondsInDay);
+  if (10 * std::max(daily.doubtful_requests(), daily.other_messages()) > daily.requests()) {
+    const uint64_t least = daily.requests() - std::min(daily.requests(), daily.doubtful_requests());
+    figures.set_least_requests_per_s(static_cast<double>(least) / kSecondsInDay);
+    figures.set_most_requests_per_s(static_cast<double>(daily.requests() + daily.other_messages()) /
+                                    kSecondsInDay);
+  }
   if (AreRefusalsKnown(daily))
     figures.set_refusals_per_s(static_cast<double>(daily.refusals()) / kSecondsInDay);
   for (const auto& [share, set] : {std::pair(0.5, &Figures::set_p50_ms), std::pair(0.9, &Figures::set_p90_ms),
@@ -39,6 +46,10 @@ void AddCells(const Figures& figures, std::vector<report::Cell>& row) {
     row.push_back(report::Number(known ? std::optional(value) : std::nullopt));
   };
   add(figures.has_requests_per_s(), figures.requests_per_s());
+  if (figures.has_most_requests_per_s()) {
+    row.back().text = query::FigureText(figures.requests_per_s(),
+                                        {figures.least_requests_per_s(), figures.most_requests_per_s()});
+  }
   add(figures.has_refusals_per_s(), figures.refusals_per_s());
   add(figures.has_p50_ms(), figures.p50_ms());
   add(figures.has_p99_ms(), figures.p99_ms());
@@ -131,9 +142,9 @@ pb::Health FindHealth(Control& control, const query::Graph& graph, const std::st
       "A rate for the day needs five minutes in which all calling hosts were counted, and few calls in "
       "doubt.");
   note_if_any([](const auto& edge) { return edge.now().requests_per_s() > 0 && !edge.now().has_p99_ms(); },
-              "A latency is unknown if requests get no reply, as when they time out, can't be paired with "
-              "their replies, or are in flow "
-              "records alone.");
+              "A latency is unknown if requests get no reply, as when they time out, if the server's "
+              "messages are not shown to be their replies, as after a handshake or in a tight loop, or if "
+              "they are too few or in flow records alone.");
   note_if_any(
       [](const auto& edge) { return edge.from().empty(); },
       "A row without a caller has the calls of watched hosts that are not known to be one service's.");

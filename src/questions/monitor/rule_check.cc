@@ -11,6 +11,7 @@
 #include "questions/query/gaps.h"
 #include "questions/query/moment.h"
 #include "questions/query/seen_calls.h"
+#include "questions/query/suspects.h"
 #include "questions/query/unknowns.h"
 #include "questions/source/in_pieces.h"
 
@@ -37,6 +38,7 @@ struct Estate {
   const Graph& graph;
   SelectorIndex selectors;
   query::Gaps gaps;
+  query::SuspectPaths paths;
   size_t limit;
 };
 
@@ -45,7 +47,7 @@ struct Dependents {
   Dependents(const Estate& estate, const ServiceSet& services)
       : shares(services.begin(), services.end()),
         spread(estate.graph, {.shares = shares}),
-        suspects(estate.gaps.FindWhoElseMayDepend(spread)) {}
+        suspects(estate.paths.FindForRule(spread)) {}
 
   std::vector<double> shares;
   query::Spread spread;
@@ -98,6 +100,7 @@ class Judge {
     }
     for (const Channel* channel : graph_.MaybeInto(callees)) weigh(*channel, /*is_callee=*/false);
     for (const Channel* channel : doubts) AddSeen(*channel, /*doubt=*/true);
+    for (const ServiceId id : callees) AddRelayed(id, earlier);
     Conclude(from_);
   }
 
@@ -144,6 +147,30 @@ class Judge {
     }
   }
 
+  // A proxy that is no service, such as a sidecar, may carry a forbidden call as its own.
+  void AddRelayed(ServiceId to, const EarlierCalls* earlier) {
+    const auto is_old = [&](const Channel& call) {
+      return earlier != nullptr && earlier->Find(call) == Had::kYes;
+    };
+    std::array<absl::flat_hash_set<uint32_t>, 2> passed;  // from new calls, and from old ones
+    for (const Channel* last : graph_.UnexplainedInto(to)) {
+      if (last->from != kNoService) continue;
+      const bool ends_as_before = is_old(*last);
+      for (const Channel* first : estate_.paths.CallsBehind(*last, passed[ends_as_before])) {
+        if (ends_as_before && is_old(*first)) continue;
+        for (const ServiceId id : estate_.paths.SendersOf(*first)) {
+          if (id == to || !from_[id] || !counted_.emplace(id, to).second) continue;
+          Add(/*doubt=*/true, [&] {
+            Breach breach = MakeBreach(graph_.name(id), graph_.name(to), kInDoubt);
+            for (const std::string& name : {breach.from(), query::CallerOf(*last->traffic), breach.to()})
+              breach.add_path(name);
+            return breach;
+          });
+        }
+      }
+    }
+  }
+
   void AddSeen(const Channel& channel, bool doubt) {
     const bool between_services = channel.from != kNoService && channel.to != kNoService;
     if (between_services ? !counted_.emplace(channel.from, channel.to).second
@@ -171,7 +198,7 @@ class Judge {
     if (channel.traffic->expected() && (channel.from != kNoService || channel.to == kNoService)) return false;
     if (channel.from != kNoService) return from_[channel.from];
     return ((from_outside_ && !IsOfServices(channel)) ||
-            std::ranges::any_of(estate_.gaps.SendersOf(channel),
+            std::ranges::any_of(estate_.paths.SendersOf(channel),
                                 [this](ServiceId id) { return from_[id]; })) &&
            !IsExcepted(channel);
   }
@@ -276,7 +303,8 @@ pb::RuleCheck CheckRules(const Graph& graph, const NeverRules& rules, const Earl
   pb::RuleCheck check;
   check.set_version(graph.map().version());
   if (rules.empty()) return check;
-  const Estate estate = {graph, SelectorIndex(graph), query::Gaps(graph), limit};
+  const Estate estate = {graph, SelectorIndex(graph), query::Gaps(graph),
+                         query::SuspectPaths(graph, query::Towards::kCallers), limit};
   std::map<std::string, std::vector<int>> by_moment;
   std::map<std::vector<std::string>, std::vector<int>> by_dependency;
   std::vector<std::vector<int>> jobs;

@@ -12,17 +12,10 @@ namespace {
 using query::AddCallTo;
 using query::AddEdge;
 using query::AddSeen;
+using query::On;
 
-// The shop's catalog, watched everywhere, with traffic at each service and no call between them.
 class Rules : public testing::Test {
  protected:
-  Rules() {
-    *map_.mutable_catalog() = query::ShopMap().catalog();
-    for (const pb::Catalog::Host& host : map_.catalog().hosts()) map_.add_unix_hosts(host.name());
-    for (const auto& service : map_.catalog().services())
-      (*map_.mutable_requests_per_s())[service.name()] = 10;
-  }
-
   pb::RuleCheck::Rule Check(const std::string& rule) const {
     NeverRules rules;
     EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(rule, rules.Add()));
@@ -33,11 +26,6 @@ class Rules : public testing::Test {
   }
   std::string Verdict(const std::string& rule) const { return Check(rule).verdict(); }
 
-  static pb::Unexplained& On(const char* host, const char* owner, pb::Unexplained& traffic) {
-    traffic.set_host(host);
-    traffic.set_owner(owner);
-    return traffic;
-  }
   pb::Catalog::Service& Service(const std::string& name) {
     return *std::ranges::find(*map_.mutable_catalog()->mutable_services(), name, &pb::Catalog::Service::name);
   }
@@ -49,7 +37,7 @@ class Rules : public testing::Test {
     return service;
   }
 
-  pb::Map map_;
+  pb::Map map_ = query::WatchedShop();
   pb::Map earlier_;
 };
 
@@ -119,6 +107,35 @@ TEST_F(Rules, FollowRelaysThatTheCatalogLacks) {
   On("edge1", "pooler", AddCallTo(map_, "", "10.7.0.1", 6000));
   EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
   EXPECT_EQ(Verdict("from: 'auth' to: 'ledger' depends: true"), kKept);
+}
+
+TEST_F(Rules, AgainstACallAreInDoubtWhileAProxyCouldCarryIt) {
+  constexpr char kWebCallsLedger[] = "from: 'web' to: 'ledger'";
+  On("edge1", "envoy", AddSeen(map_, "", "ledger"));
+  EXPECT_EQ(Verdict(kWebCallsLedger), kKept);
+  earlier_ = map_;
+  On("edge1", "", AddCallTo(map_, "web", "127.0.0.1", 15001));
+  EXPECT_THAT(Check(kWebCallsLedger).doubts(0).path(),
+              testing::ElementsAre("web", "envoy on edge1", "ledger"));
+  EXPECT_EQ(Verdict("to: 'ledger' new_since: '1'"), kInDoubt);
+  earlier_ = map_;
+  EXPECT_EQ(Verdict("to: 'ledger' new_since: '1'"), kKept);
+  pb::UnlistedServer& server = *map_.add_unlisted_servers();
+  server.set_host("edge1");
+  server.set_port(15001);
+  server.set_owner("memcached");
+  EXPECT_EQ(Verdict(kWebCallsLedger), kKept);
+}
+
+TEST_F(Rules, AreInDoubtWhileAServerMayWaitForItsClient) {
+  AddEdge(map_, "web", "auth");
+  pb::Unexplained& dialed = On("db1", "", AddSeen(map_, "ledger", "auth"));
+  EXPECT_EQ(Verdict(kWebOnLedger), kKept);
+  for (const pb::Lead lead : {pb::SERVER_LEADS, pb::UNTIMED}) {
+    dialed.set_lead(lead);
+    EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);
+    EXPECT_EQ(Verdict("from: 'admin' to: 'ledger' depends: true"), kKept);
+  }
 }
 
 TEST_F(Rules, AreBrokenByASharedProcessOnlyIfAllInItAreForbidden) {

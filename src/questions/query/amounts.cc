@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "questions/query/step_rates.h"
+
 namespace ripplemap::query {
 namespace {
 
-// Around a ring of calls, amounts only approach their values, and a gain need have none.
+// Around a ring of calls, amounts only approach their values, and a gain need have none. Upper bounds come
+// down from above, so they hold after any pass.
 constexpr int kMostPasses = 30;
 constexpr double kSettled = 1e-3;
 constexpr double kHighestGain = 1000;
@@ -17,21 +20,26 @@ Interval Either(Interval a, Interval b) {
   return {a.low + (1 - a.low) * b.low, a.high + (1 - a.high) * b.high};
 }
 
-// `first` of a service's requests reach another, which gets `ratio` times as many, and `second` of those go
-// on. Returns the share that take both steps, however the requests are matched.
+// `first` of a service's requests reach another, which gets at most `ratio` times as many, and `second` of
+// those go on. Returns the share that take both steps, however the requests are matched.
 Interval Both(Interval first, Interval second, double ratio) {
   const auto scaled = [ratio](double share) { return share > 0 ? share * ratio : 0; };
   return {std::max(first.low - scaled(1 - second.low), 0.0),
-          second.high == 1 ? first.high
-                           : std::min(first.high, std::max(scaled(second.high), first.high * second.high))};
+          second.high == 1 ? first.high : std::min(first.high, scaled(second.high))};
 }
 
-bool Grew(Interval before, Interval now) {
-  return now.low > before.low * (1 + kSettled) || now.high > before.high * (1 + kSettled);
+bool Moved(double before, double now) {
+  return std::max(before, now) > std::min(before, now) * (1 + kSettled);
+}
+bool Moved(Interval before, Interval now) {
+  return Moved(before.low, now.low) || Moved(before.high, now.high);
 }
 
-bool Grew(const Estimate& before, const Estimate& now) {
-  return Grew(before.share, now.share) || Grew(before.gain, now.gain);
+bool Moved(const Amount& before, const Amount& now) {
+  return Moved(before.estimate.share, now.estimate.share) || Moved(before.estimate.gain, now.estimate.gain) ||
+         Moved(before.bounds.share, now.bounds.share) ||
+         Moved(before.bounds.most_hit_per_s, now.bounds.most_hit_per_s) ||
+         Moved(before.bounds.most_waits_per_s, now.bounds.most_waits_per_s);
 }
 
 // A worker has only its calls to go by. Any other service's request may make several.
@@ -40,6 +48,8 @@ Interval PerSecond(const Graph& graph, ServiceId subject, Interval share, Interv
   return graph.TakesRequests(subject) ? Interval{0, calls_per_s.high} : calls_per_s;
 }
 
+double Within(Interval range, double value) { return std::max(range.low, std::min(value, range.high)); }
+
 // One step back towards the origins. These are packed, since each pass reads them all.
 struct Term {
   ServiceId other;
@@ -47,10 +57,11 @@ struct Term {
   bool waits;
   bool onward;        // the other's own amount counts
   bool onward_waits;  // and the other is measured or inferred
-  bool share_measured;
-  double lost;   // the other's share as an origin
-  double ratio;  // as Both takes it
+  double lost;        // the other's share as an origin
+  double ratio;       // as Both takes it
   Estimate step;
+  Interval share;  // that surely waits, and that may
+  double most_calls_per_s;
 };
 
 // Adds up one service's paths.
@@ -89,9 +100,16 @@ struct Sum {
   ServiceId id;
   bool sure;          // measured or inferred
   size_t end;         // of its terms
+  Interval requests;  // the range of those that the amounts are of
   Estimate unlisted;  // its calls to origins that are no service
-  Estimate unproved;  // those, and its calls in doubt
+  double most_unlisted_per_s = 0;
+  double most_doubtful_per_s = 0;
+  bool has_calls = false;  // or else only leaps lead on, through steps that the map lacks
+  // These come from its `depends` edges with the origins.
   Interval measured_gain = kNone;
+  Interval measured_range = kNone;
+  double least_gain = 0;  // an edge with a service that keeps some instances gives none
+  bool queues = false;    // its requests wait for each other's round trips too
 };
 
 class Equations {
@@ -104,85 +122,129 @@ class Equations {
       if (call->doubt != pb::DIRECTION) unlisted[call->from] += call->rate;
     }
     for (const ServiceId id : spread.reached()) {
-      const Interval requests = spread.graph().RequestsTo(spread.towards_callers() ? id : asked);
-      Sum sum = {.id = id, .sure = spread.BasisOf(id) <= Basis::kInferred};
-      if (unlisted.contains(id))
-        sum.unproved = sum.unlisted = Estimate::OfCalls(unlisted[id].per_s(), requests);
+      const ServiceId subject = spread.towards_callers() ? id : asked;
+      Sum sum = {.id = id,
+                 .sure = spread.BasisOf(id) <= Basis::kInferred,
+                 .requests = spread.graph().RangeOfRequestsTo(subject)};
+      if (const auto calls = unlisted.find(id); calls != unlisted.end()) {
+        sum.unlisted = Estimate::OfCalls(calls->second.per_s(), spread.graph().RequestsTo(subject));
+        all_waits_per_s_ += sum.most_unlisted_per_s = calls->second.range().high;
+        sum.has_calls = true;
+      }
       if (const auto calls = doubtful.find(id); calls != doubtful.end())
-        sum.unproved = Estimate::OfCalls(sum.unlisted.calls_per_s + calls->second, requests);
-      AddTerms(requests, sum);
+        sum.most_doubtful_per_s = calls->second;
+      AddTerms(sum);
       sums_.push_back(sum);
     }
   }
 
-  // Returns whether an amount grew.
+  std::vector<Amount> Start() const {
+    std::vector<Amount> amounts(spread_.graph().size());
+    for (const Sum& sum : sums_) amounts[sum.id].bounds = {{0, 1}, Interval::kEndless, all_waits_per_s_};
+    return amounts;
+  }
+
+  // Returns whether an amount moved.
   bool Improve(std::vector<Amount>& amounts) const {
-    bool grew = false;
+    bool moved = false;
     size_t begin = 0;
     for (const Sum& sum : sums_) {
-      const Amount now = Evaluate(sum, std::span(terms_).subspan(begin, sum.end - begin), amounts);
-      const Amount before = std::exchange(amounts[sum.id], now);
-      grew = grew || Grew(before.counted, now.counted) || Grew(before.possible, now.possible) ||
-             Grew(before.proved, now.proved);
+      const auto terms = std::span(terms_).subspan(begin, sum.end - begin);
+      const Amount now = {EstimateOf(sum, terms, amounts), BoundsOf(sum, terms, amounts)};
+      moved |= Moved(std::exchange(amounts[sum.id], now), now);
       begin = sum.end;
     }
-    return grew;
+    return moved;
   }
 
  private:
-  void AddTerms(Interval requests, Sum& sum) {
+  void AddTerms(Sum& sum) {
     const bool ruled_out = !spread_.MayWait(sum.id);
     for (const Call& step : spread_.StepsBack(sum.id)) {
       const double lost = spread_.origins().shares[step.other];
       const bool onward = ruled_out ? spread_.Reached(step.other) : spread_.MayWait(step.other);
       if ((step.no_delay && !ruled_out) || (lost == 0 && !onward)) continue;
-      terms_.push_back({.other = step.other,
-                        .leap = step.leap,
-                        .waits = step.waits(),
-                        .onward = onward,
-                        .onward_waits = onward && spread_.BasisOf(step.other) <= Basis::kInferred,
-                        .share_measured = step.rates.share_measured,
-                        .lost = lost,
-                        .ratio = (spread_.graph().RequestsTo(step.other) / requests).high,
-                        .step = {step.rates.share, step.rates.gain, step.calls_per_s}});
-      if (step.depends != nullptr && step.depends->gain() > 0)
+      terms_.push_back(
+          {.other = step.other,
+           .leap = step.leap,
+           .waits = step.waits(),
+           .onward = onward,
+           .onward_waits = onward && spread_.BasisOf(step.other) <= Basis::kInferred,
+           .lost = lost,
+           .ratio = (spread_.graph().RangeOfRequestsTo(step.other) / sum.requests).high,
+           .step = {step.rates.share, step.rates.gain, step.calls_per_s},
+           .share = {step.rates.share_measured ? step.rates.share.low : 0, step.rates.most_share},
+           .most_calls_per_s = step.calls_range.high});
+      sum.has_calls |= !step.leap;
+      if (lost > 0 && !step.leap) all_waits_per_s_ += step.calls_range.high;
+      if (lost == 0 || step.depends == nullptr) continue;
+      if (step.depends->gain() > 0 || step.depends->has_why_no_gain())
         sum.measured_gain += step.rates.gain * Interval::Exactly(lost);
+      sum.measured_range += MeasuredGain(*step.depends);
+      if (lost == 1) sum.least_gain = std::max(sum.least_gain, step.depends->gain_low());
+      sum.queues |= step.depends->has_why_no_gain();
     }
     sum.end = terms_.size();
   }
 
-  // The map doesn't tell which of a service's instances a caller uses.
-  Interval Proved(const Term& term, Interval onward) const {
-    const Interval step = {term.share_measured ? term.step.share.low : 0, term.step.share.high};
-    if (term.lost == 1) return step;
-    if (term.lost > 0) onward.high = 1;
-    return spread_.towards_callers() ? Both(step, onward, std::max(term.ratio, step.low))
-                                     : Both(onward, step, std::max(term.ratio, onward.low));
+  Estimate EstimateOf(const Sum& sum, std::span<const Term> terms, const std::vector<Amount>& amounts) const {
+    Paths paths(sum.sure ? Estimate() : sum.unlisted);
+    for (const Term& term : terms) {
+      if (sum.sure && !term.waits) continue;
+      paths.Add(term,
+                (sum.sure ? term.onward_waits : term.onward) ? amounts[term.other].estimate : Estimate());
+    }
+    return paths.Total(sum.measured_gain, spread_.has_one_origin() && sum.measured_gain.high > 0);
   }
 
-  Amount Evaluate(const Sum& sum, std::span<const Term> terms, const std::vector<Amount>& amounts) const {
-    static constexpr Amount kNothing;
-    Paths counted(sum.sure ? Estimate() : sum.unlisted);
-    Paths possible(sum.unproved);
-    Interval proved = {0, sum.unproved.share.high};
-    double leapt = 0;
+  // The map doesn't tell which of a service's instances a caller uses.
+  Interval ShareBy(const Term& term, Interval onward) const {
+    if (term.lost == 1) return term.share;
+    if (term.lost > 0) onward.high = 1;
+    return spread_.towards_callers() ? Both(term.share, onward, std::max(term.ratio, term.share.low))
+                                     : Both(onward, term.share, std::max(term.ratio, onward.low));
+  }
+
+  // Paths may be taken by different requests, so their upper bounds add up. And one caller's requests may be
+  // behind all of its callee's waits.
+  Bounds BoundsOf(const Sum& sum, std::span<const Term> terms, const std::vector<Amount>& amounts) const {
+    static constexpr Bounds kNothing;
+    const double direct = sum.most_unlisted_per_s + sum.most_doubtful_per_s;
+    Bounds bounds = {
+        {0, direct > 0 ? direct / sum.requests.low : 0}, direct, sum.most_unlisted_per_s, sum.least_gain};
+    double most_onward = 0;
     for (const Term& term : terms) {
-      const Amount& onward = term.onward ? amounts[term.other] : kNothing;
-      possible.Add(term, onward.possible);
-      if (!sum.sure || term.waits)
-        counted.Add(term, !sum.sure || term.onward_waits ? onward.counted : Estimate());
-      const Interval share = Proved(term, onward.proved);
-      proved = {std::max(proved.low, share.low), proved.high + (term.leap ? 0 : share.high)};
-      leapt = std::max(leapt, share.high);
+      if (term.leap && sum.has_calls) continue;
+      const Bounds& onward = term.onward ? amounts[term.other].bounds : kNothing;
+      const Interval share = ShareBy(term, onward.share);
+      bounds.share = {std::max(bounds.share.low, share.low), bounds.share.high + share.high};
+      bounds.most_hit_per_s +=
+          std::min(term.most_calls_per_s, term.lost > 0 ? Interval::kEndless : onward.most_hit_per_s);
+      if (term.lost > 0 || !spread_.towards_callers()) bounds.most_waits_per_s += term.most_calls_per_s;
+      if (spread_.towards_callers()) bounds.most_waits_per_s += onward.most_waits_per_s;
+      most_onward = std::max(most_onward, onward.most_waits_per_s);
     }
-    const bool whole = spread_.has_one_origin() && sum.measured_gain.high > 0;
-    return {counted.Total(sum.measured_gain, whole), possible.Total(sum.measured_gain, whole),
-            Min({proved.low, std::max(proved.high, leapt)}, kAll)};
+    // Paths that part and meet again would count the same round trips twice.
+    if (spread_.towards_callers() && sum.has_calls)
+      bounds.most_waits_per_s = std::min(bounds.most_waits_per_s, std::max(all_waits_per_s_, most_onward));
+    if (sum.most_doubtful_per_s > 0) bounds.most_waits_per_s = Interval::kEndless;
+    const double measured = (sum.measured_range * sum.requests).high;
+    if (!sum.has_calls && spread_.has_one_origin() && measured > 0 && terms.size() == 1) {
+      bounds.most_waits_per_s = measured;
+    } else if (sum.queues || sum.least_gain * sum.requests.low > bounds.most_waits_per_s) {
+      bounds.most_waits_per_s = std::max(bounds.most_waits_per_s, measured);
+    }
+    if (sum.requests.low > 0)
+      bounds.share.high = std::min(bounds.share.high, bounds.most_hit_per_s / sum.requests.low);
+    bounds.share.high = Within({bounds.share.low, 1}, bounds.share.high);
+    bounds.most_hit_per_s = std::min(bounds.most_hit_per_s, sum.requests.high);
+    return bounds;
   }
 
   const Spread& spread_;
   std::vector<Term> terms_;
   std::vector<Sum> sums_;
+  double all_waits_per_s_ = 0;  // the round trips of all reached services to the origins, at most
 };
 
 }  // namespace
@@ -192,25 +254,32 @@ Estimate Estimate::OfCalls(Interval calls_per_s, Interval requests_per_s) {
   return {Min(gain, kAll), gain, calls_per_s};
 }
 
-Interval Amount::HitPerSecond(const Graph& graph, ServiceId subject) const {
-  return PerSecond(graph, subject, counted.share, counted.calls_per_s);
+Interval Amount::EstimatedPerSecond(const Graph& graph, ServiceId subject) const {
+  return PerSecond(graph, subject, estimate.share, estimate.calls_per_s);
+}
+
+Interval Amount::RangePerSecond(const Graph& graph, ServiceId subject, bool waits) const {
+  const Interval range = bounds.share * graph.RangeOfRequestsTo(subject);
+  const double low = waits ? range.low : 0;
+  return {low, std::max(low, std::min(range.high, bounds.most_hit_per_s))};
 }
 
 void Amount::Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hit& hit) const {
-  const bool measured = hit.basis() != "possible" && proved.low > 0 && proved.narrow();
-  const Interval estimated =
-      measured ? Interval::Exactly(proved.NearestTo(counted.share.low)) : counted.share;
-  Interval share = measured ? proved : Interval{counted.share.low, possible.share.high};
-  // Paths that are in question may well be taken by different requests.
-  if (!share.narrow()) share.high = std::max(share.high, proved.high);
+  const bool waits = hit.basis() != "possible";
+  const Interval share = {waits ? bounds.share.low : 0, bounds.share.high};
+  const Interval per_s = RangePerSecond(graph, subject, waits);
+  const double most_gain = (Interval{0, bounds.most_waits_per_s} / graph.RangeOfRequestsTo(subject)).high;
+  const Interval gain = {bounds.least_gain, std::max(bounds.least_gain, most_gain)};
   *hit.mutable_share_range() = Stored(share);
-  *hit.mutable_gain_range() = Stored({counted.gain.low, possible.gain.high});
-  *hit.mutable_per_s_range() =
-      Stored(PerSecond(graph, subject, share, {counted.calls_per_s.low, possible.calls_per_s.high}));
-  if (const auto gain = counted.gain.point()) hit.set_estimated_gain(*gain);
-  if (const auto point = estimated.point()) hit.set_estimated_share(*point);
-  if (const auto per_s = PerSecond(graph, subject, estimated, counted.calls_per_s).point())
-    hit.set_estimated_per_s(*per_s);
+  *hit.mutable_per_s_range() = Stored(per_s);
+  *hit.mutable_gain_range() = Stored(gain);
+  const bool measured = share.low > 0 && share.narrow();
+  const Interval estimated =
+      measured ? Interval::Exactly(share.NearestTo(estimate.share.low)) : estimate.share;
+  if (const auto point = estimate.gain.point()) hit.set_estimated_gain(Within(gain, *point));
+  if (const auto point = estimated.point()) hit.set_estimated_share(Within(share, *point));
+  if (const auto point = PerSecond(graph, subject, estimated, estimate.calls_per_s).point())
+    hit.set_estimated_per_s(Within(per_s, *point));
   if (!measured) return;
   hit.set_share(hit.estimated_share());
   if (hit.has_estimated_per_s()) hit.set_requests_per_s(hit.estimated_per_s());
@@ -218,7 +287,7 @@ void Amount::Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hi
 
 std::vector<Amount> FindAmounts(const Spread& spread, const DoubtfulCalls& doubtful) {
   const Equations equations(spread, doubtful);
-  std::vector<Amount> amounts(spread.graph().size());
+  std::vector<Amount> amounts = equations.Start();
   for (int pass = 0; pass < kMostPasses && equations.Improve(amounts); ++pass) {
   }
   return amounts;

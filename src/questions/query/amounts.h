@@ -1,14 +1,19 @@
 // How strongly each service of a spread is tied to its origins.
+//
+// No request is traced, so the map doesn't tell which requests take which path. Each amount therefore comes
+// twice. The estimate assumes the even case. The bounds hold however the requests are divided among paths,
+// callers and instances. They assume only that a call serves one request, unless a measured gain denies that.
 #pragma once
 
 #include <vector>
 
-#include "questions/query/gaps.h"
+#include "questions/query/suspects.h"
 
 namespace ripplemap::query {
 
-// Over some of the paths. It assumes that a service treats all of its callers' requests alike, that paths are
-// taken independently, and that callers spread evenly over instances.
+// It assumes that a service treats all of its callers' requests alike, that paths are taken independently,
+// and that callers spread evenly over instances. A measured or inferred service counts the paths that wait,
+// and any other all paths.
 struct Estimate {
   Interval share = Interval::Exactly(0);  // of the requests
   Interval gain = Interval::Exactly(0);
@@ -18,17 +23,22 @@ struct Estimate {
   static Estimate OfCalls(Interval calls_per_s, Interval requests_per_s);
 };
 
-struct Amount {
-  // A measured or inferred service counts the paths that wait, and any other all paths.
-  Estimate counted;
-  Estimate possible;  // with the paths that may wait, and the calls in doubt
-  // The share, without the assumptions of an estimate.
-  Interval proved = Interval::Exactly(0);
+// Over all paths that may wait, and the calls in doubt.
+struct Bounds {
+  Interval share = Interval::Exactly(0);
+  double most_hit_per_s = 0;    // of its requests, or of its calls if it takes none
+  double most_waits_per_s = 0;  // the round trips to an origin for which they wait
+  double least_gain = 0;
+};
 
-  // `subject` is the service whose requests these are.
+struct Amount {
+  Estimate estimate;
+  Bounds bounds;
+
+  // `subject` is the service whose requests these are. `hit` must have its basis and its measured gain.
   void Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hit& hit) const;
-  // On the counted paths.
-  Interval HitPerSecond(const Graph& graph, ServiceId subject) const;
+  Interval EstimatedPerSecond(const Graph& graph, ServiceId subject) const;
+  Interval RangePerSecond(const Graph& graph, ServiceId subject, bool waits) const;
 };
 
 // By service.

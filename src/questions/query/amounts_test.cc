@@ -42,10 +42,10 @@ TEST(Amounts, CountsThatAreTooFewAddUpToARate) {
     few.set_whole(true);
   }
   EXPECT_NEAR(RowOf(map, "shop", "192.0.2.0/24").slower_ms(), 50, 1);
-  EXPECT_EQ(RowOf(map, "shop", "192.0.2.0/24").words().share(), "~50%");
-  EXPECT_EQ(RowOf(map, "shop", "192.0.2.1").words().share(), "0 to ~0.79%");
+  EXPECT_EQ(RowOf(map, "shop", "192.0.2.0/24").words().share(), "~50%, up to 100%");
+  EXPECT_EQ(RowOf(map, "shop", "192.0.2.1").words().share(), "up to 0.79%");
   map.mutable_unexplained(0)->clear_few_calls();
-  EXPECT_EQ(RowOf(map, "shop", "192.0.2.0/24").words().gain(), "at least ~0.46");
+  EXPECT_EQ(RowOf(map, "shop", "192.0.2.0/24").words().gain(), "?");
 }
 
 TEST(Amounts, AShareIsNotMeasuredWhileAnotherPathMayWait) {
@@ -67,14 +67,14 @@ TEST(Amounts, AShareIsNotMeasuredWhileAnotherPathMayWait) {
     for (const Hit& row :
          {RowOf(more, "web", "ledger"), FindDependencies(GraphOf(more), "web").dependencies(0)}) {
       EXPECT_FALSE(row.has_share());
-      EXPECT_EQ(row.words().share(), "~20 to ~100%");
+      EXPECT_EQ(row.words().share(), "20 to 100%");
     }
   }
 }
 
 TEST(Amounts, AHostsShareOfInstancesIsNoMeasurement) {
   EXPECT_EQ(RowOf(ShopMap(), "web", "orders").words().share(), "50%");
-  EXPECT_EQ(RowOf(ShopMap(), "web", "app1").words().share(), "~25%");
+  EXPECT_EQ(RowOf(ShopMap(), "web", "app1").words().share(), "~25%, up to 50%");
 }
 
 TEST(Amounts, AnEntryPointStaysOneWhileRatesAreUnknown) {

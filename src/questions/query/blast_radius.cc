@@ -26,6 +26,21 @@ std::string ChooseGrouping(const Graph& graph, const std::string& wanted) {
   return "";
 }
 
+struct GroupSums {
+  struct Requests {
+    Interval estimate = Interval::Exactly(0);
+    Interval range = Interval::Exactly(0);
+
+    void Add(Interval estimated, Interval bounded) {
+      estimate += estimated;
+      range += bounded;
+    }
+  };
+  pb::BlastRadius::Group group;
+  Requests sure;
+  Requests possible;
+};
+
 // Writes the answer's lists, each cut at the limit.
 class Writer {
  public:
@@ -33,8 +48,8 @@ class Writer {
       : graph_(graph),
         failure_(failure),
         limit_(question.limit),
-        spread_(graph, {.shares = failure.lost, .calls = failure.calls}),
-        suspects_(Gaps(graph).FindSuspects(spread_)),
+        spread_(graph, {.shares = failure.lost, .calls = failure.calls, .hosts = failure.hosts}),
+        suspects_(SuspectPaths(graph, Towards::kCallers).Find(spread_)),
         amounts_(FindAmounts(spread_, suspects_.calls)),
         answer_(answer) {}
 
@@ -67,27 +82,25 @@ class Writer {
 
   void AddGroups() {
     if (answer_.by().empty()) return;
-    std::map<std::string_view, pb::BlastRadius::Group> groups;
+    std::map<std::string_view, GroupSums> groups;
     for (const ServiceId id : graph_.services()) {
-      if (failure_.lost[id] == 1 || (spread_.Reached(id) && spread_.BasisOf(id) != Basis::kNoDelay))
-        AddToGroup(id, groups[GroupOf(id)]);
+      if (failure_.lost[id] == 1 || spread_.MayWait(id)) AddToGroup(id, groups[GroupOf(id)]);
     }
-    std::vector<pb::BlastRadius::Group*> ranked;
-    for (auto& [name, group] : groups) ranked.emplace_back(&group)->set_name(std::string(name));
-    std::ranges::stable_sort(ranked, std::greater<>(), [](const auto* group) {
-      const bool sure = group->down_count() + group->measured_count() + group->inferred_count() > 0;
-      return std::tuple(sure, group->requests_range().low(), group->possible_range().low());
+    std::vector<GroupSums*> ranked;
+    for (auto& [name, sums] : groups) ranked.emplace_back(&sums)->group.set_name(std::string(name));
+    std::ranges::stable_sort(ranked, std::greater<>(), [](const GroupSums* sums) {
+      const bool sure =
+          sums->group.down_count() + sums->group.measured_count() + sums->group.inferred_count() > 0;
+      return std::tuple(sure, sums->sure.estimate.low, sums->possible.estimate.low);
     });
     answer_.set_group_count(ranked.size());
-    for (auto* group : ranked) {
-      if (HasRoom(answer_.groups())) *answer_.add_groups() = std::move(*group);
-    }
-  }
-
-  void AddSuspects() {
-    answer_.set_suspect_count(suspects_.services.size());
-    for (const ServiceId id : suspects_.services) {
-      if (HasRoom(answer_.suspects())) answer_.add_suspects(graph_.name(id));
+    for (GroupSums* sums : ranked) {
+      if (!HasRoom(answer_.groups())) break;
+      pb::BlastRadius::Group& group = *answer_.add_groups() = std::move(sums->group);
+      group.set_requests_per_s(sums->sure.estimate.point().value_or(0));
+      group.set_possible_per_s(sums->possible.estimate.point().value_or(0));
+      *group.mutable_requests_range() = Stored(sums->sure.range);
+      *group.mutable_possible_range() = Stored(sums->possible.range);
     }
   }
 
@@ -116,6 +129,7 @@ class Writer {
                        return channel.to != kNoService ? hit[channel.to] : failure_.Cuts(channel);
                      }});
     NoteUndirected(unknowns);
+    ListSuspects(graph_, suspects_, limit_, answer_);
     unknowns.add_notes(kFallbackCaveat);
     if (answer_.failed_count() > answer_.down_count())
       Warn("Shares assume that callers spread evenly over instances and don't retry.", unknowns);
@@ -130,7 +144,7 @@ class Writer {
 
  private:
   bool HasRoom(const auto& list) const { return std::cmp_less(list.size(), limit_); }
-  Interval HitPerSecond(ServiceId id) const { return amounts_[id].HitPerSecond(graph_, id); }
+  Interval HitPerSecond(ServiceId id) const { return amounts_[id].EstimatedPerSecond(graph_, id); }
 
   std::string_view GroupOf(ServiceId id) const {
     const auto& labels = graph_.entry(id).labels();
@@ -172,20 +186,15 @@ class Writer {
                                    CallerOf(*busiest->traffic)));
   }
 
-  void AddToGroup(ServiceId id, pb::BlastRadius::Group& group) const {
-    if (!group.has_requests_range())
-      *group.mutable_requests_range() = *group.mutable_possible_range() = Stored(Interval::Exactly(0));
-    const bool down = failure_.lost[id] == 1;
-    down ? group.set_down_count(group.down_count() + 1) : CountBasis(spread_.BasisOf(id), group);
-    pb::Interval& sum = *(down || spread_.BasisOf(id) != Basis::kPossible ? group.mutable_requests_range()
-                                                                          : group.mutable_possible_range());
-    sum = Stored(IntervalIn(sum) + (down ? RequestsLost(id) : HitPerSecond(id)));
-    group.set_requests_per_s(IntervalIn(group.requests_range()).point().value_or(0));
-    group.set_possible_per_s(IntervalIn(group.possible_range()).point().value_or(0));
-  }
-
-  Interval RequestsLost(ServiceId id) const {
-    return graph_.TakesRequests(id) ? graph_.RequestsTo(id) : Interval::Exactly(0);
+  void AddToGroup(ServiceId id, GroupSums& sums) const {
+    if (failure_.lost[id] == 1) {
+      sums.group.set_down_count(sums.group.down_count() + 1);
+      if (graph_.TakesRequests(id)) sums.sure.Add(graph_.RequestsTo(id), graph_.RangeOfRequestsTo(id));
+      return;
+    }
+    CountBasis(spread_.BasisOf(id), sums.group);
+    const bool waits = spread_.BasisOf(id) != Basis::kPossible;
+    (waits ? sums.sure : sums.possible).Add(HitPerSecond(id), amounts_[id].RangePerSecond(graph_, id, waits));
   }
 
   const Graph& graph_;
@@ -223,7 +232,6 @@ pb::BlastRadius FindBlastRadius(const Graph& graph, const BlastQuestion& questio
   writer.AddFailed();
   writer.AddAffected();
   writer.AddGroups();
-  writer.AddSuspects();
   writer.AddOtherClients();
   writer.AddUnknowns();
   AddHeadlines(answer);

@@ -93,15 +93,16 @@ TEST(BlastRadius, AShareCountsEveryPath) {
   std::vector<std::string> shares;
   for (const auto& hit : answer.affected())
     shares.push_back(fmt::format("{} {}", hit.words().share(), fmt::join(hit.path(), ">")));
-  EXPECT_THAT(shares, testing::UnorderedElementsAre("100% orders>db", "100% web>db", "~58% ring>db",
-                                                    "~58% back>ring>db", "100% sure>db"));
-  // Half of the ring's requests surely wait. The way round adds a sixth, if `back` uses all of it alike.
+  EXPECT_THAT(shares, testing::UnorderedElementsAre("100% orders>db", "100% web>db", "50 to 100% ring>db",
+                                                    "~50%, up to 100% back>ring>db", "100% sure>db"));
+  // Half of the ring's requests surely wait. The other half may go round and join them, or `back` may meet
+  // none.
   for (const auto& hit : answer.affected()) {
     const bool in_ring = hit.service() == "ring" || hit.service() == "back";
     EXPECT_EQ(hit.dependence(), "waits");
     EXPECT_EQ(hit.has_share(), !in_ring);
-    EXPECT_NEAR(hit.share_range().low(), in_ring ? 0.5 : 1, 0.005);
-    EXPECT_NEAR(hit.share_range().high(), in_ring ? 2.0 / 3 : 1, 0.005);
+    EXPECT_NEAR(hit.share_range().low(), hit.service() == "back" ? 0 : in_ring ? 0.5 : 1, 0.005);
+    EXPECT_NEAR(hit.share_range().high(), 1, 0.005);
   }
 }
 
@@ -320,11 +321,12 @@ TEST(BlastRadius, ASlowdownGrowsWithTheCallsThatAreWaitedFor) {
   AddWait(map, "orders", "db", 3).mutable_waits()->set_share(1);
   AddWait(map, "web", "orders", 0.5);
   AddEdge(map, "web", "db").set_calls_per_request(10);
+  map.mutable_requests_per_s()->insert({{"web", 100}, {"orders", 50}});
   const pb::BlastRadius answer =
       FindBlastRadius(GraphOf(WithGains(map)), {.names = {"db"}, .slow_ms = ParseDelayMs("0.05s")});
   EXPECT_EQ(answer.affected(0).slower_ms(), 150);
   EXPECT_EQ(answer.affected(1).slower_ms(), 75);
-  EXPECT_EQ(answer.affected(1).words().slower(), "~75 to ~575 ms");
+  EXPECT_EQ(answer.affected(1).words().slower(), "~75 ms, up to 575 ms");
   for (const char* text : {"50", "-1ms", "0", "inf", "soon"}) EXPECT_THROW(ParseDelayMs(text), Error) << text;
 }
 

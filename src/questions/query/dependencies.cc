@@ -19,6 +19,8 @@ constexpr double kMostUntimed = 0.01;
 struct OutsideUse {
   Interval gain = Interval::Exactly(0);
   Interval calls_per_s = Interval::Exactly(0);
+  double most_hit_per_s = 0;
+  double most_waits_per_s = 0;
   // Of the caller that adds the most.
   double heaviest = -1;
   const NamedCall* call = nullptr;
@@ -36,12 +38,14 @@ std::vector<OutsideUse> SumByGroup(const Graph& graph, ServiceId asked, std::spa
   for (const auto& [key, sum] : by_caller) {
     const auto& [group, caller] = key;
     const Interval per_s = sum.second.per_s();
-    const Interval gain = amounts[caller].possible.gain * (per_s / graph.RequestsTo(caller));
+    const Interval gain = amounts[caller].estimate.gain * (per_s / graph.RequestsTo(caller));
     OutsideUse& use = uses.empty() || uses.back().call->group != group ? uses.emplace_back() : uses.back();
     use.gain += gain;
     use.calls_per_s += {caller == asked ? per_s.low : 0, per_s.high};
+    use.most_hit_per_s += std::min(sum.second.range().high, amounts[caller].bounds.most_hit_per_s);
+    use.most_waits_per_s += sum.second.range().high;
     if (use.call == nullptr || gain.low > use.heaviest)
-      use = {use.gain, use.calls_per_s, gain.low, sum.first, per_s};
+      std::tie(use.heaviest, use.call, use.its_calls_per_s) = std::tuple(gain.low, sum.first, per_s);
   }
   std::ranges::stable_sort(uses, std::greater<>(), [](const OutsideUse& use) { return use.gain.low; });
   return uses;
@@ -64,7 +68,9 @@ void DescribeOutside(const Spread& spread, ServiceId asked, const OutsideUse& us
   *hit.mutable_path() = caller.path();
   hit.add_path(ServerOf(*channel.traffic));
   const Estimate estimate = {Min(use.gain, Interval::Exactly(1)), use.gain, use.calls_per_s};
-  Amount{estimate, estimate}.Describe(spread.graph(), asked, hit);
+  const Interval share = Interval{0, use.most_hit_per_s} / spread.graph().RangeOfRequestsTo(asked);
+  Amount{estimate, {Min(share, Interval::Exactly(1)), use.most_hit_per_s, use.most_waits_per_s}}.Describe(
+      spread.graph(), asked, hit);
   AddWords(0, hit);
 }
 
@@ -93,8 +99,9 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
   std::vector<double> shares(graph.size());
   shares[asked] = 1;
   const Spread spread(graph, {.shares = shares, .towards = Towards::kCallees});
-  std::vector<Amount> amounts = FindAmounts(spread, Gaps(graph).FindDoubtfulCalls(spread));
-  amounts[asked].possible.gain = Interval::Exactly(1);
+  const Suspects suspects = SuspectPaths(graph, Towards::kCallees).Find(spread);
+  std::vector<Amount> amounts = FindAmounts(spread, suspects.calls);
+  amounts[asked] = {{.gain = Interval::Exactly(1)}, {.most_hit_per_s = Interval::kEndless}};
 
   pb::Dependencies answer;
   answer.set_version(graph.map().version());
@@ -102,7 +109,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
   answer.set_requests_per_s(graph.requests_per_s(asked));
   ServiceSet callers(graph.size());
   callers[asked] = true;
-  for (const ServiceId id : Ranked(spread, [&](ServiceId id) { return amounts[id].counted.gain.low; })) {
+  for (const ServiceId id : Ranked(spread, [&](ServiceId id) { return amounts[id].estimate.gain.low; })) {
     callers[id] = true;
     CountBasis(spread.BasisOf(id), answer);
     if (std::cmp_equal(answer.dependencies_size(), limit)) continue;
@@ -110,7 +117,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
     spread.Describe(id, hit);
     // Only its own calls are known to be on its behalf.
     const auto own = std::ranges::find(graph.Callees(asked), id, &Call::other);
-    amounts[id].counted.calls_per_s = amounts[id].possible.calls_per_s =
+    amounts[id].estimate.calls_per_s =
         own != graph.Callees(asked).end() && !graph.TakesRequests(asked) ? own->calls_per_s : Interval();
     amounts[id].Describe(graph, asked, hit);
     AddWords(0, hit);
@@ -138,6 +145,7 @@ pb::Dependencies FindDependencies(const Graph& graph, const std::string& service
                     return std::ranges::any_of(graph.catalog().ServicesOn(host),
                                                [&](ServiceId id) -> bool { return callers[id]; });
                   }});
+  ListSuspects(graph, suspects, limit, answer);
   WarnOfLookups(CountUnfinished(named), *answer.mutable_unknowns());
   answer.mutable_unknowns()->add_notes(kFallbackCaveat);
   AddHeadlines(answer);

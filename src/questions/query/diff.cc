@@ -123,7 +123,8 @@ std::string Detail(const Change& change) {
     case kGain:
       return fmt::format("the gain was {}, and is {}", GainText(*change.earlier), GainText(*change.edge));
     case kAdded:
-      if (change.edge->has_gain()) return "the gain is " + GainText(*change.edge);
+      if (change.edge->has_gain() || change.edge->has_why_no_gain())
+        return "the gain is " + GainText(*change.edge);
       break;
   }
   return "";

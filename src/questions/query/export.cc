@@ -132,11 +132,11 @@ std::string ToDot(const Graph& graph, std::span<const std::string> kinds) {
   for (const std::string& name : OtherNodes(graph, seen))
     dot += fmt::format("  {} [label={}, shape=ellipse];\n", DotString(name), DotLabel(name));
   for (const pb::Edge* edge : EdgesOf(graph, kinds)) {
-    dot += fmt::format("  {} -> {} [kind={}, experiment={}, statistic=\"{:.4g}\", style={}, color={}{}];\n",
-                       DotString(edge->from()), DotString(edge->to()), edge->kind(),
-                       DotString(edge->experiment()), edge->statistic(), DotStyle(*edge),
-                       edge->stale() ? "gray" : "black",
-                       edge->has_gain() ? ", label=" + DotString(GainText(*edge)) : "");
+    dot += fmt::format(
+        "  {} -> {} [kind={}, experiment={}, statistic=\"{:.4g}\", style={}, color={}{}];\n",
+        DotString(edge->from()), DotString(edge->to()), edge->kind(), DotString(edge->experiment()),
+        edge->statistic(), DotStyle(*edge), edge->stale() ? "gray" : "black",
+        edge->has_gain() || edge->has_gain_low() ? ", label=" + DotString(GainText(*edge)) : "");
   }
   for (const SeenCall& call : seen) {
     dot += fmt::format("  {} -> {} [kind=seen, doubt={}, style=dashed, color=gray, arrowhead={}];\n",
@@ -170,9 +170,8 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
     writer.Set(element, "waits", "boolean", edge->has_waits() ? "true" : "false");
     writer.Set(element, "waits_stale", "boolean", edge->waits().stale() ? "true" : "false");
     writer.Set(element, "stale", "boolean", edge->stale() ? "true" : "false");
-    if (!edge->has_gain()) continue;
-    writer.Set(element, "gain", edge->gain());
-    writer.Set(element, "gain_low", edge->gain_low());
+    if (edge->has_gain()) writer.Set(element, "gain", edge->gain());
+    if (edge->has_gain_low()) writer.Set(element, "gain_low", edge->gain_low());
     if (edge->has_gain_high()) writer.Set(element, "gain_high", edge->gain_high());
   }
   for (const SeenCall& call : seen) {

@@ -38,7 +38,10 @@ class FailureFinder {
   }
 
   Failure Finish() && {
-    if (std::ranges::count(hosts_, true) > 0) AddWhatHostsRun();
+    for (HostId id = 0; id < hosts_.size(); ++id) {
+      if (hosts_[id]) failure_.hosts.push_back(id);
+    }
+    if (!failure_.hosts.empty()) AddWhatHostsRun();
     std::vector<const Channel*>& calls = failure_.calls;
     std::erase_if(calls, [this](const Channel* call) { return Fails(call->host); });
     std::ranges::sort(calls);

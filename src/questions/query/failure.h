@@ -20,6 +20,7 @@ struct Failure {
   std::vector<double> lost;  // for each service, the share of its instances
   // From surviving hosts, to failed servers that are no service. The busiest first.
   std::vector<const Channel*> calls;
+  std::vector<HostId> hosts;
   size_t unfinished_lookups = 0;  // of addresses that may have one of its names in the DNS
 
   bool Cuts(const Channel& channel) const;

@@ -122,7 +122,10 @@ Graph::Graph(std::shared_ptr<const pb::Map> map, const Graph* earlier)
   IndexUnlisted();
   for (const auto& [name, rate] : map_->requests_per_s()) {
     if (const ServiceId id = Find(name); id != kNoService && rate > 0)
-      nodes_[id].requests_per_s = Interval::Exactly(rate);
+      nodes_[id].requests_range = nodes_[id].requests_per_s = Interval::Exactly(rate);
+  }
+  for (const auto& [name, range] : map_->request_ranges()) {
+    if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_range = IntervalIn(range);
   }
   IndexCeilings();
   IndexSteps();
@@ -193,7 +196,9 @@ void Graph::IndexUnexplained() {
     Channel& channel = unexplained_[places[i]];
     channel.traffic = &traffic;
     channel.doubt = DoubtOf(traffic);
-    channel.rate = CallRate(rates[i], traffic.few_calls());
+    const pb::RateRange* range = traffic.has_requests_range() ? &traffic.requests_range() : nullptr;
+    channel.rate = CallRate(rates[i], traffic.few_calls(), range);
+    if (traffic.open_connections() > 0 && range != nullptr && !range->has_high()) channel.rate.LeaveOpen();
     NameChannel(channel);
     if ((channel.to == kNoService && !traffic.to().empty()) ||
         (channel.from == kNoService && !traffic.from().empty()))
@@ -303,7 +308,9 @@ void Graph::AddCalls(ServiceId to, std::vector<size_t>& places) {
     places[arc.other] = callers.size();
     const Standing standing = arc.edge->has_waits() ? Standing::kWaits : Standing::kProved;
     callers.push_back({arc.other, standing, arc.edge});
-    rates.emplace_back(RateOf(*arc.edge, *map_), arc.edge->few_calls());
+    rates.emplace_back(RateOf(*arc.edge, *map_), arc.edge->few_calls(),
+                       arc.edge->has_calls_range() ? &arc.edge->calls_range() : nullptr);
+    callers.back().delays_unshown = arc.edge->delays_unshown_messages();
     callers.back().stale = arc.edge->stale() || arc.edge->waits().stale();
   }
   for (const Channel* channel : nodes_[to].unexplained) {
@@ -318,6 +325,7 @@ void Graph::AddCalls(ServiceId to, std::vector<size_t>& places) {
   }
   for (size_t place = 0; place < callers.size(); ++place) {
     callers[place].calls_per_s = rates[place].per_s();
+    callers[place].calls_range = rates[place].range();
     callers[place].stopped = rates[place].stopped();
   }
 }
@@ -360,7 +368,8 @@ void Graph::AddRates(Node& node) {
                      (node.steps_into.empty() && calls.high == 0 && own.low > 0);
   const bool accounted_for = calls.narrow() && own.high <= kRatesMayDiffer * calls.high;
   const double most = accounted_for ? calls.high : kRatesMayDiffer * std::max(own.high, calls.low);
-  for (Call& step : node.steps_into) step.rates = RatesOfStep(step, RequestsTo(step.other), most);
+  for (Call& step : node.steps_into)
+    step.rates = RatesOfStep(step, RequestsTo(step.other), RangeOfRequestsTo(step.other), most);
 }
 
 ServiceId Graph::Intern(const std::string& name) {

@@ -37,6 +37,7 @@ struct StepRates {
   // it.
   Interval share = {0, 1};
   bool share_measured = false;
+  double most_share = 1;  // by the ends of the rates, or else as measured
   // If the step waits: the shares of the caller's and of the callee's requests that are surely on it. Above
   // 0.
   double of_caller = 0;
@@ -48,17 +49,20 @@ struct Call {
   ServiceId other;
   Standing standing;
   const pb::Edge* edge;  // null if it is only seen
-  Interval calls_per_s;
+  Interval calls_per_s;  // these two are as in CallRate
+  Interval calls_range;
   const pb::Edge* depends = nullptr;
   bool leap = false;      // no call is known to join the two, but a `depends` or `reaches` edge does
   bool no_delay = false;  // a test has ruled out that the caller waits
   bool implied = false;   // a longer `depends` edge can only have come through it
+  // Its replies delay the caller's messages to its clients, which are not shown to be answers.
+  bool delays_unshown = false;
   bool stale = false;
   bool stopped = false;
   StepRates rates;
 
   bool measured() const { return standing == Standing::kWaits || depends != nullptr; }
-  bool waits() const { return measured() || implied; }
+  bool waits() const { return measured() || implied || delays_unshown; }
 };
 
 // One end's view of a bound on a pair's gain.
@@ -113,6 +117,8 @@ class Graph {
   // As the map gives it, for showing and sorting: 0 if it is unknown.
   double requests_per_s(ServiceId id) const { return RequestsTo(id).low; }
   Interval RequestsTo(ServiceId id) const { return nodes_[id].requests_per_s; }
+  // That is the best guess, and this holds the true rate.
+  Interval RangeOfRequestsTo(ServiceId id) const { return nodes_[id].requests_range; }
   // False for a worker, of which the map has no rate and no client.
   bool TakesRequests(ServiceId id) const {
     return RequestsTo(id).bounded() || !StepsInto(id).empty() || !UnexplainedInto(id).empty();
@@ -167,6 +173,7 @@ class Graph {
   struct Node {
     const pb::Catalog::Service* entry;
     Interval requests_per_s;
+    Interval requests_range;
     std::vector<Arc> incoming;
     std::vector<Arc> outgoing;
     std::vector<Call> steps_into;

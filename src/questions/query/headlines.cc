@@ -58,10 +58,10 @@ std::string Question(const pb::BlastRadius& answer) {
 
 std::string DescribeEntryPoint(const Hit& hit) {
   const Hit::Words& words = hit.words();
-  std::string amount = words.slower().empty() ? words.share() : words.slower() + " slower";
-  if (amount.starts_with('?')) return fmt::format("{} ({})", hit.service(), hit.basis());
-  if (amount.starts_with("0 to ")) amount.replace(0, 1, "up");
-  if (amount.find(' ') == std::string::npos && hit.basis() == "possible") amount = "up to " + amount;
+  std::string amount = words.slower().empty() ? words.share() : words.slower();
+  if (amount == "?" || amount.ends_with(kNoCeiling))
+    return fmt::format("{} ({})", hit.service(), hit.basis());
+  if (!words.slower().empty()) amount += " slower";
   return fmt::format("{} ({}, {})", hit.service(), amount, hit.basis());
 }
 
@@ -88,6 +88,11 @@ std::string DescribeGroup(bool slow, const pb::BlastRadius::Group& group) {
 
 void AddLine(std::string_view title, size_t count, const std::string& text, auto& answer) {
   if (count > 0) answer.add_summary(fmt::format("{}: {}.", title, text));
+}
+
+void AddSuspects(auto& answer) {
+  AddLine("Suspects, of calls in doubt", answer.suspect_count(),
+          List(answer.suspects(), answer.suspect_count(), std::identity()), answer);
 }
 
 void AddLosses(pb::BlastRadius& answer) {
@@ -140,8 +145,7 @@ void AddHeadlines(pb::BlastRadius& answer) {
           answer);
   AddLine("Other clients", answer.other_client_count(),
           List(answer.other_clients(), answer.other_client_count(), DescribeOther), answer);
-  AddLine("Suspects, of calls in doubt", answer.suspect_count(),
-          List(answer.suspects(), answer.suspect_count(), std::identity()), answer);
+  AddSuspects(answer);
   if (hit + answer.suspect_count() + answer.other_client_count() == 0)
     answer.add_summary(NoCall("to", answer.unknowns()));
 }
@@ -166,7 +170,8 @@ void AddHeadlines(pb::Dependencies& answer) {
   AddLine("Outside servers", answer.outside_count(),
           List(answer.outside(), answer.outside_count(), [](const Hit& hit) { return hit.service(); }),
           answer);
-  if (sure + answer.possible_count() + answer.outside_count() == 0)
+  AddSuspects(answer);
+  if (sure + answer.possible_count() + answer.outside_count() + answer.suspect_count() == 0)
     answer.add_summary(NoCall("from", answer.unknowns()));
 }
 

@@ -112,7 +112,7 @@ pb::OutsideServers::Group DescribeGroup(std::span<const NamedCall* const> calls,
     }
   }
   group.set_calls_per_s(total.per_s().point().value_or(0));
-  *group.mutable_calls_range() = Stored(total.per_s());
+  *group.mutable_calls_range() = Stored(total.range());
   servers.List(limit, *group.mutable_servers());
   dns_names.List(limit, *group.mutable_dns_names());
   services.List(limit, *group.mutable_callers());

@@ -1,5 +1,7 @@
 #include "questions/query/seen_calls.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -18,6 +20,12 @@ bool IsProved(const Graph& graph, ServiceId from, ServiceId to) {
 // All entries of a pair have the same. It reads nothing but the index.
 uint64_t EndsOf(const Channel& channel) {
   return uint64_t{channel.from != kNoService ? channel.from : channel.host} << 32 | channel.to;
+}
+
+// Whether the address or the path means another server on each host, as a loopback or a bridge's does.
+bool IsLocalName(const Graph& graph, const Channel& channel) {
+  return channel.server_host != kNoHost && channel.server_host == channel.host &&
+         (channel.server.IsLoopback() || graph.catalog().FindHost(channel.server) != channel.host);
 }
 
 using Filter = std::function<bool(const Channel&)>;
@@ -43,12 +51,13 @@ Filter MayBeNew(const Graph& graph, const Graph& other) {
 std::vector<SeenCall> Gather(const Graph& graph, const Filter& wanted,
                              const absl::flat_hash_set<CallPair>& left_out) {
   std::vector<SeenCall> calls;
-  absl::flat_hash_map<CallPair, size_t> places;
+  absl::flat_hash_map<std::pair<CallPair, HostId>, size_t> places;
   for (const Channel& channel : graph.unexplained()) {
     if (!wanted(channel) || IsProved(graph, channel.from, channel.to)) continue;
     const CallPair pair = PairOf(graph, channel);
     if (left_out.contains(pair)) continue;
-    const auto [place, added] = places.try_emplace(pair, calls.size());
+    const auto [place, added] =
+        places.try_emplace({pair, IsLocalName(graph, channel) ? channel.host : kNoHost}, calls.size());
     SeenCall& call = added ? calls.emplace_back(SeenCall{&channel}) : calls[place->second];
     if (channel.doubt < call.channel->doubt) call = {&channel};
     if (channel.doubt == call.channel->doubt) call.calls_per_s += RateOf(*channel.traffic);
@@ -85,7 +94,9 @@ std::string SeenCall::Caller(const Graph& graph) const {
 }
 
 std::string SeenCall::Server(const Graph& graph) const {
-  return channel->to != kNoService ? graph.name(channel->to) : ServerOf(*channel->traffic);
+  if (channel->to != kNoService) return graph.name(channel->to);
+  const std::string socket = ServerOf(*channel->traffic);
+  return IsLocalName(graph, *channel) ? fmt::format("{} on {}", socket, channel->traffic->host()) : socket;
 }
 
 std::vector<SeenCall> SeenCallsOf(const Graph& graph) {

@@ -18,6 +18,7 @@ enum class Towards : bool { kCallers, kCallees };
 struct Origins {
   std::span<const double> shares;         // for each service, of its instances
   std::span<const Channel* const> calls;  // to servers that are no service; only towards callers
+  std::span<const HostId> hosts;          // that fail with all of their programs; only towards callers
   Towards towards = Towards::kCallers;
 };
 
@@ -39,6 +40,7 @@ class Spread {
   bool Reached(ServiceId id) const { return ties_[id].settled; }
   // Whether it was reached, and no test has ruled the tie out.
   bool MayWait(ServiceId id) const { return Reached(id) && BasisOf(id) != Basis::kNoDelay; }
+  std::span<const Call> StepsOn(ServiceId id) const;
   std::span<const Call> StepsBack(ServiceId id) const;
 
   // These are for a service that was reached.
@@ -74,7 +76,6 @@ class Spread {
     bool settled = false;
   };
 
-  std::span<const Call> StepsOn(ServiceId id) const;
   void NoteDirect(ServiceId origin);
   void Extend(ServiceId from, const Route& so_far);
   void Offer(ServiceId id, const Route& route);

@@ -12,6 +12,8 @@ constexpr double kLowGain = 0.5;
 constexpr double kLowGainOfACall = 0.7;
 constexpr double kFew = 1e-6;
 constexpr double kMostRise = 1.2;
+// The range of a known rate reaches further above it only if some messages may be requests.
+constexpr double kMostErrorOfRate = 1.6;
 
 // Leaves room for the error of a share, which is least near none and all.
 double Discounted(double share) {
@@ -32,28 +34,39 @@ bool StillHolds(const pb::Edge::Waits& waits, Interval calls) {
   return !may_have_risen && Interval{calls.low, then}.narrow();
 }
 
+// Where requests queue, an edge has only an interval.
+double GainOf(const pb::Edge& depends) { return depends.has_gain() ? depends.gain() : depends.gain_low(); }
+
 // No rate gives this a floor, since a few requests may make all of the calls. Even a measured share is of the
 // requests that call, and only a gain can show how many of those wait.
 double SurelyWaiting(const pb::Edge& depends, Interval calls, double measured) {
   const double share = std::min(measured, calls.low);
-  if (depends.gain() < std::max(kLowGain, kLowGainOfACall * calls.high))
-    return std::min(share, depends.gain());
+  if (GainOf(depends) < std::max(kLowGain, kLowGainOfACall * calls.high))
+    return std::min(share, GainOf(depends));
   return depends.has_gain_high() ? std::min(share, depends.gain_high()) : share;
 }
 
 // The share of the step's calls that are surely waited for.
 double SurelyAwaited(const pb::Edge& depends, Interval calls) {
-  return depends.gain() < kLowGainOfACall * calls.high ? depends.gain() / calls.high : 1;
+  return GainOf(depends) < kLowGainOfACall * calls.high ? GainOf(depends) / calls.high : 1;
 }
 
 }  // namespace
 
-StepRates RatesOfStep(const Call& step, Interval requests_per_s, double callees_per_s) {
+StepRates RatesOfStep(const Call& step, Interval requests_per_s, Interval requests_range,
+                      double callees_per_s) {
   constexpr Interval kOne = Interval::Exactly(1);
   const Interval calls = CallsPerRequest(step, requests_per_s);
   const double measured = step.edge == nullptr ? 0 : std::min(step.edge->waits().share(), 1.0);
   StepRates rates = {.gain = calls, .share = Min(calls, kOne), .of_caller = kFew, .of_callee = kFew};
+  // Maps of 0.5.0 and earlier have no ranges.
+  const bool has_range = step.edge == nullptr || step.edge->has_calls_range();
+  rates.most_share = std::min((has_range ? step.calls_range / requests_range : calls).high, 1.0);
+  // A slow callee delays each round trip of a login or a handshake, though those count as one call.
+  if (step.calls_range.bounded() && step.calls_range.high > kMostErrorOfRate * step.calls_per_s.high)
+    rates.gain.high *= step.calls_range.high / step.calls_per_s.high;
   if (measured > 0 && StillHolds(step.edge->waits(), calls)) {
+    rates.most_share = measured;
     rates.share = Interval::Exactly(measured);
     rates.share_measured = true;
     rates.gain.low = std::clamp(measured, calls.low, calls.high);
@@ -61,7 +74,8 @@ StepRates RatesOfStep(const Call& step, Interval requests_per_s, double callees_
   if (step.depends == nullptr) return rates;
 
   const pb::Edge& depends = *step.depends;
-  const Interval gain = Interval::Exactly(depends.gain());
+  const Interval gain = depends.has_why_no_gain() ? MeasuredGain(depends) : Interval::Exactly(depends.gain());
+  if (depends.has_why_no_gain()) rates.gain = gain;
   // While its interval reaches down to 0, an estimate can be far above what the calls allow.
   if (depends.gain() > 0) rates.gain = depends.gain_low() > 0 ? gain : Min(gain, Max(calls, kOne));
   if (step.leap && !calls.bounded()) rates.share = Min(rates.gain, kOne);

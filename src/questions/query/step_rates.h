@@ -8,8 +8,14 @@
 
 namespace ripplemap::query {
 
-// `requests_per_s` is the caller's, and `callees_per_s` is the most that the callee may get from everyone.
-StepRates RatesOfStep(const Call& step, Interval requests_per_s, double callees_per_s);
+// `requests_per_s` and its range are the caller's, and `callees_per_s` is the most that the callee may get
+// from everyone.
+StepRates RatesOfStep(const Call& step, Interval requests_per_s, Interval requests_range,
+                      double callees_per_s);
+
+inline Interval MeasuredGain(const pb::Edge& depends) {
+  return {depends.gain_low(), depends.has_gain_high() ? depends.gain_high() : Interval::kEndless};
+}
 
 // Whether the bound, which may be null, is far below the gain that waiting for the calls would give. No fixed
 // limit would do, since a rare call has a small gain even if it is waited for.

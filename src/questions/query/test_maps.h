@@ -11,6 +11,15 @@ namespace ripplemap::query {
 // web and admin call orders, which calls auth and ledger. It has some of everything that a map can hold.
 inline pb::Map ShopMap() { return ReadMapFile(SOURCE_DIR "/src/questions/query/testdata/shop.json"); }
 
+// The shop's catalog, watched everywhere, with traffic at each service and no call between them.
+inline pb::Map WatchedShop() {
+  pb::Map map;
+  *map.mutable_catalog() = ShopMap().catalog();
+  for (const pb::Catalog::Host& host : map.catalog().hosts()) map.add_unix_hosts(host.name());
+  for (const auto& service : map.catalog().services()) (*map.mutable_requests_per_s())[service.name()] = 10;
+  return map;
+}
+
 inline Graph GraphOf(pb::Map map) { return Graph(std::make_shared<const pb::Map>(std::move(map))); }
 
 inline pb::Edge& AddEdge(pb::Map& map, const std::string& from, const std::string& to,
@@ -45,6 +54,12 @@ inline pb::Unexplained& AddSeen(pb::Map& map, const std::string& from, const std
   pb::Unexplained& traffic = *map.add_unexplained();
   traffic.set_from(from);
   traffic.set_to(to);
+  return traffic;
+}
+
+inline pb::Unexplained& On(const char* host, const char* owner, pb::Unexplained& traffic) {
+  traffic.set_host(host);
+  traffic.set_owner(owner);
   return traffic;
 }
 

@@ -8,7 +8,9 @@
 
 #include "questions/query/call_path.h"
 #include "questions/query/explanation.h"
+#include "questions/query/moment.h"
 #include "questions/query/spread.h"
+#include "questions/query/suspects.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -115,7 +117,16 @@ std::string Inference(const Graph& graph, ServiceId from, ServiceId to) {
   std::vector<double> shares(graph.size());
   shares[to] = 1;
   const Spread spread(graph, {.shares = shares});
-  if (!spread.Reached(from)) return "";
+  if (!spread.Reached(from)) {
+    const bool suspect =
+        std::ranges::count(SuspectPaths(graph, Towards::kCallers).Find(spread).services, from) > 0;
+    return suspect ? " It may still depend on it: through a call in doubt, a relay, or a server that waits "
+                     "for its client."
+                   : "";
+  }
+  pb::BlastRadius::Hit hit;
+  spread.Describe(from, hit);
+  if (hit.has_reason()) return fmt::format(" A wait is inferred, which is no claim: {}.", hit.reason());
   if (spread.BasisOf(from) == Basis::kInferred)
     return " A wait is inferred from other measured waits and the rates of the calls, which is no claim.";
   if (spread.BasisOf(from) != Basis::kNoDelay) return "";
@@ -166,6 +177,12 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
                                       : fmt::format(" {} also calls {}.", to, from));
   }
   why.mutable_verdict()->append(Inference(graph, a, b));
+  for (const pb::Edge& edge : why.edges()) {
+    if (edge.has_why_no_gain())
+      unknowns.add_notes(fmt::format("The gain has no estimate: {}.", edge.why_no_gain()));
+    if (edge.has_gain_since())
+      unknowns.add_notes(fmt::format("The gain is an average since {}.", TimeText(edge.gain_since())));
+  }
   return why;
 }
 

@@ -14,19 +14,31 @@ std::string BasisText(const Hit& hit) {
   return hit.stale() ? basis + ", stale" : basis;
 }
 
-std::string GainText(const Hit& hit, Interval estimated) {
+// A bound is rounded away from what it holds.
+std::string RoughBound(double value, bool upper) {
+  if (value < 0.01) return upper && value > 0 ? "0.01" : "0";
+  const double unit = std::min(std::pow(10, std::floor(std::log10(value)) - 1), 1.0);
+  constexpr double kNoise = 1e-6;
+  return Rough(unit * (upper ? std::ceil(value / unit - kNoise) : std::floor(value / unit + kNoise)));
+}
+
+std::optional<double> If(bool known, double value) { return known ? std::optional(value) : std::nullopt; }
+
+std::string GainText(const Hit& hit) {
   if (hit.has_gain() && hit.has_gain_high())
     return fmt::format("{} ({} to {})", Rough(hit.gain()), Rough(hit.gain_low()), Rough(hit.gain_high()));
   if (hit.has_gain() && hit.gain_low() > 0)
     return fmt::format("{} (at least {})", Rough(hit.gain()), Rough(hit.gain_low()));
   if (hit.no_delay_passed()) return hit.has_gain_high() ? "at most " + Rounded(hit.gain_high()) : "";
-  return RangeText(estimated, "~");
+  return FigureText(If(hit.has_estimated_gain(), hit.estimated_gain()), IntervalIn(hit.gain_range()));
 }
 
 std::string ShareText(const Hit& hit) {
   if (hit.has_share()) return Rough(hit.share() * 100) + "%";
   const Interval share = IntervalIn(hit.share_range());
-  return share == Interval{0, 1} ? "?" : RangeText(share * Interval::Exactly(100), "~", "%");
+  if (share == Interval{0, 1} && !hit.has_estimated_share()) return "?";
+  return FigureText(If(hit.has_estimated_share(), hit.estimated_share() * 100),
+                    share * Interval::Exactly(100), "%");
 }
 
 }  // namespace
@@ -40,23 +52,34 @@ std::string Rough(double value) {
   return value < 10 ? fmt::format("{:.2g}", value) : fmt::format("{:.0f}", value);
 }
 
-std::string RangeText(Interval range, std::string_view mark, std::string_view unit) {
-  const auto text = [&](double value) { return fmt::format("{}{}", value < 0.01 ? "" : mark, Rough(value)); };
-  if (const std::optional<double> point = range.point()) return fmt::format("{}{}", text(*point), unit);
-  if (range.bounded()) return fmt::format("{} to {}{}", text(range.low), text(range.high), unit);
-  return range.low < 0.01 ? "?" : fmt::format("at least {}{}", text(range.low), unit);
+std::string RangeText(Interval range, std::string_view unit) {
+  if (const std::optional<double> point = range.point()) return fmt::format("{}{}", Rough(*point), unit);
+  const std::string low = RoughBound(range.low, /*upper=*/false);
+  if (!range.bounded()) return low == "0" ? "?" : fmt::format("at least {}{}", low, unit);
+  return fmt::format("{} to {}{}", low == "0" ? "up" : low, RoughBound(range.high, /*upper=*/true), unit);
+}
+
+std::string FigureText(std::optional<double> estimate, Interval range, std::string_view unit) {
+  const std::string bounds = RangeText(range, unit);
+  const bool adds_little = Interval{range.low == 0 ? estimate.value_or(0) : range.low, range.high}.narrow() ||
+                           (range.low > 0 && estimate <= range.low);
+  if (!estimate || adds_little) return bounds;
+  return fmt::format("{}{}{}, {}", *estimate < 0.01 ? "" : "~", Rough(*estimate), unit,
+                     bounds == "?" ? kNoCeiling : bounds);
 }
 
 void AddWords(double slow_ms, Hit& hit) {
   Hit::Words& words = *hit.mutable_words();
-  Interval gain = IntervalIn(hit.gain_range());
   words.set_basis(BasisText(hit));
-  words.set_requests_per_s(RangeText(IntervalIn(hit.per_s_range())));
+  words.set_requests_per_s(
+      hit.has_requests_per_s()
+          ? Rough(hit.requests_per_s())
+          : FigureText(If(hit.has_estimated_per_s(), hit.estimated_per_s()), IntervalIn(hit.per_s_range())));
   words.set_share(ShareText(hit));
-  words.set_gain(GainText(hit, gain));
+  words.set_gain(GainText(hit));
   if (slow_ms == 0 || hit.no_delay_passed()) return;
-  if (hit.basis() == "possible") gain.low = 0;
-  words.set_slower(RangeText(gain * Interval::Exactly(slow_ms), "~", " ms"));
+  words.set_slower(FigureText(If(hit.has_slower_ms(), hit.slower_ms()),
+                              IntervalIn(hit.gain_range()) * Interval::Exactly(slow_ms), " ms"));
 }
 
 }  // namespace ripplemap::query

@@ -87,10 +87,11 @@ Table WholeTable(std::string title, const Hits& hits) {
   return table;
 }
 
-// CSV gets a figure only if the range is narrow.
-Cell RateCell(const pb::Interval& stored) {
+// CSV gets only the estimate, which is 0 if there is none.
+Cell RateCell(double estimate, const pb::Interval& stored) {
   const Interval range = query::IntervalIn(stored);
-  return range.narrow() ? Number(range.point()) : Cell(query::RangeText(range), "");
+  if (range.narrow()) return Number(estimate > 0 ? estimate : range.point());
+  return {query::FigureText(If(estimate > 0, estimate), range), Positive(estimate).value};
 }
 
 void NoteCut(size_t total, Table& table) {
@@ -110,6 +111,10 @@ Table ShortTable(std::string title, std::string subject, const Hits& hits, size_
     table.rows.push_back(std::move(row));
   }
   NoteCut(total, table);
+  for (const Hit& hit : hits) {
+    if (hit.has_reason())
+      table.notes.push_back(fmt::format("{} is only inferred: {}.", hit.service(), hit.reason()));
+  }
   return table;
 }
 
@@ -122,14 +127,14 @@ void AddLegend(const auto& answer, Table& table) {
           "measured: an experiment showed the wait. inferred: it follows from other measured waits, which is "
           "no claim.");
   explain(answer.possible_count() > answer.no_delay_count(),
-          "possible: calls lead there, and no test has settled it. Its figures hold only if every call is "
+          "possible: calls lead there, and no test has settled it. Its estimates assume that every call is "
           "waited for.");
   explain(answer.no_delay_count() > 0,
           "no delay passed: small delays had no effect. A wait behind a slower parallel call, or a queue, "
           "can still hurt.");
   explain(true,
           "SHARE is of the caller's requests. GAIN is the ms that they lose for each ms of "
-          "delay. ~ is an estimate, and ? is unknown.");
+          "delay. ~ is an estimate, the other figures are bounds, and ? is unknown.");
 }
 
 Table TimeTable(const pb::Dependencies& answer) {
@@ -174,9 +179,10 @@ Report DescribeGroups(const pb::BlastRadius& answer) {
       Table{"By " + answer.by(),
             {"group", "down", "measured", "inferred", "requests_per_s", "possible", "possible_per_s"}});
   for (const auto& group : answer.groups()) {
-    table.rows.push_back({group.name(), Number(group.down_count()), Number(group.measured_count()),
-                          Number(group.inferred_count()), RateCell(group.requests_range()),
-                          Number(group.possible_count()), RateCell(group.possible_range())});
+    table.rows.push_back(
+        {group.name(), Number(group.down_count()), Number(group.measured_count()),
+         Number(group.inferred_count()), RateCell(group.requests_per_s(), group.requests_range()),
+         Number(group.possible_count()), RateCell(group.possible_per_s(), group.possible_range())});
   }
   NoteCut(answer.group_count(), table);
   table.notes.emplace_back(
@@ -209,7 +215,7 @@ Report Describe(const pb::OutsideServers& answer) {
   Table table = {"Outside servers",
                  {"name", "named_by", "calls_per_s", "servers", "callers", "other_clients", "dns_names"}};
   for (const auto& group : answer.groups()) {
-    table.rows.push_back({group.name(), group.named_by(), RateCell(group.calls_range()),
+    table.rows.push_back({group.name(), group.named_by(), RateCell(group.calls_per_s(), group.calls_range()),
                           Some(group.servers(), group.server_count()),
                           Some(group.callers(), group.caller_count()),
                           Some(group.other_clients(), group.other_client_count()),

@@ -10,12 +10,12 @@ const BOX = { width: 140, height: 40, letters: 18 };
 const MOST_DRAWN = 22;
 const THICKEST_GAIN = 4;
 
-const thickness = (hit?: Hit) => (!hit || hit.no_delay_passed ? 1 : 1 + 5 * Math.sqrt(Math.min(hit.gain_range.low, THICKEST_GAIN)));
+const thickness = (hit?: Hit) => (!hit || hit.no_delay_passed ? 1 : 1 + 5 * Math.sqrt(Math.min(hit.estimated_gain ?? hit.gain_range.low, THICKEST_GAIN)));
 
 function vertex(name: string, hit: Hit | undefined, focus: boolean): Vertex {
   const address = addressIn(name);
   const title = hit?.service ?? name;
-  const detail = hit && (hit.no_delay_passed ? basisOf(hit) : hit.words.slower || `gain ${hit.words.gain.replace(/ \(.*/, "")}`);
+  const detail = hit && (hit.no_delay_passed ? basisOf(hit) : (hit.words.slower || `gain ${hit.words.gain}`).replace(/(,| \().*/, ""));
   const draw = (x: number, y: number) => (
     <svg-a href={address ? link("blast-radius", { name: hit?.service ?? address }) : link("service", { name })} class={focus ? "node focus" : "node"}>
       <title>{title}</title>

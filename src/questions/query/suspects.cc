@@ -1,0 +1,328 @@
+#include "questions/query/suspects.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "engine/catalog/prefix.h"
+#include "engine/catalog/transport.h"
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::query {
+namespace {
+
+// A wider range of clients stands for a crowd, and says nothing of one address in it.
+constexpr int kWidestRangeOfRelays = 8;
+constexpr uint32_t kNoLink = UINT32_MAX;
+// The table of seen calls gives a host's programs this name once it has too many.
+constexpr std::string_view kOtherPrograms = "other programs";
+
+// Whether nothing on the map comes from it or goes to it, so that its process may never have been found.
+ServiceSet FindUnseen(const Graph& graph) {
+  ServiceSet unseen(graph.size());
+  for (const ServiceId id : graph.services())
+    unseen[id] = !graph.TakesRequests(id) && graph.Incoming(id).empty() && graph.Outgoing(id).empty();
+  for (const Channel& channel : graph.unexplained()) {
+    if (channel.from != kNoService) unseen[channel.from] = false;
+  }
+  return unseen;
+}
+
+// A server that waits for its only client delays nobody else's requests.
+bool HasSeveralClients(const Graph& graph, ServiceId id) {
+  return graph.Callers(id).size() +
+             std::ranges::count(graph.UnexplainedInto(id), false, &Channel::IsKnownCall) >
+         1;
+}
+
+}  // namespace
+
+void WarnOfUntimed(const Graph& graph, const Suspects& suspects, pb::Unknowns& unknowns) {
+  if (suspects.untimed.empty()) return;
+  const auto [client, server] = suspects.untimed[0];
+  Warn(fmt::format("The messages of {}, such as {} -> {}, are not timed. Such a server may wait for its "
+                   "client, as for a standby.",
+                   Count(suspects.untimed.size(), "call"), graph.name(client), graph.name(server)),
+       unknowns);
+}
+
+template <typename Visit>
+void SuspectPaths::ForEachAtEnd(const Link& link, bool waiting, const Visit& visit) const {
+  if (waiting == link.back) {
+    std::ranges::for_each(link.servers, visit);
+    return;
+  }
+  if (link.channel != nullptr) std::ranges::for_each(SendersOf(*link.channel), visit);
+  std::ranges::for_each(link.clients, visit);
+}
+
+// A breadth-first search from all that a spread has reached.
+class SuspectPaths::Search {
+ public:
+  Search(const SuspectPaths& paths, const Spread& spread, bool for_rule)
+      : paths_(paths),
+        graph_(paths.graph_),
+        spread_(spread),
+        for_rule_(for_rule),
+        named_(paths.next_.size()),
+        followed_(paths.links_.size()) {}
+
+  Suspects Run() && {
+    const Origins& origins = spread_.origins();
+    std::vector<ServiceId> failed;
+    for (const ServiceId id : graph_.services()) {
+      if (origins.shares[id] > 0) failed.push_back(id);
+      named_[id] = origins.shares[id] == 1 || spread_.MayWait(id);
+    }
+    for (const Channel* call : origins.calls) {
+      if (call->from == kNoService) FollowFromOrigin(*call);
+    }
+    for (const HostId host : origins.hosts) Reach(paths_.UnknownClientOn(host), 0);
+    for (const ServiceId id : failed) FollowLinksFrom(id);
+    if (spread_.towards_callers()) {
+      for (const Channel* call : graph_.MaybeInto(failed)) {
+        if (!std::ranges::binary_search(origins.calls, call)) FollowFromOrigin(*call);
+      }
+    }
+    for (const ServiceId id : spread_.reached()) {
+      if (spread_.MayWait(id)) FollowLinksFrom(id);
+    }
+    // NOLINTNEXTLINE(modernize-loop-convert): the list grows.
+    for (size_t i = 0; i < queue_.size(); ++i) {
+      const Party party = queue_[i];
+      FollowLinksFrom(party);
+      if (party >= graph_.size()) continue;
+      found_.services.push_back(party);
+      for (const Call& step : spread_.StepsOn(party)) {
+        if (!step.no_delay) Reach(step.other, step.calls_range.high);
+      }
+    }
+    return std::move(found_);
+  }
+
+ private:
+  void Reach(Party party, double calls_per_s) {
+    if (!for_rule_ && party < graph_.size() && spread_.Reached(party)) found_.calls[party] += calls_per_s;
+    if (!named_[party]) queue_.push_back(party);
+    named_[party] = true;
+  }
+
+  void FollowFromOrigin(const Channel& call) {
+    if (const uint32_t place = paths_.link_of_[paths_.PlaceOf(call)]; place != kNoLink) Follow(place);
+  }
+
+  void FollowLinksFrom(Party party) {
+    RequestScope::Check();
+    for (const uint32_t place : paths_.next_[party]) Follow(place);
+  }
+
+  void Follow(uint32_t place) {
+    if (followed_[place]) return;
+    followed_[place] = true;
+    const Link& link = paths_.links_[place];
+    const Channel* channel = link.channel;
+    if (!for_rule_ && channel != nullptr && channel->doubt == pb::DIRECTION) return;
+    if (!for_rule_ && link.untimed) return NoteUntimed(link);
+    // The spread has it as a step.
+    if (!link.back && channel != nullptr && channel->from != kNoService &&
+        std::ranges::binary_search(spread_.origins().calls, channel))
+      return;
+    const double per_s = channel == nullptr || link.back ? Interval::kEndless : channel->rate.range().high;
+    paths_.ForEachAtEnd(link, spread_.towards_callers(), [&](Party party) { Reach(party, per_s); });
+    if (channel != nullptr && !link.back && spread_.towards_callers()) DoubtNeighbours(*channel);
+  }
+
+  void NoteUntimed(const Link& link) {
+    const ServiceId server = link.servers[0];
+    paths_.ForEachAtEnd(link, /*waiting=*/false, [&](Party client) {
+      if (client < graph_.size() && named_[client] != named_[server])
+        found_.untimed.emplace_back(client, server);
+    });
+  }
+
+  // Where Unix sockets aren't watched, a program's calls may be those of any service beside it that is hit.
+  void DoubtNeighbours(const Channel& channel) {
+    if (channel.host == kNoHost || !channel.clients.empty() || graph_.SeesUnixSockets(channel.host)) return;
+    for (const ServiceId id : graph_.catalog().ServicesOn(channel.host)) {
+      if (id != channel.to && spread_.MayWait(id)) Reach(id, channel.rate.range().high);
+    }
+  }
+
+  const SuspectPaths& paths_;
+  const Graph& graph_;
+  const Spread& spread_;
+  bool for_rule_;
+  std::vector<bool> named_;     // by party
+  std::vector<bool> followed_;  // by link
+  std::vector<Party> queue_;
+  Suspects found_;
+};
+
+SuspectPaths::SuspectPaths(const Graph& graph, Towards towards)
+    : graph_(graph),
+      towards_(towards),
+      unseen_(FindUnseen(graph)),
+      link_of_(graph.unexplained().size(), kNoLink) {
+  for (const Channel* call : graph.outside_calls()) {
+    if (call->server_host == kNoHost) outside_.push_back(call->server);
+  }
+  std::sort(outside_.begin(), outside_.end());
+  outside_.erase(std::unique(outside_.begin(), outside_.end()), outside_.end());
+  const Machine machines = graph.catalog().host_count() + outside_.size();
+  next_.resize(UnknownServerOn(machines));
+  for (Machine machine = 0; machine < machines; ++machine)
+    AddLink({.clients = {UnknownServerOn(machine)}, .servers = {UnknownClientOn(machine)}});
+  for (const pb::UnlistedServer& server : graph.map().unlisted_servers())
+    servers_[{graph.catalog().FindHost(server.host()), server.port(), server.udp(), server.path()}].push_back(
+        &server);
+  for (const Channel& channel : graph.unexplained()) {
+    if ((channel.to != kNoService && channel.IsKnownCall()) || IsLeftOver(channel)) continue;
+    link_of_[PlaceOf(channel)] = AddLink({&channel, ClientsOf(channel), ServersOf(channel)});
+  }
+  for (const pb::Unresolved& ripple : graph.map().unresolved()) {
+    if (!ripple.from().empty() && !ripple.to().empty())
+      AddLink({.clients = {graph.Find(ripple.from())}, .servers = {graph.Find(ripple.to())}});
+  }
+  AddWaysBack();
+}
+
+uint32_t SuspectPaths::AddLink(Link link) {
+  const auto place = static_cast<uint32_t>(links_.size());
+  ForEachAtEnd(links_.emplace_back(std::move(link)), towards_ == Towards::kCallees,
+               [&](Party party) { next_[party].push_back(place); });
+  return place;
+}
+
+// A wait that is only passed on leads back if the one that it serves does, as when a worker polls through a
+// proxy.
+void SuspectPaths::AddWaysBack() {
+  std::vector<Link> ways;
+  absl::flat_hash_map<Party, std::vector<Link>> passed_on;  // by client
+  const auto add = [&](pb::Lead lead, Link link) {
+    link.back = true;
+    link.untimed = lead == pb::UNTIMED;
+    if (lead == pb::PASSED_ON) {
+      ForEachAtEnd(link, /*waiting=*/false, [&](Party client) { passed_on[client].push_back(link); });
+    } else if (!link.untimed || HasSeveralClients(graph_, link.servers[0])) {
+      ways.push_back(std::move(link));
+    }
+  };
+  for (const pb::Edge& edge : graph_.map().edges()) {
+    if (edge.lead() != pb::CLIENT_LEADS)
+      add(edge.lead(), {.clients = {graph_.Find(edge.from())}, .servers = {graph_.Find(edge.to())}});
+  }
+  for (const Channel& channel : graph_.unexplained()) {
+    const pb::Lead lead = channel.traffic->lead();
+    if (lead != pb::CLIENT_LEADS && (lead != pb::UNTIMED || channel.to != kNoService))
+      add(lead, {&channel, ClientsOf(channel), ServersOf(channel)});
+  }
+  while (!ways.empty()) {
+    Link way = std::move(ways.back());
+    ways.pop_back();
+    for (const Party server : way.untimed ? Parties() : way.servers) {
+      if (auto more = passed_on.extract(server)) std::ranges::move(more.mapped(), std::back_inserter(ways));
+    }
+    AddLink(std::move(way));
+  }
+}
+
+SuspectPaths::Party SuspectPaths::ProgramOn(HostId host, std::string_view name) {
+  const auto [entry, added] = programs_.try_emplace({host, name}, next_.size());
+  const Party program = entry->second;
+  if (!added) return program;
+  next_.emplace_back();
+  AddLink({.clients = {UnknownServerOn(host)}, .servers = {program}});
+  AddLink({.clients = {program}, .servers = {UnknownClientOn(host)}});
+  return program;
+}
+
+// Programs may pass calls to each other unseen where Unix sockets aren't watched.
+SuspectPaths::Parties SuspectPaths::ClientsOf(const Channel& channel) {
+  if (channel.from != kNoService) return {};
+  if (const std::string& name = channel.traffic->owner(); channel.host != kNoHost) {
+    const bool known = !name.empty() && name != kOtherPrograms && graph_.SeesUnixSockets(channel.host);
+    return {known ? ProgramOn(channel.host, name) : UnknownClientOn(channel.host)};
+  }
+  const std::optional<Prefix> clients = Prefix::Parse(channel.traffic->client_address());
+  if (!clients || clients->free_bits > kWidestRangeOfRelays) return {};
+  Parties relays;
+  for (auto server = std::lower_bound(outside_.begin(), outside_.end(), clients->first);
+       server != outside_.end() && clients->Contains(*server); ++server)
+    relays.push_back(UnknownClientOn(graph_.catalog().host_count() + (server - outside_.begin())));
+  return relays;
+}
+
+SuspectPaths::Parties SuspectPaths::ServersOf(const Channel& channel) {
+  const pb::Unexplained& traffic = *channel.traffic;
+  if (channel.to != kNoService) return {channel.to};
+  if (!traffic.client_address().empty() || channel.doubt == pb::DIRECTION || traffic.expected()) return {};
+  const HostId host = channel.server_host;
+  if (host == kNoHost) {
+    const auto server = std::lower_bound(outside_.begin(), outside_.end(), channel.server);
+    if (server == outside_.end() || *server != channel.server) return {};
+    return {UnknownServerOn(graph_.catalog().host_count() + (server - outside_.begin()))};
+  }
+  const std::string_view path = traffic.transport() == kUnix ? traffic.server_address() : std::string_view();
+  const auto found = servers_.find({host, traffic.port(), IsUdp(traffic.transport()), path});
+  if (found == servers_.end()) return {UnknownServerOn(host)};
+  Parties parties;
+  for (const pb::UnlistedServer* server : found->second) {
+    for (const std::string& name : server->services()) {
+      if (const ServiceId id = graph_.Find(name); id != kNoService && id != channel.from)
+        parties.push_back(id);
+    }
+    if (!server->services().empty()) continue;
+    const bool known = !server->owner().empty() && server->owner() != kOtherPrograms;
+    parties.push_back(known ? ProgramOn(host, server->owner()) : UnknownServerOn(host));
+  }
+  return parties;
+}
+
+absl::InlinedVector<ServiceId, 4> SuspectPaths::SendersOf(const Channel& channel) const {
+  absl::InlinedVector<ServiceId, 4> senders = channel.clients;
+  if (senders.empty() && channel.host != kNoHost) {
+    std::ranges::copy_if(graph_.catalog().ServicesOn(channel.host), std::back_inserter(senders),
+                         [this](ServiceId id) { return unseen_[id]; });
+  }
+  return senders;
+}
+
+// An agent can miss the owner of a few connections, as while it starts, and their entry stays for a day. Once
+// they have ended, a known caller on that host accounts for them.
+bool SuspectPaths::IsLeftOver(const Channel& channel) const {
+  const pb::Unexplained& traffic = *channel.traffic;
+  if (channel.from != kNoService || !channel.rate.stopped() || !traffic.owner().empty() ||
+      traffic.transport() == "pooled")
+    return false;
+  return std::ranges::any_of(channel.clients, [&](ServiceId id) {
+    return std::ranges::count(graph_.Callees(id), channel.to, &Call::other) > 0;
+  });
+}
+
+Suspects SuspectPaths::Find(const Spread& spread) const {
+  return Search(*this, spread, /*for_rule=*/false).Run();
+}
+
+std::vector<ServiceId> SuspectPaths::FindForRule(const Spread& spread) const {
+  return Search(*this, spread, /*for_rule=*/true).Run().services;
+}
+
+std::vector<const Channel*> SuspectPaths::CallsBehind(const Channel& last,
+                                                      absl::flat_hash_set<uint32_t>& passed) const {
+  std::vector<const Channel*> calls;
+  const uint32_t first = link_of_[PlaceOf(last)];
+  if (first == kNoLink) return calls;
+  for (absl::InlinedVector<uint32_t, 8> left = {first}; !left.empty();) {
+    const Link& link = links_[left.back()];
+    left.pop_back();
+    if (link.channel != nullptr && link.channel != &last) calls.push_back(link.channel);
+    for (const Party relay : link.clients) {
+      if (relay < graph_.size() || !passed.insert(relay).second) continue;
+      std::ranges::copy_if(next_[relay], std::back_inserter(left),
+                           [&](uint32_t place) { return !links_[place].back; });
+    }
+  }
+  return calls;
+}
+
+}  // namespace ripplemap::query
