@@ -100,6 +100,10 @@ void RunPerimeter(const Options& options) {
   if (!options.out.empty() && options.format != "nftables" && options.format != "table")
     throw Error("--out writes only nftables rules");
   perimeter::Question question = options.question;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets a variable.
+  const absl::string_view accepted = absl::NullSafeStringView(std::getenv("RIPPLEMAP_ACCEPT"));
+  for (const absl::string_view word : absl::StrSplit(accepted, ',', absl::SkipEmpty()))
+    question.request.accepted.emplace_back(word);
   question.against = Joined(options.against);
   question.noted = Joined(options.noted);
   if (question.request.empty() && !rules && !dry_run && !question.against && !question.noted) {
@@ -137,8 +141,9 @@ void AddBoundaryOptions(CLI::App* command, Options* options) {
         ->check(CLI::IsMember(perimeter::Reasons()));
   }
   command
-      ->add_option("--accept", request.accepted,
-                   "Write rules though they have these risks, which warnings name")
+      ->add_option(
+          "--accept", request.accepted,
+          "Write rules though they have these risks, which warnings name. It adds to RIPPLEMAP_ACCEPT")
       ->allow_extra_args(false)
       ->delimiter(',')
       ->check(CLI::IsMember(perimeter::RiskWords()));

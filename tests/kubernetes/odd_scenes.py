@@ -59,7 +59,8 @@ class OddScenes(unittest.TestCase):
         return [record for record in self.held if fields.items() <= record.items()]
 
     def policies(self, workload: str, *options: str) -> Policies:
-        text = self.trial.ripplemap("perimeter", named(workload), *options, "--format=kubernetes")
+        options = (*options, "--accept=young", "--format=kubernetes")
+        text = self.trial.ripplemap("perimeter", named(workload), *options)
         namespaces = json.loads(self.trial.kubectl("get", "namespaces", "-o", "json"))["items"]
         return Policies(list(yaml.safe_load_all(text)), namespaces)
 

@@ -20,7 +20,7 @@ def workload_of(pod: Object) -> str:
 
 def apply(trial: Trial, *perimeter: str) -> None:
     """As the file's first lines say. A client outside calls a NodePort, so every node must be admitted."""
-    text = trial.ripplemap(*perimeter, "--accept=cluster,nodes", "--format=kubernetes")
+    text = trial.ripplemap(*perimeter, "--accept=cluster,nodes,young", "--format=kubernetes")
     trial.on(
         "control", "sh", "-c", re.findall("Apply it with: (.*)", text)[0].replace("FILE", "-"), text=text
     )

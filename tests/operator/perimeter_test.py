@@ -13,7 +13,7 @@ from typing import Any
 from programs import RIPPLEMAP, RIPPLEMESH, ROOT
 
 MESH = ROOT / "tests/operator/perimeter_mesh.json"
-PERIMETER = ["perimeter", "payments", "ledger", "--egress"]
+PERIMETER = ["perimeter", "payments", "ledger", "--egress", "--accept=young"]
 LONGEST_RUN_S = 300
 ENFORCED_S = 8
 CONNECT = "import socket, sys; print(socket.socket().connect_ex((sys.argv[1], int(sys.argv[2]))) == 0)"

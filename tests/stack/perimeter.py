@@ -30,7 +30,7 @@ def connects(network: Network, caller: str, callee: str) -> bool:
 def enforce_perimeter(network: Network, deployment: Deployment) -> dict[str, object]:
     perimeter = ["perimeter", "--label=tier=data", "--egress"]
     REVIEWED.write_text(deployment.command(*perimeter, "--format=review"))
-    perimeter += ["--strict", f"--allow={REVIEWED}", "--format=nftables"]
+    perimeter += ["--strict", f"--allow={REVIEWED}", "--accept=young", "--format=nftables"]
     for host in deployment.hosts:
         rules = deployment.command(*perimeter, f"--host={host}")
         network.run(host, "nft", "-f", "-", stdin=rules)

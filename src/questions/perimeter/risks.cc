@@ -10,7 +10,7 @@ namespace {
 
 // In the order of Risk::Kind.
 constexpr std::array kWords = {"silent", "leaks",  "containers", "unlisted", "cluster",
-                               "nodes",  "plugin", "labels",     "all"};
+                               "nodes",  "plugin", "labels",     "young",    "all"};
 
 }  // namespace
 

@@ -17,6 +17,7 @@ struct Risk {
     kNodes,       // a node that joins later is cut
     kPlugin,      // the network plugin may match no node by its address
     kLabels,      // a selector matches other pods too, or has a label that may change
+    kYoung,       // a daily client may not have been recorded yet
   };
   Kind kind = kSilent;
   std::string warning;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "plumbing/base/file.h"
 #include "questions/perimeter/test_fixture.h"
 
@@ -39,10 +37,12 @@ TEST_F(RiskTest, ASilentHostInsideMayHaveClientsThatTheMapLacks) {
   }
 }
 
-TEST_F(RiskTest, KnownIssueAClustersFirstMapNeedsNoAcceptance) {
-  Merge("format: 3 version: 1");
-  ASSERT_EQ(graph_.map().version(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(Write(graph_, question_, "nftables"), Undecided), "throws nothing");
+TEST_F(RiskTest, AHostWithUnderADayOfRecordsMayNotHaveSeenANightlyClient) {
+  Merge(R"(young_hosts { key: "edge1" value { seconds: 3600 } })");
+  EXPECT_NO_THROW(Write(graph_, question_, "nftables"));
+  Merge(R"(young_hosts { key: "db1" value { seconds: 7200 } })");
+  ExpectToNeed("young");
+  EXPECT_THAT(Write(graph_, question_, "nftables").text, testing::HasSubstr("by 1970-01-01T02:00:00Z"));
 }
 
 TEST_F(RiskTest, ADenialThatCannotTakeEffectStopsTheRules) {

@@ -13,6 +13,32 @@ namespace {
 
 constexpr size_t kDoubtsNamed = 10;
 
+// A service's own hosts record all of its clients. One that has done so for a day is enough, since instances
+// come and go.
+std::optional<Risk> RiskOfYoungMap(const Perimeter& perimeter) {
+  const query::Graph& graph = perimeter.graph();
+  const auto& young = graph.map().young_hosts();
+  std::optional<std::pair<int64_t, ServiceId>> last;
+  for (const std::string& name : perimeter.summary().services()) {
+    const ServiceId id = graph.Find(name);
+    std::optional<int64_t> soonest;
+    for (const HostId host : graph.HostsOf(id)) {
+      const auto found = young.find(graph.catalog().host(host).name());
+      soonest = std::min(soonest.value_or(INT64_MAX), found == young.end() ? 0 : found->second.seconds());
+    }
+    if (soonest > 0) last = std::max(last, std::optional(std::pair(*soonest, id)));
+  }
+  if (!last) return std::nullopt;
+  return Risk{
+      Risk::kYoung,
+      fmt::format(
+          "YOUNG MAP: the hosts of {} have under a day of records, so a nightly client may be missing. "
+          "They will have a day's by {}.",
+          graph.name(last->second),
+          google::protobuf::util::TimeUtil::ToString(
+              google::protobuf::util::TimeUtil::SecondsToTimestamp(last->first)))};
+}
+
 }  // namespace
 
 Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, std::set<Risk> risks)
@@ -20,6 +46,7 @@ Verdicts::Verdicts(const Perimeter& perimeter, const Leaks& leaks, std::set<Risk
       risks_(std::move(risks)),
       warnings_(perimeter.summary().warnings().begin(), perimeter.summary().warnings().end()) {
   risks_.insert(perimeter.risks().begin(), perimeter.risks().end());
+  if (std::optional<Risk> young = RiskOfYoungMap(perimeter)) risks_.insert(*std::move(young));
   if (const pb::Map& map = perimeter.graph().map(); map.has_unread_since()) {
     warnings_.push_back(fmt::format(
         "JUST RESTORED: the map may lack clients that first called after {}, and the rules would cut "
