@@ -189,6 +189,14 @@ std::set<ServiceSocket> ContainerSockets(const Catalog& catalog, ServiceId servi
   return sockets;
 }
 
+ServiceId FindWithContainers(const Catalog& catalog, HostId host, const Destination& to) {
+  if (const ServiceId service = catalog.FindService(host, to); service != kNoService) return service;
+  for (const ServiceId service : catalog.listed().ServicesOn(host)) {
+    if (ContainerSockets(catalog, service, host).contains({to.address, to.port})) return service;
+  }
+  return kNoService;
+}
+
 ServiceId PresentNameOf(const Catalog& catalog, ServiceId service, HostId host) {
   if (service == kNoService || !catalog.service(service).leased() || RunsOn(catalog, service, host))
     return service;
@@ -199,6 +207,19 @@ ServiceId PresentNameOf(const Catalog& catalog, ServiceId service, HostId host) 
         names.insert(other);
     }
   }
+  return names.size() == 1 ? *names.begin() : service;
+}
+
+ServiceId PresentNameOf(const Catalog& catalog, ServiceId service) {
+  if (!catalog.HostsOf(service).empty()) return service;
+  std::set<ServiceId> names;
+  for (const pb::Catalog::Instance& stored : catalog.service(service).instances()) {
+    for (const std::string& name : stored.hosts()) {
+      const HostId host = catalog.FindHost(name);
+      if (host != kNoHost) names.insert(PresentNameOf(catalog, service, host));
+    }
+  }
+  names.erase(service);
   return names.size() == 1 ? *names.begin() : service;
 }
 

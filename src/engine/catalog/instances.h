@@ -79,8 +79,13 @@ std::map<HostId, std::set<ServiceSocket>> StoppedInstances(const Catalog& catalo
 // Where the service listens at its containers' own addresses on the host, as far as the agent has told.
 std::set<ServiceSocket> ContainerSockets(const Catalog& catalog, ServiceId service, HostId host);
 
+// The service that takes a request which has arrived on the host, also at a listed container's own address.
+ServiceId FindWithContainers(const Catalog& catalog, HostId host, const Destination& to);
+
 // The name under which an adopted service's workload now runs on the host, after a rule or the operator's
 // file has renamed it. Any other service comes back as it is.
 ServiceId PresentNameOf(const Catalog& catalog, ServiceId service, HostId host);
+// The same for all its hosts, if it runs on none any more and has just one new name.
+ServiceId PresentNameOf(const Catalog& catalog, ServiceId service);
 
 }  // namespace ripplemap

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/instances.h"
 #include "engine/catalog/pods.h"
 
 namespace ripplemap {
@@ -72,7 +73,7 @@ Heirs::Services Heirs::Find(ServiceId service, const Destination& socket, HostId
   const auto add = [&](ServiceId heir) {
     if (heir != kNoService && std::ranges::count(heirs, heir) == 0) heirs.push_back(heir);
   };
-  if (!catalog_->service(service).retired()) add(service);
+  if (!catalog_->service(service).retired()) add(PresentNameOf(*catalog_, service));
   if (socket.address == Address()) {
     for (const HostId host : HostsOf(service))
       add(catalog_->FindService(host, {catalog_->OwnAddresses(host).front(), socket.port, socket.udp}));

@@ -27,7 +27,7 @@ class Heirs {
   explicit Heirs(std::shared_ptr<const Catalog> catalog);
 
   // The services that now stand for calls which came to `service` at that socket, itself among them unless it
-  // is retired. `seen_on` recorded them, and tells whose loopback or container the address is.
+  // is retired or renamed. `seen_on` recorded them, and tells whose loopback or container the address is.
   Services OfCalls(ServiceId service, const Destination& socket, HostId seen_on) const;
   // The name that a workload has since its Kubernetes cluster was renamed. Any other service, and kNoService,
   // comes back as it is.

@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "engine/catalog/instances.h"
 #include "engine/mapper/seen/late_leases.h"
 
 namespace ripplemap {
@@ -23,7 +24,7 @@ bool IsClientOfNewService(const Catalog& catalog, HostId id, const HostTraffic::
                           const pb::HostSummary& summary) {
   const FlowKey& old = row.first;
   if (old.side != Side::kClient || old.service != kNoService || old.client.free_bits > 0) return false;
-  const ServiceId service = catalog.FindService(id, old.socket);
+  const ServiceId service = FindWithContainers(catalog, id, old.socket);
   return service != kNoService &&
          std::ranges::any_of(summary.flows(), [&](const pb::HostSummary::Flow& flow) {
            return flow.inbound() && flow.service() == service && flow.udp() == old.socket.udp &&

@@ -220,6 +220,17 @@ TEST_F(Clients, OneThatWasListedSinceTheCheckpointOutlivesAFailover) {
   EXPECT_THAT(Seen(), testing::Contains("11.0.0.1 > store"));
 }
 
+TEST_F(Clients, AtAContainersOwnAddressAreItsServicesOnceItsAgentHasToldThat) {
+  SeeOnce(At("172.17.0.2", 80, VisitTo(kNoService)));
+  EXPECT_THAT(Seen(), testing::Contains("11.0.0.1 > 172.17.0.2"));
+  pb::Catalog::Instance& row = *edited_.mutable_services(kStore)->add_instances();
+  row.add_hosts("data");
+  row.add_container_sockets()->set_address("172.17.0.2");
+  row.mutable_container_sockets(0)->set_port(80);
+  Apply();
+  EXPECT_THAT(Seen(), testing::Contains("11.0.0.1 > store"));
+}
+
 TEST_F(Clients, OfAServiceThatIsListedLateAreListedOnce) {
   const std::string server = catalog_->host(kData).addresses(0);
   const auto late = static_cast<ServiceId>(catalog_->service_count());

@@ -309,6 +309,9 @@ TEST_F(Adopted, AndThenRenamedItsCallsTakeTheNewName) {
   MoveTo(kNoHost);
   EXPECT_THAT(CallersAfter({}), ElementsAre("shop [shop]"));
   EXPECT_THAT(CallersAfter({CallsBy({shop}, kStore)}), ElementsAre("shop [shop]"));
+  flows_[kData] = {CallsBy({kStore}, kFront)};  // as from a detector that is behind
+  Pass(kMinute);
+  EXPECT_THAT(map_.unexplained(), Contains(testing::Property(&pb::Unexplained::to, "shop")));
 }
 
 TEST_F(Adopted, ItsServersRowFromBeforeItHadANameIsNoSecondCall) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "engine/catalog/instances.h"
 #include "engine/catalog/pods.h"
 #include "engine/catalog/unlisted.h"
 #include "engine/mapper/seen/late_leases.h"
@@ -208,7 +209,7 @@ class Lister {
       return;
     }
     if (server == kNoHost) return;
-    const ServiceId listed = catalog_.FindService(server, key.socket);
+    const ServiceId listed = FindWithContainers(catalog_, server, key.socket);
     if (listed == kNoService) {
       if (inventory_.former_nodes().Explains(key.socket, flow.last_seen)) return;
       // An agent finds out who answers.
