@@ -223,10 +223,21 @@ void ListUnlistedServers(const MapSources& sources, HostId host, pb::Map& map) {
   });
 }
 
+bool OnlyPushes(const MapSources& sources, ServiceId service) {
+  pb::Lead lead = pb::CLIENT_LEADS;
+  for (const HostId host : sources.catalog.HostsOf(service)) {
+    sources.inventory.host(host).ForEachFlow(Side::kRequests, service, [&](const FlowKey&, const auto& flow) {
+      lead = std::max(lead, flow.leads.lead());
+    });
+  }
+  return lead == pb::PASSED_ON && sources.inventory.IsWatched(sources.catalog.HostsOf(service), sources.now);
+}
+
 void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   if (sources.catalog.service(service).retired()) return;
   const std::string& name = sources.catalog.service(service).name();
   (*map.mutable_requests_per_s())[name] = Rounded(RequestsPerSecond(sources, service));
+  if (OnlyPushes(sources, service)) map.add_services_that_only_push(name);
   ListUnlistedListeners(sources, service, map);
   sources.inventory.unlisted_sources().List(sources.catalog, service, map);
   if (const std::optional<Diagnosis> why = WhyUntested(sources, service)) {

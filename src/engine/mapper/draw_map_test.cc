@@ -36,6 +36,16 @@ TEST_F(Drawing, AStallMarksAPoolOnlyWhileItLasts) {
   EXPECT_FALSE(map_.unexplained(0).has_lead());
 }
 
+TEST_F(Drawing, AServerOnlyPushesUntilSomebodyIsSeenToWait) {
+  pb::HostSummary::Leads& leads = *flows_[kData].emplace_back(RequestsTo(kStore)).mutable_leads();
+  leads.set_passed_on(12);
+  Pass(kHour);
+  EXPECT_THAT(map_.services_that_only_push(), testing::ElementsAre("store"));
+  leads.set_server(12);
+  Pass(2 * kMinute);
+  EXPECT_THAT(map_.services_that_only_push(), testing::IsEmpty());
+}
+
 TEST_F(Drawing, AnOwnerlessConnectionIsNoPoolOnceItHasEnded) {
   flows_[kApp] = {CallsBy({}, kStore, 0)};
   flows_[kApp][0].set_open_connections(1);

@@ -7,10 +7,11 @@ namespace ripplemap {
 // Which end sets off the exchanges of some calls in one span. formats/records/leads.h finds it. Where two
 // records differ, the higher value counts.
 enum class Lead : uint8_t {
-  kUntimed,   // the records show no message of the server's
-  kClient,    // the client asks, and the server answers
-  kPassedOn,  // the client waits for its server's word only while its own clients wait for it
-  kServer,    // the client waits for its server's word, and then acts
+  kUntimed,  // the records show no message of the server's
+  kClient,   // the client asks, and the server answers
+  // In these two the client waits for the server's word, and then acts.
+  kPassedOn,  // a client does so only for its own clients, or a server keeps nobody waiting for the response
+  kServer,
 };
 
 }  // namespace ripplemap

@@ -7,17 +7,30 @@ namespace {
 
 // Of a busy record only this many of the server's messages are read, which bounds the work.
 constexpr size_t kSample = 64;
+// These two are choices, and journal/connections-that-lead-back.md has what real programs gave. A server lets
+// a waiting client go this soon after the response that it needed, and does so for one summons in this many.
+constexpr Offset kRelease = 5 * kMillisecond;
+constexpr size_t kOneSummonsIn = 3;
 
 }  // namespace
 
-// A connection's first silence is taken to begin with the span.
+Leads::Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_(owners), batches_(batches) {
+  for (const Batch& batch : batches) {
+    for (const FlowRecord& flow : batch.flows) new_ports_[flow.ends.client_port] = true;
+  }
+}
+
+// An older connection's first silence is taken to begin with the span. A new one's greeting ends none.
 void Leads::FindWaits(const ChannelRecord& record, size_t most, std::vector<Wait>& waits) {
   last_message_.erase(last_message_.begin(), last_message_.end());
   auto request = record.requests.begin();
   for (const Message& reply : std::span(record.replies).first(std::min(most, record.replies.size()))) {
     for (; request != record.requests.end() && request->at <= reply.at; ++request)
       last_message_[request->connection] = request->at;
-    waits.push_back({std::exchange(last_message_[reply.connection], reply.at), reply.at});
+    const Offset first = new_ports_[reply.connection] ? reply.at : 0;
+    waits.push_back(
+        {std::exchange(last_message_.try_emplace(reply.connection, first).first->second, reply.at),
+         reply.at});
   }
 }
 
@@ -33,19 +46,45 @@ const Leads::Served& Leads::ServedBy(uint32_t owner) {
     }
   }
   std::ranges::sort(served.waits, {}, &Wait::end);
-  for (size_t i = served.waits.size(); i-- > 1;)
-    served.waits[i - 1].begin = std::min(served.waits[i - 1].begin, served.waits[i].begin);
+  served.earliest_begins.resize(served.waits.size());
+  Offset earliest = kWholeSpan;
+  for (size_t i = served.waits.size(); i-- > 0;)
+    served.earliest_begins[i] = earliest = std::min(earliest, served.waits[i].begin);
   return served;
 }
 
 // A proxy's wait for a push begins a little before its client's, so the second half is enough.
 bool Leads::Served::Covers(Wait wait) const {
   const auto later = std::ranges::lower_bound(waits, wait.end, {}, &Wait::end);
-  return later != waits.end() && later->begin <= (wait.begin + wait.end) / 2;
+  return later != waits.end() && earliest_begins[later - waits.begin()] <= wait.middle();
+}
+
+// The request that set off the summons came late in the silence before that.
+bool Leads::Served::AreReleased(Wait summons, Offset response) const {
+  return std::any_of(
+      std::ranges::upper_bound(waits, response, {}, &Wait::end),
+      std::ranges::upper_bound(waits, response + kRelease, {}, &Wait::end),
+      [summons](Wait wait) { return wait.begin >= summons.middle() && wait.begin < summons.end; });
+}
+
+// Each message of the client's is taken for a response to the last summons.
+bool Leads::KeepsOthersWaiting(const ChannelRecord& calls, const Served& served) const {
+  size_t judged = 0;
+  size_t awaited = 0;
+  for (auto summons = summonses_.begin(); summons != summonses_.end() && summons->end < served.recorded_until;
+       ++summons) {
+    const Offset until = summons + 1 == summonses_.end() ? 2 * summons->end - summons->begin : summons[1].end;
+    ++judged;
+    awaited +=
+        std::any_of(std::ranges::upper_bound(calls.requests, summons->end, {}, &Message::at),
+                    std::ranges::upper_bound(calls.requests, until, {}, &Message::at),
+                    [&](const Message& response) { return served.AreReleased(*summons, response.at); });
+  }
+  return kOneSummonsIn * awaited >= judged;
 }
 
 Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
-  if (calls.inbound || calls.replies.empty()) return Lead::kUntimed;
+  if (calls.replies.empty()) return Lead::kUntimed;
   const Offset until = calls.replies.size() > kSample ? calls.replies[kSample - 1].at : calls.recorded_until;
   summonses_.clear();
   FindWaits(calls, kSample, summonses_);
@@ -60,6 +99,7 @@ Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
   };
   if (!fill_half_of(until)) return Lead::kClient;
   const Served& served = ServedBy(owner);
+  if (calls.inbound) return KeepsOthersWaiting(calls, served) ? Lead::kServer : Lead::kPassedOn;
   std::erase_if(summonses_, [&](Wait wait) { return served.Covers(wait); });
   return fill_half_of(std::min(until, served.recorded_until)) ? Lead::kServer : Lead::kPassedOn;
 }

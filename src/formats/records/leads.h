@@ -10,12 +10,16 @@
 // time. A busy pool or a slow server can fill that too, but each of those waits lies within a wait of the
 // client's own clients. Such waits are only *passed on*.
 //
-// A client that takes no requests and never rests has the very same records, and so does a long poll on which
-// nobody's answer depends. The result can therefore make a suspect, but no claim.
+// A broker leads its consumers too, yet nobody waits for them. The server's own records tell that apart:
+// where somebody does wait, a wait that began shortly before a summons ends just after the response.
+//
+// A client that takes no requests and never rests has the very same records as a worker. The result can
+// therefore make a suspect, but no claim.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <span>
 #include <vector>
 
@@ -27,9 +31,9 @@ namespace ripplemap {
 // For one host's span. The arguments must outlive it.
 class Leads {
  public:
-  Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_(owners), batches_(batches) {}
+  Leads(const HostOwners& owners, std::span<const Batch> batches);
 
-  // `owner` is the place of the owner that made the calls.
+  // `owner` is the place of the owner that made the calls, or that took them.
   Lead Of(const ChannelRecord& calls, uint32_t owner);
 
  private:
@@ -37,20 +41,26 @@ class Leads {
   struct Wait {
     Offset begin = 0;
     Offset end = 0;
+
+    Offset middle() const { return (begin + end) / 2; }
   };
   // The waits of an owner's own clients.
   struct Served {
-    std::vector<Wait> waits;  // by rising end, each with the earliest begin of it and all later ones
+    std::vector<Wait> waits;              // by rising end
+    std::vector<Offset> earliest_begins;  // for each, of it and all later ones
     Offset recorded_until = kWholeSpan;
 
     bool Covers(Wait wait) const;
+    bool AreReleased(Wait summons, Offset response) const;
   };
 
   void FindWaits(const ChannelRecord& record, size_t most, std::vector<Wait>& waits);
   const Served& ServedBy(uint32_t owner);
+  bool KeepsOthersWaiting(const ChannelRecord& calls, const Served& served) const;
 
   const HostOwners& owners_;
   std::span<const Batch> batches_;
+  std::bitset<UINT16_MAX + 1> new_ports_;  // of the clients of connections that began in the span
   absl::flat_hash_map<uint32_t, Served> served_;
   // These two only keep their memory from one record to the next.
   absl::flat_hash_map<uint16_t, Offset> last_message_;

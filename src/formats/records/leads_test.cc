@@ -26,16 +26,19 @@ class Turns : public testing::Test {
     messages.insert(std::ranges::upper_bound(messages, at, {}, &Message::at),
                     {.at = at, .connection = connection});
   }
-  Lead Find() {
+  Lead Find(bool inbound = false) {
     calls_.request_count = calls_.requests.size();
-    const HostSpan span =
-        Resolve({WithOwners({{.command = "s0", .listeners = {{.port = 8000}}}}, {calls_, served_})});
+    Batch batch = WithOwners({{.command = "s0", .listeners = {{.port = 8000}}}}, {calls_, served_});
+    batch.flows = flows_;
+    const HostSpan span = Resolve({batch});
+    if (inbound) return std::ranges::max(span.channels.at(0).uses, {}, &Channel::Use::lead).lead;
     const auto calls = std::ranges::find(span.channels, false, &Channel::inbound);
     if (calls != span.channels.end()) return calls->uses.at(0).lead;
     return std::ranges::find(span.other, false, &OtherTraffic::inbound)->lead;
   }
 
   std::mt19937 random_{1};
+  std::vector<FlowRecord> flows_;
   ChannelRecord calls_ = Call("10.0.0.2", 8001, 1);
   ChannelRecord served_ = Request("10.0.0.1", 8000, 1);
 };
@@ -77,6 +80,32 @@ TEST_F(Turns, ADispatcherLeadsAWorkerThatPollsOnNewConnections) {
 TEST_F(Turns, ASubscriberThatNeverSpeaksCanKeepNobodyWaiting) {
   Every(50'000, [&](Offset at) { Add(calls_.replies, at); });
   EXPECT_EQ(Find(), Lead::kClient);
+}
+
+TEST_F(Turns, AGreetingOnANewConnectionIsNoSummons) {
+  Every(100'000, [&](Offset at) {
+    const auto port = static_cast<uint16_t>(40000 + flows_.size());
+    flows_.push_back({.ends = {calls_.client, calls_.server, port, 8001}, .start = SpanStart(kSpan) + at});
+    Add(calls_.replies, at + 200, port);
+    Add(calls_.requests, at + 300, port);
+    Add(calls_.replies, at + 900, port);
+  });
+  EXPECT_EQ(Find(), Lead::kClient);
+}
+
+TEST_F(Turns, APrimaryKeepsOthersWaitingOnlyIfItsAnswersFollowTheStandbys) {
+  for (const bool synchronous : {true, false}) {
+    calls_ = served_ = {
+        .client = At("10.0.0.3"), .server = At("10.0.0.1"), .server_port = 8000, .inbound = true, .owner = 1};
+    calls_.client = At("10.0.0.4");
+    Every(50'000, [&](Offset at) {
+      Add(served_.requests, at, at);
+      Add(calls_.replies, at + 200);
+      Add(calls_.requests, at + 900);
+      Add(served_.replies, at + (synchronous ? 1000 : 250), at);
+    });
+    EXPECT_EQ(Find(/*inbound=*/true), synchronous ? Lead::kServer : Lead::kPassedOn);
+  }
 }
 
 TEST_F(Turns, ABusyPoolOnlyPassesOnItsOwnClientsWaits) {

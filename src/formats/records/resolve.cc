@@ -125,7 +125,7 @@ class SpanBuilder {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
       OtherTraffic& other = AddOther(kind, path, parties, listed.owner, doubt);
       other.count += requests;
-      other.lead = std::max(other.lead, lead);
+      if (!path.inbound) other.lead = std::max(other.lead, lead);
     }
     if (path.inbound && parties.service == kNoService && result_.sensor == Sensor::kOwners && requests > 0)
       result_.unlisted_servers.insert({owner, path.server_port, path.udp});

@@ -37,12 +37,12 @@ bool HasSeveralClients(const Graph& graph, ServiceId id) {
 
 }  // namespace
 
-void WarnOfUntimed(const Graph& graph, const Suspects& suspects, pb::Unknowns& unknowns) {
-  if (suspects.untimed.empty()) return;
-  const auto [client, server] = suspects.untimed[0];
-  Warn(fmt::format("The messages of {}, such as {} -> {}, are not timed. Such a server may wait for its "
-                   "client, as for a standby.",
-                   Count(suspects.untimed.size(), "call"), graph.name(client), graph.name(server)),
+void WarnOfUnshown(const Graph& graph, const Suspects& suspects, pb::Unknowns& unknowns) {
+  if (suspects.unshown.empty()) return;
+  const auto [client, server] = suspects.unshown[0];
+  Warn(fmt::format("A server may wait for its client, as for a standby. On {}, such as {} -> {}, the records "
+                   "neither show that nor rule it out.",
+                   Count(suspects.unshown.size(), "call"), graph.name(client), graph.name(server)),
        unknowns);
 }
 
@@ -122,7 +122,7 @@ class SuspectPaths::Search {
     const Link& link = paths_.links_[place];
     const Channel* channel = link.channel;
     if (!for_rule_ && channel != nullptr && channel->doubt == pb::DIRECTION) return;
-    if (!for_rule_ && link.untimed) return NoteUntimed(link);
+    if (!for_rule_ && link.unshown) return NoteUnshown(link);
     // The spread has it as a step.
     if (!link.back && channel != nullptr && channel->from != kNoService &&
         std::ranges::binary_search(spread_.origins().calls, channel))
@@ -132,11 +132,12 @@ class SuspectPaths::Search {
     if (channel != nullptr && !link.back && spread_.towards_callers()) DoubtNeighbours(*channel);
   }
 
-  void NoteUntimed(const Link& link) {
+  void NoteUnshown(const Link& link) {
+    if (link.servers.empty() || link.servers[0] >= graph_.size()) return;
     const ServiceId server = link.servers[0];
     paths_.ForEachAtEnd(link, /*waiting=*/false, [&](Party client) {
       if (client < graph_.size() && named_[client] != named_[server])
-        found_.untimed.emplace_back(client, server);
+        found_.unshown.emplace_back(client, server);
     });
   }
 
@@ -196,14 +197,24 @@ uint32_t SuspectPaths::AddLink(Link link) {
 // A wait that is only passed on leads back if the one that it serves does, as when a worker polls through a
 // proxy.
 void SuspectPaths::AddWaysBack() {
+  absl::flat_hash_set<Party> only_push;
+  for (const std::string& name : graph_.map().services_that_only_push()) only_push.insert(graph_.Find(name));
+  // The waits of these may be for requests of their own, whose times are unknown.
+  absl::flat_hash_set<Party> serve_untimed;
+  for (const Channel& channel : graph_.unexplained()) {
+    if (channel.traffic->lead() == pb::UNTIMED && channel.traffic->transport() == kUnix)
+      serve_untimed.insert(channel.to);
+  }
   std::vector<Link> ways;
   absl::flat_hash_map<Party, std::vector<Link>> passed_on;  // by client
   const auto add = [&](pb::Lead lead, Link link) {
     link.back = true;
-    link.untimed = lead == pb::UNTIMED;
+    link.unshown = lead == pb::UNTIMED || (link.servers.size() == 1 && only_push.contains(link.servers[0]));
+    ForEachAtEnd(link, /*waiting=*/false,
+                 [&](Party client) { link.unshown |= serve_untimed.contains(client); });
     if (lead == pb::PASSED_ON) {
       ForEachAtEnd(link, /*waiting=*/false, [&](Party client) { passed_on[client].push_back(link); });
-    } else if (!link.untimed || HasSeveralClients(graph_, link.servers[0])) {
+    } else if (lead != pb::UNTIMED || HasSeveralClients(graph_, link.servers[0])) {
       ways.push_back(std::move(link));
     }
   };
@@ -219,7 +230,7 @@ void SuspectPaths::AddWaysBack() {
   while (!ways.empty()) {
     Link way = std::move(ways.back());
     ways.pop_back();
-    for (const Party server : way.untimed ? Parties() : way.servers) {
+    for (const Party server : way.unshown ? Parties() : way.servers) {
       if (auto more = passed_on.extract(server)) std::ranges::move(more.mapped(), std::back_inserter(ways));
     }
     AddLink(std::move(way));

@@ -23,19 +23,19 @@ using DoubtfulCalls = absl::flat_hash_map<ServiceId, double>;
 struct Suspects {
   std::vector<ServiceId> services;  // those that the spread lacks, nearest first
   DoubtfulCalls calls;              // of those that it has
-  // Pairs of a client and its server that were not followed, since nothing shows which of them leads.
-  std::vector<std::pair<ServiceId, ServiceId>> untimed;
+  // Pairs of a client and its server that were not followed, since nothing shows that the server waits.
+  std::vector<std::pair<ServiceId, ServiceId>> unshown;
 };
 
 // Says which servers may wait for their clients unseen.
-void WarnOfUntimed(const Graph& graph, const Suspects& suspects, pb::Unknowns& unknowns);
+void WarnOfUnshown(const Graph& graph, const Suspects& suspects, pb::Unknowns& unknowns);
 
 // For a blast radius, or a list of dependencies, that has its unknowns.
 void ListSuspects(const Graph& graph, const Suspects& suspects, size_t limit, auto& answer) {
   answer.set_suspect_count(suspects.services.size());
   for (const ServiceId id : std::span(suspects.services).first(std::min(limit, suspects.services.size())))
     answer.add_suspects(graph.name(id));
-  WarnOfUntimed(graph, suspects, *answer.mutable_unknowns());
+  WarnOfUnshown(graph, suspects, *answer.mutable_unknowns());
 }
 
 // Immutable, so any thread may read it. The graph must outlive it.
@@ -48,7 +48,8 @@ class SuspectPaths {
 
   // The spread must have the same direction.
   Suspects Find(const Spread& spread) const;
-  // A rule is kept only on evidence. So this also follows flows whose direction or whose lead is unknown.
+  // A rule is kept only on evidence. So this also follows flows whose direction is unknown, and ways back
+  // that nothing shows.
   std::vector<ServiceId> FindForRule(const Spread& spread) const;
   // Towards callers: the calls that relays may pass on as this one, through any number of them. It leaves
   // out the relays in `passed`, and adds those that it passes.
@@ -64,8 +65,8 @@ class SuspectPaths {
     const Channel* channel = nullptr;  // null for an edge, and between a stand-in and a program
     Parties clients;                   // besides those of SendersOf
     Parties servers;
-    bool back = false;  // the servers wait for the clients
-    bool untimed = false;
+    bool back = false;     // the servers wait for the clients
+    bool unshown = false;  // nothing shows that they do, or rules it out
   };
   class Search;
 

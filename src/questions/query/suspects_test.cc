@@ -83,6 +83,20 @@ TEST_F(SuspectsTest, AnUntimedConnectionIsAWarningAndNoSuspect) {
               Contains(HasSubstr("reports -> ledger")));
 }
 
+TEST_F(SuspectsTest, SoIsAConsumerThatNobodyWaitsForAndABusyClientThatServesAUnixSocket) {
+  AddEdge(map_, "web", "ledger");
+  AddEdge(map_, "reports", "ledger").set_lead(pb::SERVER_LEADS);
+  map_.add_services_that_only_push("ledger");
+  EXPECT_THAT(Of("reports"), IsEmpty());
+  EXPECT_THAT(FindBlastRadius(GraphOf(map_), "reports").unknowns().warnings(),
+              Contains(HasSubstr("reports -> ledger")));
+  map_.clear_services_that_only_push();
+  pb::Unexplained& requests = On("app2", "", AddSeen(map_, "orders", "reports"));
+  requests.set_transport("unix");
+  requests.set_lead(pb::UNTIMED);
+  EXPECT_THAT(Of("reports"), IsEmpty());
+}
+
 TEST_F(SuspectsTest, AProgramPassesOnOnlyTheCallsThatItTakes) {
   On("edge1", "", AddCallTo(map_, "web", "127.0.0.1", 6432));
   On("edge1", "backup", AddSeen(map_, "", "auth"));
