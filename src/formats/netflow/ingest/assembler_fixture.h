@@ -110,10 +110,10 @@ class Assembly : public testing::Test {
   }
 
   void Close() {
-    const SpanId last = intake_->Close(now_);
+    const IntakeBatch last = intake_->Close(now_);
     while (assembler_->FinishSome()) {
     }
-    store_.Add(EncodeEndOfRun(run_, last));
+    store_.Add(EncodeEndOfRun(last.boot, last.span));
     for (Exporter& exporter : exporters_) exporter.Maintain(now_);
     account_->Note(account_->Describe(exporters_, /*thorough=*/true, /*goes_on=*/false));
     account_->Save();

@@ -349,6 +349,22 @@ TEST_F(Assembly, APunctualRecordOfTheTimeBeforeARestartRetractsNothing) {
   EXPECT_THAT(retracted_, IsEmpty());
 }
 
+TEST_F(Assembly, JudgingAnEndedRunRetractsOnlyWhatTheRunWouldHave) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{}});  // the delay grows to 44 s
+  for (Micros end = now_; end < kT + 5 * kMinute; end += 10 * kSecond) {
+    RunUntil(end);
+    Send(0,
+         {{.start = kT + 35 * kSecond, .length = end - kT - 35 * kSecond, .flags = TH_SYN | TH_ACK | TH_PUSH},
+          {.start = std::max(end - 40 * kSecond, kT + 35 * kSecond), .client_port = 2}});
+  }
+  retracted_.clear();
+  Send(0, {{.start = kT + 2 * kMinute, .client_port = 3}});
+  intake_->Advance(now_);
+  FinishLastRun();
+  EXPECT_THAT(retracted_, testing::ElementsAre(testing::Pair("b", kSpan + 24)));
+}
+
 TEST_F(Assembly, TheLastMessagesOfAReplacedProcessDoNotMakeItAwaited) {
   for (const Micros lateness : {kSecond, 15 * kSecond, kMinute}) {
     const uint16_t old_port = port_++;

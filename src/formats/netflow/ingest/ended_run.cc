@@ -2,7 +2,6 @@
 
 #include "formats/netflow/ingest/assembler.h"
 #include "formats/netflow/ingest/intake.h"
-#include "formats/records/export_boot.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::netflow {
@@ -13,7 +12,7 @@ constexpr SpanId kLongestPause = kMinute / kSpanLength;
 
 std::vector<IntakeBatch> BatchesOf(IntakeStore& store, uint64_t run, SpanId first, SpanId end) {
   std::vector<IntakeBatch> batches = store.List(std::max<SpanId>(first, 0), end);
-  std::erase_if(batches, [&](const IntakeBatch& batch) { return ((batch.boot ^ run) & kBitsOfShare) != 0; });
+  std::erase_if(batches, [&](const IntakeBatch& batch) { return ((batch.boot ^ run) & kBitsOfRun) != 0; });
   return batches;
 }
 
@@ -40,7 +39,7 @@ std::string EncodeEndOfRun(uint64_t run, SpanId last) {
   pb::IntakeNote note;
   note.set_format(kNoteFormat);
   note.set_judged_before(kMaxSpan);
-  return EncodeIntakeBatch({last, WithBitsOf(run, kBitsOfShare, RandomBoot())}, note.SerializeAsString(),
+  return EncodeIntakeBatch({last, run | ~kBitsOfRun}, note.SerializeAsString(),
                            /*last=*/true);
 }
 
@@ -66,6 +65,7 @@ size_t FinishRun(const RunJudge& judge, uint64_t run, SpanId last) {
     Metrics unshown;  // the run has counted some of these flows itself
     Drops drops(unshown);
     std::deque<Exporter> exporters = MakeExporters(note->config(), {}, unshown, drops);
+    for (Exporter& exporter : exporters) exporter.BeginAt(SpanStart(note->judged_before()));
     Assembler assembler(note->config(), {exporters, shelf, unshown, drops, judge.sink}, judge.collector_ports,
                         run, SpanStart(*first));
     assembler.SetCatalog(judge.catalog(), assembler.time());

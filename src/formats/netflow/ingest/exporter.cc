@@ -255,6 +255,11 @@ bool Exporter::HasCoarseClock(SpanId span) const {
                                         [&](const TickMeter& tick) { return tick.MayHaveMistimed(span); });
 }
 
+void Exporter::BeginAt(Micros time) {
+  const absl::MutexLock lock(&mutex_);
+  unbroken_since_ = time;
+}
+
 void Exporter::NoteDropped(size_t flows, Micros now) {
   const absl::MutexLock lock(&mutex_);
   Count(Drop::kNoRoom, flows);

@@ -79,6 +79,8 @@ class Exporter {
 
   // Counts records or messages of its own that are not stored.
   void Count(Drop cause, uint64_t count = 1) { new_drops_[static_cast<size_t>(cause)] += count; }
+  // For flows that are judged again: its records from before `time` are out of view.
+  void BeginAt(Micros time);
   // The flows of its last message found no room. That spoils the spans which they could be of.
   void NoteDropped(size_t flows, Micros now);
 

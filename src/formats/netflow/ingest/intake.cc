@@ -27,7 +27,7 @@ Intake::Intake(const pb::FlowExports& config, std::deque<Exporter>& exporters, S
       shelf_(shelf),
       sink_(std::move(sink)),
       judged_before_(SpanOf(now)),
-      next_{.span = SpanOf(now), .boot = run} {
+      next_{.span = SpanOf(now), .boot = run & kBitsOfRun} {
   note_.set_format(kNoteFormat);
   *note_.mutable_config() = config;
 }
@@ -54,17 +54,22 @@ void Intake::Add(size_t exporter, const Flow& flow, Micros now) {
   if (rows.bytes() >= kBatchBytes) SendRows(due, rows, now);
 }
 
-// No flow goes into a piece of a span before its arrival. A piece that is full, or whose span a clock that
-// was set back will pass again, is followed by one with another boot.
+// No flow goes into a piece of a span before its arrival.
 void Intake::OpenPiece(Micros now) {
-  const bool afresh = next_.index == kMaxPieceBatches - 1 || now < SpanStart(next_.span) - kMinute;
-  const bool moves_on = afresh || SpanOf(now) > next_.span;
-  if (moves_on) {
-    if (next_.index > 0) Send("", /*last=*/true);
-    next_ = {SpanOf(now), WithBitsOf(next_.boot, kBitsOfShare, next_.boot + (afresh ? 1 : 0))};
-  }
+  const uint64_t run = next_.boot & kBitsOfRun;
+  const IntakeBatch next =
+      now < SpanStart(next_.span) - kMinute
+          ? IntakeBatch{SpanOf(now), WithBitsOf(run, kBitsOfProcess, run + ~kBitsOfRun + 1)}
+      : SpanOf(now) > next_.span            ? IntakeBatch{SpanOf(now), run}
+      : next_.index == kMaxPieceBatches - 1 ? IntakeBatch{next_.span, next_.boot + 1}
+                                            : next_;
+  if (next != next_ && next_.index > 0) Send("", /*last=*/true);
+  next_ = next;
   if (next_.index > 0) return;
   note_.set_judged_before(std::min(judged_before_.load(), next_.span));
+  for (int i = 0; i < note_.config().exporters_size(); ++i)
+    note_.mutable_config()->mutable_exporters(i)->set_delay_seconds((exporters_[i].delay() + kSecond - 1) /
+                                                                    kSecond);
   Send(note_.SerializeAsString());
 }
 
@@ -94,12 +99,12 @@ void Intake::Advance(Micros now) {
   }
 }
 
-SpanId Intake::Close(Micros now) {
+IntakeBatch Intake::Close(Micros now) {
   for (Exporter& exporter : exporters_) exporter.Settle();
   maintained_at_ = 0;
   Advance(now);
   Send("", /*last=*/true);
-  return next_.span;
+  return next_;
 }
 
 }  // namespace ripplemap::netflow

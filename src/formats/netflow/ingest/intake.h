@@ -20,6 +20,12 @@ namespace ripplemap::netflow {
 
 inline constexpr uint32_t kNoteFormat = 1;
 
+// The boots of one collector's intake share their kBitsOfLog, and those of one process these bits.
+inline constexpr uint64_t kBitsOfProcess = ~uint64_t{0} << 16;
+// A process begins another run if its clock is set back, so the spans of a run only rise. The lowest bits
+// number a run's pieces within a span, and their highest value is for the note that the run is finished.
+inline constexpr uint64_t kBitsOfRun = ~uint64_t{0} << 10;
+
 // `content` is an IntakeNote, flow rows or nothing.
 std::string EncodeIntakeBatch(const IntakeBatch& batch, std::string content, bool last = false);
 
@@ -29,7 +35,7 @@ class Intake {
   // It must store the batch, and hold on to the bytes until a disk has them.
   using Sink = std::function<void(std::shared_ptr<const std::string> batch)>;
 
-  // The references must outlive it. The boots of its pieces share their kBitsOfShare with `run`.
+  // The references must outlive it. The boots of its pieces share their kBitsOfProcess with `run`.
   Intake(const pb::FlowExports& config, std::deque<Exporter>& exporters, Shelf& shelf, uint64_t run,
          Micros now, Sink sink);
 
@@ -39,8 +45,8 @@ class Intake {
 
   // Call it many times a second, with a time that is no earlier than any message's. It hands on all flows.
   void Advance(Micros now);
-  // Advances for the last time, and returns the span of its last piece.
-  SpanId Close(Micros now);
+  // Advances for the last time, and returns its last batch.
+  IntakeBatch Close(Micros now);
 
   // Later notes give this as IntakeNote.judged_before.
   void NoteJudged(SpanId span) { judged_before_ = span; }

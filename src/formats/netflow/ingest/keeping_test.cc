@@ -297,6 +297,21 @@ TEST_F(Keeping, ARunThatWasTakenForEndedAndWentOnIsJudgedAgain) {
   EXPECT_EQ(StoredFrom(7), 1);
 }
 
+TEST_F(Keeping, FlowsFromBeforeAndAfterTheClockIsSetBackAreOfTwoRuns) {
+  RunUntil(kT + kHour);
+  Send(0, {{.start = now_, .client_port = 7}});
+  RunUntil(now_ + kSecond);
+  now_ = kT + 10 * kMinute;
+  Send(0, {{.start = now_, .client_port = 8}});
+  RunUntil(now_ + kSecond);
+  std::map<uint64_t, SpanId> last_spans;
+  for (const auto& [batch, content] : store_.batches) last_spans[batch.boot & kBitsOfRun] = batch.span;
+  for (const auto& [run, last] : last_spans)
+    FinishRun({store_, [&] { return catalog_; }, {}, Sink(), [] {}}, run, last);
+  EXPECT_EQ(StoredFrom(7), 1);
+  EXPECT_EQ(StoredFrom(8), 1);
+}
+
 TEST_F(Keeping, FlowsWaitForTheFirstCatalogAndTheirSpansAreIncomplete) {
   RunUntil(kT);
   while (assembler_->FinishSome()) {  // it forgets the catalog

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "formats/netflow/ingest/ended_run.h"
+#include "formats/netflow/ingest/intake.h"
 #include "formats/records/export_boot.h"
 #include "formats/records/intake_host.h"
 
@@ -30,8 +31,8 @@ SpanId EndedRuns::Search(SpanId minute) {
   request.mutable_only()->add_names(std::string(kIntakeHost));
   const pb::Inventory inventory = parts_.list_own(request);
   for (const pb::Piece& piece : inventory.pieces()) {
-    if (((piece.boot() ^ own_run_) & kBitsOfShare) == 0) continue;
-    Run& run = runs_[piece.boot() & kBitsOfShare];
+    if (((piece.boot() ^ own_run_) & netflow::kBitsOfProcess) == 0) continue;
+    Run& run = runs_[piece.boot() & netflow::kBitsOfRun];
     if (piece.span() > run.last) run = {piece.span(), parts_.clock.Steady()};
   }
   return inventory.next_span();

@@ -51,7 +51,7 @@ class EndedRuns {
   std::optional<SpanId> saved_;
   SpanId unsearched_ = 0;  // from here on, of what the disk had at the start
   Micros searched_at_ = SystemClock().Steady();
-  std::map<uint64_t, Run> runs_;  // by their kBitsOfShare
+  std::map<uint64_t, Run> runs_;  // by their kBitsOfRun
 };
 
 }  // namespace ripplemap

@@ -36,13 +36,12 @@ ExportServer::ExportServer(const pb::FlowExports& config, const std::filesystem:
     : clock_(parts.clock),
       metrics_(parts.metrics),
       drops_(parts.drops),
-      run_(parts.run),
       flows_(std::make_shared<Outbox>(parts.append, metrics_, "exported flows", Outbox::Sole::kForget)),
       pieces_(std::make_shared<Outbox>(parts.append, metrics_, "exported spans")),
       account_(folder, drops_, metrics_),
       exporters_(account_.RecallExporters(config)),
       shelf_(parts.store),
-      intake_(config, exporters_, shelf_, run_, clock_.Now(),
+      intake_(config, exporters_, shelf_, parts.run, clock_.Now(),
               [this](std::shared_ptr<const std::string> batch) { flows_->Send(std::move(batch)); }),
       assembler_(config,
                  {exporters_, shelf_, metrics_, drops_,
@@ -50,7 +49,7 @@ ExportServer::ExportServer(const pb::FlowExports& config, const std::filesystem:
                     const std::optional<Seal> seal = CheckHead(batch).header.seal;
                     pieces_->Send(std::make_shared<const std::string>(std::move(batch)), seal);
                   }},
-                 parts.collector_ports, run_, clock_.Now()),
+                 parts.collector_ports, parts.run, clock_.Now()),
       receiver_(std::in_place, config.listen(), AddressesIn(config), clock_, metrics_, drops_),
       taken_until_(assembler_.time()),
       assembled_until_(assembler_.time()),
@@ -181,13 +180,13 @@ void ExportServer::Close() {
   TakeMessages();
   receiver_->CountOverflows();
   receiver_.reset();
-  const SpanId last = intake_.Close(clock_.Now());
+  const IntakeBatch last = intake_.Close(clock_.Now());
   try {
     bool judged = false;
     while (!judged && assembler_.has_catalog() && SystemClock().Steady() < deadline && is_stored(*pieces_))
       judged = !assembler_.FinishSome();
     if (judged && is_stored(*pieces_))
-      flows_->Send(std::make_shared<const std::string>(EncodeEndOfRun(run_, last)));
+      flows_->Send(std::make_shared<const std::string>(EncodeEndOfRun(last.boot, last.span)));
   } catch (const Error& error) {
     LogWarning("exported flows are left for the next start to judge", {{"cause", error.what()}});
   }

@@ -63,7 +63,6 @@ class ExportServer {
   const Clock& clock_;
   Metrics& metrics_;
   Drops& drops_;
-  const uint64_t run_;
   const std::shared_ptr<Outbox> flows_;
   const std::shared_ptr<Outbox> pieces_;
   Account account_;
