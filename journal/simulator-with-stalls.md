@@ -8,7 +8,7 @@ Tracing that gap found four things that the simulator lacked: stalls, the govern
 ## What was built
 
 - **The governor** is the agent's own class, with a probe in each of its periods. An earlier experiment copied only its rests, at a fixed chance of an overrun. That left out the thinned trials, and would not have followed changes to the governor.
-- **Stalls** are those of [the yardstick](yardstick.md), drawn apart for each release and probe. So two holds never share a stall, and processes don't stall. The real runs had shown little loss there: 74% of traces were prompt under stalls, and 76% without.
+- **Stalls** are those of [the yardstick](yardstick.md), drawn apart for each release and probe. So a hold may begin in a stall, which gives 1.7 overruns in 1,000 where the yardstick has about 1. Two holds never share a stall, and processes don't stall. The real runs had shown little loss there: 74% of traces were prompt under stalls, and 76% without.
 - **A pool** lends the connection that came back last. That costs two more events for each pooled call, which did not show in the CPU time. Each region keeps its own callers' pools, so the map is still the same on any number of threads.
 - **Sizes** differ by caller at half of the services. The half is a guess: an HTTP server's requests all fall in the longest class, and a cache's don't. An experiment that spread every caller over five sizes had cost 14% of `depends`, which is an upper bound.
 

@@ -60,6 +60,7 @@ std::vector<SpanReports> SimulateReports(const Mesh& mesh, const RoundsOptions& 
   sim::Simulate(mesh, keeper,
                 {.seconds = static_cast<double>(options.seconds),
                  .traffic = {.seed = options.traffic.seed,
+                             .realism = sim::Realism::None(),
                              .threads = static_cast<unsigned>(tbb::info::default_concurrency())}},
                 [](const sim::Publication& round) {
                   if (round.map)

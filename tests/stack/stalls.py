@@ -16,8 +16,8 @@ import time
 from description import SOURCE
 from sandbox import run
 
-# Fitted to virtual machines on which 1.7 of 1,000 holds of 2.5 ms lasted over 5 ms.
-# They take 0.9% of each CPU. The simulator's timers have the same stalls.
+# They take 0.9% of each CPU, and stretch about 1 hold in 1,000 beyond 5 ms. On stalling virtual machines,
+# that was 1.7.
 STALLS_PER_S = 6
 MEDIAN_MS = 1.0
 SIGMA = 0.9
