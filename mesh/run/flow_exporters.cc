@@ -56,8 +56,7 @@ std::vector<ripplemap::Process> RecordWithSoftflowd(LiveMesh& live, const fs::pa
   const std::string collector = TakeExports(live);
   std::vector<ripplemap::Process> exporters;
   for (const Host& host : live.deployment().mesh.hosts) {
-    Reconfigure(live.crew().Find(host.name),
-                [](pb::Config& config) { config.mutable_agent()->set_inject_only(true); });
+    live.crew().Find(host.name).program.Stop();
     exporters.push_back(StartSoftflowd(host.name, collector, out));
   }
   return exporters;

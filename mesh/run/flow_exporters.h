@@ -8,7 +8,7 @@
 
 namespace ripplemesh {
 
-// Starts softflowd on each host, and has the agents only inject. Call it before the traffic starts. The
+// Starts softflowd on each host, in place of its agent. Call it before the traffic starts. The
 // exporters run for as long as the result lives, and log into `out`/logs.
 std::vector<ripplemap::Process> RecordWithSoftflowd(LiveMesh& live, const std::filesystem::path& out);
 

@@ -86,19 +86,6 @@ TEST_F(PacketTest, AnInstanceHasOneAccountWhetherOrNotItsContainerIsKnown) {
   EXPECT_EQ(LoadPlan(inside, listed, path_.programs()), account);
 }
 
-TEST_F(ConnectionPacketTest, ARepeatedSynNeitherEarnsNorIsHeld) {
-  AllowHolds(kEven, 0);
-  const Frame syn = HeldSyn();
-  const InstanceState before = path_.instance();
-  path_.Send(syn.Answer(TH_RST | TH_ACK));
-  // If the server still has an old connection from that port, the client resets it and sends its SYN again.
-  path_.Send(syn.Answer(TH_ACK));
-  path_.Receive(Frame{.from_port = syn.from_port, .flags = TH_RST, .sequence = 7777});
-  for (int i = 0; i < kManyFlips; ++i) EXPECT_EQ(path_.Receive(syn).verdict, kPassed);
-  EXPECT_EQ(path_.instance().requests, before.requests);
-  EXPECT_EQ(path_.instance().trials, before.trials);
-}
-
 TEST_F(PacketTest, HeartbeatsPayForNoHoldOnALongerRequest) {
   path_.Plan(1, 0);
   for (int i = 0; i < 500; ++i) path_.Receive(Open(NewSyn()).Answer(kData, 6));

@@ -6,8 +6,6 @@
 #include <array>
 #include <set>
 
-#include "mesh/audit/capture.h"
-#include "mesh/audit/wire_audit.h"
 #include "plumbing/base/clock.h"
 #include "roles/agent/kernel/hold_watchdog.h"
 #include "roles/agent/kernel/wire_address.h"
@@ -267,44 +265,6 @@ TEST(KnownIssue, AHeldReplyThatIsLateIsSentAgain) {
     if (path.instance().holds > holds) getsockopt(server.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(info.tcpi_total_retrans, 0U), "");
-}
-
-// The server answers such a SYN with an ACK, and the client tries again two kernel ticks later.
-TEST(AuditedHoldTest, EndsAtTheServersAnswerWhenItStillHasAnOldConnection) {
-  constexpr uint16_t kFirstClientPort = 20000;
-  constexpr int kConnections = 40;
-  const TestNetwork network;
-  Descriptor listener;
-  VisitNode(kServer, [&] { listener = Listen(Rig::kPort); });
-  const auto connect_and_vanish = [] {
-    for (int i = 0; i < kConnections; ++i) {
-      const Descriptor connection =
-          Connect(TestNetwork::kServerV4, Rig::kPort, SOCK_STREAM, kFirstClientPort + i);
-      const int on = 1;  // a socket under repair closes without a word
-      CheckSystem(setsockopt(connection.get(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on), "TCP_REPAIR");
-    }
-  };
-  VisitNode(kClient, connect_and_vanish);
-
-  BareDatapath path({.sensor = Sensor::kConnections});
-  path.Plan(32768, 0);
-  path.Earn(1000000);  // which allows four holds for one client
-  ripplemesh::WireAudit audit({{Rig::kPort, ripplemesh::WireAudit::Protocol{}}});
-  std::optional<ripplemesh::Capture> capture;
-  VisitNode(kServer, [&] {
-    capture.emplace("tcp", [&audit, wire = static_cast<int>(if_nametoindex("wire"))](const auto& seen) {
-      seen.ifindex == wire ? audit.AddFromWire(seen) : audit.AddDetour(seen);
-    });
-  });
-  ripplemesh::TimerProbe probe;
-  VisitNode(kClient, connect_and_vanish);
-  ASSERT_EQ(capture->Finish(), 0U);
-
-  const ripplemesh::WireReport report = audit.Report(probe.Finish());
-  ASSERT_EQ(report.holds.size(), path.instance().holds);
-  EXPECT_EQ(report.held_twice, 0U);
-  EXPECT_LT(report.overruns.size(), report.holds.size()) << report.ToString();
-  EXPECT_EQ(report.unexplained_overruns, 0U) << report.ToString();
 }
 
 }  // namespace

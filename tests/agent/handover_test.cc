@@ -21,8 +21,7 @@ class HandoverTest : public testing::Test {
     BareDatapath first(options_);
     EXPECT_EQ(first.datapath().not_before(), 0) << "a host that has had no agent may mark at once";
     first.Plan(0, 0);
-    first.Receive(Frame{});
-    first.Earn(48);
+    first.Earn(49);
   }
   std::filesystem::path File() const { return *std::filesystem::directory_iterator(folder_.path()); }
   void ExpectAMinutesWait() {
@@ -33,14 +32,13 @@ class HandoverTest : public testing::Test {
 
   TestNetwork network_;
   TemporaryFolder folder_;
-  Datapath::Options options_{.sensor = Sensor::kConnections, .handover_folder = folder_.path()};
+  Datapath::Options options_{.handover_folder = folder_.path()};
 };
 
-TEST_F(HandoverTest, ACleanStopPassesOnTheBudgetAndTheKnownSyns) {
+TEST_F(HandoverTest, ACleanStopPassesOnTheBudget) {
   BareDatapath next(options_);
   EXPECT_EQ(next.datapath().not_before(), 0);
   next.Plan(0, 0);
-  next.Receive(Frame{});
   EXPECT_EQ(next.instance().account.requests.in_window.seen, 49U);
 }
 
@@ -90,21 +88,23 @@ void Put(std::string& file, size_t offset, const auto& value) {
   std::memcpy(&file[offset], &value, sizeof value);
 }
 
-// One instance and one client's balance, at the offsets of 0.4.0.
+// One instance, one known SYN and one client's balance, at the offsets of 0.4.0.
 std::string SavedBudgets(uint64_t layout) {
   enum {
     kLayout = 8,
     kNotBefore = 16,
     kInstances = 24,
+    kSyns = 28,
     kId = 32,
     kPort = 60,
     kRequests = 100,
-    kClient = 18884
+    kClient = 18924
   };
   std::string file(kClient + sizeof(CreditKey) + sizeof(Balance), '\0');
   Put(file, kLayout, layout);
   Put(file, kNotBefore, uint64_t{7});
   Put(file, kInstances, uint32_t{1});
+  Put(file, kSyns, uint32_t{1});
   Put(file, kId, uint32_t{5});
   Put(file, kPort, Rig::kPort);
   Put(file, kRequests, Budget{.in_window = {.seen = 500, .held = 9}});

@@ -112,32 +112,15 @@ TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }
 
-TEST_F(ConnectionPacketTest, OnlyOneReplyIsATrialAndNeverAGreeting) {
-  AllowHolds(0, 1);
-  Frame last = Open(NewSyn()).Then(kData, 70);
-  path_.Send(last);
+TEST_F(ConnectionPacketTest, NothingIsATrialWhateverThePlan) {
+  AllowHolds(kEven, kEven);
+  for (int i = 0; i < kManyFlips; ++i) {
+    const Frame request = NewRequest();
+    path_.Receive(request);
+    path_.Send(request.Answer(kData, 10));
+  }
   EXPECT_EQ(path_.instance().trials, 0U);
-  for (int exchange = 0; exchange < 2; ++exchange) {
-    path_.Receive(last = last.Answer(kData, 100));
-    path_.Send(last = last.Answer(kData, 10));
-    EXPECT_EQ(path_.instance().trials, 1U);
-  }
-  EXPECT_EQ(Messages(), "");
-}
-
-TEST_F(ConnectionPacketTest, TheTrialIsOnTheReplyThatWasLastOnThePortsLatestConnection) {
-  AllowHolds(0, 1);
-  std::vector<uint64_t> trials;
-  for (int connection = 0; connection < 2; ++connection) {
-    Frame last = Open(NewSyn());
-    for (int exchange = 0; exchange < 2; ++exchange) {
-      path_.Receive(last = last.Answer(kData, 100));
-      path_.Send(last = last.Answer(kData, 10));
-      trials.push_back(path_.instance().trials);
-    }
-    path_.Receive(last.Answer(TH_FIN | TH_ACK, 0));
-  }
-  EXPECT_EQ(trials, (std::vector<uint64_t>{1, 1, 1, 2}));
+  EXPECT_EQ(std::ranges::count(path_.Events(), kEventStart, &Event::kind), kManyFlips);
 }
 
 TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
@@ -154,27 +137,27 @@ TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
 }
 
 // Nothing in a packet from an unknown address tells an exempt host's call from an outsider's.
-TEST_F(ConnectionPacketTest, AnExemptHostsAddressIsSparedOnceItIsListedOrItsAgentHasFoundIt) {
+TEST_F(PacketTest, AnExemptHostsAddressIsSparedOnceItIsListedOrItsAgentHasFoundIt) {
   const std::string address = PackAddresses({Address::Parse(TestNetwork::kClientV4).value()});
   AllowHolds(1, 0);
-  path_.Receive(NewSyn());
+  path_.Receive(NewRequest());
   ASSERT_EQ(path_.instance().trials, 1U);
   for (const bool listed : {true, false}) {
     pb::HostPlan plan = Rig::Plan(1, 0);
     listed ? plan.set_spared_clients(address) : plan.set_found_clients(address);
     path_.Plan(plan);
-    path_.Receive(NewSyn());
+    path_.Receive(NewRequest());
     EXPECT_EQ(path_.instance().trials, 1U);
   }
 }
 
 // The exempt host calls from a second address, which nobody has reported yet.
-TEST_F(ConnectionPacketTest, KnownIssueAnExemptHostsUnreportedAddressIsNotSpared) {
+TEST_F(PacketTest, KnownIssueAnExemptHostsUnreportedAddressIsNotSpared) {
   pb::HostPlan plan = Rig::Plan(1, 0);
   plan.set_spared_clients(PackAddresses({Address::Parse("192.0.2.7").value()}));
   AllowHolds(1, 0);
   path_.Plan(plan);
-  path_.Receive(NewSyn());
+  path_.Receive(NewRequest());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path_.instance().trials, 0U), "trials");
 }
 

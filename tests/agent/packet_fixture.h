@@ -79,13 +79,6 @@ class PacketTest : public testing::Test {
 class ConnectionPacketTest : public PacketTest {
  protected:
   ConnectionPacketTest() : PacketTest(Sensor::kConnections) {}
-
-  Frame HeldSyn() {
-    return FindHeld([&] {
-      const Frame syn = NewSyn();
-      return std::pair(syn, path_.Receive(syn));
-    });
-  }
 };
 
 }  // namespace ripplemap

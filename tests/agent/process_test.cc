@@ -196,7 +196,7 @@ TEST(AgentProcessTest, RecordsAnIpv6ConnectionWithNoRouteAsFailed) {
   EXPECT_EQ(FailuresWithNoRoute("fd09::1:1:1:77"), std::vector{Address::Parse("fd09::1:1:1:77").value()});
 }
 
-TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
+TEST(AgentProcessTest, ReportsEveryConnectionAndLongLivedFlow) {
   Rig rig(TestNetwork::Wire::kEthernet, ConnectionsOnly());
   Descriptor resolver;
   VisitNode(kServer, [&] { resolver = Listen(53, SOCK_DGRAM); });
@@ -211,7 +211,7 @@ TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
   SleepFor(kSpanLength - SystemClock().Now() % kSpanLength);
   const Micros began = SystemClock().Now();
   send(datagrams.get(), "?", 1, 0);
-  const uint64_t remote = RunLoadUntilHeld(rig);
+  const uint64_t remote = RunLoad(kClient, kSecond);
   const uint64_t local = RunLoad(kServer, kSecond);
   rig.AwaitSeal();
 
@@ -219,15 +219,10 @@ TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
   EXPECT_FALSE(all.header.seal.value().lossy());
   EXPECT_EQ(std::ranges::count(all.flows, Direction::kInbound, &FlowRecord::direction), remote);
   EXPECT_EQ(std::ranges::count(all.flows, Direction::kLocal, &FlowRecord::direction), local);
-  uint64_t marks = 0;
   for (const FlowRecord& flow : all.flows) {
     ASSERT_GE(flow.start, began);
     ASSERT_NE(flow.duration_us, FlowRecord::kStillOpen);
-    marks += flow.coin.marked ? 1 : 0;
   }
-  for (const ReplyRecord& reply : all.replies) marks += reply.coin.marked ? 1 : 0;
-  rig.Await("the last holds to be counted", [&] { return rig.collector().health().holds() >= marks; });
-  EXPECT_EQ(marks, rig.collector().health().holds());
 
   std::set<std::string> census;
   for (const CensusRecord& record : all.census) {
@@ -269,23 +264,26 @@ TEST(AgentProcessTest, AnExemptHostReportsTheAddressesFromWhichItsContainersCall
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
-TEST(AgentProcessTest, InjectOnlyReportsNothingButTrials) {
+TEST(AgentProcessTest, WithTheObsoleteInjectOnlyItSaysSoRecordsConnectionsAndHoldsNothing) {
   pb::AgentConfig config;
   config.set_inject_only(true);
   Rig rig(TestNetwork::Wire::kEthernet, config);
-  rig.collector().SetPlan(Rig::Plan(3000, 0));
+  rig.collector().SetPlan(Rig::Plan(3000, 3000));
   rig.StartAgent();
-  RunLoadUntilHeld(rig);
-  EXPECT_EQ(rig.agent().Stop(), 0);
+  const uint64_t requests = RunLoad(kClient, 3 * kSecond);
+  rig.AwaitSeal();
+  EXPECT_THAT(rig.AgentLog(), HasSubstr("agent.inject_only is obsolete"));
+  EXPECT_EQ(rig.collector().health().trials(), 0U);
+  EXPECT_FALSE(rig.collector().health().marking());
   const Batch all = Reported(rig);
-  EXPECT_EQ(all.header.source, Source::kInjector);
-  EXPECT_FALSE(all.flows.empty());
-  for (const FlowRecord& flow : all.flows)
-    ASSERT_TRUE(flow.kind == StartKind::kTrialOnly && flow.coin.flipped());
+  EXPECT_EQ(all.header.source, Source::kAgent);
+  EXPECT_EQ(all.flows.size(), requests);
 }
 
 TEST(AgentProcessTest, StopsMarkingWithinTwoSecondsOfSilenceAndLosesNoRecord) {
-  Rig rig(TestNetwork::Wire::kEthernet, ConnectionsOnly());
+  pb::AgentConfig config;
+  config.set_whole_records(true);
+  Rig rig(TestNetwork::Wire::kEthernet, config);
   rig.collector().SetPlan(Rig::Plan(3000, 0));
   rig.StartAgent();
   rig.collector().SetSilent(true);
@@ -295,8 +293,11 @@ TEST(AgentProcessTest, StopsMarkingWithinTwoSecondsOfSilenceAndLosesNoRecord) {
   rig.AwaitSeal();
   const Batch all = Reported(rig);
   EXPECT_EQ(all.flows.size(), requests);
-  for (const FlowRecord& flow : all.flows) {
-    ASSERT_FALSE(flow.coin.flipped() && flow.start > silenced + 2 * kSecond);
+  for (const Batch& batch : rig.collector().batches()) {
+    for (const ChannelRecord& channel : batch.channels) {
+      for (const Trial& trial : channel.trials)
+        ASSERT_LE(SpanStart(batch.header.piece.span) + trial.at, silenced + 2 * kSecond);
+    }
   }
 }
 
@@ -342,10 +343,10 @@ TEST(AgentProcessTest, KeepsItsPromisesOnTheWireThroughFaults) {
 }
 
 TEST(AgentProcessTest, PulsesKeepEveryPromiseThroughKillsFreezesAndRestarts) {
-  for (const char* sensor : {"owners", "connections"}) {
+  for (const bool keep_alive : {true, false}) {
     const FaultAuditResult result =
-        RunFaultAudit({.faults = 10, .cpus = 1, .sensor = sensor, .pulses = true});
-    EXPECT_TRUE(result.Passed()) << sensor << '\n' << result.ToString();
+        RunFaultAudit({.faults = 10, .cpus = 1, .keep_alive = keep_alive, .pulses = true});
+    EXPECT_TRUE(result.Passed()) << keep_alive << '\n' << result.ToString();
     EXPECT_GT(std::ranges::count(result.wire.holds, false, &ripplemesh::WireHold::reply), 10);
   }
 }
@@ -354,13 +355,13 @@ TEST(AgentProcessTest, PulsesKeepEveryPromiseThroughKillsFreezesAndRestarts) {
 // when nothing is held, so a retransmission there would prove nothing.
 TEST(AgentProcessTest, HoldsDrawNoRetransmissionFromClientsThatWaitForACpu) {
   const FaultAuditResult result =
-      RunFaultAudit({.faults = 10, .cpus = 1, .prompt_clients = false, .sensor = "connections"});
+      RunFaultAudit({.faults = 10, .cpus = 1, .prompt_clients = false, .keep_alive = false});
   EXPECT_EQ(result.wire.disturbed_holds, 0U) << result.ToString();
   EXPECT_EQ(result.load.failed, 0U);
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 
-// With the default sensor. Such clients draw resends by themselves, but a hold that ends on time must leave
+// Such clients draw resends by themselves, but a hold that ends on time must leave
 // them a moment to acknowledge.
 TEST(AgentProcessTest, NoHoldByItselfDrawsARetransmissionOnAConnectionThatStaysOpen) {
   constexpr Micros kOnTime = kLongestHoldUs + 500;

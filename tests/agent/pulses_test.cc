@@ -152,22 +152,16 @@ TEST_F(PulsePacketTest, NeitherTheReplyNorTheNextRequestOfAHeldOneIsHeld) {
   EXPECT_EQ(path_.Receive(reply.Answer(kData, 100)).verdict, kPassed);
 }
 
-class PulseBurstTest : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Agent, PulseBurstTest, testing::Bool(),
-                         [](const auto& test) { return test.param ? "InjectOnly" : "Recording"; });
-
 // It has three times as many requests as the line has lanes, each from a client of its own.
-TEST_P(PulseBurstTest, IsHeldWholeAndEachHoldIsTimed) {
+TEST(PulseBurstTest, IsHeldWholeAndEachHoldIsTimed) {
   constexpr uint32_t kBurst = 3 * kLaneCount;
-  const bool inject_only = GetParam();
   const CpuLimit one_cpu(1);
   const TestNetwork network;
   Descriptor listener;
   VisitNode(kServer, [&] { listener = Listen(Rig::kPort); });
   ShellIn(kClient, "ip route add local 10.9.1.0/24 dev lo");
   ShellIn(kServer, fmt::format("ip route add 10.9.1.0/24 via {}", TestNetwork::kClientV4));
-  BareDatapath path(
-      {.record_flows = !inject_only, .sensor = inject_only ? Sensor::kConnections : Sensor::kOwners});
+  BareDatapath path;
   path.Plan(Rig::PulsePlan(kOdds));
   uint64_t slot = 0;
   std::vector<Descriptor> clients;
@@ -178,19 +172,18 @@ TEST_P(PulseBurstTest, IsHeldWholeAndEachHoldIsTimed) {
   VisitNode(kClient, [&] {
     Connect(TestNetwork::kServerV4, Rig::kPort);
     const Descriptor first(accept(listener.get(), nullptr, nullptr));
-    while (!inject_only && clients.size() < kBurst) add_client(SOCK_STREAM);
+    while (clients.size() < kBurst) add_client(SOCK_STREAM);
     path.Earn(1000000);
     path.Events();
     slot = EnterSlot(path, true);
     for (const Descriptor& client : clients) CheckSystem(send(client.get(), "request", 7, 0), "send");
-    while (clients.size() < kBurst) add_client(SOCK_STREAM | SOCK_NONBLOCK);
   });
   std::vector<Descriptor> served;
   while (served.size() < kBurst)
     served.emplace_back(CheckSystem(accept(listener.get(), nullptr, nullptr), "accept"));
   for (const Descriptor& socket : served) {
     pollfd ready{.fd = socket.get(), .events = POLLIN};
-    EXPECT_TRUE(inject_only || poll(&ready, 1, 1000) == 1);
+    EXPECT_EQ(poll(&ready, 1, 1000), 1);
   }
 
   const std::vector<Event> events = path.Events();
@@ -202,7 +195,7 @@ TEST_P(PulseBurstTest, IsHeldWholeAndEachHoldIsTimed) {
   EXPECT_EQ(path.instance().account.requests.in_window.held, kBurst);
   EXPECT_EQ(std::ranges::count(events, kEventRelease, &Event::kind), kBurst);
   const auto is_held = [&](const Event& event) {
-    return event.kind == (inject_only ? kEventStart : kEventRequest) && event.marked != 0 && event.odds == 0;
+    return event.kind == kEventRequest && event.marked != 0 && event.odds == 0;
   };
   EXPECT_EQ(std::ranges::count_if(events, is_held), kBurst);
   EXPECT_EQ(path.programs().counters().failed_holds, 0U);

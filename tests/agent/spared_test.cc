@@ -1,4 +1,5 @@
 // Real traffic that must not be held, or only at some hooks.
+#include "plumbing/base/clock.h"
 #include "plumbing/base/packed_addresses.h"
 #include "plumbing/base/process.h"
 #include "tests/agent/rig/load_process.h"
@@ -10,7 +11,7 @@ namespace {
 
 TEST(DelayLineTest, AnInterfaceThatMovesIntoAContainerHoldsNothingThere) {
   const TestNetwork network;
-  BareDatapath path({.sensor = Sensor::kConnections});
+  BareDatapath path;
   path.Plan(32768, 0);
   path.Earn(1000000);
   RunProgram({"ip", "netns", "add", "box"});
@@ -18,9 +19,9 @@ TEST(DelayLineTest, AnInterfaceThatMovesIntoAContainerHoldsNothingThere) {
   ShellIn("box", "ip address add 10.9.0.2/24 dev wire && ip link set wire up");
   std::optional<LoadServer> service;
   VisitNode("box", [&] { service.emplace(Rig::kPort); });
-  VisitNode(kClient, [] {
-    for (int i = 0; i < 10; ++i) Connect(TestNetwork::kServerV4, Rig::kPort);
-  });
+  const auto load = StartLoad(kClient, {TestNetwork::kServerV4, Rig::kPort, 600});
+  SleepFor(200 * kMillisecond);
+  EXPECT_GT(load->Finish().answered, 10U);
   EXPECT_EQ(path.instance().trials, 0U);
   RunProgram({"ip", "netns", "delete", "box"});
 }
@@ -32,7 +33,7 @@ TEST(TranslatedLoopbackTest, IsCountedButNeverHeld) {
   ShellIn(
       kServer,
       "nft 'table ip n { chain c { type nat hook output priority 0; tcp dport 81 redirect to :8000; }; }'");
-  BareDatapath path({.sensor = Sensor::kConnections});
+  BareDatapath path;
   path.Plan(32768, 32768);
   path.Earn(1000000);
   const auto load = StartLoad(kServer, {"127.0.0.1", 81, 600});

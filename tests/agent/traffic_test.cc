@@ -64,11 +64,11 @@ struct Findings {
   std::set<int> lengths;
 };
 
-Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answers) {
+Findings RunUntilHeld(const Path& route, std::vector<Answer> answers) {
   if (route.mtu > kOrdinaryMtu) answers.resize(2);  // the short ones; the others have a test of their own
   constexpr uint64_t kHolds = 12;
   const FilterHooks filters;
-  BareDatapath path({.sensor = sensor, .hooks = route.filter_hooks ? filters : BestHooks()});
+  BareDatapath path({.hooks = route.filter_hooks ? filters : BestHooks()});
   path.Plan(0, 0);
   path.Earn(1000000);
   ResendWatch resends(route.from_node);
@@ -96,15 +96,15 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answ
 }
 
 TEST_P(TrafficTest, RecordsEachConnectionOnceAndHoldsWithoutHarm) {
-  Findings found = RunUntilHeld(GetParam(), Sensor::kConnections, kOneShotAnswers);
+  Findings found = RunUntilHeld(GetParam(), kOneShotAnswers);
   EXPECT_EQ((found.events[{kEventStart, kSideInbound}] + found.events[{kEventStart, kSideLocal}]),
             found.totals.answered);
-  EXPECT_GT(found.marks[kEventStart], 0U);
-  EXPECT_GT(found.marks[kEventFirstReply], 0U);
+  EXPECT_GT(found.marks[kEventRequest], 0U);
+  EXPECT_GT(found.marks[kEventReply], 0U);
 }
 
 TEST_P(TrafficTest, RecordsEachRequestOnceAndHoldsWithoutHarm) {
-  Findings found = RunUntilHeld(GetParam(), Sensor::kOwners, kKeepAliveAnswers);
+  Findings found = RunUntilHeld(GetParam(), kKeepAliveAnswers);
   const bool local = GetParam().from_node == std::string(TestNetwork::kServer);
   EXPECT_EQ((found.events[{kEventRequest, kSideInbound}]), found.totals.answered);
   EXPECT_EQ((found.events[{kEventRequest, kSideOutbound}]), local ? found.totals.answered : 0);

@@ -1,4 +1,4 @@
-// Maps a mesh of real processes from softflowd's IPFIX records, with agents that only inject.
+// Maps a mesh of real processes from softflowd's IPFIX records, with no agents.
 #include <gmock/gmock.h>
 
 #include <set>

@@ -14,9 +14,7 @@ void LoadAll() {
   CheckSystem(mount("proc", "/proc", "proc", 0, nullptr), "mounting /proc");
   CheckSystem(mount("sysfs", "/sys", "sysfs", 0, nullptr), "mounting /sys");
   for (const Sensor sensor : {Sensor::kConnections, Sensor::kRequests, Sensor::kOwners}) {
-    for (const bool record_flows : {true, false}) {
-      const Programs programs({.record_flows = record_flows, .sensor = sensor});
-    }
+    const Programs programs({.sensor = sensor});
   }
 }
 

@@ -35,7 +35,7 @@ void SimulatedShipper::Sum(HostSpan& span) {
   pb::HostPulses pulses;
   pulses.set_recording(thinner_.names()->bytes());
   const auto& summed = thinner_.names()->recording().summed();
-  summer_.Sum(span, span.first_slot_at.value_or(0), {summed.begin(), summed.end()}, pulses);
+  summer_.Sum(span, span.first_slot_at, {summed.begin(), summed.end()}, pulses);
   pulses.AppendToString(&span.pulses);
 }
 

@@ -278,9 +278,7 @@ Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
         {.trial = {.service = process(call->process).service,
                    .server = link.server.host,
                    .coin = coin,
-                   .name = name,
-                   .after = static_cast<ripplemap::Offset>(
-                       by_connection ? (now - call->server_start) / kNanosPerMicro : 0)},
+                   .name = name},
          .client = link.client.host});
   } else {
     const Link::End& end = link.server;

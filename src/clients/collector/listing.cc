@@ -33,11 +33,6 @@ const PieceCopies* HostSpanCopies::flows() const {
   return agent != nullptr ? agent : FindComplete(pieces, Source::kExporter);
 }
 
-const PieceCopies* HostSpanCopies::trials() const {
-  const PieceCopies* agent = FindComplete(pieces, Source::kAgent);
-  return agent != nullptr ? agent : FindComplete(pieces, Source::kInjector);
-}
-
 Source HostSpanCopies::recorder() const {
   const bool has_agent = std::ranges::count(pieces, Source::kAgent, &PieceCopies::source) > 0;
   return flows() != nullptr ? flows()->source : has_agent ? Source::kAgent : Source::kExporter;
@@ -64,11 +59,8 @@ bool HostSpanCopies::retracted() const {
 
 SpanState HostSpanCopies::state() const {
   const auto lost_flows = [](const PieceCopies& p) { return p.source != Source::kInjector && p.lossy; };
-  const auto awaited_trials = [](const PieceCopies& p) { return p.source == Source::kInjector && !p.lossy; };
-  if (flows() == nullptr)
-    return std::ranges::any_of(pieces, lost_flows) ? SpanState::kLost : SpanState::kPending;
-  if (trials() == nullptr && std::ranges::any_of(pieces, awaited_trials)) return SpanState::kPending;
-  return SpanState::kComplete;
+  if (flows() != nullptr) return SpanState::kComplete;
+  return std::ranges::any_of(pieces, lost_flows) ? SpanState::kLost : SpanState::kPending;
 }
 
 std::set<std::string> Listing::Absent() const {

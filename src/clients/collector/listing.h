@@ -40,9 +40,8 @@ struct HostSpanCopies {
   SpanState state() const;
   // Whether its exported pieces have turned out to lack records. They are then all lossy.
   bool retracted() const;
-  // The complete piece with the host's flows, and the one with its trials, or null. An agent's piece is both.
+  // The complete piece with the host's flows, or null.
   const PieceCopies* flows() const;
-  const PieceCopies* trials() const;
   // The source that tells best who called.
   Source recorder() const;
   // The source's pieces that tell who called, complete or not.

@@ -143,9 +143,6 @@ HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog
   const HostSpanCopies& copies = listing.host_spans.at({span, name});
   std::vector<Batch> batches;
   ReadInto(*fleet_, *copies.flows(), DecodeForAnalysis, batches);
-  if (copies.trials() != nullptr && copies.trials() != copies.flows()) {
-    ReadInto(*fleet_, *copies.trials(), DecodeForAnalysis, batches);
-  }
   return ResolveHostSpan(catalog, host, span, batches);
 }
 

@@ -223,7 +223,6 @@ TEST_F(Analyzing, AConnectionsEndIsNoAnswer) {
     change_ = [&](HostSpan span) {
       span.sensor = sensor;
       for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
-      for (ReplyTrial& trial : span.reply_trials) trial.after = 800;
       return span;
     };
     const double statistic = Run(20)[kDependency];

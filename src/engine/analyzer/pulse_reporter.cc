@@ -27,7 +27,7 @@ pb::HostPulses PulseReporter::Report(const Catalog& catalog, const HostSpan& spa
   std::erase_if(left, [&](ServiceId service) {
     return agents.HasSummed(service) || (agents.CanSum() && busy.contains(service));
   });
-  if (pulses.has_clock_ahead_us()) summer_.Sum(span, span.first_slot_at.value_or(0), left, pulses);
+  if (pulses.has_clock_ahead_us()) summer_.Sum(span, span.first_slot_at, left, pulses);
   AddCallSamples(pulses);
   return pulses;
 }

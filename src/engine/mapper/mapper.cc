@@ -195,6 +195,7 @@ struct Mapper::State {
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
     briefer.Add(report);
     planner.NoteHeard(host);
+    if (report.has_summary()) planner.SetSensor(host, static_cast<Sensor>(report.summary().sensor()));
     return true;
   }
 

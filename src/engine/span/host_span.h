@@ -24,7 +24,6 @@ struct ReplyTrial {
   HostId server = kNoHost;
   Coin coin;
   uint32_t name = 0;  // of the reply: its Message::name at the client
-  Offset after = 0;   // with Sensor::kConnections: from its connection's start until it was ready to leave
 };
 
 // Traffic that carries no watermark, summed by peer and server port.
@@ -153,10 +152,8 @@ struct HostSpan {
   std::set<UnlistedServer> unlisted_servers;
   // The services elsewhere that it called from addresses that the catalog lacks, with those addresses.
   std::set<std::pair<ServiceId, Address>> unlisted_sources;
-  std::string pulses;  // a serialized pb::HostPulses, from its agent
-  // When the span's first slot began. It is unknown if an exporter's clock couldn't be set against the
-  // agent's.
-  std::optional<Offset> first_slot_at = 0;
+  std::string pulses;              // a serialized pb::HostPulses, from its agent
+  Offset first_slot_at = 0;        // when the span's first slot began
   std::vector<KeyedRoute> routes;  // of all its agent's records of messages
 };
 

@@ -163,7 +163,7 @@ struct CensusRecord {
 
 enum class Source : uint8_t {
   kAgent,     // flows and trials
-  kInjector,  // trials only
+  kInjector,  // trials only, from 0.5.0 and earlier
   kExporter,  // flows only
 };
 

@@ -12,7 +12,6 @@
 #include "engine/catalog/usual_socket.h"
 #include "formats/records/channel_draft.h"
 #include "formats/records/leads.h"
-#include "formats/records/lone_trials.h"
 #include "formats/records/path_names.h"
 #include "formats/records/refusals.h"
 #include "formats/records/route_keys.h"
@@ -23,7 +22,7 @@
 namespace ripplemap {
 namespace {
 
-// The least that the host's recorders tell. An agent that only injects records nothing.
+// The least that the host's recorders tell. An old agent that only injected recorded nothing.
 Sensor SensorOf(std::span<const Batch> batches) {
   std::optional<Sensor> least;
   for (const Batch& batch : batches) {
@@ -297,17 +296,10 @@ class SpanBuilder {
   }
 
   void AddConnections() {
-    const LoneTrials lone_trials = MatchLoneTrials(result_.span, batches_);
-    exporter_lead_ = ExporterLead(lone_trials);
-    for (const Batch& batch : batches_) {
-      if (batch.header.source != Source::kInjector) continue;
-      const auto error = static_cast<Offset>(std::clamp(batch.header.clock_error, -kMinute, kMinute));
-      result_.first_slot_at = exporter_lead_ ? std::optional(*exporter_lead_ + error) : std::nullopt;
-    }
     const Unanswered unanswered(batches_);
     ForEachRun([&](std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header) {
       if (!unanswered.Has(flows[0])) {
-        return AddConnections(flows, inbound, header, lone_trials,
+        return AddConnections(flows, inbound, header,
                               unanswered.MayHave(flows[0]) ? Doubt::kHandshake : Doubt::kConfirmed);
       }
       const Path path = PathOf(flows[0].ends, false, inbound);
@@ -317,7 +309,7 @@ class SpanBuilder {
   }
 
   void AddConnections(std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header,
-                      const LoneTrials& lone_trials, Doubt doubt) {
+                      Doubt doubt) {
     const Path path = PathOf(flows[0].ends, false, inbound);
     const Parties parties = names_.PartiesOf(path);
     if (header.source == Source::kExporter && names_.MayStayOnBridge(path, parties)) {
@@ -337,20 +329,13 @@ class SpanBuilder {
       return static_cast<Offset>(std::clamp<int64_t>(static_cast<int64_t>(time - origin), -kMinute, kMinute));
     };
     for (const FlowRecord& flow : flows) {
-      // A lone trial was stamped before any hold, so its connection takes its start too.
-      const auto lone = inbound && !lone_trials.empty() ? lone_trials.find(&flow) : lone_trials.end();
-      const FlowRecord& opening = lone == lone_trials.end() ? flow : *lone->second;
-      const Message request = {
-          .at = offset(opening.start) + (&opening == &flow ? 0 : exporter_lead_.value_or(0)),
-          .name = ConnectionName(parties.server, flow.ends.client_port),
-          .connection = flow.ends.client_port};
+      const Message request = {.at = offset(flow.start),
+                               .name = ConnectionName(parties.server, flow.ends.client_port),
+                               .connection = flow.ends.client_port};
       record.requests.push_back(request);
       if (flow.duration_us != FlowRecord::kStillOpen) {
         const Offset end = offset(static_cast<uint64_t>(flow.start) + flow.duration_us);
         record.replies.emplace_back(request).at = std::max(end, request.at);
-      }
-      if (inbound && opening.coin.flipped() && (&opening != &flow || header.format != BatchFormat::kRmb1)) {
-        record.trials.push_back({.at = request.at, .name = request.name, .coin = opening.coin});
       }
     }
     AddChannel(record, path, parties, kUnknownOwner, {.doubt = doubt});
@@ -457,7 +442,6 @@ class SpanBuilder {
   PathNames names_;
   Leads leads_{owners_, batches_};
   HostSpan result_;
-  std::optional<Offset> exporter_lead_;
   OtherTraffic left_out_;
   std::map<std::tuple<bool, ServiceId, uint32_t>, ChannelDraft> drafts_;  // by direction, service and owner
   std::deque<ChannelRecord> made_;                                        // from connections

@@ -26,7 +26,7 @@ Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints&
                        bool udp = false);
 
 // `batches` are all of the host's records for the span, each once. `reply_trials` is left empty. Refused
-// handshakes and the first format's trials count nowhere.
+// handshakes count nowhere, nor do the trials that earlier releases made on connections.
 //
 // With Sensor::kConnections, a connection that starts in the span and is known to end just after it still has
 // its reply here, later than kWholeSpan.

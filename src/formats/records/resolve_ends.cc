@@ -1,5 +1,4 @@
 // The parts of resolve.h that go by the catalog alone.
-#include <algorithm>
 #include <tuple>
 
 #include "formats/records/resolve.h"
@@ -20,6 +19,7 @@ Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints&
 
 void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
                     std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials) {
+  if (sensor == Sensor::kConnections) return;  // an earlier release made them, and they name no message
   const auto route = [](const ReplyRecord& reply) {
     return std::tie(reply.ends.server_port, reply.ends.client, reply.ends.server);
   };
@@ -33,12 +33,7 @@ void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
     if (udp.service != kNoService && udp.service != service) continue;
     std::vector<ReplyTrial>& list = trials[tcp.client];
     for (const ReplyRecord& reply : std::span(first, end)) {
-      const uint16_t port = reply.ends.client_port;
-      list.push_back({.service = service,
-                      .server = server,
-                      .coin = reply.coin,
-                      .name = sensor == Sensor::kConnections ? ConnectionName(server, port) : reply.name,
-                      .after = static_cast<Offset>(std::min<uint32_t>(reply.reply_after_us, kMinute))});
+      list.push_back({.service = service, .server = server, .coin = reply.coin, .name = reply.name});
     }
   }
 }

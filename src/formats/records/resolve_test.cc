@@ -27,7 +27,8 @@ TEST(Resolve, AConnectionIsARequestAndAReply) {
   EXPECT_EQ(channel.peers.at(0).host, 2);
   EXPECT_EQ(channel.requests.at(0).at, kSecond);
   EXPECT_EQ(channel.replies.at(0).at, kSecond + 5000);
-  EXPECT_EQ(channel.trials.at(0).name, ConnectionName(0, 40000));
+  EXPECT_EQ(channel.requests.at(0).name, ConnectionName(0, 40000));
+  EXPECT_THAT(channel.trials, IsEmpty());
   EXPECT_THAT(span.other, IsEmpty());
 }
 
@@ -92,21 +93,13 @@ TEST(Resolve, ARefusedHandshakeCountsNowhere) {
   }
 }
 
-TEST(Resolve, ALoneTrialJoinsTheNearestUseOfItsPortWhichTakesTheStartBeforeTheHold) {
-  const HostSpan span = ResolveFlows({Inbound(kStart - 300 * kMillisecond), Inbound(kStart + 1750)},
-                                     {Inbound(kStart, StartKind::kTrialOnly, kMark)});
-  const Channel& channel = span.channels.at(0);
-  ASSERT_EQ(channel.trials.size(), 1);
-  EXPECT_EQ(channel.trials[0].at, kSecond);
-  EXPECT_EQ(channel.requests.at(1).at, kSecond);
-  EXPECT_EQ(channel.replies.at(1).at, kSecond + 6750);
-}
-
-TEST(Resolve, ALoneTrialAtTheEdgeOfTheSpanIsNotUsedWhateverItsCoin) {
-  const Micros late = SpanStart(kSpan + 1) - kMillisecond;
-  const HostSpan span =
-      ResolveFlows({Inbound(late)}, {Inbound(late, StartKind::kTrialOnly, {2048, 1750, false})});
-  EXPECT_THAT(span.channels.at(0).trials, IsEmpty());
+TEST(Resolve, AnOldInjectorsBatchAddsNothingToAnExportersFlows) {
+  const HostSpan span = Resolve(
+      {{.header = {.source = Source::kExporter}, .flows = {Inbound(kStart + 1750)}},
+       {.header = {.source = Source::kInjector}, .flows = {Inbound(kStart, StartKind::kTrialOnly, kMark)}}});
+  ASSERT_EQ(span.channels.at(0).requests.size(), 1);
+  EXPECT_EQ(span.channels[0].requests[0].at, kSecond + 1750);
+  EXPECT_THAT(span.channels[0].trials, IsEmpty());
 }
 
 TEST(Resolve, MergesAnOwnersCallsToOneServiceAcrossBatches) {
@@ -156,10 +149,9 @@ TEST(Resolve, ReplyTrialsGoToTheirClientHostUnderTheNameThatItKnows) {
   ResolveReplies(SampleCatalog(), 0, Sensor::kOwners, replies, trials);
   ResolveReplies(SampleCatalog(), 0, Sensor::kConnections, replies, trials);
   ASSERT_EQ(trials.size(), 1);
-  ASSERT_EQ(trials[2].size(), 2);
+  ASSERT_EQ(trials[2].size(), 1);
   EXPECT_EQ(trials[2][0].service, 1);
   EXPECT_EQ(trials[2][0].name, 77);
-  EXPECT_EQ(trials[2][1].name, ConnectionName(0, 40000));
 }
 
 TEST(Resolve, AConnectionWithNoMessageIsAProbeAtItsClient) {

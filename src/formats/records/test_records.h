@@ -36,10 +36,7 @@ inline HostSpan ResolveBesideAContainer(const Batch& batch) {
   return ResolveHostSpan(Catalog(data), 0, kSpan, std::vector{batch});
 }
 
-inline HostSpan ResolveFlows(std::vector<FlowRecord> flows, std::vector<FlowRecord> lone_trials = {}) {
-  return Resolve({{.flows = std::move(flows)},
-                  {.header = {.source = Source::kInjector}, .flows = std::move(lone_trials)}});
-}
+inline HostSpan ResolveFlows(std::vector<FlowRecord> flows) { return Resolve({{.flows = std::move(flows)}}); }
 
 inline Batch WithOwners(std::vector<OwnerRecord> owners, std::vector<ChannelRecord> channels = {}) {
   return {

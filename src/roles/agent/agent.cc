@@ -57,8 +57,14 @@ std::set<std::string> IgnoredInterfaces(const pb::AgentConfig& config) {
 
 Sensor SensorOf(const pb::AgentConfig& config) {
   const std::string& name = config.sensor();
-  if (name == "connections" || (name.empty() && config.inject_only())) return Sensor::kConnections;
-  if (config.inject_only()) throw Error("agent.sensor: with inject_only it can only be connections");
+  if (config.inject_only()) {
+    if (!name.empty() && name != "connections")
+      throw Error("agent.inject_only: remove it to use another sensor");
+    LogWarning(
+        "agent.inject_only is obsolete, so this agent records connections and holds nothing. Remove it to "
+        "have this host's services tested, or replace it with `sensor: connections`");
+  }
+  if (name == "connections" || config.inject_only()) return Sensor::kConnections;
   if (name == "requests") return Sensor::kRequests;
   if (name == "owners" || name.empty()) return Sensor::kOwners;
   throw Error("agent.sensor: \"{}\" is not connections, requests or owners", name);
@@ -100,13 +106,10 @@ class Agent {
  public:
   explicit Agent(const Node& node)
       : node_(node),
-        record_flows_(!node.config.agent().inject_only()),
         sensor_(SensorOf(node.config.agent())),
         spool_(node.config.name(), node.config.site(), OwnCollectors(node), SpoolBytes(node.config.agent()),
                ClusterFile(node, "led"), ClusterFile(node, "receipt")),
-        datapath_({.record_flows = record_flows_,
-                   .sensor = sensor_,
-                   .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
+        datapath_({.sensor = sensor_, .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
         programs_(datapath_.programs()),
         watchdog_(programs_),
         clocks_(ReadClocks()),
@@ -117,12 +120,10 @@ class Agent {
         unix_watch_(programs_.WatchUnixCalls()),
         recorder_(
             {.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
-             .source = record_flows_ ? Source::kAgent : Source::kInjector,
              .sensor = sensor_,
              .whole_records = node.config.agent().whole_records(),
-             .ignores_interfaces =
-                 record_flows_ && std::ranges::any_of(node.config.agent().ignored_interfaces(),
-                                                      [](const std::string& name) { return name != "lo"; }),
+             .ignores_interfaces = std::ranges::any_of(node.config.agent().ignored_interfaces(),
+                                                       [](const std::string& name) { return name != "lo"; }),
              .sink =
                  [this](std::string batch) {
                    surveyor_.Add(batch);
@@ -137,13 +138,14 @@ class Agent {
         instance_counts_(programs_) {
     Try("capture", [&] { capture_.Run(); });
     found_ = WalkInterfaces(false);
+    if (!HoldsMessages()) SendProbe();
     if (datapath_.overruns().total() > 0) Rest();  // the last agent may have ended before it could
   }
 
   void Tick() {
     FollowClocks();
     Record();
-    if (IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
+    if (HoldsMessages() && IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
     if (datapath_.overruns().Poll(clocks_.monotonic)) {
       Rest();
       next_health_ = 0;
@@ -164,6 +166,9 @@ class Agent {
   }
 
  private:
+  // A test finds a held message by its name, which records of connections lack.
+  bool HoldsMessages() const { return sensor_ != Sensor::kConnections; }
+
   // It also shows the kernel's clock. On another, a lease could outlast a killed agent, and records would
   // have the wrong times.
   void SendProbe() {
@@ -216,7 +221,7 @@ class Agent {
     if (lost != lost_events_) recorder_.AddLoss(lost - std::exchange(lost_events_, lost), clocks_);
 
     const SpanId span = SpanOf(clocks_.Wall());
-    if (record_flows_ && std::exchange(census_span_, span) != span &&
+    if (std::exchange(census_span_, span) != span &&
         !Try("census", [&] { recorder_.AddCensus(TakeCensus(), clocks_); })) {
       recorder_.AddLoss(0, clocks_);
     }
@@ -345,13 +350,14 @@ class Agent {
                                   .spool_full = spool_.full(),
                                   .timing = governor_.verdict()},
                                  MonotonicNow());
+    if (!HoldsMessages()) permit = {.why_not = faults_.empty() ? "" : faults_.begin()->second};
     datapath_.RenewLease(permit.until);
     if (permit.why_not == why_not_marking_) return;
     why_not_marking_ = std::move(permit.why_not);
     next_health_ = 0;
-    if (why_not_marking_.empty()) {
+    if (permit.until != 0) {
       LogInfo("marking", {{"hold_us", LongestHold()}});
-    } else {
+    } else if (!why_not_marking_.empty()) {
       LogInfo("not marking", {{"why", why_not_marking_}});
     }
   }
@@ -359,8 +365,7 @@ class Agent {
   void ReportHealth() {
     pb::AgentHealth health;
     health.set_boot(recorder_.boot());
-    health.set_inject_only(!record_flows_);
-    health.set_marking(why_not_marking_.empty());
+    health.set_marking(HoldsMessages() && why_not_marking_.empty());
     health.set_why_not_marking(why_not_marking_);
     health.set_refused(governor_.verdict().state == HoldGovernor::State::kTooLate);
     health.set_hold_us(LongestHold());
@@ -382,7 +387,6 @@ class Agent {
   }
 
   const Node& node_;
-  const bool record_flows_;
   const Sensor sensor_;
   Spool spool_;
   Surveyor surveyor_{node_};
@@ -417,7 +421,7 @@ void RunAgent(const Node& node) {
   // On an overloaded host, waiting for a CPU would let the lease lapse and the ring overflow.
   setpriority(PRIO_PROCESS, 0, kNiceness);  // allowed to fail
   Agent agent(node);
-  LogInfo("agent started", {{"inject_only", node.config.agent().inject_only()}});
+  LogInfo("agent started");
   agent.Tick();
   node.Started();
   while (!node.stop.stop_requested()) {

@@ -100,8 +100,6 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
       return AddEnd(event, clocks);
     case kEventFailure:
       return AddFailure(event, clocks);
-    case kEventFirstReply:
-      return AddFirstReply(event, clocks);
     case kEventUdp:
       return Count(clocks.SpanAt(event.time_ns),
                    {.client = FromWire(event.tuple.client),
@@ -125,16 +123,11 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
                            .start = clocks.RecordTime(event.time_ns),
                            .duration_us = FlowRecord::kStillOpen,
                            .direction = static_cast<Direction>(event.side),
-                           .coin = CoinOf(event),
-                           .refused = options_.source == Source::kAgent},
+                           .refused = true},
                 .start_ns = event.time_ns,
                 .span = clocks.SpanAt(event.time_ns),
                 .sequence = event.name};
   if (flow.span >= next_seal_.span) OriginOf(flow.span, clocks);
-  if (options_.source == Source::kInjector) {
-    flow.record.kind = StartKind::kTrialOnly;
-    return WriteFlow(flow);
-  }
   const auto known = flows_.find(flow.record.ends);
   if (known == flows_.end()) {
     if (flows_.size() >= kMaxOpenConnections) return Drop(flow.span, 1);
@@ -147,10 +140,6 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
     known->second = flow;
   } else if (FlowRecord& first = known->second.record; first.direction != flow.record.direction) {
     first.direction = Direction::kLocal;  // one end is in a container, and the other is here too
-    if (flow.record.coin.flipped()) {
-      first.coin = flow.record.coin;
-      known->second.start_ns = flow.start_ns;
-    }
   }
 }
 
@@ -197,7 +186,6 @@ void Recorder::Fail(OpenFlow& flow, SpanId span, Micros duration) const {
   if (flow.span >= next_seal_.span || flow.record.direction == Direction::kInbound) return;
   flow.span = span;
   flow.record.start += std::exchange(flow.record.duration_us, 0);
-  flow.record.coin = {};
   flow.record.kind = StartKind::kFailure;
 }
 
@@ -216,22 +204,6 @@ void Recorder::Retire(const OpenFlow& flow, SpanId span) {
   WriteFlow(flow);
   if (flow.record.refused && flow.record.direction != Direction::kInbound)
     retired_refusals_[flow.sequence] = {flow.record.ends, flow.span, span};
-}
-
-void Recorder::AddFirstReply(const Event& event, const ClockReading& clocks) {
-  uint64_t start_ns = event.time_ns - uint64_t{event.detail} * kNanosPerMicro;
-  ReplyRecord reply{.ends = FromWire(event.tuple),
-                    .start = clocks.RecordTime(start_ns),
-                    .coin = CoinOf(event),
-                    .name = event.name};
-  // The same start as in its connection's record, though the clock has drifted since.
-  const auto flow = flows_.find(reply.ends);
-  if (flow != flows_.end() && start_ns - flow->second.start_ns < kNanosPerMicro) {
-    start_ns = flow->second.start_ns;
-    reply.start = flow->second.record.start;
-  }
-  reply.reply_after_us = Elapsed(start_ns, event.time_ns, clocks);
-  WriteReply(clocks.SpanAt(start_ns), reply, event.time_ns);
 }
 
 void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
@@ -306,8 +278,7 @@ void Recorder::WriteFlow(const OpenFlow& flow) {
   if (flow.record.kind == StartKind::kFailure && !flow.record.refused) return;
   if (flow.record.direction != Direction::kOutbound && !flow.record.refused && flow.span >= next_seal_.span)
     SpanFor(flow.span).called.insert(flow.record.ends.server);
-  if (!flow.record.coin.marked || flow.span < next_seal_.span) return Write(flow.span, flow.record);
-  SpanFor(flow.span).marked_flows.push_back({flow.record, flow.start_ns});
+  Write(flow.span, flow.record);
 }
 
 void Recorder::WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns) {
@@ -429,7 +400,7 @@ void Recorder::Drop(SpanId span, uint64_t records) {
 
 Recorder::OpenSpan& Recorder::SpanFor(SpanId span) {
   if (const auto found = spans_.find(span); found != spans_.end()) return found->second;
-  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, options_.source, options_.sink,
+  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, Source::kAgent, options_.sink,
                      options_.sensor);
   return spans_.emplace(span, OpenSpan{.writer = std::move(writer)}).first->second;
 }
@@ -471,14 +442,10 @@ void Recorder::SealNext() {
     }
   }
   absl::erase_if(retired_refusals_, [&](const auto& entry) { return entry.second.retired_in < span; });
-  const auto write_marks = [&](auto& marks) {
-    for (auto& [record, time_ns] : marks) {
-      record.coin.held_us = HeldUs(time_ns);
-      Write(span, record);
-    }
-  };
-  write_marks(open.marked_flows);
-  write_marks(open.marked_replies);
+  for (auto& [reply, time_ns] : open.marked_replies) {
+    reply.coin.held_us = HeldUs(time_ns);
+    Write(span, reply);
+  }
   Shipper::Summing summing = WriteOwned(span);
   WritePulses(span);
   const bool takes_time = !shipper_.thinner().names()->recording().summed().empty();

@@ -31,7 +31,6 @@ class Recorder {
 
   struct Options {
     PieceId first;  // names the span in which watching began, which is therefore incomplete
-    Source source = Source::kAgent;
     Sensor sensor = Sensor::kOwners;
     bool whole_records = false;  // as in AgentConfig
     bool ignores_interfaces = false;
@@ -82,9 +81,8 @@ class Recorder {
   const Totals& totals() const { return totals_; }
 
  private:
-  template <typename Record>
-  struct Marked {
-    Record record;
+  struct MarkedReply {
+    ReplyRecord record;
     uint64_t time_ns = 0;
   };
   // As its socket saw it, so before any translation.
@@ -102,8 +100,7 @@ class Recorder {
     // By the SYN's sequence number, which no translation changes. They wait for their flows until the seal.
     std::multimap<uint32_t, Failure> failures;
     // Marks wait here until it is known how long they lasted.
-    std::vector<Marked<FlowRecord>> marked_flows;
-    std::vector<Marked<ReplyRecord>> marked_replies;
+    std::vector<MarkedReply> marked_replies;
   };
   struct Closing {
     PieceWriter writer;
@@ -137,7 +134,6 @@ class Recorder {
   void CountFailure(SpanId span, const Endpoints& ends, uint32_t owner);
   // Writes a flow that is about to be forgotten.
   void Retire(const OpenFlow& flow, SpanId span);
-  void AddFirstReply(const Event& event, const ClockReading& clocks);
   void AddMessage(const Event& event, const ClockReading& clocks);
   ChannelLog::Placement Place(const ChannelRecord& record, SpanId span) const;
   void Count(SpanId span, CensusRecord record, bool undone = false);

@@ -27,25 +27,19 @@ uint64_t Stamp(Micros into_span) { return (kStart + into_span) * kNanosPerMicro;
 
 class RecorderTest : public testing::Test {
  protected:
-  explicit RecorderTest(Source source = Source::kAgent)
+  RecorderTest()
       : recorder_(
             {.first = {kSpan - 1, "host", 1},
-             .source = source,
              .sink = [this](const std::string& bytes) { batches_.push_back(DecodeBatch(bytes)); },
              .caller = [](uint32_t id) { return id == kWorker || id == kOtherWorker ? &kWeb : nullptr; },
              .server = [](const Destination&) { return nullptr; },
              .is_hosts = [this](const Address&) { return server_is_host_; },
              .is_agent = [](uint32_t id) { return id == kAgent; }}) {}
 
-  void Start(Micros at, uint32_t sequence = 7, uint16_t odds = 0) {
-    recorder_.Add({.time_ns = Stamp(at),
-                   .tuple = kTuple,
-                   .name = sequence,
-                   .odds = odds,
-                   .hold_us = static_cast<uint16_t>(odds != 0 ? 4050 : 0),
-                   .kind = kEventStart,
-                   .side = kSideInbound},
-                  clocks_);
+  void Start(Micros at, uint32_t sequence = 7) {
+    recorder_.Add(
+        {.time_ns = Stamp(at), .tuple = kTuple, .name = sequence, .kind = kEventStart, .side = kSideInbound},
+        clocks_);
   }
   void End(Micros at, const Tuple& tuple = kTuple) {
     recorder_.Add({.time_ns = Stamp(at), .tuple = tuple, .kind = kEventEnd}, clocks_);
@@ -339,23 +333,6 @@ TEST_F(RecorderTest, TimesFollowTheRecordClockButSpansDoNot) {
   EXPECT_EQ(flow.duration_us, 1000U);
 }
 
-TEST_F(RecorderTest, AReplyTrialGoesWithItsConnectionsStart) {
-  Start(kSpanLength - 10);
-  clocks_.record_offset_ns = 5000;
-  recorder_.Add({.time_ns = Stamp(kSpanLength + 30),
-                 .tuple = kTuple,
-                 .detail = 40,
-                 .odds = 99,
-                 .hold_us = 2800,
-                 .kind = kEventFirstReply,
-                 .marked = 1},
-                clocks_);
-  const Batch batch = Sealed();
-  EXPECT_EQ(batch.replies.at(0).start, batch.flows.at(0).start);
-  EXPECT_EQ(batch.replies[0].reply_after_us, 40U);
-  EXPECT_TRUE(batch.replies[0].coin.marked);
-}
-
 TEST_F(RecorderTest, ALossSpoilsEverySpanThatIsNotYetSealed) {
   recorder_.AddLoss(3, At(kSpanLength + 1));
   EXPECT_TRUE(Sealed().header.seal->lossy());
@@ -401,19 +378,6 @@ TEST_F(RecorderTest, AfterAClockJumpBackASpanIsSealedAgainOnlyByAnotherBoot) {
   const Batch again = Sealed();
   EXPECT_EQ(again.header.piece.boot, 2U);
   EXPECT_TRUE(again.header.seal->lossy());
-}
-
-class InjectorRecorderTest : public RecorderTest {
- protected:
-  InjectorRecorderTest() : RecorderTest(Source::kInjector) {}
-};
-
-TEST_F(InjectorRecorderTest, ReportsTrialsAlone) {
-  Start(5, 7, 1234);
-  const FlowRecord trial = Sealed().flows.at(0);
-  EXPECT_EQ(trial.kind, StartKind::kTrialOnly);
-  EXPECT_EQ(trial.coin.odds, 1234);
-  EXPECT_EQ(trial.coin.hold_us, 4050);
 }
 
 TEST_F(RecorderTest, DatagramsAreRecordedOnlyIfTheyPassedTheFirewall) {

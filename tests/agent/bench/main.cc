@@ -18,7 +18,7 @@ int main(int argc, char** argv) {
   command->add_option("--rate", audit.rate, "Requests a second");
   command->add_option("--cpus", audit.cpus);
   command->add_option("--prompt-clients", audit.prompt_clients);
-  command->add_option("--sensor", audit.sensor);
+  command->add_option("--keep-alive", audit.keep_alive);
   command->add_flag("--pulses", audit.pulses);
   command->add_option("--seed", audit.seed);
   command->callback([&] {

@@ -83,9 +83,7 @@ std::string FaultAuditResult::ToString() const {
 
 FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   const CpuLimit limit(options.cpus);
-  pb::AgentConfig config;
-  config.set_sensor(options.sensor);
-  Rig rig(TestNetwork::Wire::kEthernet, config);
+  Rig rig;
   TestNetwork::KeepWireInOrder();
   pb::HostPlan plan =
       Rig::Plan(options.pulses ? 0 : kRequestOdds, options.pulses ? kRequestOdds : kReplyOdds);
@@ -109,7 +107,7 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   });
   ripplemesh::TimerProbe probe;
   std::vector<Answer> answers = kOneShotAnswers;
-  for (int i = 0; i < (options.sensor == "connections" ? 0 : kKeepAliveWeight); ++i)
+  for (int i = 0; i < (options.keep_alive ? kKeepAliveWeight : 0); ++i)
     answers.insert(answers.end(), kKeepAliveAnswers.begin(), kKeepAliveAnswers.end());
   LoadProcess load(TestNetwork::kClient,
                    {TestNetwork::kServerV4, Rig::kPort, options.rate, answers, options.prompt_clients});

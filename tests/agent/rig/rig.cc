@@ -91,7 +91,7 @@ void Rig::StartAgent() {
   Await("marking", [&] {
     if (agent_->Wait()) throw Error("the agent ended:\n{}", AgentLog());
     const pb::AgentHealth health = collector_.health();
-    return health.boot() != last_boot && health.marking();
+    return health.boot() != last_boot && health.why_not_marking().empty();
   });
 }
 

@@ -27,7 +27,8 @@ class Rig {
   // Pulses alone, with these odds.
   static pb::HostPlan PulsePlan(uint32_t odds);
 
-  // Returns once the new agent is marking. Throws Error, quoting its log, if that takes too long.
+  // Returns once the new agent is marking, if its sensor lets it. Throws Error, quoting its log, if that
+  // takes too long.
   void StartAgent();
   // For an agent that may not get as far. `command` is what goes before the agent's own.
   void LaunchAgent(std::vector<std::string> command = {});

@@ -16,7 +16,7 @@ void FollowDemand(pb::InstancePlan& instance) {
   for (pb::PulseOrder& order : *instance.mutable_pulses()) {
     if (demand.level() == pb::PulseDemand::URGENT) order.set_odds(order.urgent_odds());
     if (demand.most_odds() != 0) order.set_odds(std::min(order.odds(), demand.most_odds()));
-    // At rest it still logs its requests, and samples those by which an exporter's clock is set.
+    // At rest it still logs its requests.
     if (demand.level() == pb::PulseDemand::NONE) order.clear_odds();
     order.clear_urgent_odds();
   }

@@ -81,6 +81,7 @@ void Planner::SetCatalog(const Catalog& catalog) {
     if (wishes.ParseFromString(old[id].wishes)) SetWishes(id, wishes, catalog);
     hosts_[id].heard = old[id].heard;
     hosts_[id].reports = old[id].reports;
+    hosts_[id].holds = old[id].holds;
     hosts_[id].last_heard = old[id].last_heard;
   }
 }
@@ -126,6 +127,11 @@ void Planner::SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& cata
   }
   if (std::exchange(hosts_[id].own_hash, own_hash) != own_hash) SetOwnRules(id, mine, catalog);
   SetReplyRules(id, RepliesAskedFor(mine, catalog), catalog);
+}
+
+void Planner::SetSensor(HostId id, Sensor sensor) {
+  const bool holds = sensor != Sensor::kConnections;
+  hosts_[id].due |= std::exchange(hosts_[id].holds, holds) != holds;
 }
 
 void Planner::SetPulses(ServiceId service, std::span<const pb::PulseOrder> orders, const Catalog& catalog) {
@@ -255,6 +261,7 @@ pb::OwnClients Planner::OwnClientsOf(ServiceId service, HostId server, const Cat
 std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {
   const Host& host = hosts_[id];
   std::string share = host.whole_ports;
+  if (!host.holds) return share;
   std::string rules;
   pb::InstancePlan name;
   for (const ServiceId service : catalog.ServicesOn(id)) {

@@ -10,6 +10,7 @@
 #include "engine/catalog/catalog.h"
 #include "engine/mapper/common/shard.h"
 #include "engine/mapper/plans/plan_shares.h"
+#include "engine/span/message.h"
 #include "plumbing/base/time.h"
 #include "proto/analysis.pb.h"
 
@@ -38,6 +39,8 @@ class Planner {
   // Replaces what this shard asks of any service's pulses.
   void SetDemand(ServiceId service, const pb::PulseDemand& demand, const Catalog& catalog);
   void NoteHeard(HostId host) { hosts_[host].heard = hosts_[host].reports = true; }
+  // A host that records only connections gets no rules and no pulses, since no test could read its holds.
+  void SetSensor(HostId id, Sensor sensor);
   // A serialized Wishes.
   const std::string& wishes(HostId host) const { return hosts_[host].wishes; }
   // Whether the host has found clients that may be passing the service's own calls back.
@@ -66,6 +69,7 @@ class Planner {
     absl::btree_map<ServiceId, std::string> own_rules;  // InstancePlans, from its own wishes
     absl::btree_map<std::pair<ServiceId, HostId>, std::string> reply_rules;  // by service here, and client
     absl::btree_map<ServiceId, pb::OwnClients> own_clients;                  // as it has found them
+    bool holds = true;
     bool reports = false;
     std::optional<bool> reported;  // when the last shares were made
     bool heard = true;

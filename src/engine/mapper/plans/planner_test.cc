@@ -50,6 +50,26 @@ TEST_F(Planning, APlanHasTheCatalogsLongestRequest) {
   EXPECT_EQ(fronts_[kApp].longest_request_ms(), 2500U);
 }
 
+TEST_F(Planning, AHostThatRecordsOnlyConnectionsIsAskedForNoHold) {
+  std::vector<pb::PulseOrder> orders(1);
+  planner_.SetPulses(kFront, orders, catalog_);
+  pb::Wishes wishes;
+  pb::Wish& wish = *wishes.add_list();
+  wish.set_kind(pb::Wish::ON_REPLIES);
+  wish.set_service(kFront);
+  wish.add_servers(kNoHost);
+  wish.mutable_rule()->set_share(1);
+  planner_.SetWishes(kApp, wishes, catalog_);
+  for (const Sensor sensor : {Sensor::kOwners, Sensor::kConnections, Sensor::kRequests}) {
+    planner_.SetSensor(kEdge, sensor);
+    Round({kApp, kEdge});
+    const int expected = sensor == Sensor::kConnections ? 0 : 1;
+    EXPECT_EQ(fronts_[kEdge].on_replies_size(), expected);
+    EXPECT_EQ(fronts_[kEdge].pulses_size(), expected);
+    EXPECT_EQ(fronts_[kApp].on_replies_size(), 1);
+  }
+}
+
 TEST_F(Planning, EveryInstanceGetsItsServicesPulseOrdersUntilTheyAreTakenBack) {
   Round({kApp, kEdge});
   std::vector<pb::PulseOrder> orders(2);

@@ -56,15 +56,13 @@ Datapath::Datapath(const Options& options)
       handover_(options.handover_folder, route_),
       line_(route_, options.hooks),
       predecessor_(line_.Watchers()),
-      programs_({.lane_ifindexes = line_.lanes(),
-                 .record_flows = options.record_flows,
-                 .sensor = options.sensor,
-                 .predecessor = predecessor_.egress}),
+      programs_(
+          {.lane_ifindexes = line_.lanes(), .sensor = options.sensor, .predecessor = predecessor_.egress}),
       udp_roles_(programs_, handover_.FileFor("udp")),
       overruns_(programs_, handover_.FileFor("overruns")),
-      deliveries_(options.record_flows ? programs_.WatchDeliveries() : Descriptor()),
-      drops_(options.record_flows ? programs_.WatchDrops() : Descriptor()),
-      failures_(options.record_flows ? programs_.WatchFailures() : decltype(failures_)()),
+      deliveries_(programs_.WatchDeliveries()),
+      drops_(programs_.WatchDrops()),
+      failures_(programs_.WatchFailures()),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
     SleepFor(kLease + kHoldLimitUs);  // its programs hold until its lease ends

@@ -21,7 +21,6 @@ class Datapath {
   static constexpr Micros kLease = 50 * kMillisecond;
 
   struct Options {
-    bool record_flows = true;  // or else only trials
     Sensor sensor = Sensor::kOwners;
     std::set<std::string> ignored_interfaces;  // loopback is recorded all the same, but never held
     const Hooks& hooks = BestHooks();

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <xxhash.h>
 
+#include <array>
 #include <chrono>
 #include <cstring>
 #include <string>
@@ -26,7 +27,7 @@ struct Header {
   uint64_t layout;
   uint64_t not_before;
   uint32_t instances;
-  uint32_t syns;  // credits fill the rest of the file
+  uint32_t syns;  // entries that only 0.5.0 and earlier wrote. Credits fill the rest of the file
 };
 
 template <typename Value>
@@ -93,7 +94,7 @@ bool Handover::Restore(Programs& programs) const try {
   const auto header = Take<Header>(bytes);
   if (header.checksum != Checksum(content) || header.layout != kStateLayout) return false;
   TakeEntries(bytes, programs.instances(), header.instances);
-  TakeEntries(bytes, programs.syns(), header.syns);
+  for (uint32_t i = 0; i < header.syns; ++i) Take<std::array<char, sizeof(Tuple) + sizeof(uint32_t)>>(bytes);
   while (!bytes.empty()) TakeEntries(bytes, programs.credits(), 1);
   programs.line_state().Set(0, {.layout = kStateLayout, .injector = {.not_before = header.not_before}});
   return true;
@@ -114,7 +115,6 @@ void Handover::Save(const Programs& programs) const {
                 .not_before = programs.line_state().Find(0).value().injector.not_before};
   std::string bytes(sizeof header, '\0');
   header.instances = PutEntries(bytes, programs.instances(), kMaxInstances);
-  header.syns = PutEntries(bytes, programs.syns(), kMaxKnownSyns);
   PutEntries(bytes, programs.credits(), kMaxCredits);
   std::memcpy(bytes.data(), &header, sizeof header);
   header.checksum = Checksum(bytes);

@@ -24,8 +24,6 @@
 namespace ripplemap {
 namespace {
 
-// A reply's trial needs this long to reach the process before its span is sealed.
-constexpr Micros kReplyMargin = 100 * kMillisecond;
 constexpr size_t kMaxMapsInProgram = 64;
 
 int LogLibbpf(libbpf_print_level level, const char* format, va_list arguments) {
@@ -140,7 +138,6 @@ void SendLibbpfToLog() { libbpf_set_print(LogLibbpf); }
 Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkeleton__destroy) {
   auto& constants = *skeleton_->rodata;
   std::ranges::copy(options.lane_ifindexes, constants.lane_ifindexes);
-  constants.record_flows = options.record_flows ? 1 : 0;
   constants.record_messages = options.sensor >= Sensor::kRequests ? 1 : 0;
   constants.record_owners = options.sensor >= Sensor::kOwners ? 1 : 0;
   const uint32_t rings =
@@ -151,7 +148,6 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   constants.flow_seed = absl::Uniform<uint64_t>(absl::BitGen());
   constants.own_network = NamespaceCookie();
   constants.span_us = kSpanLength;
-  constants.reply_grace_us = kSealGrace - kReplyMargin;
   CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
   bpf_program__set_autoload(skeleton_->progs.on_send,
                             options.sensor >= Sensor::kOwners &&
@@ -178,8 +174,7 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
 }
 
 bool Programs::Adopt(uint32_t predecessor) {
-  const std::array ours = {skeleton_->maps.line_state, skeleton_->maps.instances, skeleton_->maps.credits,
-                           skeleton_->maps.syns};
+  const std::array ours = {skeleton_->maps.line_state, skeleton_->maps.instances, skeleton_->maps.credits};
   std::map<std::string, Descriptor> theirs;
   try {
     theirs = MapsOf(predecessor);
@@ -214,7 +209,6 @@ BpfMap<uint32_t, Instance> Programs::instances() const {
 BpfMap<CreditKey, Balance> Programs::credits() const {
   return ViewOf<decltype(credits())>(skeleton_->maps.credits);
 }
-BpfMap<Tuple, uint32_t> Programs::syns() const { return ViewOf<decltype(syns())>(skeleton_->maps.syns); }
 BpfMap<Listener, uint32_t> Programs::listeners() const {
   return ViewOf<decltype(listeners())>(skeleton_->maps.listeners);
 }

@@ -27,7 +27,6 @@ class Programs {
  public:
   struct Options {
     std::array<int, kLaneCount + 1> lane_ifindexes{};
-    bool record_flows = true;  // or else only trials
     Sensor sensor = Sensor::kOwners;
     // A program that a dead agent left attached, whose accounts and lanes should be used; or 0.
     uint32_t predecessor = 0;
@@ -54,7 +53,6 @@ class Programs {
   BpfMap<uint32_t, LineState> line_state() const;
   BpfMap<uint32_t, Instance> instances() const;
   BpfMap<CreditKey, Balance> credits() const;
-  BpfMap<Tuple, uint32_t> syns() const;
   BpfMap<Listener, uint32_t> listeners() const;
   BpfMap<RuleKey, TrialRule> rules() const;
   BpfMap<WireAddress, bool> spared_clients() const;

@@ -93,8 +93,7 @@ void Translations::Add(Event event) {
   if (flow.settled) return Deliver(event, flow.translation);
   if (flow.waiting.empty()) flow.since = TimeOf(event);
   flow.waiting.push_back(event);
-  // A first reply's handshake has passed, and its span may be about to be sealed.
-  if (event.before_nat && event.kind != kEventFirstReply) return;
+  if (event.before_nat) return;
 
   const std::optional<Translation> found = FindFor(event, event.time_ns);
   if (found && !Same(found->original, event.tuple)) {

@@ -108,7 +108,7 @@ TEST_F(Reading, ASpanThatCanNoLongerBeReadThrowsRatherThanComingShort) {
   EXPECT_THAT([&] { ListAll(); }, FailsWith("no collector answers"));
 }
 
-TEST_F(Reading, AnExportersFlowsAreJoinedToAnInjectorsTrials) {
+TEST_F(Reading, AnExportersSpanDoesNotWaitForAnOldInjectorsTrials) {
   ASSERT_TRUE(AllCaughtUp());
   FlowRecord flow = {{*Address::Parse("10.0.0.2"), *Address::Parse("10.0.0.1"), 40000, 8000},
                      SpanStart(span_) + kSecond,
@@ -118,10 +118,9 @@ TEST_F(Reading, AnExportersFlowsAreJoinedToAnInjectorsTrials) {
   flow.kind = StartKind::kTrialOnly;
   flow.coin = {.odds = 100, .hold_us = 3000, .marked = true};
   Append({.header = {{span_, "h0", 2}, 0, Source::kInjector}, .flows = {flow}});
-  EXPECT_EQ(State(), SpanState::kPending);
-  Append({.header = {{span_, "h0", 2}, 1, Source::kInjector, Seal{}}});
+  EXPECT_EQ(State(), SpanState::kComplete);
   const HostSpan span = client_.ReadHostSpan(ListAll(), catalog_, 0, span_);
-  EXPECT_TRUE(span.channels.at(0).trials.at(0).coin.marked);
+  EXPECT_EQ(span.channels.at(0).requests.size(), 1);
 }
 
 TEST_F(Reading, AQueryKeepsToItsPeriodAndItsHosts) {

@@ -116,7 +116,7 @@ void AddProblem(const std::string& subject, const std::string& reason, pb::Clust
 SiteHealth SiteHealth::Ask(SiteClient& collectors) {
   SiteHealth health;
   health.SetCollectors(AskCollectors(collectors));
-  health.SetAgents(collectors.Agents());
+  health.agents = collectors.Agents();
   return health;
 }
 
@@ -132,27 +132,10 @@ void SiteHealth::SetHosts(const std::string& site, const Catalog& catalog) {
   });
 }
 
-void SiteHealth::SetAgents(std::vector<pb::AgentState> heard) {
-  agents = std::move(heard);
-  for (const pb::AgentState& agent : agents) {
-    if (agent.has_health()) inject_only.erase(agent.host());
-    if (agent.health().inject_only()) inject_only.insert(agent.host());
-  }
-}
-
 std::vector<CollectorStatus> SiteHealth::AskCollectors(SiteClient& collectors) {
   pb::StateRequest request;
   request.set_with_exported_hosts(true);
   return collectors.Collectors(request);
-}
-
-std::set<std::string> SiteHealth::UnexportedHosts() const {
-  std::set<std::string> hosts = inject_only;
-  for (const CollectorStatus& collector : collectors) {
-    if (!TakesRecords(collector)) continue;
-    for (const std::string& host : collector.state.exported_hosts()) hosts.erase(host);
-  }
-  return hosts;
 }
 
 std::set<HostId> SiteHealth::UnservedHosts(const std::string& site, const Catalog& catalog) const {
@@ -197,7 +180,6 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
   }
 
   std::map<std::string, std::vector<std::string>> hosts_by_problem;
-  const std::set<std::string> unexported = UnexportedHosts();
   std::vector<bool> reporting(catalog.host_count());
   for (const pb::AgentState& agent : agents) {
     status.set_overruns(status.overruns() + agent.health().overruns());
@@ -209,10 +191,7 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
       continue;
     }
     reporting[host] = true;
-    if (unexported.contains(agent.host())) {
-      hosts_by_problem["no holds: its flow exports reach no collector, or lack delay_seconds"].push_back(
-          agent.host());
-    } else if (unread.contains(host)) {
+    if (unread.contains(host)) {
       hosts_by_problem["no holds: no complete span of its records has been analysed lately"].push_back(
           agent.host());
     }

@@ -7,7 +7,6 @@
 #include "roles/agent/kernel/bpf/groups.h"
 #include "roles/agent/kernel/bpf/injector.h"
 #include "roles/agent/kernel/bpf/jumbo.h"
-#include "roles/agent/kernel/bpf/last_reply.h"
 #include "roles/agent/kernel/bpf/new_callees.h"
 #include "roles/agent/kernel/bpf/new_listeners.h"
 #include "roles/agent/kernel/bpf/own_pairs.h"
@@ -54,7 +53,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
   if (!IsForSocketHere(visit)) return kPass;
   visit->from_client = true;
   visit->name = bpf_ntohl(visit->packet.tcp.seq);
-  // A repeated SYN neither earns nor is held. The process knows it by its sequence number too.
+  // A repeated SYN opens no new flow. The process knows it by its sequence number too.
   if (flow && flow->start_ns != 0 && flow->identity == visit->name) return kPass;
   flow = NewFlow(visit, !visit->leaving);
   ReadClock(visit);
@@ -66,19 +65,14 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     NoteOwnCall(skb, visit, flow);
     flow->requests.first_bytes = Least(visit->bytes, UINT16_MAX);
     if (!record_messages || visit->bytes != 0) FollowPlan(skb, visit, flow);
-    if (!record_messages && flow->instance != 0) TryHold(skb, visit, flow, OnSynAsRequest(visit, flow));
   }
   ReportConnection(visit, kEventStart);
-  return visit->trial.outcome == kTrialMarked ? Hold(skb, visit, flow) : kPass;
+  return kPass;
 }
 
 // Returns whether a trial is due.
 RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
-  if (visit->from_client) return record_messages && OnRequestPayload(visit, flow);
-  if (!record_messages) {
-    return StartsMessage(visit) && flow->requests.last_us != 0 && !visit->udp &&
-           SeemsLastReply(visit, flow) && OnLastReply(visit, flow);
-  }
+  if (visit->from_client) return OnRequestPayload(visit, flow);
   if (StartsMessage(visit) && flow->round_trip_us == 0) LearnRoundTrip(skb, flow);
   return OnReplyPayload(visit, flow);
 }
@@ -97,18 +91,19 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   FollowPlan(skb, visit, flow);
   if (visit->leaving && StartsMessage(visit)) NoteSender(visit, flow);
   if (!visit->from_client && flow->held_period != 0) NoteHeldAnswer(flow);
-  if (flow->instance != 0 && !ServerIsNew(skb, visit, flow) && !ClientIsNewCallee(visit, flow)) {
+  // A test finds a held message by its name, so nothing is held where messages are not recorded.
+  if (record_messages && flow->instance != 0 && !ServerIsNew(skb, visit, flow) &&
+      !ClientIsNewCallee(visit, flow)) {
     NoteJumbo(skb, visit);
     TryHold(skb, visit, flow, CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit));
   }
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
-  if (record_messages ? StartsMessage(visit) : visit->trial.odds != 0) ReportMessage(visit, flow);
+  if (record_messages && StartsMessage(visit)) ReportMessage(visit, flow);
 }
 
 RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   if (flow->instance != 0 && tcp->fin && !visit->from_client) NoteClosing(visit, flow);
-  if (!record_messages) NoteReplyCount(visit, flow);
   flow->fins |= tcp->rst ? kClientFin | kServerFin : visit->from_client ? kClientFin : kServerFin;
   // A refused SYN may be sent again, and must then be known.
   if (flow->fins == (kClientFin | kServerFin) && flow->phase == kFlowEstablished &&
@@ -117,9 +112,8 @@ RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   }
 }
 
-// Where messages are not recorded, the whole connection is the request that was paid for.
 RIPPLE_INLINE bool MayWait(const struct Visit* visit) {
-  return !visit->waits || visit->covered || visit->payload == kPayloadNone || !record_messages;
+  return !visit->waits || visit->covered || visit->payload == kPayloadNone;
 }
 
 // Asks for all of its cache lines at once, so that their misses overlap.

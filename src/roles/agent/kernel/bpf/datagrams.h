@@ -161,7 +161,7 @@ RIPPLE_INLINE bool IsTranslatedRequest(struct __sk_buff* skb, const struct Visit
 
 // The process guesses the direction of such a flow, whatever the sensor. It is never held.
 __noinline int ReportDoubted(struct Visit* visit, const struct Flow* flow) {
-  if (!visit || !flow || !record_flows) return 0;
+  if (!visit || !flow) return 0;
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
   event.doubted = true;
@@ -246,7 +246,7 @@ __noinline int AwaitDelivery(const struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow || !(flow->serves || flow->doubted)) return 0;
   if (flow->connected) {
     struct Event event = {.tuple = visit->packet.tuple, .side = kSideInbound, .udp = true};
-    if (!record_flows || flow->reported_span == SpanAt(visit->now_us)) return 0;
+    if (flow->reported_span == SpanAt(visit->now_us)) return 0;
     NoteArrival(visit, true, true);
     ConfirmDelivery(flow, visit->now_us, &event);
   } else if (!flow->answered && flow->reported_span != SpanAt(visit->now_us)) {
@@ -304,7 +304,7 @@ RIPPLE_INLINE bool MayAnswerUnseenQuery(const struct Dialed* arrival, const stru
 // For a delivery with no flow. If it was redirected, or only a route makes its address local, it is reported
 // as its sender dialed it. With no reply it never gets a flow, so it is not held.
 RIPPLE_INLINE void ReportRedirected(uint64_t sender, struct Event* event) {
-  struct Dialed* arrival = record_flows ? bpf_map_lookup_elem(&arrivals, &sender) : 0;
+  struct Dialed* arrival = bpf_map_lookup_elem(&arrivals, &sender);
   if (!arrival || (!arrival->has_socket && SameTuple(&arrival->tuple, &event->tuple))) return;
   const uint64_t arrived_us = arrival->arrived_us;
   if (!IsOnItsWay(arrived_us) || MayAnswerUnseenQuery(arrival, &event->tuple)) return;

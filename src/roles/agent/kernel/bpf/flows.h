@@ -38,7 +38,6 @@ __noinline int LearnAddress(const struct Visit* visit) {
 // A connection within the host is reported once, for both ends, as its packets arrive.
 __noinline int ReportConnection(struct Visit* visit, enum EventKind kind) {
   if (!visit || (visit->hook.loopback && visit->leaving)) return 0;
-  if (!record_flows && visit->trial.hold_us == 0 && !visit->sampled) return 0;
   ReadClock(visit);
   struct Event event = {0};
   Describe(visit, kind, &event);
@@ -185,6 +184,5 @@ RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {
 RIPPLE_INLINE void ReportUdpFlow(struct Visit* visit, struct Flow* flow) {
   const bool later =
       visit->hook.loopback ? !visit->from_client : visit->hook.ingress && !visit->leaving && flow->serves;
-  if (record_flows && !later && IsFirstReportInSpan(&flow->reported_span, visit->now_us))
-    ReportConnection(visit, kEventUdp);
+  if (!later && IsFirstReportInSpan(&flow->reported_span, visit->now_us)) ReportConnection(visit, kEventUdp);
 }

@@ -41,7 +41,7 @@ __noinline int ReportGroupRequest(const struct Visit* visit, bool broadcast) {
 // For one that arrives, and has no flow.
 RIPPLE_INLINE void OnGroupDatagram(struct __sk_buff* skb, struct Visit* visit) {
   NoteQuestion(visit, kGroupRepliesUs);
-  if (!record_flows || !IsDatagramBeforeNat(visit)) return;
+  if (!IsDatagramBeforeNat(visit)) return;
   EndArrival(visit);
   if (IsNewGroupRequest(skb, visit))
     ReportGroupRequest(visit, skb->pkt_type == PACKET_BROADCAST && skb->protocol == bpf_htons(ETH_P_IP));

@@ -138,37 +138,3 @@ __noinline int OnResend(const struct Visit* visit, const struct Flow* flow) {
   if (client) CreditNoteResend(&client->credit);
   return 0;
 }
-
-// Returns false for a SYN that an earlier agent saw. It neither earns nor is held.
-__noinline int AddSyn(struct Visit* visit) {
-  if (!visit) return false;
-  const struct Tuple tuple = visit->packet.tuple;
-  const uint32_t* known = bpf_map_lookup_elem(&syns, &tuple);
-  if (known && *known == visit->name) return false;
-  bpf_map_update_elem(&syns, &tuple, COPY(visit->name), BPF_ANY);
-  return true;
-}
-
-// Where messages are not recorded, a connection is one request. Its SYN and its last reply are the moments.
-__noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow) return 0;
-  if (!AddSyn(visit)) {
-    flow->was_held = true;
-    return false;
-  }
-  Price(visit, 0, true, 1, 0);
-  MeetSlot(visit, flow, CanBeHeld(visit, flow));
-  Settle(visit, flow);
-  return CanBeHeld(visit, flow) && IsChosen(flow->request_share);
-}
-
-__noinline int OnLastReply(struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow || flow->start_ns == 0) return 0;
-  // The trial is logged in the span of the connection's start, so that span must still be open.
-  const uint64_t span = (flow->start_ns / 1000 + control.wall_offset_us) / span_us;
-  if (TimeOf(visit).wall >= (span + 1) * span_us + reply_grace_us) return 0;
-  if (!CanBeHeld(visit, flow) || !IsChosen(flow->reply_share) || MayBeLong(visit, flow)) return 0;
-  Price(visit, 0, false, 1, 0);
-  Settle(visit, flow);
-  return true;
-}

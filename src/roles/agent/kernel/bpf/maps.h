@@ -11,7 +11,6 @@
 
 // Fixed before loading.
 const volatile uint32_t lane_ifindexes[kLaneCount + 1];
-const volatile uint32_t record_flows;
 const volatile uint32_t record_messages;
 const volatile uint32_t record_owners;
 const volatile uint32_t event_rings;  // a power of two
@@ -21,7 +20,6 @@ const volatile uint64_t coin_key[2];
 const volatile uint64_t flow_seed;
 const volatile uint64_t own_network;  // the cookie of the agent's network namespace
 const volatile uint64_t span_us;
-const volatile uint64_t reply_grace_us;  // how long after its span's end a connection may get a trial
 
 struct Control control;
 struct Counters counters __attribute__((aligned(64)));
@@ -56,12 +54,10 @@ struct LaneRoute probe_route;
 // On Linux 6.1, a map takes no key or value that is part of a function's argument, only a copy.
 #define COPY(value) ((__typeof__(value)[]){value})
 
-// These four pass from one agent to the next.
+// These three pass from one agent to the next.
 DEFINE_MAP(line_state, BPF_MAP_TYPE_ARRAY, 0, 1, uint32_t, struct LineState);
 DEFINE_HASH(instances, kMaxInstances, uint32_t, struct Instance);
 DEFINE_MAP(credits, BPF_MAP_TYPE_LRU_HASH, 0, kMaxCredits, struct CreditKey, struct Balance);
-// Where a SYN counts as a request: the sequence number of each that has lately earned.
-DEFINE_MAP(syns, BPF_MAP_TYPE_LRU_HASH, 0, kMaxKnownSyns, struct Tuple, uint32_t);
 
 // The plan.
 DEFINE_HASH(listeners, kMaxListeners, struct Listener, uint32_t);

@@ -4,9 +4,6 @@
 #include "roles/agent/kernel/bpf/accounts.h"
 #include "roles/agent/kernel/bpf/jumbo.h"
 
-// An agent that only injects reports a SYN this often, by which an exporter's clock is set against its own.
-enum { kSlotsForEachSample = 16 };
-
 // In a burst, other CPUs choose the same lanes.
 enum { kTriesForLane = 3 };
 
@@ -62,7 +59,6 @@ __noinline int EnterSlot(struct Visit* visit, struct Flow* flow, struct PulseScr
   scratch->hold.cost.requests = slot > pulser->slot && CouldBePulsed(visit, flow);
 
   bpf_spin_lock(&instance->lock);
-  visit->sampled = slot / kSlotsForEachSample > pulser->slot / kSlotsForEachSample;
   const bool enters = PulserEnters(pulser, slot);
   if (enters) {
     PulserDecide(pulser, &scratch->rule,

@@ -195,10 +195,7 @@ __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
   event.extra_turn = visit->from_client ? visit->extra_turn : MayBeServersGoodbye(visit, flow);
-  if (!record_messages) {
-    event.kind = kEventFirstReply;
-    event.detail = (visit->now_ns - flow->start_ns) / 1000;
-  } else if (!flow->serves) {
+  if (!flow->serves) {
     event.detail = flow->owner;
     event.alert = IsInTls(visit->bytes, kTlsAlert);
     if (visit->from_client && visit->first && !visit->udp && flow->replies.last_us == 0 &&

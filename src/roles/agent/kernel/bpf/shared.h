@@ -6,7 +6,7 @@
 #include "engine/pulse/pulser.h"
 
 enum {
-  // Raise when `instances`, `credits`, `syns` or `line_state` change: a new agent takes them over from the
+  // Raise when `instances`, `credits` or `line_state` change: a new agent takes them over from the
   // last.
   kStateLayout = 7,
 
@@ -22,7 +22,6 @@ enum {
   kMaxContainerClients = 4096,
   kMaxInterfaces = 1024,
   kMaxFlows = 65536,
-  kMaxKnownSyns = 32768,
   kMaxLongOpenings = 4096,
 
   // The CPUs share these slots for events, in up to this many rings.
@@ -76,7 +75,6 @@ enum EventKind {
   kEventEnd,          // a FIN or an RST. The tuple's "client" is its sender, whichever end that is
   kEventRequest,      // detail: the caller's owner ID, if the call is from this host
   kEventReply,        // the same
-  kEventFirstReply,   // a trial, where messages are not recorded. detail: microseconds since the SYN
   kEventUdp,          // a flow's first datagram in a span, where messages are not recorded
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
@@ -300,8 +298,6 @@ struct Flow {
   uint8_t server_pinged;  // the same for the server, since the client's latest payload
   uint8_t ping_bytes;     // of a ping alone, once it is `http2`
   uint8_t answered;       // a reply has followed a request
-  uint8_t reply_count;    // as in last_reply.h, like the next
-  uint8_t last_reply;
   uint8_t owner_tries;
   uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
   uint8_t holding;      // the Holding that later packets must queue behind

@@ -34,7 +34,6 @@ struct Visit {
   bool first;       // of the payloads that were seen in its direction
   bool in_stream;   // its direction has had no turn for kStreamUs
   bool extra_turn;  // as in Event
-  bool sampled;     // it is reported even by an agent that only injects
   uint32_t name;
   uint32_t silence_us;
   uint32_t previous_bytes;  // of the message before it, in its direction
