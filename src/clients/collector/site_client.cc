@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <utility>
+#include "clients/collector/overrun_book.h"
 
 #include "clients/collector/fleet.h"
 #include "formats/records/codec.h"
@@ -199,37 +200,18 @@ bool SiteClient::RenewPlans(const pb::PlanRenewal& renewal, Micros made_at) {
          std::ranges::all_of(answers, [](const auto& answer) { return answer.reply.accepted(); });
 }
 
-std::vector<pb::AgentState> SiteClient::Agents() {
+std::vector<pb::AgentState> SiteClient::Agents(OverrunBook* overruns) {
   std::map<std::string, pb::AgentState> latest;
-  std::map<std::string, std::map<uint64_t, uint64_t>> overruns;  // by host and boot
-  const auto count = [&](const std::string& host, uint64_t boot, uint64_t seen) {
-    if (seen > 0) overruns[host][boot] = std::max(overruns[host][boot], seen);
-  };
   for (const auto& answer : fleet_->AskAll(&Stub::AsyncGetAgents, pb::AgentsRequest())) {
-    for (const auto& run : answer.reply.overruns().runs()) count(run.host(), run.boot(), run.overruns());
+    if (overruns != nullptr) overruns->Learn(answer.reply.overruns());
     for (const pb::AgentState& agent : answer.reply.agents()) {
       pb::AgentState& known = latest.try_emplace(agent.host(), agent).first->second;
       if (agent.silent_for_us() < known.silent_for_us()) known = agent;
-      count(agent.host(), agent.health().boot(), agent.health().overruns());
     }
-  }
-  for (const auto& [host, runs] : overruns) {
-    if (!latest.contains(host)) continue;
-    uint64_t total = 0;
-    for (const auto& [boot, seen] : runs) total += seen;
-    latest[host].mutable_health()->set_overruns(total);
   }
   std::vector<pb::AgentState> agents;
   for (auto& [host, agent] : latest) agents.push_back(std::move(agent));
   return agents;
-}
-
-std::vector<pb::Overruns> SiteClient::Overruns() {
-  std::vector<pb::Overruns> logs;
-  for (const auto& answer : fleet_->AskAll(&Stub::AsyncGetAgents, pb::AgentsRequest())) {
-    if (answer.status.ok()) logs.push_back(answer.reply.overruns());
-  }
-  return logs;
 }
 
 std::vector<CollectorStatus> SiteClient::Collectors(const pb::StateRequest& request) {

@@ -21,6 +21,7 @@
 namespace ripplemap {
 
 class Fleet;
+class OverrunBook;
 
 struct CollectorStatus {
   std::string name;
@@ -79,10 +80,9 @@ class SiteClient {
   // because some collector that answers lacks them, or none answers.
   bool RenewPlans(const pb::PlanRenewal& renewal, Micros made_at = SystemClock().Steady());
 
-  // The latest word from each agent that some collector has heard from, by host name.
-  std::vector<pb::AgentState> Agents();
-  // The log of each collector that answers.
-  std::vector<pb::Overruns> Overruns();
+  // The latest word from each agent that some collector has heard from, by host name. `overruns` learns
+  // the book of each collector that answers.
+  std::vector<pb::AgentState> Agents(OverrunBook* overruns = nullptr);
 
   // In the order given to the constructor.
   std::vector<CollectorStatus> Collectors(const pb::StateRequest& request = {});

@@ -289,8 +289,9 @@ TEST_F(Agents, OverrunsOutliveTheReplacementOfEachDiskInTurn) {
     site_.Start(i);
     SiteClient refilled({site_.Dial({Role::kDetector, "d"})[i]});
     ASSERT_TRUE(Eventually([&] {
-      const std::vector<pb::Overruns> logs = refilled.Overruns();
-      return !logs.empty() && logs[0].runs_size() == 1 && logs[0].runs(0).overruns() == 1;
+      OverrunBook book(SystemClock());
+      refilled.Agents(&book);
+      return book.ByHost() == std::map<std::string, uint64_t>{{"h1", 1}};
     }));
     ASSERT_TRUE(AllCaughtUp());
   }
@@ -304,13 +305,14 @@ TEST_F(Agents, OverrunsOutliveARestartOfTheAgentAndItsCollector) {
     TestAgent agent(site_, "h1");
     agent.uplink().SetHealth(health);
     pb::AgentHealth shown;
+    OverrunBook book(SystemClock());
     EXPECT_TRUE(Eventually([&] {
-      for (const pb::AgentState& state : controller_.Agents()) {
+      for (const pb::AgentState& state : controller_.Agents(&book)) {
         if (state.host() == "h1") shown = state.health();
       }
       return shown.boot() == boot;
     }));
-    return shown.overruns();
+    return book.ByHost()["h1"];
   };
   ASSERT_EQ(shown_after_start(1, 1), 1);
   ASSERT_EQ(shown_after_start(2, 2), 3);

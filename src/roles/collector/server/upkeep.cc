@@ -82,7 +82,7 @@ void Upkeep::WatchPeers() {
     peer.state.clear_ledger();
   }
   if (with_ledger) {
-    for (const pb::Overruns& log : parts_.peers.Overruns()) parts_.overruns.Learn(log);
+    parts_.peers.Agents(&parts_.overruns);
   }
   parts_.view.Update(statuses, epoch, parts_.clock.Steady(), [this] {
     if (std::exchange(double_loss_noted_, true)) return;

@@ -21,11 +21,12 @@ constexpr Micros kLongestWaitForContact = kMinute;
 constexpr Micros kLongestStandstill = 30 * kSecond;
 constexpr double kLongLagSeconds = 30;
 
-auto MakeRelays(std::map<std::string, SiteClient>& sites, PlanBoard& board, const Clock& clock,
-                const std::function<SiteRelay::Limits(const std::string&)>& limits) {
+auto MakeRelays(std::map<std::string, SiteClient>& sites, PlanBoard& board, OverrunBook& overruns,
+                const Clock& clock, const std::function<SiteRelay::Limits(const std::string&)>& limits) {
   std::map<std::string, std::unique_ptr<SiteRelay>> relays;
   for (auto& [site, client] : sites)
-    relays[site] = std::make_unique<SiteRelay>(site, client, board, clock, std::bind_front(limits, site));
+    relays[site] =
+        std::make_unique<SiteRelay>(site, client, board, overruns, clock, std::bind_front(limits, site));
   return relays;
 }
 
@@ -67,7 +68,7 @@ Leader::Leader(const LeaderParts& parts, Claim claim, Witnesses& witnesses, Prec
       board_(parts.clock),
       worked_at_(parts.clock.Steady()),
       contact_due_(worked_at_ + kLongestWaitForContact),
-      relays_(MakeRelays(parts.sites, board_, parts.clock,
+      relays_(MakeRelays(parts.sites, board_, overruns_, parts.clock,
                          [this](const std::string& site) { return LimitsOf(site); })),
       worker_(kWorkPause, [this](const std::stop_token&) noexcept { Work(); }) {}
 
@@ -91,6 +92,7 @@ void Leader::Work() {
       const Rounds::Parts parts{.registry = parts_.registry,
                                 .archive = parts_.archive,
                                 .board = board_,
+                                .overruns = overruns_,
                                 .clock = parts_.clock,
                                 .metrics = parts_.metrics,
                                 .links = parts_.links,
@@ -256,6 +258,7 @@ pb::ClusterStatus Leader::GetStatus() const {
         .Describe(site, *catalog, status, board_.Unread(site));
     status.mutable_sites()->rbegin()->set_running(paused.empty() && all_paused.empty());
   }
+  DescribeOverruns(overruns_, status);
   if (!witnesses_.AreAnswering())
     AddProblem("the map",
                "no new version is published until half of some site's collectors can save its number",

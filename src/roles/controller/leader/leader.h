@@ -80,6 +80,7 @@ class Leader {
   absl::Mutex waking_;
   bool ended_ ABSL_GUARDED_BY(waking_) = false;  // the shards' threads outlast the worker
   PlanBoard board_;
+  mutable OverrunBook overruns_{parts_.clock};
   std::unique_ptr<Rounds> rounds_;  // the worker's alone until ready_
   std::atomic<bool> ready_ = false;
   std::atomic<uint64_t> term_ = 0;

@@ -186,6 +186,7 @@ void Publisher::Publish(Edition edition) {
   draft.head.mutable_shards()->Assign(edition.shards.begin(), edition.shards.end());
   draft.head.mutable_exempt_addresses()->Assign(edition.exempt_addresses.begin(),
                                                 edition.exempt_addresses.end());
+  draft.head.set_overruns(edition.overruns);
   pb::SavedSpans saved;
   saved.mutable_spans()->Assign(edition.saved_spans.begin(), edition.saved_spans.end());
   saved.mutable_unread_pasts()->Assign(edition.unread_pasts.begin(), edition.unread_pasts.end());

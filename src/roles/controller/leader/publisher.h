@@ -26,6 +26,7 @@ struct Edition {
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote
   std::vector<pb::FoundAddresses> exempt_addresses;
+  std::string overruns;               // as in pb::Head
   std::vector<std::string> leases;    // as in pb::StoredMap
   std::vector<pb::Blob> lease_blobs;  // those of them that are yet to be stored
   uint32_t history_days = 0;          // 0 to leave it

@@ -67,6 +67,7 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   next_.saved_spans = {saved.spans().begin(), saved.spans().end()};
   next_.unread_pasts = {saved.unread_pasts().begin(), saved.unread_pasts().end()};
   parts_.board.InheritAddresses(head);
+  if (pb::Overruns kept; kept.ParseFromString(head.overruns())) parts_.overruns.Learn(kept);
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
   inherited_spans_ = next_.saved_spans;
   next_.lost_until = head.lost_until_us();
@@ -161,6 +162,7 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   CollectSaves();
   SettleBatches();
   FollowRestore();
+  KeepOverruns();
   if (PublishingIsDue(statuses)) Publish();
   // A checkpoint takes more CPU than a version, and no client waits for it.
   if (!unpublished_since_ && AreAtRest(statuses)) {
@@ -326,6 +328,17 @@ void Rounds::FollowRestore() {
     LogWarning("records that the map lacks have expired or were lost, so it stays marked as unread",
                {{"minutes", (next_.lost_until - day_ago) / kMinute}});
   }
+  if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
+}
+
+// The head has the count of holds over 5 ms, so that it outlasts the collectors of the site that made them.
+void Rounds::KeepOverruns() {
+  constexpr int kMostRuns = 4000;  // etcd must take the head in one request
+  const uint64_t revision = parts_.overruns.revision();
+  if (std::exchange(kept_overruns_, revision) == revision) return;
+  pb::Overruns list = parts_.overruns.List();
+  while (list.runs_size() > kMostRuns) list.mutable_runs()->RemoveLast();
+  next_.overruns = list.SerializeAsString();
   if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
 }
 

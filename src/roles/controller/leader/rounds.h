@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "clients/collector/overrun_book.h"
 #include "plumbing/base/file.h"
 #include "plumbing/metrics/metrics.h"
 #include "roles/controller/archive/expiry.h"
@@ -31,6 +32,7 @@ class Rounds {
     Registry& registry;
     Archive& archive;
     PlanBoard& board;
+    OverrunBook& overruns;
     const Clock& clock;
     Metrics& metrics;
     const ShardLinks& links;
@@ -88,11 +90,13 @@ class Rounds {
   void SettleBatches();
   void NoteLosses(const pb::DividedReport& end_of_past);
   void FollowRestore();
+  void KeepOverruns();
   bool PublishingIsDue(std::span<const ShardDriver::Status> shards) const;
   void Publish();
   void NoteHead();
 
   Parts parts_;
+  uint64_t kept_overruns_ = 0;  // the book's revision in `next_`
   Publisher publisher_;
   Expiry expiry_{parts_.archive};
   Edition next_;  // what the next head will have

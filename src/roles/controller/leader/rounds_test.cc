@@ -1,5 +1,6 @@
 // A leader's rounds over three controllers' shards, with the real mapper, under faults.
 #include "roles/controller/leader/rounds.h"
+#include "roles/controller/leader/site_health.h"
 
 #include <random>
 
@@ -90,9 +91,11 @@ class Sharding : public testing::Test {
     rounds_.reset();
     etcd_.EndAllLeases();
     board_.emplace(clock_);
+    overruns_.emplace(clock_);
     const Rounds::Parts parts{.registry = registry_,
                               .archive = archive_,
                               .board = *board_,
+                              .overruns = *overruns_,
                               .clock = clock_,
                               .metrics = metrics_,
                               .links = links_,
@@ -195,6 +198,7 @@ class Sharding : public testing::Test {
   ShardLinks links_;
   pb::StoredSettings settings_;
   std::optional<PlanBoard> board_;
+  std::optional<OverrunBook> overruns_;
   std::optional<Rounds> rounds_;
   std::vector<pb::HostReport> reports_;
   std::map<HostId, SpanId> received_;
@@ -414,6 +418,25 @@ TEST_F(Sharding, ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound) {
   const pb::PlanPush push = board_->MakePush("east").value_or(pb::PlanPush());
   EXPECT_THAT(UnpackAddresses(ParseMessage<pb::HostPlan>(push.plans().at("h1")).spared_clients()),
               testing::Contains(found));
+}
+
+TEST_F(Sharding, ANewLeaderCountsTheOverrunsOfASiteWhoseCollectorsAreLost) {
+  Report();
+  pb::AgentHealth health;
+  health.set_overruns(3);
+  overruns_->Note("h0", health);
+  ASSERT_TRUE(ComesTo([&] { return !head().overruns().empty(); }));
+  for (int term = 0; term < 2; ++term) {
+    Elect(3);
+    const uint64_t sequence = head().sequence();
+    Report({static_cast<HostId>(term + 1)});
+    ASSERT_TRUE(ComesTo([&] { return head().sequence() > sequence; }));
+  }
+  Elect(3);
+  pb::ClusterStatus status;
+  DescribeOverruns(*overruns_, status);
+  EXPECT_EQ(status.overruns(), 3);
+  EXPECT_EQ(status.problems(0).subject(), "host h0");
 }
 
 TEST_F(Sharding, AVersionIsDatedByMostMachinesClocks) {

@@ -24,6 +24,15 @@ std::string NameHosts(std::span<const std::string> hosts) {
   return text;
 }
 
+using HostsByProblem = std::map<std::string, std::vector<std::string>>;
+
+void AddProblems(const HostsByProblem& hosts_by_problem, pb::ClusterStatus& status) {
+  for (const auto& [problem, hosts] : hosts_by_problem) {
+    AddProblem(NameHosts(hosts), problem, status);
+    status.mutable_problems()->rbegin()->mutable_hosts()->Assign(hosts.begin(), hosts.end());
+  }
+}
+
 bool TakesRecords(const CollectorStatus& collector) {
   return collector.error.empty() && collector.state.refusal().empty();
 }
@@ -51,8 +60,6 @@ std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
   if (!health.refused() && !health.why_not_marking().empty()) {
     problems.push_back("not marking: " + health.why_not_marking());
   }
-  if (health.overruns() > 0)
-    problems.push_back(fmt::format("holds that have lasted over 5 ms: {}", health.overruns()));
   if (health.dropped_records() > 0 && health.since_drop_us() < kDropShownFor)
     problems.emplace_back("dropped records; those spans are not tested");
   problems.insert(problems.end(), health.strangers().begin(), health.strangers().end());
@@ -113,10 +120,10 @@ void AddProblem(const std::string& subject, const std::string& reason, pb::Clust
   problem.set_reason(reason);
 }
 
-SiteHealth SiteHealth::Ask(SiteClient& collectors) {
+SiteHealth SiteHealth::Ask(SiteClient& collectors, OverrunBook& overruns) {
   SiteHealth health;
   health.SetCollectors(AskCollectors(collectors));
-  health.agents = collectors.Agents();
+  health.agents = collectors.Agents(&overruns);
   return health;
 }
 
@@ -179,10 +186,9 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
     if (collector.state.one_machine()) summary.set_one_machine(true);
   }
 
-  std::map<std::string, std::vector<std::string>> hosts_by_problem;
+  HostsByProblem hosts_by_problem;
   std::vector<bool> reporting(catalog.host_count());
   for (const pb::AgentState& agent : agents) {
-    status.set_overruns(status.overruns() + agent.health().overruns());
     if (agent.silent_for_us() > kAgentTimeout) continue;
     const HostId host = catalog.FindHost(agent.host());
     if (host == kNoHost || catalog.host(host).site() != site) {
@@ -205,17 +211,24 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
     if (!reporting[id]) hosts_by_problem["no word from the agent"].push_back(host.name());
   }
   summary.set_hosts_reporting(std::ranges::count(reporting, true));
-  for (const auto& [problem, hosts] : hosts_by_problem) {
-    AddProblem(NameHosts(hosts), problem, status);
-    status.mutable_problems()->rbegin()->mutable_hosts()->Assign(hosts.begin(), hosts.end());
+  AddProblems(hosts_by_problem, status);
+}
+
+void DescribeOverruns(OverrunBook& overruns, pb::ClusterStatus& status) {
+  HostsByProblem hosts_by_problem;
+  for (const auto& [host, count] : overruns.ByHost()) {
+    status.set_overruns(status.overruns() + count);
+    hosts_by_problem[fmt::format("holds that have lasted over 5 ms: {}", count)].push_back(host);
   }
+  AddProblems(hosts_by_problem, status);
 }
 
 void DescribeSitesDirectly(std::map<std::string, SiteClient>& sites, const Catalog& catalog,
                            pb::ClusterStatus& status) {
+  OverrunBook overruns(SystemClock());
   std::map<std::string, std::future<SiteHealth>> answers;
   for (auto& [site, collectors] : sites)
-    answers[site] = std::async(std::launch::async, SiteHealth::Ask, std::ref(collectors));
+    answers[site] = std::async(std::launch::async, SiteHealth::Ask, std::ref(collectors), std::ref(overruns));
   for (auto& [site, answer] : answers) {
     SiteHealth health = answer.get();
     health.SetHosts(site, catalog);
@@ -223,6 +236,7 @@ void DescribeSitesDirectly(std::map<std::string, SiteClient>& sites, const Catal
     if (!paused.empty()) AddProblem("site " + site, "experiments paused: " + paused, status);
     health.Describe(site, catalog, status);
   }
+  DescribeOverruns(overruns, status);
 }
 
 }  // namespace ripplemap::controller

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "clients/collector/overrun_book.h"
 #include "clients/collector/site_client.h"
 #include "engine/catalog/catalog.h"
 #include "proto/controller.pb.h"
@@ -19,7 +20,7 @@ struct SiteHealth {
   bool has_hosts = true;
 
   // Asks them now.
-  static SiteHealth Ask(SiteClient& collectors);
+  static SiteHealth Ask(SiteClient& collectors, OverrunBook& overruns);
   static std::vector<CollectorStatus> AskCollectors(SiteClient& collectors);
 
   void SetCollectors(std::vector<CollectorStatus> heard);
@@ -29,10 +30,13 @@ struct SiteHealth {
   std::string WhyPaused() const;
   // The site's hosts whose records no collector is known to be storing just now.
   std::set<HostId> UnservedHosts(const std::string& site, const Catalog& catalog) const;
-  // Adds the site, its overruns, and its collectors' and hosts' problems. `unread` is as from the dispatcher.
+  // Adds the site, and its collectors' and hosts' problems. `unread` is as from the dispatcher.
   void Describe(const std::string& site, const Catalog& catalog, pb::ClusterStatus& status,
                 const std::set<HostId>& unread = {}) const;
 };
+
+// Adds the count of holds over 5 ms, and a problem for the hosts that made them.
+void DescribeOverruns(OverrunBook& overruns, pb::ClusterStatus& status);
 
 // Asks and describes every site at once, for a status that no leader gives.
 void DescribeSitesDirectly(std::map<std::string, SiteClient>& sites, const Catalog& catalog,

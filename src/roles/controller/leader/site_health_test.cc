@@ -72,10 +72,8 @@ TEST(SiteHealth, GroupsHostsByTheirProblem) {
   health.agents[0].mutable_health()->set_why_not_marking("late timers");
   health.agents[1].set_host("h1");
   health.agents[1].set_silent_for_us(kMinute);
-  health.agents[1].mutable_health()->set_overruns(3);
   pb::ClusterStatus status;
   health.Describe("east", Catalog(SmallCatalog(8)), status);
-  EXPECT_EQ(status.overruns(), 3);
   EXPECT_EQ(status.sites(0).hosts_reporting(), 1);
   ASSERT_EQ(status.problems_size(), 2);
   EXPECT_EQ(status.problems(0).subject(), "hosts h1, h2, h3, h4, h5 and 2 more");

@@ -13,11 +13,12 @@ constexpr Micros kAgentsPause = kSecond;
 
 }  // namespace
 
-SiteRelay::SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board, const Clock& clock,
-                     std::function<Limits()> limits)
+SiteRelay::SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board, OverrunBook& overruns,
+                     const Clock& clock, std::function<Limits()> limits)
     : site_(std::move(site)),
       collectors_(collectors),
       board_(board),
+      overruns_(overruns),
       clock_(clock),
       limits_(std::move(limits)),
       collector_watcher_(kCollectorsPause, [this](const std::stop_token&) { WatchCollectors(); }),
@@ -96,7 +97,7 @@ void SiteRelay::WatchCollectors() {
 }
 
 void SiteRelay::WatchAgents() {
-  std::vector<pb::AgentState> agents = collectors_.Agents();
+  std::vector<pb::AgentState> agents = collectors_.Agents(&overruns_);
   board_.NoteCommands(agents);
   const std::scoped_lock lock(mutex_);
   health_.agents = std::move(agents);

@@ -26,8 +26,8 @@ class SiteRelay {
   };
 
   // The references must outlive the relay.
-  SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board, const Clock& clock,
-            std::function<Limits()> limits);
+  SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board, OverrunBook& overruns,
+            const Clock& clock, std::function<Limits()> limits);
 
   void PushNow() { pusher_.Wake(); }
   // Until then, health() is not whole.
@@ -50,6 +50,7 @@ class SiteRelay {
   const std::string site_;
   SiteClient& collectors_;
   PlanBoard& board_;
+  OverrunBook& overruns_;
   const Clock& clock_;
   const std::function<Limits()> limits_;
   std::mutex restricting_;  // so that an older view never replaces a newer one

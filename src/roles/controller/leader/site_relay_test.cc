@@ -32,11 +32,12 @@ class Relay : public testing::Test {
   }
 
   SiteRelay Watch(SiteClient& client) {
-    return {"east", client, board_, clock_, [] { return SiteRelay::Limits(); }};
+    return {"east", client, board_, overruns_, clock_, [] { return SiteRelay::Limits(); }};
   }
 
   ManualClock clock_{kHour};
   PlanBoard board_{clock_};
+  OverrunBook overruns_{clock_};
   Authority authority_;
 };
 
