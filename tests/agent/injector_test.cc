@@ -1,5 +1,4 @@
 // Which hand-built frames may be held.
-#include <gtest/gtest-spi.h>
 #include <net/if.h>
 
 #include "mesh/lab/sandbox.h"
@@ -136,7 +135,6 @@ TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }
 
-// Nothing in a packet from an unknown address tells an exempt host's call from an outsider's.
 TEST_F(PacketTest, AnExemptHostsAddressIsSparedOnceItIsListedOrItsAgentHasFoundIt) {
   const std::string address = PackAddresses({Address::Parse(TestNetwork::kClientV4).value()});
   AllowHolds(1, 0);
@@ -151,14 +149,85 @@ TEST_F(PacketTest, AnExemptHostsAddressIsSparedOnceItIsListedOrItsAgentHasFoundI
   }
 }
 
-// The exempt host calls from a second address, which nobody has reported yet.
-TEST_F(PacketTest, KnownIssueAnExemptHostsUnreportedAddressIsNotSpared) {
-  pb::HostPlan plan = Rig::Plan(1, 0);
-  plan.set_spared_clients(PackAddresses({Address::Parse("192.0.2.7").value()}));
-  AllowHolds(1, 0);
-  path_.Plan(plan);
-  path_.Receive(NewRequest());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path_.instance().trials, 0U), "trials");
+// Some host is exempt, and may call from an address that nobody has told.
+class UntoldAddressTest : public PacketTest {
+ protected:
+  UntoldAddressTest() {
+    plan_.set_spared_clients(Packed("198.18.0.7"));
+    plan_.set_host_networks(Packed("198.18.0.0"));
+    AllowHolds(1, 0);
+  }
+
+  static std::string Packed(const char* address) { return PackAddresses({Address::Parse(address).value()}); }
+  bool IsSpared(const char* client) {
+    path_.Plan(plan_);
+    const uint64_t before = path_.instance().trials;
+    Frame syn = NewSyn();
+    syn.from = client;
+    if (!Address::Parse(client)->IsV4()) syn.to = TestNetwork::kServerV6;
+    path_.Receive(Open(syn).Answer(kData, 100));
+    return path_.instance().trials == before;
+  }
+  // Has all that the host knows of its clients be this much older.
+  void Age(Micros by) {
+    const BpfMap<WireAddress, std::array<uint64_t, 3>> known(path_.programs().object(), "acquaintances");
+    for (const WireAddress& client : known.Keys(kMaxCredits)) {
+      std::array<uint64_t, 3> times = known.Find(client).value();
+      for (uint64_t& time : times) time -= by;
+      known.Set(client, times);
+    }
+  }
+
+  pb::HostPlan plan_ = Rig::Plan(1, 0);
+};
+
+TEST_F(UntoldAddressTest, ANewAddressThatCouldBeItsWaitsAndOtherClientsDoNot) {
+  const std::array could_be = {"198.18.3.4",  "10.9.0.50",   "10.200.0.1",  "172.31.0.1",
+                               "192.168.1.1", "100.127.0.1", "169.254.1.1", "fc12::1"};
+  for (const char* client : could_be) EXPECT_TRUE(IsSpared(client)) << client;
+  for (const char* client : {"203.0.113.9", "172.32.0.1", "100.128.0.1", "2001:db8::1"})
+    EXPECT_FALSE(IsSpared(client)) << client;
+  plan_.set_vouched_clients(Packed("198.18.0.8"));
+  EXPECT_FALSE(IsSpared("198.18.0.8"));
+  Age(21 * kSecond);
+  for (const char* client : could_be) EXPECT_FALSE(IsSpared(client)) << client;
+}
+
+TEST_F(UntoldAddressTest, WhileItIsUnheardNoNeighbourThatAppearedSinceIsHeld) {
+  IsSpared("198.18.0.20");
+  Age(kMinute);
+  for (const char* client : {"198.18.0.21", "10.9.0.50", "192.168.1.1"}) IsSpared(client);
+  Age(30 * kSecond);
+  plan_.set_unheard_since_us(SystemClock().Now() - 40 * kSecond);
+  EXPECT_FALSE(IsSpared("198.18.0.20"));
+  EXPECT_TRUE(IsSpared("198.18.0.21"));
+  EXPECT_TRUE(IsSpared("10.9.0.50")) << "it is in the server's own network";
+  EXPECT_FALSE(IsSpared("192.168.1.1")) << "no host is in its network";
+  plan_.set_unheard_since_us(1);
+  EXPECT_TRUE(IsSpared("198.18.0.20"));
+  plan_.set_vouched_clients(Packed("198.18.0.20"));
+  EXPECT_FALSE(IsSpared("198.18.0.20"));
+}
+
+// As when its agent restarts, and has yet to see a container call again.
+TEST_F(UntoldAddressTest, AnAddressThatWasSparedWaitsAgain) {
+  IsSpared("198.18.0.20");
+  Age(kMinute);
+  plan_.set_spared_clients(Packed("198.18.0.20"));
+  EXPECT_TRUE(IsSpared("198.18.0.20"));
+  plan_.clear_spared_clients();
+  EXPECT_TRUE(IsSpared("198.18.0.20"));
+}
+
+// Kubernetes takes 55 s to doubt a node whose kubelet can't tell a pod's new address.
+TEST_F(UntoldAddressTest, APodThatThePlanDoesNotNameWaitsUntilItsNodeWouldBeInDoubt) {
+  plan_.set_pod_networks(Packed("10.244.0.0"));
+  for (int second = 0; second < 74; ++second) {
+    EXPECT_TRUE(IsSpared("10.244.1.2")) << second;
+    Age(kSecond - 50 * kMillisecond);
+  }
+  Age(6 * kSecond);
+  EXPECT_FALSE(IsSpared("10.244.1.2"));
 }
 
 }  // namespace

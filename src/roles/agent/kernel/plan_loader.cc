@@ -26,13 +26,32 @@ using Table = std::map<Key, Value, ByBytes>;
 
 WireAddress ParseAddress(const std::string& text) { return ToWire(ReadAddress(text)); }
 
-Table<WireAddress, uint64_t> ToldPods(const pb::HostPlan& plan) {
+void LoadAddresses(const std::string& packed, const char* map, const Programs& programs) {
+  Table<WireAddress, bool> table;
+  for (const Address& address : UnpackAddresses(packed)) table[ToWire(address)] = true;
+  BpfMap<WireAddress, bool>(programs.object(), map).Replace(table);
+}
+
+// The leader's clock may be ahead of this host's.
+uint64_t StartOfDoubt(Micros since) {
   constexpr Micros kClockError = 10 * kSecond;
-  if (plan.untold_since_us() == 0) return {};
-  Table<WireAddress, uint64_t> told;
-  for (const Address& pod : UnpackAddresses(plan.told_pods())) told[ToWire(pod)] = 0;
-  told[{}] = std::max<Micros>(plan.untold_since_us() - kClockError - ReadClocks().wall_offset, 0);
-  return told;
+  return since == 0 ? UINT64_MAX : std::max<Micros>(since - kClockError - ReadClocks().wall_offset, 0);
+}
+
+// See bpf/new_clients.h. It must follow the list of spared clients, which may be what ends a doubt.
+void LoadDoubts(const pb::HostPlan& plan, Programs& programs) {
+  volatile Control& control = programs.control();
+  LoadAddresses(plan.pod_networks(), "pod_networks", programs);
+  LoadAddresses(plan.host_networks(), "host_networks", programs);
+  LoadAddresses(plan.told_pods(), "told_pods", programs);
+  if (const uint64_t hash = std::hash<std::string>()(plan.vouched_clients()); hash != control.vouched_hash) {
+    control.vouched_hash = 0;
+    LoadAddresses(plan.vouched_clients(), "vouched_clients", programs);
+    control.vouched_hash = hash;
+  }
+  control.has_exempt_hosts = plan.host_networks().empty() ? 0 : 1;
+  control.untold_since_us = StartOfDoubt(plan.untold_since_us());
+  control.unheard_since_us = StartOfDoubt(plan.unheard_since_us());
 }
 
 std::vector<Listener> ParseSockets(const PlanSockets& sockets) {
@@ -204,10 +223,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     programs.instances().Set(id, instance);
   }
   programs.spared_clients().Replace(spared);
-  Table<WireAddress, bool> pod_networks;
-  for (const Address& network : UnpackAddresses(plan.pod_networks())) pod_networks[ToWire(network)] = true;
-  BpfMap<WireAddress, bool>(programs.object(), "pod_networks").Replace(pod_networks);
-  BpfMap<WireAddress, uint64_t>(programs.object(), "told_pods").Replace(ToldPods(plan));
+  LoadDoubts(plan, programs);
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);
   programs.RefreshRules();

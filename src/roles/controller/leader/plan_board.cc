@@ -26,13 +26,18 @@ void PlanBoard::ResetLimits() {
   sent_.clear();
 }
 
+void PlanBoard::ReviseLimits() {
+  if (catalog_ &&
+      !std::exchange(limits_, PlanLimits(*catalog_, policy_, paused_sites_, reported_)).CutLike(limits_))
+    RenewAll();
+}
+
 void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plans changed) {
   const absl::MutexLock lock(&mutex_);
   term_ = term;
   if (catalog_ && catalog != catalog_ && &catalog->listed() == &catalog_->listed()) {
     catalog_ = std::move(catalog);
-    if (!std::exchange(limits_, PlanLimits(*catalog_, policy_, paused_sites_, reported_)).CutLike(limits_))
-      RenewAll();
+    ReviseLimits();
   } else if (catalog != catalog_) {
     catalog_ = std::move(catalog);
     plans_.resize(catalog_->host_count());
@@ -48,6 +53,13 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
 void PlanBoard::Vouch(const pb::Policy& policy, Micros asked_at) {
   const absl::MutexLock lock(&mutex_);
   fresh_until_ = asked_at + kFreshness;
+  const size_t heard = told_at_.size();
+  for (auto host = told_at_.begin(); host != told_at_.end();) {
+    const Micros silence = clock_.Steady() - host->second;
+    if (silence > kLongestUntold) reported_[host->first].unheard_since = clock_.Now() - silence;
+    host = silence > kLongestUntold ? told_at_.erase(host) : std::next(host);
+  }
+  if (told_at_.size() != heard) ReviseLimits();
   if (google::protobuf::util::MessageDifferencer::Equals(policy, policy_)) return;
   policy_ = policy;
   ResetLimits();
@@ -62,19 +74,24 @@ bool PlanBoard::SetAddresses(const std::string& host, const std::string& packed)
   if (packed.empty()) return false;
   try {
     const std::vector<Address> addresses = UnpackAddresses(packed);
-    return std::exchange(reported_[host], addresses) != addresses;
+    return std::exchange(reported_[host].addresses, addresses) != addresses;
   } catch (const Error& error) {
     LogDebug("an agent's list of addresses is damaged", {{"host", host}, {"cause", error.what()}});
     return false;
   }
 }
 
-void PlanBoard::NoteAddresses(const std::vector<pb::AgentState>& agents) {
+void PlanBoard::NoteAddresses(const std::vector<pb::AgentState>& agents, Micros asked_at) {
   const absl::MutexLock lock(&mutex_);
   bool changed = false;
-  for (const pb::AgentState& agent : agents)
+  for (const pb::AgentState& agent : agents) {
     changed |= SetAddresses(agent.host(), agent.health().exempt_addresses());
-  if (changed) ResetLimits();
+    const Micros told_at = asked_at - agent.silent_for_us();
+    if (agent.health().exempt_addresses().empty() || clock_.Steady() - told_at > kLongestUntold) continue;
+    told_at_[agent.host()] = told_at;
+    changed |= std::exchange(reported_[agent.host()].unheard_since, 0) != 0;
+  }
+  if (changed) ReviseLimits();
 }
 
 void PlanBoard::NoteCommands(const std::vector<pb::AgentState>& agents) {
@@ -93,11 +110,11 @@ std::vector<pb::FoundAddresses> PlanBoard::AddressesToKeep(const Catalog& catalo
   std::vector<pb::FoundAddresses> kept;
   size_t bytes = 0;
   const absl::MutexLock lock(&mutex_);
-  for (const auto& [host, addresses] : reported_) {
+  for (const auto& [host, told] : reported_) {
     if (!exempt.contains(catalog.FindHost(host))) continue;
     pb::FoundAddresses found;
     found.set_host(host);
-    found.set_addresses(PackAddresses(addresses));
+    found.set_addresses(PackAddresses(told.addresses));
     if (bytes + found.ByteSizeLong() > kMostKeptBytes) continue;
     bytes += found.ByteSizeLong();
     kept.push_back(std::move(found));

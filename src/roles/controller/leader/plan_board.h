@@ -32,6 +32,10 @@ class PlanBoard {
   // Of found addresses in the head, which etcd must take in one request.
   static constexpr size_t kMostKeptBytes = 32 << 10;
 
+  // An exempt host whose agent has not told its addresses for this long is unheard. The plans that say so
+  // must arrive before a new client's wait ends: see the agent's bpf/new_clients.h.
+  static constexpr Micros kLongestUntold = 15 * kSecond;
+
   using Plans = std::map<HostId, std::string>;  // as in pb::PlanPush
 
   explicit PlanBoard(const Clock& clock) : clock_(clock) {}
@@ -40,8 +44,9 @@ class PlanBoard {
   // `asked_at` is by the steady clock, from before etcd was asked.
   void Vouch(const pb::Policy& policy, Micros asked_at);
   void SetPaused(const std::string& site, bool paused);
-  // Spares the addresses that agents report for exempt hosts. A silent agent's stay as they were.
-  void NoteAddresses(const std::vector<pb::AgentState>& agents);
+  // Spares the addresses that agents report for exempt hosts. A silent agent's stay as they were. `asked_at`
+  // is by the steady clock, from before the collectors were asked.
+  void NoteAddresses(const std::vector<pb::AgentState>& agents, Micros asked_at);
   // Tells each host which of its services share their command lines with others.
   void NoteCommands(const std::vector<pb::AgentState>& agents);
   // For the head, so that a successor spares them though their agents are down. As many hosts as fit.
@@ -79,6 +84,7 @@ class PlanBoard {
 
   void Renew(HostId host) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RenewAll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ReviseLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether they have changed.
   bool SetAddresses(const std::string& host, const std::string& packed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -95,8 +101,10 @@ class PlanBoard {
   std::vector<std::string> plans_ ABSL_GUARDED_BY(mutex_);
   pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, Unheard> unread_ ABSL_GUARDED_BY(mutex_);                 // by site; none is empty
-  std::map<std::string, std::vector<Address>> reported_ ABSL_GUARDED_BY(mutex_);  // by host
+  std::map<std::string, Unheard> unread_ ABSL_GUARDED_BY(mutex_);  // by site; none is empty
+  ToldByHost reported_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Micros> told_at_
+      ABSL_GUARDED_BY(mutex_);  // by the steady clock, of those that are heard
   Namesakes namesakes_ ABSL_GUARDED_BY(mutex_);
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed

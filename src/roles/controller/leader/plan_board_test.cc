@@ -107,7 +107,7 @@ TEST_F(Plans, TheAddressesThatAnExemptHostsAgentFindsAreSparedToo) {
     pb::AgentState agent;
     agent.set_host(host);
     agent.mutable_health()->set_exempt_addresses(PackAddresses({Address::Parse(address).value()}));
-    board_.NoteAddresses({agent});
+    board_.NoteAddresses({agent}, clock_.Steady());
   };
   report("h0", "10.7.0.1");
   report("h2", "10.7.0.2");
@@ -119,6 +119,35 @@ TEST_F(Plans, TheAddressesThatAnExemptHostsAgentFindsAreSparedToo) {
   EXPECT_TRUE(board_.MakeRenewal("east"));
 }
 
+TEST_F(Plans, SaySinceWhenAnExemptHostHasNotToldItsAddresses) {
+  const auto plan_after = [&](Micros time) {
+    clock_.Advance(time);
+    board_.Vouch(policy_, clock_.Steady());
+    return Pushed("h1");
+  };
+  EXPECT_EQ(plan_after(0).host_networks(), "") << "no client waits while no host is exempt";
+  (*policy_.mutable_budget_ppm())["s0"] = 0;
+  EXPECT_EQ(plan_after(0).unheard_since_us(), 1) << "it may have no agent";
+  EXPECT_THAT(UnpackAddresses(Pushed("h1").vouched_clients()),
+              testing::ElementsAre(Address::Parse("10.0.0.2"), Address::Parse("10.0.0.3")));
+  pb::AgentState agent;
+  agent.set_host("h0");
+  board_.NoteAddresses({agent}, clock_.Steady());
+  EXPECT_EQ(plan_after(0).unheard_since_us(), 1) << "its agent has yet to learn that it is exempt";
+  agent.mutable_health()->set_exempt_addresses(PackAddresses({Address::Parse("10.7.0.1").value()}));
+  board_.NoteAddresses({agent}, clock_.Steady());
+  const Micros told_at = clock_.Now();
+  EXPECT_EQ(plan_after(PlanBoard::kLongestUntold).unheard_since_us(), 0);
+  EXPECT_THAT(UnpackAddresses(Pushed("h1").host_networks()),
+              testing::ElementsAre(Address::Parse("10.0.0.0"), Address::Parse("10.7.0.0")));
+  clock_.Advance(1);
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_EQ(ParseMessage<pb::HostPlan>(Renewal().changed().at("h1")).unheard_since_us(), told_at);
+  agent.set_silent_for_us(PlanBoard::kLongestUntold + 1);
+  board_.NoteAddresses({agent}, clock_.Steady());
+  EXPECT_EQ(plan_after(kHour).unheard_since_us(), told_at) << "a collector repeats its last words";
+}
+
 TEST_F(Plans, OnlyExemptHostsAddressesAreKeptAndOnlyAsManyAsFit) {
   constexpr int kHosts = 5000;
   const Catalog catalog(SmallCatalog(kHosts));
@@ -128,7 +157,7 @@ TEST_F(Plans, OnlyExemptHostsAddressesAreKeptAndOnlyAsManyAsFit) {
     agents[i].mutable_health()->set_exempt_addresses(PackAddresses({Address::Parse("10.7.0.1").value()}));
     (*policy_.mutable_budget_ppm())[fmt::format("s{}", i)] = 0;
   }
-  board_.NoteAddresses(agents);
+  board_.NoteAddresses(agents, clock_.Steady());
   EXPECT_THAT(board_.AddressesToKeep(catalog, {}), testing::IsEmpty());
   size_t bytes = 0;
   for (const auto& found : board_.AddressesToKeep(catalog, policy_)) bytes += found.ByteSizeLong();

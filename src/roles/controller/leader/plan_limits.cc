@@ -17,6 +17,13 @@ void RemoveIf(Rules& rules, const Test& test) {
   rules.erase(std::remove_if(rules.begin(), rules.end(), test), rules.end());
 }
 
+std::string PackSet(const std::set<Address>& addresses) {
+  return PackAddresses({addresses.begin(), addresses.end()});
+}
+
+// Of two times from which something is in doubt, where 0 stands for no doubt.
+Micros Earlier(Micros a, Micros b) { return a == 0 || b == 0 ? a + b : std::min(a, b); }
+
 // Pods are only watched if their owner can't be read, and that may exempt them.
 bool IsExempt(const pb::Policy& policy, const Catalog& catalog, ServiceId id) {
   return LimitOf(policy, catalog, id) == 0 || (RunsInPods(catalog, id) && IsOnlyWatched(policy, catalog, id));
@@ -85,7 +92,7 @@ void AddVacatedAddresses(const Catalog& catalog, const UntoldPod& untold, std::v
 }
 
 // The newest pods' addresses. An agent has known the others for long enough.
-std::vector<Address> ToldPods(const Catalog& catalog) {
+std::set<Address> ToldPods(const Catalog& catalog) {
   std::vector<std::pair<Micros, Address>> pods;
   for (HostId id = 0; id < catalog.host_count(); ++id) {
     for (const auto& lease : catalog.InstancesOn(id)) {
@@ -97,7 +104,7 @@ std::vector<Address> ToldPods(const Catalog& catalog) {
   std::ranges::nth_element(pods, pods.begin() + static_cast<ptrdiff_t>(count), std::greater());
   std::set<Address> newest;
   for (const auto& [start, address] : std::span(pods).first(count)) newest.insert(address);
-  return {newest.begin(), newest.end()};
+  return newest;
 }
 
 // With their nodes' own, since a call that leaves the cluster is usually masqueraded.
@@ -114,7 +121,7 @@ std::vector<Address> AddressesOfExemptPods(const Catalog& catalog, const pb::Pol
 }
 
 // As in HostPlan. A node's pods lie close together, so one stands for them all.
-std::vector<Address> PodNetworks(const Catalog& catalog) {
+std::set<Address> PodNetworks(const Catalog& catalog) {
   std::set<Address> networks;
   for (HostId id = 0; catalog.leases() && id < catalog.host_count(); ++id) {
     const InstanceLeases leases = catalog.InstancesOn(id);
@@ -124,7 +131,33 @@ std::vector<Address> PodNetworks(const Catalog& catalog) {
     if (pod == leases.end()) continue;
     for (const Address& address : (*pod)->addresses) networks.insert(PodNetworkOf(address));
   }
-  return {networks.begin(), networks.end()};
+  return networks;
+}
+
+// An exempt host may call from an address that nobody has told. This says where such an address may lie,
+// whose it can't be, and since when it would not have been told. `spared` is in order.
+void AddDoubtsOfHosts(const Catalog& catalog, const std::set<HostId>& exempt,
+                      const std::vector<Address>& spared, const ToldByHost& told,
+                      const std::set<Address>& pod_networks, pb::HostPlan& doubts) {
+  std::set<Address> networks;
+  std::set<Address> vouched;
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    if (catalog.host(id).retired()) continue;
+    for (const Address& address : catalog.listed().ClientAddresses(id, kNoHost)) {
+      networks.insert(PodNetworkOf(address));
+      if (!std::ranges::binary_search(spared, address) && vouched.size() < PlanLimits::kMostSparedAddresses)
+        vouched.insert(address);
+    }
+    if (!exempt.contains(id)) continue;
+    const auto found = told.find(catalog.host(id).name());
+    const ToldAddresses host = found == told.end() ? ToldAddresses() : found->second;
+    for (const Address& address : host.addresses) networks.insert(PodNetworkOf(address));
+    doubts.set_unheard_since_us(Earlier(doubts.unheard_since_us(), host.unheard_since));
+  }
+  if (std::ranges::any_of(pod_networks, [&](const Address& network) { return networks.contains(network); }))
+    doubts.set_untold_since_us(Earlier(doubts.untold_since_us(), doubts.unheard_since_us()));
+  doubts.set_host_networks(PackSet(networks));
+  doubts.set_vouched_clients(PackSet(vouched));
 }
 
 // Clusters may use the same addresses for their pods. By source, those of them that are no exempt pod's
@@ -174,12 +207,10 @@ std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy) {
 }
 
 PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
-                       const std::set<std::string>& paused_sites,
-                       const std::map<std::string, std::vector<Address>>& reported)
+                       const std::set<std::string>& paused_sites, const ToldByHost& told)
     : catalog_(&catalog),
       allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()),
-      spared_(ExemptHosts(catalog, policy)),
-      pod_networks_(PackAddresses(PodNetworks(catalog))) {
+      spared_(ExemptHosts(catalog, policy)) {
   for (const pb::Catalog::Host& host : catalog.data().hosts())
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id)
@@ -187,27 +218,30 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   allow_all_ &=
       spared_.empty() && std::ranges::all_of(budget_ppm_, [](uint32_t ppm) { return ppm == kBudgetMaxPpm; });
   std::vector<Address> addresses = AddressesOfExemptPods(catalog, policy);
+  pb::HostPlan doubts;
   for (const UntoldPod& pod : UntoldPods(catalog, policy)) {
-    const Micros start = std::max<Micros>(pod.since, 1);
-    untold_since_ = untold_since_ == 0 ? start : std::min(untold_since_, start);
+    doubts.set_untold_since_us(Earlier(doubts.untold_since_us(), std::max<Micros>(pod.since, 1)));
     AddVacatedAddresses(catalog, pod, addresses);
   }
-  if (untold_since_ != 0) {
-    addresses.emplace_back();  // it stands for that pod's
-    told_pods_ = PackAddresses(ToldPods(catalog));
-  }
+  if (doubts.untold_since_us() != 0) addresses.emplace_back();  // it stands for that pod's
   for (const HostId client : spared_)
     std::ranges::copy(AddressesOf(catalog, client), std::back_inserter(addresses));
   std::set<Address> unlisted;
-  for (const auto& [host, found] : reported) {
-    if (spared_.contains(catalog.FindHost(host))) unlisted.insert(found.begin(), found.end());
+  for (const auto& [host, found] : told) {
+    if (spared_.contains(catalog.FindHost(host)))
+      unlisted.insert(found.addresses.begin(), found.addresses.end());
   }
   for (const Address& listed : addresses) unlisted.erase(listed);
-  found_addresses_ = PackAddresses(std::vector(unlisted.begin(), unlisted.end()));
+  doubts.set_found_clients(PackSet(unlisted));
   addresses.insert(addresses.end(), unlisted.begin(), unlisted.end());
   std::ranges::sort(addresses);
   addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   spared_addresses_ = PackAddresses(addresses);
+  const std::set<Address> pod_networks = PodNetworks(catalog);
+  doubts.set_pod_networks(PackSet(pod_networks));
+  if (!spared_.empty()) AddDoubtsOfHosts(catalog, spared_, addresses, told, pod_networks, doubts);
+  if (doubts.untold_since_us() != 0) doubts.set_told_pods(PackSet(ToldPods(catalog)));
+  doubts_ = doubts.SerializeAsString();
   for (const auto& [source, others] : AddressesOfOthers(addresses, catalog, policy)) {
     std::vector<Address> rest;
     std::ranges::set_difference(addresses, others, std::back_inserter(rest));
@@ -219,8 +253,7 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
 bool PlanLimits::CutLike(const PlanLimits& other) const {
   return budget_ppm_ == other.budget_ppm_ && spared_ == other.spared_ &&
          spared_addresses_ == other.spared_addresses_ && spared_in_cluster_ == other.spared_in_cluster_ &&
-         found_addresses_ == other.found_addresses_ && pod_networks_ == other.pod_networks_ &&
-         untold_since_ == other.untold_since_ && told_pods_ == other.told_pods_;
+         doubts_ == other.doubts_;
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
@@ -246,10 +279,7 @@ void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
   const pb::SourceHost* node = catalog_->NodeOf(plan.host());
   const auto own = node == nullptr ? spared_in_cluster_.end() : spared_in_cluster_.find(node->source());
   plan.set_spared_clients(own == spared_in_cluster_.end() ? *spared_addresses_ : own->second);
-  plan.set_found_clients(found_addresses_);
-  plan.set_pod_networks(pod_networks_);
-  plan.set_untold_since_us(untold_since_);
-  plan.set_told_pods(told_pods_);
+  plan.MergeFromString(doubts_);
   // A host has more addresses for calls within itself.
   if (spared_.contains(plan.host()))
     *plan.mutable_spared_clients() += PackAddresses(catalog_->ClientAddresses(plan.host(), plan.host()));

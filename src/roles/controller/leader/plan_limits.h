@@ -12,6 +12,13 @@
 
 namespace ripplemap::controller {
 
+// What an exempt host's agent last told of its addresses.
+struct ToldAddresses {
+  std::vector<Address> addresses;
+  Micros unheard_since = 1;  // as in HostPlan; 0 while the agent goes on telling them
+};
+using ToldByHost = std::map<std::string, ToldAddresses>;
+
 // What the policy and the paused sites allow, by ID.
 class PlanLimits {
  public:
@@ -21,9 +28,9 @@ class PlanLimits {
   static constexpr size_t kMostToldPods = 1000;
 
   PlanLimits() = default;
-  // `catalog` must outlive the limits. `reported` has the addresses that agents have found, by host name.
+  // `catalog` must outlive the limits.
   PlanLimits(const Catalog& catalog, const pb::Policy& policy, const std::set<std::string>& paused_sites,
-             const std::map<std::string, std::vector<Address>>& reported = {});
+             const ToldByHost& told = {});
 
   // Lowers the plan's budgets, and removes the rules that would delay an exempt service's requests or calls,
   // or whose effects nobody would analyse. Its IDs must be in the catalog.
@@ -44,10 +51,7 @@ class PlanLimits {
   std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
   // The same for the nodes of a cluster in which some of them are other pods', by its source.
   std::map<std::string, std::string, std::less<>> spared_in_cluster_;
-  std::string found_addresses_;  // those of them that the catalog lacks
-  std::string pod_networks_;
-  Micros untold_since_ = 0;
-  std::string told_pods_;
+  std::string doubts_;  // a HostPlan with the rest of what all plans say of clients
 };
 
 // Where an exempt service runs, other than in pods. Every node has exempt pods, so those are spared by

@@ -406,7 +406,7 @@ TEST_F(Sharding, ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound) {
   pb::AgentState agent;
   agent.set_host("h0");
   agent.mutable_health()->set_exempt_addresses(PackAddresses({found}));
-  board_->NoteAddresses({agent});
+  board_->NoteAddresses({agent}, clock_.Steady());
   for (int term = 0; term < 2; ++term) {
     const uint64_t sequence = head().sequence();
     Report({static_cast<HostId>(term + 1)});

@@ -59,7 +59,6 @@ void SiteRelay::Restrict() {
     if (catalog) health_.SetHosts(site_, *catalog);
     limits.paused = limits.paused || !catalog || !has_looked() || !health_.WhyPaused().empty();
     if (catalog) unserved = health_.UnservedHosts(site_, *catalog);
-    board_.NoteAddresses(health_.agents);
   }
   board_.SetPaused(site_, limits.paused);
   board_.SetUnread(site_, std::move(limits.unread), std::move(unserved));
@@ -97,7 +96,9 @@ void SiteRelay::WatchCollectors() {
 }
 
 void SiteRelay::WatchAgents() {
+  const Micros asked_at = clock_.Steady();
   std::vector<pb::AgentState> agents = collectors_.Agents(&overruns_);
+  board_.NoteAddresses(agents, asked_at);
   board_.NoteCommands(agents);
   const std::scoped_lock lock(mutex_);
   health_.agents = std::move(agents);

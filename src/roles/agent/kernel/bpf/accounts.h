@@ -2,7 +2,7 @@
 #pragma once
 
 #include "engine/budget/siphash.h"
-#include "roles/agent/kernel/bpf/new_pods.h"
+#include "roles/agent/kernel/bpf/new_clients.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum {
@@ -88,16 +88,17 @@ __noinline uint32_t FindAccount(const struct Visit* visit, struct Flow* flow) {
   return MayBeOwnCall(visit, flow, instance, its_terms) ? 0 : instance;
 }
 
-enum { kKnownClient, kPod, kOwnNode };
-
 // Every node has exempt pods on its network, and puts its address on the calls that come in at a NodePort.
 __noinline int JudgeClient(const struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow) return kKnownClient;
+  if (!visit || !flow) return kVouchedClient;
   const struct Terms* its_terms = bpf_map_lookup_elem(&terms, COPY(flow->instance));
-  if (!its_terms) return kKnownClient;
+  if (!its_terms) return kVouchedClient;
   if (its_terms->is_pod && bpf_map_lookup_elem(&local_addresses, COPY(ClientAddress(visit)))) return kOwnNode;
-  if (its_terms->is_pod && AreOfOneNetwork(ClientAddress(visit), ServerSocket(visit).address)) return kPod;
-  return IsInPodNetwork(ClientAddress(visit)) ? kPod : kKnownClient;
+  if ((its_terms->is_pod && AreOfOneNetwork(ClientAddress(visit), ServerSocket(visit).address)) ||
+      IsInPodNetwork(ClientAddress(visit))) {
+    return FindRule(visit, flow->instance, kTrialOnReply) ? kNamedPod : kPod;
+  }
+  return control.has_exempt_hosts && !flow->client_is_here ? JudgePlainClient(visit) : kVouchedClient;
 }
 
 // So that most packets look up nothing but their flow.
@@ -114,8 +115,9 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->greeting = 0;
   if (flow->spared && instance != 0) NoteExemptCaller(visit, flow);
   if (flow->spared) return 0;
-  const int client = JudgeClient(visit, flow);
-  flow->spared = client == kOwnNode || (client == kPod && IsFromNewPod(visit, flow));
+  flow->client_kind = JudgeClient(visit, flow);
+  flow->spared =
+      flow->client_kind == kOwnNode || (flow->client_kind > kOwnNode && IsFromNewClient(visit, flow));
   if (flow->spared) return 0;
   flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
   flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));

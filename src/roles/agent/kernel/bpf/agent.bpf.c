@@ -20,8 +20,8 @@ __noinline int FollowPlan(struct __sk_buff* skb, struct Visit* visit, struct Flo
   if (!visit || !flow) return 0;
   if (MayShowRedirect(visit, flow)) NoteRedirect(skb, visit, flow);
   const bool greets = flow->greeting && visit->from_client && flow->greeting != GreetingOf(visit);
-  const bool stale =
-      flow->rules_version != control.rules_version || (greets && IsFromNewPod(visit, flow) != flow->spared);
+  const bool stale = flow->rules_version != control.rules_version ||
+                     (greets && IsFromNewClient(visit, flow) != flow->spared);
   if (stale) {
     CacheRules(visit, flow);
     FindRelay(visit, flow);

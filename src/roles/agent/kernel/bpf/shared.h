@@ -131,6 +131,10 @@ struct Control {
   uint64_t lease_until_us;
   int64_t attached_us;       // since when every hook has watched. It lies ahead until then
   uint64_t wall_offset_us;   // the injector's clock minus CLOCK_MONOTONIC
+  uint64_t untold_since_us;  // as in HostPlan, like the next, but by CLOCK_MONOTONIC, and UINT64_MAX for none
+  uint64_t unheard_since_us;
+  uint64_t vouched_hash;  // of the list in `vouched_clients`, which is long and seldom changes
+  uint32_t has_exempt_hosts;
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
   uint32_t trial_share;  // of the chosen moments that the host can afford, in 1/65536
@@ -262,7 +266,8 @@ struct Flow {
   uint8_t pulses;    // its instance has an order
   uint8_t in_pulse;  // its latest request came in a marked slot
   uint8_t spared;
-  uint8_t greeting;       // 0 unless its client may be a pod; see new_pods.h
+  uint8_t client_kind;    // see new_clients.h, like the next
+  uint8_t greeting;       // 0 unless its client must be known for a while
   uint8_t size_class;     // of its latest request
   uint8_t open_messages;  // of the client's, since the server's latest
   uint8_t overlap;        // above 0 if the client has lately sent a message while its last was unanswered
@@ -282,7 +287,7 @@ struct Flow {
   uint8_t opening : 1;            // its first request is the latest to have counted
   uint8_t was_held : 1;           // its latest request may have been, so its reply must not be
   uint8_t had_full_datagram : 1;  // in reply to its latest request
-  uint8_t from_old_pod : 1;       // see new_pods.h
+  uint8_t from_old_pod : 1;       // see new_clients.h
   uint8_t unsure : 1;             // as in OwnClients of plan.proto
   uint8_t asked_bytes;            // of its latest request, up to 255
   uint8_t phase;

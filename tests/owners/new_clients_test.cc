@@ -1,6 +1,4 @@
 // Clients that may be exempt pods, though no plan says so.
-#include <gtest/gtest-spi.h>
-
 #include "plumbing/base/packed_addresses.h"
 #include "tests/agent/traffic_fixture.h"
 
@@ -33,8 +31,6 @@ TEST(PodTest, RequestsOfItsNodeAndOfANewPodAreSpared) {
   AwaitCount([&] { return path.instance().trials; }, 1);
   const Micros spared_for = SystemClock().Steady() - began;
   EXPECT_GE(spared_for, 20 * kSecond);
-  // A known issue: Kubernetes takes this long to doubt a node whose kubelet can't tell a new address.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(spared_for, 50 * kSecond), "spared_for");
   EXPECT_EQ(pod->Finish().failed + node->Finish().failed, 0U);
 
   // After each silence, another pod may have taken the address.
