@@ -128,6 +128,23 @@ TEST(DelayLineTest, TheWatchdogEndsAnOverdueHoldOnAQuietHost) {
   EXPECT_TRUE(released);
 }
 
+TEST(DelayLineTest, TheWatchdogEndsAnOverdueProbeAsItWouldAHold) {
+  const TestNetwork network;
+  BareDatapath path;
+  std::optional<HoldWatchdog> watchdog;
+  VisitNode(kServer, [&] {
+    watchdog.emplace(path.programs());
+    Netlink route(NETLINK_ROUTE);
+    SetLaneHold(route, static_cast<int>(if_nametoindex("rmap-line")), 10 * kSecond);
+    path.programs().SendProbe();
+  });
+  std::vector<Event> events;
+  while (std::ranges::count(events = path.Events(), kEventProbe, &Event::kind) == 0) SleepFor(kMillisecond);
+  const Event probe = *std::ranges::find(events, kEventProbe, &Event::kind);
+  EXPECT_GT(probe.detail, uint32_t{kProbeUs});
+  EXPECT_LT(probe.detail, 3 * kSecond);
+}
+
 TEST(DelayLineTest, AnyOtherPacketEndsAnOverdueHold) {
   LateTimer late;
   LateTimer::SendDatagram(Rig::kPort + 1);

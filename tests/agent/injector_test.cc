@@ -82,6 +82,18 @@ TEST_F(PacketTest, NoTrialWithoutALeaseOrARuleOrForAnOddPacketOrASparedClient) {
   EXPECT_EQ(path_.instance().trials, 0U);
 }
 
+TEST_F(PacketTest, AHostWithLateTimersDropsTheTrialsThatYieldFirst) {
+  AllowHolds(1, 0);
+  path_.datapath().SetShares(1, 0);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 1U);
+  pb::HostPlan plan = Rig::Plan(1, 0);
+  plan.mutable_instances(0)->mutable_on_requests()->set_yields(true);
+  path_.Plan(plan);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 1U);
+}
+
 TEST_F(PacketTest, AFollowerThatIsLateMakesAnOverrunThoughTheHeldPacketWasNot) {
   AllowHolds(kEven, 0);
   const Frame request = HeldRequest();

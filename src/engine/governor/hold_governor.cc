@@ -37,8 +37,11 @@ void HoldGovernor::EndPeriod() {
 
   std::array<Period, kForgivenPeriods + 1> worst;
   std::ranges::partial_sort_copy(periods_, worst, std::greater(), &Period::worst, &Period::worst);
-  verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, kShortestHoldUs);
-  verdict_.share = ShareOfTrials();
+  verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, 0);
+  // Spare trials are taken to be half of all, so the sum stays as the lateness allows.
+  const double halves = 2 * ShareOfTrials();
+  verdict_.share = std::min(halves, 1.0);
+  verdict_.spare_share = halves - verdict_.share;
   if (silent_periods_ == kSilentPeriods) {
     verdict_.state = State::kLineSilent;
   } else if (rest_.passed < rest_.length) {
@@ -46,20 +49,8 @@ void HoldGovernor::EndPeriod() {
   } else if (periods_.size() < kWarmUpPeriods) {
     verdict_.state = State::kMeasuring;
   } else {
-    verdict_.state = StallsTooOften() ? State::kTooLate : State::kReady;
+    verdict_.state = verdict_.room < kLeastRoom ? State::kTooLate : State::kReady;
   }
-}
-
-bool HoldGovernor::StallsTooOften() const {
-  uint64_t releases = 0;
-  uint64_t stalls = 0;
-  for (size_t age = 0; age < periods_.size(); ++age) {
-    const Period& period = periods_[periods_.size() - 1 - age];
-    releases += period.releases;
-    stalls += period.worst > kHoldLimitUs - kSpare - kShortestHoldUs ? 1 : 0;
-    if (age < kBurstPeriods && stalls > kForgivenPeriods) return true;
-  }
-  return stalls > kForgivenPeriods && stalls * kReleasesForEachStall >= releases;
 }
 
 double HoldGovernor::ShareOfTrials() const {

@@ -8,31 +8,34 @@
 
 namespace ripplemap {
 
-// Works out how much of the 5 ms is left for holds, from how late the line has recently let packets out.
+// A hold ends by a timer, and a stalled CPU can stretch it beyond the 5 ms that were promised. The governor
+// judges from recent releases, of holds and of probes, how long and how many a host's holds may be.
 //
-// Lateness is judged by periods, so that one stall counts once however many holds it caught. Holds leave
-// room for the third worst of the last 300 periods; two stalls say little about the next hold. If that leaves
-// no room, holds are as short as can be. The host is refused only while such stalls come close together, or
-// catch a real share of what crosses the line.
-//
-// Stalls are too rare to be foreseen from other stalls, but a host that has them is far more often a little
-// late. Such a host makes fewer trials, in proportion.
-//
-// A hold that did last over 5 ms rests the host, and for longer each time that it happens again soon.
+// - Lateness is judged by periods, so that one stall counts once however many holds it caught. Holds leave
+// room
+//   for the third worst of the last 300 periods, since two stalls say little about the next hold. A host with
+//   too little room to prove anything holds nothing.
+// - Stalls are too rare to be foreseen from other stalls, but a host that has them is far more often a little
+//   late. Such a host makes fewer trials, and those that no open test needs go first.
+// - A hold that did last over 5 ms rests the host, and for longer each time that it happens again soon. So
+// the
+//   rests alone bound the number of overruns, whatever the other two rules do.
 class HoldGovernor {
  public:
   // The caller sends a probe and ends a period this often.
   static constexpr Micros kPeriod = 100 * kMillisecond;
+  static constexpr size_t kWarmUpPeriods = 10;
+  static constexpr int kSilentPeriods = 5;  // with no release for this many, the line is broken
+  // These were fitted to the timers of crowded virtual machines.
   static constexpr size_t kWindowPeriods = 300;
   static constexpr size_t kForgivenPeriods = 2;
-  static constexpr size_t kBurstPeriods = 10;
-  static constexpr uint64_t kReleasesForEachStall = 200;
   static constexpr Micros kLate = kMillisecond;
   static constexpr double kReleasesForEachLate = 360;
   static constexpr double kLeastShare = 1.0 / 8;
-  static constexpr size_t kWarmUpPeriods = 10;
-  static constexpr int kSilentPeriods = 5;  // with no release for this many, the line is broken
-  static constexpr Micros kSpare = 250;     // for the stack's queues after the line
+  static constexpr Micros kSpare = 250;  // for the stack's queues after the line
+  // In simulation, holds of up to 1.5 ms proved two thirds of the `depends`, and those of 1 ms none.
+  static constexpr Micros kLeastRoom = 1500;
+  // These are promised.
   static constexpr Micros kFirstRest = 30 * kSecond;
   static constexpr Micros kRestGrowth = 4;
   static constexpr Micros kLongestRest = kHour;  // also how long an overrun is remembered after its rest
@@ -40,8 +43,9 @@ class HoldGovernor {
   enum class State { kMeasuring, kReady, kTooLate, kResting, kLineSilent };
   struct Verdict {
     State state = State::kMeasuring;
-    Micros room = 0;   // as Injector::room_us
-    double share = 1;  // of the trials that the plan asks for
+    Micros room = 0;         // as Injector::room_us
+    double share = 1;        // of the trials that the plan asks for
+    double spare_share = 1;  // in its place for pulses, and for the rules that yield to them
   };
 
   struct Rest {
@@ -68,7 +72,6 @@ class HoldGovernor {
     Micros worst = 0;
     uint64_t releases = 0;
   };
-  bool StallsTooOften() const;
   double ShareOfTrials() const;
 
   Period current_;

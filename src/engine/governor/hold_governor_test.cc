@@ -53,29 +53,26 @@ TEST_F(HoldGovernorTest, OneStallCountsOnceButEveryOverrunIsCounted) {
   EXPECT_EQ(governor_.longest_hold(), 20000);
 }
 
-TEST_F(HoldGovernorTest, RefusesAHostWithNoRoomAndLaterForgivesIt) {
-  EXPECT_EQ(Periods(100, 3750).room, 1000);
+TEST_F(HoldGovernorTest, RefusesAHostWithNoRoomToProveAnythingAndLaterForgivesIt) {
+  EXPECT_EQ(Periods(100, 3250).room, 1500);
   EXPECT_EQ(governor_.verdict().state, State::kReady);
-  EXPECT_EQ(Periods(3, 3751).state, State::kTooLate);
+  EXPECT_EQ(Periods(3, 3251).state, State::kTooLate);
   EXPECT_EQ(Periods(HoldGovernor::kWindowPeriods - 3, 50).state, State::kTooLate);
   EXPECT_EQ(Periods(1, 50).state, State::kReady);
   EXPECT_EQ(governor_.verdict().room, 4700);
 }
 
-TEST_F(HoldGovernorTest, ABusyHostsRareStallsShortenItsHoldsAndRefuseItOnlyBriefly) {
-  for (int hold = 0; hold < 1000; ++hold) governor_.AddRequest(1500, 1550);
-  Periods(100, 50);
-  EXPECT_EQ(Periods(3, 9000).state, State::kTooLate);
-  EXPECT_EQ(Periods(HoldGovernor::kBurstPeriods, 50).state, State::kReady);
-  EXPECT_EQ(governor_.verdict().room, 1000);
-}
-
-TEST_F(HoldGovernorTest, AHostThatIsOftenALittleLateMakesFewerTrials) {
+TEST_F(HoldGovernorTest, AHostThatIsOftenALittleLateMakesFewerTrialsAndServesOpenTestsFirst) {
   Periods(100, HoldGovernor::kLate);
-  EXPECT_EQ(Periods(1, 1500).share, 1);
-  EXPECT_EQ(Periods(3, 1500).share, 0.25);
-  EXPECT_EQ(Periods(50, 1500).share, HoldGovernor::kLeastShare);
-  EXPECT_EQ(Periods(HoldGovernor::kWindowPeriods, 50).share, 1);
+  const auto shares = [&](size_t count, Micros lateness) {
+    const HoldGovernor::Verdict& verdict = Periods(count, lateness);
+    return std::pair(verdict.share, verdict.spare_share);
+  };
+  EXPECT_EQ(shares(1, 1500), std::pair(1.0, 1.0));
+  EXPECT_EQ(shares(1, 1500), std::pair(1.0, 0.0));
+  EXPECT_EQ(shares(2, 1500), std::pair(0.5, 0.0));
+  EXPECT_EQ(shares(50, 1500), std::pair(2 * HoldGovernor::kLeastShare, 0.0));
+  EXPECT_EQ(shares(HoldGovernor::kWindowPeriods, 50), std::pair(1.0, 1.0));
 }
 
 TEST_F(HoldGovernorTest, EarlyReleasesAreNoFault) {

@@ -313,7 +313,7 @@ class Agent {
   void TimeTheLine() {
     governor_.EndPeriod();
     datapath_.SetRoom(governor_.verdict().room);
-    datapath_.SetShareOfTrials(governor_.verdict().share);
+    datapath_.SetShares(governor_.verdict().share, governor_.verdict().spare_share);
     SendProbe();
   }
 

@@ -9,7 +9,6 @@
 #include <numeric>
 #include <random>
 
-#include "engine/governor/hold_governor.h"
 #include "formats/records/route_keys.h"
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
@@ -17,6 +16,7 @@
 #include "plumbing/base/kernel_clocks.h"
 #include "proto/recording.pb.h"
 #include "tests/agent/rig/bare_datapath.h"
+#include "tests/agent/rig/load_process.h"
 #include "tests/agent/rig/rig.h"
 
 namespace ripplemap {
@@ -198,34 +198,39 @@ void MeasureRedis(int rounds) {
 }
 
 // Probes stand in for holds, at a hundred a second.
-void MeasureTimers(Micros duration) {
-  constexpr Micros kGap = 10 * kMillisecond;
-  const TestNetwork network;
-  BareDatapath path;
-  HoldGovernor governor;
-  std::map<HoldGovernor::State, double> periods;
-  uint64_t allowed = 0;
-  uint64_t overruns = 0;
-  for (Micros time = 0; time < duration; time += kGap) {
-    ripplemesh::VisitNode(TestNetwork::kServer, [&] { path.programs().SendProbe(); });
-    SleepFor(kGap);
-    const HoldGovernor::Verdict verdict = governor.verdict();
-    for (const Event& event : path.Events()) {
-      governor.AddProbe(event.hold_us, event.detail);
-      fmt::print(stderr, "{} {}\n", event.time_ns / 1000, event.detail);
-      if (verdict.state != HoldGovernor::State::kReady) continue;
-      ++allowed;
-      const Micros hold = std::min<Micros>(verdict.room, kLongestHoldUs);
-      overruns += hold + event.detail - event.hold_us > kHoldLimitUs ? 1 : 0;
-    }
-    if (time % HoldGovernor::kPeriod != 0) continue;
-    governor.EndPeriod();
-    ++periods[governor.verdict().state];
+void MeasureHolds(const std::string& program, double rate, Micros duration) {
+  pb::AgentConfig config;
+  config.set_whole_records(true);
+  Rig rig(TestNetwork::Wire::kEthernet, config);
+  if (!program.empty()) rig.UseProgram(program);
+  rig.collector().SetPlan(Rig::Plan(kSomeOdds, 0));
+  LoadProcess load(TestNetwork::kClient, {TestNetwork::kServerV4, Rig::kPort, rate, {Answer::kShort}});
+  rig.LaunchAgent();
+  rig.Await("the agent", [&] { return rig.collector().health().boot() != 0; });
+  const Micros cpu_before = CpuTime(rig.agent().pid());
+  std::map<std::string, int> seconds;
+  for (Micros time = 0; time < duration; time += kSecond) {
+    SleepFor(kSecond);
+    const pb::AgentHealth health = rig.collector().health();
+    ++seconds[health.marking() ? fmt::format("{} us", health.hold_us() / 250 * 250)
+                               : health.why_not_marking()];
   }
-  fmt::print(
-      "refused: {:.2f}% of the time; holds allowed: {}; over 5 ms: {}\n",
-      100 * periods[HoldGovernor::State::kTooLate] * HoldGovernor::kPeriod / static_cast<double>(duration),
-      allowed, overruns);
+  const Micros cpu = CpuTime(rig.agent().pid()) - cpu_before;
+  const LoadClient::Totals totals = load.Finish();
+  rig.AwaitSeal();
+  for (const Batch& batch : rig.collector().batches()) {
+    for (const ChannelRecord& channel : batch.channels) {
+      for (const Trial& trial : channel.trials) {
+        if (trial.coin.marked)
+          fmt::print(stderr, "{} {}\n", trial.coin.hold_us, trial.coin.held_us - trial.coin.hold_us);
+      }
+    }
+  }
+  const pb::AgentHealth health = rig.collector().health();
+  fmt::print("requests: {}; holds: {}; over 5 ms: {}; CPU: {:.2f}% of a core\n", totals.answered,
+             health.holds(), health.overruns(),
+             100.0 * static_cast<double>(cpu) / static_cast<double>(duration));
+  for (const auto& [state, count] : seconds) fmt::print("{} s: {}\n", count, state);
 }
 
 }  // namespace ripplemap

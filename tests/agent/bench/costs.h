@@ -1,6 +1,8 @@
 // What the agent costs. Each prints its figures.
 #pragma once
 
+#include <string>
+
 #include "plumbing/base/time.h"
 
 namespace ripplemap {
@@ -15,7 +17,8 @@ bool MeasureProcess(double rate, Micros duration, bool keep_alive, bool summed);
 // A saturated Redis's throughput, with and without an agent on its host.
 void MeasureRedis(int rounds);
 
-// How often the hold governor refuses this machine, and how often a hold that it allowed would overrun.
-void MeasureTimers(Micros duration);
+// How late an agent's holds end on this machine, and how many its governor allows. `program` may be another
+// build's. Each hold's length and lateness go to the standard error.
+void MeasureHolds(const std::string& program, double rate, Micros duration);
 
 }  // namespace ripplemap

@@ -51,9 +51,13 @@ int main(int argc, char** argv) {
   command->add_option("--rounds", rounds)->check(CLI::PositiveNumber);
   command->callback([&] { ripplemap::MeasureRedis(rounds); });
 
-  command = app.add_subcommand("timers", "Judge the hold governor on this machine");
+  std::string program;
+  double hold_rate = 500;
+  command = app.add_subcommand("holds", "Measure how late holds end, and how many the governor allows");
+  command->add_option("--program", program, "Another build's ripplemap");
+  command->add_option("--rate", hold_rate, "Requests a second");
   command->add_option("--seconds", seconds);
-  command->callback([&] { ripplemap::MeasureTimers(seconds * ripplemap::kSecond); });
+  command->callback([&] { ripplemap::MeasureHolds(program, hold_rate, seconds * ripplemap::kSecond); });
 
   ripplemap::ProtocolOptions protocols;
   command = app.add_subcommand("protocols", "Count delayed requests in real clients' logs");

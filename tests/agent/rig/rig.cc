@@ -39,7 +39,8 @@ void SetRule(pb::TrialRule& rule, uint32_t odds) {
 
 }  // namespace
 
-Rig::Rig(TestNetwork::Wire wire, const pb::AgentConfig& config) : network_(wire) {
+Rig::Rig(TestNetwork::Wire wire, const pb::AgentConfig& config)
+    : network_(wire), program_(BIN_DIR "/ripplemap") {
   const Authority authority;
   WriteConfig(folder_.path(), authority.Issue({Role::kAgent, "server"}), config);
   ripplemesh::VisitNode(TestNetwork::kServer, [&] {
@@ -66,7 +67,7 @@ pb::HostPlan Rig::Plan(uint32_t request_odds, uint32_t reply_odds) {
 }
 
 std::vector<std::string> Rig::AgentCommand() const {
-  return {BIN_DIR "/ripplemap", "serve", folder_.path() / "config.yaml"};
+  return {program_, "serve", folder_.path() / "config.yaml"};
 }
 
 void Rig::LaunchAgent(std::vector<std::string> command) {

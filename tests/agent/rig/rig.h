@@ -27,6 +27,8 @@ class Rig {
   // Pulses alone, with these odds.
   static pb::HostPlan PulsePlan(uint32_t odds);
 
+  // In place of this build's, from the next start on.
+  void UseProgram(std::string path) { program_ = std::move(path); }
   // Returns once the new agent is marking, if its sensor lets it. Throws Error, quoting its log, if that
   // takes too long.
   void StartAgent();
@@ -53,6 +55,7 @@ class Rig {
   std::optional<RpcServer> collector_server_;
   std::optional<LoadServer> service_;
   std::optional<Process> agent_;
+  std::string program_;
 };
 
 // A LoadClient in a node.

@@ -215,7 +215,7 @@ RIPPLE_INLINE struct Injector* FreshInjector(void) {
   struct LineState* line = GetLineState();
   if (!line) return 0;
   struct Injector* injector = &line->injector;
-  const uint32_t sat_out = kTrialChanceScale - control.trial_share;
+  const uint32_t sat_out = kTrialChanceScale - control.spare_share;
   if ((injector->lease_until ^ control.lease_until_us) | (injector->room_us ^ control.room_us) |
       (injector->longest_hold_us ^ control.longest_hold_us) | (injector->slots_sat_out ^ sat_out)) {
     injector->lease_until = control.lease_until_us;
@@ -242,7 +242,7 @@ __noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struc
   const struct TrialRule* rule = FindRule(visit, id, moment->kind);
   if (!instance || !rule) return false;
   moment->rule = *rule;
-  moment->rule.share = control.trial_share;
+  moment->rule.share = rule->yields ? control.spare_share : control.trial_share;
   if (flow->overlap > 0 || flow->http2)
     moment->rule.longest_hold_us = Least(rule->longest_hold_us, kOverlappedHoldUs);
   moment->cost = CostOfMark(visit);

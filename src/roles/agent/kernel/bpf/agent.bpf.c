@@ -233,19 +233,20 @@ SEC("tc") int on_line_entry(struct __sk_buff* skb) {
 
 // After the line's queue.
 SEC("tc") int on_line_exit(struct __sk_buff* skb) {
-  if (TagOf(skb) == kTagProbe) EmitRelease(kEventProbe, &probe_route, probe_route.primed_ns);
   struct LineState* state = GetLineState();
-  if (state && TagOf(skb) == kTagPrimer) {
-    struct LaneRoute* primed =
-        skb->tc_index == (kTagPrimer | kProbeLane) ? &probe_route : &state->routes[LaneOf(skb)];
-    primed->open = true;
+  if (!state) return Consume();
+  const uint32_t lane = DeviceOf(skb);
+  struct LaneRoute* route = RouteOf(state, lane);
+  if (TagOf(skb) == kTagPrimer) route->open = true;
+  if (TagOf(skb) == kTagProbe) {
+    EmitRelease(kEventProbe, &probe_route, probe_route.primed_ns);
+  } else if (!IsFromLine(skb) && TagOf(skb) != kTagFiller) {
+    return Consume();
   }
-  if (!state || !(IsFromLine(skb) || TagOf(skb) == kTagFiller)) return Consume();
-  struct LaneRoute* route = &state->routes[LaneOf(skb)];
   if (route->exit_us == 0) {
     route->exit_us = bpf_ktime_get_ns() / 1000;
-    state->injector.lanes[LaneOf(skb)].door = 0;
-    __sync_fetch_and_and(&timed_lanes, ~(1U << LaneOf(skb)));
+    if (lane != kProbeLane) state->injector.lanes[LaneOf(skb)].door = 0;
+    __sync_fetch_and_and(&timed_lanes, ~(1U << lane));
   }
   __sync_fetch_and_add(&route->queued, -1);
   return IsFromLine(skb) ? SendBack(skb, route) : Consume();
@@ -255,11 +256,10 @@ SEC("tc") int on_line_exit(struct __sk_buff* skb) {
 // find packets that it has lost.
 SEC("tc") int send_probe(struct __sk_buff* skb) {
   for (uint32_t lane = 0; lane < kLaneCount; ++lane) CountIfOverrun(lane);
-  probe_route.primed_ns = bpf_ktime_get_ns();
-  probe_route.hold_us = kProbeUs;
-  const bool sent =
-      Prime(skb, kProbeLane, &probe_route) && SendClone(skb, kTagProbe, lane_ifindexes[kProbeLane]);
-  return sent ? TC_ACT_OK : TC_ACT_SHOT;
+  probe_route = (struct LaneRoute){.primed_ns = bpf_ktime_get_ns(), .queued = 1, .hold_us = kProbeUs};
+  if (!Prime(skb, kProbeLane, &probe_route)) return TC_ACT_SHOT;
+  WatchTimer(kProbeLane, probe_route.primed_ns / 1000 + kProbeUs);
+  return SendClone(skb, kTagProbe | kProbeLane, lane_ifindexes[kProbeLane]) ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
 // Never attached. The process runs it on a blank frame, in case no real packet comes.

@@ -41,7 +41,7 @@ struct {
   __uint(max_entries, 64 << 10);
 } hold_notices SEC(".maps");
 
-// A bit for each lane whose hold waits for its timer.
+// A bit for each lane whose hold or probe waits for its timer.
 uint32_t timed_lanes __attribute__((aligned(64)));
 
 RIPPLE_INLINE uint32_t TagOf(const struct __sk_buff* skb) { return skb->tc_index & kTagMask; }
@@ -49,6 +49,15 @@ RIPPLE_INLINE uint32_t LaneOf(const struct __sk_buff* skb) { return skb->tc_inde
 RIPPLE_INLINE uint32_t SeatOf(const struct __sk_buff* skb) { return skb->tc_index / kLaneCount % kLaneSeats; }
 RIPPLE_INLINE bool IsFromLine(const struct __sk_buff* skb) {
   return TagOf(skb) == kTagHeld || TagOf(skb) == kTagFollower;
+}
+
+// For any packet in the line. That of a probe has no seats, and its number takes the place of one.
+RIPPLE_INLINE uint32_t DeviceOf(const struct __sk_buff* skb) {
+  return !IsFromLine(skb) && (skb->tc_index & ~kTagMask) == kProbeLane ? kProbeLane : LaneOf(skb);
+}
+
+RIPPLE_INLINE struct LaneRoute* RouteOf(struct LineState* line, uint32_t lane) {
+  return lane != kProbeLane ? &line->routes[IndexBelow(lane, kLaneCount)] : &probe_route;
 }
 
 // The line would take a shorter frame for a primer. Only a tiny datagram makes one.
@@ -66,6 +75,15 @@ RIPPLE_INLINE bool Prime(struct __sk_buff* skb, uint32_t lane, const struct Lane
   const uint32_t ifindex = lane_ifindexes[lane];
   return SendClone(skb, kTagPrimer | lane, ifindex) && route->open &&
          SendClone(skb, kTagPrimer | lane, ifindex);
+}
+
+// For a lane that this CPU has just primed. A probe gets the same care as a hold, so that it meets the same
+// delays.
+__noinline int WatchTimer(uint32_t lane, uint64_t due_us) {
+  __sync_fetch_and_or(&timed_lanes, 1U << lane);
+  struct HoldNotice notice = {due_us + 1 + kOverdueUs, bpf_get_smp_processor_id()};
+  bpf_ringbuf_output(&hold_notices, &notice, sizeof notice, 0);
+  return 0;
 }
 
 // The line is an Ethernet device. The kernel strips the header again on the way back to a bare one.
@@ -126,10 +144,7 @@ __noinline int HoldFirst(struct __sk_buff* skb, struct Visit* visit, struct Flow
     skb->tc_index = kTagFollower | lane;
     return SendBack(skb, route);
   }
-  __sync_fetch_and_or(&timed_lanes, 1U << lane);
-  struct HoldNotice notice = {visit->now_us + 1 + visit->trial.hold_us + kOverdueUs,
-                              bpf_get_smp_processor_id()};
-  bpf_ringbuf_output(&hold_notices, &notice, sizeof notice, 0);
+  WatchTimer(lane, visit->now_us + visit->trial.hold_us);
   if (visit->trial.odds == 0) line->injector.lanes[lane].door = DoorOf(skb, visit);
   flow->held_at_us = visit->now_us;
   flow->holding = visit->from_client ? kHoldingRequest : kHoldingReply;
@@ -209,17 +224,20 @@ RIPPLE_INLINE int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* 
   return flow && flow->seat != 0 ? RideAlong(skb, visit, flow) : HoldFirst(skb, visit, flow);
 }
 
+RIPPLE_INLINE int64_t CountInFlight(struct LineState* line, uint32_t lane, int64_t more) {
+  return __sync_fetch_and_add(&line->injector.lanes[IndexBelow(lane, kLaneCount)].in_flight, more);
+}
+
 __noinline int EndIfOverdue(struct __sk_buff* skb, uint32_t index, uint64_t now_ns) {
   struct LineState* line = GetLineState();
-  if (!line || index >= kLaneCount) return 0;
-  struct LaneRoute* route = &line->routes[index];
+  if (!line || index > kProbeLane) return 0;
+  struct LaneRoute* route = RouteOf(line, index);
   if (now_ns < route->primed_ns + (uint64_t)(route->hold_us + kOverdueUs) * 1000) return 0;
   // One CPU takes the job. Counting itself in flight keeps the lane from going to another hold meanwhile.
-  int64_t* in_flight = &line->injector.lanes[index].in_flight;
-  const bool occupied = __sync_fetch_and_add(in_flight, 1) > 0;
+  const bool occupied = index == kProbeLane || CountInFlight(line, index, 1) > 0;
   if ((__sync_fetch_and_and(&timed_lanes, ~(1U << index)) >> index & 1) && occupied)
     Overfill(skb, index, route);
-  __sync_fetch_and_add(in_flight, -1);
+  if (index != kProbeLane) CountInFlight(line, index, -1);
   return 0;
 }
 
@@ -228,7 +246,7 @@ __noinline int EndOverdueHolds(struct __sk_buff* skb) {
   if (IsFromLine(skb) || skb->len < kShortestPacketBytes || IsBare(skb) || !IsInOwnNetwork(skb)) return 0;
   const uint64_t now_ns = bpf_ktime_get_ns();
   const uint32_t tag = skb->tc_index;
-  for (uint32_t index = 0; index < kLaneCount; ++index) {
+  for (uint32_t index = 0; index <= kProbeLane; ++index) {
     if (timed_lanes >> index & 1) EndIfOverdue(skb, index, now_ns);
   }
   skb->tc_index = tag;

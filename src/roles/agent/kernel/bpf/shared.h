@@ -50,7 +50,7 @@ enum {
 
   // The delay line has a device for each lane, and one more for probes.
   kProbeLane = kLaneCount,
-  kProbeUs = kShortestHoldUs,
+  kProbeUs = kLongestHoldUs,
   kLanePackets = 16,  // that a device's queue takes; one more pushes out the first
   // The line charges a whole hold for a frame that is shorter than any TCP packet, and nothing for others.
   kPrimerBytes = 52,
@@ -137,7 +137,8 @@ struct Control {
   uint32_t has_exempt_hosts;
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
-  uint32_t trial_share;  // of the chosen moments that the host can afford, in 1/65536
+  uint32_t trial_share;  // as in HoldGovernor::Verdict, like the next, in 1/65536
+  uint32_t spare_share;
   uint32_t has_containers;
   uint32_t has_masters;  // some interface is the port of a bridge, a switch, a VRF or the like
   uint32_t spares_loopback;
