@@ -1,6 +1,6 @@
 # An exempt pod's new sandbox was held while its node was cut from the API server
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of Kubernetes and the operator's tools (a model).
 
@@ -10,6 +10,7 @@ State: partly fixed
 
 **Fix.** An exempt pod on a node in doubt counts too, from when that node was last heard. Callees then spare each address that is newer than that and is no known pod's.
 
-**Still open.** Kubernetes takes 40 to 50 s to doubt a node, so a sandbox that is made in the first 30 s of the cut can be held until then. Sparing every new pod for a minute would close that, and would put off every workload's first proofs by 40 s. It was not built.
+**The first 30 s of the cut.** Kubernetes takes 40 to 55 s to doubt a node, so a sandbox made before that was still held. A pod now waits 75 s unless the plan names it, in a rule for replies or among the pods that have told their addresses.
+[Which clients may be held](../which-clients-may-be-held.md) has the other option.
 
-**Tests.** `SparedPods.MayHaveAnyNewAddressWhileTheirKubeletIsNotHeard`. `PodTest.RequestsOfItsNodeAndOfANewPodAreSpared` has an expected failure for the open part.
+**Tests.** `SparedPods.MayHaveAnyNewAddressWhileTheirKubeletIsNotHeard`, `UntoldAddressTest.APodThatThePlanDoesNotNameWaitsUntilItsNodeWouldBeInDoubt`.

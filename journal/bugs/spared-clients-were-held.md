@@ -1,10 +1,9 @@
 # Calls that an operator had spared were held
 
-State: open
+State: fixed
 
-**What is open.** An exempt service's calls can be held elsewhere if they come from an address that is neither listed nor yet reported. Expected to fail: `ConnectionPacketTest.KnownIssueAnExemptHostsUnreportedAddressIsNotSpared`. The notes below are from when this counted as a stated limit.
-
-A packet from an address that nobody has listed or reported is the same as an outsider's, and the promise now says which addresses are spared. `ConnectionPacketTest.AnExemptHostsAddressIsSparedOnceItIsListedOrItsAgentHasFoundIt` replaces the expected failure.
+An address that could be an exempt host's is now held only if the plan vouches for it, or if it was calling before that host last told its addresses: see [which clients may be held](../which-clients-may-be-held.md).
+Tests: `UntoldAddressTest.*`, `Plans.SaySinceWhenAnExemptHostHasNotToldItsAddresses`. The notes below are of the earlier fixes, each of which added to the list of spared addresses.
 
 **Found by** an independent tester of the agent (a model).
 
@@ -28,7 +27,6 @@ At first other hosts then spared their own containers at those addresses too. We
 Next, a host ignored every spared address from which its own containers call. Another tester showed that this held an exempt service whose listed host is such a container.
 So the plan now says which addresses were only found, and just those give way. Test: `ExemptHostTest.AContainerIsSparedAtAListedAddressButNotAtOneThatAnotherHostFound`.
 
-**Still open.** Addresses that don't fit in the head, or are newer than it, are still forgotten by such a restart. A new address is spared only after a few seconds. A host without an agent reports none, and one with over 256 not all. Until it is told, no other host can tell such a call from an outsider's (`KnownIssue.AnExemptHostsUnreportedAddressIsHeldElsewhere`).
-Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.
+**What was then left.** A new address was spared only after a few seconds, and a host without an agent reported none. We thought that sparing unlisted addresses would end all holds on requests from outside.
 
 **Over 256 addresses.** Such a host reported none of its own. It now reports as many as a plan can list, and with more no request is held anywhere. `AgentProcessTest.AnExemptHostReportsItsAddresses` failed before that.
