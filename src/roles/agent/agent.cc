@@ -14,7 +14,6 @@
 #include "plumbing/config/config.h"
 #include "roles/agent/health.h"
 #include "roles/agent/kernel/capture_check.h"
-#include "roles/agent/kernel/cpu_vigil.h"
 #include "roles/agent/kernel/datapath.h"
 #include "roles/agent/kernel/hold_watchdog.h"
 #include "roles/agent/kernel/plan_loader.h"
@@ -394,7 +393,6 @@ class Agent {
   Datapath datapath_;
   Programs& programs_;
   HoldWatchdog watchdog_;
-  CpuVigil vigil_{programs_};
   ClockReading clocks_;
   CaptureCheck capture_;
   Translations translations_;

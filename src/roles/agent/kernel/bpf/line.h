@@ -6,6 +6,7 @@
 #include <linux/pkt_cls.h>
 
 #include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/keep_awake.h"
 #include "roles/agent/kernel/bpf/overruns.h"
 #include "roles/agent/kernel/bpf/round_trip.h"
 #include "roles/agent/kernel/bpf/visit.h"
@@ -40,12 +41,6 @@ struct {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
   __uint(max_entries, 64 << 10);
 } hold_notices SEC(".maps");
-
-// For the process's CpuVigil.
-struct {
-  __uint(type, BPF_MAP_TYPE_RINGBUF);
-  __uint(max_entries, 64 << 10);
-} wake_notices SEC(".maps");
 
 // A bit for each lane whose hold or probe waits for its timer.
 uint32_t timed_lanes __attribute__((aligned(64)));
@@ -89,9 +84,7 @@ __noinline int WatchTimer(uint32_t lane, uint64_t due_us) {
   __sync_fetch_and_or(&timed_lanes, 1U << lane);
   struct HoldNotice notice = {due_us + 1 + kOverdueUs, bpf_get_smp_processor_id()};
   bpf_ringbuf_output(&hold_notices, &notice, sizeof notice, 0);
-  notice.overdue_us = due_us;
-  bpf_ringbuf_output(&wake_notices, &notice, sizeof notice, 0);
-  return 0;
+  return KeepAwake(due_us);
 }
 
 // The line is an Ethernet device. The kernel strips the header again on the way back to a bare one.

@@ -150,6 +150,7 @@ struct Counters {
   uint64_t translations;  // that have been stored
   uint64_t failed_holds;  // marks that the line would not take; their packets went on at once
   uint64_t cut_holds;     // those that ended early, for a follower that the budget did not cover
+  uint64_t wake_ups;      // see keep_awake.h
   uint64_t outcomes[kTrialOutcomeCount];
 };
 
