@@ -108,7 +108,7 @@ FLAWS = {
             ": 6000)",
         ),
         ("src/engine/budget/connection.h", "kHoldLimitUs = 5000", "kHoldLimitUs = 11000"),
-        ("src/roles/agent/kernel/bpf/line.h", "kOverdueUs = 500", "kOverdueUs = 9000"),
+        ("src/roles/agent/kernel/bpf/shared.h", "kOverdueUs = 500", "kOverdueUs = 9000"),
     ),
     "forgotten-holds": flaw(
         "budget",

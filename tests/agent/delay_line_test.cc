@@ -184,21 +184,44 @@ TEST(DelayLineTest, AHoldWhoseTimersAreBothLateIsCountedAndEndsWithTheHostsNextP
   EXPECT_TRUE(late.HasReleased());
 }
 
-// A firewall of a million rules stands for a CPU that stalls just after the line has given a packet back.
+// A firewall of a million rules stands for a CPU that stalls while it passes a datagram through that hook.
+void StallAt(const char* node, std::string_view hook, std::string_view match) {
+  ShellIn(node, fmt::format("{{ echo 'table ip t {{ chain a {{'; yes 'udp sport 1 counter' | head -2000; "
+                            "echo '}}; chain b {{'; "
+                            "yes 'jump a' | head -500; echo '}}; chain c {{ type filter hook {} priority 0; "
+                            "udp {} 8000 jump b; }}; }}'; }} | nft -f -",
+                            hook, match));
+}
+
 TEST(DelayLineTest, AStallAfterTheReleaseMakesAnOverrun) {
   const CpuLimit one_cpu(1);
   const TestNetwork network;
-  ShellIn(kServer,
-          "{ echo 'table ip t { chain a {'; yes 'udp sport 1 counter' | head -2000; echo '}; chain b {'; "
-          "yes 'jump a' | head -500; echo '}; chain c { type filter hook input priority 0; udp dport 8000 "
-          "jump b; }; }'; "
-          "} | nft -f -");
+  StallAt(kServer, "input", "dport");
   Descriptor listener;
   VisitNode(kServer, [&] { listener = Listen(Rig::kPort, SOCK_DGRAM); });
   BareDatapath path;
   path.Plan(32768, 0);
   path.Earn(1000000);
   while (path.instance().holds == 0) LateTimer::SendDatagram(Rig::kPort);
+  AwaitCount([&] { return path.Overruns(); }, 1);
+}
+
+TEST(DelayLineTest, AStallOnAHeldReplysWayToALocalClientMakesAnOverrun) {
+  const CpuLimit one_cpu(1);
+  const TestNetwork network;
+  StallAt(kClient, "input", "sport");
+  Descriptor listener;
+  VisitNode(kServer, [&] { listener = Listen(Rig::kPort, SOCK_DGRAM); });
+  BareDatapath path;
+  path.Plan(0, 32768);
+  path.Earn(1000000);
+  for (std::array<char, 100> bytes{}; path.instance().holds == 0;) {
+    LateTimer::SendDatagram(Rig::kPort);
+    sockaddr_storage from{};
+    socklen_t size = sizeof from;
+    recvfrom(listener.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&from), &size);
+    sendto(listener.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<sockaddr*>(&from), size);
+  }
   AwaitCount([&] { return path.Overruns(); }, 1);
 }
 

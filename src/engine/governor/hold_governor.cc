@@ -33,6 +33,8 @@ void HoldGovernor::EndPeriod() {
   silent_periods_ = current_.releases > 0 ? 0 : std::min(silent_periods_ + 1, kSilentPeriods);
   if (current_.releases > 0) periods_.push_back(current_);
   if (periods_.size() > kWindowPeriods) periods_.pop_front();
+  keep_awake_for_ = current_.worst >= kDrowsy ? kKeepAwakeFor : keep_awake_for_ - kPeriod;
+  verdict_.keep_awake = keep_awake_for_ > 0;
   current_ = {};
 
   std::array<Period, kForgivenPeriods + 1> worst;

@@ -11,6 +11,8 @@ namespace ripplemap {
 // A hold ends by a timer, and a stalled CPU can stretch it beyond the 5 ms that were promised. The governor
 // judges from recent releases, of holds and of probes, how long and how many a host's holds may be.
 //
+// - A host whose releases have lately been late keeps its CPUs awake for them. Other hosts are spared that
+// cost.
 // - Lateness is judged by periods, so that one stall counts once however many holds it caught. Holds leave
 // room
 //   for the third worst of the last 300 periods, since two stalls say little about the next hold. A host with
@@ -19,7 +21,7 @@ namespace ripplemap {
 //   late. Such a host makes fewer trials, and those that no open test needs go first.
 // - A hold that did last over 5 ms rests the host, and for longer each time that it happens again soon. So
 // the
-//   rests alone bound the number of overruns, whatever the other two rules do.
+//   rests alone bound the number of overruns, whatever the other rules do.
 class HoldGovernor {
  public:
   // The caller sends a probe and ends a period this often.
@@ -31,6 +33,8 @@ class HoldGovernor {
   static constexpr size_t kForgivenPeriods = 2;
   static constexpr Micros kLate = kMillisecond;
   static constexpr double kReleasesForEachLate = 360;
+  static constexpr Micros kDrowsy = 500;  // a release this late begins or prolongs the keeping awake
+  static constexpr Micros kKeepAwakeFor = 10 * kMinute;
   static constexpr double kLeastShare = 1.0 / 8;
   static constexpr Micros kSpare = 250;  // for the stack's queues after the line
   // In simulation, holds of up to 1.5 ms proved two thirds of the `depends`, and those of 1 ms none.
@@ -46,6 +50,7 @@ class HoldGovernor {
     Micros room = 0;         // as Injector::room_us
     double share = 1;        // of the trials that the plan asks for
     double spare_share = 1;  // in its place for pulses, and for the rules that yield to them
+    bool keep_awake = false;
   };
 
   struct Rest {
@@ -77,6 +82,7 @@ class HoldGovernor {
   Period current_;
   std::deque<Period> periods_;
   int silent_periods_ = 0;
+  Micros keep_awake_for_ = 0;
   Rest rest_;
   Verdict verdict_;
   Micros longest_hold_ = 0;

@@ -75,6 +75,13 @@ TEST_F(HoldGovernorTest, AHostThatIsOftenALittleLateMakesFewerTrialsAndServesOpe
   EXPECT_EQ(shares(HoldGovernor::kWindowPeriods, 50), std::pair(1.0, 1.0));
 }
 
+TEST_F(HoldGovernorTest, KeepsCpusAwakeOnlyForAWhileAfterALateRelease) {
+  EXPECT_FALSE(Periods(100, HoldGovernor::kDrowsy - 1).keep_awake);
+  EXPECT_TRUE(Periods(1, HoldGovernor::kDrowsy).keep_awake);
+  EXPECT_TRUE(Periods(HoldGovernor::kKeepAwakeFor / HoldGovernor::kPeriod - 1, 50).keep_awake);
+  EXPECT_FALSE(Periods(1, 50).keep_awake);
+}
+
 TEST_F(HoldGovernorTest, EarlyReleasesAreNoFault) {
   EXPECT_EQ(Periods(100, -990).state, State::kReady);
   EXPECT_EQ(governor_.verdict().room, 4750);

@@ -312,6 +312,7 @@ class Agent {
 
   void TimeTheLine() {
     governor_.EndPeriod();
+    watchdog_.SetKeepAwake(governor_.verdict().keep_awake);
     datapath_.SetRoom(governor_.verdict().room);
     datapath_.SetShares(governor_.verdict().share, governor_.verdict().spare_share);
     SendProbe();

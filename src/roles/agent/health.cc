@@ -65,7 +65,6 @@ void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& count
   count("failed_holds", "Marks that the delay line would not take", counters.failed_holds);
   count("cut_holds", "Holds ended early, so that a later request would not wait beyond the budget",
         counters.cut_holds);
-  count("wake_ups", "Timer interrupts that kept a CPU awake for a hold or a probe", counters.wake_ups);
   count("records", "Records put into batches", health.records());
   count("dropped_records", "Records and kernel events lost", health.dropped_records());
   count("incomplete_spans", "Spans sealed as incomplete", health.incomplete_spans());

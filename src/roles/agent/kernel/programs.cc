@@ -267,6 +267,12 @@ Micros Programs::LastProbeSent() const {
 // A probe that isn't sent never comes out, which is how the caller learns of it.
 void Programs::SendProbe() { RunOnBlankFrame(skeleton_->progs.send_probe); }
 
+bool Programs::IsAloneOnCpu() const {
+  bpf_test_run_opts run{.sz = sizeof run};
+  return bpf_prog_test_run_opts(bpf_program__fd(skeleton_->progs.count_runnable), &run) == 0 &&
+         run.retval == 1;
+}
+
 void Programs::EndOverdueHolds() {
   if (skeleton_->bss->timed_lanes != 0) RunOnBlankFrame(skeleton_->progs.end_overdue_holds);
 }

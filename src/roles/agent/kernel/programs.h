@@ -83,6 +83,8 @@ class Programs {
   void SendProbe();
   // Any thread in the network namespace may call this.
   void EndOverdueHolds();
+  // Whether no other thread wants the calling thread's CPU. Any thread may call this.
+  bool IsAloneOnCpu() const;
   // By the kernel's monotonic clock.
   Micros LastProbeSent() const;
 

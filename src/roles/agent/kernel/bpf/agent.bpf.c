@@ -268,4 +268,11 @@ SEC("tc") int end_overdue_holds(struct __sk_buff* skb) {
   return TC_ACT_OK;
 }
 
+// Never attached. It gives the number of threads that want the caller's CPU. A kernel that lacks the field
+// weighs no cgroups, so there a thread's own priority is enough to make it give way.
+SEC("raw_tp") int count_runnable(void* context) {
+  const struct task_struct* task = bpf_get_current_task_btf();
+  return bpf_core_field_exists(task->se.cfs_rq) ? BPF_CORE_READ(task, se.cfs_rq, rq, nr_running) : 1;
+}
+
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

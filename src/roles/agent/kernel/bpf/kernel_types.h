@@ -233,7 +233,20 @@ struct signal_struct {
   struct pid* pids[4];
 };
 
+struct rq {
+  unsigned int nr_running;
+};
+
+struct cfs_rq {
+  struct rq* rq;
+};
+
+struct sched_entity {
+  struct cfs_rq* cfs_rq;
+};
+
 struct task_struct {
+  struct sched_entity se;
   int tgid;
   struct list_head tasks;
   struct list_head children;

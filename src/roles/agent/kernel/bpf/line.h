@@ -6,7 +6,6 @@
 #include <linux/pkt_cls.h>
 
 #include "roles/agent/kernel/bpf/events.h"
-#include "roles/agent/kernel/bpf/keep_awake.h"
 #include "roles/agent/kernel/bpf/overruns.h"
 #include "roles/agent/kernel/bpf/round_trip.h"
 #include "roles/agent/kernel/bpf/visit.h"
@@ -33,8 +32,6 @@ enum {
 
 // Later packets follow a held one through its lane while any is still in it, and for this long after it left.
 enum { kFollowUs = kShortestHoldUs / 2 };
-
-enum { kOverdueUs = 500 };
 
 // For the process's HoldWatchdog. A ring takes at least a page.
 struct {
@@ -82,9 +79,9 @@ RIPPLE_INLINE bool Prime(struct __sk_buff* skb, uint32_t lane, const struct Lane
 // delays.
 __noinline int WatchTimer(uint32_t lane, uint64_t due_us) {
   __sync_fetch_and_or(&timed_lanes, 1U << lane);
-  struct HoldNotice notice = {due_us + 1 + kOverdueUs, bpf_get_smp_processor_id()};
+  struct HoldNotice notice = {due_us, bpf_get_smp_processor_id()};
   bpf_ringbuf_output(&hold_notices, &notice, sizeof notice, 0);
-  return KeepAwake(due_us);
+  return 0;
 }
 
 // The line is an Ethernet device. The kernel strips the header again on the way back to a bare one.

@@ -54,8 +54,6 @@ struct LaneRoute probe_route;
 // On Linux 6.1, a map takes no key or value that is part of a function's argument, only a copy.
 #define COPY(value) ((__typeof__(value)[]){value})
 
-enum { kMonotonicClock = 1 };  // for timers
-
 // These three pass from one agent to the next.
 DEFINE_MAP(line_state, BPF_MAP_TYPE_ARRAY, 0, 1, uint32_t, struct LineState);
 DEFINE_HASH(instances, kMaxInstances, uint32_t, struct Instance);

@@ -55,6 +55,7 @@ RIPPLE_INLINE void NoteFirstEntry(struct LineState* line, uint32_t lane, uint64_
 }
 
 __noinline int NoteReturn(uint32_t lane) {
+  enum { kMonotonicClock = 1 };
   struct LineState* line = GetLineState();
   struct LastLook* look = bpf_map_lookup_elem(&last_looks, COPY(lane));
   if (!line || !look || lane >= kLaneCount) return 0;

@@ -51,6 +51,7 @@ enum {
   // The delay line has a device for each lane, and one more for probes.
   kProbeLane = kLaneCount,
   kProbeUs = kLongestHoldUs,
+  kOverdueUs = 500,   // after which another CPU may end a hold
   kLanePackets = 16,  // that a device's queue takes; one more pushes out the first
   // The line charges a whole hold for a frame that is shorter than any TCP packet, and nothing for others.
   kPrimerBytes = 52,
@@ -150,7 +151,6 @@ struct Counters {
   uint64_t translations;  // that have been stored
   uint64_t failed_holds;  // marks that the line would not take; their packets went on at once
   uint64_t cut_holds;     // those that ended early, for a follower that the budget did not cover
-  uint64_t wake_ups;      // see keep_awake.h
   uint64_t outcomes[kTrialOutcomeCount];
 };
 
@@ -345,7 +345,7 @@ struct LaneRoute {
 };
 
 struct HoldNotice {
-  uint64_t overdue_us;
+  uint64_t due_us;
   uint64_t cpu;  // that runs the hold's timer
 };
 
