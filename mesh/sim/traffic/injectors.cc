@@ -189,7 +189,7 @@ Injectors::Verdict Injectors::Try(const Passage& passage) {
   Connection* pool = ConnectionOf(passage);
   if (pool != nullptr && !ConnectionIsRested(pool, InjectorTime(passage.now))) return {};
   Instance& instance = PayerOf(passage);
-  if (!timers_[instance.host].Affords()) return {};
+  if (!timers_[instance.host].Affords(gates_[passage.link][passage.stop].rule)) return {};
   int32_t spare = kMaxCredit;
   Moment moment{.kind = static_cast<TrialKind>(passage.stop),
                 .rule = gates_[passage.link][passage.stop].rule,

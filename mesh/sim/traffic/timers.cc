@@ -47,8 +47,9 @@ void Timers::AdvanceTo(Nanos now) {
   }
 }
 
-bool Timers::Affords() {
-  return injector_.slots_sat_out == 0 || random_.Below(kTrialChanceScale) >= injector_.slots_sat_out;
+bool Timers::Affords(const TrialRule& rule) {
+  const uint32_t left_out = rule.yields != 0 ? injector_.slots_sat_out : trials_left_out_;
+  return left_out == 0 || random_.Below(kTrialChanceScale) >= left_out;
 }
 
 // A timer falls into a stall in proportion to that stall's length, and then waits for the rest of it.
@@ -62,7 +63,7 @@ Nanos Timers::DrawStall() {
 
 void Timers::EndPeriod() {
   const Nanos usual = physics_.DrawRelease(random_);
-  governor_.AddProbe(kShortestHoldUs, kShortestHoldUs + (usual + DrawStall()) / kNanosPerMicro);
+  governor_.AddProbe(kLongestHoldUs, kLongestHoldUs + (usual + DrawStall()) / kNanosPerMicro);
   governor_.EndPeriod();
   FollowVerdict();
 }
@@ -73,7 +74,8 @@ void Timers::FollowVerdict() {
   injector_.lease_until =
       verdict.state == HoldGovernor::State::kReady ? std::numeric_limits<uint64_t>::max() : 0;
   injector_.room_us = static_cast<uint32_t>(verdict.room);
-  injector_.slots_sat_out = static_cast<uint32_t>((1 - verdict.share) * int{kTrialChanceScale});
+  injector_.slots_sat_out = static_cast<uint32_t>((1 - verdict.spare_share) * int{kTrialChanceScale});
+  trials_left_out_ = static_cast<uint32_t>((1 - verdict.share) * int{kTrialChanceScale});
 }
 
 }  // namespace ripplemesh::sim

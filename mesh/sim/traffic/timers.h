@@ -22,7 +22,7 @@ class alignas(64) Timers {
   // Sends the probes and ends the governor's periods that are due by then.
   void AdvanceTo(Nanos now);
   // Draws whether the host can afford a trial that its plan has chosen.
-  bool Affords();
+  bool Affords(const TrialRule& rule);
 
   // It is always limited by the governor's latest verdict.
   Injector& injector() { return injector_; }
@@ -38,6 +38,7 @@ class alignas(64) Timers {
   Random random_;
   ripplemap::HoldGovernor governor_;
   Injector injector_{};
+  uint32_t trials_left_out_ = 0;  // as Injector::slots_sat_out, for the rules that don't yield
   Nanos period_start_ = 0;
   TimerCounters counters_;
 };

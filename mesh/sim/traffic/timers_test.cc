@@ -36,7 +36,7 @@ TEST(Timers, WithoutTheGovernorNothingIsRefused) {
   HoldUntilOneOverruns(timers);
   for (int second = 1; second <= 600; ++second) {
     timers.AdvanceTo(FromSeconds(second));
-    ASSERT_TRUE(timers.Affords());
+    ASSERT_TRUE(timers.Affords({.yields = 1}));
   }
   EXPECT_EQ(timers.counters().periods_at_rest, 0);
 }
