@@ -26,6 +26,7 @@ TEST(DelayLineTest, TimesAProbeAndGivesNoDelayAsAPlacebo) {
       std::vector<Event> events;
       while ((events = path.Events()).empty()) SleepFor(kMillisecond);
       shortest = std::min(shortest, events[0].detail);
+      SleepFor(kProbeUs);  // a lane rests for as long as it held
     }
     return shortest;
   };

@@ -64,13 +64,13 @@ TEST(Resolve, TheFirstFormatsCoinsAreNotUsed) {
   EXPECT_THAT(span.channels.at(0).trials, IsEmpty());
 }
 
-TEST(Resolve, ALocalConnectionIsInTwoChannelsWithItsCoinOnTheAcceptingEnd) {
+TEST(Resolve, ALocalConnectionIsInTwoChannels) {
   const HostSpan span = ResolveFlows(
       {{Ends("127.0.0.1", "127.0.0.1", 8000), kStart, 70, Direction::kLocal, StartKind::kConnection, kMark}});
   ASSERT_EQ(span.channels.size(), 2);
   for (const Channel& channel : span.channels) {
     EXPECT_EQ(channel.peers.at(0).host, 0);
-    EXPECT_EQ(channel.trials.size(), channel.inbound ? 1 : 0);
+    EXPECT_EQ(channel.requests.size(), 1);
   }
 }
 
