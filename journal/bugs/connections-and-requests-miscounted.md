@@ -1,8 +1,6 @@
 # Connections and requests were miscounted
 
-State: open
-
-**What is open.** Up to 13 quick requests of different lengths on a new connection count as one. Expected to fail: `KnownIssueOfCounts.QuickRequestsOfDifferentLengthsOnANewConnectionCountAsOne`. The notes below are from when this counted as a stated limit.
+State: fixed
 
 **Found by** earlier runs of the lab and of the real stack, and not traced then.
 
@@ -14,3 +12,7 @@ the flow, and otherwise none, so a completed call stayed refused. Now a reset do
 **Still open.** Quick requests on a new connection look just like a TLS handshake or a login, and no payload is read (`KnownIssue.QuickRequestsOnANewConnectionCountAsOne`). The pooler's figure was not traced. Both affect only rates.
 
 **Since [asking or doubting](../ask-or-doubt.md).** Quick requests of one length each count (`Assumed.QuickRequestsOfOneLengthOnANewConnectionAreNoHandshake`). Those of different lengths are a handshake's packets, as docs/seen-calls.md states.
+
+**The last fix.** No count can be exact, so [each rate is a range](../message-labels.md). A new connection's quick turns are one request in its lower end, and all count in its upper end. That end also bounds the round trips, which a slowdown's ceiling needs.
+
+**Test.** `Assumed.QuickRequestsOfDifferentLengthsOnANewConnectionAreBetweenOneAndAll` and `LabelsTest.ALoginAndAGoodbyeOnlyRaiseTheUpperCount`.

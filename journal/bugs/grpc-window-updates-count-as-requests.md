@@ -1,6 +1,6 @@
 # Large gRPC messages inflate a rate
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the core (a model), with stock gRPC-Go.
 
@@ -12,4 +12,6 @@ State: open
 
 **Not tried.** Making the rate unknown where messages of those lengths lie beside long ones. Neither batches nor summaries can say that of a channel.
 
-**Test.** Expected to fail: `SplitRequestsTest.KnownIssueWindowUpdatesForALargeReplyCountAsRequests`.
+**The last fix.** No count can be exact, so [each rate is a range](../message-labels.md). A message with the length of some window updates begins no sure round, on a connection that pings or after a long reply. The best guess is as high as before.
+
+**Test.** `LabelsTest.ARequestIsSureOnceHoweverManyPiecesItHas`.

@@ -1,6 +1,6 @@
 # A plain wait is not proved if clients shake hands first
 
-State: partly fixed
+State: open
 
 **Found by** an independent tester of the new rules for claims and answers (a model).
 
@@ -33,4 +33,7 @@ A plain opening is different, since its client has had nothing yet. Behind a han
 
 **Cost.** A service that makes calls and pushes to subscribers never stops wanting these holds. They are within its budget, and fall to about one a minute after a day.
 
-**Test.** `Depends.IsProvedWhereClientsShakeHandsBeforeEachRequest`, which was seen to fail on all four of its seeds. The earlier test of this bug cut off the holds itself, so no sound fix could pass it. `Talk.AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt` replaces it. Expected to fail: `KnownIssue.AWaitBehindAHandshakeTakesOverAMinute`. In a minute, that simulation proved the wait on all of 8 seeds with no handshake, on 7 with one turn, and on 1 with two.
+**Since connections [lend no proof](../own-evidence.md),** such a wait is not proved at all unless the clients keep their connections. The `calls` edge says that the service's messages wait, and that they are not shown to be answers. No holds are spent on those connections.
+The kernel's record of which receive set off a send would show them.
+
+**Test.** `Depends.IsOnlyRemarkedOnWhereClientsShakeHandsBeforeEachRequest` and `IsProvedBehindAHandshakeOnConnectionsThatAreKept`.

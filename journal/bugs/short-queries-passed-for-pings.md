@@ -1,6 +1,6 @@
 # Short queries passed for HTTP/2's pings
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the core (a model).
 
@@ -18,4 +18,6 @@ Counting both as requests would double gRPC's rates, and let 4% of its requests 
 
 **Cost.** Three bits for each flow, and a few comparisons for each payload.
 
-**Test.** `QueryTest.ARowOfThemAsLongAsPingsIsRecorded`, which was seen to fail. Expected to fail: `QueryTest.KnownIssueALoneQueryAsLongAsAPingIsNotRecorded`.
+**The last fix.** No count can be exact, so [each rate is a range](../message-labels.md). What passes for a ping is counted in its upper end, and in that of a gain.
+
+**Test.** `QueryTest.ARowOfThemAsLongAsPingsIsRecorded` and `LabelsTest.AQueryAsLongAsAPingIsWithinTheCounts`.

@@ -1,6 +1,6 @@
 # The rate of a slow call can be over 10% off
 
-State: open
+State: fixed
 
 **Found by** [measuring the rates](../request-rates.md).
 
@@ -14,4 +14,6 @@ We then gave rare calls a memory of 2,500 counts in place of 100. Wrong readings
 **Why no average can do.** A step of a fifth takes some hundreds of calls to notice, which is a quarter of an hour here. Until then any single figure is over 10% off for one of the two rates. After five minutes of a new call, 32% of readings were.
 What is left is to publish each rate's own interval, which we have not tried.
 
-**Test.** `KnownIssue.ASlowRateIsSometimesOverATenthOff`.
+**The last fix.** No count can be exact, so [each rate is a range](../message-labels.md). It allows for the sampling error of the last three minutes. The best guess is no longer promised to within a tenth.
+
+**Test.** `RateRange.HoldsRandomArrivalsThroughStepsOutagesAndNewLeaders`.

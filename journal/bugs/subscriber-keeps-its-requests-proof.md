@@ -1,6 +1,6 @@
 # A subscriber kept the proof that its earlier requests had earned
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the rules for claims and answers (a model).
 
@@ -15,5 +15,6 @@ By reading, a proof by a connection's own holds also outlasts such a change, unt
 
 **Cost.** A connection's last few exchanges in each span don't count. On four pooled meshes, `calls` went from 2,109 to 2,117, `waits` from 523 to 515, and `depends` from 1,108 to 1,113.
 
-**Test.** `PagesThenUpdates.ThePagesPausesShowNoUpdate`, which failed before. On real processes, the tester's scene gave the false wait in 31 s without the fix, and none in 300 s with it, in one run each.
-Expected to fail: `PagesThenUpdates.KnownIssueAFewUpdatesBetweenPagesPassForAnswers`.
+**The last fix.** A pause [shows only the exchange just after it](../own-evidence.md). A proof by holds covers only like latencies, lapses, and ends with one lost bet. A client that turns from a loop into a subscriber at the same pace still passes until its next hold, since its packets stay the same.
+
+**Test.** `PagesThenUpdates.ThePagesPausesShowNoUpdate`, and `NorDoTheyIfTheClientGoesBackToItsPages`, which was the expected failure. `Talk.ALoopsHoldsShowNoSlowerPushBetweenItsRequests` and `ALoopThatSubscribesAtItsOwnPaceSoonLosesItsProof` cover the holds.

@@ -1,6 +1,6 @@
 # A request whose body follows its header counts twice
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the inputs (a model).
 
@@ -19,4 +19,6 @@ From a score of three, a round's second message is no request, unless it is as l
 
 **What is left.** A connection's first three such requests may count twice, as do those that are a minority on it, or have three pieces. If the reply has two pieces as well, the packets are those of two overlapping requests, so no fix is possible without reading them.
 
-**Tests.** `SplitRequestsTest.ABodyIsNoRequestOfItsOwn` was seen to fail without the fix, and `RequestsThatOverlapOrShareAnAnswerAllCount` is its control. `KnownIssueARequestCountsTwiceIfItsReplyIsInTwoPiecesToo` is expected to fail.
+**The last fix.** No count can be exact, so [each rate is a range](../message-labels.md). Its lower end counts rounds, and its upper end messages. The score above only steers the best guess.
+
+**Test.** `LabelsTest.ARequestIsSureOnceHoweverManyPiecesItHas`, and `ABodyIsNoRequestOfItsOwn` for the guess.

@@ -65,7 +65,7 @@ class PacketTest : public testing::Test {
   std::string Messages() {
     std::vector<std::string> messages;
     for (const Event& event : path_.Events()) {
-      if (event.kind != kEventRequest && event.kind != kEventReply) continue;
+      if ((event.kind != kEventRequest && event.kind != kEventReply) || event.ping) continue;
       messages.push_back(fmt::format("{} {}", event.kind == kEventRequest ? "request" : "reply", event.name));
     }
     return fmt::format("{}", fmt::join(messages, ", "));

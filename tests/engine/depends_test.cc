@@ -1,8 +1,6 @@
 // Pulses in the closed loop, on scenes that were written to fool them.
 #include "tests/engine/closed_loop.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "mesh/truth/snapshot.h"
 #include "tests/engine/sharded_method.h"
 
@@ -95,21 +93,25 @@ Mesh LoopWithHandshake(uint32_t turns) {
   return mesh;
 }
 
-TEST(KnownIssue, AWaitBehindAHandshakeTakesOverAMinute) {
-  const auto is_proved = [](uint32_t turns) {
-    return std::ranges::any_of(Pulse(LoopWithHandshake(turns), kMinute).map.edges(), &pb::Edge::has_waits);
-  };
-  EXPECT_TRUE(is_proved(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_proved(2)), "is_proved");
+// No connection lasts long enough to show that its second message is a request.
+TEST(Depends, IsOnlyRemarkedOnWhereClientsShakeHandsBeforeEachRequest) {
+  for (const bool placebo : {false, true}) {
+    const Outcome outcome = Pulse(LoopWithHandshake(1), 5 * kMinute, {.placebo = placebo});
+    EXPECT_THAT(outcome.Edges("depends"), IsEmpty());
+    EXPECT_TRUE(std::ranges::none_of(outcome.map.edges(), &pb::Edge::has_waits));
+    EXPECT_EQ(std::ranges::count_if(outcome.map.edges(), &pb::Edge::delays_unshown_messages),
+              placebo ? 0 : 1);
+  }
 }
 
-// A pulse holds a connection's first message, so only single holds can show that the second is a request.
-TEST(Depends, IsProvedWhereClientsShakeHandsBeforeEachRequest) {
-  const Mesh mesh = LoopWithHandshake(1);
+TEST(Depends, IsProvedBehindAHandshakeOnConnectionsThatAreKept) {
+  Mesh mesh = LoopWithHandshake(1);
+  std::get<CallsStep>(mesh.clients[0].steps[0]).calls[0].reuse = 1;
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     const Outcome outcome = Pulse(mesh, 5 * kMinute, {.seed = seed});
     EXPECT_THAT(outcome.Edges("depends"), Not(IsEmpty())) << seed;
     EXPECT_TRUE(std::ranges::any_of(outcome.map.edges(), &pb::Edge::has_waits)) << seed;
+    EXPECT_TRUE(std::ranges::none_of(outcome.map.edges(), &pb::Edge::delays_unshown_messages)) << seed;
   }
 }
 

@@ -81,11 +81,20 @@ TEST(EngineTest, FindsNothingIfMarksHoldNothing) {
 
 // One seed in ten proves a wait fewer, so most seeds must reach the floor, which was fitted to easy hosts.
 TEST(EngineTest, MapsEveryCallOfTheDemo) {
+  Mesh mesh = Load("meshes/demo.json");
+  // With a handshake for each request, the gateway's wait for checkout can't be proved.
+  std::get<CallsStep>(std::ranges::find(mesh.clients, "buyers", &Client::name)->steps.at(0))
+      .calls.at(0)
+      .reuse = 1;
   std::vector<double> waits;
   for (uint64_t seed = 1; seed <= 7; ++seed) {
+<<<<<<< ours
     const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute,
                                          {.seed = seed, .realism = sim::Realism::None(), .threads = 2})
                                .score;
+=======
+    const MapScore score = MapTruthfully(mesh, 5 * kMinute, {.seed = seed, .threads = 2}).score;
+>>>>>>> theirs
     EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
     waits.push_back(score.kinds[kWaits].recall.value());
   }

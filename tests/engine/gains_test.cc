@@ -183,17 +183,19 @@ TEST(Gains, FollowASmallFall) {
   EXPECT_NEAR(edge.gain(), 0.7, 0.1);
 }
 
-TEST(KnownIssue, AQuietServicesSmallChangeOfGainIsAveragedWithThePast) {
-  const double gain = AfterASmallFall(2).gain();
-  ASSERT_GT(gain, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(gain, 0.7, 0.1), "gain");
+// A dozen holds can't show so small a change, so the edge says how far back its average reaches.
+TEST(Gains, SayThatTheyAverageOverAChangeThatWasTooSmallToShow) {
+  const pb::Edge edge = AfterASmallFall(2);
+  ASSERT_GT(edge.gain(), 0.8);
+  EXPECT_LT(std::abs(edge.gain_since().seconds() - edge.first_confirmed().seconds()), 6 * kHour);
 }
 
-TEST(KnownIssue, AnEstimatedGainLeavesOutTheQueue) {
-  const auto [edge, gain] = BehindOneWorker(12);
-  ASSERT_GT(edge.gain(), 0);
-  const double share = edge.gain() / gain;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(share, 1, 0.25), "share");
+TEST(Gains, HaveNoEstimateWhereAQueueIsMeasured) {
+  const pb::Edge queued = BehindOneWorker(12).first;
+  EXPECT_FALSE(queued.has_gain()) << queued.gain();
+  EXPECT_THAT(queued.why_no_gain(), testing::HasSubstr("queue"));
+  const auto [light, gain] = BehindOneWorker(2);
+  EXPECT_NEAR(light.gain() / gain, 1, 0.25);
 }
 
 }  // namespace

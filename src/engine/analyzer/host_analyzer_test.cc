@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "engine/analyzer/traffic_summary.h"
 #include "engine/core/test_traffic.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/bets.h"
@@ -345,6 +346,30 @@ TEST_F(Analyzing, ANewCallIsSummarizedAtOnce) {
   EXPECT_THAT(flow->owner().services(), testing::ElementsAre(kFront));
   EXPECT_TRUE(flow->udp());
   EXPECT_EQ(flow->requests(), 1);
+  EXPECT_EQ(flow->other_messages(), 3);
+}
+
+// A program on the service's host calls it as often as its clients do.
+TEST_F(Analyzing, ARequestThatASidecarOrTheServiceItselfPassesOnCountsOnce) {
+  const auto requests = [&](const Owner& caller, bool redirected) {
+    HostSpan span = traffic_.Next();
+    span.owners = {{}, caller};
+    span.channels = {{.inbound = true,
+                      .service = kFront,
+                      .uses = {{.peer = kNoHost, .requests = 20, .redirected = redirected},
+                               {.peer = span.host, .requests = 20}}},
+                     {.service = kFront, .owner = 1, .peers = {{.host = span.host, .requests = 20}}}};
+    TrafficSummary traffic;
+    traffic.Add(span);
+    const pb::HostSummary summary = traffic.Take();
+    const auto& flow = *std::ranges::find(summary.flows(), true, &pb::HostSummary::Flow::inbound);
+    EXPECT_EQ(flow.requests() + flow.other_messages(), 40);
+    return flow.requests();
+  };
+  EXPECT_EQ(requests({.name = "envoy"}, true), 20);
+  EXPECT_EQ(requests({.services = {kFront}}, false), 20);
+  EXPECT_EQ(requests({.name = "cron"}, false), 40);
+  EXPECT_EQ(requests({.services = {kNames}}, true), 40);
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 
 #include "engine/core/equal_range.h"
 #include "engine/core/evidence.h"
-#include "engine/pairing/pairing.h"
 #include "engine/span/due_span.h"
 #include "engine/span/scatter.h"
 
@@ -16,11 +15,15 @@ namespace {
 constexpr float kMostShare = 0.98;
 constexpr float kMostUnproved = 0.3;
 constexpr float kMemoryOfUnproved = 0.6;  // for each call
-constexpr float kMostCounted = 2000;      // calls, before a callee's counts are halved
-constexpr float kMostTraced = 8000;       // requests and calls in a span
+constexpr float kMemoryOfShown = 0.99;
+// Marks on calls whose answers are never shown still tell why there is no edge.
+constexpr float kLeastShown = 0.2;
+constexpr float kMostCounted = 2000;  // calls, before a callee's counts are halved
+constexpr float kMostTraced = 8000;   // requests and calls in a span
 constexpr int kMostStopped = 3;
 constexpr double kLeastInformationToRelay = 0.1;
 constexpr double kChanceOfWait = 0.9;
+constexpr double kClearNats = 12;  // for a remark that is no claim
 constexpr uint16_t kUsualHoldUs = kLongestHoldUs - kHoldStepUs;
 // A hold is timed only to some tens of microseconds, so a kind must not depend on so little.
 constexpr uint64_t kBlurUs = 512;
@@ -85,8 +88,10 @@ void PromptBets::Results::Report(pb::HostReport& report) && {
   for (const auto& [key, bets] : bets_) {
     const auto& [claim, through] = key;
     const ServiceId via = through.empty() ? ToOf(claim) : through.back();
-    pb::Evidence& evidence =
-        *AddEvidence(claim, KeyOf(via, false), KeyOf(FromOf(claim), true), bets.tally, report);
+    pb::Evidence* added =
+        AddEvidence(claim, KeyOf(via, false), KeyOf(FromOf(claim), true), bets.tally, report);
+    if (added == nullptr) continue;
+    pb::Evidence& evidence = *added;
     evidence.set_reading(pb::DURING_HOLD);
     evidence.set_calls_per_request(bets.critical_share);
     evidence.set_requests(bets.calls);
@@ -109,12 +114,13 @@ void PromptBets::Results::Report(pb::HostReport& report) && {
 }
 
 // A step's bet counts if the trial was prompt at all the other steps, however it went at that one.
-void PromptBets::Results::AddRelayed(ServiceId caller, const HeldAnswer& trial) {
+void PromptBets::Results::AddRelayed(ServiceId caller, const HeldAnswer& trial, bool shown) {
   std::vector<ServiceId> through(trial.step_count());
   for (size_t i = 0; i < through.size(); ++i) through[i] = trial.steps.at(i).service;
   if (std::ranges::max(through) >= catalog_.service_count()) return;
   Bets& bets = bets_[{ClaimOf(caller, ClaimKind::kDepends, trial.origin), std::move(through)}];
   bets.calls += trial.calls;
+  if (!shown) return;
   bets.tally.Add(trial.coin(), trial.lost == 0 ? LevelOf(trial.Score()) : 0);
   for (uint32_t i = 0; i < trial.step_count(); ++i) {
     const HeldAnswer::Step& step = trial.steps.at(i);
@@ -187,12 +193,13 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
     const Flip* flip = sources[i]->FlipOn(traced[i].exchange->reply);
     Call call{.reply = sources[i]->channel->replies[traced[i].exchange->reply].name,
               .answer = answer.name,
+              .shown = !answer.unshown,
               .caller = request.service,
               .callee = traced[i].service,
               .client = client == kNoHost || results.catalog_.ServicesOn(client).empty() ? kNoHost : client,
               .crowded_after = request.exchange->sure_from - traced[i].exchange->end,
               .sequel = sequels[i]};
-    if (flip != nullptr && call.answer != kNameOfUnshown) {
+    if (flip != nullptr) {
       const HeldAnswer held = TrialOn(call.callee, flip->coin);
       if (IsClearHold(held, call.sequel)) {
         const bool stopped = !GoesOn(call.sequel, held.coin());
@@ -207,7 +214,7 @@ void PromptBets::Analyze(std::span<const TimedChannel> channels, Results& result
   for (const auto& [call, held] : calls) {
     Callee& callee = callees_[call.callee];
     Learn(call, held, callee);
-    if (callee.last_relay && call.answer != kNameOfUnshown) kept.calls.push_back(call);
+    if (callee.last_relay) kept.calls.push_back(call);
   }
   std::ranges::sort(kept.calls, {}, &Call::reply);
   if (!kept.calls.empty()) kept_.push_back(std::move(kept));
@@ -236,6 +243,7 @@ void PromptBets::Begin(Call& call, HeldAnswer held, Callee& callee, Results& res
   Tally tally;
   tally.Add(coin, call.bet.level);
   callee.links[call.caller].belief.Add(tally);
+  if (!call.shown) callee.links[call.caller].unshown.Add(tally);
   callee.since_bet = 0;
   if (++callee.begun > kRelayedInFull && coin.odds < kRelayedOdds) {
     const auto against = [](double odds) { return (int{kTrialChanceScale} - odds) / odds; };
@@ -271,7 +279,7 @@ void PromptBets::Follow(const pb::Relay& relay, Results& results) {
     const bool tells = std::has_single_bit(held.lost) && held.steps.at(std::countr_zero(held.lost)).odds != 0;
     if (held.lost != 0 && !tells && held.calls == 0) continue;
     callee.links[call.caller].checked |= held.lost == 0;
-    results.AddRelayed(call.caller, held);
+    results.AddRelayed(call.caller, held, call.shown);
     PassOn(held, call, kept->span, results);
   }
 }
@@ -320,7 +328,7 @@ std::optional<HeldAnswer> PromptBets::Bet(const HeldAnswer& trial, const Call& c
   if (!next.HasMargin()) return std::nullopt;
   const ClaimKey claim = ClaimOf(call.caller, ClaimKind::kDepends, trial.origin);
   Results::Bets& bets = results.bets_[{claim, {}}];
-  bets.tally.Add(next.coin(), LevelOf(next.Score()));
+  if (call.shown) bets.tally.Add(next.coin(), LevelOf(next.Score()));
   bets.calls += next.calls;
   bets.critical_share = link->second.CriticalShare();
   return next;
@@ -343,6 +351,7 @@ void PromptBets::Learn(const Call& call, bool held, Callee& callee) {
   const Sequel& sequel = call.sequel;
   Link& link = callee.links[call.caller];
   if (held) return;
+  link.shown = std::lerp(call.shown ? 1.F : 0.F, link.shown, kMemoryOfShown);
   link.relayed |= call.client != kNoHost;
   if (sequel.critical || sequel.sibling_after > 0) {
     ++link.placed;
@@ -373,6 +382,12 @@ void PromptBets::Fade(Callee& callee) {
   }
 }
 
+bool PromptBets::DelaysUnshown(ServiceId caller, ServiceId callee) const {
+  const auto found = callees_.find(callee);
+  return found != callees_.end() && found->second.links.contains(caller) &&
+         found->second.links.at(caller).unshown.Statistic(0) >= kClearNats;
+}
+
 PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) const {
   const auto found = callees_.find(callee);
   if (found == callees_.end() || !found->second.links.contains(caller)) return {};
@@ -381,8 +396,9 @@ PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) 
   for (const Kind& kind : link.kinds)
     sum += kind.calls * Through({.hold_us = kUsualHoldUs}, link, kind).Information();
   const double information = link.belief.Strength(kChanceOfWait) * sum / std::max(found->second.traced, 1.F);
-  return {information, link.checked || (link.relayed && information > kLeastInformationToRelay) ||
-                           later_calls_.WantsHoldsOn(callee)};
+  return {information * std::max(link.shown, kLeastShown),
+          link.checked || (link.relayed && information > kLeastInformationToRelay) ||
+              later_calls_.WantsHoldsOn(callee)};
 }
 
 }  // namespace ripplemap

@@ -18,6 +18,7 @@ namespace ripplemap {
 
 // One process's bets that an answer which is due doesn't leave while a reply is held. Each trial is then
 // relayed to the host that got the answer, which follows it to its own answer, and so on upwards.
+// Only the last message of a chain must be shown to be an answer: whatever the others are, it waits for them.
 // docs/internals/held-replies.md gives the argument.
 class PromptBets {
  public:
@@ -37,7 +38,7 @@ class PromptBets {
       float critical_share = 0;
     };
 
-    void AddRelayed(ServiceId caller, const HeldAnswer& trial);
+    void AddRelayed(ServiceId caller, const HeldAnswer& trial, bool shown);
 
     const Catalog& catalog_;
     std::map<std::pair<ClaimKey, std::vector<ServiceId>>, Bets> bets_;  // with the services on the way
@@ -57,6 +58,8 @@ class PromptBets {
   void Follow(const pb::Relay& relay, Results& results);
 
   Prospect ProspectOf(ServiceId caller, ServiceId callee) const;
+  // Whether holds have clearly delayed messages of the caller's that are not shown to be answers.
+  bool DelaysUnshown(ServiceId caller, ServiceId callee) const;
 
  private:
   // Calls that are alike until their replies come.
@@ -72,9 +75,11 @@ class PromptBets {
     float critical = 0;    // the shares of a hold that those would pass on
     float unproved = 0;    // a share of the latest prompt ones
     float with_later = 0;  // and those that later calls followed
+    float shown = 1;       // the share of the latest calls whose requests' answers were shown
     bool relayed = false;
     bool checked = false;  // trials have been relayed through it
     RippleBelief belief;
+    RippleBelief unshown;  // the bets on messages that are not shown to be answers, which claim nothing
 
     float CriticalShare() const { return critical / std::max(placed, 1.F); }
   };
@@ -95,6 +100,7 @@ class PromptBets {
   struct Call {
     uint32_t reply = 0;  // names
     uint32_t answer = 0;
+    bool shown = false;  // to be an answer
     ServiceId caller = kNoService;
     ServiceId callee = kNoService;
     HostId client = kNoHost;  // if it has services

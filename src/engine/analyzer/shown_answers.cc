@@ -23,16 +23,16 @@ void ShownAnswers::Mark(HostSpan& span) {
   for (Channel& channel : span.channels) {
     if (!channel.inbound) continue;
     Served& served = served_[channel.service];
-    const std::vector<Standing> standings = served.pairing.Add(channel, span.span);
-    for (size_t i = 0; i < standings.size(); ++i) {
-      uint32_t& name = channel.replies[i].name;
-      if (standings[i] != Standing::kAnswer && name != kNameOfGoodbye) name = kNameOfUnshown;
+    const std::vector<Paired> paired = served.pairing.Add(channel, span.span);
+    for (size_t i = 0; i < paired.size(); ++i) {
+      Message& reply = channel.replies[i];
+      reply.unshown = paired[i].standing != Standing::kAnswer && reply.name != kNameOfGoodbye;
     }
     served.last_seen = span.span;
     const double seconds = static_cast<double>(channel.recorded_until + 1) / kSecond;
     served.messages =
         std::lerp(static_cast<double>(channel.requests.size()) / seconds, served.messages, kMemory);
-    served.untried = std::lerp(served.pairing.untried() / seconds, served.untried, kMemory);
+    served.untried = std::lerp(served.pairing.left_to_holds() / seconds, served.untried, kMemory);
     served.calls |= std::ranges::any_of(
         span.channels, [&](const Channel& other) { return !other.inbound && other.owner == channel.owner; });
     served.wanted_for += served.WantsHolds() ? kSpanLength : 0;

@@ -10,7 +10,7 @@ namespace ripplemap {
 // Keeps one host's tests from reading a message as an answer unless it is shown to be one.
 class ShownAnswers {
  public:
-  // Gives the others kNameOfUnshown.
+  // Sets Message::unshown on the others.
   void Mark(HostSpan& span);
   // Asks for holds on the requests of a service that makes calls, while many of its answers need those to be
   // shown. Pulses don't do, since they hold only the first message of a handshake.

@@ -95,6 +95,16 @@ void StepTests::Ask(const pb::Briefing& briefing, Process& process) const {
   }
 }
 
+void StepTests::Remark(pb::HostSummary& summary) const {
+  for (pb::HostSummary::Flow& flow : *summary.mutable_flows()) {
+    if (flow.inbound() || flow.owner().services_size() != 1) continue;
+    const ServiceId caller = flow.owner().services(0);
+    const auto process = processes_.find({caller});
+    flow.set_delays_unshown_messages(process != processes_.end() &&
+                                     process->second.prompt.DelaysUnshown(caller, flow.service()));
+  }
+}
+
 void StepTests::AddWishes(pb::Wishes& wishes) const {
   for (const auto& [services, process] : processes_) {
     for (const auto& [claim, question] : process.questions) {

@@ -16,6 +16,8 @@ class StepTests {
   void Analyze(const Catalog& catalog, const pb::Briefing& briefing, const HostSpan& span,
                const StreamMaker& maker, Offset tick, pb::HostReport& report);
   void AddWishes(pb::Wishes& wishes) const;
+  // Sets `delays_unshown_messages` on its calls.
+  void Remark(pb::HostSummary& summary) const;
 
  private:
   // Whether a service waits for one of its process's callees.

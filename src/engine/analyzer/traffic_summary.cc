@@ -16,6 +16,30 @@ void AddClient(HostId host, std::vector<HostId>& clients) {
   if (host != kNoHost) InsertOnce(host, clients);
 }
 
+// For each service, how many of its requests from its own host only pass on one that has arrived before.
+// Those are its calls to itself, and those of a sidecar, to which its clients are redirected.
+absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span) {
+  absl::flat_hash_map<ServiceId, uint32_t> redirected;
+  for (const Channel& channel : span.channels) {
+    for (const Channel::Use& use : channel.uses) {
+      if (channel.inbound && use.redirected) redirected[channel.service] += use.requests;
+    }
+  }
+  absl::flat_hash_map<ServiceId, uint32_t> again;
+  for (const Channel& channel : span.channels) {
+    if (channel.inbound) continue;
+    const std::vector<ServiceId>& callers = span.owners[channel.owner].services;
+    const bool by_itself = callers.size() == 1 && callers[0] == channel.service;
+    const bool by_sidecar = redirected.contains(channel.service) &&
+                            (callers.empty() || std::ranges::count(callers, channel.service) > 0);
+    for (const Channel::Peer& peer : channel.peers) {
+      if (peer.host == span.host && (by_itself || by_sidecar))
+        again[channel.service] += peer.requests - peer.extra_turns;
+    }
+  }
+  return again;
+}
+
 }  // namespace
 
 uint32_t TrafficSummary::Number(const Owner& owner) {
@@ -32,12 +56,16 @@ TrafficSummary::Counts& TrafficSummary::At(const Key& key, Doubt doubt) {
   return counts;
 }
 
-void TrafficSummary::AddChannel(const Channel& channel, const std::vector<uint32_t>& owners) {
+void TrafficSummary::AddChannel(const Channel& channel, const std::vector<uint32_t>& owners, HostId host,
+                                uint32_t& again) {
   const uint32_t caller = channel.inbound ? kUnknownOwner : channel.owner;
   const auto add = [&](const Channel::Use& use) -> Counts& {
     const uint32_t owner = owners[caller == kUnknownOwner ? use.holder : caller];
     Counts& counts = At({channel.inbound, channel.service, owner, use.socket}, use.doubt);
-    counts.requests[beat_] += use.requests;
+    const uint32_t repeats = channel.inbound && use.peer == host ? std::min(again, use.requests) : 0;
+    again -= repeats;
+    counts.requests[beat_] += use.requests - repeats;
+    counts.margins += {std::min(use.margins.doubtful, use.requests - repeats), use.margins.others + repeats};
     if (channel.inbound) AddClient(use.peer, counts.clients);
     counts.lead = std::max(counts.lead, use.lead);
     return counts;
@@ -49,7 +77,10 @@ void TrafficSummary::AddChannel(const Channel& channel, const std::vector<uint32
   }
   if (channel.uses.empty()) {
     for (const Channel::Peer& peer : channel.peers)
-      last = &add({{.udp = channel.udp}, Doubt::kConfirmed, peer.host, peer.requests - peer.extra_turns});
+      last = &add({.socket = {.udp = channel.udp},
+                   .peer = peer.host,
+                   .requests = peer.requests - peer.extra_turns,
+                   .margins = peer.margins()});
   }
   if (last == nullptr) return;
   last->tried |= !channel.trials.empty() || !channel.pulsed.empty();
@@ -67,6 +98,7 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
     Counts& counts = At(key, other.doubt);
     counts.lead = std::max(counts.lead, other.lead);
     if (counted) (other.kind == kOpen ? counts.open_now : counts.requests[beat_]) += other.count;
+    if (counted) counts.margins += other.margins;
     return counts;
   };
   if (!listed && !other.inbound) {
@@ -105,7 +137,8 @@ void TrafficSummary::Add(const HostSpan& span) {
   sees_unix_ = span.sees_unix;
   std::vector<uint32_t> owners;
   for (const Owner& owner : span.owners) owners.push_back(Number(owner));
-  for (const Channel& channel : span.channels) AddChannel(channel, owners);
+  absl::flat_hash_map<ServiceId, uint32_t> again = SecondArrivals(span);
+  for (const Channel& channel : span.channels) AddChannel(channel, owners, span.host, again[channel.service]);
   for (const OtherTraffic& other : span.other) {
     // A call within the host is listed at its caller's end.
     if (other.inbound && other.service == kNoService && other.peer == span.host) continue;
@@ -165,6 +198,8 @@ pb::HostSummary TrafficSummary::Take() {
     flow.set_requests(std::reduce(counts.requests.begin(), counts.requests.end()));
     if (flow.requests() > 0)
       flow.mutable_requests_by_beat()->Assign(counts.requests.begin(), counts.requests.begin() + beats);
+    flow.set_doubtful_requests(counts.margins.doubtful);
+    flow.set_other_messages(counts.margins.others);
     flow.set_holds(counts.holds);
     flow.set_tried(counts.tried);
     flow.set_open_connections(counts.open_connections);

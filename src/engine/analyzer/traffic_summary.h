@@ -50,6 +50,7 @@ class TrafficSummary {
     bool tried = false;
     HostId peer = kNoHost;
     ByBeat requests{};
+    Margins margins;
     uint32_t holds = 0;
     uint32_t open_connections = 0;
     uint32_t open_now = 0;
@@ -62,7 +63,8 @@ class TrafficSummary {
   uint32_t Number(const Owner& owner);
   Counts& At(const Key& key, Doubt doubt);
   // `owners` has the numbers of the span's owners.
-  void AddChannel(const Channel& channel, const std::vector<uint32_t>& owners);
+  // Up to `again` of its requests from `host` have arrived before.
+  void AddChannel(const Channel& channel, const std::vector<uint32_t>& owners, HostId host, uint32_t& again);
   void AddOther(const OtherTraffic& other, uint32_t owner);
 
   std::map<std::pair<std::vector<ServiceId>, std::string>, uint32_t> owners_;

@@ -13,7 +13,6 @@
 #include "engine/core/lag_bins.h"
 #include "engine/core/scratch.h"
 #include "engine/core/times.h"
-#include "engine/pairing/pairing.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
@@ -110,7 +109,7 @@ bool Stream::FollowsUnshown(const Flip& flip) const {
 size_t Stream::CountWaiting(const Flip& flip, Offset first, Offset end) const {
   size_t count = 0;
   for (size_t i = CountBefore(outputs, first); i < outputs.size() && outputs[i] < end; ++i)
-    count += Counts(flip, i) && (asked.empty() || channel->replies[i].name != kNameOfUnshown) ? 1 : 0;
+    count += Counts(flip, i) && (asked.empty() || !channel->replies[i].unshown) ? 1 : 0;
   return count;
 }
 
@@ -158,7 +157,7 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
   if (channel.inbound) stream.asked = WhenAsked(channel);
   for (size_t i = 0; i < stream.asked.size(); ++i) {
-    if (going[i].name == kNameOfUnshown) stream.unshown.push_back(stream.asked[i].last);
+    if (going[i].unshown) stream.unshown.push_back(stream.asked[i].last);
   }
   std::ranges::sort(stream.unshown);
 

@@ -19,13 +19,14 @@ double BucketStartInSeconds(uint32_t bucket);
 void AddCounts(const pb::CallCounts& part, pb::CallCounts& sum, double scale = 1);
 
 uint64_t TimedRequests(const pb::CallCounts& counts);
+double UntimedRequests(const pb::CallCounts& counts);
 // Whether so little more may belong to a count that it can be given.
 bool IsSure(uint64_t count, uint64_t unsure);
 bool AreRefusalsKnown(const pb::CallCounts& counts);
 // Whether the timed requests can stand for all, as in a mean. The others tend to be the slowest.
 bool AreAllTimed(const pb::CallCounts& counts);
-// The latency that this share of the requests stay under. There is none if the requests that could not be
-// timed might move it by a fifth.
+// The latency that this share of the requests stay under. There is none if it might be a fifth off, for
+// the requests that were not timed, the width of the buckets and the size of a sample together.
 std::optional<double> LatencyInSeconds(const pb::CallCounts& counts, double share);
 
 }  // namespace ripplemap

@@ -61,11 +61,10 @@ void HealthMeter::AddCalls(const HostSpan& span, uint32_t owner, ServiceId calle
 }
 
 void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const AgentsTimes& agents_times) {
-  uint64_t requests = 0;
-  for (const Channel::Peer& peer : channel.peers) requests += peer.requests - peer.extra_turns;
   pb::CallCounts counts;
   if (IsInDoubt(channel)) {
-    counts.set_unsure_requests(requests);
+    for (const Channel::Peer& peer : channel.peers)
+      counts.set_unsure_requests(counts.unsure_requests() + peer.requests - peer.extra_turns);
     return AddCalls(span, channel.owner, channel.service, counts, channel.uses[0].doubt != Doubt::kName);
   }
   const Owner& owner = span.owners[channel.owner];
@@ -85,7 +84,7 @@ void HealthMeter::AddChannel(const HostSpan& span, const Channel& channel, const
       counts = caller.timer.Count(channel, span.span);
     }
   }
-  counts.set_requests(requests);
+  CountRequests(channel, counts);
   AddCalls(span, channel.owner, channel.service, counts, /*suspected=*/false);
 }
 

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -31,6 +30,13 @@ double LatencyUs(const pb::CallCounts& counts, double share) {
   return LatencyInSeconds(counts, share).value_or(-1) * kSecond;
 }
 
+// Of a span that follows a silent one, so that its connections are known to be new.
+pb::CallCounts Timed(const Channel& channel) {
+  CallTimer timer;
+  timer.Count(Calls(), 0);
+  return timer.Count(channel, 1);
+}
+
 TEST(CallTimer, PercentilesAreThoseOfTheCalls) {
   std::mt19937 random(3);
   std::lognormal_distribution<double> law(8, 1);
@@ -39,7 +45,7 @@ TEST(CallTimer, PercentilesAreThoseOfTheCalls) {
   for (uint16_t i = 0; i < 2000; ++i)
     AddCall(channel, i * 1000, latencies.emplace_back(static_cast<Offset>(law(random))), i);
   std::ranges::sort(latencies);
-  const pb::CallCounts counts = CallTimer().Count(channel, 1);
+  const pb::CallCounts counts = Timed(channel);
   EXPECT_EQ(counts.requests(), 2000);
   for (const int rank : {1000, 1800, 1980})
     EXPECT_NEAR(LatencyUs(counts, rank / 2000.0) / latencies[rank], 1, 0.05);
@@ -52,6 +58,7 @@ TEST(CallTimer, AReplyInTheNextSpanCountsUnlessRecordsAreMissingBetween) {
   second.replies = {{.at = 2'000'000, .connection = 7}};
   const auto count = [&](SpanId next) {
     CallTimer timer;
+    for (const SpanId span : {-1, 0}) timer.Count(Calls(), span);
     timer.Count(first, 1);
     return timer.Count(second, next);
   };
@@ -64,27 +71,52 @@ TEST(CallTimer, AReplyInTheNextSpanCountsUnlessRecordsAreMissingBetween) {
 TEST(CallTimer, OverlappingRequestsHaveNoLatency) {
   Channel channel = Calls();
   for (int i = 0; i < 100; ++i) AddCall(channel, i / 2 * 10'000 + i % 2 * 400, 1000, 7);
-  EXPECT_FALSE(LatencyInSeconds(CallTimer().Count(channel, 1), 0.5));
+  EXPECT_FALSE(LatencyInSeconds(Timed(channel), 0.5));
 }
 
 TEST(CallTimer, NorHaveThoseOfAPipelineThatStaysFull) {
   Channel channel = Calls();
   for (int i = 0; i < 100; ++i) AddCall(channel, i * 1000, 3500, 7);
-  EXPECT_FALSE(LatencyInSeconds(CallTimer().Count(channel, 1), 0.5));
+  EXPECT_FALSE(LatencyInSeconds(Timed(channel), 0.5));
 }
 
-TEST(CallTimer, ASampleStandsForAllRequestsAndHandshakesAreLeftOut) {
+TEST(CallTimer, ASampleStandsForAllRequests) {
   Channel channel = Calls();
-  for (uint16_t i = 0; i < 100; ++i) {
-    AddCall(channel, i * 10'000, 200, i);
-    AddCall(channel, i * 10'000 + 300, 5000, i);
-  }
+  for (uint16_t i = 0; i < 100; ++i) AddCall(channel, i * 10'000, 5000, i);
   channel.recorded_until = kWholeSpan / 5;
-  channel.peers[0] = {.requests = 1000, .extra_turns = 500};
-  const pb::CallCounts counts = CallTimer().Count(channel, 1);
-  EXPECT_EQ(counts.requests(), 500);
+  channel.peers[0] = {.requests = 500, .doubtful = 20, .pings = 30};
+  const pb::CallCounts counts = Timed(channel);
   EXPECT_EQ(TimedRequests(counts), 500);
   EXPECT_DOUBLE_EQ(counts.latency_s(), 2.5);
+  EXPECT_EQ(std::tuple(counts.requests(), counts.doubtful_requests(), counts.other_messages()),
+            std::tuple(500, 20, 30));
+}
+
+// A few slow calls lie far apart, a few get no reply, and a busy channel is only sampled.
+TEST(CallTimer, APercentileIsWithinAFifthOrUnknown) {
+  std::mt19937 random(1);
+  int known = 0;
+  for (int trial = 0; trial < 3000; ++trial) {
+    std::lognormal_distribution<double> law(7, 0.2 + trial % 7 * 0.15);
+    const int calls = trial % 10 == 0 ? 1000 : 238;
+    Channel channel = Calls();
+    std::vector<Offset> latencies;
+    for (uint16_t i = 0; i < calls; ++i) {
+      const bool lost = i < trial % 4;
+      latencies.push_back(lost ? kSecond : static_cast<Offset>(law(random)));
+      if (i < 238) AddCall(channel, i * 1000, lost ? std::nullopt : std::optional(latencies.back()), i);
+    }
+    channel.peers[0].requests = calls;
+    std::ranges::sort(latencies);
+    for (const double share : {0.5, 0.9, 0.99}) {
+      const double latency = LatencyUs(Timed(channel), share);
+      if (latency < 0) continue;
+      ++known;
+      EXPECT_NEAR(latency / latencies[static_cast<size_t>(share * calls)], 1, 0.2001)
+          << trial << " " << share;
+    }
+  }
+  EXPECT_GT(known, 5500);
 }
 
 // Of `first`, and of the spans after it, of which the third has `later`.
@@ -92,6 +124,7 @@ pb::CallCounts CountOn(const Channel& first, const Channel& later = Calls()) {
   CallTimer timer;
   pb::CallCounts counts;
   SpanId span = 1;
+  for (int i = 0; i < 12; ++i) timer.Count(Calls(), span++);
   for (const Channel& channel : {first, Calls(), later}) AddCounts(timer.Count(channel, span++), counts);
   return counts;
 }
@@ -118,7 +151,7 @@ TEST(CallTimer, TheTcpHandshakeIsNoPartOfALatency) {
   Channel channel = Calls();
   AddCall(channel, 0, 30'000, 7);
   channel.requests[0].handshake_us = 10'000;
-  EXPECT_DOUBLE_EQ(CallTimer().Count(channel, 1).latency_s(), 0.02);
+  EXPECT_DOUBLE_EQ(Timed(channel).latency_s(), 0.02);
 }
 
 // A client's message, and how long after it each of the server's comes.
@@ -149,68 +182,63 @@ pb::CallCounts CountOpenings(const std::vector<Turn>& turns) {
   return CountOn(channel);
 }
 
-TEST(CallTimer, TlsTicketsAreNoReplyAndAGoodbyeIsNoRequest) {
-  for (const double share : {0.5, 0.99}) {
-    for (const Turn& goodbye : {Turn{kAlert}, Turn{kAlert, {100}}, Turn{5}}) {
-      EXPECT_NEAR(LatencyUs(CountOpenings({{kHello, {3000}}, {200, {100'000}}, goodbye}), share), 1e5, 2e4);
-      for (const Offset tickets : {500, 20'000})
-        EXPECT_FALSE(
-            LatencyInSeconds(CountOpenings({{kHello, {3000}}, {200, {tickets, 100'000}}, goodbye}), share));
-    }
-  }
+TEST(CallTimer, AGoodbyeIsNoRequest) {
+  for (const Turn& goodbye : {Turn{kAlert}, Turn{kAlert, {100}}})
+    EXPECT_NEAR(LatencyUs(CountOpenings({{200, {100'000}}, goodbye}), 0.9), 1e5, 2e4);
 }
 
-TEST(CallTimer, AServerThatHasAlwaysHungIsNotTimedByItsHandshake) {
-  for (std::vector<Turn> turns : {std::vector<Turn>{{kHello, {3000}}, {93, {500}}, {200}},  // TLS 1.2
-                                  {{kHello, {3000}}, {280, {500}}},                         // with tickets
-                                  {{kHello, {3000}}, {80, {500}}, {200, {100}}},            // one at a time
+TEST(CallTimer, NeitherAHandshakeNorWhatFollowsItAtOnceIsTimed) {
+  for (std::vector<Turn> turns : {std::vector<Turn>{{kHello, {3000}}, {93, {500}}, {200}},  // TLS 1.2, hung
+                                  {{kHello, {3000}}, {280, {500}}},                         // only tickets
+                                  {{kHello, {3000}}, {200, {500, 100'000}}},        // and then a reply
+                                  {{kHello, {30'000}}, {93, {500}}, {200, {300}}},  // or no TLS at all
                                   {{kHello, {3000}}, {280}}}) {
     EXPECT_EQ(TimedRequests(CountOpenings(turns)), 0);
     turns.push_back({kAlert, {100}});
     EXPECT_EQ(TimedRequests(CountOpenings(turns)), 0);
-    EXPECT_EQ(CountOpenings(turns).untimed(), 20);
   }
 }
 
-TEST(CallTimer, ARequestThatIsQuickerThanItsTlsHelloIsTimed) {
-  const pb::CallCounts counts = CountOpenings({{kHello, {3000}}, {93, {500}}, {200, {300}}, {kAlert, {900}}});
-  EXPECT_DOUBLE_EQ(counts.latency_s(), 20 * 300e-6);
-  EXPECT_TRUE(AreAllTimed(counts));
+TEST(CallTimer, AReplyThatGoesOnMuchLaterIsNotTimed) {
+  EXPECT_EQ(TimedRequests(CountOpenings({{200, {500, 100'000}}})), 0);
+  EXPECT_EQ(TimedRequests(CountOpenings({{200, {50'000, 51'000}}})), 20);
 }
 
-TEST(CallTimer, ASlowFirstRequestIsNotLeftOutAsAHello) {
-  const pb::CallCounts counts = CountOpenings({{kHello, {30'000}}, {93, {500}}, {200, {300}}});
-  EXPECT_FALSE(LatencyInSeconds(counts, 0.9));
+// One connection's exchanges for a while. `next` gives each one's pause and latency.
+pb::CallCounts CountOnOneConnection(const auto& next) {
+  std::vector<Channel> spans(12, Calls());
+  for (Micros now = 0; now < 11 * kSpanLength;) {
+    const auto [pause, latency] = next();
+    now += pause;
+    AddCall(spans[SpanOf(now)], static_cast<Offset>(now % kSpanLength), std::nullopt, 7);
+    now += latency;
+    spans[SpanOf(now)].replies.push_back({.at = static_cast<Offset>(now % kSpanLength), .connection = 7});
+  }
+  CallTimer timer;
+  pb::CallCounts counts;
+  for (SpanId span = 0; span < std::ssize(spans); ++span) AddCounts(timer.Count(spans[span], span), counts);
+  return counts;
 }
 
 TEST(CallTimer, APushAfterAnAcknowledgementIsNoReply) {
-  for (const Offset pause : {100, 5000}) {
-    Channel channel = Calls();
-    for (int i = 0; i < 200; ++i) AddCall(channel, i * 20'000, 20'000 - pause, 7);
-    EXPECT_EQ(LatencyInSeconds(CountOn(channel), 0.5).has_value(), pause == 5000);
-  }
-}
-
-TEST(CallTimer, ASlowSubscribersPushIsNoReply) {
   std::mt19937 random(1);
-  for (const bool pushed : {false, true}) {
-    Channel channel = Calls();
-    for (Offset now = 0; now < 4'000'000;) {
-      const auto pause = static_cast<Offset>(2000 + random() % 3000);
-      const auto latency =
-          static_cast<Offset>(pushed ? 20'000 - pause + random() % 200 : 15'000 + random() % 3000);
-      AddCall(channel, now + pause, latency, 7);
-      now += pause + latency;
-    }
-    EXPECT_EQ(LatencyInSeconds(CountOn(channel), pushed ? 0.5 : 0.99).has_value(), !pushed);
+  for (const auto& [least, spread] : {std::pair(100, 1), {5000, 1}, {2000, 3000}, {15'000, 1}}) {
+    EXPECT_EQ(TimedRequests(CountOnOneConnection([&, least = least, spread = spread] {
+                const Micros pause = least + static_cast<Micros>(random() % spread);
+                return std::pair(pause, 20'000 - pause);
+              })),
+              0);
   }
 }
 
-// These are also the records of a client that rests for 5 ms after each reply.
-TEST(KnownIssue, ASteadySubscribersPushPassesForAReply) {
-  Channel channel = Calls();
-  for (int i = 0; i < 200; ++i) AddCall(channel, i * 20'000 + 5000, 15'000, 7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(LatencyInSeconds(CountOn(channel), 0.5)), "");
+TEST(CallTimer, APoolAPollerAndARowOfQueriesAreTimed) {
+  std::mt19937 random(1);
+  const auto up_to = [&](Micros most) { return static_cast<Micros>(random() % most); };
+  const auto median = [](const auto& next) { return LatencyUs(CountOnOneConnection(next), 0.5); };
+  EXPECT_NEAR(median([&] { return std::pair(up_to(60'000), 15'000 + up_to(3000)); }), 16'500, 2000);
+  EXPECT_NEAR(median([&] { return std::pair(50'000, 2000); }), 2000, 400);
+  int queries = 0;
+  EXPECT_NEAR(median([&] { return std::pair(++queries % 4 == 0 ? up_to(90'000) : 100, 2000); }), 2000, 400);
 }
 
 // What a period of such spans has for one caller.

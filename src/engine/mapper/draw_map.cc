@@ -176,14 +176,14 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   return DiagnoseFewRequests(sources, service, busiest);
 }
 
-// 0 if it is unknown.
-double RequestsPerSecond(const MapSources& sources, ServiceId service) {
+RateSum RequestsTo(const MapSources& sources, ServiceId service) {
   RateSum sum;
   DistrustUnnamed(sources.catalog, service, sum);
   for (const HostId id : HostsLately(sources.catalog, service)) {
     const HostTraffic& host = sources.inventory.host(id);
     const SpanId until = host.CountedUntil(sources.now);
     sum.AddHost(until);
+    if (!host.CountsAll()) sum.AddUncounted();
     host.ForEachFlow(Side::kRequests, service,
                      [&](const FlowKey&, const HostTraffic::Flow& flow) { sum.Add(flow.requests, until); });
     // A request over a Unix socket is recorded only as its caller's call.
@@ -191,7 +191,7 @@ double RequestsPerSecond(const MapSources& sources, ServiceId service) {
       if (!key.path.empty()) sum.Add(flow.requests, until);
     });
   }
-  return sum.per_s();
+  return sum;
 }
 
 void ListUnlistedListeners(const MapSources& sources, ServiceId service, pb::Map& map) {
@@ -236,8 +236,10 @@ bool OnlyPushes(const MapSources& sources, ServiceId service) {
 void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   if (sources.catalog.service(service).retired()) return;
   const std::string& name = sources.catalog.service(service).name();
-  (*map.mutable_requests_per_s())[name] = Rounded(RequestsPerSecond(sources, service));
   if (OnlyPushes(sources, service)) map.add_services_that_only_push(name);
+  const RateSum requests = RequestsTo(sources, service);
+  (*map.mutable_requests_per_s())[name] = Rounded(requests.per_s());
+  if (const auto range = requests.range()) (*map.mutable_request_ranges())[name] = *range;
   ListUnlistedListeners(sources, service, map);
   sources.inventory.unlisted_sources().List(sources.catalog, service, map);
   if (const std::optional<Diagnosis> why = WhyUntested(sources, service)) {
@@ -260,9 +262,11 @@ void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb
     const HostTraffic& host = sources.inventory.host(id);
     const SpanId until = host.CountedUntil(sources.now);
     calls.AddHost(until);
+    if (!host.CountsAll()) calls.AddUncounted();
     host.ForEachFlow(Side::kCalls, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
       if (flow_key.caller() == FromOf(key)) {
         calls.Add(flow.requests, until);
+        if (flow.delays_unshown_messages) edge.set_delays_unshown_messages(true);
       } else if (flow_key.CouldBeFrom(FromOf(key))) {
         calls.AddPossible(flow.requests);
       }
@@ -274,6 +278,7 @@ void AddRates(const MapSources& sources, ClaimKey key, double requests_per_s, pb
   const double calls_per_s = calls.per_s();
   edge.set_calls_per_s(Rounded(calls_per_s));
   if (const auto few = calls.few_calls(); few && calls_per_s == 0) *edge.mutable_few_calls() = *few;
+  if (const auto range = calls.range()) *edge.mutable_calls_range() = *range;
   edge.set_calls_per_request(requests_per_s > 0 ? Rounded(calls_per_s / requests_per_s) : 0);
 }
 
@@ -289,7 +294,7 @@ void AddWaits(const pb::Edge& test, pb::Edge& call) {
 }
 
 void ListClaims(const MapSources& sources, const Claims& claims, ServiceId service, pb::Map& map) {
-  const double requests_per_s = RequestsPerSecond(sources, service);
+  const double requests_per_s = RequestsTo(sources, service).per_s();
   const auto& all = claims.all();
   for (auto entry = all.lower_bound(ClaimOf(service, ClaimKind::kCalls, 0));
        entry != all.end() && FromOf(entry->first) == service; ++entry) {
@@ -305,6 +310,8 @@ void ListClaims(const MapSources& sources, const Claims& claims, ServiceId servi
     AddRates(sources, key, requests_per_s, edge);
     if (const Claim* wait = sources.claims.Published(WithKind(key, ClaimKind::kWaits)))
       AddWaits(wait->edge(), edge);
+    if (edge.has_waits() || sources.dependencies.claims().Published(WithKind(key, ClaimKind::kDepends)))
+      edge.clear_delays_unshown_messages();
   }
 }
 

@@ -15,7 +15,7 @@ namespace ripplemap {
 namespace {
 
 constexpr uint32_t kStateFormat = 4;
-constexpr uint32_t kWaitRules = 2;
+constexpr uint32_t kWaitRules = 3;
 
 std::string ChecksumOf(std::string_view bytes) {
   XXH64_canonical_t sum;
@@ -111,7 +111,7 @@ void DoubtCallers(pb::MapperState& state) {
 }
 
 // Up to release 0.4.0, any message or a connection's end could pass for an answer, and a chain's upper steps
-// had no test of their own.
+// had no test of their own. In 0.5.0, one connection's evidence showed the answers of others.
 void DoubtWaits(pb::MapperState& state) {
   auto& questions = *state.mutable_questions();
   const auto is_of_wait = [](const auto& question) { return KindOf(question.claim()) == ClaimKind::kWaits; };

@@ -6,64 +6,74 @@
 namespace ripplemap {
 namespace {
 
-// A client's message that comes this soon after the server's may only acknowledge it.
-constexpr Micros kAtOnce = kMillisecond;
-// A server's message that comes this soon after its last is a part of that, and no push.
-constexpr float kSameBurstUs = 5000;
-// A connection whose last exchange was this many times shorter than its silence since may have been closed.
-constexpr float kFarLonger = 4;
-constexpr Micros kShortestSilence = kSecond;
-constexpr Micros kLongestSilence = 10 * kMinute;
-constexpr size_t kMostConnections = 8192;
-
 // A server that ignores its client speaks in a long pause at least half the time.
 constexpr float kNatsOfSilentPause = 0.64;
 constexpr float kNatsOfPush = -2.3;
+constexpr float kShownByPauses = 3;
+constexpr float kFailedByHolds = -4;
+constexpr float kMostNats = 10;
+
+// The rest are fitted, to the scenes of pairing_test.cc and to captures of nginx, Redis and gRPC.
 // A stall of both ends looks like a silent pause too, so rare ones must not add up.
 constexpr float kNatsOfExchange = -0.01;
-constexpr float kShownByPauses = 3;
-constexpr uint8_t kMostBetweenPauses = 32;  // exchanges
-constexpr float kMostNats = 10;
-constexpr uint32_t kUnknownCount = 1 << 30;
-
+// A client's message that comes this soon after the server's may only acknowledge it.
+constexpr float kAtOnceUs = 1000;
+// A server's message that comes this soon after its last is a part of that, and no push.
+constexpr float kSameBurstUs = 5000;
+// A later one still leaves the exchange's latency as it is, if it adds no more than this share.
+constexpr float kSameLatency = 0.2;
+// A connection whose last exchange was this many times shorter than its silence since may have been closed.
+constexpr float kFarLonger = 4;
+// Few subscribers put off each acknowledgement until just before the next push.
+constexpr float kPausesOfPacedClient = 10;  // as a multiple of the latency
+constexpr float kMemoryOfSlowest = 0.98;
+constexpr Micros kShortestSilence = kSecond;
+constexpr Micros kLongestSilence = 10 * kMinute;
+constexpr size_t kMostConnections = 8192;
 constexpr uint8_t kLongestRow = 4;
-constexpr uint8_t kShortLived = 16;  // exchanges, whose latencies are not worth the memory
-constexpr uint16_t kMostBorrowed = 100;
-// A lone busy connection earns about one hold a minute, and servers often close one after this many requests.
-constexpr uint16_t kMostBorrowedIfNeverUnasked = 1000;
-constexpr float kQuickest = 6;  // kind of latency, as a log. All that are shorter than a hold are alike
-constexpr float kMemoryOfUsual = 0.9;
+
+constexpr uint32_t kUnknownCount = 1 << 30;
 
 }  // namespace
 
-std::vector<Standing> Pairing::Add(const Channel& channel, SpanId span) {
+std::vector<Paired> Pairing::Add(const Channel& channel, SpanId span) {
   stretch_ += span == goes_on_in_ ? 0 : 1;
   goes_on_in_ = channel.recorded_until < kWholeSpan ? -1 : span + 1;
-  untried_ = 0;
+  left_to_holds_ = 0;
+  if (SpanStart(span) % kDay == 0) failed_ /= 2;
   const Holds holds = HoldsOn(channel);
   const auto ask = [&](const Message& request) {
     const auto hold = holds.find({request.at, request.name});
-    Ask(Find(channel, request, true), clock_ + request.at, hold == holds.end() ? 0 : hold->second);
+    Ask(Find(channel, request, true), request, hold == holds.end() ? 0 : hold->second);
   };
-  standings_.reserve(channel.replies.size());
+  paired_.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
     for (; request != channel.requests.end() && request->at <= reply.at; ++request) ask(*request);
-    standings_.push_back(Reply(Find(channel, reply, false), clock_ + reply.at));
+    paired_.push_back(Reply(Find(channel, reply, false), reply));
   }
   std::for_each(request, channel.requests.end(), ask);
   clock_ += channel.recorded_until;
   ForgetOld();
-  for (auto& [key, connection] : connections_) connection.pending.clear();
-  return std::exchange(standings_, {});
+  for (auto& [key, connection] : connections_) {
+    connection.pending.clear();
+    connection.place = kNoPlace;
+  }
+  return std::exchange(paired_, {});
 }
 
 Pairing::Connection& Pairing::Find(const Channel& channel, const Message& message, bool is_request) {
   const auto [entry, added] =
       connections_.try_emplace(uint64_t{channel.peers[message.peer].host} << 16 | message.connection);
   Connection& connection = entry->second;
-  if (added || IsOver(connection, clock_ + message.at)) {
+  if (message.turn == TurnKind::kOpening) {
+    // Its port may have been another's. A server that has greeted it could speak unasked.
+    const bool greeted =
+        !added && (connection.asked == 0 || clock_ + message.at - connection.replied < kShortestSilence);
+    connection = {.opening = !greeted};
+  } else if (added || IsOver(connection, clock_ + message.at)) {
     connection.opening = is_request;
+    connection.place = kNoPlace;
   } else if (connection.stretch != stretch_) {
     connection.timed = false;
     connection.unanswered = kUnknownCount;
@@ -78,99 +88,93 @@ bool Pairing::IsOver(const Connection& connection, Micros now) {
          kFarLonger * connection.latency < kShortestSilence;
 }
 
-void Pairing::Ask(Connection& connection, Micros now, uint16_t held_us) {
+void Pairing::Ask(Connection& connection, const Message& request, uint16_t held_us) {
+  // The exchange before such a turn was a handshake, or else this one is a part of it.
+  if (request.turn == TurnKind::kExtra && !connection.open && connection.place != kNoPlace)
+    paired_[connection.place].latency = 0;
   if (!std::exchange(connection.open, true)) {
-    const Micros pause = now - connection.replied;
-    if (connection.cycle > 0 && static_cast<float>(pause) > std::max(connection.cycle, kSameBurstUs) &&
-        std::exchange(connection.unanswered, 0) == 0) {
+    connection.asked = clock_ + request.at + request.handshake_us;
+    connection.pause = static_cast<float>(connection.asked - connection.replied);
+    connection.after_silence = connection.cycle > 0 &&
+                               connection.pause > std::max(connection.cycle, kSameBurstUs) &&
+                               std::exchange(connection.unanswered, 0) == 0;
+    if (connection.after_silence)
       connection.by_pauses = std::min(connection.by_pauses + kNatsOfSilentPause, kMostNats);
-      connection.since_pause = 0;
-      for (const uint32_t reply : connection.pending) standings_[reply] = Standing::kAnswer;
-      connection.pending.clear();
-    }
-    connection.in_row =
-        pause < kAtOnce && !connection.opening ? std::min<uint8_t>(connection.in_row + 1, kLongestRow) : 0;
-    connection.asked = now;
+    connection.in_row = connection.pause < kAtOnceUs && !connection.opening
+                            ? std::min<uint8_t>(connection.in_row + 1, kLongestRow)
+                            : 0;
     connection.held_us = held_us;
-    connection.timed = true;
+    connection.timed = request.turn != TurnKind::kGoodbye;
   }
   ++connection.unanswered;
 }
 
-Standing Pairing::Reply(Connection& connection, Micros now) {
+Paired Pairing::Reply(Connection& connection, const Message& reply) {
+  const Micros now = clock_ + reply.at;
   const bool is_first = connection.replied == 0;
   const auto cycle = static_cast<float>(now - std::exchange(connection.replied, now));
+  const auto latency = static_cast<float>(std::max<Micros>(now - connection.asked, 1));
+  const bool alone = connection.unanswered == 1;
   if (connection.unanswered > 0) {
     --connection.unanswered;
   } else if (cycle > kSameBurstUs) {
     connection.by_pauses = std::clamp(connection.by_pauses, -kMostNats, 0.F) + kNatsOfPush;
-    connection.pending.clear();
   }
-  if (!std::exchange(connection.open, false)) return Standing::kUnasked;
+  if (!std::exchange(connection.open, false)) {
+    const float slack = std::max(kSameLatency * connection.latency, kSameBurstUs);
+    if (connection.place != kNoPlace && reply.name != kNameOfGoodbye && latency > connection.latency + slack)
+      paired_[connection.place].latency = 0;
+    return {};
+  }
   const bool opening = std::exchange(connection.opening, false);
-  if (!connection.timed) return Standing::kUnshown;
+  connection.place = kNoPlace;
+  if (!connection.timed || reply.name == kNameOfGoodbye) return {};
+  connection.place = static_cast<uint32_t>(paired_.size());
   connection.cycle = is_first ? 0 : cycle;
-  connection.latency = static_cast<float>(now - connection.asked);
+  const float last_latency = std::exchange(connection.latency, latency);
   // A message soon after the watch began may have followed others.
-  const bool by_opening = opening && static_cast<float>(connection.asked) > kFarLonger * connection.latency;
-  const bool by_pauses = !opening && connection.in_row == 0 && connection.by_pauses >= kShownByPauses;
-  const bool shown = by_pauses ? connection.since_pause == 0 || connection.by_holds >= HeldRequests::kShownAt
-                               : by_opening || IsShownByHolds(connection, now);
-  if (by_pauses && !shown) connection.pending.push_back(static_cast<uint32_t>(standings_.size()));
-  connection.seen_opening |= opening && connection.asked > kShortestSilence;
-  if (connection.held_us == 0) connection.unheld_latency = connection.latency;
-  connection.usual =
-      std::lerp(std::log1p(connection.latency), connection.usual, is_first ? 0 : kMemoryOfUsual);
-  AgePauses(connection);
-  return shown ? Standing::kAnswer : Standing::kUnshown;
+  const bool waits = connection.by_pauses >= kShownByPauses;
+  const bool shown = opening ? static_cast<float>(connection.asked) > kFarLonger * latency
+                             : waits && connection.after_silence;
+  const bool paced = last_latency > 0 && connection.by_pauses >= 0 &&
+                     connection.pause > std::max(kPausesOfPacedClient * last_latency, kAtOnceUs);
+  if (shown || paced) connection.slowest = std::max(connection.slowest * kMemoryOfSlowest, latency);
+  if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
+  Paired paired;
+  if (shown || paced || (waits && connection.in_row == 0))
+    paired.standing = shown ? Standing::kAnswer : Standing::kLikely;
+  if (!shown && !opening) paired.standing = std::max(paired.standing, ByHolds(connection, now));
+  // A push among answers can pass for one of them only if it takes about as long.
+  if (alone && (shown || paced || (waits && latency <= 2 * connection.slowest))) paired.latency = latency;
+  return paired;
 }
 
-// Pauses tell only of the exchanges among them. Once they stop, the client may have subscribed.
-void Pairing::AgePauses(Connection& connection) {
-  if (connection.by_pauses <= 0) return;
-  connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
-  if (++connection.since_pause <= kMostBetweenPauses) return;
-  connection.by_pauses = 0;
-  connection.pending.clear();
-}
-
-// Few holds fall on one connection, so at first it may rest on those of others that behave like it. Their
-// bets show only that some of them wait, so that ends once some are seen not to.
-bool Pairing::IsShownByHolds(Connection& connection, Micros now) {
-  const int slowness = static_cast<int>(std::max(connection.usual, kQuickest) / 2);
-  Kind& kind = kinds_[{connection.in_row, slowness}];
-  // Long rows are what subscribers make, and each begins as a short one.
-  const auto rows = kinds_.find({kLongestRow, slowness});
-  const bool may_borrow = connection.in_row == 0 || rows == kinds_.end() ||
-                          (rows->second.by_latency.AreRuledOut() && rows->second.by_change.AreRuledOut());
-  bool shown = connection.by_holds >= HeldRequests::kShownAt;
-  if (!shown && kind.bets.MoveAnswers() && !kind.by_latency.found() && !kind.by_change.found() &&
-      connection.by_holds >= 0) {
-    const uint16_t most =
-        connection.seen_opening && connection.by_pauses >= 0 ? kMostBorrowedIfNeverUnasked : kMostBorrowed;
-    shown = connection.by_holds > 0 || (may_borrow && connection.borrowed < most);
-    connection.borrowed += may_borrow && connection.borrowed < most ? 1 : 0;
+// Each connection that is tried can win by chance. The doubt rises with those that have failed, so that these
+// chances have a small sum however many subscribers come and go.
+Standing Pairing::ByHolds(Connection& connection, Micros now) {
+  // An acknowledgement has its own place in a row, or its own pause.
+  const int kind =
+      connection.in_row > 0 ? -connection.in_row : std::ilogb(std::max(connection.pause / kAtOnceUs, 1.F));
+  HeldRequests& holds = connection.by_holds[kind];
+  holds.Add(connection.asked, now, connection.held_us, 2 * std::log1p(static_cast<float>(failed_)));
+  if (holds.nats() < kFailedByHolds && !std::exchange(connection.failed, true)) ++failed_;
+  if (!holds.CanBet()) return Standing::kUnshown;
+  ++left_to_holds_;
+  const auto standing_of = [&](float latency) {
+    if (!holds.is_ahead()) return Standing::kUnshown;
+    return holds.Cover(latency) ? Standing::kAnswer : Standing::kLikely;
+  };
+  if (connection.held_us != 0) {
+    // A hold speaks for the span's exchanges before it as it does for those after it.
+    for (const Pending& earlier : std::exchange(connection.pending, {})) {
+      Standing& standing = paired_[earlier.place].standing;
+      if (earlier.kind == kind) standing = std::max(standing, standing_of(earlier.latency));
+    }
   }
-  untried_ += shown || (kind.bets.MoveAnswers() && may_borrow) ? 0 : 1;
-  kind.by_latency.Add(connection.latency, connection.held_us);
-  if (connection.unheld_latency > 0)
-    kind.by_change.Add(connection.latency - connection.unheld_latency, connection.held_us);
-  BetOnOwnLatencies(connection, now, kind.bets.Add(connection.asked, now, connection.held_us));
-  return shown;
-}
-
-// A connection that is slower than others of its kind wins the kind's bets, held or not. So until it has
-// latencies of its own to bet against, those can count against it, but never for it.
-void Pairing::BetOnOwnLatencies(Connection& connection, Micros now, float won_by_kind) {
-  float won = std::min(won_by_kind, std::max(-connection.by_holds, 0.F));
-  if (connection.age < kShortLived) {
-    ++connection.age;
-  } else {
-    HeldRequests& own = connection.own_bets[connection.in_row];
-    const float won_by_own = own.Add(connection.asked, now, connection.held_us);
-    if (own.CanBet()) won = won_by_own;
-  }
-  connection.by_holds = std::clamp(connection.by_holds + won, -kMostNats, kMostNats);
+  const Standing standing = standing_of(connection.latency);
+  if (standing != Standing::kAnswer)
+    connection.pending.push_back({connection.place, connection.latency, kind});
+  return standing;
 }
 
 void Pairing::ForgetOld() {

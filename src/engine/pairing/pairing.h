@@ -1,3 +1,14 @@
+// Finds which of a server's messages are answers. Claims, gains and health all go by this.
+//
+// That a server's message follows a client's doesn't show that it waited for it, since a push follows the
+// acknowledgement of the last push too. So a message is an answer only by one of these kinds of evidence:
+//
+// - The client's message opened the connection.
+// - It came just after a long pause, on a connection whose server has kept silent in such pauses.
+// - Holds on this connection's messages have lately moved the server's. Only a server's records have those.
+//
+// Invariant: evidence never passes from one connection to another. Only doubt does.
+// docs/internals/pairing.md gives the argument.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -5,7 +16,6 @@
 #include <map>
 #include <vector>
 
-#include "engine/pairing/early_answers.h"
 #include "engine/pairing/held_requests.h"
 #include "engine/span/host_span.h"
 
@@ -13,82 +23,74 @@ namespace ripplemap {
 
 // What is known of one of a server's messages.
 enum class Standing : uint8_t {
-  kUnshown,  // it follows a message of the client's, but may not have waited for that
-  kAnswer,   // to a request
-  kUnasked,  // the client has sent nothing since the server's last
+  kUnshown,  // it may not have waited for any message of the client's
+  kLikely,   // its connection has had answers, which is enough for a gain's sums but supports no claim
+  kAnswer,
 };
 
-// A detector gives its services' unshown messages this name, so that no test takes them for answers.
-inline constexpr uint32_t kNameOfUnshown = kNameOfGoodbye - 1;
+struct Paired {
+  Standing standing = Standing::kUnshown;
+  // From its request, in microseconds. It is 0 unless that is like the latencies of its connection's answers.
+  // It is also 0 where requests overlap, where the server goes on later, and for a handshake.
+  float latency = 0;
+};
 
 // A connection's start and end show no answer: either side may close it for reasons of its own.
 constexpr bool ShowsAnswers(Sensor sensor) { return sensor != Sensor::kConnections; }
 
-// Finds which of the server's messages on one channel are answers. That one follows a message of the client's
-// doesn't show it, since a push follows the acknowledgement of the last push too. It takes one of these:
-//
-// - The client's message opened the connection.
-// - It came after a pause, on a connection whose server has kept silent whenever the client paused for long.
-//   One such pause comes just before it or soon after it, since a client can stop asking and subscribe.
-// - Holds on such messages have moved the server's. Only a server's own records have those holds.
-//
-// docs/internals/pairing.md gives the argument.
+// Follows the connections of one channel, at either end.
 class Pairing {
  public:
   // Give it the spans in order, with or without gaps. The result has one entry for each of the replies.
-  std::vector<Standing> Add(const Channel& channel, SpanId span);
-  // The last span's exchanges that only more holds on the channel's requests could show.
-  uint32_t untried() const { return untried_; }
+  std::vector<Paired> Add(const Channel& channel, SpanId span);
+  // The last span's exchanges that only holds can show, on connections that have lasted long enough for that.
+  uint32_t left_to_holds() const { return left_to_holds_; }
 
  private:
+  static constexpr uint32_t kNoPlace = UINT32_MAX;
+
+  // An exchange that a later hold in its span may show.
+  struct Pending {
+    uint32_t place = 0;  // in `paired_`
+    float latency = 0;
+    int kind = 0;
+  };
   // Times are by a clock that runs only while messages are recorded.
   struct Connection {
-    Micros asked = 0;          // when the client's first message since `replied` came
-    Micros replied = 0;        // or when the watch began
-    float latency = 0;         // of the last exchange
-    float unheld_latency = 0;  // of the last that was not held
-    float cycle = 0;           // from the server's message before that exchange to its end
-    float usual = 0;           // the mean log of its latest latencies
-    // The evidence that its server waits for its client, in nats.
-    float by_pauses = 0;
-    float by_holds = 0;
-    std::map<uint8_t, HeldRequests> own_bets;  // by place in a row
-    std::vector<uint32_t> pending;             // the span's replies that the next silent pause would show
-    uint32_t unanswered = 0;  // the client's messages less the server's, since the last long pause
-    uint32_t stretch = 0;     // as of its last message
-    uint16_t held_us = 0;     // the open request
-    uint16_t borrowed = 0;    // answers that only other connections' holds have shown
-    uint8_t since_pause = 0;  // exchanges since the last silent one
-    uint8_t age = 0;          // exchanges that only holds could show, until it has bets of its own
-    uint8_t in_row = 0;       // messages of the client's, each of which followed the server's at once
-    bool open = false;        // the client spoke last
-    bool opening = false;     // and first
-    bool seen_opening = false;
-    bool timed = false;  // no gap in the records has come since `asked`
-  };
-
-  // Exchanges with the same place in a row, and about the same usual latency.
-  struct Kind {
-    HeldRequests bets;
-    EarlyAnswers by_latency;
-    EarlyAnswers by_change;  // from the connection's last, since it may be slower than the others
+    Micros asked = 0;                      // when the client's first message since `replied` came
+    Micros replied = 0;                    // or when the watch began
+    float pause = 0;                       // from the server's last message until `asked`
+    float latency = 0;                     // of the last exchange
+    float cycle = 0;                       // from the server's message before that exchange to its end
+    float slowest = 0;                     // of the latest latencies that followed a pause
+    float by_pauses = 0;                   // the evidence that its server waits for its client, in nats
+    std::map<int, HeldRequests> by_holds;  // for each kind of message of the client's
+    std::vector<Pending> pending;
+    uint32_t unanswered = 0;     // the client's messages less the server's, since the last long pause
+    uint32_t stretch = 0;        // as of its last message
+    uint32_t place = kNoPlace;   // of the last exchange's reply, if it is in this span
+    uint16_t held_us = 0;        // the open request
+    uint8_t in_row = 0;          // messages of the client's, each of which followed the server's at once
+    bool open = false;           // the client spoke last
+    bool opening = false;        // and first, in the last exchange or the open one
+    bool after_silence = false;  // the server kept silent in the long pause before `asked`
+    bool timed = false;          // no gap in the records has come since `asked`
+    bool failed = false;         // it is counted in `failed_`
   };
 
   Connection& Find(const Channel& channel, const Message& message, bool is_request);
   static bool IsOver(const Connection& connection, Micros now);
-  void Ask(Connection& connection, Micros now, uint16_t held_us);
-  Standing Reply(Connection& connection, Micros now);
-  static void AgePauses(Connection& connection);
-  bool IsShownByHolds(Connection& connection, Micros now);
-  static void BetOnOwnLatencies(Connection& connection, Micros now, float won_by_kind);
+  void Ask(Connection& connection, const Message& request, uint16_t held_us);
+  Paired Reply(Connection& connection, const Message& reply);
+  Standing ByHolds(Connection& connection, Micros now);
   void ForgetOld();
 
   absl::flat_hash_map<uint64_t, Connection> connections_;  // by the peer's host and the client's port
-  std::map<std::pair<int, int>, Kind> kinds_;
-  std::vector<Standing> standings_;  // of the span's replies so far
-  Micros clock_ = 0;                 // at the start of the span
-  uint32_t stretch_ = 0;             // it counts the gaps in the records
-  uint32_t untried_ = 0;
+  std::vector<Paired> paired_;                             // the span's replies so far
+  Micros clock_ = 0;                                       // at the start of the span
+  uint32_t stretch_ = 0;                                   // it counts the gaps in the records
+  uint32_t left_to_holds_ = 0;
+  uint32_t failed_ = 0;  // connections whose holds have spoken against them; it is halved each day
   SpanId goes_on_in_ = -1;
 };
 

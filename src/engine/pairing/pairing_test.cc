@@ -1,6 +1,5 @@
 #include "engine/pairing/pairing.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -17,8 +16,11 @@ class Talk : public testing::Test {
   Micros Client(Micros at) {
     Channel& channel = ChannelAt(at);
     channel.requests.push_back(MessageAt(at));
-    if (!holds_ || random_() % 50 != 0) return at;
-    channel.pulsed.push_back({.at = MessageAt(at).at, .coin = {.marked = true, .held_us = 2500}});
+    if (std::exchange(opens_, false)) channel.requests.back().turn = TurnKind::kOpening;
+    return holds_ && random_() % 50 == 0 ? Hold(at) : at;
+  }
+  Micros Hold(Micros at) {
+    ChannelAt(at).pulsed.push_back({.at = MessageAt(at).at, .coin = {.marked = true, .held_us = 2500}});
     return at + 2500;
   }
   Micros Server(Micros at, bool watched = true) {
@@ -33,27 +35,28 @@ class Talk : public testing::Test {
   }
 
   // Of the watched messages.
-  double ShareShown() {
+  double ShareShown(Standing least = Standing::kAnswer) {
     Pairing pairing;
     double watched = 0;
     double shown = 0;
     for (auto& [span, channel] : spans_) {
       std::ranges::stable_sort(channel.requests, {}, &Message::at);
       std::ranges::stable_sort(channel.replies, {}, &Message::at);
-      const std::vector<Standing> standings = pairing.Add(channel, span);
-      for (size_t i = 0; i < standings.size(); ++i) {
+      const std::vector<Paired> paired = pairing.Add(channel, span);
+      for (size_t i = 0; i < paired.size(); ++i) {
         watched += channel.replies[i].name;
-        shown += standings[i] == Standing::kAnswer ? channel.replies[i].name : 0;
+        shown += paired[i].standing >= least ? channel.replies[i].name : 0;
       }
     }
-    untried_ = pairing.untried();
+    left_to_holds_ = pairing.left_to_holds();
     spans_.clear();
     return shown / watched;
   }
 
   bool holds_ = true;
   uint16_t port_ = 1;
-  uint32_t untried_ = 0;
+  bool opens_ = false;  // the client's next message is the first of a connection
+  uint32_t left_to_holds_ = 0;
 
  private:
   Channel& ChannelAt(Micros at) {
@@ -76,10 +79,15 @@ TEST_F(Talk, ANewConnectionsAnswerNeedsNoHolds) {
   EXPECT_GT(ShareShown(), 0.99);
 }
 
-TEST_F(Talk, APooledConnectionIsShownByItsPauses) {
+TEST_F(Talk, APooledConnectionShowsTheAnswersAfterItsLongPauses) {
   holds_ = false;
-  Repeat([&](Micros now) { return Server(Client(now + Between(2000, 100'000)) + Between(1000, 20'000)); });
-  EXPECT_GT(ShareShown(), 0.95);
+  const auto turn = [&](Micros now) {
+    return Server(Client(now + Between(2000, 100'000)) + Between(1000, 20'000));
+  };
+  Repeat(turn);
+  EXPECT_NEAR(ShareShown(), 0.4, 0.05) << "that many pauses outlast the cycle before them";
+  Repeat(turn);
+  EXPECT_GT(ShareShown(Standing::kLikely), 0.95);
 }
 
 TEST_F(Talk, AClosedLoopIsShownOnlyByHolds) {
@@ -87,17 +95,37 @@ TEST_F(Talk, AClosedLoopIsShownOnlyByHolds) {
     holds_ = holds;
     Repeat([&](Micros now) { return Server(Client(now + 100) + Between(10'000, 12'000)); });
     EXPECT_NEAR(ShareShown(), holds ? 1 : 0, 0.1);
+    EXPECT_GT(left_to_holds_, 0) << "a proof needs more holds to last";
   }
 }
 
-TEST_F(Talk, APacedClientsNewConnectionsRestOnEarlierHolds) {
-  int requests = 0;
-  Repeat([&](Micros now) {
-    holds_ = now < kSecond;
-    port_ = 1 + requests++ / 1000;
-    return Server(Client(now + 3000) + Between(300, 500));
-  });
-  EXPECT_GT(ShareShown(), 0.9);
+// As when nginx closes a connection after 1,000 requests. The budget seldom allows two holds on one.
+TEST_F(Talk, OneHoldShowsASteadyConnectionAndNoOther) {
+  for (const bool watch_held : {false, true}) {
+    int requests = 0;
+    Repeat([&](Micros now) {
+      const bool held = requests / 1000 % 2 == 0;
+      port_ = 1 + requests / 1000;
+      holds_ = false;
+      const Micros asked = held && requests % 1000 == 400 ? Hold(Client(now + 3000)) : Client(now + 3000);
+      ++requests;
+      const Micros stall = Between(0, 24) == 0 ? Between(3500, 7000) : 0;  // as on a crowded core
+      return Server(asked + Between(300, 500) + stall, held == watch_held);
+    });
+    EXPECT_NEAR(ShareShown(), watch_held ? 0.75 : 0, watch_held ? 0.25 : 0.002);
+  }
+}
+
+TEST_F(Talk, ANewConnectionOnTheSamePortStartsAfresh) {
+  Micros now = 1;
+  while (now < 10 * kSecond) now = Server(Client(now + 100) + Between(10'000, 11'000), false);
+  holds_ = false;
+  opens_ = true;
+  for (now = Server(Client(now + 100) + 10'000, false); now < 15 * kSecond;) {
+    Client(now + 100);
+    now = Server(now + Between(10'100, 11'100));
+  }
+  EXPECT_EQ(ShareShown(), 0);
 }
 
 TEST_F(Talk, APushIsNoAnswerToAnAcknowledgement) {
@@ -153,10 +181,32 @@ TEST_F(PagesThenUpdates, ThePagesPausesShowNoUpdate) {
   }
 }
 
-TEST_F(PagesThenUpdates, KnownIssueAFewUpdatesBetweenPagesPassForAnswers) {
-  Repeat([&](Micros now) { return Visit(now, 20); });
-  const double shown = ShareShown();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 0.1), "shown");
+TEST_F(PagesThenUpdates, NorDoTheyIfTheClientGoesBackToItsPages) {
+  for (const int updates : {1, 5, 20}) {
+    Repeat([&](Micros now) { return Visit(now, updates); });
+    EXPECT_EQ(ShareShown(), 0) << updates;
+  }
+}
+
+TEST_F(Talk, ALoopsHoldsShowNoSlowerPushBetweenItsRequests) {
+  Repeat([&](Micros now) {
+    if (Between(0, 4) > 0) return Server(Client(now + 100) + Between(300, 400), false);
+    Client(now + 100);
+    return Server(now + Between(8000, 40'000));
+  });
+  EXPECT_EQ(ShareShown(), 0);
+}
+
+TEST_F(Talk, ALoopThatSubscribesAtItsOwnPaceSoonLosesItsProof) {
+  for (const bool holds_go_on : {false, true}) {
+    Repeat([&](Micros now) {
+      holds_ = holds_go_on || now < 10 * kSecond;
+      if (now < 10 * kSecond) return Server(Client(now + 100) + Between(10'000, 11'000), false);
+      Client(now + 100);
+      return Server(now + Between(10'100, 11'100), now > (holds_go_on ? 13 : 32) * kSecond);
+    });
+    EXPECT_EQ(ShareShown(), 0) << holds_go_on;
+  }
 }
 
 TEST_F(Talk, ASubscriberDoesNotPassForALoopThatLooksLikeIt) {
@@ -186,22 +236,20 @@ class ShortSessions : public Talk {
   }
 };
 
-TEST_F(ShortSessions, BorrowNothingOnceTheirHoldsHaveFailed) {
-  for (const Micros period : {10'100, 15'000}) EXPECT_LT(ShareShownBeside(6, period), 0.1) << period;
+TEST_F(ShortSessions, BorrowNothingFromTheirLookalikes) {
+  for (const int loops : {6, 100}) {
+    for (const Micros period : {10'100, 15'000}) EXPECT_EQ(ShareShownBeside(loops, period), 0) << period;
+  }
 }
 
-TEST_F(ShortSessions, KnownIssueARareSubscriberPassesForItsManyLookalikes) {
-  const double shown = ShareShownBeside(100, 10'100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 0.1), "shown");
-}
-
-TEST_F(Talk, ShortLoopsRestOnEachOthersHolds) {
-  int turns = 0;
-  Repeat([&](Micros now) {
-    port_ = 1 + turns++ / 30;
-    return Server(Client(now + 100) + Between(10'000, 11'000));
-  });
-  EXPECT_GT(ShareShown(), 0.6) << "after about 20 s of holds";
+TEST_F(Talk, NoneOfManyNoisySubscribersPassesByChance) {
+  for (port_ = 1; port_ < 1500; ++port_) {
+    for (Micros now = Server(kMillisecond * port_ * 20, false), turns = 0; turns < 400; ++turns) {
+      Client(now + 100);
+      now = Server(now + Between(6000, 12'000));
+    }
+  }
+  EXPECT_EQ(ShareShown(), 0);
 }
 
 TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
@@ -217,33 +265,16 @@ TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
   }
 }
 
-TEST_F(Talk, AnUnsteadyAnswerAfterAHandshakeWantsHoldsUntilTheyShowIt) {
-  for (const Micros held_until : {kSecond, kMinute}) {
-    Repeat([&](Micros now) {
-      holds_ = now < held_until;
-      ++port_;
-      const Micros greeted = Server(Client(now) + 200, false);
-      Server(Client(greeted + 100) + Between(1000, 15'000));
-      return now + 2000;
-    });
-    EXPECT_NEAR(ShareShown(), held_until == kMinute ? 1 : 0, 0.2);
-    EXPECT_EQ(untried_ == 0, held_until == kMinute);
-  }
-}
-
-TEST_F(Talk, TwoDozenHoldsShowSuchAnAnswer) {
-  std::array<double, 9> shares{};
-  for (double& share : shares) {
-    Repeat([&](Micros now) {  // about 50 of the requests are held
-      ++port_;
-      const Micros greeted = Server(Client(now) + 200, false);
-      Server(Client(greeted + 100) + Between(1000, 15'000));
-      return now + 24'000;
-    });
-    share = ShareShown();
-  }
-  std::ranges::sort(shares);
-  EXPECT_GT(shares[shares.size() / 2], 0.5);
+// A mail client logs in, says QUIT and leaves, among many that log in and ask.
+TEST_F(Talk, NothingShowsTheOnlyExchangeAfterAHandshake) {
+  Repeat([&](Micros now) {
+    ++port_;
+    const Micros greeted = Server(Client(now) + 200, false);
+    Server(Client(greeted + 100) + Between(10'000, 11'000));
+    return now + 2000;
+  });
+  EXPECT_EQ(ShareShown(Standing::kLikely), 0);
+  EXPECT_EQ(left_to_holds_, 0) << "no hold could show it, so none is wanted";
 }
 
 }  // namespace

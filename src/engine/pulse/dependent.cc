@@ -25,7 +25,8 @@ bool IsNews(const Gain& gain, const Gain& published) {
   // since.
   const bool tighter =
       published.high - gain.high > std::max(gain.high - gain.estimate, kGainSlack / 2 * more + kSlightGain);
-  return tighter || gain.high - gain.low < kNarrower * width - kSlightGain ||
+  return tighter || gain.queued != published.queued ||
+         gain.high - gain.low < kNarrower * width - kSlightGain ||
          gain.low > published.low + kGainSlack * more || gain.estimate < published.low ||
          gain.estimate > published.high || kNarrower * gain.high > published.high ||
          less < kNarrower * more - kSlightGain;

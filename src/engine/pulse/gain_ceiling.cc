@@ -93,6 +93,7 @@ void GainCeiling::Add(const PairSpan& span) {
       counts.whole_timed = totals.timed_turns;
       counts.whole_overdue = totals.overdue_turns;
       unmetered_.Add(totals.unmetered, totals.turns);
+      queued_.Add(totals.most_waits, totals.turns);
       whole_.Limit(view.around_by_holds(), 1);
       AddAround(view.around(), at_d, whole_);
       continue;
@@ -145,6 +146,7 @@ GainCeiling& GainCeiling::operator+=(const GainCeiling& other) {
   through_calls_ += other.through_calls_;
   last_calls_ += other.last_calls_;
   unmetered_ += other.unmetered_;
+  queued_ += other.queued_;
   followed_calls_ += other.followed_calls_;
   return *this;
 }

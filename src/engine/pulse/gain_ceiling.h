@@ -86,6 +86,8 @@ class GainCeiling {
   // Each route seems untimed for its first spans.
   bool HasUntimedCalls() const { return counts_.untimed > kGainSlack * counts_.seen; }
   // Whether it is unknown how much many of A's requests wait for each other. Then no count is a bound.
+  // Whether a queue is measured, and long enough to matter to an estimate.
+  bool HasQueue() const { return queued_.ratio() > 1 + 3 * kGainSlack; }
   bool HasUnmeteredQueue() const { return unmetered_.ratio() > kGainSlack; }
   // The share of D's requests that would be held if every coin were a mark.
   double HeldShare() const;
@@ -99,7 +101,7 @@ class GainCeiling {
 
   void serialize(auto& archive) {
     archive(counts_, whole_, through_, passed_, direct_calls_, direct_waits_, through_calls_, followed_calls_,
-            last_calls_, unmetered_);
+            last_calls_, unmetered_, queued_);
   }
 
  private:
@@ -121,6 +123,7 @@ class GainCeiling {
   EffectSums followed_calls_;
   EffectSums last_calls_;  // all that D gets, if many come by way of others
   EffectSums unmetered_;   // as in StreamTotals, for each turn
+  EffectSums queued_;      // likewise, the `most_waits` of whole latencies
 };
 
 }  // namespace ripplemap

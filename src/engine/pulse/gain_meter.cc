@@ -45,7 +45,8 @@ bool DelaysDiffer(const GainCeiling& lately, const GainCeiling& before) {
 Gain GainOf(const pb::TestRecord::Gain& stored) {
   return {.estimate = stored.estimate(),
           .low = stored.low(),
-          .high = stored.has_high() ? stored.high() : std::numeric_limits<double>::infinity()};
+          .high = stored.has_high() ? stored.high() : std::numeric_limits<double>::infinity(),
+          .queued = !stored.why_no_estimate().empty()};
 }
 
 void GainMeter::Add(const PairSpan& span) {
@@ -109,6 +110,7 @@ std::optional<Gain> GainMeter::Measure(double former, pb::TestRecord& record) co
   all += recent_;
   if (all.empty()) return std::nullopt;
   *record.mutable_gain() = all.Measure(ways_, usual_share_);
+  if (recent_since_) record.mutable_gain()->mutable_since()->set_seconds(steady_since_ / kSecond);
   if (const Gain gain = GainOf(record.gain()); gain.high > 2 * gain.low && traced_gain_ <= gain.high)
     record.mutable_gain()->set_estimate(std::max(gain.estimate, traced_gain_));
   if (record.gain().estimate() < former / 4 && former <= GainOf(record.gain()).high &&

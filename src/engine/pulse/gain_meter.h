@@ -11,9 +11,10 @@ namespace ripplemap {
 struct Gain {
   double estimate = 0;
   double low = 0;
-  double high = 0;  // infinite if it is unknown
+  double high = 0;      // infinite if it is unknown
+  bool queued = false;  // so the estimate is not published
 
-  void serialize(auto& archive) { archive(estimate, low, high); }
+  void serialize(auto& archive) { archive(estimate, low, high, queued); }
 };
 
 Gain GainOf(const pb::TestRecord::Gain& stored);

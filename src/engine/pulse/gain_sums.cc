@@ -160,6 +160,8 @@ pb::TestRecord::Gain GainSums::Measure(const Ways& ways, double usual_share) con
   *gain.mutable_low_terms() = LowTerms();
   gain.set_low(LowEnd(gain.low_terms()));
   gain.set_estimate(std::max(EstimateAll(ways, usual_share), gain.low()));
+  if (ceiling_.HasQueue())
+    gain.set_why_no_estimate("its requests queue, so a slower call also delays those behind its own");
   GainTerms terms = ceiling_.Terms(GainCeiling::Of::kAllHolds, ways);
   const double high = HighEnd(terms);
   if (!std::isfinite(high)) {

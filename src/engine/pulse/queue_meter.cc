@@ -77,8 +77,13 @@ std::optional<float> QueueMeter::FactorAt(double load) const {
   const float learned_at = loads_.size() == 0 ? 0 : loads_.Quantile(0.5);
   if (1 + load > kMostGrowth * (1 + learned_at)) return std::nullopt;
   if (shares_.size() == 0) return 1;
-  const float own = shares_.Quantile(0.25) <= 0 ? 1 : 1 - std::min(shares_.Quantile(0.5), kMostShare);
-  return std::max(1 / (own * own), 1 + std::ceil(standing_.Quantile(0.5)));
+  return std::max(Measured(), 1 + std::ceil(standing_.Quantile(0.5)));
+}
+
+float QueueMeter::Measured() const {
+  if (shares_.size() == 0 || shares_.Quantile(0.25) <= 0) return 1;
+  const float own = 1 - std::min(shares_.Quantile(0.5), kMostShare);
+  return 1 / (own * own);
 }
 
 }  // namespace ripplemap

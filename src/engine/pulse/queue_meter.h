@@ -16,6 +16,8 @@ class QueueMeter {
   // which waiting multiplies a gain in that span, which is 1 if they are seen not to wait. That is unknown if
   // the span is too short to show its requests whole, or if what is known was learned at a far lighter load.
   std::optional<float> Add(std::span<const Exchange> requests, size_t replies, Offset recorded_until);
+  // The part of that factor which latencies have shown, by rising with the requests that were open.
+  float Measured() const;
 
  private:
   // Sums over the requests since the last sample, of their latencies and the requests open when they came.

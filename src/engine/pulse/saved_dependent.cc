@@ -35,7 +35,7 @@ namespace ripplemap {
 namespace {
 
 // It rises with each change of what is saved, or of what that means.
-constexpr uint32_t kLayout = 21;
+constexpr uint32_t kLayout = 22;
 
 template <typename Proto, typename Archive, typename Sums>
 void AsProto(Archive& archive, Sums& sums) {

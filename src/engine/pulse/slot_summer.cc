@@ -124,9 +124,9 @@ SlotSums SlotSummer::Sum(const Served& served) {
   }
   std::vector<Remainder> remainders;
   const float until = finder_.Find(requests, calls, static_cast<float>(recorded_until), remainders);
-  const std::vector<Standing> standings = pairing_.Add(channel, served.span);
+  const std::vector<Paired> paired = pairing_.Add(channel, served.span);
   const auto is_shown = [&](const Exchange& request) {
-    return request.reply != Exchange::kNoReply && standings[request.reply] == Standing::kAnswer;
+    return request.reply != Exchange::kNoReply && paired[request.reply].standing != Standing::kUnshown;
   };
   std::erase_if(remainders, [&](const Remainder& remainder) { return !is_shown(*remainder.request); });
   sums.timed = sums.requests * AddLatencies(requests, until, is_shown, remainders) /
@@ -141,6 +141,7 @@ SlotSums SlotSummer::Sum(const Served& served) {
   CountRequests(requests, is_shown, whole);
   const std::optional<float> queueing = queue_.Add(requests, channel.replies.size(), channel.recorded_until);
   if (!queueing) whole.unmetered = whole.turns;
+  whole.most_waits = whole.turns * queue_.Measured();
   // A coarse clock hides the order.
   const std::vector<float> bypassed =
       tick_ > 1 ? std::vector<float>(calls.size())
@@ -152,8 +153,10 @@ SlotSums SlotSummer::Sum(const Served& served) {
     const float turns = totals.turns - before;
     totals.unawaited_turns += turns * UnawaitedShare(requests, calls[i].exchanges, until, tick_);
     totals.bypassed_turns += turns * bypassed[i];
-    // What passes for a handshake may be a query, so a bound counts it.
-    totals.most_waits += queueing.value_or(1) * turns * MostWaiters(requests, calls[i].exchanges, until);
+    // What passes for a handshake or a ping may be a query, so a bound counts it.
+    float messages = turns;
+    for (const Channel::Peer& peer : served.calls[i]->peers) messages += static_cast<float>(peer.pings);
+    totals.most_waits += queueing.value_or(1) * messages * MostWaiters(requests, calls[i].exchanges, until);
   }
   for (const Remainder& remainder : remainders) {
     const LatencyLaw* law = remainder.dropped ? nullptr : Learn(remainder);

@@ -100,9 +100,10 @@ struct StreamTotals {
   float timed_turns = 0;
   float overdue_turns = 0;
   float unawaited_turns = 0;  // as in unawaited.h
-  float most_waits = 0;       // the calls, each times the requests that may have waited for it
-  float shown_requests = 0;   // of whole latencies: those whose answers are shown to be such
-  float bypassed_turns = 0;   // as in bypasses.h
+  float most_waits = 0;       // the calls, each times the requests that may have waited for it. Of whole
+  // latencies: the turns, times QueueMeter::Measured()
+  float shown_requests = 0;  // of whole latencies: those whose answers are shown to be such
+  float bypassed_turns = 0;  // as in bypasses.h
 
   StreamTotals& operator+=(const StreamTotals& other);
 };

@@ -13,7 +13,7 @@ namespace {
 
 // Each rises when a release changes what a slot, or such a message, means.
 constexpr uint32_t kLogMethod = 2;
-constexpr uint32_t kSumsMethod = 11;
+constexpr uint32_t kSumsMethod = 12;
 constexpr int kNumbersPerMark = 4;
 
 using SlotSet = std::bitset<kSlotsPerSpan>;

@@ -48,6 +48,7 @@ struct OtherTraffic {
   Doubt doubt = Doubt::kConfirmed;
   uint32_t silent = 0;  // of `count`: new connections that carried no message
   Lead lead = Lead::kUntimed;
+  Margins margins;  // of `count`, where that is of requests
 };
 
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other
@@ -100,6 +101,10 @@ struct Channel {
     HostId host = kNoHost;     // this host for a local call; kNoHost for all that the catalog doesn't place
     uint32_t requests = 0;     // in the whole span, recorded or not
     uint32_t extra_turns = 0;  // those of them that only open or close a connection, as a handshake's do
+    uint32_t doubtful = 0;     // as in Margins, of the requests less the extra turns
+    uint32_t pings = 0;        // messages that are neither listed nor among `requests`
+
+    Margins margins() const { return {doubtful, extra_turns + pings}; }
   };
   // What one record adds to the table of seen calls.
   struct Use {
@@ -111,6 +116,8 @@ struct Channel {
     // tested as nobody's.
     uint32_t holder = kUnknownOwner;
     Lead lead = Lead::kUntimed;
+    Margins margins;
+    bool redirected = false;  // another socket of this host answered than the one that the clients dialed
   };
   bool inbound = false;
   ServiceId service = kNoService;

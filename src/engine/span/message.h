@@ -31,11 +31,25 @@ struct Coin {
   bool flipped() const { return odds != 0; }
 };
 
-// What its agent makes of a client's message.
+// What its agent makes of a client's message. roles/agent/kernel/bpf/labels.h has the rules.
 enum class TurnKind : uint8_t {
   kRequest,
-  kExtra,    // it belongs to the request before it, as after a handshake
+  kExtra,    // it most likely belongs to the request before it, as after a handshake
   kGoodbye,  // the same, and it has the length of a TLS alert
+  kOpening,  // a request that is the first message of its TCP connection
+};
+
+// Packets don't show which messages are requests, so a count of requests is a best guess with these two
+// margins. The true count is at least the guess less `doubtful`, and at most the guess plus `others`.
+struct Margins {
+  uint32_t doubtful = 0;
+  uint32_t others = 0;  // the clients' messages that the guess leaves out
+
+  Margins& operator+=(const Margins& more) {
+    doubtful += more.doubtful;
+    others += more.others;
+    return *this;
+  }
 };
 
 // The start of a request (client to server) or of a reply (server to client): the first bytes after a turn of
@@ -47,11 +61,12 @@ struct Message {
   // The same at both ends, whatever translates addresses between them, and rarely shared with another message
   // of the span. For TCP it comes from the sequence number of the first byte.
   uint32_t name = 0;
-  uint16_t connection = 0;  // the client's port, as this host sees it
-  uint16_t peer = 0;        // the other end's place in Channel::peers; 0 in a batch
-  // These two are only of a request at its client. Agents of 0.4.0 and earlier tell neither.
-  uint32_t handshake_us : 24 = 0;  // from `at` until it left
-  TurnKind turn : 8 = TurnKind::kRequest;
+  uint16_t connection = 0;         // the client's port, as this host sees it
+  uint16_t peer = 0;               // the other end's place in Channel::peers; 0 in a batch
+  uint32_t handshake_us : 23 = 0;  // of a request at its client: from `at` until it left
+  // A detector sets this on a reply of its host's that is not shown to be an answer. It is never stored.
+  bool unshown : 1 = false;
+  TurnKind turn : 8 = TurnKind::kRequest;  // of a request
 };
 
 // At the server, a reply that nobody asked for, or that only closes its connection, has this for a name. Its

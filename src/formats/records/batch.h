@@ -125,7 +125,10 @@ struct ChannelRecord {
   bool udp = false;
   uint32_t owner = 0;          // 1 + a place in the same batch's `owners`, or 0 if it is unknown
   uint32_t request_count = 0;  // those listed, and those left out after `recorded_until`
-  uint32_t extra_turns = 0;    // as in Channel::Peer
+  uint32_t extra_turns = 0;    // these three are as in Channel::Peer
+  uint32_t doubtful = 0;
+  uint32_t pings = 0;
+  bool redirected = false;  // as in Channel::Use
   Offset recorded_until = kWholeSpan;
   std::vector<Message> requests;  // by rising time, like the next two
   std::vector<Message> replies;

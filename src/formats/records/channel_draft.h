@@ -25,6 +25,8 @@ struct ChannelDraft {
     const uint16_t place = entry->second;
     channel.peers[place].requests += record.request_count;
     channel.peers[place].extra_turns += record.extra_turns;
+    channel.peers[place].doubtful += record.doubtful;
+    channel.peers[place].pings += record.pings;
     channel.udp = record.udp && (channel.udp || requests.empty());
     channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
     requests.push_back({record.requests, place});

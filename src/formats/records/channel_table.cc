@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 #include <utility>
 
 #include "formats/records/coin_codes.h"
@@ -15,9 +14,10 @@ namespace {
 constexpr uint8_t kInboundTag = 1;
 constexpr uint8_t kUdpTag = 2;
 constexpr size_t kPorts = 65536;
-// The table ends with this byte and the marks of its outbound requests, even if it has no channel. Releases
-// up to 0.4.0 wrote no such part, and skip it.
-constexpr char kMarksVersion = 1;
+// The table ends with this byte and its marks, even if it has no channel. Releases up to 0.4.0 wrote no such
+// part. Version 1 has only the marks of outbound requests. Version 2 has those of all requests, and after
+// each channel's its margins.
+constexpr char kMarksVersion = 2;
 constexpr int kTurnBits = 2;
 
 // The packed columns, in their stored order. All differences wrap, so any value survives.
@@ -62,10 +62,10 @@ class ChannelWriter {
     PutMessages(channel.requests, 1);
     PutMessages(channel.replies, 2);
     PutTrials(channel);
-    if (!channel.inbound) {
-      for (const Message& request : channel.requests)
-        marks_.Put(request.handshake_us << kTurnBits | static_cast<uint32_t>(request.turn));
-    }
+    for (const Message& request : channel.requests)
+      marks_.Put(request.handshake_us << kTurnBits | static_cast<uint32_t>(request.turn));
+    for (const uint32_t value : {channel.doubtful, channel.pings, channel.redirected ? 1U : 0U})
+      marks_.Put(value);
     const auto requests = static_cast<uint32_t>(channel.requests.size());
     for (const size_t value : {size_t{requests}, channel.replies.size(), channel.trials.size(),
                                connections_.size(), size_t{channel.owner}}) {
@@ -156,10 +156,11 @@ class ChannelWriter {
   std::vector<uint16_t> places_ = std::vector<uint16_t>(kPorts);  // by port; only a hint
 };
 
-std::optional<PackedReader> MarksIn(std::string_view rest) {
-  if (rest.empty()) return std::nullopt;
-  if (rest[0] != kMarksVersion) throw Error("a batch has marks of an unknown version");
-  return PackedReader(rest.substr(1));
+// 0 if there are none.
+int VersionOfMarks(std::string_view rest) {
+  if (rest.empty()) return 0;
+  if (rest[0] < 1 || rest[0] > kMarksVersion) throw Error("a batch has marks of an unknown version");
+  return rest[0];
 }
 
 class ChannelReader {
@@ -169,7 +170,8 @@ class ChannelReader {
     const Column lengths = in.Get(kPackedColumns);
     std::string_view rest = in.Rest();
     for (size_t i = 0; i < kPackedColumns; ++i) columns_[i] = PackedReader(TakeBytes(rest, lengths[i]));
-    marks_ = MarksIn(rest);
+    marks_version_ = VersionOfMarks(rest);
+    if (marks_version_ > 0) marks_ = PackedReader(rest.substr(1));
   }
 
   void GetChannel(ChannelRecord& channel) {
@@ -188,12 +190,16 @@ class ChannelReader {
     GetMessages(channel.requests, 1);
     GetMessages(channel.replies, 2);
     GetTrials(channel);
-    if (channel.inbound || !marks_) return;
+    if (marks_version_ < (channel.inbound ? 2 : 1)) return;
     for (Message& request : channel.requests) {
-      const uint32_t mark = marks_->Get();
+      const uint32_t mark = marks_.Get();
       request.handshake_us = mark >> kTurnBits;
       request.turn = static_cast<TurnKind>(mark % (1 << kTurnBits));
     }
+    if (marks_version_ < 2) return;
+    channel.doubtful = marks_.Get();
+    channel.pings = marks_.Get();
+    channel.redirected = marks_.Get() != 0;
   }
 
   void GetOutline(ChannelRecord& channel) {
@@ -204,7 +210,7 @@ class ChannelReader {
     channel.owner = columns_[kShapes].Get();
   }
 
-  bool has_marks() const { return marks_.has_value(); }
+  bool has_marks() const { return marks_version_ > 0; }
   size_t messages_left() const { return messages_left_; }
 
  private:
@@ -254,13 +260,14 @@ class ChannelReader {
   CoinCodes coins_;
   size_t messages_left_;
   std::array<PackedReader, kPackedColumns> columns_;
-  std::optional<PackedReader> marks_;
+  int marks_version_ = 0;
+  PackedReader marks_;
   std::vector<ConnectionState> connections_;
 };
 
 ChannelTable ReadChannels(std::string_view bytes, size_t count, size_t messages, bool outline) {
   std::vector<ChannelRecord> channels(count);
-  if (count == 0) return {.has_marks = MarksIn(bytes).has_value()};
+  if (count == 0) return {.has_marks = VersionOfMarks(bytes) > 0};
   ColumnReader in(bytes);
   const std::vector<Route> routes = GetRoutes(in, count);
   if (routes.size() != count) throw Error("a batch has fewer channels than its header says");
@@ -277,9 +284,11 @@ ChannelTable ReadChannels(std::string_view bytes, size_t count, size_t messages,
     channel.inbound = (routes[i].tag & kInboundTag) != 0;
     channel.udp = (routes[i].tag & kUdpTag) != 0;
     channel.recorded_until = static_cast<Offset>(until[i]);
+    channel.doubtful = UINT32_MAX;  // unless its marks tell
     outline ? reader.GetOutline(channel) : reader.GetChannel(channel);
     channel.request_count += channel.requests.size() + left_out[i];
     channel.extra_turns = std::min<uint64_t>(extra_turns[i], channel.request_count);
+    channel.doubtful = std::min(channel.doubtful, channel.request_count - channel.extra_turns);
   }
   if (reader.messages_left() != 0) throw Error("a batch has fewer messages than its header says");
   return {std::move(channels), reader.has_marks()};

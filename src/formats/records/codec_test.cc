@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "formats/records/packed.h"
 #include "formats/records/piece_writer.h"
 #include "formats/records/testing/sample_batch.h"
 #include "formats/records/unanswered.h"
@@ -171,14 +172,31 @@ TEST(Codec, KeepsTheMarksOfRequestsAndKnowsAnAgentThatWroteNone) {
   batch.channels[0].requests[0].handshake_us = 499'000;
   batch.channels[0].requests[20].turn = TurnKind::kGoodbye;
   EXPECT_TRUE(SameBatch(batch, DecodeBatch(EncodeBatch(batch))));
-  for (const Batch& unmarked :
-       {Batch{.header = kHeader}, {.header = kHeader, .channels = {PooledChannel(50)}}}) {
-    EncodedRecords records = EncodeRecords(unmarked);
-    EXPECT_FALSE(DecodeBatch(AssembleBatch(kHeader, records)).old_agent);
-    records.channel_table.pop_back();
+  EncodedRecords records = EncodeRecords({.header = kHeader});
+  EXPECT_FALSE(DecodeBatch(AssembleBatch(kHeader, records)).old_agent);
+  records.channel_table.pop_back();
+  EXPECT_TRUE(DecodeBatch(AssembleBatch(kHeader, records)).old_agent);
+}
+
+TEST(Codec, KeepsAChannelsMarginsAndDoubtsEveryRequestOfOlderAgents) {
+  Batch batch = {.header = kHeader, .channels = {PooledChannel(50)}};
+  ChannelRecord& channel = batch.channels[0];
+  channel.doubtful = 7;
+  channel.pings = 300;
+  channel.redirected = true;
+  EXPECT_TRUE(SameBatch(batch, DecodeBatch(EncodeBatch(batch))));
+
+  channel = PooledChannel(50);
+  EncodedRecords records = EncodeRecords(batch);
+  PackedWriter marks;
+  for (size_t i = 0; i < channel.requests.size() + 3; ++i) marks.Put(0);
+  records.channel_table.resize(records.channel_table.size() - 1 - std::move(marks).Finish().size());
+  channel.doubtful = channel.request_count - channel.extra_turns;
+  for (const bool has_version_1 : {false, true}) {
+    if (has_version_1) records.channel_table += '\1';
     const Batch old = DecodeBatch(AssembleBatch(kHeader, records));
-    EXPECT_TRUE(old.old_agent);
-    EXPECT_TRUE(SameBatch(unmarked, old));
+    EXPECT_EQ(old.old_agent, !has_version_1);
+    EXPECT_TRUE(SameBatch(batch, old));
   }
 }
 

@@ -47,6 +47,9 @@ std::vector<ChannelRecord> CutUp(ChannelRecord channel) {
   for (ChannelRecord& part : parts) {
     part.extra_turns = std::min(channel.extra_turns, part.request_count);
     channel.extra_turns -= part.extra_turns;
+    part.doubtful = std::min(channel.doubtful, part.request_count - part.extra_turns);
+    channel.doubtful -= part.doubtful;
+    part.pings = std::exchange(channel.pings, 0);
   }
   return parts;
 }

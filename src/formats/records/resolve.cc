@@ -120,11 +120,13 @@ class SpanBuilder {
     const Doubt doubt = listed.doubt;
     const Lead lead = result_.sensor == Sensor::kConnections ? Lead::kUntimed : leads_.Of(record, owner);
     const uint32_t requests = record.request_count - record.extra_turns;
+    const Margins margins = {record.doubtful, record.extra_turns + record.pings};
     if (doubt != Doubt::kToGroup && (IsOutside(parties) || (path.inbound && doubt != Doubt::kConfirmed))) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
       OtherTraffic& other = AddOther(kind, path, parties, listed.owner, doubt);
       other.count += requests;
       if (!path.inbound) other.lead = std::max(other.lead, lead);
+      other.margins += margins;
     }
     if (path.inbound && parties.service == kNoService && result_.sensor == Sensor::kOwners && requests > 0)
       result_.unlisted_servers.insert({owner, path.server_port, path.udp});
@@ -143,6 +145,8 @@ class SpanBuilder {
     // They count as the service's requests, so that it is tested, but vouch for no client.
     if (path.inbound && doubt == Doubt::kHandshake) use = {.socket = use.socket, .requests = requests};
     use.lead = lead;
+    use.margins = margins;
+    use.redirected = record.redirected;
     entry->second.channel.uses.push_back(use);
   }
 

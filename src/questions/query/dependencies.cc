@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
+#include "engine/health/call_counts.h"
 #include "questions/query/amounts.h"
 #include "questions/query/headlines.h"
 
@@ -77,8 +77,8 @@ void DescribeOutside(const Spread& spread, ServiceId asked, const OutsideUse& us
 struct MeanTime {
   void Add(const pb::CallCounts& counts) {
     seconds += counts.latency_s();
-    calls += std::reduce(counts.buckets().begin(), counts.buckets().end(), 0.0);
-    untimed += static_cast<double>(counts.untimed());
+    calls += static_cast<double>(TimedRequests(counts));
+    untimed += UntimedRequests(counts);
   }
   // Whether it is the mean of nearly all of so many calls. Those that aren't timed may be of another kind.
   bool Covers(Interval calls_per_s) const {

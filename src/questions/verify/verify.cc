@@ -88,8 +88,8 @@ void Check(const pb::TestRecord& test, Claim& claim) {
 }
 
 void CheckGain(const pb::TestRecord& test, const pb::Edge& edge) {
-  if (!IsSame(edge.gain(), test.gain().estimate()) || !IsSame(edge.gain_low(), test.gain().low()) ||
-      !IsSame(edge.gain_high(), test.gain().high()))
+  if (!IsSame(edge.gain(), test.gain().why_no_estimate().empty() ? test.gain().estimate() : 0) ||
+      !IsSame(edge.gain_low(), test.gain().low()) || !IsSame(edge.gain_high(), test.gain().high()))
     throw Error("its test has another gain");
   const pb::TestRecord::Gain& gain = test.gain();
   // Tests from before terms were kept have both ends, and none.

@@ -14,6 +14,11 @@ void SortByTime(std::vector<Item>& items) {
   if (!std::ranges::is_sorted(items, {}, &Item::at)) std::ranges::stable_sort(items, {}, &Item::at);
 }
 
+TurnKind TurnKindOf(const Event& request) {
+  if (request.extra_turn == 0) return request.opens != 0 ? TurnKind::kOpening : TurnKind::kRequest;
+  return request.alert != 0 ? TurnKind::kGoodbye : TurnKind::kExtra;
+}
+
 }  // namespace
 
 Coin CoinOf(const Event& event) {
@@ -52,7 +57,13 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   }
   Entry& entry = found->second;
   ChannelRecord& record = entry.record;
+  if (event.ping != 0) {
+    ++record.pings;
+    return true;
+  }
   const bool request = event.kind == kEventRequest;
+  entry.rounds += event.ends_round;
+  record.redirected |= event.redirected != 0;
   entry.delivered |= !(record.udp && record.inbound && request && event.before_nat != 0);
   if (messages_ >= kMaxToSum && at >= entry.needed_until)
     record.recorded_until = std::min(record.recorded_until, at);
@@ -69,9 +80,9 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
         !request && event.extra_turn != 0 && (record.inbound || (event.alert != 0 && !record.udp));
     Message message = {
         .at = at, .name = goodbye ? kNameOfGoodbye : event.name, .connection = tuple.client_port};
-    if (request && !record.inbound && !record.udp) {
-      message.handshake_us = event.handshake_steps * kHandshakeStepUs;
-      if (event.extra_turn != 0) message.turn = event.alert != 0 ? TurnKind::kGoodbye : TurnKind::kExtra;
+    if (request && !record.udp) {
+      if (!record.inbound) message.handshake_us = event.handshake_steps * kHandshakeStepUs;
+      message.turn = TurnKindOf(event);
     }
     (request ? record.requests : record.replies).push_back(message);
   }
@@ -94,6 +105,9 @@ std::vector<ChannelRecord> ChannelLog::Take(const std::function<uint16_t(uint64_
     if (!entry.delivered && entry.deliveries <= 0) continue;
     ChannelRecord& record = records.emplace_back(std::move(entry.record));
     for (const auto& [place, time_ns] : entry.marks) record.trials[place].coin.held_us = held_us(time_ns);
+    // Datagrams that need no reply make no rounds.
+    const uint32_t likely = record.request_count - record.extra_turns;
+    record.doubtful = record.udp && entry.rounds == 0 ? 0 : likely - std::min(likely, entry.rounds);
     SortByTime(record.requests);
     SortByTime(record.replies);
     SortByTime(record.trials);

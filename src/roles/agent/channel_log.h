@@ -35,6 +35,7 @@ class ChannelLog {
   // The `owner` of each record is the kernel's ID of its caller.
   struct Entry {
     ChannelRecord record;
+    uint32_t rounds = 0;  // as in bpf/labels.h
     uint64_t* group_requests = nullptr;
     Offset needed_until = kWholeSpan;
     std::vector<std::pair<size_t, uint64_t>> marks;  // a place in record.trials, and that event's time

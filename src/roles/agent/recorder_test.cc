@@ -106,15 +106,20 @@ TEST_F(RecorderTest, AnAlertAfterATimeoutIsNoReply) {
   const Channel calls = {.peers = {{.requests = 1}}, .requests = record.requests, .replies = record.replies};
   const pb::CallCounts counts = CallTimer().Count(calls, kSpan);
   EXPECT_EQ(TimedRequests(counts), 0);
-  EXPECT_EQ(counts.untimed(), 1);
+  EXPECT_EQ(counts.requests(), 1);
 }
 
-TEST_F(RecorderTest, AQuickReplyWithAnAlertsLengthIsTimed) {
-  recorder_.Add({.time_ns = Stamp(100), .kind = kEventRequest}, clocks_);
-  recorder_.Add({.time_ns = Stamp(300), .kind = kEventReply, .extra_turn = 1, .alert = 1}, clocks_);
+TEST_F(RecorderTest, CountsPingsUnlistedAndRequestsAsSureOnlyByTheirRounds) {
+  for (const Event& event : {Event{.time_ns = Stamp(100), .kind = kEventRequest, .opens = 1},
+                             {.time_ns = Stamp(500), .kind = kEventRequest},
+                             {.time_ns = Stamp(900), .kind = kEventReply, .ends_round = 1, .redirected = 1},
+                             {.time_ns = Stamp(990), .kind = kEventRequest, .ping = 1}})
+    recorder_.Add(event, clocks_);
   const ChannelRecord record = Sealed().channels.at(0);
-  const Channel calls = {.peers = {{.requests = 1}}, .requests = record.requests, .replies = record.replies};
-  EXPECT_EQ(CallTimer().Count(calls, kSpan).untimed(), 0);
+  ASSERT_EQ(record.requests.size(), 2);
+  EXPECT_EQ(record.requests[0].turn, TurnKind::kOpening);
+  EXPECT_EQ(std::tuple(record.request_count, record.doubtful, record.pings), std::tuple(2, 1, 1));
+  EXPECT_TRUE(record.redirected);
 }
 
 class ConnectingTest : public RecorderTest {

@@ -215,7 +215,8 @@ void Dependencies::ReopenClaims(Micros now) {
         .dependent.Reopen(ToOf(key),
                           {.estimate = edge.gain(),
                            .low = edge.gain_low(),
-                           .high = edge.has_gain_high() ? edge.gain_high() : INFINITY},
+                           .high = edge.has_gain_high() ? edge.gain_high() : INFINITY,
+                           .queued = edge.has_why_no_gain()},
                           now);
   }
 }
@@ -286,7 +287,14 @@ void Dependencies::Publish(ServiceId from, Dependent::Finding finding, const Sou
   Claim& claim = same_proof ? claims_.Restate(key, record) : claims_.Confirm(key, record);
   claim.set_proof_took(finding.proved - finding.opened);
   pb::Edge& edge = *claim.mutable_edge();
-  edge.set_gain(finding.gain->estimate);
+  edge.clear_gain();
+  edge.clear_why_no_gain();
+  if (finding.gain->queued) {
+    edge.set_why_no_gain(record.gain().why_no_estimate());
+  } else {
+    edge.set_gain(finding.gain->estimate);
+  }
+  *edge.mutable_gain_since() = record.gain().has_since() ? record.gain().since() : record.opened();
   edge.set_gain_low(finding.gain->low);
   edge.clear_gain_high();
   edge.clear_why_no_gain_high();

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "engine/mapper/common/rounding.h"
+
 namespace ripplemap {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr float kScatterSeconds = 120;  // for which that is remembered
 constexpr double kMostUnsure = 0.05;
 constexpr int kBeatsOfMinute = kMinute / kSpanLength / kSpansOfBeat;
 constexpr float kFewCalls = 90;  // in all of the beats
+constexpr float kMixSeconds = 30;
+constexpr float kDeviationsOfEnd = 3.3F;
+constexpr size_t kBeatsToKnowScatter = 4;
+constexpr float kUnknownScatter = 4;
 
 constexpr SpanId kMostSpans = kHour / kSpanLength;
 constexpr float kSpanSeconds = kBeatSeconds / kSpansOfBeat;
@@ -45,6 +51,19 @@ CountedBeats::CountedBeats(const pb::HostSummary& summary, SpanId before, SpanId
     parts.push_back(part);
     from = end;
   }
+}
+
+bool Rate::Remix(float seconds, uint32_t count, Margins margins) {
+  const float weight = mix_.requests > 0 ? seconds / (seconds + kMixSeconds) : 1;
+  const auto mix = [&](float& mean, uint32_t more) {
+    mean = std::lerp(mean, static_cast<float>(more) / seconds, weight);
+  };
+  mix(mix_.requests, count);
+  mix(mix_.doubtful, std::min(margins.doubtful, count));
+  mix(mix_.others, margins.others);
+  const bool moved = std::abs(mix_.sure() - published_mix_.sure()) > kLeastChange / 2 ||
+                     std::abs(mix_.all() / published_mix_.all() - 1) > kLeastChange / 2;
+  return moved && count > 0;
 }
 
 void Rate::EndBeat() {
@@ -81,7 +100,7 @@ bool Rate::Leaps() {
   return true;
 }
 
-Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat) {
+Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat, Margins margins) {
   if (counted.seconds <= 0) return Change::kNone;
   Average summary;
   for (const CountedBeats::Part& part : counted.parts) {
@@ -101,7 +120,9 @@ Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat
       return part.counted > 0 && by_beat[part.place] > 0;
     });
     const auto begun = std::min(first + 1, counted.parts.end()) - counted.parts.begin();
-    known_ = static_cast<int8_t>(counted.goes_on ? -std::min<ptrdiff_t>(begun, kBeats) : 0);
+    // A beat that is mostly filled in must not weigh as much as one that was counted.
+    const bool filled_in = !counted.parts.empty() && counted.parts[0].counted == 1;
+    known_ = static_cast<int8_t>(-std::min<ptrdiff_t>(counted.goes_on ? begun : filled_in, kBeats));
     beats_.fill(counted.goes_on ? 0 : summary.per_s() * kBeatSeconds);
   }
   for (const CountedBeats::Part& part : counted.parts) {
@@ -117,12 +138,14 @@ Rate::Change Rate::Add(const CountedBeats& counted, uint32_t count, const ByBeat
   // While its beats have a change, any sum that it is part of may move with each count. So may the
   // count that stands in for an unknown rate.
   const bool moved =
-      estimate_.changed || before.changed || estimate_.sure != before.sure ||
-      (known_ < kBeats && older_.seconds == 0) || (!estimate_.sure && (had_calls || CountIn(kBeats) > 0)) ||
+      Remix(counted.seconds, count, margins) || estimate_.changed || before.changed ||
+      estimate_.sure != before.sure || (known_ < kBeats && older_.seconds == 0) ||
+      (!estimate_.sure && (had_calls || CountIn(kBeats) > 0)) ||
       (estimate_.sure && std::abs(estimate_.per_s() - published_per_s_) > drift * published_per_s_);
   const bool leapt = Leaps();
   if (!leapt && !moved) return Change::kNone;
   published_per_s_ = estimate_.per_s();
+  published_mix_ = mix_;
   return leapt ? Change::kLeapt : Change::kMoved;
 }
 
@@ -132,6 +155,9 @@ void Rate::Store(pb::MapperState::Average& stored) const {
   stored.set_scatter(scatter_);
   stored.set_quiet_s(quiet_s_);
   stored.set_published_per_s(published_per_s_);
+  stored.set_requests_per_s(mix_.requests);
+  stored.set_doubtful_per_s(mix_.doubtful);
+  stored.set_others_per_s(mix_.others);
   stored.set_stage(has_beats_ && (estimate_.sure || !estimate_.changed) ? kMeasuredStage : 0);
 }
 
@@ -150,6 +176,7 @@ Rate Rate::In(const pb::MapperState::Average& stored) {
   rate.has_beats_ = stored.stage() >= kMeasuredStage;
   if (!rate.has_beats_) rate.older_ = {};
   rate.scatter_ = stored.scatter();
+  rate.mix_ = rate.published_mix_ = {stored.requests_per_s(), stored.doubtful_per_s(), stored.others_per_s()};
   rate.quiet_s_ = stored.quiet_s();
   rate.level_per_s_ = rate.published_per_s_ = stored.published_per_s();
   return rate;
@@ -157,6 +184,12 @@ Rate Rate::In(const pb::MapperState::Average& stored) {
 
 void RateSum::AddHost(SpanId counted_until) {
   if (counted_until != kNotCurrent) counted_until_ = std::min(counted_until_, counted_until);
+  bounded_ &= counted_until != kNotCurrent;
+}
+
+void RateSum::AddPossible(const Rate& rate) {
+  unsure_per_s_ += rate.per_s();
+  unsure_messages_per_s_ += std::max<double>(rate.per_s(), rate.mix_.requests) * rate.mix_.all();
 }
 
 void RateSum::Add(const Rate& rate, SpanId counted_until) {
@@ -199,7 +232,48 @@ std::optional<pb::FewCalls> RateSum::few_calls() const {
   return few;
 }
 
-SteadyAverage RateSum::From(SpanId first_beat) const {
+std::optional<pb::RateRange> RateSum::range() const {
+  constexpr float kLongestSeconds = Rate::kBeats * kBeatSeconds;
+  if (rows_.empty()) return std::nullopt;
+  const Counts counts = CountsFrom(std::max(first_trusted_beat_, first_beat_of_change_));
+  // A change may have fallen within the newest beat, so the rate before it stays in the range.
+  const SteadyAverage recent = SinceLastChange(counts.beats, {}, counts.scatter);
+  std::vector<Average> readings = {recent, From(first_trusted_beat_)};
+  if (recent.seconds == 0 && !counts.beats.empty()) readings[0] = {counts.beats[0], kBeatSeconds};
+  std::erase_if(readings, [](Average reading) { return reading.seconds == 0; });
+  if (readings.empty()) return std::nullopt;
+
+  Rate::Mix mix;
+  for (const auto& [rate, until] : rows_) {
+    mix = {mix.requests + rate->mix_.requests, mix.doubtful + rate->mix_.doubtful,
+           mix.others + rate->mix_.others};
+  }
+  // A scatter is itself an estimate. That of a timer is near 0.
+  const float scatter = counts.beats.size() < kBeatsToKnowScatter
+                            ? std::max(counts.scatter, kUnknownScatter)
+                            : std::max(std::min(kUnknownScatter * counts.scatter, 1.0F), counts.scatter);
+  // The root of a count has the same deviation whatever the rate.
+  const float reach = kDeviationsOfEnd * std::sqrt(scatter) / 2;
+  double low = HUGE_VAL;
+  double high = 0;
+  for (const Average reading : readings) {
+    const float seconds = std::min(reading.seconds, kLongestSeconds);
+    const float count = reading.per_s() * seconds;
+    const float sure = std::max(count * mix.sure() - 1, 0.0F);
+    low = std::min<double>(low, std::pow(std::max(std::sqrt(sure) - reach, 0.0F), 2) / seconds);
+    high = std::max<double>(high, std::pow(std::sqrt(count + 1) + reach, 2) / seconds);
+  }
+  // A smaller change than kLeastChange is not published.
+  pb::RateRange range;
+  range.set_low(RoundedDown(low * (1 - kLeastChange)));
+  const bool knows_mix = mix.requests > 0 || readings[0].count == 0;
+  const double others = mix.requests > 0 ? high * (mix.all() - 1) : 2 * mix.others;
+  if (bounded_ && all_counted_ && knows_mix)
+    range.set_high(RoundedUp((high + others + 2 * unsure_messages_per_s_) * (1 + kLeastChange)));
+  return range;
+}
+
+RateSum::Counts RateSum::CountsFrom(SpanId first_beat) const {
   std::array<float, Rate::kBeats> beats{};
   int shared = Rate::kBeats;
   int known = 0;
@@ -236,10 +310,15 @@ SteadyAverage RateSum::From(SpanId first_beat) const {
   // Rows' older averages are over different times, so their sum is worth what its variance says.
   const SpanId trusted = std::max<SpanId>(counted_until_ / kSpansOfBeat - first_beat, 0);
   const float older_s = has_older && trusted >= shared ? older_per_s / older_variance : 0;
-  const auto counts = std::span(beats).first(std::min<SpanId>({shared, known, trusted}));
+  return {.beats = {beats.begin(), beats.begin() + std::min<SpanId>({shared, known, trusted})},
+          .older = {older_per_s * older_s, older_s},
+          .scatter = total > 0 ? variance / total : 1};
+}
+
+SteadyAverage RateSum::From(SpanId first_beat) const {
+  const Counts counts = CountsFrom(first_beat);
   const auto without = [&](size_t newest) {
-    return SinceLastChange(counts.subspan(newest), {older_per_s * older_s, older_s},
-                           total > 0 ? variance / total : 1);
+    return SinceLastChange(std::span(counts.beats).subspan(newest), counts.older, counts.scatter);
   };
   const SteadyAverage sum = without(0);
   if (!sum.changed || sum.seconds > 0) return sum;

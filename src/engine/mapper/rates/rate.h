@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "engine/mapper/rates/steady.h"
+#include "engine/span/message.h"
 #include "proto/mapper_state.pb.h"
 
 namespace ripplemap {
@@ -45,7 +46,7 @@ class Rate {
   };
 
   // Takes each of its host's summaries, from the first that has the row.
-  Change Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat);
+  Change Add(const CountedBeats& counted, uint32_t count, const ByBeat& by_beat, Margins margins);
 
   // The best estimate, however little it rests on.
   double per_s() const { return estimate_.per_s(); }
@@ -60,6 +61,19 @@ class Rate {
  private:
   friend class RateSum;
 
+  // What its latest summaries counted in each second, as in Margins.
+  struct Mix {
+    float requests = 0;
+    float doubtful = 0;
+    float others = 0;
+
+    // Each is a multiple of the requests.
+    float sure() const { return requests > 0 ? 1 - doubtful / requests : 0; }
+    float all() const { return requests > 0 ? 1 + others / requests : 1; }
+  };
+
+  // Returns whether that has moved an end of the range.
+  bool Remix(float seconds, uint32_t count, Margins margins);
   void EndBeat();
   void Estimate(Average summary);
   bool Leaps();
@@ -69,6 +83,8 @@ class Rate {
   float open_beat_ = 0;
   Average older_;
   SteadyAverage estimate_;
+  Mix mix_;
+  Mix published_mix_;
   float scatter_ = 1;  // as for SinceLastChange
   float quiet_s_ = 0;
   float published_per_s_ = 0;
@@ -88,7 +104,9 @@ class RateSum {
   // The rate must outlive this.
   void Add(const Rate& rate, SpanId counted_until);
   // Adds traffic that may or may not belong to the sum.
-  void AddPossible(const Rate& rate) { unsure_per_s_ += rate.per_s(); }
+  void AddPossible(const Rate& rate);
+  // Notes that there may be any more requests than the rows have counted.
+  void AddUncounted() { bounded_ = false; }
   // Leaves out the counts up to then, of which some may have gone to other rows.
   void DistrustUntil(Micros time);
   // The same, but only if the counts have a change.
@@ -97,8 +115,19 @@ class RateSum {
   double per_s() const;
   // For a rate that is unknown. There is none unless that is for want of calls.
   std::optional<pb::FewCalls> few_calls() const;
+  // It holds the mean of the last three minutes, or of the time since the last change, but for a chance of
+  // about one in a thousand. There is none if nothing is counted.
+  std::optional<pb::RateRange> range() const;
 
  private:
+  // The rows' counts, added up.
+  struct Counts {
+    absl::InlinedVector<float, Rate::kBeats> beats;  // the newest first
+    Average older;
+    float scatter = 1;
+  };
+
+  Counts CountsFrom(SpanId first_beat) const;
   SteadyAverage From(SpanId first_beat) const;
 
   absl::InlinedVector<std::pair<const Rate*, SpanId>, 4> rows_;
@@ -106,7 +135,9 @@ class RateSum {
   SpanId first_trusted_beat_ = 0;
   SpanId first_beat_of_change_ = 0;
   double unsure_per_s_ = 0;
+  double unsure_messages_per_s_ = 0;
   bool all_counted_ = true;
+  bool bounded_ = true;
 };
 
 }  // namespace ripplemap

@@ -1,6 +1,5 @@
 #include "engine/mapper/rates/rate.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -47,6 +46,7 @@ class Published {
       for (const auto& [key, flow] : inventory_.host(host).flows()) sum.Add(flow.requests, until);
     }
     per_s = Rounded(sum.per_s());
+    range = sum.range();
   }
   // The counts that it has not yet reported are lost.
   void RestartDetector() { std::ranges::fill(summaries_, TrafficSummary()); }
@@ -61,10 +61,18 @@ class Published {
   void RunTo(int end) {
     while (span < end) Step();
   }
+  // Whether the range leaves out all of the rates between these.
+  bool Misses(double one, double other) const {
+    return range && (range->low() > std::max(one, other) ||
+                     (range->has_high() && range->high() < std::min(one, other)));
+  }
   bool IsWrong(double truth) const { return per_s != 0 && std::abs(per_s / truth - 1) > 0.1; }
 
   int span = 0;
   double per_s = 0;
+  std::optional<pb::RateRange> range;
+  double doubtful_share = 0;  // of the calls
+  uint32_t others_for_each = 0;
 
  private:
   void Record(HostId host, Micros now) {
@@ -73,7 +81,9 @@ class Published {
     HostSpan records = {.host = host, .span = kStart + span - 1, .owners = {{}, {.services = {0}}}};
     if (count > 0) {
       records.channels.push_back({.service = 1, .owner = 1});
-      records.channels[0].peers.push_back({.requests = static_cast<uint32_t>(count)});
+      records.channels[0].peers.push_back({.requests = static_cast<uint32_t>(count),
+                                           .doubtful = static_cast<uint32_t>(doubtful_share * count),
+                                           .pings = others_for_each * static_cast<uint32_t>(count)});
     }
     summaries_[host].Add(records);
     inventory_.host(host).last_span = records.span;
@@ -112,10 +122,60 @@ Shares Watch(Published rate, double truth) {
   return shares;
 }
 
-TEST(KnownIssue, ASlowRateIsSometimesOverATenthOff) {
-  std::mt19937 random(1);
-  const Shares shares = Watch(Published([&](HostId, int) { return Arrivals(0.5, random); }), 0.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shares.wrong, 0.001), "wrong");
+TEST(RateRange, HoldsRandomArrivalsThroughStepsOutagesAndNewLeaders) {
+  for (const auto& [base, burst, widest] :
+       {std::tuple(0.05, 1, 100.0), {0.5, 1, 3.0}, {6, 1, 1.6}, {200, 1, 1.3}, {20, 10, 2.2}}) {
+    std::mt19937 random(1);
+    constexpr int kSpansOfStep = 20 * kSpansOfMinute;
+    const auto truth = [base = base](int span) { return base * (span / kSpansOfStep % 2 == 0 ? 1 : 1.2); };
+    Published rate([&, burst = burst](HostId, int span) {
+      return span % 500 > 470 ? -1 : burst * Arrivals(truth(span) / burst, random);
+    });
+    std::vector<double> widths;
+    double misses = 0;
+    for (; rate.span < 50'000; rate.Step()) {
+      if (rate.span % 500 == 499) rate.RestartDetector();
+      if (rate.span % 777 == 0) rate.ChangeLeader();
+      if (!rate.range || !rate.range->has_high()) continue;
+      misses += rate.Misses(truth(rate.span), truth(std::max(rate.span - 3 * kSpansOfMinute, 0))) ? 1 : 0;
+      widths.push_back(rate.range->high() / std::max(rate.range->low(), base / 10));
+    }
+    ASSERT_GT(widths.size(), 45'000) << base;
+    std::ranges::sort(widths);
+    std::cout << base << " a second: misses " << misses << ", width " << widths[widths.size() / 2] << '\n';
+    EXPECT_LT(misses / static_cast<double>(widths.size()), 0.002) << base;
+    EXPECT_LT(widths[widths.size() / 2], widest) << base;
+  }
+}
+
+TEST(RateRange, ReachesFromTheSureRequestsToAllMessagesAndFollowsThem) {
+  Published rate([](HostId, int) { return 500; });
+  rate.RunTo(10 * kSpansOfMinute);
+  EXPECT_GT(rate.range.value().low(), 90);
+  EXPECT_LT(rate.range.value().high(), 125);
+  rate.doubtful_share = 0.5;
+  rate.others_for_each = 3;
+  rate.RunTo(13 * kSpansOfMinute);
+  EXPECT_EQ(rate.per_s, 100);
+  EXPECT_NEAR(rate.range.value().low(), 47, 3);
+  EXPECT_NEAR(rate.range.value().high(), 425, 25);
+}
+
+TEST(RateRange, IsOnlyALowerEndIfSomeRequestsAreNotCounted) {
+  pb::MapperState::Average stored;
+  stored.set_count(6000);
+  stored.set_seconds(600);
+  stored.set_stage(2);
+  stored.set_requests_per_s(10);
+  const Rate rate = Rate::In(stored);
+  for (const int gap : {0, 1, 2}) {
+    RateSum sum;
+    sum.Add(rate, kStart);
+    if (gap == 1) sum.AddUncounted();
+    if (gap == 2) sum.AddHost(RateSum::kNotCurrent);
+    EXPECT_NEAR(sum.range().value().low(), 8.5, 1.5);
+    EXPECT_EQ(sum.range().value().has_high(), gap == 0);
+  }
 }
 
 TEST(Rate, OfATimerIsKnownAndRightTwoSummariesAfterAnyChange) {
@@ -243,7 +303,7 @@ TEST(Rate, AHiccupInAShortSummaryIsNotTheRate) {
       pb::HostSummary summary;
       summary.set_spans(spans);
       until += spans;
-      rate.Add(CountedBeats(summary, until - spans, until), count, {});
+      rate.Add(CountedBeats(summary, until - spans, until), count, {}, {});
     }
     RateSum sum;
     sum.Add(rate, until);

@@ -181,7 +181,8 @@ void HostTraffic::EndSummary(const pb::HostSummary& summary, Listener changed, R
                      kHoldsMemorySeconds);
       flow.untried_spans = std::exchange(flow.newly_tried, false) ? 0 : flow.untried_spans + summary.spans();
     }
-    const Rate::Change change = flow.requests.Add(counted, requests, std::exchange(flow.new_by_beat, {}));
+    const Rate::Change change = flow.requests.Add(counted, requests, std::exchange(flow.new_by_beat, {}),
+                                                  std::exchange(flow.new_margins, {}));
     if (change != Rate::Change::kNone) moved(key, change);
     if (IsUnheld(flow) != was_unheld && RequestsPerSecondTo(key.service) >= kSurelyTriedPerSecond)
       changed(key);

@@ -53,10 +53,12 @@ class HostTraffic {
     float lately = 0;  // its requests in about the 15 minutes before its last
     Rate requests;
     Average holds;
-    uint32_t untried_spans = 0;  // complete ones since its last trial
+    bool delays_unshown_messages = false;  // as in pb::Edge. It is not saved
+    uint32_t untried_spans = 0;            // complete ones since its last trial
     // Of the summary that is being added.
     uint32_t new_requests = 0;
     ByBeat new_by_beat{};
+    Margins new_margins;
     uint32_t new_holds = 0;
     uint32_t new_connections = 0;
     bool newly_tried = false;
@@ -101,6 +103,8 @@ class HostTraffic {
   bool HasCurrentRates(Micros now) const;
   // For RateSum.
   SpanId CountedUntil(Micros now) const;
+  // Whether its records count every request. A flow record counts a connection, however many that carries.
+  bool CountsAll() const { return sensor != Sensor::kConnections && !ignores_interfaces; }
   // How long the host's complete records have been without these calls of its own.
   Micros Silence(const Flow& flow) const {
     return static_cast<Micros>(spans - flow.called_tick) * kSpanLength;

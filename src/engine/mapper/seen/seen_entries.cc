@@ -130,6 +130,7 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   for (const Part& part : parts) {
     if (part.seen.doubt != seen.doubt) break;
     rate.Add(part.flow->requests, part.counted_until);
+    if (!part.recorder->CountsAll()) rate.AddUncounted();
     open_connections += part.flow->open_connections;
     const pb::Lead lead = part.recorder->LeadOf(key, *part.flow);
     if (lead > entry.lead() && seen.host != kNoHost && (lead != pb::UNTIMED || key.service != kNoService))
@@ -150,6 +151,7 @@ void SeenEntries::WriteEntry(const Catalog& catalog, std::span<const Part> parts
   entry.set_requests_per_s(Rounded(rate.per_s()));
   if (const auto few = rate.few_calls(); few && entry.requests_per_s() == 0)
     *entry.mutable_few_calls() = *few;
+  if (const auto range = rate.range()) *entry.mutable_requests_range() = *range;
   // Other sensors count requests, of which a connection may carry any number.
   if (open_connections == 0 && parts.front().recorder->sensor == Sensor::kConnections)
     entry.set_connections_per_s(entry.requests_per_s());

@@ -33,7 +33,8 @@ auto EachOnesFields(const std::vector<Item>& list) {
 
 auto Fields(const ChannelRecord& channel) {
   return std::tuple(channel.client, channel.server, channel.server_port, channel.inbound, channel.udp,
-                    channel.owner, channel.request_count, channel.extra_turns, channel.recorded_until,
+                    channel.owner, channel.request_count, channel.extra_turns, channel.doubtful,
+                    channel.pings, channel.redirected, channel.recorded_until,
                     EachOnesFields(channel.requests), EachOnesFields(channel.replies),
                     EachOnesFields(channel.trials));
 }

@@ -31,7 +31,9 @@ __noinline int OnRequestInSyn(struct Visit* visit, struct Flow* flow, uint32_t b
   event.time_ns = time_ns;
   event.name = flow->identity + 1;
   if (!flow->serves) event.detail = flow->owner;
+  event.opens = true;
   Emit(&event);
+  flow->round.sure = true;
   flow->extra_turns = kOpeningTurns;
   return flow->instance != 0;
 }

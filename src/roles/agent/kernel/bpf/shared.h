@@ -110,7 +110,11 @@ struct Event {
   };
   uint8_t kind;
   uint8_t side;
-  uint8_t marked;
+  uint8_t marked : 1;
+  uint8_t opens : 1;       // a request: it is the first message of its TCP connection
+  uint8_t ping : 1;        // a request: it is most likely an HTTP/2 ping, and is only counted
+  uint8_t ends_round : 1;  // a reply: it is the first after a message that surely began a request
+  uint8_t redirected : 1;  // as in Flow
   uint8_t udp : 1;
   uint8_t before_nat : 1;   // its packet had the host's NAT rules still to pass
   uint8_t extra_turn : 1;   // see IsExtraTurn and MayBeServersGoodbye
@@ -229,11 +233,12 @@ struct Stream {
   uint8_t varies : 1;    // some payload could not have been one
 };
 
-// See split_requests.h.
+// See labels.h.
 struct Round {
   uint8_t asked;    // the client's messages
   uint8_t answers;  // the server's since then
   uint8_t split;    // up for each earlier round of two messages and one answer, and down for any other
+  bool sure;        // a message that surely began a request has had none of the server's since
 };
 
 enum FlowPhase { kFlowSynSeen, kFlowSynAnswered, kFlowEstablished };

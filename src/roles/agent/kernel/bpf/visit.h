@@ -33,7 +33,8 @@ struct Visit {
   uint8_t payload;
   bool first;       // of the payloads that were seen in its direction
   bool in_stream;   // its direction has had no turn for kStreamUs
-  bool extra_turn;  // as in Event
+  bool extra_turn;  // as in Event, like the next
+  bool ends_round;
   uint32_t name;
   uint32_t silence_us;
   uint32_t previous_bytes;  // of the message before it, in its direction
@@ -57,6 +58,7 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
   visit->waits = false;
   visit->covered = false;
   visit->extra_turn = false;
+  visit->ends_round = false;
   visit->pulse_due = false;
   visit->trial = TrialRefused(kTrialNotChosen);
 }
