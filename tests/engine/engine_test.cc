@@ -88,13 +88,8 @@ TEST(EngineTest, MapsEveryCallOfTheDemo) {
       .reuse = 1;
   std::vector<double> waits;
   for (uint64_t seed = 1; seed <= 7; ++seed) {
-<<<<<<< ours
-    const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute,
-                                         {.seed = seed, .realism = sim::Realism::None(), .threads = 2})
-                               .score;
-=======
-    const MapScore score = MapTruthfully(mesh, 5 * kMinute, {.seed = seed, .threads = 2}).score;
->>>>>>> theirs
+    const MapScore score =
+        MapTruthfully(mesh, 5 * kMinute, {.seed = seed, .realism = sim::Realism::None(), .threads = 2}).score;
     EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
     waits.push_back(score.kinds[kWaits].recall.value());
   }
