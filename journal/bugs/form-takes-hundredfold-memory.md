@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** A form may have 200,000 parameters, which leaves room for every service of the largest map and a reviewed list beside them. The parser stops there.
 
+**What is left.** One parameter can still take more than its size. The worst of ten that we tried was a listing of `a;a;a;…`, at 32 times. A limit on its words would also refuse long listings on the command line, so there is none.
+
 **Test.** `ServerTest.OnlyAReaderMayPostALongPerimeter`.
