@@ -1,26 +1,52 @@
 # The journal
 
-The files beside this one each record a design decision, with the options that lost, or a set of measurements. They describe the code of their time.
-`bugs/` has one file for each bug since 0.3.0: who found it, its cause, the fix, what failed and what it cost. They are listed here by state.
+The files beside this one each record a design decision, with the options that lost, or a set of measurements.
+They describe the code of their time. `bugs/` has one file for each cause of bugs: who found it, the fix,
+what failed and what it cost. `tools/journal_index.py` writes this list.
 
-## Decisions since 0.3.1
+## Decisions
 
 - [Adopting services](adoption.md)
+- [Against the first version](against-first-map.md)
+- [The agent's cost for each request, and its timers](agent-cost.md)
 - [An address is no identity](an-address-is-no-identity.md)
+- [Answers are messages, and their lists are cut short](answers-and-their-speed.md)
 - [An archive that starts quickly and levels off](archive-retention.md)
 - [Direction and delivery: ask the kernel, or say that it is in doubt](ask-or-doubt.md)
 - [Two things that only the operator knows](asking-the-operator.md)
+- [Attributing calls without an owner](attribution.md)
+- [Giving the baselines their best chance](baselines.md)
+- [The batch codec](batch-codec.md)
+- [A blast radius has three tiers](blast-radius-tiers.md)
 - [Bounding the gain](bounding-the-gain.md)
+- [Bursts and twins: two things that a neighbour can't fake](bursts-and-twins.md)
 - [Calls that come back](calls-that-come-back.md)
+- [Checking the promises on the new agent, engine and shards](checking-the-new-holds.md)
+- [Checking the promises from outside](checking-the-promises.md)
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
+- [Leaving a silent collector within a second](collector-failover.md)
+- [One schema for configs, and roles in certificates](config-and-identity.md)
+- [Watching containers, and following NAT](containers-and-nat.md)
+- [Holes in the control plane's promises](control-promises.md)
 - [The controllers' cost with pulses](controllers-with-pulses.md)
+- [What counts as two machines, and how a loss is noticed](copies-by-machine.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes.md)
 - [Counting false claims after the rules changed](counting-false-claims.md)
+- [The delay budget](delay-budget.md)
 - [`depends` from flow records and on real servers](depends-from-flows.md)
+- [Detectors take whole hosts from the leader, and keep them](detector-work.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
+- [Ending a hold early](ending-a-hold-early.md)
+- [When an etcd member may trust its own disk](etcd-members.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
+- [Replacing a lost leader without waiting for its lease](failover.md)
+- [Every way that the engine has been fooled](false-claims.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
+- [The first whole map](first-map.md)
 - [Calls in the first minute](first-minute.md)
+- [Flow exports: our own decoder, and proof of completeness](flow-exports.md)
+- [The flow store](flow-store.md)
+- [Fooling the new engine](fooling-the-new-engine.md)
 - [Ten times Kestrel, on one mesh](full-size.md)
 - [Edges' health, and rules of what should never happen](health-and-rules.md)
 - [Why a `depends` edge from held replies can be believed](held-replies-argument.md)
@@ -29,63 +55,107 @@ The files beside this one each record a design decision, with the options that l
 - [Identity apart from place](identity-apart-from-place.md)
 - [What idle collectors cost](idle-collectors.md)
 - [A chain of waits is inferred only if the rates leave no way round it](inferred-chains.md)
+- [The injector](injector.md)
 - [Reading the interfaces off the agent's main loop](interfaces-off-the-main-loop.md)
+- [What it would take to map kept-alive and UDP calls](kept-alive-and-udp-calls.md)
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
-- [Limits follow programs](limits-follow-programs.md)
 - [What the lab showed, and rates while pods move](kubernetes-trials.md)
 - [Watching Kubernetes, and knowing how far the watch is sure](kubernetes-watch.md)
+- [The lab: real processes that leave nothing behind](lab.md)
+- [Holds that last over 5 ms](late-releases.md)
+- [When a moved answer is no wait](late-waits.md)
 - [Reading fewer pairs, and shipping fewer calls](leading-pairs.md)
+- [Limits follow programs](limits-follow-programs.md)
+- [The main job, and what was built around it](main-job.md)
+- [Matching a request to a service](matching-sockets.md)
+- [What 0.3.0's figures were measured on, and what they miss](measuring-0.3.0.md)
+- [Measuring 0.3.1](measuring-0.3.1.md)
+- [Generating meshes that are no easier than Kestrel, and knowing their truth](mesh-generator.md)
+- [Finding requests in packets, and counting them](messages-and-their-count.md)
+- [Naming things from the records](names-from-records.md)
 - [A command line that two services have names neither](namesakes.md)
 - [Sparing an exempt caller that no plan has heard of](new-exempt-callers.md)
 - [A budget with one assumption](one-assumption.md)
+- [No two clocks are compared](one-clock.md)
 - [One keeper of the control state](one-keeper.md)
+- [One plain test in place of the tracer](one-plain-test.md)
+- [One table of instances](one-table-of-instances.md)
 - [One table of seen calls](one-table-of-seen-calls.md)
 - [Only the kernel names a caller](only-the-kernel-names-a-caller.md)
 - [The outside check of 0.4.0](outside-check-of-0.4.0.md)
 - [The outside check of pods, exports and joining](outside-check-of-pods-exports-and-joining.md)
 - [The outside check of pulses and leases](outside-check-of-pulses-and-leases.md)
 - [The outside check of the redesigns](outside-check-of-the-redesigns.md)
+- [Only a connection's own evidence shows an answer](own-evidence.md)
+- [Finding who made a call](owners.md)
+- [A perimeter allows what was seen, not only what was proved](perimeters-allow-what-was-seen.md)
 - [Policies by label](policies-by-label.md)
+- [Pooled neighbours: winning back the largest loss of recall](pooled-neighbours.md)
+- [A version comes into force together with the evidence behind it](publishing.md)
 - [Why a `depends` edge can be believed](pulses-argument.md)
 - [Taking pulses from the simulator to the cluster](pulses-in-the-cluster.md)
 - [Pulses in the kernel](pulses-in-the-kernel.md)
 - [Pulses and held replies on real machines](pulses-on-real-machines.md)
 - [Pulses: what was tried, and what it gained](pulses.md)
 - [Checks that are quick enough to run](quick-checks.md)
+- [Proving the calls of a service that can't be held](quiet-services.md)
+- [`reaches` and `precedes`: one hop, and only what an argument allows](reaches.md)
+- [Why real processes mapped more slowly than the simulator](real-against-simulated.md)
+- [Running on real machines](real-machines.md)
+- [What real servers taught the engine](real-servers.md)
+- [Testing on real software](real-software.md)
+- [Removing an edge](removal.md)
+- [Holds on replies](reply-holds.md)
+- [Request rates, without handshakes](request-rates.md)
+- [Recording requests: the format, thinning, and who reads what](request-records.md)
 - [Results before 0.4.0](results-before-0.4.0.md)
+- [A review of the tests that the last fixes changed](review-of-changed-tests.md)
+- [An independent review of the fault checker](reviewing-the-checker.md)
 - [Reviewing the pulses](reviewing-the-pulses.md)
+- [Reaching a request's later calls without an owner](routes.md)
 - [Rules for each host, a trial in the kernel, and doubts that the operator decides](rules-for-each-host.md)
+- [Running the package as a new user would](running-under-systemd.md)
+- [Mapping hosts whose cores are saturated](saturated-cores.md)
+- [Finding the bottlenecks at full size and at ten times that](scale.md)
 - [Scheduling pulses](scheduling-pulses.md)
+- [Scheduling: a market for each budget, and no time slots](scheduling.md)
 - [A second review of the pulses](second-review-of-the-pulses.md)
+- [Dividing the leader's work by caller](shards.md)
 - [Sharing the budget between calls and pulses](sharing-the-budget.md)
+- [The simulator's hosts stall by default](simulator-with-stalls.md)
+- [The simulator: exact, and parallel in space](simulator.md)
 - [Summing latencies at the source, and shipping what tests read](sums-at-the-source.md)
 - [Collectors sum their own records](sums-on-the-collectors.md)
 - [Testing each step of a chain by its own holds](testing-each-step.md)
+- [Who gets the marks](the-market.md)
+- [The test: trace with passive links, prove with two bets](the-test.md)
+- [The web page: Debian's libraries, and no whole-graph picture](the-web-page.md)
 - [A third review of `depends`](third-review-of-depends.md)
 - [Timing answers from the call](timing-from-the-call.md)
+- [Tracing backwards, and calls that no coin can move](tracing-backwards.md)
+- [Round trips within a site are not all alike](uneven-round-trips.md)
 - [The calls that a day doesn't prove](unproved-calls.md)
+- [Evidence that nothing was missed](unseen-traffic.md)
 - [`verify` and `catalog check` at 40,000 services](verify-and-catalogs-at-size.md)
 - [What a collector spends its CPU on](what-a-collector-spends.md)
+- [A version costs what has changed](what-changed.md)
+- [What exporters send, and what counts as an answer](what-exporters-send.md)
+- [Which clients may be held](which-clients-may-be-held.md)
+- [Which workload has a socket](which-workload-has-a-socket.md)
 - [Counting the mapper's work at two sizes](work-at-two-sizes.md)
+- [A second estate, and one funnel for both](yardstick.md)
 
 ## Open
 
-- [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
-- [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
 - [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
-- [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
-- [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
-- [Large gRPC messages inflate a rate](bugs/grpc-window-updates-count-as-requests.md)
+- [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
-- [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
-- [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
-- [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
@@ -94,35 +164,19 @@ The files beside this one each record a design decision, with the options that l
 ## Partly fixed
 
 - [Each fault left collectors with more connections](bugs/collectors-keep-every-agents-connection.md)
-- [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
+- [BPF data planes went around the hook, and spans stayed complete](bugs/data-planes-go-around-the-hook.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
-- [An exempt pod's new sandbox was held while its node was cut from the API server](bugs/exempt-pod-on-a-node-cut-from-the-api.md)
-- [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
-- [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
-- [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
-- [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
-- [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
-- [A controller's hung disk held up publishing](bugs/hung-disk-holds-up-publishing.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
-- [Deleting the namespace deleted a storage class's volumes](bugs/namespace-takes-volumes.md)
-- [Naming a running cluster stopped its map and ended its exemptions](bugs/naming-a-running-cluster.md)
-- [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [The outside check failed programs that kept their promises](bugs/outside-check-demanded-too-much.md)
 - [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
 - [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
+- [The agent's qdisc clashed with the CNI bandwidth plugin's](bugs/qdisc-clashes-with-bandwidth-plugin.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
-- [Retries fed an overload](bugs/retries-feed-overload.md)
 - [A call that comes back by an unseen way is held twice](bugs/returning-call-held-twice.md)
-- [Short queries passed for HTTP/2's pings](bugs/short-queries-passed-for-pings.md)
-- [Subscribers with short sessions borrowed other clients' proof](bugs/short-subscribers-borrow-a-proof.md)
 - [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
-- [A subscriber kept the proof that its earlier requests had earned](bugs/subscriber-keeps-its-requests-proof.md)
-- [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
-- [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 - [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
-- [Two lost collectors were never written off](bugs/write-off-never-comes.md)
 
 ## Closed as a stated limit
 
@@ -136,7 +190,6 @@ The files beside this one each record a design decision, with the options that l
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
-- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 
 ## Fixed
 
@@ -156,6 +209,7 @@ The files beside this one each record a design decision, with the options that l
 - [With the leader cut from one collector, its agents got no plans, and `status` gave a false reason](bugs/agents-stay-where-no-plans-come.md)
 - [A port's other name passed to whoever had the socket next](bugs/aliases-outlive-owners.md)
 - [A host's address with its subnet's length admitted the subnet](bugs/allow-list-widens-address.md)
+- [Under Istio's ambient mode, every call was ztunnel's](bugs/ambient-mesh-calls-were-ztunnels.md)
 - [An exception in a background task ended its process, or was only logged](bugs/an-exception-in-a-task-ends-the-process.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
 - [The export for Backstage told of no gap](bugs/backstage-export-hides-gaps.md)
@@ -184,6 +238,7 @@ The files beside this one each record a design decision, with the options that l
 - [A change of the catalog dropped known clients](bugs/clients-tied-to-service-ids.md)
 - [A host whose clock was set back was not read until it passed its last span](bugs/clock-set-back-hides-a-host.md)
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
+- [A CMDB's row for one port allowed holds on its whole host](bugs/cmdb-row-allowed-a-whole-host.md)
 - [A CMDB's row for one host allowed holds on all](bugs/cmdb-row-allowed-every-host.md)
 - [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
 - [A returning collector's old pause undoes a resume](bugs/collectors-old-pause-undoes-resume.md)
@@ -192,6 +247,7 @@ The files beside this one each record a design decision, with the options that l
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
 - [Settings commands kept a new leader from taking over](bugs/commands-starve-takeover.md)
 - [With flow records, a neighbour's wait passed for a service's own](bugs/connection-kept-open-for-a-neighbour.md)
+- [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A container behind `docker-proxy` was no service](bugs/container-behind-docker-proxy.md)
 - [blog-httpd and blog-pgsql became one service](bugs/container-names-merged.md)
 - [Calls to an unlisted container were proved as calls to its host's service](bugs/container-taken-for-hosts-service.md)
@@ -214,6 +270,7 @@ The files beside this one each record a design decision, with the options that l
 - [Damage to the waiting log went uncounted](bugs/damaged-waiting-log.md)
 - [A node's data folder has the only copy of its renewed certificate](bugs/data-folder-holds-only-renewal.md)
 - [An exempt service's calls were held ten minutes after its agent died](bugs/dead-agent-ended-an-exemption.md)
+- [Ten minutes after an agent died, `perimeter --out` lifted its host's rules](bugs/dead-agent-lifts-its-hosts-rules.md)
 - [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
 - [Dead export sessions pushed out live ones](bugs/dead-export-sessions-evict-live-ones.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
@@ -224,6 +281,7 @@ The files beside this one each record a design decision, with the options that l
 - [`dependencies` denied a call that the map had](bugs/dependencies-denies-recorded-call.md)
 - [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
+- [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
 - [A script was drafted as `command: python3`](bugs/discover-drafts-interpreter.md)
@@ -240,6 +298,7 @@ The files beside this one each record a design decision, with the options that l
 - [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
 - [A dry run missed cuts at a floating address that left and came back](bugs/dry-run-misses-floating-address.md)
 - [A dry run missed a pool of which only one direction was exported](bugs/dry-run-misses-one-way-pool.md)
+- [Calls from before an instance had its name kept the old one](bugs/earlier-calls-keep-old-names.md)
 - [Egress limits cut a host's calls to its own container](bugs/egress-cuts-own-container.md)
 - [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
@@ -255,8 +314,11 @@ The files beside this one each record a design decision, with the options that l
 - [A reboot of one etcd member and a lost disk on another stopped the cluster](bugs/etcd-reboot-then-one-lost-disk.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
+- [Every Linux node was taken to fit the image](bugs/every-linux-node-fit-the-image.md)
+- [Every run of the roll restarted every server](bugs/every-upgrade-restarted-every-server.md)
 - [An evicted pod got its address back at a failover](bugs/evicted-pod-got-its-address-back.md)
 - [An exempt service's calls were held as docker-proxy passed them on](bugs/exempt-call-held-behind-docker-proxy.md)
+- [An exempt pod's new sandbox was held while its node was cut from the API server](bugs/exempt-pod-on-a-node-cut-from-the-api.md)
 - [An exempt program was held when an allowed one's port was redirected to it](bugs/exempt-program-held-behind-a-redirect.md)
 - [An exempt program was held under another's wildcard socket](bugs/exempt-program-held-under-a-wildcard.md)
 - [An exempt Python, Java or Node server was held after it moved to another port](bugs/exempt-script-held-on-a-new-port.md)
@@ -274,6 +336,7 @@ The files beside this one each record a design decision, with the options that l
 - [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
 - [Queries printed unanswered exported connections with no doubt](bugs/exported-flows-lose-their-doubt.md)
 - [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
+- [A reset confirmed a stranger, and a firewall's true answers confirmed nobody](bugs/exported-presence-taken-for-an-answer.md)
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
 - [Refused connections vanished from spans whose starts can't be timed](bugs/exported-refusals-vanish.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
@@ -282,11 +345,13 @@ The files beside this one each record a design decision, with the options that l
 - [An exported connection on which only the server sent was not stored](bugs/exported-subscriber-dropped.md)
 - [A silent exporter kept its collector at 503](bugs/exporter-keeps-its-collector-unhealthy.md)
 - [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
+- [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [A failed write or deletion was never made up for](bugs/failed-calls-that-were-swallowed.md)
 - [A collector whose disk has failed stores no exports](bugs/failed-disk-stores-no-exports.md)
 - [Exports that waited on a failed disk stayed unstored at a healthy peer](bugs/failed-disk-strands-waiting-exports.md)
+- [Helm alone cannot remove two servers that never ran](bugs/failed-scale-up-cannot-be-undone.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
 - [A write error on one small file lost exports uncounted](bugs/failed-tally-loses-exports.md)
 - [A new leader forgot that a relabelled pod is exempt](bugs/failover-forgot-a-pods-exemption.md)
@@ -296,6 +361,7 @@ The files beside this one each record a design decision, with the options that l
 - [One controller's fast clock leaves nodes with certificates that have not begun](bugs/fast-clock-renews-into-future.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [The fault checker passed a cluster that stood still during one machine's fault](bugs/fault-checker-misses-a-standstill.md)
+- [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
 - [Flow records give `depends` for a call that nobody awaits](bugs/flows-give-an-unawaited-call-a-dependency.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
@@ -304,16 +370,20 @@ The files beside this one each record a design decision, with the options that l
 - [A disk that forgot its promise let two leaders send plans](bugs/forgotten-promise-lets-two-lead.md)
 - [A forgotten value left the servers' data behind](bugs/forgotten-values-left-data-behind.md)
 - [Joining forked settings ended a renamed service's exemption](bugs/forked-rename-ends-exemption.md)
+- [A form within the limit took over 100 times its size](bugs/form-takes-hundredfold-memory.md)
 - [A failed formula was taken for a command](bugs/formula-error-as-command.md)
 - [Controllers whose disks filled together stayed healthy](bugs/full-controllers-stay-healthy.md)
 - [A queue that was always full passed for no queue](bugs/full-queue-passed-for-none.md)
 - [No `helm upgrade` could raise the bound of servers that were full](bugs/full-servers-block-their-upgrade.md)
+- [A gain that changes while its calls stay keeps its old interval](bugs/gain-changes-while-its-calls-stay.md)
+- [A gain's interval leaves out the wait in a queue](bugs/gain-leaves-out-the-queue.md)
 - [A gain stayed after the last calls had ended](bugs/gain-stayed-after-the-last-call.md)
 - [Workloads that were long gone filled the catalog](bugs/gone-workloads-fill-the-catalog.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
 - [A goodbye to a closed connection passed for an answer](bugs/goodbye-to-a-closed-connection.md)
 - [With GRO, dropped datagrams counted as delivered](bugs/gro-lookup-taken-for-delivery.md)
 - [A stranger became a client by sending to a group](bugs/group-stranger-becomes-client.md)
+- [Large gRPC messages inflate a rate](bugs/grpc-window-updates-count-as-requests.md)
 - [Guessed servers pushed out a real one's clients](bugs/guessed-servers-push-out-real-ones.md)
 - [Half-closed connections were not listed](bugs/half-closed-connections-unlisted.md)
 - [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
@@ -324,6 +394,7 @@ The files beside this one each record a design decision, with the options that l
 - [`health` hid the calls that timed out](bugs/health-hid-timeouts.md)
 - [`health` showed no failure while a callee's machine was dead](bugs/health-missed-a-dead-machine.md)
 - [`health` gave low rates after restarts](bugs/health-rates-after-restarts.md)
+- [`health` takes a slow subscriber's push for a reply](bugs/health-takes-a-push-for-a-reply.md)
 - [`health` timed TLS tickets in place of replies](bugs/health-timed-tls-tickets.md)
 - [One resent SYN halved the rates from flow records](bugs/health-took-open-connections-for-idle.md)
 - [Replacing two exporting collectors' disks in turn lost exports](bugs/healthy-before-exports-are-stored.md)
@@ -334,14 +405,17 @@ The files beside this one each record a design decision, with the options that l
 - [Version numbers went back, and a pause vanished, when the controllers had only old disks](bugs/history-guessed-from-old-disks.md)
 - [Replies held at the caller broke the callee's budget, the 5 ms and exemptions](bugs/holds-at-the-caller.md)
 - [Holds went on for up to 6 s after two collectors' disks hung](bugs/holds-go-on-over-hung-disks.md)
+- [Hosts that recorded only connections held replies that no test could read](bugs/holds-that-no-test-reads.md)
 - [Holds went on while nothing could be analysed](bugs/holds-while-nothing-is-analysed.md)
 - [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
 - [Tests of HTTP servers crashed when a request got no answer](bugs/http-tests-crash-without-an-answer.md)
+- [A controller's hung disk held up publishing](bugs/hung-disk-holds-up-publishing.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
 - [A TLS server that hung could look fast](bugs/hung-tls-server-looks-fast.md)
 - [An idle connection behind a redirect was listed at the wrong port](bugs/idle-connection-behind-a-redirect.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
+- [An idle standby was no instance](bugs/idle-standby-unguarded.md)
 - [Repeated calls made a false `inferred` row](bugs/inferred-from-repeated-calls.md)
 - [Unknown rates made a false `inferred` row](bugs/inferred-from-unknown-rates.md)
 - [Restarting nodes in the order that `init` listed them stalled](bugs/init-lists-controllers-before-etcd.md)
@@ -379,6 +453,7 @@ The files beside this one each record a design decision, with the options that l
 - [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
 - [A client on the same host switched off the check for a neighbour in step](bugs/local-client-hides-neighbour-in-step.md)
 - [The default rules cut containers that call a service on their own host](bugs/local-containers-address-lost.md)
+- [A locked-down kernel's refusal was blamed on its version](bugs/lockdown-blamed-on-the-version.md)
 - [A worker with a long command got other workers' calls](bugs/long-command-takes-other-workers.md)
 - [After many large commands, etcd's members could not restart](bugs/long-etcd-log-blocks-restart.md)
 - [A long history could never be restored](bugs/long-history-never-restores.md)
@@ -402,10 +477,13 @@ The files beside this one each record a design decision, with the options that l
 - [A Unix client with a name of its own was not recorded](bugs/named-unix-client-unseen.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
 - [Lowering a budget started holds on a namesake](bugs/namesakes-budget-ended-a-watch.md)
+- [Deleting the namespace deleted a storage class's volumes](bugs/namespace-takes-volumes.md)
+- [Naming a running cluster stopped its map and ended its exemptions](bugs/naming-a-running-cluster.md)
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
 - [A second program on an adopted port was taken for the first](bugs/neighbour-on-the-same-port.md)
 - [Nested jumps took all of the API's threads](bugs/nested-jumps-hang-api.md)
 - [A host with IPv6 had complete spans by NetFlow v5](bugs/netflow-v5-hides-ipv6.md)
+- [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [A new caller on a retired service's port passed for the old one](bugs/new-caller-on-a-reused-port.md)
 - [Adding a controller lost the saved day of health](bugs/new-controller-loses-the-days-health.md)
@@ -420,6 +498,7 @@ The files beside this one each record a design decision, with the options that l
 - [A rule with `new_since` stopped being checked after 90 days](bugs/new-since-dies-with-expiry.md)
 - [`new_since` took an old caller for a new one](bugs/new-since-flags-old-caller.md)
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
+- [The shipped Prometheus job paged for a missing leader](bugs/no-leader-alert-without-its-job.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
 - [During an upgrade, `health` counted no connection that timed out](bugs/old-agents-timeouts-are-no-refusals.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
@@ -447,12 +526,14 @@ The files beside this one each record a design decision, with the options that l
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [Calls that were under way as an agent started stopped `--egress` policies](bugs/ownerless-record-stops-egress-policies.md)
 - [The page differed from the commands, and from its own controls](bugs/page-differs-from-commands.md)
+- [The page left out what the commands say](bugs/page-left-out-what-commands-say.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
 - [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
 - [A new pause lapsed if one disk was put back while another controller was away](bugs/pause-lapses-on-an-old-disk.md)
 - [`pause` failed while the cluster waited for `restore`](bugs/pause-refused-before-a-restore.md)
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
+- [A percentile could be over a fifth off](bugs/percentile-over-a-fifth-off.md)
 - [Requests in three writes got a third of their gain](bugs/pieces-of-a-request-shrink-its-gain.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [An agent's Kubernetes token is shown to other clusters](bugs/pod-token-shown-to-other-clusters.md)
@@ -527,7 +608,9 @@ The files beside this one each record a design decision, with the options that l
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
 - [A retired host's job was cut without a word](bugs/retired-hosts-job-is-cut.md)
+- [Retries fed an overload](bugs/retries-feed-overload.md)
 - [A local port that was used again passed for an open connection](bugs/reused-local-port-passes-for-a-pool.md)
+- [An exempt unit was held on a port that it shared](bugs/reuseport-exempt-unit-held.md)
 - [Reverse lookups that did not finish passed for addresses without names](bugs/reverse-dns-cut-short.md)
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
 - [Rebuilding every host fills the list of revocations](bugs/revocations-fill-up.md)
@@ -552,12 +635,17 @@ The files beside this one each record a design decision, with the options that l
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
 - [A share was "measured" though only a part of it was](bugs/share-measured-in-part.md)
 - [Another host's answer at a shared address was taken for a guest's](bugs/shared-address-answer-taken-for-a-guests.md)
+- [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
 - [The rules for a shared address cut its callers' other calls](bugs/shared-address-rules-cut-other-calls.md)
 - [The rules guessed wrongly whether a call to a shared address had been translated](bugs/shared-address-taken-for-untranslated.md)
 - [A short connection is assumed to carry one call](bugs/short-connection-used-again.md)
 - [One host's short longest request replaced another's default](bugs/short-longest-request-won.md)
+- [Short queries passed for HTTP/2's pings](bugs/short-queries-passed-for-pings.md)
+- [Subscribers with short sessions borrowed other clients' proof](bugs/short-subscribers-borrow-a-proof.md)
 - [Connections that timed out just after a span's end lost their caller](bugs/short-timeouts-lost-their-caller.md)
 - [A change that `status` had shown could vanish](bugs/shown-change-vanishes.md)
+- [An inbound sidecar doubled a service's rate](bugs/sidecar-doubles-a-rate.md)
+- [A sidecar hid a forbidden call](bugs/sidecar-hides-forbidden-call.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
 - [Ten minutes after an agent died, answers were sure again](bugs/silence-ends-an-instance.md)
 - [The agent's own connection stopped the holds on a host's local calls for ten minutes](bugs/silent-connection-stops-all-local-holds.md)
@@ -574,10 +662,13 @@ The files beside this one each record a design decision, with the options that l
 - [A collector with a slow disk seemed quick, and drew agents from the others](bugs/slow-disk-seems-quick.md)
 - [Connections that opened slowly were called refused](bugs/slow-handshake-stored-as-refused.md)
 - [A slow `flows query` failed when its oldest minute expired](bugs/slow-query-meets-expiry.md)
+- [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)
 - [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [A collector's small files could be torn, or read as zero](bugs/small-files-overwritten-in-place.md)
+- [A program's own socket pair was taken for a call](bugs/socket-pair-taken-for-a-call.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
+- [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
 - [A stand-in stayed the service after its address had left](bugs/stand-in-stays-the-service.md)
@@ -585,6 +676,7 @@ The files beside this one each record a design decision, with the options that l
 - [Controllers that were all short of CPU passed the lead round](bugs/starved-controllers-pass-the-lead.md)
 - [An etcd that was starved of CPU was founded anew for ever](bugs/starved-etcd-is-founded-for-ever.md)
 - [A restart just after a change of the catalog lost the clients of a moved port](bugs/state-named-with-a-newer-catalog.md)
+- [`status` missed a controller's hung disk, and blamed a sound detector](bugs/status-knew-only-its-own-controller.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
 - [The stored evidence of a `depends` didn't prove it](bugs/steps-of-a-chain-were-not-proved.md)
@@ -593,6 +685,7 @@ The files beside this one each record a design decision, with the options that l
 - [A stray comma filled a controller's memory](bugs/stray-comma-fills-controller.md)
 - [Strict egress rules spared a limited host's own container](bugs/strict-egress-spared-a-container.md)
 - [systemd-resolved passed for a listed DNS server on its host](bugs/stub-resolver-taken-for-dns-server.md)
+- [A subscriber kept the proof that its earlier requests had earned](bugs/subscriber-keeps-its-requests-proof.md)
 - [A subscriber won its bets by being slower than another client](bugs/subscriber-slower-than-a-loop.md)
 - [A term could begin without a confirmed pause or exemption](bugs/term-begins-without-a-pause.md)
 - [The test of a detector that is cut off had a race](bugs/test-of-a-cut-off-detector-had-a-race.md)
@@ -609,11 +702,14 @@ The files beside this one each record a design decision, with the options that l
 - [The tutorial's perimeter admitted the office](bugs/tutorial-admits-office.md)
 - [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
 - [With two of five collectors gone, a restarted host went unread for nine minutes](bugs/two-lost-collectors-stall-a-host.md)
+- [A request whose body follows its header counts twice](bugs/two-writes-double-the-rate.md)
+- [A UDP program on a TCP service's number was proved as that service](bugs/udp-neighbour-proved-as-tcp-service.md)
 - [Calls from port 53, and replies from a new port, are listed the wrong way](bugs/udp-roles-by-port.md)
 - [A UDP stranger gave a service of both protocols a false edge](bugs/udp-stranger-under-a-wildcard.md)
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
 - [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
 - [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
+- [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [An uninstall packed an empty folder, and the next install erased the real one](bugs/uninstall-packed-the-wrong-folder.md)
 - [Behind a Unix socket every call had a gain of 1](bugs/unix-service-has-no-rate.md)
 - [A server that every request needs was "under 0.1%"](bugs/unknown-rate-taken-for-zero.md)
@@ -631,6 +727,7 @@ The files beside this one each record a design decision, with the options that l
 - [The upgrade from 0.4.0 dropped an exemption by command](bugs/upgrade-dropped-a-command-exemption.md)
 - [The upgrade from 0.3.0 dropped up to a minute of each host's clients](bugs/upgrade-drops-a-minute-of-clients.md)
 - [An upgrade didn't give the agents their new settings](bugs/upgrade-kept-agents-old-settings.md)
+- [The upgrade steps lost a collector's waiting exports](bugs/upgrade-loses-waiting-exports.md)
 - [With one server away, an upgrade ended all the others at once](bugs/upgrade-restarted-all-servers.md)
 - [`verify` passes an edge with no trials, and fails an honest saved map](bugs/verify-trusts-the-edge.md)
 - [Some answers skipped the guard against older versions, or hid a pause](bugs/version-guard-skipped.md)
@@ -641,4 +738,6 @@ The files beside this one each record a design decision, with the options that l
 - [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
 - [A rule that only watches missed a program's quiet port](bugs/watching-rule-missed-a-port.md)
 - [An interpreter's options hid which script had a port](bugs/workload-read-from-arguments.md)
+- [A unit and a container with one name were one service](bugs/workloads-merged-by-name.md)
+- [Two lost collectors were never written off](bugs/write-off-never-comes.md)
 - [A background write that ends on the answer's tick gives a false `depends`](bugs/write-that-ends-on-the-answers-tick.md)
