@@ -1,6 +1,7 @@
 #include "formats/records/leads.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace ripplemap {
 namespace {
@@ -11,6 +12,10 @@ constexpr size_t kSample = 64;
 // a waiting client go this soon after the response that it needed, and does so for one summons in this many.
 constexpr Offset kRelease = 5 * kMillisecond;
 constexpr size_t kOneSummonsIn = 3;
+// So are these: how many of a server's messages must be unprompted, and how much of its time a client may
+// rest.
+constexpr int kOneUnpromptedIn = 10;
+constexpr int kOneRestIn = 10;
 
 }  // namespace
 
@@ -83,6 +88,45 @@ bool Leads::KeepsOthersWaiting(const ChannelRecord& calls, const Served& served)
   return kOneSummonsIn * awaited >= judged;
 }
 
+// A client rests from a server's message, or from the start of the span, until its own next message.
+bool Leads::NeverRests(const ChannelRecord& calls, Offset until) {
+  absl::flat_hash_map<uint16_t, std::optional<Offset>> resting_since;
+  Micros rest = 0;
+  auto reply = calls.replies.begin();
+  const auto hear_until = [&](Offset time) {
+    for (; reply != calls.replies.end() && reply->at < time; ++reply) {
+      std::optional<Offset>& since = resting_since[reply->connection];
+      since = since.value_or(reply->at);
+    }
+  };
+  for (const Message& request : calls.requests) {
+    if (request.at >= until) break;
+    hear_until(request.at);
+    std::optional<Offset>& since = resting_since.try_emplace(request.connection, 0).first->second;
+    rest += request.at - std::exchange(since, std::nullopt).value_or(request.at);
+  }
+  hear_until(until);
+  for (const auto& [connection, since] : resting_since) rest += until - since.value_or(until);
+  return kOneRestIn * rest < std::ssize(resting_since) * until;
+}
+
+bool Leads::FillHalfOf(Offset time) const {
+  Micros sum = 0;
+  for (const Wait wait : summonses_) sum += wait.end <= time ? wait.length() : 0;
+  return 2 * sum > time;
+}
+
+// A client's other messages cut the silences short. But an answer comes early in one, and a push anywhere.
+bool Leads::ComeUnprompted(const ChannelRecord& calls, Offset time) const {
+  const auto count = [time](const std::vector<Message>& messages) {
+    return std::ranges::upper_bound(messages, time, {}, &Message::at) - messages.begin();
+  };
+  const Micros messages = count(calls.requests) + count(calls.replies);
+  const auto unprompted = std::ranges::count_if(
+      summonses_, [&](Wait wait) { return wait.end <= time && wait.length() * messages >= time; });
+  return unprompted > 1 && kOneUnpromptedIn * unprompted >= count(calls.replies);
+}
+
 Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
   if (calls.replies.empty()) return Lead::kUntimed;
   const Offset until = calls.replies.size() > kSample ? calls.replies[kSample - 1].at : calls.recorded_until;
@@ -90,18 +134,15 @@ Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
   FindWaits(calls, kSample, summonses_);
   std::erase_if(summonses_, [&](Wait wait) {
     const auto next = std::ranges::upper_bound(calls.requests, wait.end, {}, &Message::at);
-    return next == calls.requests.end() || next->at - wait.end >= wait.end - wait.begin;
+    return next == calls.requests.end() || next->at - wait.end >= wait.length();
   });
-  const auto fill_half_of = [&](Offset time) {
-    Micros sum = 0;
-    for (const Wait wait : summonses_) sum += wait.end <= time ? wait.end - wait.begin : 0;
-    return 2 * sum > time;
-  };
-  if (!fill_half_of(until)) return Lead::kClient;
+  const auto lead_until = [&](Offset time) { return FillHalfOf(time) || ComeUnprompted(calls, time); };
+  if (!lead_until(until)) return Lead::kClient;
+  if (!calls.inbound && FillHalfOf(until) && NeverRests(calls, until)) return Lead::kServer;
   const Served& served = ServedBy(owner);
   if (calls.inbound) return KeepsOthersWaiting(calls, served) ? Lead::kServer : Lead::kPassedOn;
   std::erase_if(summonses_, [&](Wait wait) { return served.Covers(wait); });
-  return fill_half_of(std::min(until, served.recorded_until)) ? Lead::kServer : Lead::kPassedOn;
+  return lead_until(std::min(until, served.recorded_until)) ? Lead::kServer : Lead::kPassedOn;
 }
 
 }  // namespace ripplemap

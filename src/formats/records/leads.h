@@ -7,8 +7,9 @@
 //
 // So a server's message is a *summons* if the client's next, on any connection, follows sooner than the
 // silence that the message ended. The server leads if the silences before summonses fill over half of the
-// time. A busy pool or a slow server can fill that too, but each of those waits lies within a wait of the
-// client's own clients. Such waits are only *passed on*.
+// time, or are often longer than the mean gap between messages. A busy pool or a slow server does that too,
+// but each of those waits lies within a wait of the client's own clients, and its connections rest in
+// between. Such waits are only *passed on*.
 //
 // A broker leads its consumers too, yet nobody waits for them. The server's own records tell that apart:
 // where somebody does wait, a wait that began shortly before a summons ends just after the response.
@@ -42,6 +43,7 @@ class Leads {
     Offset begin = 0;
     Offset end = 0;
 
+    Offset length() const { return end - begin; }
     Offset middle() const { return (begin + end) / 2; }
   };
   // The waits of an owner's own clients.
@@ -56,6 +58,10 @@ class Leads {
 
   void FindWaits(const ChannelRecord& record, size_t most, std::vector<Wait>& waits);
   const Served& ServedBy(uint32_t owner);
+  static bool NeverRests(const ChannelRecord& calls, Offset until);
+  // These three judge `summonses_`, the first two up to that time.
+  bool FillHalfOf(Offset time) const;
+  bool ComeUnprompted(const ChannelRecord& calls, Offset time) const;
   bool KeepsOthersWaiting(const ChannelRecord& calls, const Served& served) const;
 
   const HostOwners& owners_;

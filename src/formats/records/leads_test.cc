@@ -68,6 +68,27 @@ TEST_F(Turns, APrimaryLeadsItsStandbyThoughThatServesReadsToo) {
   EXPECT_EQ(Find(), Lead::kServer) << "the catalog need not have the server";
 }
 
+TEST_F(Turns, AStandbysOwnLongQueriesDoNotExplainItsWaits) {
+  Every(50'000, [&](Offset at) {
+    Add(calls_.replies, at);
+    Add(calls_.requests, at + 100);
+  });
+  for (Offset at = 0; at < kWholeSpan - kSecond; at += kSecond / 2) {
+    Add(served_.requests, at, at / 1000);
+    Add(served_.replies, at + kSecond, at / 1000);
+  }
+  EXPECT_EQ(Find(), Lead::kServer);
+}
+
+TEST_F(Turns, ABrokerLeadsAResponderThatAlsoPublishes) {
+  Every(25'000, [&](Offset at) { Add(calls_.requests, at); });
+  Every(200'000, [&](Offset at) {
+    Add(calls_.replies, at);
+    Add(calls_.requests, at + 300);
+  });
+  EXPECT_EQ(Find(), Lead::kServer);
+}
+
 TEST_F(Turns, ADispatcherLeadsAWorkerThatPollsOnNewConnections) {
   uint16_t port = 1;
   Every(100'000, [&](Offset at) {
