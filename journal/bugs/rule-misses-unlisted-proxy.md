@@ -12,6 +12,6 @@ State: fixed
 
 **What failed.** We considered joining every outside server to every outside client. Each caller of a resolver would then be a suspect of each entry point. So an unlisted gateway with two addresses is still not followed.
 
-**Cost.** The map doesn't say which program has the port, so some suspects are innocent.
+**Cost.** The map didn't say which program has the port, so [some suspects were innocent](idle-socket-made-suspects.md).
 
 **Test.** `Rules.FollowRelaysThatTheCatalogLacks`.

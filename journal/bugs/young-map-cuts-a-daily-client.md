@@ -1,6 +1,6 @@
 # Rules from a map of under a day need no acceptance
 
-State: open
+State: fixed
 
 **Found by** a review of the manual's limits (a model), by reading.
 
@@ -8,8 +8,10 @@ State: open
 
 **Cause.** No record shows a call that has not been made, and the map's age is no risk of its own.
 
-**Why it is open.** The only cure is to write no rules for a day unless the operator accepts that. But 0.4.0's tutorial, and every script that follows it, writes rules from a healthy map that is minutes old, and those must keep working.
-No test of the map can tell the two uses apart, so we did not build it. An acceptance that everyone must give on the first day would also stay in their scripts for good.
-A [trial](../../docs/perimeters.md#checking-before-you-apply) that is left on for a day finds such clients. [A job that has run once](outage-forgets-a-daily-client.md) now outlasts outages.
+**Fix.** The map lists the hosts with under a day of complete records. If all of a member's hosts are among them, its rules have the risk `young`, whose warning says when that ends.
+One old host is enough, or else a cluster whose nodes come and go would always have the risk.
 
-**Test.** Expected to fail: `RiskTest.KnownIssueAClustersFirstMapNeedsNoAcceptance`.
+**Cost.** 0.5.0 left this open because scripts write rules from maps that are minutes old. They now need `--accept young`, or `RIPPLEMAP_ACCEPT=young`. An acceptance that stays in a script also covers a service that later moves to new hosts.
+An outage that hides a job's very first run is still missed once the records add up to a day. A [trial](../../docs/perimeters.md#checking-before-you-apply) finds such clients.
+
+**Test.** `RiskTest.AHostWithUnderADayOfRecordsMayNotHaveSeenANightlyClient`.

@@ -1,0 +1,13 @@
+# A synchronous standby had no blast radius
+
+State: fixed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Its loss stopped every write, and a rule against that dependency was kept.
+
+**Cause.** A dependency was taken to run the way that its connection was dialed.
+
+**Fix.** The records show [which end leads](../connections-that-lead-back.md). A worker that polls, or that never rests, is still missed.
+
+**Test.** `Turns.*`, `SuspectsTest.AServerThatLeadsMayWaitForItsClientAndAPoolsServerDoesNot` and `Rules.AreInDoubtWhileAServerMayWaitForItsClient`.

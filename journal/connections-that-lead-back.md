@@ -1,0 +1,68 @@
+# Connections that lead back, and suspects that could be real
+
+## The problem
+
+Two finds pulled in opposite directions.
+
+- A synchronous PostgreSQL standby dials its primary. Its loss stopped every write, yet its blast radius was empty and a rule against that dependency was kept. Every step led from a client to its server.
+- On 23 real services, a tester's blast radii named 49 suspects, and none suffered.
+
+Following every open connection backwards mends the first and ruins the second: each client of a database would be a suspect of every other.
+
+## Where the false suspects came from
+
+We guessed the rule for relays, by which any program of a host passes on what any unlisted port of it takes. On the shop's map that rule made none of them. All 38 came from three entries with no owner, which stood for every service of one host.
+The records show one open connection to each of three servers, ownerless for a minute, soon after the agent's first. We take them for kept-alive connections that the server had closed, whose flow the kernel had forgotten. Each entry then stayed `pooled` for a day, and a pool was never taken to have stopped.
+
+Now a socket keeps the owner that the last census gave it, and an ownerless entry stops being a pool when its connection ends.
+The rule for relays was still too wide, as a script with a socket pair and a backup job showed. So the map now says which program answers at each unlisted port, and only that one may pass its calls on. Where that is unknown, or Unix sockets aren't watched, any may.
+
+## What tells a standby from a pool
+
+Both take turns, and on both the client may have spoken last before each of the server's messages. We weighed these:
+
+| test | why not |
+| --- | --- |
+| The server speaks twice in a row | A standby acknowledges each push, and TLS tickets come unasked |
+| The client follows the server at once | So does each query of a transaction |
+| An experiment that holds the client's message | It could prove the wait, but a rule must not be kept until then, so the records have to decide first |
+| Who ends the idle time | Chosen |
+
+On a pool, the long silences lie after the server's answer. On a standby's connection they lie before the server's message, and the client responds at once. `formats/records/leads.h` has the rule.
+A busy pool is also always waiting. But its waits lie within those of its own clients, and a standby's don't. Such waits count only if those clients are themselves led, as when a worker polls through a proxy.
+
+A span is judged by itself, with no state, and the table of seen calls keeps the shares. A tenth of a day's spans is enough, since a standby under full load takes turns like a tight loop. A stall marks a pool only while it lasts.
+
+## What the real servers said
+
+`ripplemesh replay --out` draws a map from stored records, so each step below ran on the same ones. The shop had no led span among 7,571. The bank, with 20 minutes of 25 services, was harder:
+
+| rule | suspects | suffered |
+| --- | --- | --- |
+| 0.5.0 | 0 | 0 |
+| Who ends the idle time (34a5b984) | 81 | 0 |
+| A greeting on a new connection is no summons, and the server must let somebody go after the response | 0 | 0 |
+
+- PHP opens a connection for each request, and the database speaks first. We had taken each first silence to begin with the span, so 2,866 of 2,868 records were led. None is now.
+- RabbitMQ truly leads its consumers, in 714 of 714 records, and nobody waits for them. The broker's own host can tell: after a standby's response, the primary answers a client that was waiting.
+- The first form of that test took any wait that ended within 5 ms. Other consumers' idle waits and a publisher's confirms met it in 239 of 239 spans. Asking that the wait began in the second half of the silence left 15, and asking it of one summons in three, not four, left 2. **Those last two choices were made on the bank's records**, so its figure is no independent test.
+- Its busy proxies waited for over half of the time in up to 98 of 239 spans. All but one of those lay within their own clients' waits.
+
+The server's test only keeps a suspect off the list. A primary may wait for a tenth of its commits, so a rule stays in doubt, and the blast radius has a warning.
+
+On the shop's records the suspects went from 38 to 0, by the table's change alone.
+
+## What a tester then found
+
+An independent tester (a model) broke both halves of the rule with real servers, and each time a rule was kept.
+
+- A NATS responder also published 40 events a second on its connection. Those cut the silences short, so its summonses filled a ninth of the time. An answer comes early in a silence and a push anywhere, so the server now also leads if a tenth of its messages end one that is longer than the mean gap.
+- A standby served reports of a second each, within which all of its waits lay. But a pool's connections rest between requests, and a standby's never do. A client that rests for under a tenth of the time is now led, whatever its own clients wait for.
+
+On both estates these changed no call to `SERVER_LEADS`. The first made many more `PASSED_ON`, such as 235 of one proxy's 239 spans, against 97.
+
+## What is left
+
+A worker that polls and is answered at once has the records of any client, and so has one that is always busy. Their dispatchers' waits are not found.
+A pool with no free connection has the records of a standby, so its server is a suspect while that lasts.
+The detector reads up to 64 of the server's messages in each record once more. We have not measured that cost.
