@@ -26,6 +26,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
 - [Leaving a silent collector within a second](collector-failover.md)
 - [One schema for configs, and roles in certificates](config-and-identity.md)
+- [Connections that lead back, and suspects that could be real](connections-that-lead-back.md)
 - [Watching containers, and following NAT](containers-and-nat.md)
 - [Holes in the control plane's promises](control-promises.md)
 - [The controllers' cost with pulses](controllers-with-pulses.md)
@@ -37,6 +38,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Detectors take whole hosts from the leader, and keep them](detector-work.md)
 - [etcd keeps nothing across a restart](disposable-etcd.md)
 - [Ending a hold early](ending-a-hold-early.md)
+- [An estimate is no ceiling](estimates-and-bounds.md)
 - [When an etcd member may trust its own disk](etcd-members.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
 - [Replacing a lost leader without waiting for its lease](failover.md)
@@ -159,7 +161,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
 - [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
-- [Rules from a map of under a day need no acceptance](bugs/young-map-cuts-a-daily-client.md)
 
 ## Partly fixed
 
@@ -259,6 +260,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
 - [The copy of waiting exports stayed on a peer with a slow disk](bugs/copy-of-exports-stays-on-a-slow-peer.md)
 - [A connection that one collector counts and another lists is given twice](bugs/counted-and-listed-export-given-twice.md)
+- [`coverage` named the wrong obstacle](bugs/coverage-names-the-wrong-obstacle.md)
 - [A collector's crash makes a punctual exporter look slow](bugs/crash-grows-exporters-delay.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [A controller's crash lost a retraction](bugs/crash-loses-a-retraction.md)
@@ -302,6 +304,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Egress limits cut a host's calls to its own container](bugs/egress-cuts-own-container.md)
 - [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
+- ["Up to" was an estimate](bugs/estimate-printed-as-a-ceiling.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
 - [A new member that could not run took an only etcd member's quorum](bugs/etcd-disturbed-by-a-member-that-cannot-run.md)
 - [etcd takes a key that was revoked before its folders were lost, or under 0.4.0](bugs/etcd-forgets-revoked-keys.md)
@@ -323,6 +326,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An exempt program was held under another's wildcard socket](bugs/exempt-program-held-under-a-wildcard.md)
 - [An exempt Python, Java or Node server was held after it moved to another port](bugs/exempt-script-held-on-a-new-port.md)
 - [An exempt unit was held if it ran its program in a container](bugs/exempt-units-container-was-held.md)
+- [`export` drew two hosts' loopback servers as one](bugs/export-joins-loopbacks.md)
 - [A lost datagram passed for another way of numbering](bugs/export-loss-fits-other-numbering.md)
 - [A loss of exports that could not be counted was not shown](bugs/export-losses-of-unknown-size.md)
 - [After an exporter reconnected, no span was complete again](bugs/export-reconnect-ends-complete-spans.md)
@@ -415,6 +419,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An idle connection behind a redirect was listed at the wrong port](bugs/idle-connection-behind-a-redirect.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
+- [An idle connection made suspects of a whole host for a day](bugs/idle-socket-made-suspects.md)
 - [An idle standby was no instance](bugs/idle-standby-unguarded.md)
 - [Repeated calls made a false `inferred` row](bugs/inferred-from-repeated-calls.md)
 - [Unknown rates made a false `inferred` row](bugs/inferred-from-unknown-rates.md)
@@ -564,6 +569,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A reader could read every flow record](bugs/reader-reads-records.md)
 - [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [A UDP service behind a redirect had no process](bugs/redirected-udp-server-has-no-owner.md)
+- [`health` counted a refusal that the client made good](bugs/refusal-before-a-fallback.md)
 - [Refusals went to the wrong caller, or to none](bugs/refusals-had-no-owner.md)
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
 - [An `init --remove` that was refused still set the node's folder aside](bugs/refused-init-sets-a-folder-aside.md)
@@ -623,6 +629,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A rule was kept though calls through an ignored interface broke it](bugs/rule-kept-with-an-ignored-interface.md)
 - [An exemption by port missed a program whose UDP port was idle](bugs/rule-misses-an-idle-udp-port.md)
 - [A dependency through an unlisted proxy was no suspect](bugs/rule-misses-unlisted-proxy.md)
+- [A rule against a call was kept while a sidecar carried it](bugs/rule-on-calls-misses-a-proxy.md)
 - [The rules cut the replies to a service's own UDP subscription](bugs/rules-cut-udp-subscription.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
 - [Rules were written though they warned that they were wrong](bugs/rules-written-despite-their-warnings.md)
@@ -630,6 +637,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Adding controllers to a cluster of one, in `init`'s order, never ended](bugs/second-controller-never-healthy.md)
 - [A gain's upper end took a first query for a handshake](bugs/second-query-passed-for-a-handshake.md)
 - [A server's records could fill its Kubernetes node](bugs/server-folder-has-no-bound.md)
+- [A synchronous standby had no blast radius](bugs/server-waits-for-its-client.md)
 - [A Service with no endpoints looked idle](bugs/service-with-no-endpoints-looked-idle.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
@@ -709,6 +717,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
 - [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
 - [`status` can show a change that is never confirmed, and its revision is then used again](bugs/unconfirmed-settings-are-shown.md)
+- [A back end was called an entry point](bugs/uncounted-pool-made-an-entry-point.md)
 - [A container's service got the calls of another whose published port nobody dialed](bugs/undialed-published-port.md)
 - [An uninstall packed an empty folder, and the next install erased the real one](bugs/uninstall-packed-the-wrong-folder.md)
 - [Behind a Unix socket every call had a gain of 1](bugs/unix-service-has-no-rate.md)
@@ -741,3 +750,4 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A unit and a container with one name were one service](bugs/workloads-merged-by-name.md)
 - [Two lost collectors were never written off](bugs/write-off-never-comes.md)
 - [A background write that ends on the answer's tick gives a false `depends`](bugs/write-that-ends-on-the-answers-tick.md)
+- [Rules from a map of under a day need no acceptance](bugs/young-map-cuts-a-daily-client.md)
