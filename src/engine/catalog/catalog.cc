@@ -23,12 +23,15 @@ void AddGateways(const pb::SourceHost* node, std::vector<Address>& addresses) {
   }
 }
 
-// Of all services, for kNoService.
-std::vector<Address> PodAddresses(InstanceLeases leases, ServiceId service) {
+// Of all services, for kNoService. A container's is left out where `server` would take it for another's.
+std::vector<Address> LeasedAddresses(const Catalog& catalog, ServiceId service, HostId client,
+                                     HostId server) {
   std::vector<Address> addresses;
-  for (const auto& lease : leases) {
-    if (lease->term.open() && (service == kNoService || service == lease->service))
-      std::ranges::copy(lease->addresses, std::back_inserter(addresses));
+  for (const auto& lease : catalog.InstancesOn(client)) {
+    if (!lease->term.open() || (service != kNoService && service != lease->service)) continue;
+    std::ranges::copy_if(lease->addresses, std::back_inserter(addresses), [&](const Address& address) {
+      return !lease->data.pod_uid().empty() || catalog.FindHost(address, server) == client;
+    });
   }
   std::ranges::sort(addresses);
   return addresses;
@@ -119,6 +122,13 @@ HostId Catalog::FindHost(const Address& address, HostId seen_on) const {
   return host != kNoHost || !leases_ ? host : leases_->FindHost(address, seen_on, time_);
 }
 
+bool Catalog::IsContainers(const Address& address) const {
+  if (listed_->IsContainers(address)) return true;
+  const LeaseIndex::Leases* leases = leases_ ? leases_->by_address.Find(address) : nullptr;
+  return leases != nullptr && listed_->FindHost(address) == kNoHost &&
+         std::ranges::any_of(*leases, [](const auto& lease) { return lease->data.pod_uid().empty(); });
+}
+
 ServiceId Catalog::FindLessee(const Address& address, HostId seen_on) const {
   const InstanceLease* lease = leases_ ? leases_->FindLease(address, seen_on, time_).entry : nullptr;
   return lease == nullptr ? kNoService : lease->service;
@@ -197,15 +207,16 @@ std::vector<ServiceSocket> Catalog::ServerSockets(ServiceId id, HostId caller) c
 std::vector<Address> Catalog::ClientAddresses(HostId client, HostId server) const {
   std::vector<Address> addresses = listed_->ClientAddresses(client, server);
   AddGateways(NodeOf(client), addresses);
-  std::ranges::copy(PodAddresses(InstancesOn(client), kNoService), std::back_inserter(addresses));
+  std::ranges::copy(LeasedAddresses(*this, kNoService, client, server), std::back_inserter(addresses));
   return addresses;
 }
 
 std::vector<Address> Catalog::CallerAddresses(ServiceId caller, HostId client, HostId server) const {
-  std::vector<Address> addresses = PodAddresses(InstancesOn(client), caller);
+  std::vector<Address> addresses = LeasedAddresses(*this, caller, client, server);
   // A call that leaves its cluster is usually masqueraded, and so is a pod's call that comes back to it.
-  const bool as_host =
-      addresses.empty() || (server != kNoHost && leases_->SourceOf(server) != leases_->SourceOf(client));
+  // A container's is once it leaves its host.
+  const bool as_host = addresses.empty() || IsContainers(addresses.front()) ||
+                       (server != kNoHost && leases_->SourceOf(server) != leases_->SourceOf(client));
   if (as_host) std::ranges::copy(listed_->ClientAddresses(client, server), std::back_inserter(addresses));
   if (as_host || client == server) AddGateways(NodeOf(client), addresses);
   return addresses;

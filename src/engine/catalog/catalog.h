@@ -90,8 +90,8 @@ class Catalog {
   HostId FindHost(const Address& address) const;
   // The same, for an address that `seen_on` recorded. Loopback and its own containers stand for it.
   HostId FindHost(const Address& address, HostId seen_on) const;
-  // Whether the address is listed only as a container's, so that any host may have another there.
-  bool IsContainers(const Address& address) const { return listed_->IsContainers(address); }
+  // Whether the address is a listed or an adopted container's, so that any host may have another there.
+  bool IsContainers(const Address& address) const;
   // Whether the catalog says nothing of a source that `host` uses. Another host's container doesn't count.
   bool IsUnlistedSource(const Address& address, HostId host) const {
     const HostId listed = FindHost(address);

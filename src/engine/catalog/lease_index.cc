@@ -223,7 +223,20 @@ LeaseIndex::Holder<InstanceLease> LeaseIndex::FindLease(const Address& address, 
   const Leases* leases = by_address.Find(address);
   if (leases == nullptr) return {};
   Contest<InstanceLease> contest(SourceOf(seen_on), time);
-  for (const auto& lease : *leases) contest.Enter(*lease, lease->data.source());
+  if (const Host* own = hosts.Find(seen_on); own != nullptr && !(own->node && own->node->kubernetes())) {
+    for (const auto& lease : own->leases) {
+      if (std::ranges::count(lease->addresses, address) > 0) contest.Enter(*lease, lease->data.source());
+    }
+    if (contest.holder().entry != nullptr || contest.holder().disputed) return contest.holder();
+  }
+  HostId with_container = kNoHost;
+  for (const auto& lease : *leases) {
+    if (lease->data.pod_uid().empty() && lease->term.Overlaps(time)) {
+      if (with_container != kNoHost && with_container != lease->host) return {};
+      with_container = lease->host;
+    }
+    contest.Enter(*lease, lease->data.source());
+  }
   return contest.holder();
 }
 
@@ -251,6 +264,7 @@ HostId LeaseIndex::FindHost(const Address& address, HostId seen_on, const LeaseT
   std::set<HostId> near;
   for (const auto& lease : *leases) {
     if (lease->term.Overlaps({time.start - kMinute, time.end})) near.insert(lease->host);
+    if (near.size() > 1) break;
   }
   return near.size() == 1 ? *near.begin() : kNoHost;
 }

@@ -49,7 +49,8 @@ struct LeaseIndex {
   // Brings the lists of hosts, services and sockets up to date with those changes.
   void Finish(const ListedCatalog& listed);
 
-  // Clusters may use the same addresses, so that of `seen_on` comes first.
+  // Clusters may use the same addresses, so that of `seen_on` comes first. An address at which several hosts
+  // have a container means something only on each of those.
   Holder<InstanceLease> FindLease(const Address& address, HostId seen_on, const LeaseTerm& time) const;
   const Share* FindShare(const Destination& to, HostId seen_on, const LeaseTerm& time) const;
   HostId FindHost(const Address& address, HostId seen_on, const LeaseTerm& time) const;

@@ -275,7 +275,7 @@ bool Adopter::NameListed(HostId id, const Host& host, const pb::Sighted& program
     // Nothing tells which of a container's ports belongs to which of its services.
     for (const std::string& text : program.addresses()) {
       const std::optional<Address> address = Address::Parse(text);
-      if (address && services.size() == 1 && !catalog_.IsContainers(*address) &&
+      if (address && services.size() == 1 && !catalog_.listed().IsContainers(*address) &&
           !std::ranges::all_of(program.own_ports(), IsEphemeralPort))
         naming.container_addresses.push_back(*address);
     }

@@ -363,6 +363,23 @@ TEST_F(Adopting, AContainerHasTheAddressOfItsWorkloadForAsLongAsItRunsThere) {
   EXPECT_THAT(sockets("cache"), IsEmpty());
 }
 
+TEST_F(Adopting, AnAddressThatTwoHostsContainersHaveNamesEachOnItsOwnHost) {
+  const Destination box = {Address::FromV4(0xac110002), 80};
+  const std::string at_it = R"(addresses: "172.17.0.2" own_ports: 80)";
+  RunOnA(Container("cache", at_it));
+  const ServiceId cache = catalog().FindService("cache");
+  EXPECT_EQ(catalog().FindServer(1, box).service, cache);
+  EXPECT_TRUE(catalog().IsContainers(box.address)) << "b may have one there that is yet to be adopted";
+  EXPECT_THAT(catalog().CallerAddresses(cache, 0, 1), testing::Contains(Address::FromV4(0x0a000001)));
+  says_["b"] += Container("queue", at_it);
+  Pass(kMinute);
+  EXPECT_EQ(catalog().FindServer(0, box).service, cache);
+  EXPECT_EQ(catalog().FindService(1, box), catalog().FindService("queue"));
+  EXPECT_EQ(catalog().FindServer(kNoHost, box).service, kNoService);
+  EXPECT_FALSE(catalog().ChangesHands(box.address, kNoHost));
+  EXPECT_THAT(catalog().ClientAddresses(0, 1), ElementsAre(Address::FromV4(0x0a000001)));
+}
+
 TEST_F(Adopting, AServiceThatIsListedLateHasItsEarlierNames) {
   Apply(
       R"(hosts { name: "a" site: "s" addresses: "10.0.0.1" } services { name: "books" port: 5432 hosts: "a" })");
