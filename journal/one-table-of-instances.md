@@ -34,6 +34,10 @@ None but the chosen one was built. These are the reasons, from reading the code.
 The review expected `leader/namesakes` and `limits/tracing` to go. The first answers the agent's check of listed services by their command lines, which the table doesn't touch.
 The second guesses which new workload replaces one under a limit. A lasting ID can't answer that, because the new workload has another ID. Only its naming moved out, to `members/names`.
 
+## A wrong step
+
+The time of a late listing was first kept in the adopter's entry for the host. That made an entry for each listed host with no agent, which then counted as silent. An exemption with no `host` spares such a host, so its requests were never held, and a case on real processes ran no experiment (`AnExemptionWithNoHostSparesNoListedHostThatHasNoAgent`).
+
 ## Costs
 
 - A host that vanishes with no command keeps its services' rates unknown for 8 days. `health` and `check` already did that, and the map's rates used to come back after ten minutes, too low if the host still ran.

@@ -193,16 +193,17 @@ void Adopter::TakeCatalog(const Catalog& catalog, Micros now) {
 // The calls that such a service's program has made so far were recorded under the program's own name.
 void Adopter::NoteListings(const Catalog& next, Micros now) {
   const ListedCatalog& before = catalog_.listed();
+  std::erase_if(listed_at_, [&](const auto& entry) { return now - entry.second > kTimeToBind; });
   for (HostId id = 0; id < std::min(before.host_count(), next.host_count()); ++id) {
     if (before.host(id).retired() || next.listed().ServicesOn(id).empty()) continue;
-    Host& host = hosts_.try_emplace(next.host(id).name(), Host{.heard_at = now}).first->second;
     for (const ServiceId service : next.listed().ServicesOn(id)) {
-      if (std::ranges::count(before.ServicesOn(id), service) == 0) host.listed_at[service] = now;
+      if (std::ranges::count(before.ServicesOn(id), service) == 0) listed_at_[{id, service}] = now;
     }
-    if (!host.report) continue;
-    for (const pb::Sighted& program : host.report->programs()) {
+    const auto host = hosts_.find(next.host(id).name());
+    if (host == hosts_.end() || !host->second.report) continue;
+    for (const pb::Sighted& program : host->second.report->programs()) {
       if (!ListedAs(before, id, program).empty()) continue;
-      for (const ServiceId service : ListedAs(next.listed(), id, program)) host.listed_at[service] = now;
+      for (const ServiceId service : ListedAs(next.listed(), id, program)) listed_at_[{id, service}] = now;
     }
   }
 }
@@ -269,8 +270,8 @@ bool Adopter::NameListed(HostId id, const Host& host, const pb::Sighted& program
   const std::set<ServiceId> services = ListedAs(catalog_.listed(), id, program);
   for (const ServiceId service : services) {
     Naming naming = {.program = program, .service = catalog_.service(service).name()};
-    if (const auto listed = host.listed_at.find(service);
-        listed != host.listed_at.end() && host.heard_at - listed->second <= kTimeToBind)
+    if (const auto listed = listed_at_.find({id, service});
+        listed != listed_at_.end() && host.heard_at - listed->second <= kTimeToBind)
       naming.listed_at = listed->second;
     // Nothing tells which of a container's ports belongs to which of its services.
     for (const std::string& text : program.addresses()) {

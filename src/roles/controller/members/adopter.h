@@ -67,11 +67,10 @@ class Adopter {
     Micros doubted_before = 0;  // since when the last leader had it in doubt, if it did
     Micros unknown_until = 0;   // anything may run here until then, as its agent has been silent
     bool spared = false;
-    std::set<int> exemptions;               // the positions of those that fit its programs
-    std::map<std::string, Placed> placed;   // by the instance's ID
-    std::string told;                       // its last SourceHost
-    std::map<ServiceId, Micros> listed_at;  // of those that the file has listed here in this term
-    std::set<std::string> reported;         // the services in its last survey
+    std::set<int> exemptions;              // the positions of those that fit its programs
+    std::map<std::string, Placed> placed;  // by the instance's ID
+    std::string told;                      // its last SourceHost
+    std::set<std::string> reported;        // the services in its last survey
     // The ports of the newcomers that it had while no program with their command was under a limit.
     std::set<uint32_t> early_ports;
     std::set<std::string> early_places;  // their units and containers
@@ -114,6 +113,7 @@ class Adopter {
   std::map<std::string, Host> hosts_;
   std::map<std::string, Service> services_;
   std::map<std::string, Micros> silences_;
+  std::map<std::pair<HostId, ServiceId>, Micros> listed_at_;  // of the instances that were just listed
   std::set<std::string> changed_hosts_;
   std::set<std::string> changed_services_;
   std::string warning_;

@@ -643,6 +643,14 @@ TEST_F(Adopting, KnownIssueAnExemptionWithNoHostSparesNoProgramThatIsYetToBeSeen
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(SparesA()), "SparesA");
 }
 
+TEST_F(Adopting, AnExemptionWithNoHostSparesNoListedHostThatHasNoAgent) {
+  const std::string file =
+      R"(hosts { name: "c" site: "s" addresses: "10.0.0.3" } services { name: "store" port: 70 hosts: "c" })";
+  Apply(file);
+  Apply(file + R"(adopt { unit: "vault" holds: EXEMPT })");
+  EXPECT_THAT(ExemptHosts(catalog(), policy_), IsEmpty());
+}
+
 TEST_F(Adopting, AnExemptionWithNoHostSparesAHostWhoseProgramsAreUnknown) {
   const std::string survey = says_.extract("a").mapped();
   Apply(kAllow);
