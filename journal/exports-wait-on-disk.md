@@ -1,5 +1,7 @@
 # Exports wait on disk, in one log with a chain for each piece
 
+This log was [replaced after 0.5.0](exports-are-stored-first.md).
+
 ## The problem
 
 A profiler (a model) ran `bench exports` with the default `delay_seconds` of 90, where the benchmark had always set 5. At a million records a second from one router, the collector kept 34%, and no metric moved.

@@ -15,3 +15,5 @@ State: fixed
 **Cost.** One slow call may send what waits to a second peer. While all peers are slow, each keeps a copy.
 
 **Tests.** `LogCopies.AnotherPeerGetsAllThatWaitsIfTheFirstIsSlow`, which failed before, and `LogCopies.TheOnlyPeerKeepsTheCopyThoughItIsSlow`. On real processes, the same fault then cost under 0.1 s.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

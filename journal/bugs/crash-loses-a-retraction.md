@@ -13,3 +13,5 @@ State: fixed
 **Test.** `Retraction.DoubtsOnlyWhatWasProvedSinceItsSpan`, whose saved span is now older than its claim.
 
 **Since then,** flow records [prove no `depends`](flows-give-an-unawaited-call-a-dependency.md), so this fix and its test are deleted.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

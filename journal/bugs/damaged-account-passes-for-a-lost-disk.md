@@ -15,3 +15,5 @@ State: fixed
 **Cost.** The file is twice as long, and at least 4 KiB. It needs no further sync.
 
 **Tests.** `Outage.DamageToOnePlaceInTheAccountCostsNoCount` and `ALogThatOutlivesItsAccountIsNoLostDisk`, which failed before the fix. On real processes, 200 stored records had counted as `lost disk`. Now none does, and the 20 of the outage are counted.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

@@ -20,3 +20,5 @@ Reading the code for the guess did find four real faults:
 | **The records between the oldest needed entry and the end, in another file** | Chosen: 40 bytes. It never counts too few, and too many only by stored records whose proof is damaged too. |
 
 The store's logs already go on past damage, count it, and are restored from the second copy. Its other files have checksums.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

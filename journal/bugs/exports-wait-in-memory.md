@@ -1,5 +1,5 @@
 # Exported records wait in memory, and were counted before they were stored
-State: partly fixed
+State: fixed, but for a limit
 
 **Found by** the review that listed the known bugs (a model), from the guide and the code.
 
@@ -20,10 +20,10 @@ On real processes, a kill 0.35 s after the last datagram lost none of 1,200 conn
 **Since 0.4.0** a peer has [a copy of the log](exports-lost-uncounted.md). We had also said that no fix could save the flows that wait for a catalog or for a known client, but the proof below never covered them. The file `undecided.v1` now keeps them through a crash
 (`Keeping.FlowsThatWaitForAKnownClientOutlastACrash`, `RecordsThatGetNoCatalogWaitForTheNextRun`). That file has no copy, and no attempt was made to give it one, so a lost disk still takes them. Its peers count them. `Keeping.KnownIssueAFlowThatWaitsForAKnownClientIsInTheCopy` shows that. A peer could hand the file back to a collector that returns.
 
+**Since 0.5.0** there is no log: [flows are stored twice before they are judged](../exports-are-stored-first.md), so those with no known client outlast a lost disk too (`Keeping.FlowsThatWaitForAKnownClientOutlastTheirCollectorAndItsDisk`).
+
 **What is left.** A crash loses the last round's records, about 0.1 s, and counts them.
 No log can close that window. An exporter gets no acknowledgement and sends nothing twice, so what reaches a collector as it dies, or while it is down, is gone. An export to two collectors avoids it.
 `KnownIssue.ACrashLosesTheRecordsOfItsLastRound` shows it.
 
-**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`, `RecordsThatWaitedAtACrashAreStoredAsIncomplete`, `ACrashLeavesUntimedConnectionsUntimed`, `FlowsThatWaitForAKnownClientAreStoredAtTheClose`, `WhatTheCloseSealsOutlastsAStopUntilItIsStored`, `ALateRecordIsForgottenOnceItIsStored`, `ASealedSpanOutlastsCrashesUntilItIsStored`, `Log.*`, `Keeping.*`.
-
-**Cost.** About 20 bytes are written for each start, by the thread that decodes, and 45 for each open connection in each span. One more checksum of each batch, and up to 3 s at a stop. With two collectors, the incomplete pieces of the one that stops come before the other's complete ones, so a detector may pass over those spans.
+**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`, `RecordsThatWaitedAtACrashAreStoredAsIncomplete`, `Keeping.*`, `Exporting.*`.

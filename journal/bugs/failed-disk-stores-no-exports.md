@@ -12,6 +12,6 @@ The log also kept all that it could not write, even once that was stored, so aft
 
 **Fix.** While its disk is failed or full, a collector stores its exports on two peers, which must be on different machines. Its log drops from memory what no waiting piece needs.
 
-**Limits.** With only one peer's machine there is no place for two copies, so they wait. Records that are on the disk and can't be read are [stored from a peer's copy](failed-disk-strands-waiting-exports.md). A disk that hangs, and gives no error, still holds up the threads that write the log.
+**Limits.** With only one peer's machine there is no place for two copies, so they wait. Records that are on the disk and can't be read are [stored from a peer's copy](failed-disk-strands-waiting-exports.md). A disk that hung [still stopped the copy](hung-disk-stops-exports.md).
 
 **Tests.** `OneFailure.ExportsAreStoredPastAFailedDiskButNeverInOneCopy`, which was the expected failure, and `Log.WhatIsStoredWhileTheDiskFailsFreesItsMemory`. On real processes, with EIO for each of the collector's writes and syncs, all of 200 records were stored.

@@ -15,3 +15,5 @@ State: fixed
 **Cost.** All that waits is stored early, in incomplete spans, and again by the collector if it can. A collector whose reads fail for 3 s causes that too.
 
 **Test.** `LogCopies.APeerStoresWhatARunningCollectorCannotRead`, which failed before. On real processes, all of the 650 records were then stored.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

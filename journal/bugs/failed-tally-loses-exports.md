@@ -14,3 +14,5 @@ State: fixed
 **Cost.** `account` is also rewritten when only the tally has changed, at most once in each round.
 
 **Tests.** `Outage.ATallyThatCannotBeWrittenKeepsNoRecordOutOfTheLog`, `AStopStoresWhatTheLogCannotTake` and `WhatNeitherTheLogNorTheStoreTakesIsCountedOnce`. We saw each fail before the fix.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

@@ -17,3 +17,5 @@ Another independent tester (a model) still lost about 900 of 2,900 records that 
 **Cost.** Such a replacement takes 100 s by default.
 
 **Test.** `Restoring.AnEmptiedDiskIsNotHealthyWhileItsExportsMayWaitOnOneOther`. On real processes, two runs kept 0 and 108 of 200 records before the fix, and one kept all after it.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

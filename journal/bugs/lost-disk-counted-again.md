@@ -11,3 +11,5 @@ State: fixed
 **What remains.** The tester once saw a damaged `account` file count as a lost disk. That was not followed up.
 
 **Test.** `LostExports.AreThoseOfTheLastDiskAlone`.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.

@@ -1,5 +1,5 @@
 # A handshake that outlasts its exporter's timeout is also a refusal
-State: partly fixed
+State: fixed
 
 **Found by** reading, while fixing [resent SYNs](resent-syns-multiply-refusals.md).
 
@@ -7,10 +7,12 @@ State: partly fixed
 
 **Cause.** The records are the same as those of a client that gave up and called again from the same port. Their rhythm makes that unlikely, but the refusal's span may be sealed before the last SYN is even sent.
 
-**Fix.** If a connection from the same port follows in the same span or the next, the attempt is stored as in doubt, and not as a refusal.
+**First fix.** If a connection from the same port followed in the same span or the next, the attempt was stored as in doubt. A handshake of over 5 to 10 s still left a refusal.
+We saw only two cures: to hold back each span with an unanswered SYN for minutes, or never to call a dead server's connections failed.
 
-**What is left.** A span is sealed with only the next one in view, so a handshake of over 5 to 10 s still leaves a refusal. Linux resends for two minutes, and the accepted connection is exported later still. So a cure would hold back each span with an unanswered SYN for minutes, or never call a dead server's connections failed.
+**Fix.** There is a third, which agents already used. The failure belongs to the moment at which the client gives up, and not to its first SYN. An attempt is over once it is reset or denied, or once its next SYN is overdue and would have been exported.
+A span waits up to 15 s for that, which decides single SYNs and clients with a timeout of 5 s. An attempt that still goes on is in doubt in its own span, and is carried from seal to seal. It ends with a connection from its port, or with a `failure` in the span in which it is over.
 
-**Cost.** A true refusal is in doubt too if its port connects that soon.
+**Cost.** A host with an unanswered SYN has that span sealed 4 to 15 s later. An attempt that is undecided when its collector stops stays in doubt.
 
-**Test.** `Assembly.SynsThatAConnectionFollowsFromTheirPortAreNoSureRefusal`, and `KnownIssue.AHandshakeThatOutlastsTheNextSpanIsAlsoARefusal` for what is left.
+**Tests.** `Refusing.AHandshakeThatEndsWellIsNoRefusalHoweverLongItTook`, `AnAttemptIsInDoubtWhileItGoesOnAndFailsInTheSpanInWhichItIsOver`, `Assembly.SynsThatAConnectionFollowsFromTheirPortAreNoSureRefusal`.

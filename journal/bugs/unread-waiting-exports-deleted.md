@@ -14,3 +14,5 @@ State: fixed
 **Cost.** One more copy of the log's bytes, until they are synced. A file that never becomes readable makes the log grow until the operator removes it.
 
 **Tests.** `Keeping.AFileThatCannotBeReadIsKeptAndHoldsUpNoLaterSpan`, `Log.AReadThatFailsLosesNothing`, `WhatAFailedSyncMayHaveLostIsWrittenAgain`, `ItTakesNoMoreOnceMuchCannotBeSynced`, `FilesAndATallyOfTheSecondFormatAreRead`.
+
+The log of waiting exports was [deleted after 0.5.0](../exports-are-stored-first.md), with the tests that concerned it alone.
