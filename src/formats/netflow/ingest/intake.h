@@ -33,7 +33,7 @@ std::string EncodeIntakeBatch(const IntakeBatch& batch, std::string content, boo
 class Intake {
  public:
   // It must store the batch, and hold on to the bytes until a disk has them.
-  using Sink = std::function<void(std::shared_ptr<const std::string> batch)>;
+  using Sink = std::function<void(const std::shared_ptr<const std::string>& batch)>;
 
   // The references must outlive it. The boots of its pieces share their kBitsOfProcess with `run`.
   Intake(const pb::FlowExports& config, std::deque<Exporter>& exporters, Shelf& shelf, uint64_t run,

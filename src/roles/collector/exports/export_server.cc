@@ -42,7 +42,7 @@ ExportServer::ExportServer(const pb::FlowExports& config, const std::filesystem:
       exporters_(account_.RecallExporters(config)),
       shelf_(parts.store),
       intake_(config, exporters_, shelf_, parts.run, clock_.Now(),
-              [this](std::shared_ptr<const std::string> batch) { flows_->Send(std::move(batch)); }),
+              [this](const std::shared_ptr<const std::string>& batch) { flows_->Send(batch); }),
       assembler_(config,
                  {exporters_, shelf_, metrics_, drops_,
                   [this](std::string batch) {

@@ -6,7 +6,7 @@
 
 namespace ripplemap {
 
-void Outbox::Send(std::shared_ptr<const std::string> batch, const std::optional<Seal>& seal) {
+void Outbox::Send(const std::shared_ptr<const std::string>& batch, const std::optional<Seal>& seal) {
   absl::ReleasableMutexLock lock(&mutex_);
   const uint64_t number = sent_++;
   entries_[number] = {batch, piece_};

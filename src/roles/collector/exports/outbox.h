@@ -36,7 +36,7 @@ class Outbox : public std::enable_shared_from_this<Outbox> {
 
   // It takes a batch even when it is full. Batches up to one with a `seal` are a piece, whose span is counted
   // once all of them are stored.
-  void Send(std::shared_ptr<const std::string> batch, const std::optional<Seal>& seal = {});
+  void Send(const std::shared_ptr<const std::string>& batch, const std::optional<Seal>& seal = {});
   // Call it about once a second. While the last attempt has failed, it tries only one batch.
   void RetryFailed();
   // Retries until it is empty. Throws Error if it is stopped first.
