@@ -1,5 +1,7 @@
 #include "formats/netflow/ingest/ended_run.h"
 
+#include <xxhash.h>
+
 #include "formats/netflow/ingest/assembler.h"
 #include "formats/netflow/ingest/intake.h"
 #include "plumbing/base/log.h"
@@ -16,31 +18,54 @@ std::vector<IntakeBatch> BatchesOf(IntakeStore& store, uint64_t run, SpanId firs
   return batches;
 }
 
-// The newest span's notes decide, since a run that was taken for ended may have gone on.
+// The pieces of a span count up from the run's lowest boot. The notes of its finishers count down, from the
+// one below that of the note with which a run ends itself.
+constexpr uint64_t kMostFinishers = ~kBitsOfRun / 2;
+
+bool IsAFinishers(const IntakeBatch& batch) {
+  const uint64_t place = ~batch.boot & ~kBitsOfRun;
+  return place > 0 && place <= kMostFinishers;
+}
+
+std::optional<pb::IntakeNote> ReadNote(IntakeStore& store, const IntakeBatch& batch) {
+  const std::optional<std::string> content = batch.index == 0 ? store.Read(batch) : std::nullopt;
+  if (!content) return std::nullopt;
+  pb::IntakeNote note;
+  if (!note.ParseFromString(*content) || note.format() != kNoteFormat)
+    throw Error("stored flows have an unknown format");
+  return note;
+}
+
+// Of those that the run wrote itself.
 std::optional<pb::IntakeNote> LastNote(IntakeStore& store, uint64_t run, SpanId last) {
   const std::vector<IntakeBatch> batches = BatchesOf(store, run, last + 1 - kLongestPause, last + 1);
-  std::optional<pb::IntakeNote> best;
-  SpanId best_span = 0;
-  for (auto batch = batches.rbegin(); batch != batches.rend() && batch->span >= best_span; ++batch) {
-    const std::optional<std::string> content = batch->index == 0 ? store.Read(*batch) : std::nullopt;
-    if (!content) continue;
-    pb::IntakeNote note;
-    if (!note.ParseFromString(*content) || note.format() != kNoteFormat)
-      throw Error("stored flows have an unknown format");
-    if (!best || note.judged_before() > best->judged_before()) best = std::move(note);
-    best_span = batch->span;
+  for (auto batch = batches.rbegin(); batch != batches.rend(); ++batch) {
+    if (IsAFinishers(*batch)) continue;
+    if (std::optional<pb::IntakeNote> note = ReadNote(store, *batch)) return note;
   }
-  return best;
+  return std::nullopt;
+}
+
+uint64_t HashOf(const std::vector<IntakeBatch>& batches) {
+  uint64_t hash = 0;
+  for (const IntakeBatch& batch : batches) {
+    const std::array<uint64_t, 3> name = {static_cast<uint64_t>(batch.span), batch.boot, batch.index};
+    hash = XXH3_64bits_withSeed(name.data(), sizeof name, hash);
+  }
+  return hash;
+}
+
+std::string EncodeNote(pb::IntakeNote note, SpanId span, uint64_t boot) {
+  note.set_format(kNoteFormat);
+  return EncodeIntakeBatch({span, boot}, note.SerializeAsString(), /*last=*/true);
 }
 
 }  // namespace
 
 std::string EncodeEndOfRun(uint64_t run, SpanId last) {
   pb::IntakeNote note;
-  note.set_format(kNoteFormat);
   note.set_judged_before(kMaxSpan);
-  return EncodeIntakeBatch({last, run | ~kBitsOfRun}, note.SerializeAsString(),
-                           /*last=*/true);
+  return EncodeNote(note, last, run | ~kBitsOfRun);
 }
 
 SpanId LastSpanOfRun(IntakeStore& store, uint64_t run, SpanId from) {
@@ -55,8 +80,17 @@ size_t FinishRun(const RunJudge& judge, uint64_t run, SpanId last) {
   const std::optional<pb::IntakeNote> note = LastNote(judge.store, run, last);
   if (!note) LogWarning("exported flows have expired, or lost the note of their exporters", {{"span", last}});
   if (!note || note->judged_before() > last) return 0;
+  std::vector<IntakeBatch> batches = BatchesOf(judge.store, run, note->judged_before(), last + 1);
+  std::vector<IntakeBatch> finishers;
+  std::ranges::copy_if(batches, std::back_inserter(finishers), IsAFinishers);
+  std::erase_if(batches, IsAFinishers);
+  pb::IntakeNote done;
+  done.set_finished(HashOf(batches));
+  for (const IntakeBatch& batch : finishers) {
+    if (ReadNote(judge.store, batch).value_or(pb::IntakeNote()).finished() == done.finished()) return 0;
+  }
   Shelf shelf(judge.store);
-  for (const IntakeBatch& batch : BatchesOf(judge.store, run, note->judged_before(), last + 1)) {
+  for (const IntakeBatch& batch : batches) {
     const std::string rows = batch.index == 0 ? "" : judge.store.Read(batch).value_or("");
     if (!rows.empty()) shelf.Put(batch, ReadFlowRowsHead(rows), nullptr);
   }
@@ -72,7 +106,7 @@ size_t FinishRun(const RunJudge& judge, uint64_t run, SpanId last) {
     while (assembler.FinishSome()) judge.await_stored();
     judge.await_stored();
   }
-  judge.sink(EncodeEndOfRun(run, last));
+  judge.sink(EncodeNote(done, last, (run | ~kBitsOfRun) - 1 - finishers.size() % kMostFinishers));
   judge.await_stored();
   return flows;
 }

@@ -17,7 +17,8 @@
 
 namespace ripplemap::netflow {
 
-// The batch which says that all of a run's flows are judged. `last` is the span of the run's last piece.
+// The batch with which a run says that it has judged all its flows. `last` is the span of the run's last
+// piece.
 std::string EncodeEndOfRun(uint64_t run, SpanId last);
 
 // The span of the run's last piece. The run is known to have one in `from`. Throws Error if the store does.
@@ -31,7 +32,8 @@ struct RunJudge {
   std::function<void()> await_stored;  // returns once all that the sink has got is stored
 };
 
-// Judges what the run has left, if anything, and notes that this is done. Returns how many flows that was.
+// Judges what the run has left, unless a note says that the same batches are done, and writes such a note.
+// Returns how many flows that was.
 // Any of the judge's functions may throw Error, and the work can then be done again.
 size_t FinishRun(const RunJudge& judge, uint64_t run, SpanId last);
 

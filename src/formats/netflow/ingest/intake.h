@@ -23,7 +23,7 @@ inline constexpr uint32_t kNoteFormat = 1;
 // The boots of one collector's intake share their kBitsOfLog, and those of one process these bits.
 inline constexpr uint64_t kBitsOfProcess = ~uint64_t{0} << 16;
 // A process begins another run if its clock is set back, so the spans of a run only rise. The lowest bits
-// number a run's pieces within a span, and their highest value is for the note that the run is finished.
+// number a run's pieces within a span, and their high values are for notes that the run is finished.
 inline constexpr uint64_t kBitsOfRun = ~uint64_t{0} << 10;
 
 // `content` is an IntakeNote, flow rows or nothing.

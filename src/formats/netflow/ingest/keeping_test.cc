@@ -287,6 +287,22 @@ TEST_F(Keeping, AnEndedRunIsJudgedFromWhereItHadGotAndOnlyOnce) {
   EXPECT_EQ(StoredFrom(7), 1);
 }
 
+// Its collector reached no peer in its last seconds, and returns after a peer has finished the run.
+TEST_F(Keeping, BatchesThatTurnUpAfterTheirRunWasFinishedAreJudgedToo) {
+  RunUntil(kT + kSecond);
+  Send(0, {{.start = now_, .client_port = 7}});
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.start = now_, .client_port = 8}});
+  RunUntil(kT + 3 * kSecond);
+  auto sole = store_.batches.extract(std::prev(store_.batches.end()));
+  FinishLastRun();
+  ASSERT_EQ(StoredFrom(8), 0);
+  store_.batches.insert(std::move(sole));
+  FinishLastRun();
+  EXPECT_EQ(StoredFrom(8), 1);
+  EXPECT_EQ(FinishLastRun(), 0);
+}
+
 TEST_F(Keeping, ARunThatWasTakenForEndedAndWentOnIsJudgedAgain) {
   RunUntil(kT + 2 * kSecond);
   FinishLastRun();

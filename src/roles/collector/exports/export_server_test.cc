@@ -91,7 +91,7 @@ class Exporting : public testing::Test {
   // What the collector does with the runs that it finds. Returns how many flows it judges.
   size_t StepAt(size_t position, uint64_t own_run, Micros silence) {
     const auto outbox = std::make_shared<Outbox>(AppendAt(position), site_.metrics(position), "test");
-    SiteIntake site(links_);
+    SiteIntake site(links_, links_[position].name);
     size_t flows = 0;
     const RunJudge judge = {
         site,
@@ -122,7 +122,7 @@ class Exporting : public testing::Test {
   TestSite site_{authority_};
   CollectorSet links_ = site_.Dial({Role::kDetector, "detector"});
   SiteClient client_{links_};
-  SiteIntake own_intake_{links_};
+  SiteIntake own_intake_{links_, links_[0].name};
   std::optional<ExportServer> server_;
 };
 

@@ -83,7 +83,7 @@ class Leftovers {
         saved_(std::move(saved)),
         drops_(drops),
         outbox_(std::make_shared<Outbox>(host.append, node.metrics, kPart)),
-        site_(host.site),
+        site_(host.site, node.config.name()),
         runs_({SystemClock(), host.list_own, site_, std::bind_front(&Leftovers::Finish, this)},
               fs::path(node.config.data_dir()) / "unjudged.v1", run,
               std::max(host.restore_after, kLeastPatience)) {}
@@ -150,7 +150,7 @@ void ServeFlowExports(const Node& node, const ExportHost& host) {
   const Repeater finishing(kSearchPeriod, [&](const std::stop_token& stop) { leftovers.Step(stop); });
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
 
-  SiteIntake site(host.site);
+  SiteIntake site(host.site, name);
   std::optional<netflow::ExportServer> server;
   // Agents and peers are served meanwhile.
   while (!server) {

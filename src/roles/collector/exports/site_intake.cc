@@ -10,7 +10,7 @@ std::vector<std::string> OnlyIntake() { return {std::string(kIntakeHost)}; }
 }  // namespace
 
 void SiteIntake::CheckWhole() const {
-  if (listing_.may_lack_batches)
+  if (listing_.may_lack_batches || std::ranges::count(listing_.unreachable, own_) > 0)
     throw Error("these collectors are out of reach or catching up: {}", fmt::join(listing_.Absent(), ", "));
 }
 

@@ -8,7 +8,9 @@ namespace ripplemap {
 // Reads the intake from all of a site's collectors, so it needs no disk in particular. Not thread safe.
 class SiteIntake final : public netflow::IntakeStore {
  public:
-  explicit SiteIntake(CollectorSet collectors) : client_(std::move(collectors)) {}
+  // `own` names the caller, whose disk may have the only copy of a batch.
+  SiteIntake(CollectorSet collectors, std::string own)
+      : own_(std::move(own)), client_(std::move(collectors)) {}
 
   std::vector<netflow::IntakeBatch> List(SpanId first, SpanId end) override;
   std::optional<std::string> Read(const netflow::IntakeBatch& batch) override;
@@ -18,6 +20,7 @@ class SiteIntake final : public netflow::IntakeStore {
   std::optional<PieceCopies> Find(const netflow::IntakeBatch& batch) const;
   void CheckWhole() const;
 
+  const std::string own_;
   SiteClient client_;
   Listing listing_;
 };
