@@ -40,6 +40,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Ending a hold early](ending-a-hold-early.md)
 - [An estimate is no ceiling](estimates-and-bounds.md)
 - [When an etcd member may trust its own disk](etcd-members.md)
+- [Exported flows are stored twice before they are judged](exports-are-stored-first.md)
 - [Exports wait on disk, in one log with a chain for each piece](exports-wait-on-disk.md)
 - [Replacing a lost leader without waiting for its lease](failover.md)
 - [Every way that the engine has been fooled](false-claims.md)
@@ -168,7 +169,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [BPF data planes went around the hook, and spans stayed complete](bugs/data-planes-go-around-the-hook.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [etcd's own ports took a revoked key](bugs/etcd-takes-revoked-keys.md)
-- [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [The outside check failed programs that kept their promises](bugs/outside-check-demanded-too-much.md)
 - [Most parsers had no fuzzer](bugs/parsers-without-fuzzers.md)
@@ -176,7 +176,6 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [The agent's qdisc clashed with the CNI bandwidth plugin's](bugs/qdisc-clashes-with-bandwidth-plugin.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [A call that comes back by an unseen way is held twice](bugs/returning-call-held-twice.md)
-- [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
 - [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
 
 ## Closed as a stated limit
@@ -202,6 +201,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Collectors that had lost nothing were taken for two lost disks](bugs/added-collectors-taken-for-lost-disks.md)
 - [An address was placed by the catalog alone, against the host's own records](bugs/address-of-another-host.md)
 - [A call whose two ends were adopted together was listed twice](bugs/adopted-call-left-a-copy.md)
+- [Adopted containers on two hosts disputed one address](bugs/adopted-containers-share-an-address.md)
 - [`--against` refused one of nft's listings and misread another](bugs/against-misreads-listings.md)
 - [Three things that the agent took for granted](bugs/agent-assumed-its-surroundings.md)
 - [The agent took unreadable files for empty ones](bugs/agent-took-unreadable-for-empty.md)
@@ -241,6 +241,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
 - [A CMDB's row for one port allowed holds on its whole host](bugs/cmdb-row-allowed-a-whole-host.md)
 - [A CMDB's row for one host allowed holds on all](bugs/cmdb-row-allowed-every-host.md)
+- [Short connections with coarse times passed for an idle pool](bugs/coarse-connections-pass-for-a-pool.md)
 - [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
 - [A returning collector's old pause undoes a resume](bugs/collectors-old-pause-undoes-resume.md)
 - [`perimeter` could not name a service with a comma in its name](bugs/comma-in-a-perimeters-service.md)
@@ -352,6 +353,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Exports that were lost with a disk, or while a collector was down, were not counted](bugs/exports-lost-uncounted.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
+- [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [A failed write or deletion was never made up for](bugs/failed-calls-that-were-swallowed.md)
 - [A collector whose disk has failed stores no exports](bugs/failed-disk-stores-no-exports.md)
 - [Exports that waited on a failed disk stayed unstored at a healthy peer](bugs/failed-disk-strands-waiting-exports.md)
@@ -365,6 +367,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One controller's fast clock leaves nodes with certificates that have not begun](bugs/fast-clock-renews-into-future.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [The fault checker passed a cluster that stood still during one machine's fault](bugs/fault-checker-misses-a-standstill.md)
+- [A peer's word that a run was finished hid flows that it had never seen](bugs/finished-run-hides-later-batches.md)
 - [A service at a floating address has no process between its requests](bugs/floating-address-quiet-spans.md)
 - [Flow records gave a false `depends` beside traffic that they don't time](bugs/flow-records-beside-untimed-traffic.md)
 - [Flow records give `depends` for a call that nobody awaits](bugs/flows-give-an-unawaited-call-a-dependency.md)
@@ -415,6 +418,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Tests of HTTP servers crashed when a request got no answer](bugs/http-tests-crash-without-an-answer.md)
 - [A controller's hung disk held up publishing](bugs/hung-disk-holds-up-publishing.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
+- [While a collector's disk hung, its exports got no copy](bugs/hung-disk-stops-exports.md)
 - [A TLS server that hung could look fast](bugs/hung-tls-server-looks-fast.md)
 - [An idle connection behind a redirect was listed at the wrong port](bugs/idle-connection-behind-a-redirect.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
@@ -526,6 +530,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [An outside client is listed twice after its server's name changes](bugs/outside-client-listed-twice.md)
 - [An exemption did not follow a new process that started before the old one stopped](bugs/overlapping-deploy-dropped-an-exemption.md)
 - [A node's calls from its overlay's address were an outside client's](bugs/overlay-address-was-an-outsider.md)
+- [An overloaded collector dropped most exports, and said that all was well](bugs/overload-drops-exports-in-silence.md)
 - [`status` forgets an overrun when collectors' disks are replaced in turn](bugs/overrun-count-lost-with-disks.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
@@ -668,6 +673,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [One host's slow clock made `health` give `?`](bugs/slow-clock-ends-health.md)
 - [Records of a host whose clock is behind by more than the retention expired at once](bugs/slow-clock-records-expire-at-once.md)
 - [A collector with a slow disk seemed quick, and drew agents from the others](bugs/slow-disk-seems-quick.md)
+- [A handshake that outlasts its exporter's timeout is also a refusal](bugs/slow-exported-handshake-also-refused.md)
 - [Connections that opened slowly were called refused](bugs/slow-handshake-stored-as-refused.md)
 - [A slow `flows query` failed when its oldest minute expired](bugs/slow-query-meets-expiry.md)
 - [The rate of a slow call can be over 10% off](bugs/slow-rates-are-over-a-tenth-off.md)

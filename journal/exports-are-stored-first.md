@@ -55,3 +55,8 @@ A cluster of 0.5.0 was upgraded with 63 records waiting, once after a kill of al
 ## Toward twice nfcapd
 
 No step allocates for each record. Decoding and pairing now have a thread each, and several assemblers could share the batches by host. A route's number in place of its addresses would halve the rows, and spare the assembler most of its look-ups.
+
+## During an upgrade
+
+An independent tester (a model) showed that a collector of 0.5.0 has no copy of its waiting exports once both its peers are upgraded, since they no longer keep copies of logs. Losing its disk then takes a delay's worth of records.
+We kept no keeper for that hour. The upgrade takes the collectors that get exports first, which works because 0.5.0 stores the new batches. Where all of a site's collectors get exports, the last has that risk until its turn.
