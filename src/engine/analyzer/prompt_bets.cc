@@ -15,7 +15,7 @@ namespace {
 constexpr float kMostShare = 0.98;
 constexpr float kMostUnproved = 0.3;
 constexpr float kMemoryOfUnproved = 0.6;  // for each call
-constexpr float kMemoryOfShown = 0.99;
+constexpr float kMemoryOfShown = 0.999;
 // Marks on calls whose answers are never shown still tell why there is no edge.
 constexpr float kLeastShown = 0.2;
 constexpr float kMostCounted = 2000;  // calls, before a callee's counts are halved
@@ -396,9 +396,10 @@ PromptBets::Prospect PromptBets::ProspectOf(ServiceId caller, ServiceId callee) 
   for (const Kind& kind : link.kinds)
     sum += kind.calls * Through({.hold_us = kUsualHoldUs}, link, kind).Information();
   const double information = link.belief.Strength(kChanceOfWait) * sum / std::max(found->second.traced, 1.F);
-  return {information * std::max(link.shown, kLeastShown),
-          link.checked || (link.relayed && information > kLeastInformationToRelay) ||
-              later_calls_.WantsHoldsOn(callee)};
+  return {.information = information * std::max(link.shown, kLeastShown),
+          .serves_others = link.checked || (link.relayed && information > kLeastInformationToRelay) ||
+                           later_calls_.WantsHoldsOn(callee),
+          .shown = link.shown};
 }
 
 }  // namespace ripplemap

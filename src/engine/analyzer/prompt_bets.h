@@ -48,6 +48,7 @@ class PromptBets {
     double information = 0;  // nats for each mark
     // Marks serve other pairs too: those above it or below it, or with an earlier call.
     bool serves_others = false;
+    double shown = 1;  // the share of the marks that fall in requests whose answers are shown
   };
 
   // Call it for every span, with or without channels. Returns whether callees have lately relayed trials.

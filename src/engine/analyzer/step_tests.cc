@@ -17,13 +17,17 @@ constexpr size_t kSpansToSaveUp = 32;
 
 // A settled link is still held, for the sake of the chains through it. A quiet one gets all that its budget
 // allows. A busy one leaves more to pulses, and more again in time, since a retest takes only a few marks.
-double MarksToRelay(double calls_per_s, Micros age) {
+// Where few answers are shown, a chain's last step needs more marks to meet them.
+double MarksToRelay(double calls_per_s, Micros age, double shown) {
   constexpr double kShare = 0.0199;  // a bid for the whole budget would ask for higher odds
   constexpr double kQuietPerSecond = 10;
   constexpr double kMostPerSecond = 50;
   constexpr double kLeastPace = 0.25;
   constexpr double kTimeAtFullPace = 30 * kMinute;
-  const double pace = std::clamp(kTimeAtFullPace / static_cast<double>(std::abs(age) + 1), kLeastPace, 1.0);
+  constexpr double kUsuallyShown = 0.3;  // of a pool's answers
+  constexpr double kLeastShown = 0.0001;
+  const double pace = (shown < kLeastShown ? 1 : std::max(kUsuallyShown / shown, 1.0)) *
+                      std::clamp(kTimeAtFullPace / static_cast<double>(std::abs(age) + 1), kLeastPace, 1.0);
   return kShare *
          std::min(calls_per_s, pace * std::min(std::sqrt(kQuietPerSecond * calls_per_s), kMostPerSecond));
 }
@@ -117,7 +121,8 @@ void StepTests::AddWishes(pb::Wishes& wishes) const {
       demand.recorded = process.history.all_recorded();
       if (need.long_information > 0) demand.needs.push_back(need);
       if (prospect.serves_others)
-        demand.relayed_per_s = MarksToRelay(channel.per_s, SpanStart(span_ - process.first_seen));
+        demand.relayed_per_s =
+            MarksToRelay(channel.per_s, SpanStart(span_ - process.first_seen), prospect.shown);
       ripplemap::AddWishes(FromOf(claim), {&demand, 1}, wishes);
     }
   }

@@ -16,8 +16,8 @@ void AddClient(HostId host, std::vector<HostId>& clients) {
   if (host != kNoHost) InsertOnce(host, clients);
 }
 
-// For each service, how many of its requests from its own host only pass on one that has arrived before.
-// Those are its calls to itself, and those of a sidecar, to which its clients are redirected.
+}  // namespace
+
 absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span) {
   absl::flat_hash_map<ServiceId, uint32_t> redirected;
   for (const Channel& channel : span.channels) {
@@ -39,8 +39,6 @@ absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span) {
   }
   return again;
 }
-
-}  // namespace
 
 uint32_t TrafficSummary::Number(const Owner& owner) {
   const auto number = static_cast<uint32_t>(owners_.size());

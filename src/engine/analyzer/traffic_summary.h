@@ -15,6 +15,10 @@
 
 namespace ripplemap {
 
+// For each service, how many of its requests from its own host only pass on one that has arrived before.
+// Those are its calls to itself, and those of a sidecar, to which its clients are redirected.
+absl::flat_hash_map<ServiceId, uint32_t> SecondArrivals(const HostSpan& span);
+
 // Adds up who called whom on one host, for the mapper's table of seen calls. None of it is evidence.
 class TrafficSummary {
  public:

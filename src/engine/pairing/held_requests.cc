@@ -17,8 +17,8 @@ constexpr float kShareUnmoved = 0.0005;  // of the held exchanges that do wait, 
 constexpr float kShareQuickest = 0.1;
 constexpr float kShareStalled = 0.1;
 constexpr float kOddsOfStall = 0.25;
-constexpr float kWidestSpread = 4;         // as a factor on the quickest latencies
-constexpr float kCoveredAtEvenOdds = 2.5;  // exchanges. An edge needs the marks of some hundreds
+constexpr float kWidestSpread = 4;       // as a factor on the quickest latencies
+constexpr float kCoveredAtEvenOdds = 4;  // exchanges. An edge needs the marks of some hundreds
 constexpr float kLeastNats = 2;
 constexpr float kMostNats = 9;  // so that one unmoved answer ends the proof
 // The budget allows four holds among this many requests.

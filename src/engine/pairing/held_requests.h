@@ -17,7 +17,7 @@ Holds HoldsOn(const Channel& channel);
 //
 // A won bet shows only that the quickest exchanges of that time waited, and it can be won by chance. So the
 // evidence covers no exchange that is far slower or quicker, and only a number of others in proportion to its
-// odds. If the server doesn't wait, the expected number is then under three.
+// odds. If the server doesn't wait, the expected number is then at most four.
 class HeldRequests {
  public:
   // Takes the exchanges in their order. `doubt` is taken off the evidence, in nats.

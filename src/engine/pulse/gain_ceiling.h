@@ -85,9 +85,9 @@ class GainCeiling {
   const Counts& counts() const { return counts_; }
   // Each route seems untimed for its first spans.
   bool HasUntimedCalls() const { return counts_.untimed > kGainSlack * counts_.seen; }
-  // Whether it is unknown how much many of A's requests wait for each other. Then no count is a bound.
   // Whether a queue is measured, and long enough to matter to an estimate.
   bool HasQueue() const { return queued_.ratio() > 1 + 3 * kGainSlack; }
+  // Whether it is unknown how much many of A's requests wait for each other. Then no count is a bound.
   bool HasUnmeteredQueue() const { return unmetered_.ratio() > kGainSlack; }
   // The share of D's requests that would be held if every coin were a mark.
   double HeldShare() const;
