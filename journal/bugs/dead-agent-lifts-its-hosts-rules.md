@@ -18,6 +18,8 @@ State: fixed
 
 **The last fix** is [one table of instances](../one-table-of-instances.md). Silence ends no instance, and a stopped one keeps its sockets with their protocols and addresses.
 
+**What that missed,** by an independent tester of it (a model). It asked whether the service ran on the host, and not whether the row's workload did. So the stopped unit of a blue-green pair was unguarded beside the running one.
+
 **Cost.** A host that is gone for good needs `--accept silent` until `ripplemap retire` names it. A file that is kept admits no new client.
 
 **Tests.** `StoppedMember.*`, `StoppedMemberBesideAnother.*` and `Adopting.SilenceEndsNoInstanceAndPutsOnlyItsHostInDoubt`.

@@ -57,6 +57,17 @@ bool RunsOn(const Catalog& catalog, ServiceId service, HostId host) {
   return std::ranges::count(catalog.ServicesOn(host), service) > 0;
 }
 
+// A helper of a server that has stopped, such as curl, keeps a lease with no port. Servers with no unit or
+// container share a row, so only its sockets tell which of them run.
+bool IsRunning(const Catalog& catalog, ServiceId service, HostId host, const pb::Catalog::Program& workload,
+               bool serves) {
+  if (serves && workload.ByteSizeLong() == 0) return false;
+  return std::ranges::any_of(catalog.InstancesOn(host), [&](const auto& lease) {
+    return lease->service == service && lease->term.open() && lease->data.unit() == workload.unit() &&
+           lease->data.container() == workload.container() && (!serves || !lease->data.host_ports().empty());
+  });
+}
+
 std::set<ServiceSocket> HostSocketsIn(const pb::Catalog::Instance& stored) {
   std::set<ServiceSocket> sockets = SocketsIn(stored.sockets());
   if (!sockets.empty()) return sockets;
@@ -162,10 +173,7 @@ std::map<HostId, std::set<ServiceSocket>> StoppedInstances(const Catalog& catalo
     for (const std::string& name : stored.hosts()) {
       const HostId host = catalog.FindHost(name);
       if (host == kNoHost || catalog.host(host).addresses().empty()) continue;
-      // A helper of a server that has stopped, such as curl, keeps a lease with no socket.
-      if (RunsOn(catalog, service, host) &&
-          (sockets.empty() || !catalog.InstanceSockets(service, host).empty()))
-        continue;
+      if (IsRunning(catalog, service, host, stored.program(), !sockets.empty())) continue;
       std::set<ServiceSocket> untaken = Untaken(catalog, host, sockets);
       if (sockets.empty() || !untaken.empty()) stopped[host].merge(untaken);
     }

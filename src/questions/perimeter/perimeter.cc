@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "engine/catalog/instances.h"
+#include "engine/catalog/pods.h"
 #include "engine/catalog/transport.h"
 #include "questions/query/communities.h"
 #include "questions/query/names.h"
@@ -178,9 +179,15 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   AddWarnings();
 }
 
+// Nearly every host has daemons that were adopted only because they listen. The limits cut nothing of theirs.
 bool Perimeter::IsSealed(HostId id) const {
+  const auto is_idle = [this](ServiceId on) {
+    return graph_.entry(on).leased() && !RunsInPods(graph_.catalog(), on) && graph_.StepsFrom(on).empty() &&
+           graph_.StepsInto(on).empty() && graph_.UnexplainedInto(on).empty();
+  };
   return request_.egress && HostsAMember(id) &&
-         std::ranges::all_of(graph_.catalog().ServicesOn(id), [this](ServiceId on) { return IsInside(on); });
+         std::ranges::all_of(graph_.catalog().ServicesOn(id),
+                             [&](ServiceId on) { return IsInside(on) || is_idle(on); });
 }
 
 // Calls to a port that the service lacks, such as one for metrics, make no clients. A guard would cut them.

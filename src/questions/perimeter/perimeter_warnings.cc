@@ -72,6 +72,18 @@ void Perimeter::AddWarnings() {
   WarnOfMissingClients();
   WarnOfContainers();
   WarnOfCallingPods();
+  std::vector<HostId> shared;
+  std::ranges::copy_if(hosts_, std::back_inserter(shared), [this](HostId id) { return !IsSealed(id); });
+  if (request_.egress && !request_.pods && !shared.empty()) {
+    std::vector<std::string> outside;
+    for (const ServiceId id : graph_.catalog().ServicesOn(shared.front())) {
+      if (!IsInside(id)) outside.push_back(graph_.name(id));
+    }
+    summary_.add_warnings(
+        fmt::format("NO EGRESS LIMITS on {}, where services outside the perimeter run too, such as {} on {}.",
+                    query::Count(shared.size(), "host"), fmt::join(outside, ", "),
+                    graph_.catalog().host(shared.front()).name()));
+  }
   const auto prefixes = std::ranges::count_if(
       unproven_, [](const Unproven& one) { return one.passage.IsOfPrefix() && !one.cut && !one.reviewed; });
   if (prefixes > 0) {

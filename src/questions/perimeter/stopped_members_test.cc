@@ -117,6 +117,23 @@ TEST_F(StoppedMember, KeepsItsRulesThoughAHelperOfItsLingers) {
   EXPECT_THAT(File(), HasSubstr("dport 4321"));
 }
 
+TEST_F(StoppedMember, KeepsItsRulesBesideAnotherUnitOfItsService) {
+  Place({.lease_on_two = R"(unit: "green.service" host_ports { port: 4322 })",
+         .of_rows = R"(program { unit: "blue.service" })"});
+  EXPECT_THAT(WriteFor("two").text, testing::AllOf(HasSubstr("dport 4321"), HasSubstr("dport 4322")));
+}
+
+TEST_F(StoppedMember, AnIdleDaemonLiftsNoEgressLimitsAndABusyNeighbourIsNamed) {
+  const std::string daemon = R"(services { name: "sshd" leased: true }
+      leases { workloads { name: "sshd" } instances { id: "3" workload: "sshd" host: "one" } })";
+  question_.request.egress = true;
+  Place({.of_catalog = daemon});
+  EXPECT_THAT(WriteFor("one").text, HasSubstr("chain leaving"));
+  Place({.of_catalog = daemon, .of_map = R"(edges { from: "sshd" to: "ledger" kind: "calls" })"});
+  EXPECT_THAT(WriteFor("one").text, Not(HasSubstr("chain leaving")));
+  EXPECT_THAT(WriteFor("one").warnings, Contains(HasSubstr("such as sshd on one")));
+}
+
 TEST_F(StoppedMember, ACallerOnASilentHostIsStillAdmitted) {
   Merge(R"(catalog {
       hosts { name: "one" addresses: "10.0.9.1" } hosts { name: "three" addresses: "10.0.9.3" }
