@@ -125,6 +125,9 @@ TEST_F(Rules, AgainstACallAreInDoubtWhileAProxyCouldCarryIt) {
   server.set_port(15001);
   server.set_owner("memcached");
   EXPECT_EQ(Verdict(kWebCallsLedger), kKept);
+  On("edge1", "", AddCallTo(map_, "web", "10.0.0.3", 15432));
+  On("edge1", "envoy", AddCallTo(map_, "", "10.0.0.3", 22)).set_lead(pb::SERVER_LEADS);
+  EXPECT_EQ(Verdict(kWebCallsLedger), kInDoubt) << "a reverse tunnel is a proxy too";
 }
 
 TEST_F(Rules, AreInDoubtWhileAServerMayWaitForItsClient) {

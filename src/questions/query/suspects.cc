@@ -326,11 +326,10 @@ std::vector<const Channel*> SuspectPaths::CallsBehind(const Channel& last,
   for (absl::InlinedVector<uint32_t, 8> left = {first}; !left.empty();) {
     const Link& link = links_[left.back()];
     left.pop_back();
-    if (link.channel != nullptr && link.channel != &last) calls.push_back(link.channel);
-    for (const Party relay : link.clients) {
-      if (relay < graph_.size() || !passed.insert(relay).second) continue;
-      std::ranges::copy_if(next_[relay], std::back_inserter(left),
-                           [&](uint32_t place) { return !links_[place].back; });
+    if (link.channel != nullptr && link.channel != &last && !link.back) calls.push_back(link.channel);
+    for (const Party relay : link.back ? link.servers : link.clients) {
+      if (relay >= graph_.size() && passed.insert(relay).second)
+        left.insert(left.end(), next_[relay].begin(), next_[relay].end());
     }
   }
   return calls;
