@@ -111,7 +111,7 @@ TEST(BlastRadius, AFewRequestsWithManyCallsAreNotTakenForManyWithOne) {
   pb::Edge::Waits& waits = *AddWait(map, "web", "db", 0.05 * 10).mutable_waits();
   waits.set_share(0.05);
   waits.set_calls_per_request(0.5);
-  EXPECT_EQ(FindBlastRadius(GraphOf(map), "db").affected(0).share(), 0.05);
+  EXPECT_DOUBLE_EQ(FindBlastRadius(GraphOf(map), "db").affected(0).share(), 0.05);
   waits.clear_share();
   EXPECT_FALSE(FindBlastRadius(GraphOf(map), "db").affected(0).has_share());
 }
@@ -379,7 +379,7 @@ TEST(BlastRadius, AShareIsMeasuredOnlyWhileItsCallsAreAsManyAsTheyWere) {
       waits.set_calls_per_request(then);
       const pb::BlastRadius::Hit hit = FindBlastRadius(GraphOf(map), "db").affected(0);
       EXPECT_EQ(hit.has_share(), now == then);
-      EXPECT_DOUBLE_EQ(hit.share_range().high(), now > 0 && now <= then ? 0.3 : 1);
+      EXPECT_NEAR(hit.share_range().high(), now == 0 || now > then ? 1 : std::min(now, 0.3 * 1.15), 0.001);
     }
   }
 }

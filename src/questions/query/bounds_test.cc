@@ -143,6 +143,17 @@ TEST(Bounds, ARoutersPathsExcludeEachOther) {
   EXPECT_EQ(EntryPointsOf(map), "Entry points hit: router (~68%, up to 100%, possible).");
 }
 
+TEST(Bounds, AllowForTheErrorOfMeasuredShares) {
+  pb::Map map;
+  (*map.mutable_requests_per_s())["router"] = 80;
+  for (const char* part : {"a", "b"}) {
+    (*map.mutable_requests_per_s())[part] = 40;
+    AddWait(map, "router", part, 0.5).mutable_waits()->set_share(0.47);
+    AddWait(map, part, "store", 1);
+  }
+  EXPECT_THAT(EntryPointsOf(map), testing::HasSubstr(" to 100%"));
+}
+
 TEST(Bounds, ASlowServerDelaysEachStepOfALogin) {
   pb::Map map;
   (*map.mutable_requests_per_s())["shop"] = 25;
@@ -152,6 +163,8 @@ TEST(Bounds, ASlowServerDelaysEachStepOfALogin) {
   EXPECT_EQ(EntryPointsOf(map, 20), "Entry points hit: shop (possible).");
   calls.mutable_requests_range()->set_high(101);
   EXPECT_EQ(EntryPointsOf(map, 20), "Entry points hit: shop (up to 81 ms slower, possible).");
+  AddEdge(map, "shop", "store", "depends").set_gain(1);
+  EXPECT_EQ(EntryPointsOf(map, 20), "Entry points hit: shop (up to 81 ms slower, measured).");
 }
 
 TEST(Bounds, APoolThatNobodyCountsMayBringAllOfAServersRequests) {

@@ -14,6 +14,8 @@ constexpr double kFew = 1e-6;
 constexpr double kMostRise = 1.2;
 // The range of a known rate reaches further above it only if some messages may be requests.
 constexpr double kMostErrorOfRate = 1.6;
+// Of a measured one: as much as the one figure that stands for a narrow range may have.
+constexpr double kMostErrorOfShare = 2 * Interval::kNarrow / (1 + Interval::kNarrow);
 
 // Leaves room for the error of a share, which is least near none and all.
 double Discounted(double share) {
@@ -62,11 +64,14 @@ StepRates RatesOfStep(const Call& step, Interval requests_per_s, Interval reques
   // Maps of 0.5.0 and earlier have no ranges.
   const bool has_range = step.edge == nullptr || step.edge->has_calls_range();
   rates.most_share = std::min((has_range ? step.calls_range / requests_range : calls).high, 1.0);
-  // A slow callee delays each round trip of a login or a handshake, though those count as one call.
-  if (step.calls_range.bounded() && step.calls_range.high > kMostErrorOfRate * step.calls_per_s.high)
-    rates.gain.high *= step.calls_range.high / step.calls_per_s.high;
+  // A slow callee delays each round trip of a login, though those count as one call and get one hold.
+  const bool has_logins =
+      step.calls_range.bounded() && step.calls_range.high > kMostErrorOfRate * step.calls_per_s.high;
+  const Interval round_trips = {
+      1, has_logins && step.calls_per_s.high > 0 ? step.calls_range.high / step.calls_per_s.high : 1};
+  rates.gain = rates.gain * round_trips;
   if (measured > 0 && StillHolds(step.edge->waits(), calls)) {
-    rates.most_share = measured;
+    rates.most_share = std::clamp(rates.most_share, measured, kMostErrorOfShare * measured);
     rates.share = Interval::Exactly(measured);
     rates.share_measured = true;
     rates.gain.low = std::clamp(measured, calls.low, calls.high);
@@ -77,7 +82,8 @@ StepRates RatesOfStep(const Call& step, Interval requests_per_s, Interval reques
   const Interval gain = depends.has_why_no_gain() ? MeasuredGain(depends) : Interval::Exactly(depends.gain());
   if (depends.has_why_no_gain()) rates.gain = gain;
   // While its interval reaches down to 0, an estimate can be far above what the calls allow.
-  if (depends.gain() > 0) rates.gain = depends.gain_low() > 0 ? gain : Min(gain, Max(calls, kOne));
+  if (depends.gain() > 0)
+    rates.gain = (depends.gain_low() > 0 ? gain : Min(gain, Max(calls, kOne))) * round_trips;
   if (step.leap && !calls.bounded()) rates.share = Min(rates.gain, kOne);
   if (depends.has_gain_high() && depends.gain_high() < rates.share.low) {
     rates.share = gain;
