@@ -47,12 +47,10 @@ const char* RemedyFor(const Seen& seen, Sensor sensor) {
   if (seen.host == kNoHost) return "Add the client to the catalog.";
   if (key.side != Side::kCalls && seen.client_watched) {
     return "Only the server recorded these calls, though the client's agent is reporting. A transparent "
-           "proxy "
-           "or NAT may make them from the client's address. Otherwise that agent was down at the time.";
+           "proxy or NAT may make them from the client's address. Otherwise that agent was down at the time.";
   }
   if (key.side != Side::kCalls)
-    return "Only the server recorded these calls. A transparent proxy may make them from the client's "
-           "address. If none does, check the agent on the client's host.";
+    return "Only the server recorded these calls. Check the agent on the client's host.";
   if (!key.path.empty()) return "Calls over a Unix socket are listed, and never delayed or proved.";
   if (key.caller() != kNoService) return "A call needs a few delayed requests or replies to be proved.";
   if (!key.owner_services.empty())
