@@ -16,6 +16,6 @@ State: fixed, but for edges
 
 **Fix.** A service that is listed late gets a row in [the table of instances](../one-table-of-instances.md), with its program's name and the time. Two rows of one workload on one host tell a renaming. A change of leases has the callers of those addresses drawn again. An old row goes once the same call is seen under the new names.
 
-**What is left.** If a renamed service's two names belong to different shards, the old one's never sees the new calls, so a call is listed twice for a day. Sending sightings to every shard was built and failed: a service's first call goes out in a summary, and not as a sighting. An edge keeps the name under which it was proved, until that service is retired. The time of a listing is known only to the leader that sees it, so one that is applied with no leader renames nothing.
+**What is left.** If a renamed service's two names belong to different shards, the old one's never sees the new calls, so a call is listed twice for a day. So is a client with no agent, once for each of its server's names. Sending sightings to every shard was built and failed: a service's first call goes out in a summary, and not as a sighting. An edge keeps the name under which it was proved, until that service is retired. The time of a listing is known only to the leader that sees it, so one that is applied with no leader renames nothing.
 
 **Tests.** `Adopted.*`, `Clients.OfAServiceThatIsListedLateAreListedOnce`, `Moving.ACallIsListedOnceThoughItsServerGotItsLeaseLater` and `Adopting.AServiceThatIsListedLateHasItsEarlierNames`.
