@@ -20,3 +20,5 @@ the blast radius. The hole is that rules don't guard a container's address that 
 **Since [the redesign](../rules-for-each-host.md).** No rule can close that address, so the docs state the assumption. The answer says `NOT GUARDED` if the catalog names the container, and the dry run does if the records show it.
 
 **Since [asking or doubting](../ask-or-doubt.md).** The test now demands what docs/owners.md states.
+
+**A port from 32768 up.** An independent tester (a model) published a container's port 50051. Its own address stayed unguarded, since the survey and the controllers took a high port that nobody had dialed for a passing one. A published container's ports now count whatever their numbers (`Surveying.SoHasOneOnAHighPortThatIsCalledOnlyWhereItIsPublished`).

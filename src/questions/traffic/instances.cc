@@ -165,6 +165,12 @@ class Finder {
   // call. Only calls show which container is behind a proxy.
   bool Serves(const OwnerRecord& owner, Destination socket) const {
     if (WasCalled(socket) || (!socket.udp && host_.callers.contains(owner))) return true;
+    // A call to a published port is recorded under that, and not under the container's own socket.
+    const auto is_published = [&](const Destination& other) {
+      return other.udp == socket.udp && IsAtHost(other) && WasCalled(other);
+    };
+    if (!owner.container.empty() && !IsAtHost(socket) && std::ranges::any_of(SocketsOf(owner), is_published))
+      return true;
     socket.udp &= !host_.callers.contains(owner);
     return !IsEphemeralPort(socket.port) && !IsPortProxy(owner) &&
            std::ranges::count(owner.listeners, socket) > 0;

@@ -204,9 +204,14 @@ std::set<uint16_t> Survey::AddSockets(const Entry& entry, pb::Sighted& program) 
     });
   };
   const bool is_container = !entry.owner.container.empty();
+  // Somebody has chosen a published container's ports, however high they are.
+  const auto is_hosts = [&](const auto& socket) { return IsOfHost(socket.first.address); };
+  const bool is_published = is_container && std::ranges::any_of(entry.sockets, is_hosts) &&
+                            !std::ranges::all_of(entry.sockets, is_hosts);
   std::set<uint16_t> ports;
   for (const auto& [socket, seen] : entry.sockets) {
-    if (seen.last - seen.first < (IsEphemeralPort(socket.port) ? kEphemeralPortRipe : kRipe)) continue;
+    const bool may_be_brief = IsEphemeralPort(socket.port) && !is_published;
+    if (seen.last - seen.first < (may_be_brief ? kEphemeralPortRipe : kRipe)) continue;
     if (is_container && !IsOfHost(socket.address)) {
       if (std::ranges::count(program.addresses(), socket.address.ToString()) == 0)
         program.add_addresses(socket.address.ToString());

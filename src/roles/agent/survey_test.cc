@@ -89,6 +89,16 @@ TEST_F(Surveying, AContainerWithAPublishedPortHasItsOwnAddressToo) {
   EXPECT_EQ(programs[1].ports().at(0).port(), 81U);
 }
 
+TEST_F(Surveying, SoHasOneOnAHighPortThatIsCalledOnlyWhereItIsPublished) {
+  const Address inside = *Address::Parse("172.17.0.2");
+  Batch batch;
+  batch.owners = {{.container = "grpc", .listeners = {{kOwn, 50'051}, {inside, 50'051}}}};
+  batch.channels = {{.client = kFar, .server = kOwn, .server_port = 50'051, .inbound = true}};
+  batch.header.piece.host = "h";
+  for (; now_ <= Survey::kRipe; now_ += kSpanLength) survey_.Add({&batch, 1}, {kOwn}, now_);
+  EXPECT_THAT(survey_.Programs().at(0).addresses(), ElementsAre("172.17.0.2"));
+}
+
 TEST_F(Surveying, ASupervisorsServersStayApart) {
   EXPECT_THAT(Watch(kMinute, {Server("pm.service", "python3", 81),
                               Server("pm.service", "python3", 82),

@@ -94,7 +94,7 @@ void AddSockets(const Naming& naming, InstanceRow& row) {
         {AddressOf(port), static_cast<uint16_t>(port.port()), port.udp() ? Listener::UDP : Listener::TCP});
   }
   for (const uint32_t port : naming.program.own_ports()) {
-    if (IsEphemeralPort(port)) continue;
+    if (IsEphemeralPort(port) && row.container_sockets.size() >= kMostTraces) continue;
     for (const Address& address : naming.container_addresses)
       row.container_sockets.insert({address, static_cast<uint16_t>(port)});
   }

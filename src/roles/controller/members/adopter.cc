@@ -11,7 +11,6 @@
 #include "engine/catalog/host_ports.h"
 #include "engine/catalog/lease_book.h"
 #include "plumbing/base/error.h"
-#include "plumbing/base/port.h"
 #include "roles/controller/members/host_keys.h"
 #include "roles/controller/sources/adoption.h"
 
@@ -276,8 +275,7 @@ bool Adopter::NameListed(HostId id, const Host& host, const pb::Sighted& program
     // Nothing tells which of a container's ports belongs to which of its services.
     for (const std::string& text : program.addresses()) {
       const std::optional<Address> address = Address::Parse(text);
-      if (address && services.size() == 1 && !catalog_.listed().IsContainers(*address) &&
-          !std::ranges::all_of(program.own_ports(), IsEphemeralPort))
+      if (address && services.size() == 1 && !catalog_.listed().IsContainers(*address))
         naming.container_addresses.push_back(*address);
     }
     // It is adopted if it ever leaves its listed port, and its limit must then follow it.
