@@ -62,6 +62,8 @@ This costs a hash lookup for each TCP packet on loopback, and a socket lookup fo
 ## Sidecars
 
 Translations are now noted on loopback too. The caller's end of a call that is led to an unlisted socket on a loopback address is named by what it dialed. A listed target may be a stand-in, such as a local name server, so the dialed socket is added only once the host is seen to call it as well.
+At first an unlisted target needed no evidence at all. An independent tester (a model) redirected a service's address to an HAProxy that sent everything elsewhere. In the moments before that proxy was in the plan, its callers became confirmed clients of a service that had got no packet.
+So an unlisted target now needs the same evidence, or 30 s with a plan in which it has not been adopted. A proxy that stays unlisted and sends its calls elsewhere can't be told from one that resolves a cluster IP, and its callers count as the dialed socket's.
 Translations to the host's other addresses are left as they were, because kube-proxy leads cluster IPs there, and policies need the real server.
 
 ## For sockets that another process opens in a pod

@@ -208,7 +208,27 @@ TEST_F(SidecarTest, ACallBelongsToTheSocketThatWasDialed) {
   EXPECT_TRUE(WatchUntil([&] {
     return CallersOf(7001) == std::set<std::string>{"python3:15001", "python3:80"};
   }));
+  events_.clear();
+  WatchFor(kSecond);
   EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:7001"));
+}
+
+TEST_F(SidecarTest, SoDoesASingleCall) {
+  Start(kHost, "sidecar 15001");
+  AwaitSockets(kHost, "-l");
+  ASSERT_EQ(Start(kHost, "call 7001").Wait(kMinute), 0);
+  WatchFor(kSecond);
+  EXPECT_EQ(calls_[7001].size(), 2U) << "the caller's and the sidecar's";
+}
+
+TEST_F(SidecarTest, IfNoCallGoesOnThereItIsTheProxysUntilThatHasHadTimeToBeAdopted) {
+  List(80);
+  Start(kHost, "echo 15001");
+  StartCaller();
+  EXPECT_TRUE(IsCalledBy(15'001, "python3:80"));
+  WatchFor(15 * kSecond);
+  EXPECT_THAT(CallersOf(7001), IsEmpty());
+  EXPECT_TRUE(IsCalledBy(7001, "python3:80"));
 }
 
 TEST_F(SidecarTest, AListedSidecarIsCalledAsWell) {

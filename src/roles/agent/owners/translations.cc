@@ -20,6 +20,7 @@ constexpr size_t kMaxPublished = 4096;
 constexpr size_t kMaxQuestions = 1024;     // to the tracker, in one census
 constexpr Micros kRestAfterListing = 200;  // times as long as it took
 constexpr Micros kLoopMemory = 10 * kMinute;
+constexpr Micros kTimeToAdopt = 30 * kSecond;  // Survey::kRipe, a check-in and a plan, with room to spare
 constexpr Micros kEndedMemory = 2 * kDrainTime;
 // A datagram is reported within this long of being translated, and a container's reply of its request.
 constexpr uint64_t kNoteLagNs = 100 * kMillisecond * kNanosPerMicro;
@@ -211,11 +212,24 @@ void Translations::AskWhatWasDialed(const OpenConnections& open) {
   }
 }
 
-bool Translations::GoesByDialed(const Translation& translation, bool udp) const {
+bool Translations::Loop::IsPassedOn() const {
+  return last_passed != 0 && last_passed > last_dialed - kLoopMemory;
+}
+
+bool Translations::IsLedToUnlisted(const Translation& translation, bool udp) const {
   const ListenerRecord dialed = ServerOf(translation.original, udp);
   const ListenerRecord reached = ServerOf(translation.translated, udp);
   return translation.looped != 0 && reached.address.IsLoopback() && !IsPlanned(reached) &&
          (IsPlanned(dialed) || !IsOfHost(dialed.address));
+}
+
+// A sidecar passes a call for a cluster IP on to another address, so an unlisted one needs no such evidence.
+// But a proxy that is about to be adopted is not unlisted for long, and may send its calls anywhere.
+bool Translations::GoesByDialed(const Translation& translation, bool udp) const {
+  const auto found = loops_.find(ServerOf(translation.original, udp));
+  if (found == loops_.end() || !IsLedToUnlisted(translation, udp)) return false;
+  const Loop& loop = found->second;
+  return loop.IsPassedOn() || (!planned_.empty() && loop.last_dialed > loop.first_dialed + kTimeToAdopt);
 }
 
 // The caller's end goes to the socket that was dialed, and the server's end stays with the one that answers.
@@ -225,16 +239,21 @@ void Translations::DeliverLooped(Event event, const Translation& translation) {
   Loop unkept;
   Loop& loop = loops_.size() < kMaxPublished || loops_.contains(dialed) ? loops_[dialed] : unkept;
   loop.last_dialed = TimeOf(event);
+  if (loop.first_dialed == 0 || planned_.empty()) loop.first_dialed = loop.last_dialed;
   Event call = event;
   call.tuple = translation.original;
-  const bool by_dialed = GoesByDialed(translation, dialed.udp);
-  if (by_dialed && planned_.contains(dialed) && dialed.port == translation.translated.server_port) {
+  if (IsLedToUnlisted(translation, dialed.udp) && planned_.contains(dialed) &&
+      dialed.port == translation.translated.server_port) {
     loop.last_served = TimeOf(event);
     return sink_(call);
   }
-  const bool passed_on = loop.last_passed != 0 && loop.last_passed > TimeOf(event) - kLoopMemory;
+  const bool by_dialed = GoesByDialed(translation, dialed.udp);
   call.side = kSideOutbound;
-  if (event.side != kSideInbound && (by_dialed || passed_on)) sink_(call);
+  if (event.side != kSideInbound && (by_dialed || loop.IsPassedOn())) {
+    sink_(call);
+  } else if (event.side == kSideOutbound && event.kind == kEventRequest) {
+    loop.waiting = call;
+  }
   if (by_dialed && event.side == kSideOutbound) return;
   if (by_dialed) event.side = kSideInbound;
   sink_(event);
@@ -251,7 +270,11 @@ void Translations::Deliver(Event event, const std::optional<Translation>& found)
   Tuple& tuple = event.tuple;
   if (!loops_.empty() && event.kind == kEventRequest && event.side == kSideOutbound) {
     const auto loop = loops_.find(ServerOf(found ? found->original : tuple, udp));
-    if (loop != loops_.end()) loop->second.last_passed = TimeOf(event);
+    if (loop != loops_.end()) {
+      loop->second.last_passed = TimeOf(event);
+      // A rare caller's only request comes before its sidecar's.
+      if (const auto waiting = std::exchange(loop->second.waiting, {})) sink_(*waiting);
+    }
   }
   ListenerRecord server = ServerOf(found ? found->translated : tuple, udp);
   if (found) {

@@ -79,9 +79,13 @@ class Translations {
 
   // Of a socket whose callers the host leads back to itself.
   struct Loop {
+    Micros first_dialed = 0;
     Micros last_dialed = 0;
-    Micros last_served = 0;  // at the same port
-    Micros last_passed = 0;  // when a call from the host really went there, as a sidecar's does
+    Micros last_served = 0;        // at the same port
+    Micros last_passed = 0;        // when a call from the host really went there, as a sidecar's does
+    std::optional<Event> waiting;  // the last request that has not been reported as a call to it
+
+    bool IsPassedOn() const;
   };
 
   static Key KeyOf(const Tuple& tuple, bool udp);
@@ -95,7 +99,9 @@ class Translations {
   void Settle(RecentFlow& flow, const std::optional<Translation>& translation);
   void Deliver(Event event, const std::optional<Translation>& found);
   void DeliverLooped(Event event, const Translation& translation);
-  // Whether a looped call is known only by the socket that it dialed.
+  // Whether a call is looped to a socket on a loopback address that the plan lacks.
+  bool IsLedToUnlisted(const Translation& translation, bool udp) const;
+  // Whether it is then known only by the socket that it dialed.
   bool GoesByDialed(const Translation& translation, bool udp) const;
   void ForgetFlowsBefore(Micros time);
   void Learn(const Alias& alias, const Publication& use);
