@@ -2,7 +2,7 @@
 // complete span lacks one.
 #include <random>
 
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 
 namespace ripplemap::netflow {
 namespace {

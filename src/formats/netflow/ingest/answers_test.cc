@@ -1,5 +1,5 @@
 // A client is confirmed only by its server's answer.
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 
 namespace ripplemap::netflow {
 namespace {

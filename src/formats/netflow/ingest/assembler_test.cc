@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 
 namespace ripplemap::netflow {
 namespace {

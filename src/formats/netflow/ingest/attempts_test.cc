@@ -1,5 +1,5 @@
 // A connection that fails to open is one refusal, however many records tell of it.
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 
 namespace ripplemap::netflow {
 namespace {

@@ -1,7 +1,7 @@
 // Each record is stored, or is provably of no watched host, or leaves its span incomplete.
 #include <gtest/gtest-spi.h>
 
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 
 namespace ripplemap::netflow {
 namespace {

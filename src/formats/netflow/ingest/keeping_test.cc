@@ -1,6 +1,6 @@
 // Records are kept on disk however long they wait, and each one that isn't is counted.
 
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 #include "plumbing/base/test_heap.h"
 
 namespace ripplemap::netflow {

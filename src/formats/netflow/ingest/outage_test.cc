@@ -1,5 +1,5 @@
 // What a failing disk or an outage costs is counted, and shows as a gap where its size can't be known.
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 
 namespace ripplemap::netflow {
 namespace {

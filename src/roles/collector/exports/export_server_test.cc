@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 
 #include "clients/collector/flow_query.h"
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 #include "formats/records/export_boot.h"
 #include "formats/sums/host_sum.h"
 #include "plumbing/base/endpoint.h"

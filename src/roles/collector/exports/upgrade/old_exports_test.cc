@@ -7,7 +7,7 @@
 
 #include <xxhash.h>
 
-#include "formats/netflow/ingest/assembler_fixture.h"
+#include "formats/netflow/ingest/testing/assembler_fixture.h"
 #include "proto/waiting.pb.h"
 
 namespace ripplemap::netflow {
