@@ -22,10 +22,13 @@ Paths that part and meet would count twice, so the sum is capped by all round tr
 
 A call in doubt may stand for any number of round trips, and leaves a slowdown with no ceiling. Where a measured gain is above the count, or requests queue, the measured interval is the ceiling.
 
+A measured share was first its step's ceiling. Four measured quarters then added up to 99%. And an independent tester (a model) changed three calls by a third of the requests into one call by each: the counts stayed, and so did a ceiling of 33%.
+Now only the counts give a ceiling. The measured share is printed before it, and still gives the floor, which such a change can leave too high until the next proof.
+
 ## The check
 
 `Bounds.HoldTheFiguresOfTracedRequests` makes 500 estates in which each kind of request has its own tree of calls, with rings, repeats and logins. It blurs or hides the rates, and compares every range with the traced figure.
-All held, in 17,000 rows. In 2,031 the ceiling of the share was under 100% and within half of the truth again.
+All held, in 17,000 rows. When it was written, in 2,031 the ceiling of the share was under 100% and within half of the truth again.
 
 ## Cost
 

@@ -38,6 +38,7 @@ bool Moved(Interval before, Interval now) {
 bool Moved(const Amount& before, const Amount& now) {
   return Moved(before.estimate.share, now.estimate.share) || Moved(before.estimate.gain, now.estimate.gain) ||
          Moved(before.bounds.share, now.bounds.share) ||
+         Moved(before.bounds.most_as_measured, now.bounds.most_as_measured) ||
          Moved(before.bounds.most_hit_per_s, now.bounds.most_hit_per_s) ||
          Moved(before.bounds.most_waits_per_s, now.bounds.most_waits_per_s);
 }
@@ -198,25 +199,28 @@ class Equations {
   }
 
   // The map doesn't tell which of a service's instances a caller uses.
-  Interval ShareBy(const Term& term, Interval onward) const {
-    if (term.lost == 1) return term.share;
+  Interval ShareBy(const Term& term, Interval step, Interval onward) const {
+    if (term.lost == 1) return step;
     if (term.lost > 0) onward.high = 1;
-    return spread_.towards_callers() ? Both(term.share, onward, std::max(term.ratio, term.share.low))
-                                     : Both(onward, term.share, std::max(term.ratio, onward.low));
+    return spread_.towards_callers() ? Both(step, onward, std::max(term.ratio, step.low))
+                                     : Both(onward, step, std::max(term.ratio, onward.low));
   }
 
   // Paths may be taken by different requests, so their upper bounds add up. And one caller's requests may be
   // behind all of its callee's waits.
   Bounds BoundsOf(const Sum& sum, std::span<const Term> terms, const std::vector<Amount>& amounts) const {
-    static constexpr Bounds kNothing;
+    static constexpr Bounds kNothing = {.most_as_measured = 0};
     const double direct = sum.most_unlisted_per_s + sum.most_doubtful_per_s;
     Bounds bounds = {
         {0, direct > 0 ? direct / sum.requests.low : 0}, direct, sum.most_unlisted_per_s, sum.least_gain};
+    bounds.most_as_measured = bounds.share.high;
     double most_onward = 0;
     for (const Term& term : terms) {
       if (term.leap && sum.has_calls) continue;
       const Bounds& onward = term.onward ? amounts[term.other].bounds : kNothing;
-      const Interval share = ShareBy(term, onward.share);
+      const Interval share = ShareBy(term, term.share, onward.share);
+      const Interval as_measured = term.share.low > 0 ? Interval::Exactly(term.share.low) : term.share;
+      bounds.most_as_measured += ShareBy(term, as_measured, {onward.share.low, onward.most_as_measured}).high;
       bounds.share = {std::max(bounds.share.low, share.low), bounds.share.high + share.high};
       bounds.most_hit_per_s +=
           std::min(term.most_calls_per_s, term.lost > 0 ? Interval::kEndless : onward.most_hit_per_s);
@@ -237,6 +241,7 @@ class Equations {
     if (sum.requests.low > 0)
       bounds.share.high = std::min(bounds.share.high, bounds.most_hit_per_s / sum.requests.low);
     bounds.share.high = Within({bounds.share.low, 1}, bounds.share.high);
+    bounds.most_as_measured = Within(bounds.share, bounds.most_as_measured);
     bounds.most_hit_per_s = std::min(bounds.most_hit_per_s, sum.requests.high);
     return bounds;
   }
@@ -273,9 +278,10 @@ void Amount::Describe(const Graph& graph, ServiceId subject, pb::BlastRadius::Hi
   *hit.mutable_share_range() = Stored(share);
   *hit.mutable_per_s_range() = Stored(per_s);
   *hit.mutable_gain_range() = Stored(gain);
-  const bool measured = share.low > 0 && share.narrow();
+  const Interval as_measured = {share.low, bounds.most_as_measured};
+  const bool measured = share.low > 0 && as_measured.narrow();
   const Interval estimated =
-      measured ? Interval::Exactly(share.NearestTo(estimate.share.low)) : estimate.share;
+      measured ? Interval::Exactly(as_measured.NearestTo(estimate.share.low)) : estimate.share;
   if (const auto point = estimate.gain.point()) hit.set_estimated_gain(Within(gain, *point));
   if (const auto point = estimated.point()) hit.set_estimated_share(Within(share, *point));
   if (const auto point = PerSecond(graph, subject, estimated, estimate.calls_per_s).point())

@@ -29,6 +29,9 @@ struct Bounds {
   double most_hit_per_s = 0;    // of its requests, or of its calls if it takes none
   double most_waits_per_s = 0;  // the round trips to an origin for which they wait
   double least_gain = 0;
+  // The share's upper end if each measured share is still what it was. The same calls may since have spread
+  // over more requests, so this is no ceiling.
+  double most_as_measured = 1;
 };
 
 struct Amount {

@@ -112,6 +112,8 @@ TEST(BlastRadius, AFewRequestsWithManyCallsAreNotTakenForManyWithOne) {
   waits.set_share(0.05);
   waits.set_calls_per_request(0.5);
   EXPECT_DOUBLE_EQ(FindBlastRadius(GraphOf(map), "db").affected(0).share(), 0.05);
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "db").affected(0).words().share(), "5%, up to 50%")
+      << "the same calls may since have spread";
   waits.clear_share();
   EXPECT_FALSE(FindBlastRadius(GraphOf(map), "db").affected(0).has_share());
 }
@@ -379,7 +381,7 @@ TEST(BlastRadius, AShareIsMeasuredOnlyWhileItsCallsAreAsManyAsTheyWere) {
       waits.set_calls_per_request(then);
       const pb::BlastRadius::Hit hit = FindBlastRadius(GraphOf(map), "db").affected(0);
       EXPECT_EQ(hit.has_share(), now == then);
-      EXPECT_NEAR(hit.share_range().high(), now == 0 || now > then ? 1 : std::min(now, 0.3 * 1.15), 0.001);
+      EXPECT_NEAR(hit.share_range().high(), now == 0.3 ? 0.3 : 1, 0.001);
     }
   }
 }

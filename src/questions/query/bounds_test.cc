@@ -109,7 +109,9 @@ TEST(Bounds, HoldTheFiguresOfTracedRequests) {
       EXPECT_THAT(hit.per_s_range(), Holds(estate.HitPerSecond(from, to)));
       EXPECT_THAT(hit.gain_range(), Holds(estate.GainOf(from, to)));
       ++rows;
-      tight_shares += IntervalIn(hit.share_range()).high < std::min(1.5 * share, 1.0);
+      EXPECT_NEAR(hit.has_share() ? hit.share() : share, share, 0.18 * share);
+      tight_shares +=
+          (hit.has_share() ? hit.share() : IntervalIn(hit.share_range()).high) < std::min(1.5 * share, 1.0);
       tight_gains += IntervalIn(hit.gain_range()).high < 1.5 * estate.GainOf(from, to);
     };
     for (const ServiceId id : graph.services()) {

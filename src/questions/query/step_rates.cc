@@ -14,8 +14,6 @@ constexpr double kFew = 1e-6;
 constexpr double kMostRise = 1.2;
 // The range of a known rate reaches further above it only if some messages may be requests.
 constexpr double kMostErrorOfRate = 1.6;
-// Of a measured one: as much as the one figure that stands for a narrow range may have.
-constexpr double kMostErrorOfShare = 2 * Interval::kNarrow / (1 + Interval::kNarrow);
 
 // Leaves room for the error of a share, which is least near none and all.
 double Discounted(double share) {
@@ -71,7 +69,7 @@ StepRates RatesOfStep(const Call& step, Interval requests_per_s, Interval reques
       1, has_logins && step.calls_per_s.high > 0 ? step.calls_range.high / step.calls_per_s.high : 1};
   rates.gain = rates.gain * round_trips;
   if (measured > 0 && StillHolds(step.edge->waits(), calls)) {
-    rates.most_share = std::clamp(rates.most_share, measured, kMostErrorOfShare * measured);
+    rates.most_share = std::max(rates.most_share, measured);
     rates.share = Interval::Exactly(measured);
     rates.share_measured = true;
     rates.gain.low = std::clamp(measured, calls.low, calls.high);

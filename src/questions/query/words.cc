@@ -33,9 +33,16 @@ std::string GainText(const Hit& hit) {
   return FigureText(If(hit.has_estimated_gain(), hit.estimated_gain()), IntervalIn(hit.gain_range()));
 }
 
+std::string MeasuredText(double measured, Interval range, std::string_view unit = "") {
+  const std::string figure = fmt::format("{}{}", Rough(measured), unit);
+  return Interval{measured, range.high}.narrow()
+             ? figure
+             : fmt::format("{}, {}", figure, RangeText({0, range.high}, unit));
+}
+
 std::string ShareText(const Hit& hit) {
-  if (hit.has_share()) return Rough(hit.share() * 100) + "%";
   const Interval share = IntervalIn(hit.share_range());
+  if (hit.has_share()) return MeasuredText(hit.share() * 100, share * Interval::Exactly(100), "%");
   if (share == Interval{0, 1} && !hit.has_estimated_share()) return "?";
   return FigureText(If(hit.has_estimated_share(), hit.estimated_share() * 100),
                     share * Interval::Exactly(100), "%");
@@ -73,7 +80,7 @@ void AddWords(double slow_ms, Hit& hit) {
   words.set_basis(BasisText(hit));
   words.set_requests_per_s(
       hit.has_requests_per_s()
-          ? Rough(hit.requests_per_s())
+          ? MeasuredText(hit.requests_per_s(), IntervalIn(hit.per_s_range()))
           : FigureText(If(hit.has_estimated_per_s(), hit.estimated_per_s()), IntervalIn(hit.per_s_range())));
   words.set_share(ShareText(hit));
   words.set_gain(GainText(hit));
