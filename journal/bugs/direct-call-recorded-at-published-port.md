@@ -4,6 +4,7 @@ State: fixed, where the host has an agent
 
 **Fix.** The agent's survey has each container's own addresses and ports, and [the table of instances](../one-table-of-instances.md) keeps them for the listed service that the container is. The rules guard them, so the stranger completes no call.
 A port there that has its own listed calls, as for metrics, is left open, since those callers are no clients of the service. An earlier worry stands: a container that takes the address and the port is guarded as its predecessor until the rules are written again.
+At first the survey gave those ports no protocol, so a UDP container stayed open, as an independent tester (a model) found.
 The tests are `test_a_stranger_is_refused_at_a_containers_unlisted_address` and `Adopting.AContainerHasTheAddressOfItsWorkloadForAsLongAsItRunsThere`. The notes below are from before.
 
 **Found by** an independent tester of the clients (a model).

@@ -35,6 +35,7 @@ void GuardInstance(Guards& guards, ServiceId id, HostId host) {
   for (const ServiceSocket& socket : guards.perimeter.ContainerSocketsOf(id, host)) {
     for (const Destination& to : GuardedAt(guards.perimeter, socket)) {
       guards.services.insert(id);
+      if (to.udp) guards.udp_ports[id].insert(to.port);
       part.containers.try_emplace(to, id);
     }
   }

@@ -36,7 +36,10 @@ std::set<std::string> AskedAtFirst(const Guards& guards, const Family& family) {
     const std::vector<ServiceSocket> servers = ServersOf(guards, service.first);
     for (const HostId host : guards.catalog.HostsOf(service.first)) {
       if (!guards.parts.contains(host)) continue;
-      for (const ServiceSocket& own : guards.catalog.InstanceSockets(service.first, host)) {
+      std::set<ServiceSocket> sockets = guards.perimeter.ContainerSocketsOf(service.first, host);
+      std::ranges::copy(guards.catalog.InstanceSockets(service.first, host),
+                        std::inserter(sockets, sockets.end()));
+      for (const ServiceSocket& own : sockets) {
         if (own.protocol == Listener::TCP || own.address.IsLoopback() || own.address.IsV4() != family.v4)
           continue;
         for (const ServiceSocket& server : servers) {

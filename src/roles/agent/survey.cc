@@ -216,6 +216,7 @@ std::set<uint16_t> Survey::AddSockets(const Entry& entry, pb::Sighted& program) 
       if (std::ranges::count(program.addresses(), socket.address.ToString()) == 0)
         program.add_addresses(socket.address.ToString());
       program.add_own_ports(socket.port);
+      if (socket.udp) program.add_own_udp_ports(socket.port);
     } else if (!IsOfHost(socket.address)) {
       continue;  // only a redirect leads from there to it
     } else if (socket.address != Address() || !is_contested(socket)) {

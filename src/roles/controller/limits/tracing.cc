@@ -95,8 +95,12 @@ void AddSockets(const Naming& naming, InstanceRow& row) {
   }
   for (const uint32_t port : naming.program.own_ports()) {
     if (IsEphemeralPort(port) && row.container_sockets.size() >= kMostTraces) continue;
-    for (const Address& address : naming.container_addresses)
+    for (const Address& address : naming.container_addresses) {
       row.container_sockets.insert({address, static_cast<uint16_t>(port)});
+      // Rules limit datagrams only at a socket that is said to be UDP.
+      if (std::ranges::count(naming.program.own_udp_ports(), port) > 0)
+        row.container_sockets.insert({address, static_cast<uint16_t>(port), Listener::UDP});
+    }
   }
 }
 

@@ -363,6 +363,12 @@ TEST_F(Adopting, AContainerHasTheAddressOfItsWorkloadForAsLongAsItRunsThere) {
   EXPECT_THAT(sockets("cache"), IsEmpty());
 }
 
+TEST_F(Adopting, AContainersOwnSocketIsKnownToTakeDatagrams) {
+  RunOnA(Container("dns", R"(addresses: "172.17.0.2" own_ports: 53 own_udp_ports: 53)"));
+  EXPECT_THAT(ContainerSockets(catalog(), catalog().FindService("dns"), 0),
+              testing::Contains(ServiceSocket{Address::FromV4(0xac110002), 53, pb::Catalog::Listener::UDP}));
+}
+
 TEST_F(Adopting, AnAddressThatTwoHostsContainersHaveNamesEachOnItsOwnHost) {
   const Destination box = {Address::FromV4(0xac110002), 80};
   const std::string at_it = R"(addresses: "172.17.0.2" own_ports: 80)";
