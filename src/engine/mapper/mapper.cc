@@ -59,7 +59,12 @@ struct Mapper::State {
 
   void SetCatalog(std::shared_ptr<const Catalog> next) {
     if (catalog) Reconsider(identities.FollowCatalog(*catalog, *next, last_round.value_or(0)), 0);
-    if (catalog) dependencies.FollowCatalog(*catalog, *next, last_round.value_or(0));
+    if (catalog) {
+      const Micros now = last_round.value_or(0);
+      dependencies.FollowCatalog(*catalog, *next, now);
+      for (const ServiceId service : identities.NoteLostAddresses(*catalog, *next, now))
+        inventory.DoubtNewClients(service, now);
+    }
     catalog = std::move(next);
     heirs.emplace(catalog);
     ForgetDroppedServices();

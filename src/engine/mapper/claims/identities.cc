@@ -114,6 +114,26 @@ std::vector<ServiceId> Identities::FollowCatalog(const Catalog& before, const Ca
   return corrected;
 }
 
+std::vector<ServiceId> Identities::NoteLostAddresses(const Catalog& before, const Catalog& after,
+                                                     Micros now) {
+  std::vector<ServiceId> losers;
+  for (HostId host = 0; host < before.host_count(); ++host) {
+    if (before.host(host).source().empty() ||
+        std::ranges::equal(before.host(host).addresses(), after.host(host).addresses()))
+      continue;
+    const auto is_lost = [&](const ServiceSocket& socket) {
+      return before.listed().FindHost(socket.address) == host &&
+             after.listed().FindHost(socket.address) != host;
+    };
+    for (const ServiceId service : before.ServicesOn(host)) {
+      if (std::ranges::none_of(before.InstanceSockets(service, host), is_lost)) continue;
+      stranger_seen_[service] = std::max(InstantOf(after.data().applied()), now);
+      losers.push_back(service);
+    }
+  }
+  return losers;
+}
+
 Micros Identities::MisnamedUntil(ServiceId service) const {
   const auto found = misnamed_until_.find(service);
   return found == misnamed_until_.end() ? 0 : found->second;

@@ -25,6 +25,9 @@ class Identities {
   // Returns the services whose earlier records may have had the wrong name. Those that only grow or shrink
   // are not among them.
   std::vector<ServiceId> FollowCatalog(const Catalog& before, const Catalog& after, Micros now);
+  // Returns the services that have just lost an address of a joined host. The catalog learns of that some
+  // seconds late, so whoever answered there meanwhile counts as a stranger.
+  std::vector<ServiceId> NoteLostAddresses(const Catalog& before, const Catalog& after, Micros now);
   // Ends the doubts on services that have left the host.
   void ForgetLeftHosts(const Catalog& catalog);
 

@@ -231,6 +231,26 @@ TEST_F(Clients, AtAContainersOwnAddressAreItsServicesOnceItsAgentHasToldThat) {
   EXPECT_THAT(Seen(), testing::Contains("11.0.0.1 > store"));
 }
 
+TEST_F(Clients, ThatBeganAsAJoinedHostLostAnAddressAreInDoubtUntilTheyCallAgain) {
+  edited_.mutable_hosts(kData)->set_source("agents");
+  edited_.mutable_hosts(kData)->add_addresses("10.9.0.100");
+  Apply();
+  const auto lose_it = [&] {
+    edited_.mutable_hosts(kData)->mutable_addresses()->RemoveLast();
+    edited_.set_version(edited_.version() + 1);
+    mapper_->SetCatalog(catalog_ = std::make_shared<const Catalog>(edited_));
+  };
+  flows_[kApp] = {At("10.9.0.100", 8003, CallsBy({kFront}, kStore))};
+  Pass(kMinute);
+  flows_.clear();
+  lose_it();
+  Pass(2 * kMinute);
+  EXPECT_THAT(Doubts(), testing::Contains("app NAME"));
+  flows_[kApp] = {At("10.9.0.100", 8003, CallsBy({kFront}, kStore))};
+  Pass(2 * kMinute);
+  EXPECT_THAT(Doubts(), testing::Not(testing::Contains("app NAME")));
+}
+
 TEST_F(Clients, OfAServiceThatIsListedLateAreListedOnce) {
   const std::string server = catalog_->host(kData).addresses(0);
   const auto late = static_cast<ServiceId>(catalog_->service_count());
