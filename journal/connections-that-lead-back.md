@@ -61,8 +61,13 @@ An independent tester (a model) broke both halves of the rule with real servers,
 
 On both estates these changed no call to `SERVER_LEADS`. The first made many more `PASSED_ON`, such as 235 of one proxy's 239 spans, against 97.
 
+Three more followed: a worker that also reads its queue's server as a cache, a responder that also asks, and one with a job every 10 s. We now read a record's every message and not its first 64, ask for one unprompted message in a hundred, and count a span in which the server speaks first and the client never rests.
+The first form of that last rule took a publisher's heartbeats for summonses, in 8 of its 40 spans. The client must now have said nothing earlier in the span.
+
+**Five finds in an hour were of one kind: the client is taken to lead unless the records show otherwise.** Only an experiment could show that a server never waits for its client. So a kept rule means that no such path shows, and the manual says so.
+
 ## What is left
 
 A worker that polls and is answered at once has the records of any client, and so has one that is always busy. Their dispatchers' waits are not found.
 A pool with no free connection has the records of a standby, so its server is a suspect while that lasts.
-The detector reads up to 64 of the server's messages in each record once more. We have not measured that cost.
+The detector goes through each record's messages once more, and through a busy service's requests twice. We have not measured that cost.

@@ -104,7 +104,7 @@ class ChainsTest(SavedMapCase):
         rows = [row.text for row in self.page.find_all("tbody tr") if "→" in row.text and "%" in row.text]
         self.assertRegex(rows[0], r"(?s)orders.*measured\s+20\s+40%")
         self.assertRegex(rows[1], r"(?s)web.*inferred\s+20\s+20%")
-        self.assertRegex(self.page.text(), r"possible \(calls\), stale\s+\?\s+~40%")
+        self.assertRegex(self.page.text(), r"possible \(calls\), stale\s+up to 20\s+~40%, up to 100%")
         self.assertRegex(self.page.text(), r"(?s)doesn't know of the blast radius.*who has a fallback")
         self.page.open("/blast-radius?name=west")
         self.assertIn("2 services wholly down, and 1 with some instances lost", self.page.text())
@@ -124,7 +124,7 @@ class ChainsTest(SavedMapCase):
         self.page.open("/blast-radius")
         self.page.find("textarea").send_keys("auth\nledger")
         self.page.find("input[name=slow]").send_keys("50 ms", Keys.ENTER)
-        self.page.wait_for("Entry points hit: web (~60 ms slower, inferred).")
+        self.page.wait_for("Entry points hit: web (up to 60 ms slower, inferred).")
         self.assertIn("extrapolation", self.page.text())
 
     def test_the_cells_are_the_commands(self) -> None:

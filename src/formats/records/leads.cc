@@ -6,15 +6,13 @@
 namespace ripplemap {
 namespace {
 
-// Of a busy record only this many of the server's messages are read, which bounds the work.
-constexpr size_t kSample = 64;
 // These two are choices, and journal/connections-that-lead-back.md has what real programs gave. A server lets
 // a waiting client go this soon after the response that it needed, and does so for one summons in this many.
 constexpr Offset kRelease = 5 * kMillisecond;
 constexpr size_t kOneSummonsIn = 3;
 // So are these: how many of a server's messages must be unprompted, and how much of its time a client may
 // rest.
-constexpr int kOneUnpromptedIn = 10;
+constexpr int kOneUnpromptedIn = 100;
 constexpr int kOneRestIn = 10;
 
 }  // namespace
@@ -26,10 +24,10 @@ Leads::Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_
 }
 
 // An older connection's first silence is taken to begin with the span. A new one's greeting ends none.
-void Leads::FindWaits(const ChannelRecord& record, size_t most, std::vector<Wait>& waits) {
+void Leads::FindWaits(const ChannelRecord& record, std::vector<Wait>& waits) {
   last_message_.erase(last_message_.begin(), last_message_.end());
   auto request = record.requests.begin();
-  for (const Message& reply : std::span(record.replies).first(std::min(most, record.replies.size()))) {
+  for (const Message& reply : record.replies) {
     for (; request != record.requests.end() && request->at <= reply.at; ++request)
       last_message_[request->connection] = request->at;
     const Offset first = new_ports_[reply.connection] ? reply.at : 0;
@@ -46,7 +44,7 @@ const Leads::Served& Leads::ServedBy(uint32_t owner) {
   for (size_t batch = 0; batch < batches_.size(); ++batch) {
     for (const ChannelRecord& record : batches_[batch].channels) {
       if (!record.inbound || record.replies.empty() || owners_.Find(batch, record.owner) != owner) continue;
-      FindWaits(record, SIZE_MAX, served.waits);
+      FindWaits(record, served.waits);
       served.recorded_until = std::min(served.recorded_until, record.recorded_until);
     }
   }
@@ -129,16 +127,20 @@ bool Leads::ComeUnprompted(const ChannelRecord& calls, Offset time) const {
 
 Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
   if (calls.replies.empty()) return Lead::kUntimed;
-  const Offset until = calls.replies.size() > kSample ? calls.replies[kSample - 1].at : calls.recorded_until;
+  const Offset until = calls.recorded_until;
   summonses_.clear();
-  FindWaits(calls, kSample, summonses_);
+  FindWaits(calls, summonses_);
   std::erase_if(summonses_, [&](Wait wait) {
     const auto next = std::ranges::upper_bound(calls.requests, wait.end, {}, &Message::at);
     return next == calls.requests.end() || next->at - wait.end >= wait.length();
   });
   const auto lead_until = [&](Offset time) { return FillHalfOf(time) || ComeUnprompted(calls, time); };
-  if (!lead_until(until)) return Lead::kClient;
-  if (!calls.inbound && FillHalfOf(until) && NeverRests(calls, until)) return Lead::kServer;
+  // A rare summons may come early in each span, and so end a silence that began in an earlier one.
+  const bool speaks_first =
+      !summonses_.empty() && summonses_[0].begin == 0 && calls.requests[0].at > summonses_[0].end;
+  const bool always_waits = (speaks_first || FillHalfOf(until)) && NeverRests(calls, until);
+  if (!always_waits && !lead_until(until)) return Lead::kClient;
+  if (!calls.inbound && always_waits) return Lead::kServer;
   const Served& served = ServedBy(owner);
   if (calls.inbound) return KeepsOthersWaiting(calls, served) ? Lead::kServer : Lead::kPassedOn;
   std::erase_if(summonses_, [&](Wait wait) { return served.Covers(wait); });

@@ -56,7 +56,7 @@ class Leads {
     bool AreReleased(Wait summons, Offset response) const;
   };
 
-  void FindWaits(const ChannelRecord& record, size_t most, std::vector<Wait>& waits);
+  void FindWaits(const ChannelRecord& record, std::vector<Wait>& waits);
   const Served& ServedBy(uint32_t owner);
   static bool NeverRests(const ChannelRecord& calls, Offset until);
   // These three judge `summonses_`, the first two up to that time.

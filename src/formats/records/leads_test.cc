@@ -89,6 +89,27 @@ TEST_F(Turns, ABrokerLeadsAResponderThatAlsoPublishes) {
   EXPECT_EQ(Find(), Lead::kServer);
 }
 
+TEST_F(Turns, AWorkerIsLedBesideItsOwnQueriesOnTheSameConnectionOrAnother) {
+  for (const uint16_t connection : {1, 2}) {
+    calls_.requests = calls_.replies = {};
+    Every(10'000, [&](Offset at) {
+      Add(calls_.requests, at, connection);
+      Add(calls_.replies, at + 100, connection);
+    });
+    Every(200'000, [&](Offset at) {
+      Add(calls_.replies, at);
+      Add(calls_.requests, at + 2000);
+    });
+    EXPECT_EQ(Find(), Lead::kServer) << connection;
+  }
+}
+
+TEST_F(Turns, SoIsOneWhoseOnlyJobComesEarlyInTheSpan) {
+  Add(calls_.replies, 300'000);
+  Add(calls_.requests, 302'000);
+  EXPECT_EQ(Find(), Lead::kServer);
+}
+
 TEST_F(Turns, ADispatcherLeadsAWorkerThatPollsOnNewConnections) {
   uint16_t port = 1;
   Every(100'000, [&](Offset at) {
