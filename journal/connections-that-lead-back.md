@@ -62,7 +62,7 @@ An independent tester (a model) broke both halves of the rule with real servers,
 On both estates these changed no call to `SERVER_LEADS`. The first made many more `PASSED_ON`, such as 235 of one proxy's 239 spans, against 97.
 
 Three more followed: a worker that also reads its queue's server as a cache, a responder that also asks, and one with a job every 10 s. We now read a record's every message and not its first 64, ask for one unprompted message in a hundred, and count a span in which the server speaks first and the client never rests.
-The first form of that last rule took a publisher's heartbeats for summonses, in 8 of its 40 spans. The client must now have said nothing earlier in the span.
+The first form of that last rule took a publisher's heartbeats for summonses, in 8 of its 40 spans. The client must now have said nothing earlier in the span, and respond within a tenth of the silence.
 
 **Five finds in an hour were of one kind: the client is taken to lead unless the records show otherwise.** Only an experiment could show that a server never waits for its client. So a kept rule means that no such path shows, and the manual says so.
 

@@ -136,8 +136,10 @@ Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
   });
   const auto lead_until = [&](Offset time) { return FillHalfOf(time) || ComeUnprompted(calls, time); };
   // A rare summons may come early in each span, and so end a silence that began in an earlier one.
-  const bool speaks_first =
-      !summonses_.empty() && summonses_[0].begin == 0 && calls.requests[0].at > summonses_[0].end;
+  const Offset first = calls.replies[0].at;
+  const bool speaks_first = !calls.requests.empty() && calls.requests[0].at > first &&
+                            kOneRestIn * (calls.requests[0].at - first) < first && !summonses_.empty() &&
+                            summonses_[0].begin == 0;
   const bool always_waits = (speaks_first || FillHalfOf(until)) && NeverRests(calls, until);
   if (!always_waits && !lead_until(until)) return Lead::kClient;
   if (!calls.inbound && always_waits) return Lead::kServer;
