@@ -76,6 +76,7 @@ void MoveToPool(ChannelRecord& record, uint64_t seed) {
     Pooled& connection = pool[place];
     message.name = connection.sent[is_request] += kSmallestMessage + message.name % kMessageSizes;
     message.connection = connection.port;
+    message.turn = TurnKind::kRequest;
     if (!is_request) idle.push_back(std::exchange(place, PortTable::kNone));
   });
 }

@@ -67,6 +67,7 @@ void Region::Dial(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   if (link.to_stand_in) call->op = program_.AnswerOf(program_.calls()[call->origin], call->process);
   call->port = call->pooled && link.shared_port != 0 ? link.shared_port : DrawPort(call->random);
+  call->new_port = !call->pooled || link.shared_port == 0;
   call->uncounted = true;
   call->held_by_server = false;
   if (!call->pooled) return Connect(call, now);
@@ -79,6 +80,7 @@ void Region::Borrow(Task* call) {
   std::vector<uint16_t>& idle = idle_ports_[call->link];
   if (!idle.empty()) {
     if (pool_ports_) call->port = idle.back();
+    call->new_port &= !pool_ports_;
     if (!call->multiplexed()) idle.pop_back();
     return Reuse(call, call->time);
   }
@@ -99,7 +101,7 @@ void Region::Connect(Task* call, Nanos now) {
   ++counters_.connections;
   ++call_counters_[call->origin].connections;
   call->turns_left = link.handshake_turns;
-  call->first_exchange = true;
+  call->first_exchange = call->new_port = true;
   call->client_start = now;
   BeginExchange(call);
   if (link.client_sees_messages) {
@@ -144,6 +146,7 @@ void Region::Admit(Task* call, Nanos now) {
   } else {
     NoteConnection(call, link.server, false, now);
   }
+  call->new_port = false;
   Tally::Counts& counts = tally_.Add(call->link);
   counts.pooled |= call->pooled ? 1 : 0;
   const bool first_turn = std::exchange(call->uncounted, false);
@@ -292,11 +295,13 @@ Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
 void Region::Note(const Task* call, const Link::End& end, bool reply, Nanos now) {
   const Nanos into_span = now - span_start_;
   if (into_span >= end.recorded_until * kNanosPerMicro && into_span < kNanosPerSpan) return;
+  const bool opens = !reply && call->new_port;
   log_.At(now).messages[end.host % kLogShards].Append(
       {.message = {.at = OffsetIn(now, now),
                    .name = NameOf(call, reply),
                    .connection = call->port,
-                   .peer = end.peer},
+                   .peer = end.peer,
+                   .turn = opens ? ripplemap::TurnKind::kOpening : ripplemap::TurnKind::kRequest},
        .list = reply ? RepliesOf(end.channel) : RequestsOf(end.channel)},
       spare_chunks_);
 }

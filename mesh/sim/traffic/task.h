@@ -56,7 +56,8 @@ struct alignas(64) Task {
   uint8_t turns_left = 0;  // of the handshake, this one included
   bool pooled = false;
   bool first_exchange = false;  // on a new connection
-  bool uncounted = false;       // a call earns budget once at most, however many turns it takes
+  bool new_port = false;   // so the records show one. A pool that isn't followed draws a port for each call
+  bool uncounted = false;  // a call earns budget once at most, however many turns it takes
   bool held_by_server = false;
   bool counted = false;  // as a request, by its present exchange
 

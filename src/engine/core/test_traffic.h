@@ -78,7 +78,7 @@ struct TestTraffic {
     Channel& out = span.channels[1];
     const auto connection = static_cast<uint16_t>(random());
     const Coin coin = Flip();
-    in.requests.push_back(At(at, connection));
+    in.requests.emplace_back(At(at, connection)).turn = TurnKind::kOpening;
     in.trials.push_back({.at = at, .name = in.requests.back().name, .coin = coin});
     const Offset called = at + About(lag) + (calls_follow_requests ? coin.held_us : 0);
     out.requests.push_back(At(called, connection));

@@ -14,13 +14,16 @@ namespace {
 
 constexpr ServiceId kCaller = 0;
 constexpr ServiceId kCallee = 1;
+constexpr uint16_t kKept = 9999;  // the port of a connection that is older than the records
 constexpr uint64_t kSecondsInDay = kDay / kSecond;
 
 Channel Calls(uint32_t owner = 1) { return {.service = kCallee, .owner = owner, .peers = {{.host = 1}}}; }
 
 void AddCall(Channel& channel, Offset at, std::optional<Offset> latency, uint16_t port) {
   ++channel.peers[0].requests;
-  channel.requests.push_back({.at = at, .connection = port});
+  const bool opens = port != kKept && std::ranges::count(channel.requests, port, &Message::connection) == 0;
+  channel.requests.push_back(
+      {.at = at, .connection = port, .turn = opens ? TurnKind::kOpening : TurnKind::kRequest});
   if (!latency) return;
   const Message reply = {.at = at + *latency, .connection = port};
   channel.replies.insert(std::ranges::upper_bound(channel.replies, reply.at, {}, &Message::at), reply);
@@ -30,12 +33,7 @@ double LatencyUs(const pb::CallCounts& counts, double share) {
   return LatencyInSeconds(counts, share).value_or(-1) * kSecond;
 }
 
-// Of a span that follows a silent one, so that its connections are known to be new.
-pb::CallCounts Timed(const Channel& channel) {
-  CallTimer timer;
-  timer.Count(Calls(), 0);
-  return timer.Count(channel, 1);
-}
+pb::CallCounts Timed(const Channel& channel) { return CallTimer().Count(channel, 1); }
 
 TEST(CallTimer, PercentilesAreThoseOfTheCalls) {
   std::mt19937 random(3);
@@ -58,7 +56,6 @@ TEST(CallTimer, AReplyInTheNextSpanCountsUnlessRecordsAreMissingBetween) {
   second.replies = {{.at = 2'000'000, .connection = 7}};
   const auto count = [&](SpanId next) {
     CallTimer timer;
-    for (const SpanId span : {-1, 0}) timer.Count(Calls(), span);
     timer.Count(first, 1);
     return timer.Count(second, next);
   };
@@ -124,7 +121,6 @@ pb::CallCounts CountOn(const Channel& first, const Channel& later = Calls()) {
   CallTimer timer;
   pb::CallCounts counts;
   SpanId span = 1;
-  for (int i = 0; i < 12; ++i) timer.Count(Calls(), span++);
   for (const Channel& channel : {first, Calls(), later}) AddCounts(timer.Count(channel, span++), counts);
   return counts;
 }
@@ -166,7 +162,7 @@ constexpr uint32_t kAlert = 24;
 pb::CallCounts CountOpenings(const std::vector<Turn>& turns) {
   Channel channel = Calls();
   for (uint16_t port = 0; port < 20; ++port) {
-    Message request = {.at = port * 200'000, .name = 1, .connection = port};
+    Message request = {.at = port * 200'000, .name = 1, .connection = port, .turn = TurnKind::kOpening};
     for (const Turn& turn : turns) {
       if (turn.bytes == kAlert) request.turn = TurnKind::kGoodbye;
       channel.requests.push_back(request);
@@ -210,9 +206,9 @@ pb::CallCounts CountOnOneConnection(const auto& next) {
   for (Micros now = 0; now < 11 * kSpanLength;) {
     const auto [pause, latency] = next();
     now += pause;
-    AddCall(spans[SpanOf(now)], static_cast<Offset>(now % kSpanLength), std::nullopt, 7);
+    AddCall(spans[SpanOf(now)], static_cast<Offset>(now % kSpanLength), std::nullopt, kKept);
     now += latency;
-    spans[SpanOf(now)].replies.push_back({.at = static_cast<Offset>(now % kSpanLength), .connection = 7});
+    spans[SpanOf(now)].replies.push_back({.at = static_cast<Offset>(now % kSpanLength), .connection = kKept});
   }
   CallTimer timer;
   pb::CallCounts counts;

@@ -22,8 +22,6 @@ constexpr float kAtOnceUs = 1000;
 constexpr float kSameBurstUs = 5000;
 // A later one still leaves the exchange's latency as it is, if it adds no more than this share.
 constexpr float kSameLatency = 0.2;
-// A connection whose last exchange was this many times shorter than its silence since may have been closed.
-constexpr float kFarLonger = 4;
 // Few subscribers put off each acknowledgement until just before the next push.
 constexpr float kPausesOfPacedClient = 10;  // as a multiple of the latency
 constexpr float kMemoryOfSlowest = 0.98;
@@ -44,13 +42,13 @@ std::vector<Paired> Pairing::Add(const Channel& channel, SpanId span) {
   const Holds holds = HoldsOn(channel);
   const auto ask = [&](const Message& request) {
     const auto hold = holds.find({request.at, request.name});
-    Ask(Find(channel, request, true), request, hold == holds.end() ? 0 : hold->second);
+    Ask(Find(channel, request), request, hold == holds.end() ? 0 : hold->second);
   };
   paired_.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
     for (; request != channel.requests.end() && request->at <= reply.at; ++request) ask(*request);
-    paired_.push_back(Reply(Find(channel, reply, false), reply));
+    paired_.push_back(Reply(Find(channel, reply), reply));
   }
   std::for_each(request, channel.requests.end(), ask);
   clock_ += channel.recorded_until;
@@ -62,7 +60,7 @@ std::vector<Paired> Pairing::Add(const Channel& channel, SpanId span) {
   return std::exchange(paired_, {});
 }
 
-Pairing::Connection& Pairing::Find(const Channel& channel, const Message& message, bool is_request) {
+Pairing::Connection& Pairing::Find(const Channel& channel, const Message& message) {
   const auto [entry, added] =
       connections_.try_emplace(uint64_t{channel.peers[message.peer].host} << 16 | message.connection);
   Connection& connection = entry->second;
@@ -70,11 +68,8 @@ Pairing::Connection& Pairing::Find(const Channel& channel, const Message& messag
     // Its port may have been another's. A server that has greeted it could speak unasked.
     const bool greeted =
         !added && (connection.asked == 0 || clock_ + message.at - connection.replied < kShortestSilence);
-    connection = {.opening = !greeted};
-  } else if (added || IsOver(connection, clock_ + message.at)) {
-    connection.opening = is_request;
-    connection.place = kNoPlace;
-  } else if (connection.stretch != stretch_) {
+    connection = {.replied = greeted ? connection.replied : 0, .opening = !greeted, .seen_opening = true};
+  } else if (!added && connection.stretch != stretch_) {
     connection.timed = false;
     connection.unanswered = kUnknownCount;
   }
@@ -82,10 +77,11 @@ Pairing::Connection& Pairing::Find(const Channel& channel, const Message& messag
   return connection;
 }
 
-// The records don't tell when a connection closes. One that gives any cause for doubt is taken to go on.
+// The records don't tell when a connection closes, so this only decides which to forget. One that comes back
+// after that is kept.
 bool Pairing::IsOver(const Connection& connection, Micros now) {
-  return !connection.open && connection.by_pauses >= 0 && now - connection.replied > kShortestSilence &&
-         kFarLonger * connection.latency < kShortestSilence;
+  return connection.seen_opening && !connection.open && connection.by_pauses == 0 &&
+         now - connection.replied > kShortestSilence;
 }
 
 void Pairing::Ask(Connection& connection, const Message& request, uint16_t held_us) {
@@ -132,10 +128,8 @@ Paired Pairing::Reply(Connection& connection, const Message& reply) {
   connection.place = static_cast<uint32_t>(paired_.size());
   connection.cycle = is_first ? 0 : cycle;
   const float last_latency = std::exchange(connection.latency, latency);
-  // A message soon after the watch began may have followed others.
   const bool waits = connection.by_pauses >= kShownByPauses;
-  const bool shown = opening ? static_cast<float>(connection.asked) > kFarLonger * latency
-                             : waits && connection.after_silence;
+  const bool shown = opening || (waits && connection.after_silence);
   const bool paced = last_latency > 0 && connection.by_pauses >= 0 &&
                      connection.pause > std::max(kPausesOfPacedClient * last_latency, kAtOnceUs);
   if (shown || paced) connection.slowest = std::max(connection.slowest * kMemoryOfSlowest, latency);
@@ -189,7 +183,7 @@ void Pairing::ForgetOld() {
     oldest = lasts.end()[-static_cast<ptrdiff_t>(kMostConnections)];
   }
   absl::erase_if(connections_, [&](const auto& entry) {
-    return last_of(entry.second) < oldest || (IsOver(entry.second, clock_) && entry.second.by_pauses == 0);
+    return last_of(entry.second) < oldest || IsOver(entry.second, clock_);
   });
 }
 

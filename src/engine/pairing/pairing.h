@@ -3,7 +3,7 @@
 // That a server's message follows a client's doesn't show that it waited for it, since a push follows the
 // acknowledgement of the last push too. So a message is an answer only by one of these kinds of evidence:
 //
-// - The client's message opened the connection.
+// - The kernel saw the client's message open the connection.
 // - It came just after a long pause, on a connection whose server has kept silent in such pauses.
 // - Holds on this connection's messages have lately moved the server's. Only a server's records have those.
 //
@@ -66,19 +66,20 @@ class Pairing {
     float by_pauses = 0;                   // the evidence that its server waits for its client, in nats
     std::map<int, HeldRequests> by_holds;  // for each kind of message of the client's
     std::vector<Pending> pending;
-    uint32_t unanswered = 0;     // the client's messages less the server's, since the last long pause
-    uint32_t stretch = 0;        // as of its last message
-    uint32_t place = kNoPlace;   // of the last exchange's reply, if it is in this span
-    uint16_t held_us = 0;        // the open request
-    uint8_t in_row = 0;          // messages of the client's, each of which followed the server's at once
-    bool open = false;           // the client spoke last
-    bool opening = false;        // and first, in the last exchange or the open one
+    uint32_t unanswered = 0;    // the client's messages less the server's, since the last long pause
+    uint32_t stretch = 0;       // as of its last message
+    uint32_t place = kNoPlace;  // of the last exchange's reply, if it is in this span
+    uint16_t held_us = 0;       // the open request
+    uint8_t in_row = 0;         // messages of the client's, each of which followed the server's at once
+    bool open = false;          // the client spoke last
+    bool opening = false;       // and first, in the last exchange or the open one
+    bool seen_opening = false;
     bool after_silence = false;  // the server kept silent in the long pause before `asked`
     bool timed = false;          // no gap in the records has come since `asked`
     bool failed = false;         // it is counted in `failed_`
   };
 
-  Connection& Find(const Channel& channel, const Message& message, bool is_request);
+  Connection& Find(const Channel& channel, const Message& message);
   static bool IsOver(const Connection& connection, Micros now);
   void Ask(Connection& connection, const Message& request, uint16_t held_us);
   Paired Reply(Connection& connection, const Message& reply);

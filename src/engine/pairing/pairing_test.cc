@@ -74,6 +74,7 @@ TEST_F(Talk, ANewConnectionsAnswerNeedsNoHolds) {
   holds_ = false;
   Repeat([&](Micros now) {
     ++port_;
+    opens_ = true;
     return Server(Client(now + 100) + Between(1000, 50'000));
   });
   EXPECT_GT(ShareShown(), 0.99);
@@ -147,6 +148,23 @@ TEST_F(Talk, APushIsNoAnswerToAHeartbeat) {
     Repeat([&](Micros now) { return Server(now + Between(1, 60'000)); });
     EXPECT_LT(ShareShown(), 0.002) << beat;
   }
+}
+
+TEST_F(Talk, APushIsNoAnswerToAKeepAliveWithTheSamePeriod) {
+  opens_ = true;
+  Server(Client(1) + 200, false);
+  Repeat([&](Micros now) {
+    Client(now + 2 * kSecond + Between(0, 500));
+    Server(now + 2 * kSecond + Between(80'000, 82'000));
+    return now + 2 * kSecond;
+  });
+  EXPECT_EQ(ShareShown(), 0);
+}
+
+TEST_F(Talk, ARarelyUsedPoolIsShownByItsPauses) {
+  opens_ = true;
+  for (Micros now = 1; now < kHour;) now = Server(Client(now + Between(kSecond, 8 * kSecond)) + 2000);
+  EXPECT_GT(ShareShown(), 0.35);
 }
 
 TEST_F(Talk, ANoticeAfterAnAcknowledgedAnswerIsNoAnswer) {
@@ -269,6 +287,7 @@ TEST_F(Talk, ASubscriberWinsNothingByBeingSlowerThanALoop) {
 TEST_F(Talk, NothingShowsTheOnlyExchangeAfterAHandshake) {
   Repeat([&](Micros now) {
     ++port_;
+    opens_ = true;
     const Micros greeted = Server(Client(now) + 200, false);
     Server(Client(greeted + 100) + Between(10'000, 11'000));
     return now + 2000;

@@ -45,7 +45,8 @@ class Scene {
       out.replies.push_back({.at = now + 900 + held});
       served.channel.replies.push_back({.at = now + 1000 + Below(800) + (waits_ ? held : 0)});
       for (uint16_t i = 0; i < sharers; ++i) {
-        served.channel.requests.push_back({.at = now + 300, .connection = ++port_});
+        served.channel.requests.push_back(
+            {.at = now + 300, .connection = ++port_, .turn = TurnKind::kOpening});
         served.channel.replies.push_back({.at = served.channel.replies.back().at, .connection = port_});
       }
     }

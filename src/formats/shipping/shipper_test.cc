@@ -55,7 +55,9 @@ ChannelRecord Exchanges(bool inbound, int other_host, int count, bool awaited = 
                                     i % 7,
                               .name = static_cast<uint32_t>(i)});
     // Nothing is held here, so only a new connection shows that a message is a request.
-    if (inbound) record.requests.back().connection = record.replies.back().connection = i;
+    if (!inbound) continue;
+    record.requests.back().connection = record.replies.back().connection = i;
+    record.requests.back().turn = TurnKind::kOpening;
   }
   return record;
 }

@@ -80,10 +80,9 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
         !request && event.extra_turn != 0 && (record.inbound || (event.alert != 0 && !record.udp));
     Message message = {
         .at = at, .name = goodbye ? kNameOfGoodbye : event.name, .connection = tuple.client_port};
-    if (request && !record.udp) {
-      if (!record.inbound) message.handshake_us = event.handshake_steps * kHandshakeStepUs;
-      message.turn = TurnKindOf(event);
-    }
+    if (request && !record.udp && !record.inbound)
+      message.handshake_us = event.handshake_steps * kHandshakeStepUs;
+    if (request && (!record.udp || event.opens != 0)) message.turn = TurnKindOf(event);
     (request ? record.requests : record.replies).push_back(message);
   }
   if (has_trial) {

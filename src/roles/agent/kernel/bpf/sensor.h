@@ -94,7 +94,8 @@ __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
   event.extra_turn = visit->from_client ? visit->extra_turn : MayBeServersGoodbye(visit, flow);
-  event.opens = visit->from_client && visit->first && !visit->udp && flow->start_ns != 0;
+  event.opens =
+      visit->from_client && visit->first && (visit->udp ? flow->replies.last_us == 0 : flow->start_ns != 0);
   event.ends_round = visit->ends_round;
   event.redirected = flow->redirected;
   if (!flow->serves) {
