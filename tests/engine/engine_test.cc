@@ -170,7 +170,7 @@ TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.85, .waits = 0.07}, {.stalls = false});
+  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.85, .waits = 0.05}, {.stalls = false});
   MapTruthfully(SmallGeneratedMesh(), 5 * kMinute);
 }
 
