@@ -35,17 +35,22 @@ These are sums over four meshes of `pooled_mesh.py`, for ten simulated minutes e
 | Own evidence, with a fixed bar of 5 nats | 2,946 | 988 | 2,088 | 333 |
 | The same, holding requests only where pauses show under a quarter | 2,948 | 977 | 2,059 | 315 |
 
+The final rules for holds and for openings came later, and were not run on these. On the tests' generated mesh, with pools' ports, the waits that five minutes prove fell from over 7% to 5.2%.
+
 ## The tutorial
 
-Its one client keeps a steady pace, and nginx cuts it off after each 1,000 requests. The budget takes that for a conversation, and allows about one hold for every two connections. All runs were on two to four shared cores of a loaded machine, where 0.5.0 had once taken 89 to 107 s.
+Its one client keeps a steady pace, and by default nginx cuts it off after each 1,000 requests. The budget takes that for a conversation, and allows about one hold for every two connections. All runs were on two to four shared cores of a loaded machine, where 0.5.0 had once taken 89 to 107 s.
 
 | design | runs |
 | --- | --- |
 | A fixed bar of 5 nats, which one hold can reach if the latencies' usual range is a bin of its own | two did not end in 420 s |
 | Evidence covers 2.5 exchanges for each unit of odds | 353 s, and one did not end |
-| Four for each unit, and more marks on a chain's last link where few answers are shown | 203, 316 and 416 s |
+| Four for each unit, and more marks on a chain's last link where few answers are shown | 203, 316 and 416 s, and one did not end |
+| The same, with an nginx that keeps its connections | 172 s |
 
 **Wrong guess.** We expected one hold to be decisive, as it is in the unit test. But on crowded cores a tenth of the latencies stall by about a hold's length, and each hold won only 2.3 to 4.8 nats. Under the last design, 3 to 5% of the answers were shown.
+
+So the tutorial now sets `keepalive_requests`. That hides a real loss, which [stays open](bugs/steady-client-leaves-answers-unshown.md).
 
 **Weighed, and not built.**
 

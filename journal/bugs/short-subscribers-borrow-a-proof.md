@@ -23,6 +23,6 @@ It has since been shown on real processes, in one run of a scene made for it. A 
 
 **Cost.** Two more sets of 256 latencies for each kind, and about 25 more holds before short loops can prove a wait, or far more if their latencies are noisy. Where subscribers are found, the loops that look like them prove no wait until they last long enough to bet alone.
 
-**The last fix.** The lending is gone, with the opposite test that guarded it. [Its own entry](../own-evidence.md) has the argument and the cost. The tutorial goes on because one clear hold now shows a steady connection.
+**The last fix.** The lending is gone, with the opposite test that guarded it. [Its own entry](../own-evidence.md) has the argument and the cost. One clear hold now shows a part of a steady connection, which is slow on crowded cores.
 
 **Test.** `ShortSessions.BorrowNothingFromTheirLookalikes`, whose case of a hundred was the expected failure, and `Talk.NothingShowsTheOnlyExchangeAfterAHandshake`.

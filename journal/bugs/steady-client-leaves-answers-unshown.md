@@ -63,4 +63,6 @@ With under 50 runs in a minute, a single hold passes 2% if they are conversation
 
 Undoing the rule would bring that breach back, which is worse than a slow proof. A `longest_request` under 100 ms says which reading is right, and then over 1% are held. `coverage` names that setting for a busy service that is never held.
 
+**Since connections [lend no proof](../own-evidence.md),** each connection needs a hold of its own. With 1,000 requests on each and crowded cores, a chain of two steps took from 203 s to over 420 s.
+
 **Test.** `Connection.AThousandQuickRequestsInARowAreNoConversation`, `RandomClientsPollersAndRecycledPoolsKeepMostOfTheirEarnings` and `ShortConnectionsAreConversationsUnlessTheSettingSaysOtherwise`. `KnownIssue.ASteadyClientsShortConnectionsEarnFewHolds` is expected to fail.
