@@ -13,6 +13,8 @@ NetFlow's header has whole seconds, so each message's times were early by anothe
 
 **A wrong guess.** We first deleted the meter of clocks too, since a wrong clock can't bias a test. Two older scripts then failed: `flows query` printed starts to the microsecond, in complete spans, that were up to a second off. The meter is back, and such connections are listed only with `--all`, marked `coarse`.
 
+A second tester (a model) then found the same answer with a fine clock. softflowd's timer cuts about one short connection in 400 in two, the second part was stored as an open connection, and one of those makes the map's row a pool. A later part now counts as open only in a span that lacks its start (`Assembly.AShortConnectionThatItsExporterCutsInTwoIsNotOpen`).
+
 **What is left.** A router can't tell which host answered at a shared address. Such a connection is still stored as open, at each of them, since a start at each would multiply the rate.
 
 **Tests.** `Assembly.ShortConnectionsByNetflow9AreNoPool`, `ConnectionsAreConnectionsWhateverTheClocksResolution`, `AConnectionSeenOnlyFromItsServerIsAConnection`, `ARouterAloneListsTheConnectionsOfAHostWithNeighbours`, `FlowLines.ACoarseStartDoesNotPassForAFineOne`.

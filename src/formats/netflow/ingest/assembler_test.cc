@@ -86,6 +86,20 @@ TEST_F(Assembly, AConnectionInPartsStartsOnceAndThenCountsAsOpen) {
   }
 }
 
+TEST_F(Assembly, AShortConnectionThatItsExporterCutsInTwoIsNotOpen) {
+  RunUntil(kT + 10 * kSecond);
+  const Micros rest = kT + kSecond + 3 * kMillisecond;
+  constexpr uint8_t kRest = TH_ACK | TH_PUSH | TH_FIN;
+  for (const uint8_t first : {TH_SYN, TH_SYN | TH_ACK}) {
+    Send(0, {{.flags = first, .client_port = first},
+             {.flags = TH_SYN | TH_ACK, .client_port = first, .reverse = true},
+             {.start = rest, .flags = kRest, .client_port = first},
+             {.start = rest, .flags = kRest, .client_port = first, .reverse = true}});
+  }
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
+  EXPECT_THAT(Sealed("b", kSpan).census, IsEmpty());
+}
+
 TEST_F(Assembly, LossSpoilsEverySpanThatWasOpenOnItsHostsOnly) {
   RunUntil(kT + 12 * kSecond);
   sequences_[1] += 7;

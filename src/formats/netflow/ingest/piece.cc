@@ -54,6 +54,7 @@ class OpenPiece::Draft {
   void NoteSigns(std::span<const StartSorter::Channel> channels);
   bool IsAnswered(const ChannelKey& channel) const;
   void WriteStarts(const FlowChannel& channel, PieceWriter& writer) const;
+  void JoinLaterParts(std::span<const StartSorter::Channel> channels);
   void AddRefusals(std::vector<FlowRecord>& failures);
   void AddIdleConnections();
   void WriteCensus(PieceWriter& writer, Carry& carry) const;
@@ -217,6 +218,23 @@ void OpenPiece::Draft::WriteStarts(const FlowChannel& channel, PieceWriter& writ
   }
 }
 
+// An exporter's timer may cut even a short connection in two. A later part shows an open connection only in a
+// span that lacks its start.
+void OpenPiece::Draft::JoinLaterParts(std::span<const StartSorter::Channel> channels) {
+  absl::flat_hash_set<ChannelKey> with_parts;
+  for (const auto& [flow, senders] : active_) {
+    const auto& [ends, direction, udp] = flow;
+    if (!udp && !senders.client) with_parts.insert(ChannelOf(ends, direction));
+  }
+  for (const FlowChannel& channel : channels) {
+    if (!with_parts.contains(KeyOf(channel))) continue;
+    for (const FlowChannel::Start& start : channel.starts) {
+      const auto part = active_.find({EndsOf(channel, start), channel.direction, false});
+      if (part != active_.end() && !part->second.client) active_.erase(part);
+    }
+  }
+}
+
 void OpenPiece::Draft::AddRefusals(std::vector<FlowRecord>& failures) {
   // Copies of one packet are this close, as it crosses an exporter's interfaces.
   constexpr uint32_t kOneAttempt = 2 * kMillisecond;
@@ -272,6 +290,7 @@ bool OpenPiece::Draft::Write(const Outlook& outlook, Carry& carry, PieceWriter& 
   if (shows_answers_ && !std::ranges::all_of(signs_, is_answered)) ForeseeAnswers();
   for (const FlowChannel& channel : channels) WriteStarts(channel, writer);
   for (const FlowRecord& failure : failures) writer.Add(failure);
+  JoinLaterParts(channels);
   AddIdleConnections();
   WriteCensus(writer, carry);
   carry.channels = std::move(signs_);
