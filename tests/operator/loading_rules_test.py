@@ -26,7 +26,8 @@ class LoadingRulesTest(RulesCase):
         service = {"name": "s", "hosts": ["h1"], "listeners": [{"port": PORTS[0]}, *listed],
                    "program": {"container": "box"}}
         if surveyed:
-            service["instances"] = [{"hosts": ["h1"], "container_sockets": [{"address": BOX, "port": PORTS[0]}]}]
+            own = {"address": BOX, "port": PORTS[0]}
+            service["instances"] = [{"hosts": ["h1"], "container_sockets": [own]}]
         self.save(catalog={"hosts": [{"name": name, "addresses": HOSTS[name]} for name in HOSTS],
                            "services": [service]})
         self.apply(["s"])
