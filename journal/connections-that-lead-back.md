@@ -64,6 +64,9 @@ On both estates these changed no call to `SERVER_LEADS`. The first made many mor
 Three more followed: a worker that also reads its queue's server as a cache, a responder that also asks, and one with a job every 10 s. We now read a record's every message and not its first 64, ask for one unprompted message in a hundred, and count a span in which the server speaks first and the client never rests.
 The first form of that last rule took a publisher's heartbeats for summonses, in 8 of its 40 spans. The client must now have said nothing earlier in the span, and respond within a tenth of the silence.
 
+The server's test now judges only summonses that end a long silence, since chance ones diluted it. It still misses a client that posts a job and only then begins to wait for the result, as with two Redis lists. That gets a warning and a rule in doubt, but no suspect.
+We tried to accept any wait that began before the response, and the broker then seemed to be waited for in 239 of 239 spans again.
+
 **Five finds in an hour were of one kind: the client is taken to lead unless the records show otherwise.** Only an experiment could show that a server never waits for its client. So a kept rule means that no such path shows, and the manual says so.
 
 ## What is left

@@ -15,6 +15,14 @@ constexpr size_t kOneSummonsIn = 3;
 constexpr int kOneUnpromptedIn = 100;
 constexpr int kOneRestIn = 10;
 
+ptrdiff_t CountUntil(const std::vector<Message>& messages, Offset time) {
+  return std::ranges::upper_bound(messages, time, {}, &Message::at) - messages.begin();
+}
+
+Offset MeanGap(const ChannelRecord& calls, Offset time) {
+  return static_cast<Offset>(time / (1 + CountUntil(calls.requests, time) + CountUntil(calls.replies, time)));
+}
+
 }  // namespace
 
 Leads::Leads(const HostOwners& owners, std::span<const Batch> batches) : owners_(owners), batches_(batches) {
@@ -116,13 +124,10 @@ bool Leads::FillHalfOf(Offset time) const {
 
 // A client's other messages cut the silences short. But an answer comes early in one, and a push anywhere.
 bool Leads::ComeUnprompted(const ChannelRecord& calls, Offset time) const {
-  const auto count = [time](const std::vector<Message>& messages) {
-    return std::ranges::upper_bound(messages, time, {}, &Message::at) - messages.begin();
-  };
-  const Micros messages = count(calls.requests) + count(calls.replies);
-  const auto unprompted = std::ranges::count_if(
-      summonses_, [&](Wait wait) { return wait.end <= time && wait.length() * messages >= time; });
-  return unprompted > 1 && kOneUnpromptedIn * unprompted >= count(calls.replies);
+  const Offset gap = MeanGap(calls, time);
+  const auto unprompted =
+      std::ranges::count_if(summonses_, [&](Wait wait) { return wait.end <= time && wait.length() >= gap; });
+  return unprompted > 1 && kOneUnpromptedIn * unprompted >= CountUntil(calls.replies, time);
 }
 
 Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
@@ -144,7 +149,11 @@ Lead Leads::Of(const ChannelRecord& calls, uint32_t owner) {
   if (!always_waits && !lead_until(until)) return Lead::kClient;
   if (!calls.inbound && always_waits) return Lead::kServer;
   const Served& served = ServedBy(owner);
-  if (calls.inbound) return KeepsOthersWaiting(calls, served) ? Lead::kServer : Lead::kPassedOn;
+  if (calls.inbound) {
+    // The short ones may be answers that the client followed by chance.
+    std::erase_if(summonses_, [gap = MeanGap(calls, until)](Wait wait) { return wait.length() < gap; });
+    return KeepsOthersWaiting(calls, served) ? Lead::kServer : Lead::kPassedOn;
+  }
   std::erase_if(summonses_, [&](Wait wait) { return served.Covers(wait); });
   return lead_until(std::min(until, served.recorded_until)) ? Lead::kServer : Lead::kPassedOn;
 }
