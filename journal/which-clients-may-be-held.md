@@ -30,10 +30,27 @@ The listed addresses of other hosts need no wait, so the plan carries them, at a
 
 For a pod, the source's doubt takes the place of the agent's silence, and it comes up to 55 s later. So the wait is 75 s, or 20 s for an address that the plan names as another pod's.
 
+## A list that was not complete
+
+The argument needs an agent to tell all of its host's addresses. It told those of its interfaces and of its bridged containers. An independent tester (a model) showed two more, each with 15 holds in a minute: a container's address on macvlan,
+and an address that the host's firewall put on its calls. So an exempt host now also notes the source of each packet that leaves it. It leaves out what it only forwards, or it would spare all of its containers' clients everywhere.
+With 256 such sources, as behind a transparent proxy, it tells nothing and counts as unheard. Test: `AgentProcessTest.AnExemptHostReportsTheSourcesThatLeaveItThoughNoInterfaceHasThem`.
+
+## On real processes
+
+An exempt host made about 4,000 calls from an unlisted address, after an outside user had been held. Each cell is one run.
+
+| The exempt host's agent | Holds with 0.5.0 | Now | The outside user's first holds |
+| --- | --- | --- | --- |
+| None; the user has a public address | 42 | 0 | After 12 s, and now 16 s |
+| Killed before the address is added; the user is an unlisted neighbour | 34 | 0 | After 12 s, and now 28 s |
+| Running; the same user | 0 | 0 | After 14 s, and now 28 s |
+
 ## What is assumed
 
 - An address does not pass from a client that may be held to an exempt host at once. A floating address that does is held for the second or two until it is told.
 - A new address is private, or in the /16 or /48 of some host, of a told address or of the server. If its host is unheard, it must be in one of those networks.
+- An exempt host's agent sees its calls leave, which it does not for a guest that has a network card of its own.
 - A host that is not exempt does not put its own address on an exempt host's calls, as a NAT gateway or a proxy would.
 
 [A program that nobody has seen yet](bugs/unseen-exempt-program-is-held.md) is not covered, since it calls from a listed address of a host that is not yet exempt.

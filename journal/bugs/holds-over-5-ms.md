@@ -10,7 +10,7 @@ The promise says so. A stall after the release is now counted too, and a host re
 slept 0.5 ms at a time for five minutes. They woke over 2.25 ms late 302 times, and once 82 ms late. In 264 of those no other of the four was stalled, and in only 3 were all four.
 
 **Fix.** While any hold waits for its timer, each packet that the programs see, on any CPU, checks whether one is 0.5 ms overdue. If so, it ends that hold by overfilling the lane, as an unpaid follower does.
-This needs no process, so it works with the agent frozen. Probes are not rescued, so the agent still sees every stall and shortens its holds.
+This needs no process, so it works with the agent frozen. Probes were not rescued at first, but [now are](../keeping-a-cpu-awake.md).
 
 On a quiet host no packet comes in time. So each hold also wakes a thread of the agent's, which moves off the hold's CPU, sleeps until the hold is overdue, and runs the same check (`HoldWatchdog`). A BPF timer can't send a packet.
 No release depends on that thread.

@@ -264,6 +264,34 @@ TEST(AgentProcessTest, AnExemptHostReportsTheAddressesFromWhichItsContainersCall
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
+TEST(AgentProcessTest, AnExemptHostReportsTheSourcesThatLeaveItThoughNoInterfaceHasThem) {
+  Rig rig;
+  AddBridgedContainer();
+  ShellIn(kServer,
+          "ip link add link wire name second netns box type macvlan && sysctl -qw net.ipv4.ip_forward=1 && "
+          "nft 'table ip n { chain c { type nat hook postrouting priority 100; "
+          "udp dport 91 snat to 10.9.5.1; udp dport 92 snat to 10.9.5.2; }; }'");
+  ShellIn("box",
+          "ip address add 10.8.0.5/24 dev second && ip link set second up && ip route replace default via "
+          "172.17.0.1 && "
+          "ip neigh add 10.8.0.1 lladdr 52:54:00:00:00:09 dev second");
+  pb::HostPlan plan = Rig::Plan(0, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse("127.0.0.1").value()}));
+  rig.collector().SetPlan(plan);
+  rig.StartAgent();
+  const auto expect_told = [&](const char* node, const char* to, uint16_t port, const char* source) {
+    rig.Await(source, [&] {
+      VisitNode(node, [&] { send(Connect(to, port, SOCK_DGRAM).get(), "?", 1, 0); });
+      return std::ranges::count(UnpackAddresses(rig.collector().health().exempt_addresses()),
+                                Address::Parse(source)) > 0;
+    });
+  };
+  expect_told(kServer, TestNetwork::kClientV4, 91, "10.9.5.1");
+  expect_told("box", TestNetwork::kClientV4, 92, "10.9.5.2");
+  expect_told("box", "10.8.0.1", 93, "10.8.0.5");
+  RunProgram({"ip", "netns", "delete", "box"});
+}
+
 TEST(AgentProcessTest, WithTheObsoleteInjectOnlyItSaysSoRecordsConnectionsAndHoldsNothing) {
   pb::AgentConfig config;
   config.set_inject_only(true);

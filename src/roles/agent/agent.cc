@@ -71,10 +71,14 @@ Sensor SensorOf(const pb::AgentConfig& config) {
 }
 
 // Those from which other hosts may get this one's calls, packed. A list that had to be cut is too long
-// for any plan, so no request is then held anywhere.
+// for any plan, so no request is then held anywhere. A host with more sources than the kernel can note tells
+// nothing, and so counts as unheard.
 std::string OutwardAddresses(const std::set<Address>& own, const Programs& programs) {
   constexpr size_t kMost = kMaxSparedClients;
   std::vector<Address> outward;
+  for (const WireAddress& source : BpfMap<WireAddress, bool>(programs.object(), "exempt_sources").Keys(kMost))
+    outward.push_back(FromWire(source));
+  if (outward.size() >= kMaxExemptSources) return "";
   for (const Address& address : own) {
     if (!address.IsLoopback()) outward.push_back(address);
   }
@@ -319,7 +323,8 @@ class Agent {
   }
 
   void FollowPlan(const pb::HostPlan& plan) {
-    is_exempt_ = std::ranges::any_of(UnpackAddresses(plan.spared_clients()), &Address::IsLoopback);
+    programs_.control().is_exempt =
+        std::ranges::any_of(UnpackAddresses(plan.spared_clients()), &Address::IsLoopback) ? 1 : 0;
     recorder_.SetPlan(plan);
     owners_.SetLeases(plan);
     LoadPlanForKernel();
@@ -379,7 +384,8 @@ class Agent {
     if (dropped_ > 0) health.set_since_drop_us(MonotonicNow() - dropped_at_);
     health.set_incomplete_spans(recorder_.totals().incomplete_spans);
     health.set_spooled_bytes(spool_.bytes());
-    if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(found_.addresses, programs_));
+    if (programs_.control().is_exempt != 0)
+      health.set_exempt_addresses(OutwardAddresses(found_.addresses, programs_));
     owners_.Report(health);
     for (const std::string& refusal : found_.refusals) health.add_strangers(refusal);
     instance_counts_.Report(health);
@@ -405,7 +411,6 @@ class Agent {
   InstanceCounts instance_counts_;
   std::map<std::string, std::string> faults_;
   std::string why_not_marking_;
-  bool is_exempt_ = false;
   uint64_t lost_events_ = 0;
   SpanId census_span_ = 0;
   Micros next_probe_ = 0;

@@ -1,5 +1,6 @@
 // The agent's traffic-control programs: which hook does what.
 #include "roles/agent/kernel/bpf/capture.h"
+#include "roles/agent/kernel/bpf/exempt_sources.h"
 #include "roles/agent/kernel/bpf/failed_connects.h"
 #include "roles/agent/kernel/bpf/fast_open.h"
 #include "roles/agent/kernel/bpf/firewall_drops.h"
@@ -179,6 +180,7 @@ RIPPLE_INLINE int PassEnd(struct __sk_buff* skb, struct Visit* visit, bool back)
 // A packet leaves one socket and arrives at another, and each end may hold it in turn.
 RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
   if (timed_lanes != 0) EndOverdueHolds(skb);
+  if (!ingress && control.is_exempt) NoteExemptSource(skb);
   const uint32_t passage = PassageOf(skb, ingress);
   struct Visit visit = {.hook = {.ingress = ingress, .loopback = !ingress && skb->ifindex == kLoopbackIndex}};
   if (!(passage & (kLeaves | kArrives | kFromGuest)) || !Parse(skb, &visit.packet)) return kPass;

@@ -20,6 +20,7 @@ enum {
   kMaxLocalAddresses = 65536,
   kMaxOtherAddresses = 4096,
   kMaxContainerClients = 4096,
+  kMaxExemptSources = 256,
   kMaxInterfaces = 1024,
   kMaxFlows = 65536,
   kMaxLongOpenings = 4096,
@@ -140,6 +141,7 @@ struct Control {
   uint64_t unheard_since_us;
   uint64_t vouched_hash;  // of the list in `vouched_clients`, which is long and seldom changes
   uint32_t has_exempt_hosts;
+  uint32_t is_exempt;
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
   uint32_t trial_share;  // as in HoldGovernor::Verdict, like the next, in 1/65536
