@@ -40,10 +40,9 @@ void HoldGovernor::EndPeriod() {
   std::array<Period, kForgivenPeriods + 1> worst;
   std::ranges::partial_sort_copy(periods_, worst, std::greater(), &Period::worst, &Period::worst);
   verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, 0);
-  // Spare trials are taken to be half of all, so the sum stays as the lateness allows.
-  const double halves = 2 * ShareOfTrials();
-  verdict_.share = std::min(halves, 1.0);
-  verdict_.spare_share = halves - verdict_.share;
+  verdict_.spare_share = ShareOfTrials();
+  verdict_.share =
+      std::min(2 * verdict_.spare_share, 1.0);  // open tests give way only once the rest are halved
   if (silent_periods_ == kSilentPeriods) {
     verdict_.state = State::kLineSilent;
   } else if (rest_.passed < rest_.length) {

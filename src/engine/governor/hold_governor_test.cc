@@ -69,9 +69,9 @@ TEST_F(HoldGovernorTest, AHostThatIsOftenALittleLateMakesFewerTrialsAndServesOpe
     return std::pair(verdict.share, verdict.spare_share);
   };
   EXPECT_EQ(shares(1, 1500), std::pair(1.0, 1.0));
-  EXPECT_EQ(shares(1, 1500), std::pair(1.0, 0.0));
-  EXPECT_EQ(shares(2, 1500), std::pair(0.5, 0.0));
-  EXPECT_EQ(shares(50, 1500), std::pair(2 * HoldGovernor::kLeastShare, 0.0));
+  EXPECT_EQ(shares(1, 1500), std::pair(1.0, 0.5));
+  EXPECT_EQ(shares(2, 1500), std::pair(0.5, 0.25));
+  EXPECT_EQ(shares(50, 1500), std::pair(2 * HoldGovernor::kLeastShare, HoldGovernor::kLeastShare));
   EXPECT_EQ(shares(HoldGovernor::kWindowPeriods, 50), std::pair(1.0, 1.0));
 }
 
