@@ -19,7 +19,6 @@ Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints&
 
 void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
                     std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials) {
-  if (sensor == Sensor::kConnections) return;  // an earlier release made them, and they name no message
   const auto route = [](const ReplyRecord& reply) {
     return std::tie(reply.ends.server_port, reply.ends.client, reply.ends.server);
   };
@@ -33,7 +32,10 @@ void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
     if (udp.service != kNoService && udp.service != service) continue;
     std::vector<ReplyTrial>& list = trials[tcp.client];
     for (const ReplyRecord& reply : std::span(first, end)) {
-      list.push_back({.service = service, .server = server, .coin = reply.coin, .name = reply.name});
+      // An earlier release made trials on connections, which name no message.
+      const uint32_t name =
+          sensor == Sensor::kConnections ? ConnectionName(server, reply.ends.client_port) : reply.name;
+      list.push_back({.service = service, .server = server, .coin = reply.coin, .name = name});
     }
   }
 }

@@ -149,9 +149,10 @@ TEST(Resolve, ReplyTrialsGoToTheirClientHostUnderTheNameThatItKnows) {
   ResolveReplies(SampleCatalog(), 0, Sensor::kOwners, replies, trials);
   ResolveReplies(SampleCatalog(), 0, Sensor::kConnections, replies, trials);
   ASSERT_EQ(trials.size(), 1);
-  ASSERT_EQ(trials[2].size(), 1);
+  ASSERT_EQ(trials[2].size(), 2);
   EXPECT_EQ(trials[2][0].service, 1);
   EXPECT_EQ(trials[2][0].name, 77);
+  EXPECT_EQ(trials[2][1].name, ConnectionName(0, 40000));
 }
 
 TEST(Resolve, AConnectionWithNoMessageIsAProbeAtItsClient) {
