@@ -38,10 +38,11 @@ std::optional<pb::IntakeNote> ReadNote(IntakeStore& store, const IntakeBatch& ba
 
 // Of those that the run wrote itself.
 std::optional<pb::IntakeNote> LastNote(IntakeStore& store, uint64_t run, SpanId last) {
-  const std::vector<IntakeBatch> batches = BatchesOf(store, run, last + 1 - kLongestPause, last + 1);
-  for (auto batch = batches.rbegin(); batch != batches.rend(); ++batch) {
-    if (IsAFinishers(*batch)) continue;
-    if (std::optional<pb::IntakeNote> note = ReadNote(store, *batch)) return note;
+  std::vector<IntakeBatch> batches = BatchesOf(store, run, last + 1 - kLongestPause, last + 1);
+  std::erase_if(batches, IsAFinishers);
+  std::ranges::reverse(batches);
+  for (const IntakeBatch& batch : batches) {
+    if (std::optional<pb::IntakeNote> note = ReadNote(store, batch)) return note;
   }
   return std::nullopt;
 }
