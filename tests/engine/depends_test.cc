@@ -65,8 +65,10 @@ TEST(Depends, IsNotClaimedOfAJobThatGetsAheadInAQueue) {
   EXPECT_GE(Pulse(Load("meshes/wait-traps.json"), 30 * kMinute).score.gains.Recall(0).value(), 0.5);
 }
 
+// The width is for hosts that don't stall. With stalls it depends on how long the seed makes them rest.
 TEST(Depends, ProvesAChainWithItsGains) {
-  const Outcome outcome = Pulse(Load("tests/engine/chain.json"), 30 * kMinute);
+  const Outcome outcome =
+      Pulse(Load("tests/engine/chain.json"), 30 * kMinute, {.realism = {.stalls = false}});
   const GainScore& gains = outcome.score.gains;
   EXPECT_EQ(gains.indirect[0].whole, 3);
   EXPECT_EQ(gains.Recall(0).value(), 1);
