@@ -60,6 +60,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A chain of waits is inferred only if the rates leave no way round it](inferred-chains.md)
 - [The injector](injector.md)
 - [Reading the interfaces off the agent's main loop](interfaces-off-the-main-loop.md)
+- [Keeping a CPU awake for a hold](keeping-a-cpu-awake.md)
 - [What it would take to map kept-alive and UDP calls](kept-alive-and-udp-calls.md)
 - [Joining, renewal and revocation](keys-that-keep-themselves.md)
 - [What the lab showed, and rates while pods move](kubernetes-trials.md)
@@ -74,6 +75,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [What 0.3.0's figures were measured on, and what they miss](measuring-0.3.0.md)
 - [Measuring 0.3.1](measuring-0.3.1.md)
 - [Generating meshes that are no easier than Kestrel, and knowing their truth](mesh-generator.md)
+- [One set of labels, and rates as ranges](message-labels.md)
 - [Finding requests in packets, and counting them](messages-and-their-count.md)
 - [Naming things from the records](names-from-records.md)
 - [A command line that two services have names neither](namesakes.md)
@@ -421,6 +423,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [While a collector's disk hung, its exports got no copy](bugs/hung-disk-stops-exports.md)
 - [A TLS server that hung could look fast](bugs/hung-tls-server-looks-fast.md)
 - [An idle connection behind a redirect was listed at the wrong port](bugs/idle-connection-behind-a-redirect.md)
+- [An idle daemon lifted its host's egress limits](bugs/idle-daemon-lifts-egress-limits.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
 - [An idle connection made suspects of a whole host for a day](bugs/idle-socket-made-suspects.md)
@@ -434,6 +437,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [`join` shows its token to a server of another authority](bugs/join-trusts-appended-authority.md)
 - [Joined agents lose controllers that move](bugs/joined-agents-lose-moved-controllers.md)
 - [A list of JSON passed the bound on YAML](bugs/json-list-passes-yaml-bound.md)
+- [A subscriber's keep-alive passed for the opening of a connection](bugs/keep-alive-passes-for-an-opening.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
 - [Each of a cluster's twelve followers could buffer a gibibyte](bugs/kubernetes-answers-had-a-gibibyte-each.md)
 - [A caller's tests could keep a quiet service's own call unproved for good](bugs/lab-proves-its-last-call-late.md)
@@ -479,6 +483,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [With 40,000 services and 200 rules, `check` and the scrape never answered](bugs/many-rules-stop-check.md)
 - [A measured share stayed when more requests waited](bugs/measured-share-never-rises.md)
 - [`init --move` resets an edited page address, and ignores the new site's retention](bugs/move-resets-settings.md)
+- [A client of a moved address was confirmed for the service that had lost it](bugs/moved-address-keeps-old-service.md)
 - [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
 - [Moving a collector to another site mixed the two sites' records](bugs/moved-collector-mixes-sites.md)
 - [Moving collectors dropped their edited retention, and records were deleted](bugs/moved-nodes-forget-their-settings.md)
