@@ -130,8 +130,10 @@ Paired Pairing::Reply(Connection& connection, const Message& reply) {
   const float last_latency = std::exchange(connection.latency, latency);
   const bool waits = connection.by_pauses >= kShownByPauses;
   const bool shown = opening || (waits && connection.after_silence);
-  const bool paced = last_latency > 0 && connection.by_pauses >= 0 &&
-                     connection.pause > std::max(kPausesOfPacedClient * last_latency, kAtOnceUs);
+  // One slow exchange doesn't end a pace.
+  const float usual = last_latency > 0 ? std::min(last_latency, latency) : latency;
+  const bool paced = !is_first && connection.by_pauses >= 0 &&
+                     connection.pause > std::max(kPausesOfPacedClient * usual, kAtOnceUs);
   if (shown || paced) connection.slowest = std::max(connection.slowest * kMemoryOfSlowest, latency);
   if (connection.by_pauses > 0) connection.by_pauses = std::max(connection.by_pauses + kNatsOfExchange, 0.F);
   Paired paired;
