@@ -50,7 +50,8 @@ A span is judged by itself, with no state, and the table of seen calls keeps the
 
 The server's test only keeps a suspect off the list. A primary may wait for a tenth of its commits, so a rule stays in doubt, and the blast radius has a warning.
 
-On the shop's records the suspects went from 38 to 0, by the table's change alone.
+On the shop's records the suspects went from 38 to 0, by the table's change alone. A new run of the shop had none at 150 s and 210 s, but 31 at 90 s.
+Its map had 13 ownerless entries, which made suspects until a minute without a call had been counted. We have not traced why the agents missed those owners.
 
 ## What a tester then found
 

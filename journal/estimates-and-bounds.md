@@ -33,3 +33,5 @@ All held, in 17,000 rows. When it was written, in 2,031 the ceiling of the share
 ## Cost
 
 Floors are mostly 0, since no rate shows that a few requests don't make all of the calls. Many outside servers with a few calls each add up their margins: 200 of them give "~50%, up to 100%".
+
+If one of those servers' rates is unknown, the gain is now `?`, where it was "at least ~0.46". That partial sum was no floor: the row is only possible, so none of its calls need be waited for. Nor is it an estimate, since the unknown rate may be any.
