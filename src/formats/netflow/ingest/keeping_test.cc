@@ -397,6 +397,25 @@ TEST(StartList, NumbersTheIpv6PairsOfEachEntryAfresh) {
   EXPECT_EQ(starts, (std::map<std::string, size_t>{{"fd00::1", 2}, {"fd00::2", 1}}));
 }
 
+TEST_F(Assembly, ItsBootTellsAPiecesFurtherRecordsFromACopy) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  RunUntil(kT + 26 * kSecond);
+  const uint64_t first = batches_.at({"b", kSpan}).header.piece.boot;
+  const auto difference_of_the_last = [&] {
+    std::erase_if(further_, [](const Batch& batch) { return batch.header.piece.span != kSpan; });
+    return further_.at(further_.size() - 1).header.piece.boot ^ first;
+  };
+  FinishLastRun();
+  EXPECT_NE(difference_of_the_last(), 0);
+  EXPECT_EQ(difference_of_the_last() & kBitsOfShare, 0);
+  further_.clear();
+  Send(0, {{.client_port = 7}});
+  RunUntil(now_ + 2 * kSpanLength);
+  EXPECT_EQ(difference_of_the_last() & kBitsOfLog, 0);
+  EXPECT_NE(difference_of_the_last() & kBitsOfShare, 0);
+}
+
 TEST_F(Assembly, AStoredCountTellsItsConnectionsApart) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{.flags = TH_ACK | TH_PUSH, .client_port = 8}, {.flags = TH_ACK | TH_PUSH, .client_port = 7}});

@@ -1,7 +1,6 @@
 #include "formats/netflow/ingest/open_spans.h"
 
 #include "formats/records/coarse_starts.h"
-#include "formats/records/export_boot.h"
 #include "formats/records/retraction.h"
 
 namespace ripplemap::netflow {

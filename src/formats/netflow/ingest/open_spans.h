@@ -8,6 +8,7 @@
 #include "formats/netflow/ingest/exporter.h"
 #include "formats/netflow/ingest/piece.h"
 #include "formats/netflow/ingest/placement.h"
+#include "formats/records/export_boot.h"
 
 namespace ripplemap::netflow {
 
@@ -91,7 +92,7 @@ class OpenSpans {
   const uint64_t run_;
   const PieceWriter::Sink sink_;
   const Placement* placement_ = nullptr;
-  uint64_t boot_ = NewBoot();
+  uint64_t boot_ = WithBitsOf(run_, kBitsOfShare, RandomBoot());  // whoever judges the run again shares it
   uint64_t preview_boot_ = RandomBoot();
   std::vector<Host> hosts_;
   std::map<std::pair<HostId, SpanId>, SpanRecords> late_;  // what came after its span's seal

@@ -172,6 +172,26 @@ TEST_F(Exporting, WithoutAPeerTheOwnDiskKeepsTheFlowsForTheNextRun) {
   EXPECT_EQ(Queried(), 10);
 }
 
+TEST_F(Exporting, WhatNoDiskTookIsCountedOnceByTheNextRun) {
+  const auto run = [&](const Outbox::Append& append, uint16_t connections) {
+    Start(append);
+    Send(connections);
+    // What a run counts only as it stops is left for the next to show.
+    const auto& flows =
+        metrics_.Counter("export_flows_total", "Flow records decoded.", {{"exporter", "127.0.0.1"}});
+    EXPECT_TRUE(Eventually([&] { return flows.Value() == sent_; }));
+    server_.reset();
+    return drops_.Totals().at(Drops::NameOf(Drop::kCollectorDown));
+  };
+  const auto store = [](const std::string&, const auto& done, const auto&) { done(""); };
+  Start(store);
+  for (const uint16_t connections : {1, 2, 3}) Send(connections);  // these show how it numbers
+  server_.reset();
+  EXPECT_EQ(run([](const std::string&, const auto& done, const auto&) { done("no disk"); }, 7), 0);
+  EXPECT_EQ(run(store, 1), 7);
+  EXPECT_EQ(run(store, 1), 7);
+}
+
 // The intake's thread gets no further, as if it had no CPU.
 TEST_F(Exporting, AnOverloadIsShownWhileItLasts) {
   std::atomic<bool> stuck = false;

@@ -125,12 +125,18 @@ TEST_F(Upgrade, ALogIsKeptWhileItCannotBeReadOrStored) {
 
 TEST_F(Upgrade, DamageToALogCostsOnlyItsEntryAndIsCounted) {
   Copy("exporters");
-  std::string bytes = ReadFile(log_);
-  bytes[400] ^= 1;  // in the second entry, which has five connections and a refusal
-  WriteFile(log_, bytes);
-  Convert();
-  EXPECT_EQ(Stored()["connection"], 45);
-  EXPECT_GE(Counted("dropped_records", "damaged log"), 6);
+  const std::string intact = ReadFile(log_);
+  for (size_t at = 0; at < intact.size(); ++at) {
+    std::string bytes = intact;
+    bytes[at] ^= 1;
+    create_directories(log_.parent_path());
+    WriteFile(log_, bytes);
+    batches_.clear();
+    const uint64_t before = drops_.Totals().at(Drops::NameOf(Drop::kDamagedLog));
+    Convert();
+    ASSERT_EQ(Stored()["connection"], 45) << at;  // each entry has five, and a refusal
+    ASSERT_GE(drops_.Totals().at(Drops::NameOf(Drop::kDamagedLog)), before + 6) << at;
+  }
 }
 
 TEST_F(Upgrade, TheUndecidedFlowsTheTemplatesAndTheSequenceOf050AreRead) {
