@@ -53,6 +53,7 @@ TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
 // Its floors were fitted to easy hosts. IsNotClaimedOfAJobThatGetsAheadInAQueue runs the scenes on hard ones.
 TEST(EngineTest, TakesNoCoincidenceForAWait) {
   ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.73}, sim::Realism::None());
+  MapTruthfully(Load("meshes/wait-traps.json"), 120 * kMinute, {.threads = 2});
 }
 
 // With less strict rules for waits and chains, these scenes gave false claims within 20 minutes.
@@ -96,6 +97,21 @@ TEST(EngineTest, MapsEveryCallOfTheDemo) {
   std::ranges::sort(waits);
   EXPECT_GE(waits[waits.size() / 2], 0.7);  // 14 of 20
   EXPECT_GE(waits.front(), 0.65);
+}
+
+// Its buyers shake hands for each request, so the gateway's wait for checkout stays unproved.
+TEST(EngineTest, MapsTheDemoAsItIsWithOneWaitFewer) {
+  std::vector<double> waits;
+  for (uint64_t seed = 1; seed <= 7; ++seed) {
+    const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute,
+                                         {.seed = seed, .realism = sim::Realism::None(), .threads = 2})
+                               .score;
+    EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
+    waits.push_back(score.kinds[kWaits].recall.value());
+  }
+  std::ranges::sort(waits);
+  EXPECT_GE(waits[waits.size() / 2], 0.65);  // 13 of 20
+  EXPECT_GE(waits.front(), 0.6);
 }
 
 TEST(EngineTest, AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake) {

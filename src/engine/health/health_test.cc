@@ -89,6 +89,13 @@ TEST(CallTimer, ASampleStandsForAllRequests) {
             std::tuple(500, 20, 30));
 }
 
+TEST(CallTimer, AHandshakesTurnsAreNoRequests) {
+  Channel channel = Calls();
+  channel.peers[0] = {.requests = 1000, .extra_turns = 600};
+  EXPECT_EQ(Timed(channel).requests(), 400);
+  EXPECT_EQ(Timed(channel).other_messages(), 600);
+}
+
 // A few slow calls lie far apart, a few get no reply, and a busy channel is only sampled.
 TEST(CallTimer, APercentileIsWithinAFifthOrUnknown) {
   std::mt19937 random(1);

@@ -81,8 +81,8 @@ TEST_F(Drawing, WhoTookRequestsAtAnUnlistedPortStaysListedThroughARestart) {
 
 TEST_F(Drawing, AHostIsYoungUntilItHasADayOfRecords) {
   Pass(23 * kHour);
-  EXPECT_NEAR(map_.young_hosts().at("app").seconds(), (SpanStart(kFirstSpan) + kDay) / kSecond,
-              kHour / kSecond + 60);
+  EXPECT_NEAR(map_.young_hosts().at("app").seconds(),
+              static_cast<double>(SpanStart(kFirstSpan) + kDay) / kSecond, double{kHour} / kSecond + 60);
   Pass(kHour + 2 * kMinute);
   EXPECT_FALSE(map_.young_hosts().contains("app"));
 }

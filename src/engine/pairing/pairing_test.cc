@@ -1,5 +1,6 @@
 #include "engine/pairing/pairing.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -115,6 +116,20 @@ TEST_F(Talk, OneHoldShowsASteadyConnectionAndNoOther) {
     });
     EXPECT_NEAR(ShareShown(), watch_held ? 0.75 : 0, watch_held ? 0.25 : 0.002);
   }
+}
+
+// On crowded cores many latencies stall by about a hold's length, so one hold tells little.
+TEST_F(Talk, KnownIssueASteadyClientThatIsCutOffShowsFewAnswersOnCrowdedCores) {
+  holds_ = false;
+  int requests = 0;
+  Repeat([&](Micros now) {
+    port_ = 1 + requests / 1000;
+    const Micros asked = requests++ % 2000 == 400 ? Hold(Client(now + 3000)) : Client(now + 3000);
+    return Server(asked + Between(300, 900) + (Between(0, 7) == 0 ? Between(0, 5000) : 0));
+  });
+  const double shown = ShareShown();
+  ASSERT_GT(shown, 0.01);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, 0.3), "shown");
 }
 
 TEST_F(Talk, ANewConnectionOnTheSamePortStartsAfresh) {

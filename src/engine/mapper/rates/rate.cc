@@ -238,9 +238,9 @@ std::optional<pb::RateRange> RateSum::range() const {
   const Counts counts = CountsFrom(std::max(first_trusted_beat_, first_beat_of_change_));
   // A change may have fallen within the newest beat, so the rate before it stays in the range.
   const SteadyAverage recent = SinceLastChange(counts.beats, {}, counts.scatter);
-  std::vector<Average> readings = {recent, From(first_trusted_beat_)};
-  if (recent.seconds == 0 && !counts.beats.empty()) readings[0] = {counts.beats[0], kBeatSeconds};
-  std::erase_if(readings, [](Average reading) { return reading.seconds == 0; });
+  std::vector<SteadyAverage> readings = {recent, From(first_trusted_beat_)};
+  if (recent.seconds == 0 && !counts.beats.empty()) readings[0] = {{counts.beats[0], kBeatSeconds}};
+  std::erase_if(readings, [](const Average& reading) { return reading.seconds == 0; });
   if (readings.empty()) return std::nullopt;
 
   Rate::Mix mix;
@@ -256,7 +256,7 @@ std::optional<pb::RateRange> RateSum::range() const {
   const float reach = kDeviationsOfEnd * std::sqrt(scatter) / 2;
   double low = HUGE_VAL;
   double high = 0;
-  for (const Average reading : readings) {
+  for (const Average& reading : readings) {
     const float seconds = std::min(reading.seconds, kLongestSeconds);
     const float count = reading.per_s() * seconds;
     const float sure = std::max(count * mix.sure() - 1, 0.0F);
