@@ -49,7 +49,8 @@ The gain rests on the first table, where the spinner ended a third of the stalls
 
 A probe lasted 1 ms, and no other CPU ended it when it was late, so the governor saw stalls that a hold would have escaped. A probe now lasts as long as the longest hold, and gets the same watchdog and the same spinner. That was not measured by itself.
 
-Holds of 1 ms prove no wait, so a host with under 1.5 ms of room now holds nothing. That replaced two rules on how often it may stall. The rests are unchanged, so they bound the overruns as before.
+Holds of 1 ms prove no wait, so late timers now shorten them to 1.5 ms and no further. We first refused a host with less room, in place of the two rules on how often it may stall.
+A second reader (a model) showed that three stalls would then refuse a busy host for 30 s, which we had [rejected before](agent-cost.md), so those rules are back. The figures below are from before that. The rests are unchanged, so they bound the overruns as before.
 
 We tried two ways to serve open tests first, where lateness allows a share s of trials. These are means of ten seeds of 600 s of `generate --services 80 --hosts 12 --rate 4000 --seed 103`, with the simulator's stalls and no false claim.
 The proof of `depends` changed between the two pairs of rows.

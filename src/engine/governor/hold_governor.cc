@@ -39,7 +39,7 @@ void HoldGovernor::EndPeriod() {
 
   std::array<Period, kForgivenPeriods + 1> worst;
   std::ranges::partial_sort_copy(periods_, worst, std::greater(), &Period::worst, &Period::worst);
-  verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, 0);
+  verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, kLeastRoom);
   verdict_.spare_share = ShareOfTrials();
   verdict_.share =
       std::min(2 * verdict_.spare_share, 1.0);  // open tests give way only once the rest are halved
@@ -50,8 +50,20 @@ void HoldGovernor::EndPeriod() {
   } else if (periods_.size() < kWarmUpPeriods) {
     verdict_.state = State::kMeasuring;
   } else {
-    verdict_.state = verdict_.room < kLeastRoom ? State::kTooLate : State::kReady;
+    verdict_.state = StallsTooOften() ? State::kTooLate : State::kReady;
   }
+}
+
+bool HoldGovernor::StallsTooOften() const {
+  uint64_t releases = 0;
+  uint64_t stalls = 0;
+  for (size_t age = 0; age < periods_.size(); ++age) {
+    const Period& period = periods_[periods_.size() - 1 - age];
+    releases += period.releases;
+    stalls += period.worst > kHoldLimitUs - kSpare - kLeastRoom ? 1 : 0;
+    if (age < kBurstPeriods && stalls > kForgivenPeriods) return true;
+  }
+  return stalls > kForgivenPeriods && stalls * kReleasesForEachStall >= releases;
 }
 
 double HoldGovernor::ShareOfTrials() const {

@@ -15,8 +15,9 @@ namespace ripplemap {
 // cost.
 // - Lateness is judged by periods, so that one stall counts once however many holds it caught. Holds leave
 // room
-//   for the third worst of the last 300 periods, since two stalls say little about the next hold. A host with
-//   too little room to prove anything holds nothing.
+//   for the third worst of the last 300 periods, since two stalls say little about the next hold. No hold is
+//   made too short to prove anything. Stalls that leave no room for that refuse the host, but only while they
+//   come close together, or catch a real share of what crosses the line.
 // - Stalls are too rare to be foreseen from other stalls, but a host that has them is far more often a little
 //   late. Such a host makes fewer trials, and those that no open test needs go first.
 // - A hold that did last over 5 ms rests the host, and for longer each time that it happens again soon. So
@@ -31,6 +32,8 @@ class HoldGovernor {
   // These were fitted to the timers of crowded virtual machines.
   static constexpr size_t kWindowPeriods = 300;
   static constexpr size_t kForgivenPeriods = 2;
+  static constexpr size_t kBurstPeriods = 10;
+  static constexpr uint64_t kReleasesForEachStall = 200;
   static constexpr Micros kLate = kMillisecond;
   static constexpr double kReleasesForEachLate = 360;
   static constexpr Micros kDrowsy = 500;  // a release this late begins or prolongs the keeping awake
@@ -77,6 +80,7 @@ class HoldGovernor {
     Micros worst = 0;
     uint64_t releases = 0;
   };
+  bool StallsTooOften() const;
   double ShareOfTrials() const;
 
   Period current_;

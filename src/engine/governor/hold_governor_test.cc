@@ -62,6 +62,14 @@ TEST_F(HoldGovernorTest, RefusesAHostWithNoRoomToProveAnythingAndLaterForgivesIt
   EXPECT_EQ(governor_.verdict().room, 4700);
 }
 
+TEST_F(HoldGovernorTest, ABusyHostsRareStallsShortenItsHoldsAndRefuseItOnlyBriefly) {
+  for (int hold = 0; hold < 1000; ++hold) governor_.AddRequest(1500, 1550);
+  Periods(100, 50);
+  EXPECT_EQ(Periods(3, 9000).state, State::kTooLate);
+  EXPECT_EQ(Periods(HoldGovernor::kBurstPeriods, 50).state, State::kReady);
+  EXPECT_EQ(governor_.verdict().room, 1500);
+}
+
 TEST_F(HoldGovernorTest, AHostThatIsOftenALittleLateMakesFewerTrialsAndServesOpenTestsFirst) {
   Periods(100, HoldGovernor::kLate);
   const auto shares = [&](size_t count, Micros lateness) {
