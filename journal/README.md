@@ -21,6 +21,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [Bounding the gain](bounding-the-gain.md)
 - [Bursts and twins: two things that a neighbour can't fake](bursts-and-twins.md)
 - [Calls that come back](calls-that-come-back.md)
+- [A second reading of the tests changed after 0.5.0](changed-tests-after-0.5.0.md)
 - [Checking the promises on the new agent, engine and shards](checking-the-new-holds.md)
 - [Checking the promises from outside](checking-the-promises.md)
 - [Checks of the merged code, after held replies](checks-after-held-replies.md)
@@ -152,18 +153,13 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 
 ## Open
 
+- [A call between an answer and a goodbye is slow to prove](bugs/call-before-a-goodbye-is-slow-to-prove.md)
 - [At ten times the usual size, detectors fall behind on idle cores](bugs/detectors-fall-behind-on-idle-cores.md)
-- [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
-- [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
-- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [A plain wait is not proved if clients shake hands first](bugs/handshake-stops-waits.md)
 - [The Kubernetes test's proofs can take more than its five minutes](bugs/kubernetes-test-proofs-are-slow.md)
 - [No full run of the outside check has passed on the last fixes](bugs/outside-check-does-not-pass.md)
-- [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A rate was an eighth too low during Kubernetes churn](bugs/rate-an-eighth-low-in-churn.md)
 - [A service whose only client keeps a quick, steady pace may get no proof](bugs/steady-client-leaves-answers-unshown.md)
-- [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
-- [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
 ## Partly fixed
 
@@ -183,15 +179,21 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 ## Closed as a stated limit
 
 - [With its callees' holds, over 2% of a service's requests are delayed](bugs/callees-holds-add-up.md)
+- [A noisy service's ended dependency stays on the map](bugs/ended-dependency-of-a-noisy-service-stays.md)
 - [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
+- [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
+- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
 - [Rules on addresses can't tell some callers apart](bugs/limits-of-rules-on-addresses.md)
 - [A controller's folder, or the chart's Secrets, give the whole cluster](bugs/one-folder-gives-the-cluster.md)
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
+- [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
+- [An exempt program is held before anybody has seen it](bugs/unseen-exempt-program-is-held.md)
+- [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
 ## Fixed
 

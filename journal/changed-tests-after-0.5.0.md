@@ -26,3 +26,8 @@ A model that wrote none of them read the removed and altered lines of existing t
 - **The archive.** Old backups keep their assertions, and two known issues became real tests.
 - **The chart.** Fewer restarts are intended. Servers that may hold data are still refused removal.
 - Instances, perimeters, redirects and bounds.
+
+## What followed
+
+The authors then restored the governor's rule with its test, the share of resealed records with its test, and the tests of losses after a restart and of damaged old logs. The unaltered demo has a floor, and the tutorial's slow case is a known issue.
+The lower floor of waits stays, as does the test that checks only a flag. Those repairs had no second reader. Nor had one later change: `ProvesAChainWithItsGains` now runs without stalls, as it did before the simulator had them.

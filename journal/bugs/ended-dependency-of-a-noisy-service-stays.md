@@ -1,6 +1,6 @@
 # A noisy service's ended dependency stays on the map
 
-State: open
+State: closed, as a limit
 
 **Found by** a review of the manual's limits (a model), by reading.
 

@@ -1,6 +1,6 @@
 # Exchanges that aren't requests earned budget
 
-State: open
+State: closed, as a limit
 
 **What is open.** Heartbeats as long as requests let a single minute pass 2%. Expected to fail: `KnownIssue.HeartbeatsAsLongAsRequestsLetAMinutePassTheBudget`. The notes below are from when this counted as a stated limit.
 

@@ -1,6 +1,6 @@
 # An exporter's records of a host's unlisted address are dropped
 
-State: open
+State: closed, as a limit
 
 **What is open.** A call to a host's unlisted address that only a router's exporter saw is dropped, so the rules cut its client. Expected to fail: `KnownIssue.ARoutersExporterMissesAHostsUnlistedAddress`. The notes below are from when this counted as a stated limit.
 

@@ -19,4 +19,6 @@ State: open
   (`DelayLineTest.AStallAfterTheReleaseMakesAnOverrun`, `AStallOnAHeldReplysWayToALocalClientMakesAnOverrun`). We take the first for the cause, without proof, and have not changed the check.
 - A joined host's call was listed under its callee's name, and also once with only the callee's address and a count of 0. Such earlier calls should take the adopted name. Two causes that give this were since [found and mended](earlier-calls-keep-old-names.md), though the run itself was not repeated.
 
+**A fault of the check.** An agent that has lost its counts waits a minute, and the check allows a minute from just before that agent starts. So after a crash loop it can fail by under a second. The check has not been changed.
+
 **Test.** Only `tests/outside/check.py` shows these.

@@ -1,6 +1,6 @@
 # Several replies in one packet are charged as one
 
-State: open
+State: closed, as a limit
 
 **What is open.** Requests that are packed into one message let a single minute pass 2%. Expected to fail: `KnownIssue.PackedRequestsLetAMinutePassTheBudget`. The notes below are from when this counted as a stated limit.
 

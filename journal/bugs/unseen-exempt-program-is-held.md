@@ -1,6 +1,6 @@
 # An exempt program is held before anybody has seen it
 
-State: open
+State: closed, as a limit
 
 **Found by** the authors, as a stated limit.
 

@@ -1,6 +1,6 @@
 # A window of 60 s that starts at a hold can have over 2% held
 
-State: open
+State: closed, as a limit
 
 **What is open.** When traffic falls, a window of 60 s that is no clock minute can pass 2%. Expected to fail: `KnownIssue.AWindowPassesTheBudgetWhenTrafficFalls`. The notes below are from when this counted as a stated limit.
 
