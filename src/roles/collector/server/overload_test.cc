@@ -1,5 +1,8 @@
 // Collectors that are slow, but working.
+#include <filesystem>
+#include <fstream>
 #include <future>
+#include <map>
 
 #include "formats/records/codec.h"
 #include "plumbing/base/testing.h"
@@ -228,15 +231,29 @@ TEST_F(Overload, ACollectorThatIsSlowToStoreABatchIsNotSentItAgain) {
             span - span_);
 }
 
-// Sleeps that long. Returns whether this thread was kept waiting for half of a collector's patience.
+// How long each of this process's threads has waited for a CPU so far.
+std::map<std::string, Micros> WaitsForCpu() {
+  std::map<std::string, Micros> waits;
+  for (const std::filesystem::path& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    int64_t ran_ns = 0;
+    int64_t waited_ns = 0;
+    if (std::ifstream(task / "schedstat") >> ran_ns >> waited_ns) waits[task] = waited_ns / 1000;
+  }
+  return waits;
+}
+
+// Sleeps that long. Returns whether any thread was kept waiting for half of a collector's patience.
 bool StallsWithin(Micros duration) {
+  constexpr Micros kStall = 75 * kMillisecond;
+  std::map<std::string, Micros> earlier = WaitsForCpu();
   bool stalled = false;
   Micros now = SystemClock().Steady();
   for (const Micros end = now + duration; now < end;) {
     SleepFor(kMillisecond);
     const Micros before = std::exchange(now, SystemClock().Steady());
-    stalled |= now - before > 75 * kMillisecond;
+    stalled |= now - before > kStall;
   }
+  for (const auto& [thread, waited] : WaitsForCpu()) stalled |= waited - earlier[thread] > kStall;
   return stalled;
 }
 
