@@ -173,6 +173,7 @@ what failed and what it cost. `tools/journal_index.py` writes this list.
 - [A request of many exchanges counts as several](bugs/paused-request-held-over-5-ms.md)
 - [The agent's qdisc clashed with the CNI bandwidth plugin's](bugs/qdisc-clashes-with-bandwidth-plugin.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
+- [A retest with no bets removed true edges](bugs/resting-hosts-retest-removed-true-edges.md)
 - [A call that comes back by an unseen way is held twice](bugs/returning-call-held-twice.md)
 - [Some work on a span grew with the square of its rows](bugs/work-grows-faster-than-a-spans-rows.md)
 

@@ -30,4 +30,5 @@ A model that wrote none of them read the removed and altered lines of existing t
 ## What followed
 
 The authors then restored the governor's rule with its test, the share of resealed records with its test, and the tests of losses after a restart and of damaged old logs. The unaltered demo has a floor, and the tutorial's slow case is a known issue.
-The lower floor of waits stays, as does the test that checks only a flag. Those repairs had no second reader. Nor had one later change: `ProvesAChainWithItsGains` now runs without stalls, as it did before the simulator had them.
+The lower floor of waits stays, as does the test that checks only a flag. Another model read those repairs. It found that the test of losses covers only clean stops, and that the unaltered demo's floors are 0.65 and 0.60, where they were 0.70 and 0.65. At its advice, `ProvesAChainWithItsGains` checks all but the width under stalls too.
+Nobody read the last two changes: that one, and `ACorrectedEntryIsProvedAgain`'s [hosts that don't stall](bugs/resting-hosts-retest-removed-true-edges.md).

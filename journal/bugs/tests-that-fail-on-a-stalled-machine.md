@@ -9,6 +9,7 @@ With a member frozen for 5 s, such a read failed after 3 s, and a second one was
 
 **`Overload.WhereEveryCollectorIsSlowOnlyABatchsTwoCopiesAreSent`** once counted three copies, at a load of over 100. Pauses of the test's process, of 0.2 or 0.6 s, did that in 3 of 24 runs.
 A peer that is silent for 150 ms is meant to get a stand-in. The test now makes another try if it saw a stall of 75 ms during one that had more copies, and any other such try fails. It then passed 48 runs of 48 with such pauses.
-It failed again at such a load, since it watched only its own thread, and a collector's may wait on another CPU. It failed in 6 of 48 runs on two crowded cores, and in none of 20 at real-time priority. It now also reads how long each thread has waited for a CPU. A try with two copies is still needed.
+It failed again at such a load, since it watched only its own thread, and a collector's may wait on another CPU. It failed in 6 of 48 runs on two crowded cores, and in none of 20 at real-time priority. It now also reads how long each thread has waited for a CPU, and a try with two copies is still needed.
+Summing the waits over a whole try excused too much, as a second reader (a model) pointed out. Single waits of 75 ms excused too little, and 3 of 48 runs failed. Waits of 75 ms within any 150 passed all 48.
 
 **`kubernetes_system`** failed for [calls that were under way as an agent started](ownerless-record-stops-egress-policies.md), which is fixed.

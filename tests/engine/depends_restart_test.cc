@@ -44,9 +44,10 @@ TEST(DependsRestart, OpenTestsOutliveRestartsAndNewSplits) {
   EXPECT_GT(longest_s * ripplemap::kSecond, 3 * kRoundsBetween * ripplemap::kSpanLength);
 }
 
-// From then on the host's records are read as before, so the new test bears the edge out.
-TEST(DependsRestart, ACorrectedEntryIsProvedAgain) {
-  constexpr int kCorrectedAt = 30 * kRoundsInMinute;
+constexpr int kCorrectedAt = 30 * kRoundsInMinute;
+
+// From then on the host's records are read as before, so the new test can bear the edges out.
+Outcome MapWithACorrection(double seconds, const sim::TrafficOptions& traffic) {
   const Mesh mesh = Load("tests/engine/chain.json");
   MeddledMethod method(mesh, [&](int round, ShardedMethod& shards) {
     if (round != kCorrectedAt) return;
@@ -55,7 +56,16 @@ TEST(DependsRestart, ACorrectedEntryIsProvedAgain) {
     catalog.mutable_services(3)->set_port(9004);
     shards.TellMappers(std::make_shared<const ripplemap::Catalog>(catalog));
   });
-  const Outcome outcome = MapTruthfully(mesh, method, 60 * kMinute, {});
+  return MapTruthfully(mesh, method, seconds, traffic);
+}
+
+TEST(DependsRestart, AnEdgeInDoubtOutlastsTheRestsOfItsChainsHosts) {
+  EXPECT_THAT(MapWithACorrection(110 * kMinute, {}).Edges("depends"), Contains("front depends disk"));
+}
+
+// Hosts that stall may rest for longer than this test lasts.
+TEST(DependsRestart, ACorrectedEntryIsProvedAgain) {
+  const Outcome outcome = MapWithACorrection(60 * kMinute, {.realism = {.stalls = false}});
   ASSERT_THAT(outcome.Edges("depends"), Contains("store depends disk"));
   const int64_t corrected = (kSimulationEpoch + kCorrectedAt * ripplemap::kSpanLength) / ripplemap::kSecond;
   for (const pb::Edge& edge : outcome.map.edges()) {

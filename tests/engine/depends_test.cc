@@ -67,14 +67,16 @@ TEST(Depends, IsNotClaimedOfAJobThatGetsAheadInAQueue) {
 
 // The width is for hosts that don't stall. With stalls it depends on how long the seed makes them rest.
 TEST(Depends, ProvesAChainWithItsGains) {
-  const Outcome outcome =
-      Pulse(Load("tests/engine/chain.json"), 30 * kMinute, {.realism = {.stalls = false}});
-  const GainScore& gains = outcome.score.gains;
-  EXPECT_EQ(gains.indirect[0].whole, 3);
-  EXPECT_EQ(gains.Recall(0).value(), 1);
-  EXPECT_EQ(gains.covered.value(), 1);
-  EXPECT_LT(gains.median_error, 0.15);
-  EXPECT_LT(gains.median_width, 1);
+  for (const bool stalls : {false, true}) {
+    const Outcome outcome =
+        Pulse(Load("tests/engine/chain.json"), 30 * kMinute, {.realism = {.stalls = stalls}});
+    const GainScore& gains = outcome.score.gains;
+    EXPECT_EQ(gains.indirect[0].whole, 3);
+    EXPECT_EQ(gains.Recall(0).value(), 1);
+    EXPECT_EQ(gains.covered.value(), 1);
+    EXPECT_LT(gains.median_error, 0.15);
+    EXPECT_TRUE(stalls || gains.median_width < 1) << gains.median_width;
+  }
 }
 
 // Pulses would need hours to show through so slow a disk.

@@ -356,7 +356,9 @@ void Dependencies::ReviewClaims(const Sources& sources, std::vector<pb::TestReco
     const bool withdrawn = claim.doubted() && HasNoAnswers(FromOf(key), sources);
     if (!gone && !withdrawn && !(claim.doubted() && claim.retested_for() >= RetestTime(claim))) continue;
     std::optional<pb::TestRecord::Part> retest = ServiceAt(FromOf(key)).dependent.steps().Nearest(ToOf(key));
-    if (!gone && !withdrawn && retest && retest->statistic() > 0 && claim.retested_for() < kDay) continue;
+    // A step that has had no bet, as when its host rests, says nothing against the edge.
+    const bool is_losing = retest && retest->statistic() < 0;
+    if (!gone && !withdrawn && !is_losing && claim.retested_for() < kDay) continue;
     pb::TestRecord& record = records.emplace_back();
     if (retest) {
       retest->set_name(kHeldReplies);

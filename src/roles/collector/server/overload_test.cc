@@ -1,4 +1,5 @@
 // Collectors that are slow, but working.
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -242,18 +243,22 @@ std::map<std::string, Micros> WaitsForCpu() {
   return waits;
 }
 
-// Sleeps that long. Returns whether any thread was kept waiting for half of a collector's patience.
+// Sleeps that long. Returns whether any thread was kept waiting for half of any one stretch that is as long
+// as a collector's patience.
 bool StallsWithin(Micros duration) {
-  constexpr Micros kStall = 75 * kMillisecond;
-  std::map<std::string, Micros> earlier = WaitsForCpu();
+  constexpr Micros kPatience = 150 * kMillisecond;
+  constexpr Micros kStep = 10 * kMillisecond;
+  std::deque<std::map<std::string, Micros>> waits = {WaitsForCpu()};
   bool stalled = false;
   Micros now = SystemClock().Steady();
   for (const Micros end = now + duration; now < end;) {
-    SleepFor(kMillisecond);
+    SleepFor(kStep);
     const Micros before = std::exchange(now, SystemClock().Steady());
-    stalled |= now - before > kStall;
+    stalled |= now - before > kPatience / 2;
+    for (const auto& [thread, waited] : waits.emplace_back(WaitsForCpu()))
+      stalled |= waited - waits.front()[thread] > kPatience / 2;
+    if (std::cmp_greater(waits.size(), kPatience / kStep)) waits.pop_front();
   }
-  for (const auto& [thread, waited] : WaitsForCpu()) stalled |= waited - earlier[thread] > kStall;
   return stalled;
 }
 
