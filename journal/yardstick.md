@@ -68,3 +68,14 @@ Of the calm run's 76 missed pairs, most have several obstacles on their easiest 
 
 `why` named a true obstacle for 2 of the 76: the two calls over Unix sockets. For 57 it said only that there is no edge, or that no test has shown a wait.
 For 17 it said that the service gets too few requests to delay one. That is misleading for the two servers behind Unix sockets, which get 8 and 15 a second, and a consumer gets no requests at all.
+
+## After proofs stopped being lent
+
+0.5.0 and 393c6668 each mapped the bank for five minutes, side by side on eight idle cores each. These are single runs, and neither had a false claim, an overrun or a suspect.
+
+| | `calls`, of 38 | `waits`, of 34 | `depends`, of 89 | Measured or inferred, all right | Holds | Trials refused for late timers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 36 | 8 | 11 | 20 | 1,345 | 2,160 |
+| 393c6668 | 36 | 6 | 7 | 16 | 1,507 | 0 |
+
+So the sounder rules prove fewer dependencies of real software, as the simulator predicted. We did not find out which of the governor's changes ended the refusals.
