@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "engine/span/call_trace.h"
 #include "engine/span/doubt.h"
 #include "engine/span/lead.h"
 #include "engine/span/message.h"
@@ -146,6 +147,7 @@ struct HostSpan {
   // Trials that servers made, in this span, on replies to this host. Leaving out all of one server's
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;
+  std::vector<CallTrace> traces;  // of the processes that the agent followed in this span
   std::vector<OtherTraffic> other;
   std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open
   // Those whose owners are known, by service and place in `owners`.

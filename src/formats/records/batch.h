@@ -211,6 +211,7 @@ struct Batch {
   std::vector<CensusRecord> census;
   std::vector<OwnerRecord> owners;  // keeps its order
   std::vector<ChannelRecord> channels;
+  std::vector<CallTrace> traces;
   // Completed connections, counted and not listed. DecodeForAnalysis may fill this instead of `flows`.
   std::vector<CensusRecord> counted_flows;
   std::vector<CensusRecord> counted_refusals;  // likewise

@@ -1,0 +1,54 @@
+// What a host's kernel showed of the way from a call's reply to the answer of the request that it was made
+// for. The agent follows each process's sends, receives, sleeps and wake-ups, and reads no payload.
+#pragma once
+
+#include <cstdint>
+
+#include "engine/span/message.h"
+
+namespace ripplemap {
+
+// How much the kernel saw of the reply's part in the answer.
+enum class Witness : uint8_t {
+  kUnknown,
+  kIgnored,  // the answer left before the reply had been read
+  // Links lead from the reply to the answer. That is no proof of a wait, since the answer may only have been
+  // queued behind the work on the reply.
+  kLinked,
+  // They do, and nothing but this reply could have let the request go on.
+  kReleased,
+};
+
+// How a request or a call travelled.
+enum class Carrier : uint8_t {
+  kNetwork,  // its messages are in the host's channels, under the same names
+  kUnix,     // the agent makes up the names, which are the same at both ends
+  // Only of a request: a server's message to a consumer. Its "answer" is the consumer's next message to that
+  // server, such as an acknowledgement or the next fetch.
+  kDelivery,
+};
+
+// One call whose links lead back to a request. Only what came before the call decides which request that is,
+// so no coin on the reply can change it, or whether the call is listed.
+struct CallTrace {
+  static constexpr Offset kNever = INT32_MAX;
+
+  uint32_t owner = 0;        // that made the call, as the records' channels number their owners
+  uint32_t unix_server = 0;  // of a call over a Unix socket: the owner that served it
+  uint32_t reply = 0;        // the names of the call's reply and of the request's answer, as in Message
+  uint32_t answer = 0;
+  Offset idle_since = 0;     // from then until `replied`, the request's work stood still
+  Offset replied = 0;        // when the reply was there to be read
+  Offset resumed = kNever;   // when the request's work first went on after `idle_since`
+  Offset answered = kNever;  // when the answer was sent
+  Carrier call = Carrier::kNetwork;
+  Carrier request = Carrier::kNetwork;
+  Witness witness = Witness::kUnknown;
+  // The links from the answer lead back to the request on its own connection, so it is an answer, and no
+  // push.
+  bool closed = false;
+
+  friend bool operator==(const CallTrace&, const CallTrace&) = default;
+};
+
+}  // namespace ripplemap
