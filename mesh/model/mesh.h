@@ -2,11 +2,13 @@
 // fields.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -91,6 +93,15 @@ struct Move {
   double at_s = 0;
 };
 
+// How a service's code waits for its calls, which decides what a kernel can see of that.
+enum class Runtime : uint8_t {
+  kThreads,  // a thread or a goroutine for each request, which blocks
+  kLoop,     // an event loop that runs each reply's callback at once, as in nginx or Node
+  kTasks,    // a scheduler that queues its tasks, as in asyncio or asynchronous Java
+  kOpaque,   // nothing links its sends to its receives
+};
+inline constexpr std::array<std::string_view, 4> kRuntimeNames = {"threads", "loop", "tasks", "opaque"};
+
 struct Service {
   std::string name;
   uint16_t port = 0;
@@ -103,6 +114,7 @@ struct Service {
   uint32_t handshake_turns = 0;
   std::map<std::string, std::string> labels;  // for the catalog
   std::vector<Move> moves;                    // in the order of their times
+  Runtime runtime = Runtime::kThreads;
 };
 
 struct Client {

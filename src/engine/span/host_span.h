@@ -77,6 +77,9 @@ struct Owner {
   // Its unit, container or program. It stays the same when the owner restarts, and tells apart the owners
   // that have no service.
   std::string name;
+  std::vector<uint32_t> keys;  // by which its agent knows its parts, as RouteKeys::owner
+  // Its threads were followed, so HostSpan::traces has its calls that were replied to before this.
+  Offset followed_until = 0;
 };
 
 // As pb::IdentityDoubt.

@@ -135,6 +135,14 @@ struct ChannelRecord {
   std::vector<Trial> trials;  // as in Channel
 };
 
+// An owner whose threads the agent followed from the start of the span.
+struct FollowedRecord {
+  uint32_t owner = 0;  // as in ChannelRecord
+  Offset until = 0;    // as Owner::followed_until
+
+  friend auto operator<=>(const FollowedRecord&, const FollowedRecord&) = default;
+};
+
 // Tells one of an exported count's connections from the others, since several pieces may have it.
 struct CountedConnection {
   static constexpr int16_t kNoStart = std::numeric_limits<int16_t>::min();
@@ -212,6 +220,7 @@ struct Batch {
   std::vector<OwnerRecord> owners;  // keeps its order
   std::vector<ChannelRecord> channels;
   std::vector<CallTrace> traces;
+  std::vector<FollowedRecord> followed;
   // Completed connections, counted and not listed. DecodeForAnalysis may fill this instead of `flows`.
   std::vector<CensusRecord> counted_flows;
   std::vector<CensusRecord> counted_refusals;  // likewise
