@@ -236,7 +236,15 @@ TEST_F(FormatTwoStateTest, ChainsAreWithdrawnAndTheRestIsTestedAgainAtOnce) {
   EXPECT_TRUE(map_.edges(0).waits().stale());
 }
 
+TEST_F(FormatTwoStateTest, AWaitThatGetsNoHoldsStaysInDoubtForADay) {
+  Pass(23 * kHour);
+  EXPECT_THAT(Removals(), testing::Not(testing::Contains("front waits store: unconfirmed")));
+  Pass(2 * kHour);
+  EXPECT_THAT(Removals(), testing::Contains("front waits store: unconfirmed"));
+}
+
 TEST_F(FormatTwoStateTest, WhatDoesNotPassAgainGoesByARecord) {
+  evidence_ = {MarksFor(kWait, 20, -4)};
   Pass(kHour + 5 * kMinute);
   EXPECT_THAT(Removals(), testing::Contains("front waits store: unconfirmed"));
   Pass(5 * kHour);

@@ -16,15 +16,15 @@ namespace ripplemap {
 
 inline constexpr ClaimKey kFrontCallsStore = ClaimOf(kFront, ClaimKind::kCalls, kStore);
 
-// Each mark is worth about 3 nats.
-inline pb::Evidence MarksFor(ClaimKey claim, uint64_t marks) {
+// With the usual score, each mark is worth about 3 nats.
+inline pb::Evidence MarksFor(ClaimKey claim, uint64_t marks, double score = 4) {
   pb::Evidence evidence;
   evidence.set_claim(claim);
   evidence.set_input(KeyOf(FromOf(claim), true));
   evidence.set_output(KeyOf(ToOf(claim), false));
   if (KindOf(claim) == ClaimKind::kWaits) evidence.set_reading(pb::DURING_HOLD);
   Tally tally;
-  tally.Add({.odds = 2048, .marked = true}, LevelOf(4), marks);
+  tally.Add({.odds = 2048, .marked = true}, LevelOf(score), marks);
   tally.Store(*evidence.mutable_tally());
   return evidence;
 }

@@ -18,7 +18,6 @@ namespace {
 
 constexpr size_t kMostProgressPoints = 32;
 constexpr Micros kLongestLosingTest = 4 * kHour;
-constexpr double kClearGain = 2;
 
 std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Reading reading,
                      const Catalog& catalog) {
@@ -184,9 +183,12 @@ void Ledger::DropTests(absl::FunctionRef<bool(ClaimKey, Micros)> select) {
   absl::erase_if(questions_, [&](const auto& entry) { return select(entry.first, entry.second.last_heard); });
 }
 
-bool Ledger::IsWinning(ClaimKey key) const {
+Retest Ledger::RetestOf(ClaimKey key) const {
   const auto found = questions_.find(key);
-  return found != questions_.end() && found->second.statistic > kClearGain;
+  if (found == questions_.end()) return {};
+  Retest retest{.statistic = found->second.statistic};
+  for (const Part& part : found->second.parts) retest.CountMarks(part.tally);
+  return retest;
 }
 
 pb::TestRecord Ledger::GiveUp(ClaimKey key, const Catalog& catalog, const Claims& claims) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/mapper/claims/claims.h"
+#include "engine/mapper/claims/doubt.h"
 #include "engine/stats/tally.h"
 
 namespace ripplemap {
@@ -28,8 +29,8 @@ class Ledger {
   // The same for those that `select` picks by their claim, and by when they last had evidence.
   void DropTests(absl::FunctionRef<bool(ClaimKey, Micros)> select);
 
-  // Whether the claim's test has clearly gained so far.
-  bool IsWinning(ClaimKey key) const;
+  // What the claim's test has had so far.
+  Retest RetestOf(ClaimKey key) const;
   // Ends the claim's test, if there is one, and begins a record with what it had and what it needed.
   pb::TestRecord GiveUp(ClaimKey key, const Catalog& catalog, const Claims& claims);
 

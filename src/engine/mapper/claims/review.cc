@@ -161,13 +161,6 @@ bool IsBorneOut(const Claim& call, const Sighting& sighting, const Identities& i
   return sighting.last_own > (wrong_until == 0 ? 0 : wrong_until + kSummaryLag);
 }
 
-// How long a doubted claim has to be borne out. Twice the time of its proof would bring hundreds of calls.
-Micros RetestTime(const Claim& claim) {
-  const bool wait = KindOf(claim.key()) == ClaimKind::kWaits;
-  if (claim.proof_took() == 0) return wait ? kHour : 6 * kHour;
-  return std::clamp(2 * claim.proof_took(), wait ? kHour : 10 * kMinute, kDay);
-}
-
 }  // namespace
 
 // A bet that each span would have such a call. Its margin is the lowest chance that a day of silence rules
@@ -242,8 +235,8 @@ void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
     const bool testable = kind == ClaimKind::kWaits ? sighting.going_on && !call_in_doubt
                                                     : sighting.reporting && !HasMoved(claim, catalog);
     if (claim.doubted() && IsTested(kind) && testable && MayHold(key, sources)) {
-      if (claims.AddRetestTime(key, sources.elapsed) >= RetestTime(claim) && !ledger.IsWinning(key))
-        remove_on(kUnconfirmed, key);
+      claims.AddRetestTime(key, sources.elapsed);
+      if (HasFailed(claim, ledger.RetestOf(key))) remove_on(kUnconfirmed, key);
     } else if (now - last_seen < kSilenceToRemove) {
       continue;
     } else if (IsRetired(key, catalog)) {
