@@ -28,21 +28,6 @@ struct ReplyTrial {
   uint32_t name = 0;  // of the reply: its Message::name at the client
 };
 
-// An exchange with a service that has no agent, which this host's injector held once. A fair coin chose
-// whether its request waited before it left, or its answer as it arrived.
-struct Swap {
-  ServiceId service = kNoService;
-  HostId server = kNoHost;
-  uint32_t owner = 0;  // of the call: a place in HostSpan::owners
-  Offset at = 0;       // when the request was ready to leave
-  uint32_t name = 0;   // of the request
-  bool on_request = false;
-  uint16_t hold_us = 0;  // drawn before the flip
-  // As the kernel timed it. It is 0 if the hold failed, or is not known to have been made. That is likelier
-  // for an answer, so a test must not simply leave such swaps out.
-  uint16_t held_us = 0;
-};
-
 // Traffic that carries no watermark, summed by peer and server port.
 struct OtherTraffic {
   enum class Kind : uint8_t {
@@ -166,7 +151,6 @@ struct HostSpan {
   // Trials that servers made, in this span, on replies to this host. Leaving out all of one server's
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;
-  std::vector<Swap> swaps;
   std::vector<CallTrace> traces;  // of the processes that the agent followed in this span
   std::vector<OtherTraffic> other;
   std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open

@@ -21,11 +21,6 @@ using Offset = int32_t;
 // In a batch, these odds mark a request that a pulse held. That was no trial of its own.
 inline constexpr uint16_t kOddsOfPulse = UINT16_MAX;
 
-// On an outbound channel, these mark a Swap. The first has the time and name of its request, and is marked if
-// that was held. The second has the same time and name, and follows if its answer was held.
-inline constexpr uint16_t kOddsOfSwap = UINT16_MAX - 1;
-inline constexpr uint16_t kOddsOfSwappedAnswer = UINT16_MAX - 2;
-
 // One flip of an injector's coin.
 struct Coin {
   uint16_t odds = 0;     // chance of a mark, in 1/65536; 0 means that there was no trial
