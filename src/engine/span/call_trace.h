@@ -11,11 +11,11 @@ namespace ripplemap {
 // How much the kernel saw of the reply's part in the answer.
 enum class Witness : uint8_t {
   kUnknown,
-  kIgnored,  // the answer left before the reply had been read
+  kIgnored,  // the whole answer left before the reply had been read
   // Links lead from the reply to the answer. That is no proof of a wait, since the answer may only have been
   // queued behind the work on the reply.
   kLinked,
-  // They do, and nothing but this reply could have let the request go on.
+  // They do, and nothing but this reply could have let the request go on, at every step up to the answer.
   kReleased,
 };
 
@@ -29,7 +29,8 @@ enum class Carrier : uint8_t {
 };
 
 // One call whose links lead back to a request. Only what came before the call decides which request that is,
-// so no coin on the reply can change it, or whether the call is listed.
+// so no coin on the reply can change it, or whether the call is listed. A reply that comes in pieces, as after
+// TLS's tickets, has a row for each of the first three, all with the same `called`.
 struct CallTrace {
   static constexpr Offset kNever = INT32_MAX;
 
@@ -37,7 +38,8 @@ struct CallTrace {
   uint32_t unix_server = 0;  // of a call over a Unix socket: the owner that served it
   uint32_t reply = 0;        // the names of the call's reply and of the request's answer, as in Message
   uint32_t answer = 0;
-  Offset idle_since = 0;     // from then until `replied`, the request's work stood still
+  Offset called = 0;         // when the call's last message before this reply was sent
+  Offset idle_since = 0;     // from then until `replied`, the request sent nothing
   Offset replied = 0;        // when the reply was there to be read
   Offset resumed = kNever;   // when the request's work first went on after `idle_since`
   Offset answered = kNever;  // when the answer was sent
