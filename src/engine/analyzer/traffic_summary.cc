@@ -202,10 +202,11 @@ pb::HostSummary TrafficSummary::Take() {
     flow.set_tried(counts.tried);
     flow.set_open_connections(counts.open_connections);
     flow.mutable_clients()->Assign(counts.clients.begin(), counts.clients.end());
-    if (const auto [untimed, client, passed_on, server] = counts.spans_by_lead;
-        client + passed_on + server > 0) {
+    if (const auto [untimed, client, passed_on, unshown, server] = counts.spans_by_lead;
+        client + passed_on + unshown + server > 0) {
       flow.mutable_leads()->set_client(client);
       flow.mutable_leads()->set_passed_on(passed_on);
+      flow.mutable_leads()->set_unshown(unshown);
       flow.mutable_leads()->set_server(server);
     }
     if (key.service == kNoService || key.client != Address()) flows_.erase(key);

@@ -60,7 +60,7 @@ class TrafficSummary {
     uint32_t open_now = 0;
     std::vector<HostId> clients;  // in rising order
     Lead lead = Lead::kUntimed;   // in the span that is being added
-    std::array<uint32_t, 4> spans_by_lead{};
+    std::array<uint32_t, 5> spans_by_lead{};
   };
 
   void CountSpan(SpanId span);

@@ -236,7 +236,7 @@ bool OnlyPushes(const MapSources& sources, ServiceId service) {
 void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   if (sources.catalog.service(service).retired()) return;
   const std::string& name = sources.catalog.service(service).name();
-  if (OnlyPushes(sources, service)) map.add_services_that_only_push(name);
+  if (OnlyPushes(sources, service)) (*map.mutable_serving())[name] = pb::RELAYS;
   const RateSum requests = RequestsTo(sources, service);
   (*map.mutable_requests_per_s())[name] = Rounded(requests.per_s());
   if (const auto range = requests.range()) (*map.mutable_request_ranges())[name] = *range;

@@ -40,10 +40,10 @@ TEST_F(Drawing, AServerOnlyPushesUntilSomebodyIsSeenToWait) {
   pb::HostSummary::Leads& leads = *flows_[kData].emplace_back(RequestsTo(kStore)).mutable_leads();
   leads.set_passed_on(12);
   Pass(kHour);
-  EXPECT_THAT(map_.services_that_only_push(), testing::ElementsAre("store"));
+  EXPECT_EQ(map_.serving().at("store"), pb::RELAYS);
   leads.set_server(12);
   Pass(2 * kMinute);
-  EXPECT_THAT(map_.services_that_only_push(), testing::IsEmpty());
+  EXPECT_THAT(map_.serving(), testing::IsEmpty());
 }
 
 TEST_F(Drawing, AnOwnerlessConnectionIsNoPoolOnceItHasEnded) {

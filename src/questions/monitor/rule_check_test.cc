@@ -134,7 +134,7 @@ TEST_F(Rules, AreInDoubtWhileAServerMayWaitForItsClient) {
   AddEdge(map_, "web", "auth");
   pb::Unexplained& dialed = On("db1", "", AddSeen(map_, "ledger", "auth"));
   EXPECT_EQ(Verdict(kWebOnLedger), kKept);
-  map_.add_services_that_only_push("auth");
+  (*map_.mutable_serving())["auth"] = pb::RELAYS;
   for (const pb::Lead lead : {pb::SERVER_LEADS, pb::UNTIMED}) {
     dialed.set_lead(lead);
     EXPECT_EQ(Verdict(kWebOnLedger), kInDoubt);

@@ -198,7 +198,7 @@ uint32_t SuspectPaths::AddLink(Link link) {
 // proxy.
 void SuspectPaths::AddWaysBack() {
   absl::flat_hash_set<Party> only_push;
-  for (const std::string& name : graph_.map().services_that_only_push()) only_push.insert(graph_.Find(name));
+  for (const auto& [name, serving] : graph_.map().serving()) only_push.insert(graph_.Find(name));
   // The waits of these may be for requests of their own, whose times are unknown.
   absl::flat_hash_set<Party> serve_untimed;
   for (const Channel& channel : graph_.unexplained()) {

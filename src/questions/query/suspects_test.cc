@@ -86,11 +86,11 @@ TEST_F(SuspectsTest, AnUntimedConnectionIsAWarningAndNoSuspect) {
 TEST_F(SuspectsTest, SoIsAConsumerThatNobodyWaitsForAndABusyClientThatServesAUnixSocket) {
   AddEdge(map_, "web", "ledger");
   AddEdge(map_, "reports", "ledger").set_lead(pb::SERVER_LEADS);
-  map_.add_services_that_only_push("ledger");
+  (*map_.mutable_serving())["ledger"] = pb::RELAYS;
   EXPECT_THAT(Of("reports"), IsEmpty());
   EXPECT_THAT(FindBlastRadius(GraphOf(map_), "reports").unknowns().warnings(),
               Contains(HasSubstr("reports -> ledger")));
-  map_.clear_services_that_only_push();
+  map_.clear_serving();
   pb::Unexplained& requests = On("app2", "", AddSeen(map_, "orders", "reports"));
   requests.set_transport("unix");
   requests.set_lead(pb::UNTIMED);
