@@ -42,14 +42,15 @@ double Imbalance(const pb::ClusterStatus& status) {
 }
 
 void Analyze(const Catalog& catalog, const std::vector<Batch>& hosts, EngineMethod& engine) {
-  ReplyTrialsByClient trials;
+  TrialsByHost trials;
   for (HostId id = 0; id < hosts.size(); ++id) {
     trials.try_emplace(id);
-    ResolveReplies(catalog, id, hosts[id].header.sensor, hosts[id].replies, trials);
+    ResolveReplies(catalog, id, hosts[id].header.piece.span, hosts[id].header.sensor, hosts[id].replies,
+                   trials);
   }
   InParallel(hosts.size(), tbb::info::default_concurrency(), [&](size_t id) {
     HostSpan span = ResolveHostSpan(catalog, id, hosts[id].header.piece.span, {&hosts[id], 1});
-    span.reply_trials = std::move(trials.at(id));
+    std::move(trials.at(id)).MoveInto(span);
     engine.AnalyzeShipped(std::move(span));
   });
 }

@@ -80,7 +80,7 @@ void Replay(const ReplayOptions& options) {
   ripplemap::SavedMap last;
   for (const auto& [span, hosts] : records) {
     std::vector<ripplemap::HostSpan> complete;
-    ripplemap::ReplyTrialsByClient reply_trials;
+    ripplemap::TrialsByHost reply_trials;
     for (const auto& [name, encoded] : hosts) {
       const ripplemap::HostId host = catalog->FindHost(name);
       const std::vector<Batch> batches = Decode(encoded);
@@ -88,11 +88,11 @@ void Replay(const ReplayOptions& options) {
       complete.push_back(ResolveHostSpan(*catalog, host, span, batches));
       if (!options.agents_sums) DisownSums(complete.back());
       for (const Batch& batch : batches)
-        ResolveReplies(*catalog, host, batch.header.sensor, batch.replies, reply_trials);
+        ResolveReplies(*catalog, host, span, batch.header.sensor, batch.replies, reply_trials);
     }
     for (ripplemap::HostSpan& one : complete) {
       const ripplemap::HostId host = one.host;
-      one.reply_trials = std::move(reply_trials[host]);
+      std::move(reply_trials[host]).MoveInto(one);
       mapper.Absorb(analyzers[host].Analyze(*catalog, briefings[host], std::move(one)));
     }
     if (span == records.rbegin()->first) mapper.SetCatalog(catalog);  // which asks for a version

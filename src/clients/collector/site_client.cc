@@ -156,8 +156,8 @@ HostSpan SiteClient::ReadRecorded(const Listing& listing, const Catalog& catalog
   return ResolveHostSpan(catalog, host, span, batches);
 }
 
-ReplyTrialsByClient SiteClient::ReadReplyTrials(const Catalog& catalog, SpanId span,
-                                                std::span<const HostId> clients) {
+TrialsByHost SiteClient::ReadReplyTrials(const Catalog& catalog, SpanId span,
+                                         std::span<const HostId> clients) {
   const auto answers = fleet_->AskAll(&Stub::AsyncReadReplyTrials, RequestFor(catalog, span, clients));
   // One sound copy of each, and in an order that doesn't depend on who answered.
   std::map<std::pair<HostId, uint64_t>, std::vector<const pb::ReplyTrials::Server*>> servers;
@@ -168,12 +168,12 @@ ReplyTrialsByClient SiteClient::ReadReplyTrials(const Catalog& catalog, SpanId s
       if (host != kNoHost) servers[{host, server.boot()}].push_back(&server);
     }
   }
-  ReplyTrialsByClient trials;
+  TrialsByHost trials;
   for (const auto& [piece, copies] : servers) {
     for (const pb::ReplyTrials::Server* copy : copies) {
       const std::optional<std::vector<ReplyRecord>> replies = RepliesOf(*copy, span);
       if (!replies) continue;
-      ResolveReplies(catalog, piece.first, static_cast<Sensor>(copy->sensor()), *replies, trials);
+      ResolveReplies(catalog, piece.first, span, static_cast<Sensor>(copy->sensor()), *replies, trials);
       break;
     }
   }

@@ -67,7 +67,7 @@ class SiteClient {
 
   // The trials that this site's servers made in the span on replies to `clients`, which may be in any site.
   // Each comes once. A server's are all left out unless one collector that answers holds its complete piece.
-  ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span, std::span<const HostId> clients);
+  TrialsByHost ReadReplyTrials(const Catalog& catalog, SpanId span, std::span<const HostId> clients);
 
   // Every batch that the listing shows for the piece, complete or not. Throws Error if one can't be read.
   std::vector<Batch> ReadPiece(const PieceCopies& piece);

@@ -9,14 +9,17 @@
 
 namespace ripplemap {
 
-enum class ClaimKind : uint8_t { kCalls, kWaits, kReaches, kPrecedes, kDepends };
-inline constexpr std::array<std::string_view, 5> kClaimKindNames = {"calls", "waits", "reaches", "precedes",
-                                                                    "depends"};
+enum class ClaimKind : uint8_t { kCalls, kWaits, kReaches, kPrecedes, kDepends, kDrives };
+inline constexpr std::array<std::string_view, 6> kClaimKindNames = {"calls",    "waits",   "reaches",
+                                                                    "precedes", "depends", "drives"};
 // By an analyzer. A `reaches` follows from a call. Only stored maps have any other, or a `precedes`.
-constexpr bool IsTested(ClaimKind kind) { return kind == ClaimKind::kCalls || kind == ClaimKind::kWaits; }
+constexpr bool IsTested(ClaimKind kind) {
+  return kind == ClaimKind::kCalls || kind == ClaimKind::kWaits || kind == ClaimKind::kDrives;
+}
 
 // One thing that the map could claim, such as "A calls B". Keys sort by the first service, then the second,
-// but one service's `depends` come after all its other claims: the kind's third bit lies between the two.
+// but a service's `depends` and `drives` come after its other claims: the kind's third bit lies between the
+// two.
 using ClaimKey = uint64_t;
 constexpr ClaimKey ClaimOf(ServiceId from, ClaimKind kind, ServiceId to) {
   const auto bits = static_cast<ClaimKey>(kind);

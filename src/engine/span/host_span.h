@@ -28,6 +28,21 @@ struct ReplyTrial {
   uint32_t name = 0;  // of the reply: its Message::name at the client
 };
 
+// A request to one of the host's services that passed an injector with a rule for swaps. Most are only
+// samples. For the others, a fair coin has put one hold on the request or on its answer.
+struct Swap {
+  ServiceId service = kNoService;
+  HostId client = kNoHost;
+  HostId holder = kNoHost;  // whose clock gives its times
+  Offset at = 0;            // before any hold
+  // How long before that its connection began, if it is the connection's first request, or else 0.
+  uint32_t handshake_us = 0;
+  uint16_t connection = 0;  // the client's port
+  Coin coin;                // a mark holds the request; not flipped for a sample
+  // If the hold fell to the answer: how long after `at` some of the answer passed without it, or else 0.
+  uint32_t unheld_after_us = 0;
+};
+
 // Traffic that carries no watermark, summed by peer and server port.
 struct OtherTraffic {
   enum class Kind : uint8_t {
@@ -151,6 +166,7 @@ struct HostSpan {
   // Trials that servers made, in this span, on replies to this host. Leaving out all of one server's
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;
+  std::vector<Swap> swaps;        // the same holds for leaving out all of one holder's
   std::vector<CallTrace> traces;  // of the processes that the agent followed in this span
   std::vector<OtherTraffic> other;
   std::map<ServiceId, uint32_t> refusals;  // the host's connections to each service that failed to open

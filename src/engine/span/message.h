@@ -21,6 +21,9 @@ using Offset = int32_t;
 // In a batch, these odds mark a request that a pulse held. That was no trial of its own.
 inline constexpr uint16_t kOddsOfPulse = UINT16_MAX;
 
+// A swap's coin is fair.
+inline constexpr uint16_t kOddsOfSwap = 1 << 15;
+
 // One flip of an injector's coin.
 struct Coin {
   uint16_t odds = 0;     // chance of a mark, in 1/65536; 0 means that there was no trial

@@ -80,6 +80,9 @@ struct ReplyRecord {
   uint32_t reply_after_us = 0;  // from `start` until the reply was ready to leave, before any hold
   Coin coin;
   uint32_t name = 0;  // of the reply's Message. Unused with Sensor::kConnections
+  // The record is a Swap instead, which the server's analyzer reads. `reply_after_us` is then its
+  // `handshake_us`, and `name` its `unheld_after_us`.
+  bool swap = false;
 };
 
 // A socket that takes requests, with the address that its clients' packets name on this host.
@@ -174,7 +177,7 @@ struct CensusRecord {
 
 enum class Source : uint8_t {
   kAgent,     // flows and trials
-  kInjector,  // trials only, from 0.5.0 and earlier
+  kInjector,  // trials only
   kExporter,  // flows only
 };
 

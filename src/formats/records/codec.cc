@@ -154,10 +154,12 @@ Head ReadWhole(std::string_view bytes) {
   return head;
 }
 
-// A table for each client address, so that a collector can hand each detector its own without decoding any.
+// A table for each address whose analyzer reads the trials, so that a collector can hand each detector its
+// own without decoding any.
 std::string EncodeReplyTables(const std::vector<ReplyRecord>& replies, SpanId span) {
   std::map<Address, std::vector<ReplyRecord>> by_client;
-  for (const ReplyRecord& reply : replies) by_client[reply.ends.client].push_back(reply);
+  for (const ReplyRecord& reply : replies)
+    by_client[reply.swap ? reply.ends.server : reply.ends.client].push_back(reply);
   std::string bytes;
   for (const auto& [client, own] : by_client) {
     const std::string table = EncodeReplyTrials(own, span);

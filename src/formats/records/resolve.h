@@ -12,7 +12,17 @@
 
 namespace ripplemap {
 
-using ReplyTrialsByClient = absl::flat_hash_map<HostId, std::vector<ReplyTrial>>;
+// The trials that one host's analyzer reads beside its own records.
+struct RoutedTrials {
+  std::vector<ReplyTrial> replies;
+  std::vector<Swap> swaps;
+
+  void MoveInto(HostSpan& span) && {
+    span.reply_trials = std::move(replies);
+    span.swaps = std::move(swaps);
+  }
+};
+using TrialsByHost = absl::flat_hash_map<HostId, RoutedTrials>;
 
 // Who is at the two ends of a connection. Each may be kNoHost or kNoService.
 struct Parties {
@@ -36,8 +46,9 @@ HostSpan ResolveHostSpan(const Catalog& catalog, HostId host, SpanId span, std::
 // span.
 size_t RequestCount(const HostSpan& span);
 
-// Adds the trials that `server`, with that sensor, made on replies to catalogued hosts.
-void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
-                    std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials);
+// Adds the trials that `holder`, with that sensor, made in the span: those on replies for their clients, and
+// swaps for their servers.
+void ResolveReplies(const Catalog& catalog, HostId holder, SpanId span, Sensor sensor,
+                    std::span<const ReplyRecord> replies, TrialsByHost& trials);
 
 }  // namespace ripplemap

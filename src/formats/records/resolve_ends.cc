@@ -1,4 +1,5 @@
 // The parts of resolve.h that go by the catalog alone.
+#include <algorithm>
 #include <tuple>
 
 #include "formats/records/resolve.h"
@@ -17,25 +18,55 @@ Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints&
           .service = reporter == kNoHost ? kNoService : catalog.FindService(reporter, to)};
 }
 
-void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
-                    std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials) {
+namespace {
+
+// The records have one route. Their holder is at either end of it.
+void ResolveSwaps(const Catalog& catalog, HostId holder, SpanId span, std::span<const ReplyRecord> records,
+                  TrialsByHost& trials) {
+  const Endpoints& ends = records.front().ends;
+  Parties parties = ResolveParties(catalog, holder, ends, Direction::kOutbound);
+  if (parties.server == holder) parties = ResolveParties(catalog, holder, ends, Direction::kInbound);
+  if (parties.server == kNoHost || parties.service == kNoService) return;
+  std::vector<Swap>& swaps = trials[parties.server].swaps;
+  for (const ReplyRecord& record : records) {
+    // This wraps, so no stored value is undefined.
+    const auto at = static_cast<int64_t>(uint64_t{record.reply_after_us} + record.start - SpanStart(span));
+    swaps.push_back({.service = parties.service,
+                     .client = parties.client,
+                     .holder = holder,
+                     .at = static_cast<Offset>(std::clamp<int64_t>(at, -kMinute, kMinute)),
+                     .handshake_us = static_cast<uint32_t>(std::min<Micros>(record.reply_after_us, kMinute)),
+                     .connection = record.ends.client_port,
+                     .coin = record.coin,
+                     .unheld_after_us = record.name});
+  }
+}
+
+}  // namespace
+
+void ResolveReplies(const Catalog& catalog, HostId holder, SpanId span, Sensor sensor,
+                    std::span<const ReplyRecord> replies, TrialsByHost& trials) {
   const auto route = [](const ReplyRecord& reply) {
-    return std::tie(reply.ends.server_port, reply.ends.client, reply.ends.server);
+    return std::tie(reply.ends.server_port, reply.ends.client, reply.ends.server, reply.swap);
   };
   for (auto first = replies.begin(), end = first; first != replies.end(); first = end) {
     while (end != replies.end() && route(*end) == route(*first)) ++end;
+    if (first->swap) {
+      ResolveSwaps(catalog, holder, span, {first, end}, trials);
+      continue;
+    }
     // The record doesn't say which protocol it was on. If the two lead to different services, it is left out.
-    const Parties tcp = ResolveParties(catalog, server, first->ends, Direction::kInbound, false);
-    const Parties udp = ResolveParties(catalog, server, first->ends, Direction::kInbound, true);
+    const Parties tcp = ResolveParties(catalog, holder, first->ends, Direction::kInbound, false);
+    const Parties udp = ResolveParties(catalog, holder, first->ends, Direction::kInbound, true);
     const ServiceId service = tcp.service == kNoService ? udp.service : tcp.service;
     if (tcp.client == kNoHost || service == kNoService) continue;
     if (udp.service != kNoService && udp.service != service) continue;
-    std::vector<ReplyTrial>& list = trials[tcp.client];
+    std::vector<ReplyTrial>& list = trials[tcp.client].replies;
     for (const ReplyRecord& reply : std::span(first, end)) {
       // An earlier release made trials on connections, which name no message.
       const uint32_t name =
-          sensor == Sensor::kConnections ? ConnectionName(server, reply.ends.client_port) : reply.name;
-      list.push_back({.service = service, .server = server, .coin = reply.coin, .name = name});
+          sensor == Sensor::kConnections ? ConnectionName(holder, reply.ends.client_port) : reply.name;
+      list.push_back({.service = service, .server = holder, .coin = reply.coin, .name = name});
     }
   }
 }

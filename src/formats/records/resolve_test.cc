@@ -1,4 +1,5 @@
 // How each kind of record becomes channels and other traffic.
+#include "formats/records/codec.h"
 #include "formats/records/test_records.h"
 #include "formats/records/unanswered.h"
 
@@ -145,14 +146,35 @@ TEST(Resolve, ListsAClientThatConnectsAndSendsNothing) {
 TEST(Resolve, ReplyTrialsGoToTheirClientHostUnderTheNameThatItKnows) {
   const ReplyRecord replies[] = {{.ends = Ends("10.0.0.3", "10.0.0.1", 8001), .coin = kMark, .name = 77},
                                  {.ends = Ends("192.0.2.1", "10.0.0.1", 8001), .coin = kMark}};
-  ReplyTrialsByClient trials;
-  ResolveReplies(SampleCatalog(), 0, Sensor::kOwners, replies, trials);
-  ResolveReplies(SampleCatalog(), 0, Sensor::kConnections, replies, trials);
+  TrialsByHost trials;
+  ResolveReplies(SampleCatalog(), 0, 0, Sensor::kOwners, replies, trials);
+  ResolveReplies(SampleCatalog(), 0, 0, Sensor::kConnections, replies, trials);
   ASSERT_EQ(trials.size(), 1);
-  ASSERT_EQ(trials[2].size(), 2);
-  EXPECT_EQ(trials[2][0].service, 1);
-  EXPECT_EQ(trials[2][0].name, 77);
-  EXPECT_EQ(trials[2][1].name, ConnectionName(0, 40000));
+  ASSERT_EQ(trials[2].replies.size(), 2);
+  EXPECT_EQ(trials[2].replies[0].service, 1);
+  EXPECT_EQ(trials[2].replies[0].name, 77);
+  EXPECT_EQ(trials[2].replies[1].name, ConnectionName(0, 40000));
+}
+
+TEST(Resolve, StoredSwapsGoToTheirServerWhicheverEndHeldThem) {
+  const Batch batch = {.header = {.piece = {7, "h", 1}},
+                       .replies = {{.ends = Ends("10.0.0.3", "10.0.0.1", 8001),
+                                    .start = SpanStart(7) + 1000,
+                                    .reply_after_us = 300,
+                                    .coin = kMark,
+                                    .name = 77,
+                                    .swap = true}}};
+  const std::string bytes = EncodeBatch(batch);
+  EXPECT_EQ(RepliesByClient(bytes).at(0).client, At("10.0.0.1"));
+  for (const HostId holder : {0, 2}) {
+    TrialsByHost trials;
+    ResolveReplies(SampleCatalog(), holder, 7, Sensor::kOwners, DecodeBatch(bytes).replies, trials);
+    ASSERT_EQ(trials.size(), 1);
+    EXPECT_TRUE(trials[0].replies.empty());
+    const Swap swap = trials[0].swaps.at(0);
+    EXPECT_EQ(std::tuple(swap.service, swap.client, swap.holder), std::tuple(1, 2, holder));
+    EXPECT_EQ(std::tuple(swap.at, swap.handshake_us, swap.unheld_after_us), std::tuple(1300, 300, 77));
+  }
 }
 
 TEST(Resolve, AConnectionWithNoMessageIsAProbeAtItsClient) {

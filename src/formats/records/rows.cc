@@ -15,8 +15,8 @@ constexpr Micros kTimeMargin = kHour;
 
 uint64_t TimeOrigin(SpanId span) { return SpanStart(span) - kTimeMargin; }
 
-// A route's tag. `kind` is a flow's StartKind, or 1 for UDP in the census, where `refused` stands for
-// CensusRecord::answered.
+// A route's tag. `kind` is a flow's StartKind, 1 for a swap among the trials, or 1 for UDP in the census,
+// where `refused` stands for CensusRecord::answered.
 struct Tag {
   Direction direction = Direction::kOutbound;
   uint8_t kind = 0;
@@ -183,7 +183,7 @@ std::vector<FlowCount> OutlineFlows(const StoredRows& table) {
 
 std::string EncodeReplyTrials(std::span<const ReplyRecord> replies, SpanId span) {
   return EncodeTable(ToTable(replies, [&](const ReplyRecord& reply) -> Row {
-    return {RouteOf(reply.ends, {}),
+    return {RouteOf(reply.ends, {.kind = reply.swap}),
             {.time = reply.start - TimeOrigin(span),
              .value = reply.reply_after_us,
              .extra = reply.name,
@@ -198,7 +198,8 @@ std::vector<ReplyRecord> DecodeReplyTrials(const StoredRows& table) {
             .start = static_cast<Micros>(row.time + TimeOrigin(table.span)),
             .reply_after_us = row.value,
             .coin = row.coin,
-            .name = row.extra};
+            .name = row.extra,
+            .swap = Tag::Unpack(route.tag, 1).kind != 0};
   });
 }
 

@@ -191,28 +191,30 @@ std::string Pass::Failure() const {
 }
 
 // A site that doesn't answer is left out, which costs power and biases nothing.
-ReplyTrialsByClient Pass::GatherReplyTrials(SpanId span) const {
+TrialsByHost Pass::GatherReplyTrials(SpanId span) const {
   std::vector<HostId> clients;
   for (const Host* host : work_.at(span)) {
     if (IsTested(*host, span)) clients.push_back(host->cursor.host);
   }
   if (clients.empty()) return {};
-  std::vector<ReplyTrialsByClient> by_site(live_windows_.size());
+  std::vector<TrialsByHost> by_site(live_windows_.size());
   InParallel(by_site.size(), by_site.size(), [&](size_t i) {
     const Window& live = windows_[live_windows_[i]];
     if (live.listing) by_site[i] = live.site->ReadReplyTrials(*timeline_->At(span), span, clients);
   });
-  ReplyTrialsByClient all;
+  TrialsByHost all;
   for (const HostId client : clients) {
-    std::vector<ReplyTrial>& trials = all[client];
-    for (ReplyTrialsByClient& site : by_site)
-      trials.insert(trials.end(), site[client].begin(), site[client].end());
+    RoutedTrials& trials = all[client];
+    for (TrialsByHost& site : by_site) {
+      std::ranges::copy(site[client].replies, std::back_inserter(trials.replies));
+      std::ranges::copy(site[client].swaps, std::back_inserter(trials.swaps));
+    }
   }
   return all;
 }
 
 void Pass::Analyze(SpanId span) {
-  ReplyTrialsByClient reply_trials = GatherReplyTrials(span);
+  TrialsByHost reply_trials = GatherReplyTrials(span);
   const std::vector<Host*>& hosts = work_.at(span);
   for (const Host* host : hosts) reply_trials.try_emplace(host->cursor.host);
   InParallel(hosts.size(), ThreadsFor(hosts.size()), [&](size_t i) {
@@ -220,7 +222,7 @@ void Pass::Analyze(SpanId span) {
   });
 }
 
-void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_trials) {
+void Pass::AnalyzeHost(Host& host, SpanId span, RoutedTrials trials) {
   const std::optional<Workload::Job> job = workload_.Begin(host.cursor, span);
   const Window& window = windows_[host.window];
   host.stopped = host.stopped || !job;
@@ -235,7 +237,7 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
                                       host.cursor.analyzer->Sight(std::move(records)));
     }
     HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
-    records.reply_trials = std::move(reply_trials);
+    std::move(trials).MoveInto(records);
     const size_t count = RequestCount(records);
     const CoreTurn turn;
     workload_.Finish(host.cursor,

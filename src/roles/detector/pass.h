@@ -64,8 +64,8 @@ class Pass {
   std::vector<SpanId> ReadySpans(const Host& host, SpanId end) const;
   void FindWork(Host& host);
   bool IsTested(const Host& host, SpanId span) const;
-  ReplyTrialsByClient GatherReplyTrials(SpanId span) const;
-  void AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_trials);
+  TrialsByHost GatherReplyTrials(SpanId span) const;
+  void AnalyzeHost(Host& host, SpanId span, RoutedTrials trials);
 
   Workload& workload_;
   std::shared_ptr<const Catalog> catalog_;

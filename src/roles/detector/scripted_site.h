@@ -127,8 +127,8 @@ struct ScriptedSite final : Site {
 
   SpanId End() const { return std::min(cut_at, SpanOf(clock.Now() - sealed_after)); }
 
-  ReplyTrialsByClient ReadReplyTrials(const Catalog& /*catalog*/, SpanId /*span*/,
-                                      std::span<const HostId> /*clients*/) override {
+  TrialsByHost ReadReplyTrials(const Catalog& /*catalog*/, SpanId /*span*/,
+                               std::span<const HostId> /*clients*/) override {
     return {};
   }
 

@@ -16,8 +16,8 @@ class Site {
   virtual HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span,
                                 Source source) = 0;
   virtual std::vector<pb::AgentState> Agents() = 0;
-  virtual ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
-                                              std::span<const HostId> clients) = 0;
+  virtual TrialsByHost ReadReplyTrials(const Catalog& catalog, SpanId span,
+                                       std::span<const HostId> clients) = 0;
 };
 
 class CollectorSite final : public Site {
@@ -35,8 +35,8 @@ class CollectorSite final : public Site {
     return client_.ReadRecorded(listing, catalog, host, span, source);
   }
   std::vector<pb::AgentState> Agents() override { return client_.Agents(); }
-  ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
-                                      std::span<const HostId> clients) override {
+  TrialsByHost ReadReplyTrials(const Catalog& catalog, SpanId span,
+                               std::span<const HostId> clients) override {
     return client_.ReadReplyTrials(catalog, span, clients);
   }
 

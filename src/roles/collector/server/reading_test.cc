@@ -17,7 +17,7 @@ class Reading : public SiteFixture {
   size_t CountReplyTrials(const std::vector<HostId>& clients = {0, 1, 2, 3, 4, 5, 6, 7, 8}) {
     size_t count = 0;
     for (const auto& [client, trials] : client_.ReadReplyTrials(catalog_, span_, clients))
-      count += trials.size();
+      count += trials.replies.size();
     return count;
   }
 
@@ -213,7 +213,7 @@ TEST_F(Reading, DamagedReplyTrialsGiveWayToAnotherCollectorsCopy) {
   const std::vector<HostId> clients = {0, 1, 2, 3, 4, 5, 6, 7, 8};
   size_t count = 0;
   for (const auto& [client, trials] : SiteClient(links).ReadReplyTrials(catalog_, span_, clients))
-    count += trials.size();
+    count += trials.replies.size();
   EXPECT_EQ(count, sound);
 }
 
