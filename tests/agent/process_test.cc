@@ -72,6 +72,28 @@ std::string FailureOf(std::vector<std::string> prefix, const Rig& rig) {
   }
 }
 
+// Only the server's end lists a reply whose request was sent before the agent had started.
+std::set<uint32_t> RepliesToEarlierRequests(const std::vector<Batch>& batches) {
+  std::map<uint16_t, std::tuple<SpanId, Offset, bool, uint32_t>> firsts;  // by connection
+  for (const Batch& batch : batches) {
+    for (const ChannelRecord& channel : batch.channels) {
+      if (!channel.inbound || channel.client.IsV4()) continue;
+      for (const bool is_reply : {false, true}) {
+        for (const Message& message : is_reply ? channel.replies : channel.requests) {
+          const std::tuple place(batch.header.piece.span, message.at, is_reply, message.name);
+          auto& first = firsts.try_emplace(message.connection, place).first->second;
+          first = std::min(first, place);
+        }
+      }
+    }
+  }
+  std::set<uint32_t> names;
+  for (const auto& [connection, first] : firsts) {
+    if (const auto& [span, at, is_reply, name] = first; is_reply) names.insert(name);
+  }
+  return names;
+}
+
 // Both ends of a call within the host are in one agent's records, so their names can be compared.
 TEST(AgentProcessTest, ReportsEveryMessageWithItsOwnerItsNameAndItsTrial) {
   Rig rig;
@@ -108,6 +130,8 @@ TEST(AgentProcessTest, ReportsEveryMessageWithItsOwnerItsNameAndItsTrial) {
   EXPECT_EQ(requests["10.9.0.1 8000"], remote);
   EXPECT_EQ(requests["10.9.0.1 53"], 1U);
   EXPECT_GT(local_replies[true].size(), 100U);
+  for (const uint32_t name : RepliesToEarlierRequests(rig.collector().batches()))
+    local_replies[true].erase(name);
   EXPECT_EQ(local_replies[true], local_replies[false]);
   for (const ReplyRecord& reply : all.replies) {
     coins.push_back(reply.coin);
