@@ -30,6 +30,17 @@ void SetClock(const ClockOptions& options, Host& host, Dice& dice) {
   std::ranges::sort(host.clock.steps, {}, &RecordClock::Jump::at_s);
 }
 
+// The shares are guesses. A limit of workers means a pool of threads.
+void ChooseRuntimes(Mesh& mesh, Dice& dice) {
+  using enum Runtime;
+  constexpr std::array kMix = {kThreads, kThreads, kThreads, kThreads, kThreads, kThreads, kThreads,
+                               kThreads, kThreads, kThreads, kLoop,    kLoop,    kLoop,    kLoop,
+                               kLoop,    kTasks,   kTasks,   kTasks,   kTasks,   kOpaque};
+  for (Service& service : mesh.services) {
+    if (!service.workers) service.runtime = dice.Pick(kMix);
+  }
+}
+
 }  // namespace
 
 Mesh GenerateMesh(const GenerateOptions& options) {
@@ -49,6 +60,7 @@ Mesh GenerateMesh(const GenerateOptions& options) {
   ScaleTo(options.rate, mesh);
   LimitWorkers(mesh, dice);
   AddReplacements(options.churn, mesh, dice);
+  ChooseRuntimes(mesh, dice);
   return std::move(mesh);
 }
 

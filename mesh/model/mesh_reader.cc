@@ -83,6 +83,12 @@ ripplemap::Sensor ReadSensor(const Field& field) {
   return *sensor;
 }
 
+Runtime ReadRuntime(const Field& field) {
+  const auto* const name = std::ranges::find(kRuntimeNames, field.Text());
+  if (name == kRuntimeNames.end()) field.Fail(R"(must be "threads", "loop", "tasks" or "opaque")");
+  return static_cast<Runtime>(name - kRuntimeNames.begin());
+}
+
 bool CanTakeTime(const Step& step) {
   if (const auto* work = std::get_if<WorkStep>(&step)) return work->median_ms > 0;
   if (const auto* group = std::get_if<CallsStep>(&step)) {
@@ -151,7 +157,7 @@ class MeshReader {
   // Reads all but the steps, which may name services further on.
   void DeclareService(const Field& field) {
     field.AllowOnly({"name", "port", "hosts", "prefer_local_site", "workers", "process", "multiplex",
-                     "handshake_turns", "labels", "moves", "endpoints"});
+                     "handshake_turns", "labels", "moves", "runtime", "endpoints"});
     Service service{.name = services_.Add(field.Get("name")), .hosts = ReadHostList(field.Get("hosts"))};
     if (service.name.find('/') != std::string::npos) field.Get("name").Fail("must not contain \"/\"");
     const Field port = field.Get("port");
@@ -167,6 +173,7 @@ class MeshReader {
     if (auto f = field.Find("process")) service.process = f->Text();
     if (auto f = field.Find("multiplex")) service.multiplex = f->Bool();
     if (auto f = field.Find("handshake_turns")) service.handshake_turns = f->Whole(0, kMostHandshakeTurns);
+    if (auto f = field.Find("runtime")) service.runtime = ReadRuntime(*f);
     if (auto f = field.Find("labels")) {
       for (const auto& [key, value] : f->Members()) service.labels[key] = value.Text();
     }

@@ -133,6 +133,8 @@ class MeshWriter {
     if (!service.process.empty()) json["process"] = service.process;
     if (service.multiplex) json["multiplex"] = true;
     SetUnless(0, json, "handshake_turns", service.handshake_turns);
+    if (service.runtime != Runtime::kThreads)
+      json["runtime"] = kRuntimeNames[static_cast<size_t>(service.runtime)];
     if (!service.labels.empty()) json["labels"] = service.labels;
     if (!service.moves.empty()) json["moves"] = ToJson(service.moves);
     json["endpoints"] = Json::object();

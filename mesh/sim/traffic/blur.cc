@@ -31,6 +31,28 @@ void InsertionSort(std::span<Message> messages) {
   }
 }
 
+// Gives `convert` the function from true times to the host's, unless they are the same. Returns whether the
+// host's clock jumps in the span.
+bool ConvertTimes(const Host& host, Micros elapsed, const auto& convert) {
+  const Micros end = elapsed + ripplemap::kSpanLength + ripplemap::kSealGrace;
+  const bool jumps = std::ranges::any_of(host.clock.steps, [&](const RecordClock::Jump& jump) {
+    const auto at = static_cast<Micros>(jump.at_s * ripplemap::kSecond);
+    return elapsed <= at && at <= end;
+  });
+  if (!jumps && host.timestamp_resolution_us == 1) {
+    const auto drift = static_cast<int64_t>(host.clock.drift_ppm * 1e-6 * 0x1p32);
+    if (drift != 0) convert([drift](Offset at) { return static_cast<Offset>(at + (at * drift >> 32)); });
+  } else {
+    const Micros origin = RecordTime(host, kSimulationEpoch, elapsed);
+    convert([&](Offset at) {
+      constexpr Micros kFarthest = std::numeric_limits<Offset>::max() / 2;
+      const Micros reading = RecordTime(host, kSimulationEpoch, elapsed + at);
+      return static_cast<Offset>(std::clamp(reading - origin, -kFarthest, kFarthest));
+    });
+  }
+  return jumps;
+}
+
 }  // namespace
 
 // Deals the messages into twice as many buckets of equal time, which takes a third as long as std::sort.
@@ -94,36 +116,30 @@ void MergeBursts(ripplemap::Channel& channel) {
 }
 
 void ApplyClock(const Host& host, Micros elapsed, ripplemap::Channel& channel) {
-  const Micros end = elapsed + ripplemap::kSpanLength + ripplemap::kSealGrace;
-  const bool jumps = std::ranges::any_of(host.clock.steps, [&](const RecordClock::Jump& jump) {
-    const auto at = static_cast<Micros>(jump.at_s * ripplemap::kSecond);
-    return elapsed <= at && at <= end;
-  });
-  const auto convert = [&](const auto& read) {
+  const bool jumps = ConvertTimes(host, elapsed, [&](const auto& read) {
     for (Message& message : channel.requests) message.at = read(message.at);
     for (Message& message : channel.replies) message.at = read(message.at);
     for (ripplemap::Trial& trial : channel.trials) trial.at = read(trial.at);
     for (ripplemap::Trial& hold : channel.pulsed) hold.at = read(hold.at);
     if (channel.recorded_until != ripplemap::kWholeSpan)
       channel.recorded_until = read(channel.recorded_until);
-  };
-  if (!jumps && host.timestamp_resolution_us == 1) {
-    const auto drift = static_cast<int64_t>(host.clock.drift_ppm * 1e-6 * 0x1p32);
-    if (drift != 0) convert([drift](Offset at) { return static_cast<Offset>(at + (at * drift >> 32)); });
-  } else {
-    const Micros origin = RecordTime(host, kSimulationEpoch, elapsed);
-    convert([&](Offset at) {
-      constexpr Micros kFarthest = std::numeric_limits<Offset>::max() / 2;
-      const Micros reading = RecordTime(host, kSimulationEpoch, elapsed + at);
-      return static_cast<Offset>(std::clamp(reading - origin, -kFarthest, kFarthest));
-    });
-  }
+  });
   if (jumps) {
     SortMessages(channel.requests);
     SortMessages(channel.replies);
   }
   std::ranges::sort(channel.trials, kInOrder);
   std::ranges::sort(channel.pulsed, kInOrder);
+}
+
+void ApplyClock(const Host& host, Micros elapsed, std::vector<ripplemap::CallTrace>& traces) {
+  ConvertTimes(host, elapsed, [&](const auto& read) {
+    for (ripplemap::CallTrace& trace : traces) {
+      for (Offset* time : {&trace.idle_since, &trace.replied, &trace.resumed, &trace.answered}) {
+        if (*time != ripplemap::CallTrace::kNever) *time = read(*time);
+      }
+    }
+  });
 }
 
 }  // namespace ripplemesh::sim

@@ -18,5 +18,6 @@ void MergeBursts(ripplemap::Channel& channel);
 // Changes a channel's times from true ones to those of the host's record clock, and keeps its lists sorted.
 // The span starts `elapsed` after the traffic did.
 void ApplyClock(const Host& host, ripplemap::Micros elapsed, ripplemap::Channel& channel);
+void ApplyClock(const Host& host, ripplemap::Micros elapsed, std::vector<ripplemap::CallTrace>& traces);
 
 }  // namespace ripplemesh::sim

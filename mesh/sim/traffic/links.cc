@@ -37,6 +37,12 @@ class Links::Builder {
     for (HostId host = 0; host < mesh_.hosts.size(); ++host) {
       if (mesh_.hosts[host].sensor != Sensor::kOwners) out_.hosts_[host].owners.resize(1);
     }
+    for (ProcessId id = 0; id < program_.processes().size(); ++id) {
+      const bool named = mesh_.hosts[process(id).host].sensor == Sensor::kOwners;
+      out_.owners_.push_back(named ? owner_of_[id] : ripplemap::kUnknownOwner);
+      if (process(id).service != ripplemap::kNoService)
+        out_.hosts_[process(id).host].instances.push_back({id, mesh_.services[process(id).service].runtime});
+    }
   }
 
  private:
@@ -46,7 +52,7 @@ class Links::Builder {
     std::vector<ripplemap::Owner>& owners = out_.hosts_[process(id).host].owners;
     const std::string& name = program_.ProcessNameOf(id);
     const auto [place, is_new] = owners_.try_emplace({process(id).host, name}, owners.size());
-    if (is_new) owners.push_back({.name = name});
+    if (is_new) owners.push_back({.name = name, .keys = {place->second}});
     if (process(id).service != ripplemap::kNoService)
       owners[place->second].services.push_back(process(id).service);
     return place->second;

@@ -73,7 +73,12 @@ struct ChannelLayout {
 };
 
 struct HostLayout {
+  struct Member {
+    ProcessId process = 0;
+    Runtime runtime = Runtime::kThreads;
+  };
   std::vector<ripplemap::Owner> owners;
+  std::vector<Member> instances;
   std::vector<ChannelId> channels;
 };
 
@@ -89,6 +94,9 @@ class Links {
 
   std::span<const ChannelLayout> channels() const { return channels_; }
   const HostLayout& host(ripplemap::HostId id) const { return hosts_[id]; }
+  size_t hosts() const { return hosts_.size(); }
+  // As its host's records name it.
+  uint32_t OwnerOf(ProcessId id) const { return owners_[id]; }
 
  private:
   class Builder;
@@ -97,6 +105,7 @@ class Links {
   std::vector<Link> links_;
   std::vector<ChannelLayout> channels_;
   std::vector<HostLayout> hosts_;
+  std::vector<uint32_t> owners_;
 };
 
 }  // namespace ripplemesh::sim

@@ -14,6 +14,7 @@
 #include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/nanos.h"
 #include "mesh/sim/traffic/prefetch.h"
+#include "mesh/sim/traffic/thread_links.h"
 
 namespace ripplemesh::sim {
 
@@ -80,6 +81,7 @@ struct SpanLog {
   std::array<std::vector<TrialEntry>, kLogShards> trials;
   std::array<std::vector<TrialEntry>, kLogShards> pulsed;
   std::array<std::vector<ReplyTrialEntry>, kLogShards> reply_trials;
+  std::array<std::vector<Deed>, kLogShards> deeds;
 };
 
 // One region's entries, for the spans that are not yet sealed.

@@ -92,6 +92,7 @@ void Network::State::EndTick() {
   commons.injectors.EndTick(now);
   if (now % kNanosPerSpan != 0) return;
   meter.BeginSpan();
+  commons.followers.BeginSpan(ripplemap::SpanOf(InjectorTime(now)));
   commons.span_start = now;
 }
 
@@ -145,19 +146,21 @@ SealedSpan Network::NextSpan() {
     state.census.Add(state.opened.front().second);
   SealedSpan::Parts parts{.span = ripplemap::SpanOf(kSimulationEpoch) + span,
                           .counts = state.meter.Take(),
-                          .census = state.census.Snapshot()};
+                          .census = state.census.Snapshot(),
+                          .followed = state.commons.followers.Take()};
   for (const auto& region : state.regions) parts.logs.push_back(region->log().Seal(span));
   for (ProcessId id = 0; state.commons.pulsers.enabled() && id < state.program.processes().size(); ++id) {
     const Process& process = state.program.processes()[id];
     if (process.service != ripplemap::kNoService)
       parts.served[{process.host, process.service}] = state.commons.pulsers.Seal(id, parts.span);
   }
-  return {state.mesh, state.commons.links, state.commons.spare_chunks, std::move(parts)};
+  return {state.mesh, state.program, state.commons.links, state.commons.spare_chunks, std::move(parts)};
 }
 
 void Network::Apply(const ripplemap::pb::HostPlan& plan) {
   state_->commons.injectors.Apply(plan);
   state_->meter.Apply(plan);
+  state_->commons.followers.Apply(plan);
   state_->commons.pulsers.Apply(plan);
 }
 

@@ -40,7 +40,7 @@ struct TrafficOptions {
   unsigned threads = 1;
   // A region for each host, or empty for one in all: see partition.h. It changes only the speed.
   std::vector<uint32_t> regions;
-  // More requests than this in flight are an error. Each takes 128 bytes.
+  // More requests than this in flight are an error. Each takes 192 bytes.
   int64_t most_in_flight = 20'000'000;
   // If set, only its hosts have records. It must outlive the traffic.
   const Portion* portion = nullptr;

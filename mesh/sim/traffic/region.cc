@@ -23,6 +23,7 @@ Region::Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOpt
     : program_(commons.program),
       partition_(commons.partition),
       links_(commons.links),
+      followers_(commons.followers),
       id_(id),
       seed_(options.seed),
       horizon_(commons.horizon),
@@ -157,6 +158,9 @@ void Region::StartRun(Task* run, Nanos now) {
   run->server_start = now;
   run->holds = 0;
   run->delay_us = 0;
+  const Nanos came = std::min(now, horizon_ - 1);
+  run->followed = followers_.Follows(run->process, came - span_start_);
+  if (run->followed) run->serves = {came, Deed::kBackground, run->process};
   RunSteps(run, now);
 }
 
@@ -172,16 +176,19 @@ void Region::EndRun(Task* run, Nanos now) {
 void Region::RunSteps(Task* task, Nanos now) {
   while (true) {
     const Op& op = program_.op(task->op++);
+    const Nanos began = now;
     switch (op.kind) {
       case Op::Kind::kWork: {
         WarmCalls(op);
         const float factor = std::exp(op.sigma * static_cast<float>(task->random.Normal()));
         now = std::min(now + ToNanos(static_cast<double>(op.time) * factor), kNever);
         now += physics_.timer.Draw(task->random);
+        if (task->followed) NoteDeed(task->serves, {.kind = Deed::Kind::kWork}, began, now);
         break;
       }
       case Op::Kind::kBatch:
         now = NextTick(task->process, op.time, now) + physics_.timer.Draw(task->random);
+        if (task->followed) NoteDeed(task->serves, {.kind = Deed::Kind::kTick}, began, now);
         break;
       case Op::Kind::kCalls:
         now = task->time = StartCalls(task, op.calls, now);
@@ -192,6 +199,8 @@ void Region::RunSteps(Task* task, Nanos now) {
           Task* rest = tasks_.New(Task::Role::kAfterReply, task->random.Fork(), task->process);
           rest->op = task->op;
           rest->server_start = task->server_start;
+          rest->followed = task->followed;
+          if (rest->followed) rest->serves = task->serves;
           Reply(std::exchange(task, rest), now);
         }
         break;
@@ -220,6 +229,8 @@ Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
     call->origin = index;
     call->repeats_left = site.count;
     call->born_in = turn_;
+    call->caller_followed = task->followed;
+    if (task->followed) call->made_for = task->serves;
     Start(call, now);
     started_.push_back(call);
     now += physics_.connect.Draw(task->random);

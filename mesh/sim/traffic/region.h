@@ -13,6 +13,7 @@
 #include "mesh/sim/traffic/counters.h"
 #include "mesh/sim/traffic/dial_queue.h"
 #include "mesh/sim/traffic/event_queue.h"
+#include "mesh/sim/traffic/followers.h"
 #include "mesh/sim/traffic/injectors.h"
 #include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/mail.h"
@@ -32,6 +33,7 @@ struct Commons {
       : program(mesh, options.portion),
         partition(mesh, options.regions),
         links(mesh, program, partition),
+        followers(program, links),
         injectors(program, links, mesh.hosts.size(), options),
         pulsers(mesh, program, injectors, options),
         mail(partition.regions()) {}
@@ -39,6 +41,7 @@ struct Commons {
   const Program program;
   const Partition partition;
   Links links;
+  Followers followers;
   Injectors injectors;
   Pulsers pulsers;
   Mail mail;
@@ -133,6 +136,8 @@ class alignas(64) Region {
   Nanos Inject(Task* call, Stop stop, Nanos now);
   void Note(const Task* call, const Link::End& end, bool reply, Nanos now);
   void NoteConnection(const Task* call, const Link::End& end, bool closes, Nanos now);
+  void NoteDeed(const Task::Cause& cause, Deed deed, Nanos at, Nanos end);
+  void NoteReply(const Task* call, Nanos replied, Nanos read);
 
   void WarmCalls(const Op& op) const {
     Prefetch(program_.hazards().data() + op.calls.first);
@@ -167,6 +172,7 @@ class alignas(64) Region {
   const Program& program_;
   const Partition& partition_;
   const Links& links_;
+  const Followers& followers_;
   const uint32_t id_;
   const uint64_t seed_;
   const Nanos& horizon_;

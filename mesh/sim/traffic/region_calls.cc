@@ -70,6 +70,7 @@ void Region::Dial(Task* call, Nanos now) {
   call->new_port = !call->pooled || link.shared_port == 0;
   call->uncounted = true;
   call->held_by_server = false;
+  call->followed = false;
   if (!call->pooled) return Connect(call, now);
   if (!Borrows(call)) return Reuse(call, now);
   Send(call, Task::Event::kBorrow, now, call->home);
@@ -103,6 +104,7 @@ void Region::Connect(Task* call, Nanos now) {
   call->turns_left = link.handshake_turns;
   call->first_exchange = call->new_port = true;
   call->client_start = now;
+  if (call->caller_followed) call->sent = now;
   BeginExchange(call);
   if (link.client_sees_messages) {
     Note(call, link.client, false, now);
@@ -124,6 +126,7 @@ Nanos Region::Handshake(Task* call, Nanos syn_arrived) const {
 void Region::Request(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   call->first_exchange = false;
+  if (call->caller_followed) call->sent = now;
   BeginExchange(call);
   if (link.client_sees_messages) Note(call, link.client, false, now);
   const Nanos arrived = now + Hop(call);
@@ -145,6 +148,11 @@ void Region::Admit(Task* call, Nanos now) {
     Note(call, link.server, false, now);
   } else {
     NoteConnection(call, link.server, false, now);
+  }
+  call->followed = followers_.Follows(call->process, now - span_start_);
+  if (call->followed) {
+    call->serves = {now, NameOf(call, true), call->process};
+    NoteDeed(call->serves, {.kind = Deed::Kind::kRequest}, now, now);
   }
   call->new_port = false;
   Tally::Counts& counts = tally_.Add(call->link);
@@ -185,6 +193,7 @@ void Region::Reply(Task* call, Nanos now) {
 void Region::Leave(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   if (link.server_sees_messages) Note(call, link.server, true, now);
+  if (call->followed) NoteDeed(call->serves, {.kind = Deed::Kind::kAnswer}, now, now);
   const bool considered = IsConsidered(call, kReplyOut) &&
                           (link.server_sees_messages ||
                            (call->turns_left == 0 && !call->pooled && now < SealTime(call->server_start)));
@@ -204,6 +213,7 @@ void Region::Receive(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   if (link.client_sees_messages) Note(call, link.client, true, now);
   const Nanos read = now + physics_.wake_up.Draw(call->random);
+  if (call->caller_followed) NoteReply(call, now, read);
   if (call->turns_left > 0) {
     --call->turns_left;
     return Request(call, read);
@@ -304,6 +314,27 @@ void Region::Note(const Task* call, const Link::End& end, bool reply, Nanos now)
                    .turn = opens ? ripplemap::TurnKind::kOpening : ripplemap::TurnKind::kRequest},
        .list = reply ? RepliesOf(end.channel) : RequestsOf(end.channel)},
       spare_chunks_);
+}
+
+// All of a request's deeds are filed with it, until that span is sealed.
+void Region::NoteDeed(const Task::Cause& cause, Deed deed, Nanos at, Nanos end) {
+  if (end >= SealTime(cause.came)) return;
+  deed.process = cause.process;
+  deed.answer = cause.answer;
+  deed.at = OffsetIn(cause.came, at);
+  deed.end = OffsetIn(cause.came, end);
+  log_.At(cause.came).deeds[process(cause.process).host % kLogShards].push_back(deed);
+}
+
+void Region::NoteReply(const Task* call, Nanos replied, Nanos read) {
+  NoteDeed(call->made_for,
+           {.replied = OffsetIn(call->made_for.came, replied),
+            .reply = NameOf(call, true),
+            .site = call->origin,
+            .shared = call->multiplexed() ? call->link : Deed::kUnshared,
+            .kind = Deed::Kind::kCall,
+            .waited = call->parent != nullptr},
+           call->sent, read);
 }
 
 // A connection's end is filed with its start, unless that span is sealed by then.

@@ -47,8 +47,8 @@ void DropUnrecorded(Channel& channel) {
 
 }  // namespace
 
-SealedSpan::SealedSpan(const Mesh& mesh, const Links& links, SpareChunks& spares, Parts parts)
-    : mesh_(&mesh), links_(&links), spares_(&spares), parts_(std::move(parts)) {}
+SealedSpan::SealedSpan(const Mesh& mesh, const Program& program, const Links& links, SpareChunks& spares, Parts parts)
+    : mesh_(&mesh), program_(&program), links_(&links), spares_(&spares), parts_(std::move(parts)) {}
 
 // The largest go first, so that no thread is left with a busy host at the end.
 void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
@@ -56,6 +56,7 @@ void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
   trials_.resize(links_->channels().size());
   pulsed_.resize(trials_.size());
   reply_trials_.resize(mesh_->hosts.size());
+  deeds_.resize(mesh_->hosts.size());
   std::vector<std::pair<size_t, uint32_t>> sizes;
   for (uint32_t shard = 0; shard < std::min<size_t>(kLogShards, mesh_->hosts.size()); ++shard) {
     sizes.emplace_back(0, shard);
@@ -91,6 +92,8 @@ std::vector<HostId> SealedSpan::ReadShard(uint32_t shard) {
     for (const TrialEntry& entry : log.pulsed[shard]) pulsed_[entry.channel].push_back(entry.trial);
     for (const ReplyTrialEntry& entry : log.reply_trials[shard])
       reply_trials_[entry.client].push_back(entry.trial);
+    for (const Deed& deed : std::exchange(log.deeds[shard], {}))
+      deeds_[program_->processes()[deed.process].host].push_back(deed);
   }
   return LargestFirst(std::move(sizes));
 }
@@ -113,6 +116,7 @@ HostSpan SealedSpan::TakeHost(HostId host) {
     Channel channel = TakeChannel(id);
     if (!channel.peers.empty()) span.channels.push_back(std::move(channel));
   }
+  AddTraces(span);
   if (!parts_.served.empty()) AddPulses(span);
   return span;
 }
@@ -131,6 +135,25 @@ void SealedSpan::AddPulses(HostSpan& span) const {
     instance.set_log(ripplemap::Pack(served.log));
   }
   span.pulses = pulses.SerializeAsString();
+}
+
+// Services that share a process have the runtime of the first.
+void SealedSpan::AddTraces(HostSpan& span) {
+  std::vector<std::vector<Deed>> by_owner(span.owners.size());
+  for (const Deed& deed : std::exchange(deeds_[span.host], {}))
+    by_owner[links_->OwnerOf(deed.process)].push_back(deed);
+  for (const auto& [process, runtime] : links_->host(span.host).instances) {
+    const uint32_t owner = links_->OwnerOf(process);
+    if (parts_.followed[process] == 0 || span.owners[owner].followed_until != 0) continue;
+    span.owners[owner].followed_until = parts_.followed[process];
+    LinkDeeds(by_owner[owner], runtime, owner, span.traces);
+  }
+  ApplyClock(mesh_->hosts[span.host], ripplemap::SpanStart(parts_.span) - kSimulationEpoch, span.traces);
+  std::erase_if(span.traces, [&](const ripplemap::CallTrace& trace) {
+    return trace.replied >= span.owners[trace.owner].followed_until;
+  });
+  std::ranges::sort(span.traces, {},
+                    [](const ripplemap::CallTrace& trace) { return std::tie(trace.replied, trace.reply); });
 }
 
 Channel SealedSpan::TakeChannel(ChannelId id) {

@@ -11,6 +11,7 @@
 #include "engine/span/host_span.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/traffic/census.h"
+#include "mesh/sim/traffic/followers.h"
 #include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/message_log.h"
 #include "mesh/sim/traffic/meter.h"
@@ -25,11 +26,12 @@ class SealedSpan {
     std::vector<SpanLog> logs;  // by region
     SpanCounts counts;
     Census::Lists census;
+    Followers::Windows followed;
     // Without their channels. Empty if there are no pulses.
     absl::flat_hash_map<std::pair<ripplemap::HostId, ripplemap::ServiceId>, ripplemap::Served> served;
   };
 
-  SealedSpan(const Mesh& mesh, const Links& links, SpareChunks& spares, Parts parts);
+  SealedSpan(const Mesh& mesh, const Program& program, const Links& links, SpareChunks& spares, Parts parts);
 
   ripplemap::SpanId span() const { return parts_.span; }
 
@@ -41,10 +43,12 @@ class SealedSpan {
   std::vector<ripplemap::HostId> ReadShard(uint32_t shard);
   ripplemap::HostSpan TakeHost(ripplemap::HostId host);
   void AddPulses(ripplemap::HostSpan& span) const;
+  void AddTraces(ripplemap::HostSpan& span);
   ripplemap::Channel TakeChannel(ChannelId id);
   void ListPeers(const ChannelLayout& layout, double distinct_share, ripplemap::Channel& channel) const;
 
   const Mesh* mesh_;
+  const Program* program_;
   const Links* links_;
   SpareChunks* spares_;
   Parts parts_;
@@ -52,6 +56,7 @@ class SealedSpan {
   std::vector<std::vector<ripplemap::Trial>> trials_;             // by channel
   std::vector<std::vector<ripplemap::Trial>> pulsed_;             // by channel
   std::vector<std::vector<ripplemap::ReplyTrial>> reply_trials_;  // by client host
+  std::vector<std::vector<Deed>> deeds_;                          // by host
 };
 
 }  // namespace ripplemesh::sim

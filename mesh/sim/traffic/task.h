@@ -60,6 +60,19 @@ struct alignas(64) Task {
   bool uncounted = false;  // a call earns budget once at most, however many turns it takes
   bool held_by_server = false;
   bool counted = false;  // as a request, by its present exchange
+  // Whether an agent follows the process that runs its steps, and the one that made it.
+  bool followed = false;
+  bool caller_followed = false;
+
+  // These are read only then.
+  struct Cause {
+    Nanos came = 0;
+    uint32_t answer = 0;  // as in Deed
+    ProcessId process = 0;
+  };
+  Cause serves;
+  Cause made_for;
+  Nanos sent = 0;
 
   void Warm() const {
     PrefetchToWrite(&time);

@@ -12,6 +12,7 @@
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
 #include "engine/health/health_meter.h"
+#include "engine/recording/follow_planner.h"
 #include "engine/recording/recording_planner.h"
 
 namespace ripplemap {
@@ -33,6 +34,7 @@ struct HostAnalyzer::State {
   ShownAnswers answers;
   StepTests steps;
   RecordingPlanner recording;
+  FollowPlanner follows;
   // Of the owners that a service has to itself, and of those that it is the first to share.
   struct Tests {
     explicit Tests(ServiceId service) : alone(service, false), shared(service, true) {}
@@ -83,8 +85,10 @@ struct HostAnalyzer::State {
 
   // Any of the host's services will do to carry it to a shard.
   void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing,
-                        pb::Wishes& wishes) const {
-    std::string bytes = recording.Plan(briefing, wishes, pulses.timed()).SerializeAsString();
+                        pb::Wishes& wishes) {
+    pb::Recording plan = recording.Plan(briefing, wishes, pulses.timed());
+    follows.Plan(briefing, wishes, plan);
+    std::string bytes = plan.SerializeAsString();
     if (here.empty() || bytes.empty()) return;
     pb::Wish& wish = *wishes.add_list();
     wish.set_kind(pb::Wish::RECORDING);
@@ -143,6 +147,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     told.set_owner(doubt.owner);
   }
   state.recording.Add(span);
+  state.follows.Add(span);
   *report.mutable_pulses() = state.pulses.Report(catalog, span, state.recording.busy(), agents);
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(catalog, briefing, calls_itself, report);

@@ -1,0 +1,152 @@
+#include "engine/recording/follow_planner.h"
+
+#include <algorithm>
+
+#include "engine/core/settled.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr SpanId kLifeOfCallee = kHour / kSpanLength;
+constexpr SpanId kLifeOfKey = 5 * kMinute / kSpanLength;
+// The last span's weight in an owner's rates.
+constexpr double kWeightOfSpan = 0.25;
+// Each new window is a new plan for the agent, so a window stays until it is off by this factor.
+constexpr double kSlack = 1.25;
+
+std::pair<std::vector<ServiceId>, std::string> IdentityOf(const Owner& owner) {
+  return {owner.services, owner.services.empty() ? owner.name : ""};
+}
+
+void Blend(double& mean, double latest) {
+  mean = mean == 0 ? latest : mean + kWeightOfSpan * (latest - mean);
+}
+
+double ShareWithin(double limit, double count) { return count <= limit ? 1 : limit / count; }
+
+}  // namespace
+
+void FollowPlanner::AddUnixPeers(const HostSpan& span, const OtherTraffic& call) {
+  const auto join = [&](uint32_t server) {
+    if (server == kUnknownOwner || server == call.owner) return;
+    const Identity from = IdentityOf(span.owners[call.owner]);
+    const Identity to = IdentityOf(span.owners[server]);
+    owners_[from].unix_peers[to] = owners_[to].unix_peers[from] = now_;
+    owners_[from].last_seen = owners_[to].last_seen = now_;
+  };
+  for (uint32_t place = 0; place < span.owners.size(); ++place) {
+    if (std::ranges::count(span.owners[place].services, call.service) > 0) join(place);
+  }
+  for (const UnlistedServer& server : span.unlisted_servers) {
+    if (call.service == kNoService && server.path == call.path) join(server.owner);
+  }
+}
+
+void FollowPlanner::Add(const HostSpan& span) {
+  now_ = span.span;
+  struct Counts {
+    double requests = 0;
+    double calls = 0;
+    std::vector<ServiceId> callees;
+  };
+  std::vector<Counts> counts(span.owners.size());
+  for (const Channel& channel : span.channels) {
+    Counts& own = counts[channel.owner];
+    for (const Channel::Peer& peer : channel.peers)
+      (channel.inbound ? own.requests : own.calls) += peer.requests;
+    if (!channel.inbound && !channel.udp) own.callees.push_back(channel.service);
+  }
+  for (const OtherTraffic& other : span.other) {
+    if (other.inbound || other.owner == kUnknownOwner) continue;
+    if (other.kind == OtherTraffic::Kind::kUnix) {
+      AddUnixPeers(span, other);
+      counts[other.owner].calls += other.count;
+      if (other.service != kNoService) counts[other.owner].callees.push_back(other.service);
+    } else if (other.kind == OtherTraffic::Kind::kOutside && other.service == kNoService) {
+      counts[other.owner].calls += other.count;
+    }
+  }
+  for (uint32_t place = kUnknownOwner + 1; place < span.owners.size(); ++place) {
+    const Identity identity = IdentityOf(span.owners[place]);
+    if (identity.first.empty() && !owners_.contains(identity)) continue;
+    Known& known = owners_[identity];
+    if (!identity.first.empty()) known.last_seen = now_;
+    for (const uint32_t key : span.owners[place].keys) known.keys[key] = now_;
+    for (const ServiceId callee : counts[place].callees)
+      known.callees.try_emplace(callee, Seen{.first = now_}).first->second.last = now_;
+    Blend(known.requests, counts[place].requests);
+    Blend(known.calls, counts[place].calls);
+  }
+  Forget();
+}
+
+void FollowPlanner::Forget() {
+  const auto is_old = [this](SpanId seen, SpanId life) { return std::abs(now_ - seen) > life; };
+  std::erase_if(owners_, [&](const auto& entry) { return is_old(entry.second.last_seen, kLifeOfCallee); });
+  for (auto& [identity, known] : owners_) {
+    std::erase_if(known.keys, [&](const auto& entry) { return is_old(entry.second, kLifeOfKey); });
+    std::erase_if(known.callees, [&](const auto& entry) { return is_old(entry.second.last, kLifeOfCallee); });
+    std::erase_if(known.unix_peers, [&](const auto& entry) { return is_old(entry.second, kLifeOfKey); });
+  }
+}
+
+// No claim is tested for an owner that several services share.
+uint32_t FollowPlanner::PeriodOf(const Identity& owner, const Known& known, const pb::Briefing& briefing,
+                                 const std::set<ServiceId>& marked) const {
+  if (owner.first.size() != 1) return 0;
+  const ServiceId service = owner.first.front();
+  if (marked.contains(service)) return 1;
+  uint32_t period = 0;
+  for (const auto& [callee, seen] : known.callees) {
+    if (callee == service || IsSettled(briefing, ClaimOf(service, ClaimKind::kDepends, callee))) continue;
+    if (now_ - seen.first < kYouthOfCall) return 1;
+    period = kSpansForEachLook;
+  }
+  return period;
+}
+
+void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes, pb::Recording& recording) {
+  std::set<ServiceId> marked;
+  for (const pb::Wish& wish : wishes.list()) {
+    if (wish.kind() == pb::Wish::ON_REPLIES) marked.insert(wish.caller());
+  }
+  // A trial goes on over a Unix socket only if both ends are followed at once.
+  std::map<Identity, uint32_t> periods;
+  std::vector<std::pair<Identity, uint32_t>> pending;
+  for (const auto& [identity, known] : owners_) {
+    if (const uint32_t period = PeriodOf(identity, known, briefing, marked))
+      pending.emplace_back(identity, period);
+  }
+  while (!pending.empty()) {
+    const auto [identity, period] = pending.back();
+    pending.pop_back();
+    const auto known = owners_.find(identity);
+    if (known == owners_.end() || (periods.contains(identity) && periods[identity] <= period)) continue;
+    periods[identity] = period;
+    for (const auto& [peer, seen] : known->second.unix_peers) pending.emplace_back(peer, period);
+  }
+
+  const auto share_of = [](const Known& known) {
+    return std::min(ShareWithin(kChannelLimit, known.requests),
+                    ShareWithin(kMostOfOwner, known.requests + known.calls));
+  };
+  double exchanges = 0;
+  for (const auto& [identity, period] : periods) {
+    const Known& known = owners_.at(identity);
+    exchanges += share_of(known) * (known.requests + known.calls);
+  }
+  for (const auto& [identity, period] : periods) {
+    Known& known = owners_.at(identity);
+    const double until = kWholeSpan * share_of(known) * ShareWithin(kMostOfHost, exchanges);
+    if (until > known.until * kSlack || until * kSlack < known.until)
+      known.until = std::max(static_cast<Offset>(until), 1);
+    for (const auto& [key, seen] : known.keys) {
+      pb::Recording::Follow& follow = *recording.add_follows();
+      follow.set_owner(key);
+      follow.set_until_us(known.until);
+      if (period > 1) follow.set_period(period);
+    }
+  }
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,65 @@
+// Following an owner's threads costs its host CPU, and the rows cost bytes. So an agent follows only the
+// owners that its analyzer names, and each only from the start of a span until a time that is fixed
+// beforehand. No coin of the span can change which calls are listed.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "engine/span/host_span.h"
+#include "proto/analysis.pb.h"
+#include "proto/recording.pb.h"
+
+namespace ripplemap {
+
+// How much of that span the order covers, or 0.
+inline Offset FollowedUntil(const pb::Recording::Follow& follow, SpanId span) {
+  if (follow.period() > 1 && span % follow.period() != 0) return 0;
+  return static_cast<Offset>(std::min<uint32_t>(follow.until_us(), kWholeSpan));
+}
+
+// Chooses the owners to follow on one host. Not thread-safe.
+class FollowPlanner {
+ public:
+  // About the most requests and calls that are followed in a span, of one owner and of the host.
+  static constexpr uint32_t kMostOfOwner = 8000;
+  static constexpr uint32_t kMostOfHost = 32000;
+  // A service whose call is unsettled, though no test asks for holds, is followed in every span while the
+  // call is this young, and then in one span of so many.
+  static constexpr SpanId kYouthOfCall = 10 * kMinute / kSpanLength;
+  static constexpr uint32_t kSpansForEachLook = 8;
+
+  void Add(const HostSpan& span);
+  // Adds the `follows`. `wishes` are those of the host's tests.
+  void Plan(const pb::Briefing& briefing, const pb::Wishes& wishes, pb::Recording& recording);
+
+ private:
+  // An owner keeps this from span to span: its services, or else its name.
+  using Identity = std::pair<std::vector<ServiceId>, std::string>;
+  struct Seen {
+    SpanId first = 0;
+    SpanId last = 0;
+  };
+  struct Known {
+    SpanId last_seen = 0;
+    std::map<uint32_t, SpanId> keys;  // with when each was last seen
+    std::map<ServiceId, Seen> callees;
+    std::map<Identity, SpanId> unix_peers;  // its clients and its servers
+    double requests = 0;                    // in a span, lately
+    double calls = 0;
+    Offset until = 0;  // as last planned
+  };
+
+  void AddUnixPeers(const HostSpan& span, const OtherTraffic& call);
+  void Forget();
+  // 0 if it needs no following.
+  uint32_t PeriodOf(const Identity& owner, const Known& known, const pb::Briefing& briefing,
+                    const std::set<ServiceId>& marked) const;
+
+  std::map<Identity, Known> owners_;
+  SpanId now_ = 0;
+};
+
+}  // namespace ripplemap
