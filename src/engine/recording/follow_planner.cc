@@ -96,7 +96,7 @@ uint32_t FollowPlanner::PeriodOf(const Identity& owner, const Known& known, cons
   if (owner.first.size() != 1) return 0;
   const ServiceId service = owner.first.front();
   if (marked.contains(service)) return 1;
-  uint32_t period = 0;
+  uint32_t period = known.callees.empty() ? 0 : kSpansForEachCheck;
   for (const auto& [callee, seen] : known.callees) {
     if (callee == service || IsSettled(briefing, ClaimOf(service, ClaimKind::kDepends, callee))) continue;
     if (now_ - seen.first < kYouthOfCall) return 1;

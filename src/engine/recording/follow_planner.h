@@ -30,6 +30,8 @@ class FollowPlanner {
   // call is this young, and then in one span of so many.
   static constexpr SpanId kYouthOfCall = 10 * kMinute / kSpanLength;
   static constexpr uint32_t kSpansForEachLook = 8;
+  // One whose calls are all settled is still followed now and then, so that its gains stay true.
+  static constexpr uint32_t kSpansForEachCheck = 2 * kSpansForEachLook;
 
   void Add(const HostSpan& span);
   // Adds the `follows`. `wishes` are those of the host's tests.

@@ -12,6 +12,7 @@
 #include "formats/records/channel_table.h"
 #include "formats/records/outline.h"
 #include "formats/records/owner_table.h"
+#include "formats/records/trace_table.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
@@ -34,6 +35,7 @@ struct Head {
   uint64_t flow_table_bytes = 0;
   uint64_t census_table_bytes = 0;
   uint64_t owner_table_bytes = 0;
+  uint64_t trace_table_bytes = 0;
   uint64_t pulse_bytes = 0;
   std::string_view reply_tables;
 
@@ -45,10 +47,10 @@ struct Head {
 
 uint64_t Checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-// The version lies before the checked bytes, and RMB2 and RMB3 differ in one bit.
+// The version lies before the checked bytes, so it is added in.
 uint64_t HeadChecksum(std::string_view batch, const Prefix& prefix) {
   return Checksum(batch.substr(kCheckedFrom, prefix.head_bytes - kCheckedFrom)) +
-         (prefix.version == '3' ? 1 : 0);
+         std::max(prefix.version - '2', 0);
 }
 
 void CheckLimits(const BatchHeader& header, const RecordCounts& counts) {
@@ -74,7 +76,10 @@ void CheckLimits(const BatchHeader& header, const RecordCounts& counts) {
 
 void CheckOwners(const Batch& batch) {
   const auto missing = [&](const auto& record) { return record.owner > batch.owners.size(); };
-  if (std::ranges::any_of(batch.channels, missing) || std::ranges::any_of(batch.census, missing)) {
+  const auto lacks_server = [&](const CallTrace& trace) { return trace.unix_server > batch.owners.size(); };
+  if (std::ranges::any_of(batch.channels, missing) || std::ranges::any_of(batch.census, missing) ||
+      std::ranges::any_of(batch.followed, missing) || std::ranges::any_of(batch.traces, missing) ||
+      std::ranges::any_of(batch.traces, lacks_server)) {
     throw Error("a batch refers to an owner that it doesn't have");
   }
 }
@@ -111,7 +116,7 @@ Prefix ReadPrefix(std::string_view bytes) {
 }
 
 Head ReadHead(std::string_view bytes) {
-  if (BatchLength(bytes) == 0) throw Error("not a batch of format RMB1, RMB2 or RMB3");
+  if (BatchLength(bytes) == 0) throw Error("not a batch of format RMB1 to RMB4");
   const Prefix prefix = ReadPrefix(bytes);
   if (bytes.size() < prefix.head_bytes) throw Error("a batch is cut short");
   bytes = bytes.substr(0, prefix.head_bytes);
@@ -137,7 +142,8 @@ Head ReadHead(std::string_view bytes) {
     head.census_table_bytes = in.GetNumber();
     head.owner_table_bytes = in.GetNumber();
   }
-  if (prefix.version == '3') head.pulse_bytes = in.GetNumber();
+  if (prefix.version >= '3') head.pulse_bytes = in.GetNumber();
+  if (prefix.version >= '4') head.trace_table_bytes = in.GetNumber();
   head.reply_tables = in.Rest();
   CheckLimits(summary.header, summary);
   return head;
@@ -218,10 +224,12 @@ Batch Decode(std::string_view bytes, bool for_analysis, std::vector<FlowCount>* 
   }
   batch.census = DecodeCensus(head.Rows(TakeBytes(body, head.census_table_bytes), summary.census));
   batch.owners = DecodeOwners(TakeBytes(body, head.owner_table_bytes), summary.owners);
+  const std::string_view traces = TakeBytes(body, head.trace_table_bytes);
   ChannelTable table =
       (outline != nullptr ? OutlineChannels : DecodeChannels)(body, summary.channels, summary.messages);
   batch.channels = std::move(table.channels);
   batch.old_agent = summary.header.source == Source::kAgent && !table.has_marks;
+  if (outline == nullptr) DecodeTraces(traces, batch);
   CheckOwners(batch);
   return batch;
 }
@@ -248,6 +256,7 @@ EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> mo
           .flow_table = EncodeFlows(batch.flows, more_flows, span),
           .census_table = EncodeCensus(batch.census),
           .owner_table = EncodeOwners(batch.owners),
+          .trace_table = EncodeTraces(batch),
           .channel_table = has_channel_table ? EncodeChannels(batch.channels) : "",
           .pulses = batch.pulses};
 }
@@ -265,13 +274,15 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   for (const uint32_t count : {counts.messages, counts.requests}) fields.Put(count, 20);
   fields.PutNumber(records.census_table.size());
   fields.PutNumber(records.owner_table.size());
-  if (!records.pulses.empty()) fields.PutNumber(records.pulses.size());
+  // The oldest format that can hold it, so that a collector that has yet to be upgraded takes what it can.
+  Prefix prefix{.version = !records.trace_table.empty() ? '4' : !records.pulses.empty() ? '3' : '2'};
+  if (prefix.version >= '3') fields.PutNumber(records.pulses.size());
+  if (prefix.version >= '4') fields.PutNumber(records.trace_table.size());
 
-  Prefix prefix{.version = records.pulses.empty() ? '2' : '3'};
   std::string bytes = std::string(sizeof prefix, '\0') + std::move(fields).Finish() + records.reply_tables;
   prefix.head_bytes = bytes.size();
   bytes.append(records.pulses).append(records.flow_table).append(records.census_table);
-  bytes.append(records.owner_table).append(records.channel_table);
+  bytes.append(records.owner_table).append(records.trace_table).append(records.channel_table);
   if (bytes.size() > kMaxBatchBytes) {
     throw Error("a batch has {} bytes, and the limit is {}", bytes.size(), kMaxBatchBytes);
   }
@@ -293,6 +304,7 @@ EncodedRecords TakeApartBatch(std::string_view bytes) {
           .flow_table = std::string(TakeBytes(body, head.flow_table_bytes)),
           .census_table = std::string(TakeBytes(body, head.census_table_bytes)),
           .owner_table = std::string(TakeBytes(body, head.owner_table_bytes)),
+          .trace_table = std::string(TakeBytes(body, head.trace_table_bytes)),
           .channel_table = std::string(body),
           .pulses = std::string(pulses)};
 }
@@ -322,7 +334,7 @@ std::vector<ClientReplies> RepliesByClient(std::string_view bytes) {
 size_t BatchLength(std::string_view bytes) {
   if (bytes.size() < sizeof(Prefix) || !bytes.starts_with(kBatchMagic)) return 0;
   const Prefix prefix = ReadPrefix(bytes);
-  const bool sane = prefix.version >= '1' && prefix.version <= '3' && sizeof prefix <= prefix.head_bytes &&
+  const bool sane = prefix.version >= '1' && prefix.version <= '4' && sizeof prefix <= prefix.head_bytes &&
                     prefix.head_bytes <= prefix.bytes && prefix.bytes <= kMaxBatchBytes;
   return sane ? prefix.bytes : 0;
 }

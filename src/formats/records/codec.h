@@ -40,6 +40,7 @@ struct EncodedRecords {
   std::string flow_table;
   std::string census_table;
   std::string owner_table;
+  std::string trace_table;
   std::string channel_table;
   std::string pulses;
 };

@@ -9,6 +9,7 @@
 #include "formats/records/port_proxy.h"
 #include "formats/records/program.h"
 #include "formats/records/refusals.h"
+#include "formats/records/route_keys.h"
 
 namespace ripplemap {
 namespace {
@@ -367,6 +368,7 @@ void HostOwners::Merge(bool in_doubt) {
     for (Found* member : members) {
       member->place = place;
       owner.name = std::min(owner.name, NameOf(*member->record));
+      if (const uint32_t part = KeyOfOwner(member->record); !Has(owner.keys, part)) owner.keys.push_back(part);
     }
     for (const ServiceId service : owner.services) {
       if (const auto [entry, added] = server_of_.emplace(service, place); !added)

@@ -5,6 +5,7 @@
 
 #include "formats/records/channel_table.h"
 #include "formats/records/codec.h"
+#include "formats/records/trace_table.h"
 #include "formats/records/unanswered.h"
 
 namespace ripplemap {
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kRecordBytes = kMaxBatchBytes / kMaxBatchRecords;
 constexpr size_t kReplyTrialBytes = 2 * kRecordBytes;  // it may have a table to itself
 constexpr size_t kMessageBytes = 24;
+constexpr size_t kTraceBytes = kMaxBatchBytes / kMaxBatchTraces;
 constexpr size_t kListenerBytes = 24;
 static_assert(kMaxBatchBytes / kMessageBytes <= kMaxBatchMessages);
 // The most messages in one part of a long channel. Such a part fits in a batch beside any owner.
@@ -94,6 +96,20 @@ void PieceWriter::Add(ChannelRecord channel) {
   for (ChannelRecord& part : CutUp(std::move(channel))) add(part);
 }
 
+// Both of its owners must be in its batch.
+void PieceWriter::Add(CallTrace trace) {
+  size_t bytes = kTraceBytes;
+  for (const uint32_t owner : {trace.owner, trace.unix_server})
+    bytes += owner == 0 ? 0 : BytesOf(owners_.at(owner - 1).record);
+  if (reserved_ + bytes > kMaxBatchBytes) Flush();
+  if (bytes <= kMaxBatchBytes && Reserve(0, trace.unix_server) && Reserve(kTraceBytes, trace.owner))
+    batch_.traces.push_back(trace);
+}
+
+void PieceWriter::Add(FollowedRecord record) {
+  if (Reserve(kRecordBytes, record.owner)) batch_.followed.push_back(record);
+}
+
 void PieceWriter::Add(FlowChannel channel) {
   for (std::span<const FlowChannel::Start> rest = channel.starts; !rest.empty();) {
     const bool has_room = Reserve(kRecordBytes);
@@ -123,6 +139,8 @@ void PieceWriter::Flush() {
   reserved_ = kept * kRecordBytes;
   batch_.owners.clear();
   batch_.channels.clear();
+  batch_.traces.clear();
+  batch_.followed.clear();
   batch_.pulses.clear();
 }
 

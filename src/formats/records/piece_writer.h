@@ -29,6 +29,8 @@ class PieceWriter {
   void Add(CensusRecord record);
   // It may have any number of messages.
   void Add(ChannelRecord channel);
+  void Add(CallTrace trace);
+  void Add(FollowedRecord record);
   // The channel's starts must stay where they are until the next Flush or Close.
   void Add(FlowChannel channel);
   // A part of Batch::pulses that can be parsed by itself.

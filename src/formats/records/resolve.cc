@@ -14,6 +14,7 @@
 #include "formats/records/leads.h"
 #include "formats/records/path_names.h"
 #include "formats/records/refusals.h"
+#include "formats/records/resolve_traces.h"
 #include "formats/records/route_keys.h"
 #include "formats/records/unanswered.h"
 #include "formats/records/unix_calls.h"
@@ -71,6 +72,7 @@ class SpanBuilder {
     AddRefusals(catalog_, owners_, batches_, result_);
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
     AddUnixCalls(owners_, batches_, result_);
+    AddTraces(owners_, batches_, result_);
     return std::move(result_);
   }
 

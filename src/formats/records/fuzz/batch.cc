@@ -34,5 +34,11 @@ void ripplemap::Fuzz(std::string_view input) {
   Try(AssembleBatch(header, {.counts = {.replies = count}, .reply_tables = table}));
   Try(AssembleBatch(header, {.counts = {.census = count}, .census_table = table}));
   Try(AssembleBatch(header, {.counts = {.owners = count}, .owner_table = table}));
+  EncodedRecords traced = EncodeRecords(
+      {.header = header,
+       .owners = {{}, {}},
+       .channels = {{.inbound = true, .replies = {{1, 2}, {3, 4}}}, {.replies = {{5, 6}, {7, 8}}}}});
+  traced.trace_table = table;
+  Try(AssembleBatch(header, traced));
   Try(AssembleBatch(header, {.counts = {.channels = count, .messages = messages}, .channel_table = table}));
 }

@@ -14,6 +14,10 @@ auto Fields(const Message& message) {
 }
 auto Fields(const Trial& trial) { return std::tuple(trial.at, trial.name, Fields(trial.coin)); }
 auto Fields(const CensusRecord& entry) { return entry; }
+auto Fields(const CallTrace& trace) {
+  return std::tuple(trace.owner, trace.unix_server, trace.reply, trace.answer, trace.idle_since, trace.replied,
+                    trace.resumed, trace.answered, trace.call, trace.request, trace.witness, trace.closed);
+}
 
 auto Fields(const FlowRecord& flow) {
   return std::tuple(flow.ends, flow.start, flow.duration_us, flow.direction, flow.kind, Fields(flow.coin),
@@ -87,7 +91,7 @@ Batch SampleBatch(const BatchHeader& header, size_t flows) {
 bool SameBatch(const Batch& a, const Batch& b) {
   return Fields(a.header) == Fields(b.header) && SameRecords(a.flows, b.flows) &&
          SameRecords(a.replies, b.replies) && SameRecords(a.census, b.census) && a.owners == b.owners &&
-         SameRecords(a.channels, b.channels);
+         SameRecords(a.channels, b.channels) && SameRecords(a.traces, b.traces) && a.followed == b.followed;
 }
 
 }  // namespace ripplemap

@@ -1,0 +1,91 @@
+#include "engine/recording/follow_planner.h"
+
+#include <gmock/gmock.h>
+
+#include "engine/span/claim_key.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+// A proxy calls an app over a Unix socket, and the app calls a database. Each owner's key is its place.
+constexpr ServiceId kProxy = 0;
+constexpr ServiceId kApp = 1;
+constexpr ServiceId kDatabase = 2;
+
+class Following : public testing::Test {
+ protected:
+  void Run(SpanId spans, uint32_t requests = 100, bool over_unix = false) {
+    HostSpan span{.owners = {{},
+                             {.services = {kProxy}, .keys = {1}},
+                             {.services = {kApp}, .keys = {2}},
+                             {.services = {kDatabase}, .keys = {3}}},
+                  .channels = {{.inbound = true, .service = kApp, .owner = 2, .peers = {{0, requests}}},
+                               {.service = kDatabase, .owner = 2, .peers = {{0, requests}}}}};
+    if (over_unix)
+      span.other.push_back({.kind = OtherTraffic::Kind::kUnix, .service = kApp, .count = 5, .owner = 1});
+    for (SpanId i = 0; i < spans; ++i) {
+      span.span = ++now_;
+      planner_.Add(span);
+    }
+    recording_.Clear();
+    planner_.Plan(briefing_, wishes_, recording_);
+  }
+  // By key: in how many of 16 spans it is followed.
+  std::map<uint32_t, int> Looks() const {
+    std::map<uint32_t, int> looks;
+    for (const pb::Recording::Follow& follow : recording_.follows()) {
+      for (SpanId span = 0; span < 16; ++span) looks[follow.owner()] += FollowedUntil(follow, span) > 0;
+    }
+    return looks;
+  }
+  void Settle(ServiceId caller, ServiceId callee) {
+    briefing_.add_settled(ClaimOf(caller, ClaimKind::kDepends, callee));
+    std::ranges::sort(*briefing_.mutable_settled());
+  }
+  void WishForMarks() {
+    pb::Wish& wish = *wishes_.add_list();
+    wish.set_kind(pb::Wish::ON_REPLIES);
+    wish.set_caller(kApp);
+  }
+
+  FollowPlanner planner_;
+  pb::Briefing briefing_;
+  pb::Wishes wishes_;
+  pb::Recording recording_;
+  SpanId now_ = 1000;
+};
+
+TEST_F(Following, ACallerIsFollowedAlwaysOnlyWhileItsCallIsNewOrHeld) {
+  Run(1);
+  EXPECT_THAT(Looks(), ElementsAre(Pair(2, 16)));
+  Run(FollowPlanner::kYouthOfCall);
+  EXPECT_THAT(Looks(), ElementsAre(Pair(2, 2)));
+  Settle(kApp, kDatabase);
+  Run(1);
+  EXPECT_THAT(Looks(), ElementsAre(Pair(2, 1)));
+  WishForMarks();
+  Run(1);
+  EXPECT_THAT(Looks(), ElementsAre(Pair(2, 16)));
+}
+
+TEST_F(Following, BothEndsOfAUnixSocketAreFollowedTogether) {
+  Settle(kProxy, kApp);
+  WishForMarks();
+  Run(1, 100, true);
+  EXPECT_THAT(Looks(), ElementsAre(Pair(1, 16), Pair(2, 16)));
+}
+
+TEST_F(Following, ABusyOwnerIsFollowedAsFarAsItsRequestsAreRecordedAndSmallChangesMakeNoNewPlan) {
+  Run(1, 10 * kChannelLimit);
+  EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan / 10);
+  Run(20, 11 * kChannelLimit);
+  EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan / 10);
+  Run(40, kChannelLimit / 2);
+  EXPECT_EQ(recording_.follows(0).until_us(), kWholeSpan);
+}
+
+}  // namespace
+}  // namespace ripplemap
