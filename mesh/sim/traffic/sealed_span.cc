@@ -47,7 +47,8 @@ void DropUnrecorded(Channel& channel) {
 
 }  // namespace
 
-SealedSpan::SealedSpan(const Mesh& mesh, const Program& program, const Links& links, SpareChunks& spares, Parts parts)
+SealedSpan::SealedSpan(const Mesh& mesh, const Program& program, const Links& links, SpareChunks& spares,
+                       Parts parts)
     : mesh_(&mesh), program_(&program), links_(&links), spares_(&spares), parts_(std::move(parts)) {}
 
 // The largest go first, so that no thread is left with a busy host at the end.

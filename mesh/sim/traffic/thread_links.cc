@@ -121,6 +121,7 @@ class Linker {
       CallTrace& trace = traces_.emplace_back(CallTrace{.owner = owner_,
                                                         .reply = call.reply,
                                                         .answer = call.answer,
+                                                        .called = call.at,
                                                         .replied = call.replied,
                                                         .answered = answered});
       const Offset next_send = TimeWork(steps, call, trace);
@@ -139,14 +140,13 @@ class Linker {
     }
   }
 
-  // Sets when the request's work stood still, and returns when it next sent something. A blocked thread takes
+  // Sets `idle_since` and `resumed`, and returns when the request next sent something. A blocked thread takes
   // no part in the calls that it left to others.
   Offset TimeWork(std::span<const Step> steps, const Step& call, CallTrace& trace) const {
     Offset next_send = CallTrace::kNever;
     trace.idle_since = call.at;
     trace.resumed = call.end;
     const auto runs = [&](Offset from, Offset until) {
-      if (from <= call.replied) trace.idle_since = std::max(trace.idle_since, std::min(until, call.replied));
       if (until > call.replied) trace.resumed = std::min(trace.resumed, std::max(from, call.replied));
     };
     for (const Step& step : steps) {
@@ -154,8 +154,9 @@ class Linker {
       if (step.kind == Kind::kWork) runs(step.at, step.end);
       runs(step.at, step.at);
       runs(step.end, step.end);
-      if ((step.kind == Kind::kCall || step.kind == Kind::kAnswer) && step.at >= call.end)
-        next_send = std::min(next_send, step.at);
+      if (step.kind != Kind::kCall && step.kind != Kind::kAnswer) continue;
+      if (step.at <= call.replied) trace.idle_since = std::max(trace.idle_since, step.at);
+      if (step.at >= call.end) next_send = std::min(next_send, step.at);
     }
     return next_send;
   }

@@ -84,8 +84,7 @@ struct HostAnalyzer::State {
   }
 
   // Any of the host's services will do to carry it to a shard.
-  void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing,
-                        pb::Wishes& wishes) {
+  void WishForRecording(std::span<const ServiceId> here, const pb::Briefing& briefing, pb::Wishes& wishes) {
     pb::Recording plan = recording.Plan(briefing, wishes, pulses.timed());
     follows.Plan(briefing, wishes, plan);
     std::string bytes = plan.SerializeAsString();

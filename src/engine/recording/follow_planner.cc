@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "engine/core/settled.h"
-
 namespace ripplemap {
 namespace {
 
@@ -91,31 +89,24 @@ void FollowPlanner::Forget() {
 }
 
 // No claim is tested for an owner that several services share.
-uint32_t FollowPlanner::PeriodOf(const Identity& owner, const Known& known, const pb::Briefing& briefing,
-                                 const std::set<ServiceId>& marked) const {
+uint32_t FollowPlanner::PeriodOf(const Identity& owner, const Known& known,
+                                 const std::set<ServiceId>& tested) const {
   if (owner.first.size() != 1) return 0;
-  const ServiceId service = owner.first.front();
-  if (marked.contains(service)) return 1;
-  uint32_t period = known.callees.empty() ? 0 : kSpansForEachCheck;
-  for (const auto& [callee, seen] : known.callees) {
-    if (callee == service || IsSettled(briefing, ClaimOf(service, ClaimKind::kDepends, callee))) continue;
-    if (now_ - seen.first < kYouthOfCall) return 1;
-    period = kSpansForEachLook;
-  }
-  return period;
+  const auto is_young = [this](const auto& callee) { return now_ - callee.second.first < kYouthOfCall; };
+  if (tested.contains(owner.first.front()) || std::ranges::any_of(known.callees, is_young)) return 1;
+  return known.callees.empty() ? 0 : kSpansForEachLook;
 }
 
 void FollowPlanner::Plan(const pb::Briefing& briefing, const pb::Wishes& wishes, pb::Recording& recording) {
-  std::set<ServiceId> marked;
+  std::set<ServiceId> tested(briefing.traced().begin(), briefing.traced().end());
   for (const pb::Wish& wish : wishes.list()) {
-    if (wish.kind() == pb::Wish::ON_REPLIES) marked.insert(wish.caller());
+    if (wish.kind() == pb::Wish::ON_REPLIES) tested.insert(wish.caller());
   }
   // A trial goes on over a Unix socket only if both ends are followed at once.
   std::map<Identity, uint32_t> periods;
   std::vector<std::pair<Identity, uint32_t>> pending;
   for (const auto& [identity, known] : owners_) {
-    if (const uint32_t period = PeriodOf(identity, known, briefing, marked))
-      pending.emplace_back(identity, period);
+    if (const uint32_t period = PeriodOf(identity, known, tested)) pending.emplace_back(identity, period);
   }
   while (!pending.empty()) {
     const auto [identity, period] = pending.back();

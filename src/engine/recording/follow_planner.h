@@ -26,12 +26,10 @@ class FollowPlanner {
   // About the most requests and calls that are followed in a span, of one owner and of the host.
   static constexpr uint32_t kMostOfOwner = 8000;
   static constexpr uint32_t kMostOfHost = 32000;
-  // A service whose call is unsettled, though no test asks for holds, is followed in every span while the
-  // call is this young, and then in one span of so many.
-  static constexpr SpanId kYouthOfCall = 10 * kMinute / kSpanLength;
-  static constexpr uint32_t kSpansForEachLook = 8;
-  // One whose calls are all settled is still followed now and then, so that its gains stay true.
-  static constexpr uint32_t kSpansForEachCheck = 2 * kSpansForEachLook;
+  // Chains are found from rows. So a service whose tests need none is still followed: in every span while one
+  // of its calls is this young, and then in one span of so many, which is the same on all hosts.
+  static constexpr SpanId kYouthOfCall = 20 * kMinute / kSpanLength;
+  static constexpr uint32_t kSpansForEachLook = 16;
 
   void Add(const HostSpan& span);
   // Adds the `follows`. `wishes` are those of the host's tests.
@@ -57,8 +55,7 @@ class FollowPlanner {
   void AddUnixPeers(const HostSpan& span, const OtherTraffic& call);
   void Forget();
   // 0 if it needs no following.
-  uint32_t PeriodOf(const Identity& owner, const Known& known, const pb::Briefing& briefing,
-                    const std::set<ServiceId>& marked) const;
+  uint32_t PeriodOf(const Identity& owner, const Known& known, const std::set<ServiceId>& tested) const;
 
   std::map<Identity, Known> owners_;
   SpanId now_ = 0;

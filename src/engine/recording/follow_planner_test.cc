@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "engine/span/claim_key.h"
-
 namespace ripplemap {
 namespace {
 
@@ -41,10 +39,6 @@ class Following : public testing::Test {
     }
     return looks;
   }
-  void Settle(ServiceId caller, ServiceId callee) {
-    briefing_.add_settled(ClaimOf(caller, ClaimKind::kDepends, callee));
-    std::ranges::sort(*briefing_.mutable_settled());
-  }
   void WishForMarks() {
     pb::Wish& wish = *wishes_.add_list();
     wish.set_kind(pb::Wish::ON_REPLIES);
@@ -62,9 +56,6 @@ TEST_F(Following, ACallerIsFollowedAlwaysOnlyWhileItsCallIsNewOrHeld) {
   Run(1);
   EXPECT_THAT(Looks(), ElementsAre(Pair(2, 16)));
   Run(FollowPlanner::kYouthOfCall);
-  EXPECT_THAT(Looks(), ElementsAre(Pair(2, 2)));
-  Settle(kApp, kDatabase);
-  Run(1);
   EXPECT_THAT(Looks(), ElementsAre(Pair(2, 1)));
   WishForMarks();
   Run(1);
@@ -72,8 +63,9 @@ TEST_F(Following, ACallerIsFollowedAlwaysOnlyWhileItsCallIsNewOrHeld) {
 }
 
 TEST_F(Following, BothEndsOfAUnixSocketAreFollowedTogether) {
-  Settle(kProxy, kApp);
-  WishForMarks();
+  Run(FollowPlanner::kYouthOfCall + 1, 100, true);
+  EXPECT_THAT(Looks(), ElementsAre(Pair(1, 1), Pair(2, 1)));
+  briefing_.add_traced(kProxy);
   Run(1, 100, true);
   EXPECT_THAT(Looks(), ElementsAre(Pair(1, 16), Pair(2, 16)));
 }

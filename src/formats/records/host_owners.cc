@@ -368,7 +368,8 @@ void HostOwners::Merge(bool in_doubt) {
     for (Found* member : members) {
       member->place = place;
       owner.name = std::min(owner.name, NameOf(*member->record));
-      if (const uint32_t part = KeyOfOwner(member->record); !Has(owner.keys, part)) owner.keys.push_back(part);
+      if (const uint32_t part = KeyOfOwner(member->record); !Has(owner.keys, part))
+        owner.keys.push_back(part);
     }
     for (const ServiceId service : owner.services) {
       if (const auto [entry, added] = server_of_.emplace(service, place); !added)

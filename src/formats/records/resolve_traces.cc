@@ -16,18 +16,23 @@ void AddTraces(const HostOwners& owners, std::span<const Batch> batches, HostSpa
     }
   }
   // These bounds keep the differences of any two times within an Offset.
-  const auto is_sane = [](Offset time) { return time == CallTrace::kNever || (-kMinute < time && time < kMinute); };
+  const auto is_sane = [](Offset time) {
+    return time == CallTrace::kNever || (-kMinute < time && time < kMinute);
+  };
   for (size_t batch = 0; batch < batches.size(); ++batch) {
     for (CallTrace trace : batches[batch].traces) {
       trace.owner = owners.Find(batch, trace.owner);
       trace.unix_server = owners.Find(batch, trace.unix_server);
       const Offset until = span.owners[trace.owner].followed_until;
       if (until > 0 && trace.replied < until &&
-          std::ranges::all_of(std::array{trace.idle_since, trace.replied, trace.resumed, trace.answered}, is_sane))
+          std::ranges::all_of(
+              std::array{trace.called, trace.idle_since, trace.replied, trace.resumed, trace.answered},
+              is_sane))
         span.traces.push_back(trace);
     }
   }
-  std::ranges::sort(span.traces, {}, [](const CallTrace& trace) { return std::tie(trace.replied, trace.reply); });
+  std::ranges::sort(span.traces, {},
+                    [](const CallTrace& trace) { return std::tie(trace.replied, trace.reply); });
 }
 
 }  // namespace ripplemap

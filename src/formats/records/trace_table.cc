@@ -24,6 +24,7 @@ enum Packed : uint8_t {
   kAnswerLags,
   kNames,    // for each reply or answer that is not listed
   kTimes,    // for the same, from the time before
+  kCalled,   // from `called` until `idle_since`
   kIdle,     // from `idle_since` until `replied`
   kResumed,  // from `replied`, unless it is kNever
   kPackedColumns,
@@ -125,6 +126,7 @@ std::string EncodeTraces(const Batch& batch) {
     columns[kFlags].Put(FlagsOf(trace));
     replies.Put(trace.reply, trace.replied, columns);
     answers.Put(trace.answer, trace.answered, columns);
+    columns[kCalled].Put(static_cast<uint32_t>(trace.idle_since) - trace.called);
     columns[kIdle].Put(static_cast<uint32_t>(trace.replied) - trace.idle_since);
     if (trace.resumed != CallTrace::kNever) columns[kResumed].Put(Distance(trace.replied, trace.resumed));
   }
@@ -173,6 +175,7 @@ void DecodeTraces(std::string_view bytes, Batch& batch) {
     std::tie(trace.reply, trace.replied) = replies.Get(columns);
     std::tie(trace.answer, trace.answered) = answers.Get(columns);
     trace.idle_since = static_cast<Offset>(trace.replied - columns[kIdle].Get());
+    trace.called = static_cast<Offset>(trace.idle_since - columns[kCalled].Get());
     if ((flags & kNeverResumed) == 0)
       trace.resumed = static_cast<Offset>(Advance(trace.replied, columns[kResumed].Get()));
   }

@@ -29,11 +29,14 @@ Batch FollowedServer(uint32_t requests) {
   for (uint32_t i = 0; i < requests; ++i) {
     const Offset replied = static_cast<Offset>(i * (kWholeSpan / requests)) + about(50);
     const Message& reply = batch.channels[1].replies.emplace_back(Message{replied, uint32_t(random())});
-    const Message& answer = batch.channels[0].replies.emplace_back(Message{replied + 900, uint32_t(random())});
+    const Message& answer =
+        batch.channels[0].replies.emplace_back(Message{replied + 900, uint32_t(random())});
+    const Offset called = replied - about(4000);
     batch.traces.push_back({.owner = 1,
                             .reply = reply.name,
                             .answer = answer.name,
-                            .idle_since = replied - about(4000),
+                            .called = called,
+                            .idle_since = called,
                             .replied = replied + about(20),
                             .resumed = replied + 20 + about(200),
                             .answered = answer.at - about(20),
@@ -53,6 +56,7 @@ TEST(TraceTable, AnyRowsSurvive) {
              .unix_server = static_cast<uint32_t>(random() % 2),
              .reply = random() % 2 == 0 ? trace.reply : any(),
              .answer = random() % 2 == 0 ? trace.answer : any(),
+             .called = time(),
              .idle_since = time(),
              .replied = time(),
              .resumed = time(),

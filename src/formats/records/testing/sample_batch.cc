@@ -15,8 +15,9 @@ auto Fields(const Message& message) {
 auto Fields(const Trial& trial) { return std::tuple(trial.at, trial.name, Fields(trial.coin)); }
 auto Fields(const CensusRecord& entry) { return entry; }
 auto Fields(const CallTrace& trace) {
-  return std::tuple(trace.owner, trace.unix_server, trace.reply, trace.answer, trace.idle_since, trace.replied,
-                    trace.resumed, trace.answered, trace.call, trace.request, trace.witness, trace.closed);
+  return std::tuple(trace.owner, trace.unix_server, trace.reply, trace.answer, trace.called, trace.idle_since,
+                    trace.replied, trace.resumed, trace.answered, trace.call, trace.request, trace.witness,
+                    trace.closed);
 }
 
 auto Fields(const FlowRecord& flow) {
