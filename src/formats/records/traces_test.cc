@@ -9,6 +9,7 @@
 #include "formats/records/test_records.h"
 #include "formats/records/testing/sample_batch.h"
 #include "formats/records/trace_table.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
