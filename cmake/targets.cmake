@@ -10,6 +10,8 @@ pkg_check_modules(grpc REQUIRED IMPORTED_TARGET GLOBAL grpc++)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
+find_program(BPF_COMPILER clang REQUIRED)
+find_program(BPFTOOL bpftool PATHS /usr/sbin REQUIRED)
 add_custom_target(sanitized_tests)  # the unit tests and the fuzzers
 add_custom_target(layers ALL COMMAND ${CMAKE_COMMAND} -P cmake/layers.cmake WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 
@@ -94,6 +96,20 @@ function(ripple_proto name)
   add_library(${name}_proto STATIC ${outputs})
   target_include_directories(${name}_proto SYSTEM PUBLIC ${PROJECT_BINARY_DIR})
   target_link_libraries(${name}_proto PUBLIC ${libraries} ${arg_DEPS})
+endfunction()
+
+# ripple_bpf_skeleton(NAME STRUCT [FLAGS ...] [DEPENDS ...]): compiles bpf/NAME.bpf.c, and wraps it in NAME.skel.h.
+function(ripple_bpf_skeleton name struct)
+  cmake_parse_arguments(arg "" "" "FLAGS;DEPENDS" ${ARGN})
+  file(GLOB headers CONFIGURE_DEPENDS bpf/*.h)
+  add_custom_command(
+    OUTPUT ${name}.skel.h
+    COMMAND ${BPF_COMPILER} -O2 -g -Wall -Werror -target bpf -mcpu=v3 -ffreestanding ${arg_FLAGS}
+            -I/usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -I${PROJECT_SOURCE_DIR}/src
+            -c ${CMAKE_CURRENT_SOURCE_DIR}/bpf/${name}.bpf.c -o ${name}.debug.o
+    COMMAND ${BPFTOOL} gen object ${name}.bpf.o ${name}.debug.o
+    COMMAND ${BPFTOOL} gen skeleton ${name}.bpf.o name ${struct} > ${name}.skel.h
+    DEPENDS bpf/${name}.bpf.c ${headers} ${arg_DEPENDS})
 endfunction()
 
 # ripple_system_test(NAME [CORES N | TIMED] [DEPS ...])

@@ -6,6 +6,7 @@
 
 #include "plumbing/base/descriptor.h"
 #include "roles/agent/kernel/programs.h"
+#include "roles/agent/threads/follower.h"
 
 namespace ripplemap {
 namespace {
@@ -16,6 +17,7 @@ void LoadAll() {
   for (const Sensor sensor : {Sensor::kConnections, Sensor::kRequests, Sensor::kOwners}) {
     const Programs programs({.sensor = sensor});
   }
+  const Follower follower;
 }
 
 }  // namespace

@@ -1,0 +1,137 @@
+// Which input each thread of one process is working on, and whether that input alone can have set it going.
+//
+// A thread works on the input that it read last. A thread that is woken from its idle place takes over the
+// input of its waker. A thread that sleeps inside a job keeps its own, since its waker may only have freed a
+// lock. The stack pointer tells the two apart: a thread idles where it sleeps least deep, or where requests
+// find it.
+//
+// Such a link proves no wait, because a job may only have been queued behind the work on the input. An input
+// is the sole cause of a send in these cases, which journal/kernel-witnesses.md argues:
+//
+// - Alone. The whole process slept when it came. Since then nothing else has come in, and no timer that was
+// set
+//   before is near.
+// - Handed on. It woke its reader, and each thread from there to the sender had slept since before it came.
+// Each
+//   of them either slept inside this request's job, or acted within kBriefRun. No timer of theirs was near,
+//   and nothing else worked for the request meanwhile.
+// - In program order. The same, but the sender read the request and has never left its job. Others may then
+//   work for the request too, unless a timer woke them.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "roles/agent/threads/bpf/events.h"
+#include "roles/agent/threads/causes.h"
+
+namespace ripplemap::threads {
+
+// Each method takes the event that it is about. Events must come in order, with none missing.
+class Activity {
+ public:
+  static uint64_t ActorOf(const ThreadEvent& event) {
+    return event.goroutine != 0 ? event.goroutine : event.thread;
+  }
+
+  // For every event that is not of a socket, and for kSocketIsEmpty.
+  void Add(const ThreadEvent& event);
+
+  // When the message that was read had come, if the kernel's stamp is `stamp`, or 0 if there is none.
+  Nanos Arrival(const ThreadEvent& read, Nanos stamp);
+  // Returns whether the input woke the reader. `own_call` says that the reader sent the call.
+  bool Read(const ThreadEvent& read, const std::shared_ptr<Input>& input, bool own_call);
+  // The same for a request's first piece. Its reader becomes its handler.
+  void ReadRequest(const ThreadEvent& read, const std::shared_ptr<Input>& input);
+  // For what carries no request on, such as the end of a connection.
+  void ReadOther(const ThreadEvent& event);
+
+  Step Send(const ThreadEvent& send);
+  // For a connection's first send, which waited for the handshake that `dial` began at `dialled`.
+  Step SendFirst(const ThreadEvent& send, const Step& dial, Nanos dialled);
+  // For the first send after `request`. Says in it whether that came in program order.
+  Step Answer(const ThreadEvent& send, Request& request);
+
+  size_t size() const { return threads_.size() + goroutines_.size() + pipes_.size() + timers_.size(); }
+
+ private:
+  struct Sleep {
+    SleepKind kind = kSleepsOtherwise;
+    uint64_t stack = 0;
+    Nanos began = 0;
+    Nanos deadline = kNever;
+    bool inside = false;  // of a job
+  };
+
+  // A thread or a goroutine.
+  struct Actor {
+    std::shared_ptr<Input> input;
+    Nanos sole_until = 0;
+    std::shared_ptr<Request> handles;  // it read this request, and has not left its job
+  };
+
+  struct Goroutine : Actor {
+    uint64_t awaited = 0;  // the socket that its last read found empty
+  };
+
+  struct Thread : Actor {
+    bool awake = false;
+    Sleep sleep;               // its latest
+    Sleep roused_from;         // the one that something outside the process last ended
+    Nanos roused = 0;          // when that was, if it has neither read nor sent since
+    Nanos woken_early = 0;     // before it had quite gone to sleep
+    Nanos was_sole_until = 0;  // for this input, before it slept again
+    uint64_t woken_from = 0;   // the place from which this input woke it
+    uint64_t alarm_stack = 0;
+    Nanos alarm = kNever;
+    std::shared_ptr<Input> timer_input;  // under which it took its present deadline
+    Nanos timer_set = 0;
+    Nanos last_answered = 0;
+    uint64_t least_deep = 0;
+    absl::InlinedVector<uint64_t, 4> idle_places;
+    bool naps = false;
+    bool uses_sockets = false;
+  };
+
+  // The time since something outside last woke a process that was wholly asleep.
+  struct Burst {
+    Nanos began = 0;
+    Nanos until = 0;  // the first deadline that stood then, or 0 once something else has come in
+    std::shared_ptr<Input> input;
+  };
+
+  Thread& Find(uint32_t id);
+  Thread& Running(uint32_t id, Nanos now);
+  Actor& ActorIn(const ThreadEvent& event, Thread& thread);
+  void SetAwake(Thread& thread, bool awake, Nanos now);
+  bool IsRuntimesMonitor(const Thread& thread) const { return is_go_ && thread.naps && !thread.uses_sockets; }
+  bool IsInside(const Thread& thread, const Sleep& sleep) const;
+  void GoToSleep(const ThreadEvent& event);
+  void Wake(const ThreadEvent& event);
+  void WakeByThread(Thread& thread, const Thread& waker, Nanos now);
+  void WakeByTimer(Thread& thread, Nanos now);
+  void SetTimer(const ThreadEvent& event);
+  void ReadPipe(const ThreadEvent& event);
+  Nanos FirstTimer();
+  Nanos EndOfBriefRun(const Sleep& sleep, Nanos woken);
+  bool IsSole(const Actor& actor, Nanos now) const;
+  bool HasRival(const Input& input) const;
+
+  absl::flat_hash_map<uint32_t, std::unique_ptr<Thread>> threads_;
+  absl::flat_hash_map<uint64_t, Goroutine> goroutines_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Input>>
+      pipes_;  // that it writes, with the last writer's input
+  absl::flat_hash_map<uint64_t, Nanos> timers_;
+  absl::btree_multiset<Nanos> deadlines_;  // of the sleeping threads
+  std::vector<const Thread*> awake_;
+  Burst burst_;
+  Nanos asleep_since_ = 0;
+  Nanos unlisted_timers_until_ = 0;
+  bool is_go_ = false;
+  bool others_answer_ = false;  // a request was answered by another than its reader, which had blocked for it
+};
+
+}  // namespace ripplemap::threads

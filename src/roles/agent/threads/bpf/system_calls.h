@@ -1,0 +1,223 @@
+// What a task's system call is, and which file it names. libbpf finds the fields' offsets in the running
+// kernel's BTF.
+#pragma once
+
+#include <asm/unistd.h>
+#include <linux/bpf.h>
+#include <linux/futex.h>
+#include <linux/magic.h>
+// clang-format off: libbpf's headers need the kernel's types first.
+#include <bpf/bpf_core_read.h>
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+// clang-format on
+
+#include "roles/agent/threads/bpf/events.h"
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+
+struct sock_common {
+  unsigned int skc_hash;
+  uint16_t skc_family;
+  uint8_t skc_state;
+  struct hlist_node {
+    struct hlist_node** pprev;
+  } skc_bind_node;
+};
+struct sk_buff_head {
+  struct sk_buff* next;
+  uint32_t qlen;
+};
+struct sock {
+  struct sock_common __sk_common;
+  struct socket* sk_socket;
+  struct sk_buff_head sk_receive_queue;
+  uint32_t sk_max_ack_backlog;
+  uint16_t sk_protocol;
+  uint16_t sk_type;
+  uint8_t sk_shutdown;
+};
+struct tcp_sock {
+  uint32_t write_seq;
+  uint32_t copied_seq;
+  uint32_t rcv_nxt;
+  uint64_t tcp_mstamp;
+};
+struct udp_sock {
+  struct sk_buff_head reader_queue;
+};
+struct unix_sock {
+  struct unix_address* addr;
+  struct sock* peer;
+};
+struct sk_buff {
+  unsigned int len;
+  uint16_t transport_header;
+  uint16_t network_header;
+  unsigned char* head;
+};
+struct socket {
+  struct file* file;
+  struct sock* sk;
+};
+struct inode {
+  uint16_t i_mode;
+  unsigned long i_ino;
+  struct super_block {
+    unsigned long s_magic;
+  } * i_sb;
+};
+struct file {
+  struct inode* f_inode;
+  void* private_data;
+};
+struct files_struct {
+  struct fdtable {
+    unsigned int max_fds;
+    struct file** fd;
+  } * fdt;
+};
+struct task_struct {
+  unsigned int __state;
+  int pid;
+  struct task_struct* group_leader;
+  struct files_struct* files;
+  uint64_t start_time;
+};
+struct hrtimer {
+  int64_t _softexpires;
+  struct hrtimer_clock_base {
+    int64_t offset;
+  } * base;
+};
+struct hrtimer_sleeper {
+  struct task_struct* task;
+};
+struct pt_regs___x86 {
+  unsigned long orig_ax, di, si, dx, r10, r14, sp;
+};
+struct pt_regs___arm64 {
+  uint64_t regs[31];
+  uint64_t sp;
+  uint64_t orig_x0;
+  int syscallno;
+};
+
+#pragma clang attribute pop
+
+enum { kFamilyUnix = 1, kFamilyV4 = 2, kFamilyV6 = 10, kDatagramSocket = 2, kTcp = 6, kUdp = 17 };
+enum { kFileTypeBits = 0170000, kFifo = 0010000, kPeek = 2, kWouldBlock = -11, kReceiveIsShut = 1 };
+enum { kInterruptible = 1, kUninterruptible = 2, kDead = 0x80 };
+
+// A task's registers as it entered the kernel.
+struct Call {
+  int number;  // negative outside a system call
+  uint64_t arguments[4];
+  uint64_t stack;
+  uint64_t goroutine;  // the register in which Go keeps it
+};
+
+static __always_inline struct Call CallOf(struct task_struct* task) {
+  const void* registers = (const void*)bpf_task_pt_regs(task);
+  const struct pt_regs___x86* x86 = registers;
+  const struct pt_regs___arm64* arm = registers;
+  if (bpf_core_field_exists(x86->di))
+    return (struct Call){x86->orig_ax, {x86->di, x86->si, x86->dx, x86->r10}, x86->sp, x86->r14};
+  if (!bpf_core_field_exists(arm->orig_x0)) return (struct Call){-1};
+  return (struct Call){
+      arm->syscallno, {arm->orig_x0, arm->regs[1], arm->regs[2], arm->regs[3]}, arm->sp, arm->regs[28]};
+}
+
+static __always_inline bool Reads(int number) {
+  return number == __NR_read || number == __NR_readv || number == __NR_recvfrom || number == __NR_recvmsg ||
+         number == __NR_recvmmsg || number == __NR_splice;
+}
+
+static __always_inline bool Writes(int number) {
+  return number == __NR_write || number == __NR_writev || number == __NR_sendto || number == __NR_sendmsg ||
+         number == __NR_sendmmsg || number == __NR_sendfile || number == __NR_splice;
+}
+
+static __always_inline bool Peeks(const struct Call* call) {
+  return (call->number == __NR_recvfrom && (call->arguments[3] & kPeek)) ||
+         (call->number == __NR_recvmsg && (call->arguments[2] & kPeek));
+}
+
+static __always_inline bool WakesFutex(const struct Call* call) {
+  const int operation = call->arguments[1] & FUTEX_CMD_MASK;
+  return call->number == __NR_futex && operation != FUTEX_WAIT && operation != FUTEX_WAIT_BITSET &&
+         operation != FUTEX_LOCK_PI && operation != FUTEX_WAIT_REQUEUE_PI;
+}
+
+static __always_inline enum SleepKind KindOfSleep(const struct Call* call) {
+  switch (call->number) {
+#ifdef __NR_poll
+    case __NR_select:
+      return kSleepsOnFiles;
+    case __NR_epoll_wait:
+      return kSleepsInEpoll;
+    case __NR_poll:
+#endif
+    case __NR_ppoll:
+      return call->arguments[1] == 1 ? kSleepsOnOneFile : kSleepsOnFiles;
+    case __NR_pselect6:
+      return kSleepsOnFiles;
+    case __NR_epoll_pwait:
+    case __NR_epoll_pwait2:
+      return kSleepsInEpoll;
+    case __NR_futex:
+      return kSleepsOnFutex;
+    case __NR_nanosleep:
+    case __NR_clock_nanosleep:
+      return kSleepsForTime;
+    default:
+      return Reads(call->number) ? kSleepsOnOneFile : kSleepsOtherwise;
+  }
+}
+
+// What a descriptor stands for. If `object` is 0, it is of no interest.
+struct Target {
+  uint64_t object;
+  const struct sock* socket;  // null for a pipe
+  enum SocketKind kind;
+};
+
+// An accepted socket has its listener's name. A client may have bound one of its own, and is then in the
+// kernel's table of paths, or in the upper half of its table of sockets, which is for abstract names.
+static __always_inline bool HasListenersName(const struct sock* socket) {
+  enum { kFirstAbstractBucket = 256 };
+  return BPF_CORE_READ((const struct unix_sock*)socket, addr) &&
+         !BPF_CORE_READ(socket, __sk_common.skc_bind_node.pprev) &&
+         BPF_CORE_READ(socket, __sk_common.skc_hash) < kFirstAbstractBucket;
+}
+
+static __always_inline struct Target TargetOf(struct task_struct* task, uint32_t descriptor, bool writing) {
+  const struct Target none = {0};
+  const struct fdtable* table = task->files->fdt;
+  const struct file* file = 0;
+  if (descriptor >= table->max_fds) return none;
+  bpf_probe_read_kernel(&file, sizeof(void*), BPF_CORE_READ(table, fd) + descriptor);
+  const struct inode* inode = BPF_CORE_READ(file, f_inode);
+  const unsigned long system = BPF_CORE_READ(inode, i_sb, s_magic);
+  const void* inside = BPF_CORE_READ(file, private_data);
+  if (system == ANON_INODE_FS_MAGIC) return (struct Target){(uint64_t)inside};
+  if (system != SOCKFS_MAGIC)
+    return (BPF_CORE_READ(inode, i_mode) & kFileTypeBits) == kFifo ? (struct Target){(uint64_t)inode} : none;
+
+  const struct sock* socket = BPF_CORE_READ((const struct socket*)inside, sk);
+  struct Target target = {BPF_CORE_READ(inode, i_ino), socket};
+  const uint16_t family = BPF_CORE_READ(socket, __sk_common.skc_family);
+  if (family == kFamilyUnix) {
+    const struct sock* peer = BPF_CORE_READ((const struct unix_sock*)socket, peer);
+    const bool serves = HasListenersName(socket);
+    if (BPF_CORE_READ(socket, sk_type) == kDatagramSocket || !(serves || HasListenersName(peer)))
+      return (struct Target){(uint64_t)(writing ? peer : socket)};
+    target.kind = serves ? kUnixServer : kUnixClient;
+    return target;
+  }
+  const uint16_t protocol = BPF_CORE_READ(socket, sk_protocol);
+  if ((family != kFamilyV4 && family != kFamilyV6) || (protocol != kTcp && protocol != kUdp)) return none;
+  const bool accepted = BPF_CORE_READ(socket, sk_max_ack_backlog) != 0;
+  target.kind = protocol == kUdp ? kUdpSocket : accepted ? kTcpServer : kTcpClient;
+  return target;
+}

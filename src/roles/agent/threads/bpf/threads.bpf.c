@@ -1,0 +1,253 @@
+// Reports the sends, reads, sleeps, wake-ups and timers of the followed processes, and skips all other tasks.
+// It reads no payload. ../linker.h gives the events their meaning.
+//
+// One ring takes the events of all CPUs, so a cause always comes before its effect. For the same reason a
+// send is reported as it begins, and a read as it ends.
+#include "roles/agent/threads/bpf/system_calls.h"
+
+struct {
+  __uint(type, BPF_MAP_TYPE_RINGBUF);
+  __uint(max_entries, kThreadRingBytes);
+} thread_events SEC(".maps");
+
+// From the address of a process's main thread to its place.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, kFollowedPlaces);
+  __type(key, uint64_t);
+  __type(value, uint32_t);
+} followed SEC(".maps");
+
+struct FollowedPlace places[kFollowedPlaces];
+uint8_t hints[kFollowedHints];  // all zero unless every hook is attached
+
+enum { kNotFollowed = -1, kMostTries = 8 };
+
+static __always_inline uint64_t AddressOf(struct task_struct* task) {
+  uint64_t address = 0;
+  bpf_probe_read_kernel(&address, sizeof address, &task->group_leader);
+  return address;
+}
+
+static __always_inline int PlaceOf(struct task_struct* task) {
+  if (!hints[HintOfProcess(task->group_leader->start_time)]) return kNotFollowed;
+  const uint64_t address = AddressOf(task);
+  const uint32_t* found = bpf_map_lookup_elem(&followed, &address);
+  if (!found) return kNotFollowed;
+  const uint32_t place = *found % kFollowedPlaces;
+  return places[place].started_ns == task->group_leader->start_time ? place : kNotFollowed;
+}
+
+static __always_inline struct FollowedPlace* At(uint32_t place) {
+  uint64_t index = place;
+  __asm__ volatile("" : "+r"(index));  // Linux 6.1's verifier must see the mask
+  return &places[index % kFollowedPlaces];
+}
+
+__noinline int Report(const struct ThreadEvent* event) {
+  if (!event) return 0;
+  struct FollowedPlace* place = At(event->place);
+  struct ThreadEvent* slot = 0;
+  if (place->allowance > 0) slot = bpf_ringbuf_reserve(&thread_events, sizeof *slot, 0);
+  if (!slot) {
+    __sync_fetch_and_add(&place->gaps, 1);
+    return 0;
+  }
+  __sync_fetch_and_add(&place->allowance, -1);
+  *slot = *event;
+  slot->time = bpf_ktime_get_ns();
+  slot->gaps = place->gaps;
+  bpf_ringbuf_submit(slot, BPF_RB_NO_WAKEUP);
+  return 0;
+}
+
+// A goroutine's record begins with the bounds of its stack. They are only compared, and never kept.
+static __always_inline uint64_t GoroutineOf(const struct Call* call, uint32_t index) {
+  struct FollowedPlace* place = At(index);
+  if (place->tries >= kMostTries) return 0;
+  uint64_t bounds[2] = {0};
+  bpf_probe_read_user(bounds, sizeof bounds, (const void*)call->goroutine);
+  const uint64_t size = bounds[1] - bounds[0];
+  const bool found = call->stack - bounds[0] < size && size <= 1 << 30 && (size & (size - 1)) == 0;
+  place->tries = found ? 0 : place->tries + 1;
+  return found ? call->goroutine : 0;
+}
+
+static __always_inline void Describe(const struct Call* call, const struct Target* target,
+                                     struct ThreadEvent* event) {
+  const struct sock* socket = target->socket;
+  event->object = target->object;
+  if (!socket) return;
+  event->how = target->kind;
+  event->goroutine = GoroutineOf(call, event->place);
+  if (target->kind == kUnixServer) {
+    event->client = BPF_CORE_READ((const struct unix_sock*)socket, peer, sk_socket, file, f_inode, i_ino);
+  }
+}
+
+// The name is that of NameOfDatagram() in the packet sensor, and comes from the headers.
+static __always_inline void ReportDatagram(struct task_struct* task, const struct Call* call, int place) {
+  const struct Target target = TargetOf(task, call->arguments[0], false);
+  const struct sock* socket = target.socket;
+  if (!socket || target.kind != kUdpSocket) return;
+  const struct udp_sock* udp = (const void*)socket;
+  const struct sk_buff* first = 0;
+  if (BPF_CORE_READ(udp, reader_queue.qlen) != 0) {
+    first = BPF_CORE_READ(udp, reader_queue.next);
+  } else if (BPF_CORE_READ(socket, sk_receive_queue.qlen) != 0) {
+    first = BPF_CORE_READ(socket, sk_receive_queue.next);
+  } else {
+    return;
+  }
+  const unsigned char* head = BPF_CORE_READ(first, head);
+  uint16_t ip[3] = {0};
+  uint16_t port = 0;
+  bpf_probe_read_kernel(ip, sizeof ip, head + BPF_CORE_READ(first, network_header));
+  bpf_probe_read_kernel(&port, sizeof port, head + BPF_CORE_READ(first, transport_header));
+  const uint16_t id = bpf_ntohs(ip[0]) >> 12 == 4 ? ip[2] : 0;
+  struct ThreadEvent event = {.thread = task->pid, .place = place, .kind = kSocketHasDatagram};
+  event.object = target.object;
+  event.how = kUdpSocket;
+  event.name = (uint32_t)bpf_ntohs(id != 0 ? id : port) << 16 | (uint16_t)BPF_CORE_READ(first, len);
+  Report(&event);
+}
+
+SEC("tp_btf/sys_enter") int on_call(const uint64_t* arguments) {
+  const int number = arguments[1];
+  if (!Reads(number) && !Writes(number) && number != __NR_connect && number != __NR_close &&
+      number != __NR_rt_sigreturn)
+    return 0;
+  struct task_struct* task = bpf_get_current_task_btf();
+  const int place = PlaceOf(task);
+  if (place == kNotFollowed) return 0;
+  const struct Call call = CallOf(task);
+  struct ThreadEvent event = {.thread = task->pid, .place = place, .kind = kOtherInput};
+  // Go preempts its goroutines by signals.
+  if (number == __NR_rt_sigreturn) return At(place)->tries != 0 ? Report(&event) : 0;
+  if (Reads(number) && number != __NR_splice) {
+    ReportDatagram(task, &call, place);
+    return 0;
+  }
+
+  const struct Target target =
+      TargetOf(task, number == __NR_splice ? call.arguments[2] : call.arguments[0], true);
+  const struct sock* socket = target.socket;
+  if (target.object == 0 || (!socket && !Writes(number))) return 0;
+  const bool is_tcp = socket && target.kind <= kTcpServer;
+  if (number == __NR_connect && !is_tcp) return 0;
+  if (Writes(number) && is_tcp) {
+    if (BPF_CORE_READ(socket, __sk_common.skc_state) == BPF_TCP_SYN_SENT) return 0;
+    event.name = BPF_CORE_READ((const struct tcp_sock*)socket, write_seq);
+  }
+  if (number == __NR_write || number == __NR_sendto) {
+    event.bytes = call.arguments[2];
+    if (event.bytes == 0) return 0;
+  }
+  event.kind = !socket                  ? kPipeIsWritten
+               : number == __NR_close   ? kSocketCloses
+               : number == __NR_connect ? kSocketConnects
+                                        : kSocketSends;
+  Describe(&call, &target, &event);
+  return Report(&event);
+}
+
+static __always_inline bool IsOtherInput(int number, long result) {
+  if (number == __NR_accept || number == __NR_accept4 || number == __NR_waitid) return result >= 0;
+  return (number == __NR_wait4 || number == __NR_io_getevents || number == __NR_io_pgetevents) && result > 0;
+}
+
+SEC("tp_btf/sys_exit") int on_return(const uint64_t* arguments) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  const int place = PlaceOf(task);
+  if (place == kNotFollowed) return 0;
+  const struct Call call = CallOf(task);
+  const long result = arguments[1];
+  struct ThreadEvent event = {.thread = task->pid, .place = place, .kind = kOtherInput};
+  if (IsOtherInput(call.number, result)) return Report(&event);
+  if (!Reads(call.number) || (result == kWouldBlock && At(place)->tries != 0)) return 0;
+
+  const struct Target target = TargetOf(task, call.arguments[0], false);
+  const struct sock* socket = target.socket;
+  if (target.object == 0) return 0;
+  Describe(&call, &target, &event);
+  if (result == kWouldBlock) {
+    event.kind = kSocketIsEmpty;
+    return event.goroutine != 0 ? Report(&event) : 0;
+  }
+  event.kind = socket ? kSocketReads : kPipeIsRead;
+  event.bytes = result > 0 ? result : 0;
+  if (socket && target.kind <= kTcpServer) {
+    const struct tcp_sock* tcp = (const void*)socket;
+    const uint32_t copied = BPF_CORE_READ(tcp, copied_seq);
+    const bool took_fin =
+        (BPF_CORE_READ(socket, sk_shutdown) & kReceiveIsShut) && copied == BPF_CORE_READ(tcp, rcv_nxt);
+    event.name = copied - took_fin - (Peeks(&call) ? 0 : event.bytes);
+    event.instant = BPF_CORE_READ(tcp, tcp_mstamp) * 1000;
+  }
+  return Report(&event);
+}
+
+SEC("tp_btf/sched_switch") int on_switch(const uint64_t* arguments) {
+  const bool preempted = arguments[0];
+  const uint32_t state = arguments[3];
+  if (preempted || !(state & (kInterruptible | kDead))) return 0;
+  struct task_struct* task = bpf_get_current_task_btf();
+  const int place = PlaceOf(task);
+  if (place == kNotFollowed) return 0;
+  const struct Call call = CallOf(task);
+  struct ThreadEvent event = {.thread = task->pid, .place = place, .how = KindOfSleep(&call)};
+  event.kind = state & kDead ? kThreadEnds : kThreadSleeps;
+  event.stack = call.stack;
+  return Report(&event);
+}
+
+// An interrupt that wakes a thread borrows whichever task is running. So that task is the waker only if its
+// system call is one that wakes.
+static __always_inline int ReportWaking(struct task_struct* woken) {
+  const int place = PlaceOf(woken);
+  if (place == kNotFollowed) return 0;
+  struct ThreadEvent event = {.thread = woken->pid, .place = place, .kind = kThreadIsWoken};
+  struct task_struct* task = bpf_get_current_task_btf();
+  if (task->pid != woken->pid && PlaceOf(task) == place) {
+    const struct Call call = CallOf(task);
+    if (WakesFutex(&call) || call.number == __NR_exit || call.number == __NR_clone ||
+        call.number == __NR_clone3 ||
+        (Writes(call.number) && !TargetOf(task, call.arguments[0], true).socket))
+      event.waker = task->pid;
+  }
+  Report(&event);
+  const struct Call interrupted = CallOf(woken);
+  if (Reads(interrupted.number)) ReportDatagram(woken, &interrupted, place);
+  return 0;
+}
+
+SEC("tp_btf/sched_waking") int on_waking(const uint64_t* arguments) {
+  struct task_struct* woken = (struct task_struct*)arguments[0];
+  return woken->__state & kUninterruptible ? 0 : ReportWaking(woken);
+}
+
+SEC("tp_btf/sched_wakeup_new") int on_new_thread(const uint64_t* arguments) {
+  return ReportWaking((struct task_struct*)arguments[0]);
+}
+
+SEC("tp_btf/hrtimer_start") int on_timer(const uint64_t* arguments) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  const int place = PlaceOf(task);
+  if (place == kNotFollowed) return 0;
+  const struct hrtimer* timer = (const struct hrtimer*)arguments[0];
+  const struct Call call = CallOf(task);
+  struct ThreadEvent event = {.thread = task->pid, .place = place, .kind = kThreadSetsAlarm};
+  event.stack = call.stack;
+  event.instant = timer->_softexpires - timer->base->offset;
+  const struct task_struct* sleeper = BPF_CORE_READ((const struct hrtimer_sleeper*)timer, task);
+  if ((uint64_t)sleeper == bpf_get_current_task()) return Report(&event);
+
+  // A timerfd that repeats is set again by each read.
+  event.kind = kTimerIsSet;
+  event.object = (uint64_t)timer;
+  const bool sets = call.number == __NR_timerfd_settime || call.number == __NR_timer_settime ||
+                    call.number == __NR_setitimer || call.number == __NR_read;
+  return sets ? Report(&event) : 0;
+}
+
+char LICENSE[] SEC("license") = "Dual BSD/GPL";

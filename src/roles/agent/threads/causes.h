@@ -1,0 +1,83 @@
+// What the linker knows of requests, and of the messages that set work going.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+
+#include "engine/span/call_trace.h"
+
+namespace ripplemap::threads {
+
+using Nanos = int64_t;  // by the monotonic clock
+inline constexpr Nanos kNever = INT64_MAX;
+
+// These three are fitted. journal/kernel-witnesses.md says what each guards against.
+// A timer this near may have been what let the work go on. No hold may last longer.
+inline constexpr Nanos kTimerMargin = 5'000'000;
+// For this long after a message woke an idle thread, its work is that message's, and no job queued behind it.
+inline constexpr Nanos kBriefRun = 1'500'000;
+// An arrival and the wake-up that it causes are at most this far apart. The sensor takes as long a silence
+// for the start of a new message.
+inline constexpr Nanos kSameMoment = 300'000;
+
+struct Input;
+
+// One turn of a client's on one connection, or a delivery.
+struct Request {
+  Carrier carrier = Carrier::kNetwork;
+  uint64_t reader = 0;   // the thread or goroutine
+  Nanos usual_wait = 0;  // of a delivery: for the earlier messages on its connection
+  bool has_calls = false;
+  bool abandoned = false;       // no answer can follow
+  bool muddled = false;         // another request may have overlapped it, or events were lost
+  bool reader_blocked = false;  // its reader has slept on a call's socket
+
+  Nanos answered = kNever;
+  Nanos last_answered = kNever;  // when the answer's last piece was sent
+  uint32_t answer = 0;
+  bool closed = false;
+  bool in_program_order = false;  // its reader answered it, and is trusted to be the only one that would
+
+  std::array<Nanos, 8> sends{};  // the latest of its calls and its answer, newest first
+
+  // The last two inputs under which some thread worked for it, newest first.
+  struct Stir {
+    const Input* input = nullptr;
+    Nanos at = 0;
+  };
+  std::array<Stir, 2> stirs;
+  // Of the timers that it had other threads set, and that have fired: the first setting and the last firing.
+  Nanos timer_set = kNever;
+  Nanos timer_fired = 0;
+
+  bool IsOpen() const { return answered == kNever && !abandoned; }
+  bool TimerSpans(Nanos instant) const { return timer_set < instant && instant < timer_fired; }
+};
+
+// Why a message was sent.
+struct Step {
+  std::shared_ptr<Input> input;  // may be null
+  bool sole = false;             // nothing else could have set it off
+};
+
+// A message that a process has read: a request, or a reply with all its pieces.
+struct Input {
+  std::shared_ptr<Request> request;  // null if it belongs to none
+  Step call;                         // of a reply. Its input has the same request
+  uint32_t depth = 0;                // how many replies lead from the request to it, itself included
+  Nanos arrived = 0;                 // of the latest piece
+  bool blocked_reader = false;       // the request's reader made the call, and slept on its socket alone
+
+  // What the walk back from an answer found.
+  bool linked = false;
+  bool released = false;
+  bool strayed = false;  // it led to another request's answer, so its call may be that one's
+};
+
+inline Request* RequestOf(const std::shared_ptr<Input>& input) {
+  return input ? input->request.get() : nullptr;
+}
+inline bool IsOpen(const Request* request) { return request != nullptr && request->IsOpen(); }
+
+}  // namespace ripplemap::threads

@@ -1,0 +1,338 @@
+#include "roles/agent/threads/linker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ripplemap::threads {
+namespace {
+
+// Facts of the protocols: the lengths of HTTP/2's frames and of an alert, and what TLS adds to them.
+constexpr uint32_t kPing = 17;
+constexpr uint32_t kWindowUpdate = 13;
+constexpr uint32_t kAlert = 2;
+constexpr std::array<uint32_t, 3> kOverheads = {0, 22, 29};
+
+// A call that begins this long after the answer is no longer the request's.
+constexpr Nanos kAfterwork = 1'000'000'000;
+constexpr uint32_t kMostPieces = 3;
+constexpr size_t kMostOpenCalls = 16;
+constexpr uint64_t kEventsBetweenTrims = 4096;
+constexpr Nanos kNanosInMicro = 1000;
+
+bool IsAlert(uint32_t bytes) { return bytes == kAlert + kOverheads[1] || bytes == kAlert + kOverheads[2]; }
+
+Request* DeliveryOf(const std::shared_ptr<Input>& input) {
+  Request* request = RequestOf(input);
+  return request != nullptr && request->carrier == Carrier::kDelivery && input->depth == 0 ? request
+                                                                                           : nullptr;
+}
+
+// The request that came on the socket itself, if `input` is one.
+Request* OwnRequest(const std::shared_ptr<Input>& input) {
+  return input && input->depth == 0 ? input->request.get() : nullptr;
+}
+
+void NoteSend(Request& request, Nanos now) {
+  std::shift_right(request.sends.begin(), request.sends.end(), 1);
+  request.sends[0] = now;
+}
+
+void WalkBack(const Step& answer, Request& request, uint32_t name, Nanos now) {
+  request.answered = request.last_answered = now;
+  request.answer = name;
+  NoteSend(request, now);
+  bool sole = answer.sole;
+  for (Input* reply = answer.input.get(); reply != nullptr; reply = reply->call.input.get()) {
+    if (reply->request.get() != &request) {
+      reply->strayed = true;
+      continue;
+    }
+    reply->linked = true;
+    reply->released = sole;
+    sole &= reply->call.sole;
+  }
+}
+
+Witness WitnessOf(const Input& reply, Nanos read) {
+  const Request& request = *reply.request;
+  if (request.answered < read) {
+    const bool is_sure = request.last_answered < read && !request.muddled && !reply.strayed;
+    return is_sure ? Witness::kIgnored : Witness::kUnknown;
+  }
+  if (reply.released) return Witness::kReleased;
+  if (reply.blocked_reader && request.in_program_order)
+    return request.TimerSpans(reply.arrived) ? Witness::kLinked : Witness::kReleased;
+  return reply.linked ? Witness::kLinked : Witness::kUnknown;
+}
+
+}  // namespace
+
+bool Linker::ControlFrames::Match(const ThreadEvent& event) {
+  const auto has_length = [&](uint32_t bytes, uint32_t more) {
+    const uint32_t frames = bytes - more;
+    return bytes > more && frames <= 2 * (kPing + kWindowUpdate) &&
+           (frames % kWindowUpdate == 0 || (frames >= kPing && (frames - kPing) % kWindowUpdate == 0) ||
+            (frames >= 2 * kPing && (frames - 2 * kPing) % kWindowUpdate == 0));
+  };
+  if (overhead) return has_length(event.bytes, *overhead);
+  for (const uint32_t more : kOverheads) {
+    const bool pinged = last_bytes == kPing + more || last_bytes == kWindowUpdate + kPing + more;
+    if (varies && pinged && event.kind != last_kind && event.bytes == kPing + more) overhead = more;
+  }
+  varies |= std::ranges::none_of(kOverheads, [&](uint32_t more) { return has_length(event.bytes, more); });
+  last_bytes = event.bytes;
+  last_kind = event.kind;
+  return false;
+}
+
+void Linker::Begin(uint16_t place, uint32_t owner) {
+  End(place);
+  processes_[place].owner = owner;
+}
+
+void Linker::End(uint16_t place) {
+  const auto process = processes_.find(place);
+  if (process == processes_.end()) return;
+  Restart(process->second);
+  processes_.erase(process);
+}
+
+void Linker::Restart(Process& process) {
+  for (const auto& [id, socket] : process.sockets) {
+    if (Request* request = OwnRequest(socket.input)) request->muddled = true;
+  }
+  process = {.owner = process.owner, .gaps = process.gaps};
+}
+
+void Linker::NoteGaps(uint16_t place, uint32_t gaps) {
+  const auto found = processes_.find(place);
+  if (found == processes_.end()) return;
+  Process& process = found->second;
+  if (std::exchange(process.gaps, gaps).value_or(gaps) == gaps || process.activity.size() == 0) return;
+  ++gaps_;
+  Restart(process);
+}
+
+void Linker::Add(const ThreadEvent& event) {
+  if (++events_ % kEventsBetweenTrims == 0) Trim();
+  const auto found = processes_.find(event.place);
+  if (found == processes_.end()) return;
+  Process& process = found->second;
+  if (process.gaps != event.gaps) NoteGaps(event.place, event.gaps);
+  const bool serves = event.how == kTcpServer || event.how == kUnixServer;
+  switch (event.kind) {
+    case kSocketConnects:
+      process.sockets[event.object].dial = {process.activity.Send(event), 0, event.time};
+      return;
+    case kSocketHasDatagram:
+      process.sockets[event.object].datagram = event.name;
+      return;
+    case kSocketCloses:
+      return Close(process, event);
+    case kSocketSends:
+    case kSocketReads: {
+      Socket& socket = process.sockets[event.object];
+      if (event.how != kUdpSocket && socket.frames.Match(event)) return;
+      const bool sends = event.kind == kSocketSends;
+      if (sends) {
+        serves ? SendAnswer(process, socket, event) : SendCall(process, socket, event);
+      } else {
+        serves ? ReadRequest(process, socket, event) : ReadReply(process, socket, event);
+      }
+      socket.sent_last = sends;
+      return;
+    }
+    default:
+      return process.activity.Add(event);
+  }
+}
+
+void Linker::ReadRequest(Process& process, Socket& socket, const ThreadEvent& read) {
+  if (read.bytes == 0) return process.activity.ReadOther(read);
+  const Nanos arrived = process.activity.Arrival(read, read.instant);
+  if (Request* request = RequestOf(socket.input); IsOpen(request)) {
+    socket.shared |= request->has_calls;
+    request->muddled = socket.shared;
+    socket.input->arrived = arrived;
+    process.activity.Read(read, socket.input, false);
+    return;
+  }
+  const Request request{.carrier = read.how == kUnixServer ? Carrier::kUnix : Carrier::kNetwork,
+                        .reader = Activity::ActorOf(read),
+                        .muddled = socket.shared};
+  socket.input =
+      std::make_shared<Input>(Input{.request = std::make_shared<Request>(request), .arrived = arrived});
+  process.activity.ReadRequest(read, socket.input);
+}
+
+void Linker::SendAnswer(Process& process, Socket& socket, const ThreadEvent& send) {
+  uint32_t name = send.name;
+  if (send.how == kUnixServer) {
+    UnixReply& reply = unix_replies_[send.client];
+    reply.server = process.owner;
+    if (reply.unread_since == 0) reply.unread_since = send.time;
+    if (!socket.sent_last) reply.name = std::max<uint32_t>(next_name_++, 1);
+    name = reply.name;
+  }
+  Request* request = RequestOf(socket.input);
+  if (IsOpen(request)) return WalkBack(process.activity.Answer(send, *request), *request, name, send.time);
+  process.activity.Send(send);
+  if (request != nullptr && !IsAlert(send.bytes)) request->last_answered = send.time;
+}
+
+void Linker::SendCall(Process& process, Socket& socket, const ThreadEvent& send) {
+  Activity& activity = process.activity;
+  Call call{.sender = Activity::ActorOf(send), .sent = send.time};
+  if (Request* delivery = DeliveryOf(socket.input); IsOpen(delivery)) {
+    call.step = activity.Answer(send, *delivery);
+    WalkBack(call.step, *delivery, send.name, send.time);
+  } else if (const std::optional<Call> dial = std::exchange(socket.dial, std::nullopt)) {
+    call.step = activity.SendFirst(send, dial->step, dial->sent);
+  } else {
+    call.step = activity.Send(send);
+  }
+  Request* request = RequestOf(call.step.input);
+  if (request != nullptr) {
+    const Nanos afterwork = request->carrier == Carrier::kDelivery ? 0 : kAfterwork;
+    if (request->abandoned || send.time - afterwork >= request->answered ||
+        call.step.input->depth >= kMostCalls)
+      request = nullptr;
+  }
+  if (request == nullptr) {
+    call.step = {};
+  } else {
+    request->has_calls = true;
+    NoteSend(*request, send.time);
+  }
+
+  // A send that draws no reply stays in the queue until its request is over.
+  auto& calls = socket.calls;
+  calls.erase(std::remove_if(calls.begin(), calls.end(),
+                             [&](const Call& earlier) {
+                               const Request* its = RequestOf(earlier.step.input);
+                               return its == request || !IsOpen(its);
+                             }),
+              calls.end());
+  socket.shared |= !calls.empty();
+  if (calls.size() < kMostOpenCalls) calls.push_back(std::move(call));
+}
+
+void Linker::BeginReply(Socket& socket, const ThreadEvent& read, Nanos arrived) {
+  const Nanos waited_since = std::max(socket.input ? socket.input->arrived : 0,
+                                      socket.calls.empty() ? 0 : socket.calls.front().sent);
+  if (Request* delivery = DeliveryOf(socket.input); IsOpen(delivery)) delivery->abandoned = true;
+  socket.replied = {};
+  if (!socket.calls.empty()) {
+    socket.replied = std::move(socket.calls.front());
+    socket.calls.erase(socket.calls.begin());
+  }
+  socket.pieces = 0;
+  socket.input = std::make_shared<Input>();
+  const Step& step = socket.replied.step;
+  const Request* request = RequestOf(step.input);
+  const bool outwaits = request == nullptr ||
+                        (request->carrier == Carrier::kDelivery && socket.usual_wait > request->usual_wait);
+  if (outwaits && socket.replies >= 2 && read.how == kTcpClient) {
+    socket.input->request = std::make_shared<Request>(Request{
+        .carrier = Carrier::kDelivery, .reader = Activity::ActorOf(read), .usual_wait = socket.usual_wait});
+  } else if (request != nullptr) {
+    *socket.input = {.request = step.input->request, .call = step, .depth = step.input->depth + 1};
+  }
+  if (waited_since == 0) return;
+  constexpr uint32_t kRemembered = 32;
+  socket.replies = std::min(socket.replies + 1, kRemembered);
+  socket.usual_wait += (arrived - waited_since - socket.usual_wait) / socket.replies;
+}
+
+void Linker::ReadReply(Process& process, Socket& socket, const ThreadEvent& read) {
+  CallTrace row{.owner = process.owner, .reply = read.name};
+  Nanos stamp = read.instant;
+  if (read.how == kUdpSocket) row.reply = std::exchange(socket.datagram, 0);
+  if (const auto found = unix_replies_.find(read.object);
+      read.how == kUnixClient && found != unix_replies_.end()) {
+    row.call = Carrier::kUnix;
+    row.unix_server = found->second.server;
+    row.reply = std::exchange(found->second.name, 0);
+    stamp = std::exchange(found->second.unread_since, 0);
+  }
+  const Nanos arrived = process.activity.Arrival(read, stamp);
+
+  // With no send between them, two reads are of one message, or of two pieces, or of two messages.
+  const bool follows = socket.input && !socket.sent_last;
+  const bool goes_on = follows && read.how != kUdpSocket &&
+                       (stamp == 0 || read.bytes == 0 || arrived - socket.input->arrived < kSameMoment);
+  const bool is_piece =
+      follows && socket.input->depth != 0 && !socket.shared && IsOpen(RequestOf(socket.input));
+  if (read.bytes == 0 && !goes_on) return process.activity.ReadOther(read);
+  if (!goes_on && !is_piece) BeginReply(socket, read, arrived);
+  if (stamp != 0 || !goes_on || arrived != read.time) socket.input->arrived = arrived;
+
+  if (!goes_on && DeliveryOf(socket.input) != nullptr)
+    return process.activity.ReadRequest(read, socket.input);
+  const bool woke =
+      process.activity.Read(read, socket.input, socket.replied.sender == Activity::ActorOf(read));
+  if (!goes_on && socket.input->depth != 0 && ++socket.pieces <= kMostPieces && row.reply != 0)
+    List(socket, read, row, woke);
+}
+
+void Linker::List(const Socket& socket, const ThreadEvent& read, const CallTrace& row, bool woke) {
+  if (pieces_.size() == kMostRows) return;
+  const Nanos called = socket.replied.sent;
+  const Nanos replied = std::max(socket.input->arrived, called);
+  Piece piece{socket.input, row, called, called, replied, woke ? replied : read.time, read.time};
+  for (const Nanos sent : socket.input->request->sends) {
+    if (sent > replied) piece.resumed = std::min(piece.resumed, sent);
+    if (sent <= replied) piece.idle_since = std::max(piece.idle_since, sent);
+  }
+  pieces_.push_back(std::move(piece));
+}
+
+void Linker::Close(Process& process, const ThreadEvent& event) {
+  unix_replies_.erase(event.object);
+  const auto socket = process.sockets.find(event.object);
+  if (socket == process.sockets.end()) return;
+  if (Request* request = OwnRequest(socket->second.input); IsOpen(request)) request->abandoned = true;
+  process.sockets.erase(socket);
+}
+
+void Linker::Trim() {
+  if (unix_replies_.size() > kMostObjects) unix_replies_ = {};
+  const auto size = [](const auto& entry) {
+    return entry.second.activity.size() + entry.second.sockets.size();
+  };
+  size_t total = 0;
+  for (const auto& entry : processes_) total += size(entry);
+  while (total > kMostObjects) {
+    auto& largest = *std::max_element(processes_.begin(), processes_.end(),
+                                      [&](const auto& a, const auto& b) { return size(a) < size(b); });
+    total -= size(largest);
+    Restart(largest.second);
+    ++gaps_;
+  }
+}
+
+std::vector<TimedTrace> Linker::Take(Micros until) {
+  std::vector<TimedTrace> traces;
+  std::erase_if(pieces_, [&](const Piece& piece) {
+    const Micros base = piece.replied / kNanosInMicro;
+    if (base >= until) return false;
+    const auto offset = [&](Nanos time) {
+      return static_cast<Offset>(
+          std::clamp<Micros>(time / kNanosInMicro - base, -kMinute, CallTrace::kNever));
+    };
+    const Request& request = *piece.reply->request;
+    CallTrace& row = traces.emplace_back(TimedTrace{base, piece.row}).row;
+    row.called = offset(piece.called);
+    row.idle_since = offset(piece.idle_since);
+    row.resumed = offset(piece.resumed);
+    row.answered = offset(request.answered);
+    row.answer = request.answer;
+    row.request = request.carrier;
+    row.closed = request.closed;
+    row.witness = WitnessOf(*piece.reply, piece.read);
+    return true;
+  });
+  return traces;
+}
+
+}  // namespace ripplemap::threads
